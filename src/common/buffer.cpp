@@ -1,0 +1,46 @@
+#include "common/buffer.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "common/assert.h"
+
+namespace vdarray {
+
+Buffer Buffer::allocate(size_t size) {
+    Buffer buffer;
+    if (size == 0) return buffer;
+    void* bytes = size >= kBlockSize ? std::aligned_alloc(kBlockSize, round_up(size, kBlockSize)) : std::malloc(size);
+    ASSERT_INVARIANT(bytes != nullptr, "cannot allocate size={}", size);
+    buffer.data_ = static_cast<uint8_t*>(bytes);
+    buffer.storage_ = new Storage{.bytes = buffer.data_};
+    buffer.size_ = size;
+    return buffer;
+}
+
+Buffer Buffer::allocate_zeroed(size_t size) {
+    Buffer buffer = allocate(size);
+    std::ranges::fill(buffer, 0);
+    return buffer;
+}
+
+Buffer Buffer::copy_from(ByteSpan bytes) {
+    Buffer buffer = allocate(bytes.size());
+    std::copy_n(bytes.data(), bytes.size(), buffer.data());
+    return buffer;
+}
+
+Buffer Buffer::get_slice(size_t offset, size_t length) const {
+    ASSERT_INVARIANT(offset <= size_ && length <= size_ - offset, "offset={} length={} size={}", offset, length, size_);
+    Buffer slice = *this;
+    slice.data_ += offset;
+    slice.size_ = length;
+    return slice;
+}
+
+void Buffer::release_storage(Storage* storage) {
+    std::free(storage->bytes);
+    delete storage;
+}
+
+}  // namespace vdarray

@@ -1,0 +1,45 @@
+// Test-only removal of safety rules, which shows that the checkers detect the resulting violations.
+#pragma once
+
+namespace vdarray {
+
+enum class Rule {
+    kNone,
+    // Log.
+    kDurableOnWriteQuorum,
+    kCommitInOrder,
+    kRecordAssignedByRoot,
+    kOnlyMembersVote,
+    kRootCommittedOnQuorum,
+    kFlushBeforeReplacingMember,
+    kStallBeyondFailureBudget,
+    kTakeoverNeverCreatesShard,
+    kFenceQuorum,
+    kRepairTail,
+    kRestartedMembersNeedAllSlots,
+    // Drive.
+    kSyncLogWrites,
+    kRejectStaleEpoch,
+    kTrimOnlyOnCommittedRoot,
+    kScanPastUnfinishedWrite,
+    kCorruptDeviceIsBlank,
+    // Controller.
+    kConfirmEpochBeforeRead,
+    kConfirmAfterSuspension,
+    kResetClientsWhenDeposed,
+    kApplyWriteOnce,
+    kHoldAbandonedWrite,
+    // Store.
+    kUploadAllStripsBeforeRoot,
+    kDeleteOnlyBelowSegmentFloor,
+    kRelocationBelowNewerWrites,
+};
+
+#ifdef VDARRAY_RULE_MUTATIONS
+inline Rule disabled_rule = Rule::kNone;
+inline bool is_rule_enabled(Rule rule) { return rule != disabled_rule; }
+#else
+constexpr bool is_rule_enabled(Rule /*rule*/) { return true; }
+#endif
+
+}  // namespace vdarray

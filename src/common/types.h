@@ -1,0 +1,97 @@
+// Identifiers, units and the fixed geometry of the array.
+#pragma once
+
+#include <chrono>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+// Lists the members that common/codec.h encodes, in format order.
+#define VDARRAY_FIELDS(...)                                     \
+    void visit_fields(auto&& visitor) { visitor(__VA_ARGS__); } \
+    void visit_fields(auto&& visitor) const { visitor(__VA_ARGS__); }
+
+namespace vdarray {
+
+using std::size_t;
+using std::uint16_t;
+using std::uint32_t;
+using std::uint64_t;
+using std::uint8_t;
+using namespace std::chrono_literals;
+
+using ByteSpan = std::span<const uint8_t>;
+using MutableByteSpan = std::span<uint8_t>;
+using Duration = std::chrono::nanoseconds;
+using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+constexpr uint64_t kKiB = 1024;
+constexpr uint64_t kMiB = 1024 * kKiB;
+constexpr uint64_t kGiB = 1024 * kMiB;
+
+constexpr uint32_t kSectorSize = 512;  // Every I/O offset and length is a multiple of this.
+constexpr uint32_t kBlockSize = 4096;
+constexpr uint32_t kMaxRecordPayload = 64 * kKiB;  // A write of up to this size is never torn.
+constexpr uint32_t kMaxTransferSize = 32 * kMiB;
+
+constexpr size_t kControllerCount = 2;
+constexpr size_t kGroupSize = 7;  // Drive `index` is slot `index % kGroupSize` of group `index / kGroupSize`.
+constexpr size_t kDataFragmentCount = 2;
+constexpr size_t kWriteQuorum = 4;
+constexpr size_t kFenceQuorum = 5;
+constexpr size_t kDataStripCount = 5;
+
+using ArrayId = uint64_t;   // 0 on a blank drive.
+using VolumeId = uint32_t;  // Starts at 1 and is never reused.
+using Sequence = uint64_t;  // The first record of a shard has sequence 1.
+using ShardId = uint16_t;   // Data shards are 0 to shard_count - 1.
+using ControllerIndex = uint8_t;
+
+constexpr size_t kMaxShardCount = 256;
+constexpr ShardId kCatalogShard = 0xffff;
+
+// Consecutive pairs of shards share a group, so that each controller owns shards of every group.
+constexpr size_t get_shard_group(ShardId shard, size_t group_count) {
+    return shard == kCatalogShard ? 0 : shard / kControllerCount % group_count;
+}
+
+// One ownership period of a shard: counter (31 bits), controller (1 bit), controller boot id (32 bits).
+struct Epoch {
+    uint64_t value = 0;
+
+    static constexpr Epoch make(uint32_t counter, ControllerIndex controller, uint32_t boot_id) {
+        return {uint64_t{counter} << 33 | uint64_t{controller} << 32 | boot_id};
+    }
+    constexpr uint32_t get_counter() const { return value >> 33; }
+    constexpr ControllerIndex get_controller() const { return value >> 32 & 1; }
+    auto operator<=>(const Epoch&) const = default;
+    VDARRAY_FIELDS(value)
+};
+
+// Names a segment within its shard. An owner numbers its segments upward from 0.
+struct SegmentId {
+    Epoch epoch;
+    uint64_t number = 0;
+
+    auto operator<=>(const SegmentId&) const = default;
+    template <typename Hash>
+    friend Hash AbslHashValue(Hash hash, const SegmentId& id) {
+        return Hash::combine(std::move(hash), id.epoch.value, id.number);
+    }
+    VDARRAY_FIELDS(epoch, number)
+};
+
+// A range of a volume, as reported by block status.
+struct AllocationExtent {
+    uint64_t length = 0;
+    bool is_allocated = false;  // An unallocated range reads as zeros.
+
+    bool operator==(const AllocationExtent&) const = default;
+    VDARRAY_FIELDS(length, is_allocated)
+};
+
+constexpr uint64_t divide_rounding_up(uint64_t value, uint64_t divisor) { return (value + divisor - 1) / divisor; }
+constexpr uint64_t round_up(uint64_t value, uint64_t unit) { return divide_rounding_up(value, unit) * unit; }
+
+}  // namespace vdarray

@@ -1,0 +1,66 @@
+// The state of the array as one controller sees it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "format/log_messages.h"
+#include "store/store.h"
+
+namespace vdarray {
+
+enum class ControllerState : uint8_t { kDown, kStandby, kUp, kDraining, kDrained };
+
+struct ShardStatus {
+    ShardId shard = 0;
+    std::optional<ControllerIndex> owner;  // Absent while no controller serves the shard.
+    Epoch epoch;
+    uint8_t live_member_mask = 0;  // Slots whose drive responds and is a member of the root.
+    std::string problem;           // Why the shard is offline or stalled, naming the drives that it needs.
+    SpaceUsage usage;
+    uint64_t replay_remaining_bytes = 0;
+    Duration oldest_unflushed_age{};
+    double backpressure = 0;  // 0 to 1. At 1, writes wait.
+    bool is_full = false;
+
+    VDARRAY_FIELDS(shard, owner, epoch, live_member_mask, problem, usage, replay_remaining_bytes, oldest_unflushed_age,
+                   backpressure, is_full)
+};
+
+// Requests that one controller received from clients during the last complete second.
+struct TrafficStatus {
+    uint64_t read_count = 0;
+    uint64_t write_count = 0;
+    uint64_t read_bytes = 0;
+    uint64_t write_bytes = 0;
+    Duration read_p99{};
+    Duration write_p99{};
+    std::map<VolumeId, uint64_t> volume_request_counts;  // The busiest volumes only.
+
+    VDARRAY_FIELDS(read_count, write_count, read_bytes, write_bytes, read_p99, write_p99, volume_request_counts)
+};
+
+struct ControllerStatus {
+    ControllerState state = ControllerState::kDown;
+    bool is_leader = false;
+    TrafficStatus traffic;
+    std::vector<VolumeId> attached_volumes;
+
+    VDARRAY_FIELDS(state, is_leader, traffic, attached_volumes)
+};
+
+struct DriveStatus {
+    bool is_responding = false;
+    std::string problem;           // Why it does not respond.
+    DriveHeartbeat::Reply report;  // The last one received.
+};
+
+struct ArrayStatus {
+    std::array<ControllerStatus, kControllerCount> controllers;
+    std::vector<DriveStatus> drives;
+    ShardStatus catalog_shard;
+    std::vector<ShardStatus> shards;  // By shard id. Empty until the catalog has been read.
+    bool is_balanced = false;         // No shard is moving, or due to move, between controllers.
+};
+
+}  // namespace vdarray

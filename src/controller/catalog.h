@@ -1,0 +1,60 @@
+// The volumes, hosts and grants of an array. The whole catalog is stored in the root of the catalog shard.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/types.h"
+
+namespace vdarray {
+
+constexpr size_t kMaxVolumeCount = 8192;
+
+struct Volume {
+    VolumeId id = 0;
+    std::string name;
+    std::string group;  // Volumes of one non-empty group share a shard.
+    uint64_t size_bytes = 0;
+    ShardId shard = 0;
+    uint64_t iops_limit = 0;       // Per controller. 0: unlimited.
+    uint64_t bandwidth_limit = 0;  // Bytes per second per controller. 0: unlimited.
+    // The leader commits a drop-volume record for a marked volume, then removes the entry.
+    bool is_deleting = false;
+    std::map<std::string, uint64_t> client_generations;  // Highest generation opened by each NBD client id.
+
+    VDARRAY_FIELDS(id, name, group, size_bytes, shard, iops_limit, bandwidth_limit, is_deleting, client_generations)
+};
+
+struct Host {
+    std::string nqn;                     // Identifies the host to NVMe/TCP.
+    std::vector<std::string> addresses;  // IP addresses that identify the host to NBD.
+    std::vector<VolumeId> granted_volumes;
+
+    VDARRAY_FIELDS(nqn, addresses, granted_volumes)
+};
+
+// Who is connecting. `nqn` is empty for NBD.
+struct HostIdentity {
+    std::string address;
+    std::string nqn;
+};
+
+struct Catalog {
+    ArrayId array_id = 0;
+    uint64_t version = 0;  // Incremented by each update.
+    uint32_t shard_count = 0;
+    VolumeId next_volume_id = 1;
+    std::map<VolumeId, Volume> volumes;
+    std::map<std::string, Host> hosts;  // By name.
+
+    // These omit volumes that are being deleted.
+    const Volume* find_volume(VolumeId id) const;
+    const Volume* find_volume(std::string_view name) const;
+    // A host with a loopback address that is not registered under its NQN sees every volume.
+    bool is_volume_visible(const Volume& volume, const HostIdentity& identity) const;
+
+    VDARRAY_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts)
+};
+
+}  // namespace vdarray

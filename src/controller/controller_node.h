@@ -1,0 +1,40 @@
+// One controller process.
+#pragma once
+
+#include "controller/array_status.h"
+#include "controller/volume_service.h"
+
+namespace vdarray {
+
+// `config` and the runtimes outlive the node.
+struct ControllerOptions {
+    const Config& config;
+    ControllerIndex index = 0;
+    Runtime control;
+    std::vector<Runtime> workers;
+    std::vector<Runtime> background_threads;
+    std::vector<FrontendFactory> frontends;
+    // Called on any of the node's threads if it cannot continue, for example because a client port is in use.
+    std::function<void(Status)> on_fatal_error;
+};
+
+// The methods run on the control thread. Each task ends within a bounded time.
+class ControllerNode {
+public:
+    virtual ~ControllerNode() = default;
+
+    virtual Task<ArrayStatus> get_status() = 0;
+    // See VolumeService. An update that fails with kUnavailable may have been applied.
+    virtual Task<Result<CatalogSnapshot>> read_catalog() = 0;
+    virtual Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) = 0;
+    // Starts moving this controller's shards to its peer, or cancels that. Its state becomes kDrained when it owns
+    // nothing; it still forwards its clients' requests. Refused unless the peer is up. A restart also cancels it.
+    virtual Status set_draining(bool is_draining) = 0;
+    // Lets the takeovers that are waiting for all 7 slots proceed with 5 restarted members. If one of those has an old
+    // log device, acknowledged writes can be lost.
+    virtual void force_takeover() = 0;
+};
+
+Result<std::unique_ptr<ControllerNode>> make_controller_node(ControllerOptions options);
+
+}  // namespace vdarray

@@ -1,0 +1,114 @@
+// The boundary between a controller and its client protocols.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "controller/catalog.h"
+#include "io/runtime.h"
+
+namespace vdarray {
+
+enum class IoOperation : uint8_t { kRead, kWrite, kZeroRange, kGetAllocation, kDropVolume };
+
+// Keeps a write that a host abandoned on one path from landing after its later writes on another.
+struct WriterIdentity {
+    uint64_t host = 0;         // Hash of the host NQN or NBD client id. 0: anonymous, never held.
+    uint64_t association = 0;  // Unique per NVMe association or NBD client generation, across both controllers.
+    uint64_t proof_token = 0;  // See IoStatus::kNeedsProof.
+
+    VDARRAY_FIELDS(host, association, proof_token)
+};
+
+// The frontend has checked that the range is non-empty, sector-aligned and inside the volume, and that a read or write
+// is at most kMaxTransferSize. A completed write is durable, so flush and FUA need no request.
+struct IoRequest {
+    IoOperation operation = IoOperation::kRead;
+    ShardId shard = 0;
+    VolumeId volume = 0;
+    uint64_t offset = 0;
+    uint64_t length = 0;
+    WriterIdentity writer;
+    Buffer data;  // For kWrite. The write buffer retains it, so it must not be a slice of a larger allocation.
+
+    VDARRAY_FIELDS(operation, shard, volume, offset, length, writer)
+};
+
+enum class IoStatus : uint8_t {
+    kOk,
+    kNoSpace,
+    kNoVolume,
+    kDataLoss,
+    // The write came from an association other than the one last recorded for its host and volume. The frontend must
+    // obtain proof, begun after this result, that the host still uses the association, and then submit the request
+    // again with IoResult::proof_token. One proof serves all results received before it began. This can repeat.
+    kNeedsProof,
+};
+
+struct IoResult {
+    IoStatus status = IoStatus::kOk;
+    uint64_t proof_token = 0;
+    std::vector<AllocationExtent> extents;  // For kGetAllocation: a non-empty prefix of the range.
+    Buffer data;                            // For kRead.
+
+    VDARRAY_FIELDS(status, proof_token, extents)
+};
+
+using CatalogSnapshot = std::shared_ptr<const Catalog>;
+// Edits a copy of the catalog. Called again on a newer copy if another update came first, possibly on another thread.
+using CatalogUpdate = std::function<Status(Catalog&)>;
+
+// One worker's entry point to the array.
+class VolumeService {
+public:
+    virtual ~VolumeService() = default;
+
+    // Accepts a request for any shard. Requests wait through takeovers and quorum loss. `on_complete` runs later on
+    // this worker, or is destroyed uncalled after Frontend::reset_clients.
+    virtual void submit(IoRequest request, Callback<IoResult> on_complete) = 0;
+
+    // Includes every update completed before the call. Gives kUnavailable if the catalog cannot be confirmed.
+    virtual Task<Result<CatalogSnapshot>> read_catalog() = 0;
+    virtual Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) = 0;
+    // The newest catalog that this worker has received. Not null while the ports are open.
+    virtual const CatalogSnapshot& get_cached_catalog() const = 0;
+
+    // Requests submitted on this worker avoid a transfer between threads.
+    virtual size_t get_home_worker(ShardId shard) const = 0;
+    // True if this controller owns the shard, so that requests are not forwarded.
+    virtual bool is_shard_local(ShardId shard) const = 0;
+    // Counts the connections on this worker that have a volume open. Deletion is refused while there is one.
+    virtual void add_attachment(VolumeId volume) = 0;
+    virtual void remove_attachment(VolumeId volume) = 0;
+};
+
+// One protocol on all workers. Each method is called on every worker, with that worker's index. Client connections must
+// call Connection::enable_output_gate.
+class Frontend {
+public:
+    virtual ~Frontend() = default;
+
+    // Starts listening. Called at first, and after each reset_clients has returned on all workers.
+    virtual Status open_ports(size_t worker_index) = 0;
+    // Closes the listeners, and every connection that was accepted before, including one that is moving between
+    // workers. Nothing that those clients sent may be submitted afterwards.
+    virtual void reset_clients(size_t worker_index) = 0;
+    // The cached catalog or the result of is_shard_local has changed.
+    virtual void on_topology_change(size_t worker_index) = 0;
+};
+
+struct FrontendWorker {
+    Runtime runtime;
+    VolumeService& service;
+};
+
+// The references outlive the frontend.
+struct FrontendOptions {
+    const Config& config;
+    ControllerIndex controller = 0;
+    std::vector<FrontendWorker> workers;
+};
+
+using FrontendFactory = std::function<std::unique_ptr<Frontend>(const FrontendOptions&)>;
+
+}  // namespace vdarray

@@ -1,0 +1,29 @@
+// One drive process.
+#pragma once
+
+#include "io/runtime.h"
+
+namespace vdarray {
+
+// Every reference outlives the node.
+struct DriveOptions {
+    const Config& config;
+    size_t index = 0;
+    Runtime foreground;  // Serves the log port.
+    Disk& log_device;
+    FileStore& foreground_files;
+    Runtime background;  // Serves the bulk port, and runs upload, refill and scrub.
+    FileStore& background_files;
+    // Called on either thread if the drive must leave service, for example after a failed log write.
+    std::function<void(Status)> on_fatal_error;
+};
+
+// Recovers or formats its log device, then listens.
+class DriveNode {
+public:
+    virtual ~DriveNode() = default;
+};
+
+std::unique_ptr<DriveNode> make_drive_node(DriveOptions options);
+
+}  // namespace vdarray

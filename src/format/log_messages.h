@@ -1,0 +1,221 @@
+// Requests from a controller to a drive's log port.
+#pragma once
+
+#include "format/message_type.h"
+#include "format/root.h"
+
+namespace vdarray {
+
+// What a drive has durably promised for one shard. Both members only increase.
+struct ShardPromise {
+    ShardId shard = 0;
+    Epoch epoch;  // Requests under a lower epoch are rejected.
+    Epoch view;   // Fences under a lower view are rejected.
+
+    VDARRAY_FIELDS(shard, epoch, view)
+};
+
+// What a controller says about itself, for its peer to read through the drives.
+struct ControllerPresence {
+    bool is_eligible = false;  // It reaches a fence quorum in every group, and its workers run.
+    bool is_leader = false;
+
+    VDARRAY_FIELDS(is_eligible, is_leader)
+};
+
+struct ObservedPresence {
+    ControllerPresence presence;
+    Duration age{};  // Since the heartbeat that carried `presence`.
+
+    VDARRAY_FIELDS(presence, age)
+};
+
+struct LocalDiskStatus {
+    uint64_t capacity_bytes = 0;
+    uint64_t used_bytes = 0;
+    bool is_reconciled = false;  // The disk has been compared with the bucket since the drive started.
+    uint64_t refill_remaining_bytes = 0;
+    uint64_t refill_bytes_per_second = 0;
+    uint64_t repaired_strip_count = 0;
+
+    VDARRAY_FIELDS(capacity_bytes, used_bytes, is_reconciled, refill_remaining_bytes, refill_bytes_per_second,
+                   repaired_strip_count)
+};
+
+// Answered at once. The first request on every connection.
+struct DriveHeartbeat {
+    static constexpr MessageType kType = MessageType::kDriveHeartbeat;
+    struct Reply {
+        Member member;  // Constant for the life of the connection.
+        ArrayId array_id = 0;
+        Epoch catalog_epoch;              // Promised for kCatalogShard.
+        uint64_t log_capacity_bytes = 0;  // Excludes reserved space.
+        uint64_t log_used_bytes = 0;
+        std::vector<ShardId> shards_to_flush;  // Those that pin the oldest log space, once the log is filling.
+        // Absent if the controller sent no presence, or if the connection that carried its last one has closed.
+        std::array<std::optional<ObservedPresence>, kControllerCount> controllers;
+        LocalDiskStatus local_disk;
+
+        VDARRAY_FIELDS(member, array_id, catalog_epoch, log_capacity_bytes, log_used_bytes, shards_to_flush,
+                       controllers, local_disk)
+    };
+
+    ControllerIndex controller = 0;
+    std::optional<ControllerPresence> presence;  // Sent by one connection per controller.
+
+    VDARRAY_FIELDS(controller, presence)
+};
+
+// The attachment holds fragments of any shards. The reply is sent once every accepted fragment is durable, including
+// one that the drive had already received. Replies can overtake each other.
+struct Append {
+    static constexpr MessageType kType = MessageType::kAppend;
+    struct Reply {
+        bool is_log_full = false;              // Nothing was stored.
+        std::vector<ShardPromise> rejections;  // The shards of which at least one fragment was rejected.
+
+        VDARRAY_FIELDS(is_log_full, rejections)
+    };
+
+    // Set by takeover, which copies an earlier owner's records: this epoch is checked against the promise in place of
+    // each record's own, and reserved log space may be used.
+    std::optional<Epoch> repair_epoch;
+
+    VDARRAY_FIELDS(repair_epoch)
+};
+
+// An owner keeps the fragments of a shard's uncommitted records below this size, per drive. It bounds tail repair.
+constexpr size_t kMaxUncommittedFragmentBytes = 512 * kKiB;
+
+struct ShardEpoch {
+    ShardId shard = 0;
+    Epoch epoch;
+
+    VDARRAY_FIELDS(shard, epoch)
+};
+
+// Answered at once, from memory.
+struct ConfirmEpochs {
+    static constexpr MessageType kType = MessageType::kConfirmEpochs;
+    struct Reply {
+        std::vector<ShardPromise> rejections;
+
+        VDARRAY_FIELDS(rejections)
+    };
+
+    std::vector<ShardEpoch> shards;
+
+    VDARRAY_FIELDS(shards)
+};
+
+// A set of records of one epoch.
+struct RecordSet {
+    Epoch epoch;
+    Sequence first_sequence = 0;
+    std::vector<uint64_t> bitmap;  // Bit `index % 64` of word `index / 64` stands for `first_sequence + index`.
+
+    // `sequence` must be at least `first_sequence`.
+    void insert(Sequence sequence) {
+        const uint64_t index = sequence - first_sequence;
+        if (index / 64 >= bitmap.size()) bitmap.resize(index / 64 + 1);
+        bitmap[index / 64] |= uint64_t{1} << index % 64;
+    }
+    // Visits the sequences in ascending order.
+    void visit_sequences(auto&& visitor) const {
+        for (size_t word_index = 0; word_index < bitmap.size(); ++word_index) {
+            for (uint64_t word = bitmap[word_index]; word != 0; word &= word - 1) {
+                visitor(first_sequence + word_index * 64 + std::countr_zero(word));
+            }
+        }
+    }
+
+    VDARRAY_FIELDS(epoch, first_sequence, bitmap)
+};
+
+struct HeldRecords {
+    RecordSet records;
+    Sequence highest_commit_sequence = 0;  // Among the headers of `records`.
+
+    VDARRAY_FIELDS(records, highest_commit_sequence)
+};
+
+// Takes effect on arrival. The reply is sent once the promise and every earlier accepted write are durable.
+// Repeating a fence is allowed.
+struct Fence {
+    static constexpr MessageType kType = MessageType::kFence;
+    struct Reply {
+        std::optional<ShardPromise> rejection;
+        std::optional<Root> root;
+        std::vector<HeldRecords> held;  // One entry per epoch.
+
+        VDARRAY_FIELDS(rejection, root, held)
+    };
+
+    ShardPromise promise;
+
+    VDARRAY_FIELDS(promise)
+};
+
+// Raises the promise to the root's epoch and view, and keeps the root with the higher version. The reply is sent once
+// both are durable. A blank drive adopts the root's array id; a drive of another array answers with an error.
+struct StoreRoot {
+    static constexpr MessageType kType = MessageType::kStoreRoot;
+    struct Reply {
+        std::optional<ShardPromise> rejection;
+
+        VDARRAY_FIELDS(rejection)
+    };
+
+    Root root;
+
+    VDARRAY_FIELDS(root)
+};
+
+// Not answered. Ignored unless it names the drive's durable root and passes the epoch check. The drive then frees the
+// records up to flushed_sequence, and the records of epochs below the root's that the root does not assign.
+struct RootCommitted {
+    static constexpr MessageType kType = MessageType::kRootCommitted;
+
+    ShardId shard = 0;
+    Epoch epoch;
+    uint64_t revision = 0;
+
+    VDARRAY_FIELDS(shard, epoch, revision)
+};
+
+// The reply's attachment holds the requested records that the drive has, in ascending order: a RecordHeader each for
+// kReadHeaders, and a fragment each for kReadFragments. A fragment that fails its checksum is left out.
+template <MessageType Type>
+struct ReadRecords {
+    static constexpr MessageType kType = Type;
+    struct Reply {
+        std::optional<ShardPromise> rejection;
+        uint32_t header_checksum = 0;  // CRC32C of the attachment, for kReadHeaders.
+
+        VDARRAY_FIELDS(rejection, header_checksum)
+    };
+
+    ShardEpoch owner;
+    RecordSet records;
+
+    VDARRAY_FIELDS(owner, records)
+};
+using ReadHeaders = ReadRecords<MessageType::kReadHeaders>;
+using ReadFragments = ReadRecords<MessageType::kReadFragments>;
+
+// Changes nothing.
+struct QueryShard {
+    static constexpr MessageType kType = MessageType::kQueryShard;
+    struct Reply {
+        ShardPromise promise;
+        std::optional<Root> root;
+
+        VDARRAY_FIELDS(promise, root)
+    };
+
+    ShardId shard = 0;
+
+    VDARRAY_FIELDS(shard)
+};
+
+}  // namespace vdarray

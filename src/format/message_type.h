@@ -1,0 +1,32 @@
+#pragma once
+
+#include "common/types.h"
+
+namespace vdarray {
+
+// A message body is a struct with VDARRAY_FIELDS and `static constexpr MessageType kType`. A request that is answered
+// also has a member type `Reply`.
+enum class MessageType : uint16_t {
+    // rpc/
+    kHello = 1,
+    kAuthenticate = 2,
+    kReply = 3,
+    kErrorReply = 4,
+
+    // format/log_messages.h
+    kDriveHeartbeat = 16,
+    kAppend = 17,
+    kConfirmEpochs = 18,
+    kFence = 19,
+    kStoreRoot = 20,
+    kRootCommitted = 21,
+    kReadHeaders = 22,
+    kReadFragments = 23,
+    kQueryShard = 24,
+
+    // format/strip_messages.h: 48 to 79
+
+    // controller/peer_messages.h: 80 to 111
+};
+
+}  // namespace vdarray

@@ -1,0 +1,71 @@
+// Log records, and the fragments in which they are sent and stored.
+#pragma once
+
+#include <optional>
+
+#include "common/buffer.h"
+#include "common/types.h"
+
+namespace vdarray {
+
+enum class Operation : uint8_t { kWrite = 1, kZeroRange = 2, kDropVolume = 3 };
+
+// Sent and stored as it is laid out in memory. `offset` and `length` are in bytes and are multiples of kSectorSize.
+// The origin members identify one write across retries: its controller has answered every piece of the session below
+// `origin_piece - origin_open_piece_span`.
+struct RecordHeader {
+    Epoch epoch;
+    Sequence sequence = 0;
+    uint64_t offset = 0;
+    uint64_t length = 0;
+    uint64_t origin_session = 0;
+    uint64_t origin_piece = 0;
+    VolumeId volume = 0;
+    uint32_t payload_checksum = 0;  // CRC32C of the whole payload.
+    ShardId shard = 0;
+    uint16_t commit_distance = 0;  // `sequence` minus the highest sequence committed when the record was created.
+    uint16_t origin_open_piece_span = 0;
+    ControllerIndex origin_controller = 0;
+    Operation operation = Operation::kWrite;
+
+    Sequence get_commit_sequence() const { return sequence - commit_distance; }
+    size_t get_payload_size() const { return operation == Operation::kWrite ? length : 0; }
+};
+static_assert(sizeof(RecordHeader) == 64);
+
+struct Record {
+    RecordHeader header;
+    Buffer payload;
+};
+
+// Followed by get_payload_size() / kDataFragmentCount bytes of data.
+struct FragmentHeader {
+    uint32_t checksum = 0;  // CRC32C of the rest of the header and the data.
+    uint8_t version = 0;
+    uint8_t index = 0;  // Piece of the erasure code, and the slot that stores it.
+    uint16_t reserved = 0;
+    RecordHeader record;
+};
+static_assert(sizeof(FragmentHeader) == 72);
+
+struct FragmentView {
+    FragmentHeader header;
+    ByteSpan bytes;  // Header and data.
+
+    ByteSpan get_data() const { return bytes.subspan(sizeof(FragmentHeader)); }
+};
+
+inline size_t get_fragment_size(const RecordHeader& header) {
+    return sizeof(FragmentHeader) + header.get_payload_size() / kDataFragmentCount;
+}
+
+// Writes fragment `index` of `record` to `destinations[index]` for each non-null destination.
+void encode_fragments(const Record& record, std::span<uint8_t* const, kGroupSize> destinations);
+
+// Consumes one fragment from the front of `input`. Returns nullopt if it is malformed or its checksum is wrong.
+std::optional<FragmentView> parse_fragment(ByteSpan& input);
+
+// Restores a record from two of its fragments. Returns nullopt if they do not match its payload checksum.
+std::optional<Record> decode_record(const FragmentView& first, const FragmentView& second);
+
+}  // namespace vdarray

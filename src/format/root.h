@@ -1,0 +1,81 @@
+// The root: the durable description of one shard, replicated on the log devices of its group.
+#pragma once
+
+#include <array>
+#include <tuple>
+#include <vector>
+
+#include "common/codec.h"
+#include "common/types.h"
+
+namespace vdarray {
+
+// Upper limits on the encoded size of a root. A log device reserves this space.
+constexpr size_t kMaxDataRootSize = 28 * kKiB;
+constexpr size_t kMaxCatalogRootSize = 2 * kMiB;
+
+// One run of one drive process on one formatted log device. The default value is a vacant slot.
+struct Member {
+    uint64_t log_id = 0;
+    uint64_t boot_id = 0;
+
+    bool is_vacant() const { return log_id == 0; }
+    bool operator==(const Member&) const = default;
+    VDARRAY_FIELDS(log_id, boot_id)
+};
+
+// Assigns to `epoch` the sequences from `first_sequence` up to the start of the next range.
+struct EpochRange {
+    Epoch epoch;
+    Sequence first_sequence = 0;
+
+    VDARRAY_FIELDS(epoch, first_sequence)
+};
+
+// The committed writes of one controller's session that it might still retry.
+struct AppliedPieces {
+    uint64_t session = 0;
+    uint64_t first_piece = 0;
+    std::vector<uint64_t> bitmap;  // Bit `index` stands for piece `first_piece + index`.
+
+    VDARRAY_FIELDS(session, first_piece, bitmap)
+};
+
+// The state of a shard that does not depend on the log.
+struct Checkpoint {
+    Sequence flushed_sequence = 0;
+    // No later root adds a segment whose id is below this.
+    SegmentId segment_floor;
+    // For a data shard, the store's description of where its manifest is; empty for an empty store.
+    // For the catalog shard, the whole catalog.
+    Bytes state;
+
+    VDARRAY_FIELDS(flushed_sequence, segment_floor, state)
+};
+
+struct Root {
+    ArrayId array_id = 0;
+    ShardId shard = 0;
+    Epoch epoch;
+    uint64_t revision = 0;
+    Epoch view;  // The catalog epoch under which the owner acquired the shard.
+    std::array<Member, kGroupSize> members;
+    std::vector<EpochRange> ranges;  // Ascending. The last range has no end.
+    Sequence commit_sequence = 0;
+    std::array<AppliedPieces, kControllerCount> applied_pieces;
+    Checkpoint checkpoint;
+
+    auto get_version() const { return std::tuple(epoch, revision); }
+
+    // Returns the epoch whose record at `sequence` counts, or the zero epoch.
+    Epoch get_assigned_epoch(Sequence sequence) const {
+        for (auto range = ranges.rbegin(); range != ranges.rend(); ++range) {
+            if (range->first_sequence <= sequence) return range->epoch;
+        }
+        return {};
+    }
+
+    VDARRAY_FIELDS(array_id, shard, epoch, revision, view, members, ranges, commit_sequence, applied_pieces, checkpoint)
+};
+
+}  // namespace vdarray

@@ -1,0 +1,93 @@
+// Reliable, ordered byte streams.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+
+#include "common/buffer.h"
+#include "common/config.h"
+#include "common/status.h"
+#include "io/future.h"
+
+namespace vdarray {
+
+// Called from the executor, never from inside a Connection method. A handler may destroy the connection.
+class ConnectionHandler {
+public:
+    virtual ~ConnectionHandler() = default;
+    // `bytes` is valid only during the call.
+    virtual void on_receive(ByteSpan bytes) = 0;
+    // The peer closed the stream, or it failed. No call follows.
+    virtual void on_close(const Status& reason) = 0;
+    // All queued output has been passed to the transport, after get_queued_bytes() had exceeded kDrainThreshold.
+    virtual void on_drain() {}
+    // May return the destination of the next bytes. A bulk connection then receives into it, so that the next
+    // on_receive points at its start and needs no copy.
+    virtual Buffer get_receive_buffer() { return {}; }
+
+    static constexpr size_t kDrainThreshold = 256 * kKiB;
+};
+
+// A connection between two executors. It may be posted to another thread.
+class DetachedConnection {
+public:
+    virtual ~DetachedConnection() = default;
+};
+
+// Destruction closes the stream and discards queued output.
+class Connection {
+public:
+    virtual ~Connection() = default;
+
+    // Starts receiving. May be called again to replace the handler.
+    virtual void start(ConnectionHandler& handler) = 0;
+    // Output is queued without limit, and is sent with one operation at the end of the executor's iteration.
+    virtual void send_copy(ByteSpan bytes) = 0;
+    virtual void send_buffer(Buffer buffer) = 0;
+    virtual size_t get_queued_bytes() const = 0;
+    // No on_receive call is made while paused. The peer is eventually blocked by flow control.
+    virtual void set_receive_paused(bool is_paused) = 0;
+    // Subjects this connection's output to Network::set_output_gate.
+    virtual void enable_output_gate() = 0;
+    // Sends the queued output, ends the stream, then calls on_close.
+    virtual void close_after_send() = 0;
+    // Stops all handler calls. Queued output and undelivered input move with the result, which is null if the
+    // connection failed. This object must exist until the result is ready.
+    virtual Future<std::unique_ptr<DetachedConnection>> detach() = 0;
+
+    virtual Address get_local_address() const = 0;
+    virtual Address get_peer_address() const = 0;
+};
+
+// Destruction closes the port and resets the connections that were not yet accepted.
+class Listener {
+public:
+    virtual ~Listener() = default;
+};
+
+enum class TrafficClass { kLowLatency, kBulk };
+
+class Network {
+public:
+    virtual ~Network() = default;
+
+    virtual Result<std::unique_ptr<Listener>> listen(const Address& address, TrafficClass traffic_class,
+                                                     Callback<std::unique_ptr<Connection>> on_accept) = 0;
+    // Has no timeout of its own.
+    virtual Future<Result<std::unique_ptr<Connection>>> connect(const Address& address, TrafficClass traffic_class) = 0;
+    virtual std::unique_ptr<Connection> attach(std::unique_ptr<DetachedConnection> connection) = 0;
+    // `is_open` is called immediately before output is sent on gated connections. While it returns false, that output
+    // stays queued, and the call is repeated in each later iteration of the executor.
+    virtual void set_output_gate(absl::AnyInvocable<bool()> is_open) = 0;
+};
+
+// Moves bytes from the front of `input` to `target` at `filled_size`. Returns true when `target` is full.
+inline bool fill_from_stream(ByteSpan& input, MutableByteSpan target, size_t& filled_size) {
+    const size_t size = std::min(input.size(), target.size() - filled_size);
+    if (input.data() != target.data() + filled_size) std::copy_n(input.data(), size, target.data() + filled_size);
+    input = input.subspan(size);
+    filled_size += size;
+    return filled_size == target.size();
+}
+
+}  // namespace vdarray

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+
+#include "io/disk.h"
+
+namespace vdarray {
+
+struct ObjectListing {
+    std::vector<FileEntry> objects;  // Whole keys, in ascending order.
+    bool is_truncated = false;
+};
+
+// One thread's client of the bucket. Each call is one attempt with a timeout, and a failed call may have taken effect.
+// Errors: kNotFound (no such key), kPermissionDenied (credentials), kFailedPrecondition (no such bucket, or another
+// permanent refusal) and kUnavailable (retry). Keys use the characters [a-z0-9/_-].
+class ObjectStore {
+public:
+    virtual ~ObjectStore() = default;
+
+    virtual Future<Status> put_object(std::string key, Buffer data) = 0;
+    virtual Future<Result<Buffer>> get_object(std::string key, std::optional<ByteRange> range) = 0;
+    // Succeeds if the key is missing.
+    virtual Future<Status> delete_object(std::string key) = 0;
+    // Returns one page of the keys that start with `prefix` and are greater than `start_after`.
+    virtual Future<Result<ObjectListing>> list_objects(std::string prefix, std::string start_after) = 0;
+};
+
+}  // namespace vdarray

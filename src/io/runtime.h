@@ -1,0 +1,23 @@
+#pragma once
+
+#include "common/metrics.h"
+#include "io/executor.h"
+#include "io/network.h"
+#include "io/object_store.h"
+#include "io/random.h"
+
+namespace vdarray {
+
+// The injected environment of one thread. Protocol code reaches the outside only through this, a Disk and a FileStore.
+//
+// A node is constructed before its threads run and destroyed after they stop, both on one thread. Callbacks that are
+// still queued then are destroyed without being called.
+struct Runtime {
+    Executor& executor;
+    Network& network;
+    ObjectStore& object_store;
+    Random& random;
+    Metrics& metrics;  // Shared by the threads of a node.
+};
+
+}  // namespace vdarray

@@ -1,0 +1,140 @@
+// Authenticated, framed and checksummed messages between two nodes.
+#pragma once
+
+#include <memory>
+
+#include "common/codec.h"
+#include "format/message_type.h"
+#include "io/runtime.h"
+
+namespace vdarray {
+
+// A received message. The frame checksum covers the body; an attachment carries its own checksums.
+// The spans are valid only during ChannelHandler::on_message.
+struct Message {
+    MessageType type{};
+    uint64_t request_id = 0;
+    ByteSpan body;
+    ByteSpan attachment;
+    Buffer attachment_storage;  // Holds exactly `attachment` if the frame had to be assembled; otherwise empty.
+
+    Buffer retain_attachment() const {
+        return attachment_storage.empty() ? Buffer::copy_from(attachment) : attachment_storage;
+    }
+};
+
+template <typename Body>
+struct Response {
+    Body body;
+    Buffer attachment;
+};
+
+class Channel;
+
+// Called from the executor, never from inside a Channel method.
+class ChannelHandler {
+public:
+    virtual ~ChannelHandler() = default;
+    // Both sides have proved that they know the array secret.
+    virtual void on_open(Channel& /*channel*/) {}
+    // Receives requests, and the replies (kReply, kErrorReply) to requests that were sent with Channel::send.
+    virtual void on_message(Channel& /*channel*/, const Message& /*message*/) {}
+    // Follows every on_open, unless the ChannelClient or ChannelServer is destroyed first.
+    virtual void on_close(Channel& /*channel*/, const Status& /*reason*/) {}
+};
+
+// One connection. Keep shared_from_this() to reply later: a closed channel discards what is sent on it.
+class Channel : public std::enable_shared_from_this<Channel> {
+public:
+    static constexpr size_t kMaxBodySize = 16 * kMiB;
+    static constexpr size_t kMaxAttachmentSize = 80 * kMiB;
+    // Request ids from this value upward belong to call().
+    static constexpr uint64_t kFirstCallId = uint64_t{1} << 63;
+
+    virtual ~Channel() = default;
+
+    template <typename Body>
+    void send(const Body& body, uint64_t request_id = 0, Buffer attachment = {}) {
+        send_frame(Body::kType, request_id, encode_body(body), std::move(attachment));
+    }
+    void send_reply(uint64_t request_id, const auto& body, Buffer attachment = {}) {
+        send_frame(MessageType::kReply, request_id, encode_body(body), std::move(attachment));
+    }
+    virtual void send_error(uint64_t request_id, const Status& error) = 0;
+
+    // Sends `request` now. The result is the reply, the peer's error, or kUnavailable if the channel closes first.
+    // There is no timeout. The task does not refer to this object.
+    template <typename Request>
+    Task<Result<Response<typename Request::Reply>>> call(const Request& request, Buffer attachment = {}) {
+        return decode_response<typename Request::Reply>(
+            start_call(Request::kType, encode_body(request), std::move(attachment)));
+    }
+
+    // Decodes the body of `message`, or closes the channel if it is malformed.
+    template <typename Body>
+    std::optional<Body> parse_body(const Message& message) {
+        Result<Body> body = decode<Body>(message.body);
+        if (body.ok()) return *std::move(body);
+        close(body.status());
+        return std::nullopt;
+    }
+
+    // Discards queued output and further input at once. on_close is deferred.
+    virtual void close(const Status& reason) = 0;
+    virtual bool is_open() const = 0;
+    virtual size_t get_queued_bytes() const = 0;
+
+protected:
+    virtual void send_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) = 0;
+    virtual Future<Result<Response<Bytes>>> start_call(MessageType type, ByteSpan body, Buffer attachment) = 0;
+
+private:
+    ByteSpan encode_body(const auto& body) {
+        encoded_body_.clear();
+        Encoder encoder(encoded_body_);
+        encoder(body);
+        return encoded_body_;
+    }
+
+    template <typename Reply>
+    static Task<Result<Response<Reply>>> decode_response(Future<Result<Response<Bytes>>> future) {
+        Result<Response<Bytes>> response = co_await future;
+        CO_RETURN_IF_ERROR(response.status());
+        Result<Reply> body = decode<Reply>(response->body);
+        CO_RETURN_IF_ERROR(body.status());
+        co_return Response<Reply>{*std::move(body), std::move(response->attachment)};
+    }
+
+    Bytes encoded_body_;
+};
+
+struct ChannelOptions {
+    Address address;
+    std::string server_name;  // The handshake fails unless both sides give the same name.
+    std::string secret;
+    TrafficClass traffic_class = TrafficClass::kLowLatency;
+};
+
+// Keeps one channel to a server open, and reconnects within 100 ms of the server becoming reachable.
+class ChannelClient {
+public:
+    virtual ~ChannelClient() = default;
+    // Null while there is no open channel.
+    virtual Channel* get_channel() const = 0;
+    // Why the last attempt or channel failed.
+    virtual const Status& get_last_error() const = 0;
+};
+
+// Owns the channels that it accepts.
+class ChannelServer {
+public:
+    virtual ~ChannelServer() = default;
+};
+
+// `handler` must outlive the result, and must not destroy it from inside a handler call.
+std::unique_ptr<ChannelClient> make_channel_client(const Runtime& runtime, ChannelOptions options,
+                                                   ChannelHandler& handler);
+Result<std::unique_ptr<ChannelServer>> make_channel_server(const Runtime& runtime, ChannelOptions options,
+                                                           ChannelHandler& handler);
+
+}  // namespace vdarray

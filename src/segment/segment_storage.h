@@ -1,0 +1,56 @@
+// Immutable segments, each striped over one group of drives and the object store.
+#pragma once
+
+#include <array>
+
+#include "common/config.h"
+#include "io/runtime.h"
+
+namespace vdarray {
+
+struct ShardAddress {
+    ArrayId array_id = 0;
+    ShardId shard = 0;
+};
+
+// The data strips of a segment, filled in place by the store. Create it with allocate_segment.
+struct SegmentData {
+    // Each buffer extends past the requested capacity, to hold the strip's trailer without a copy.
+    std::array<Buffer, kDataStripCount> strips;
+    // Bytes used in each strip. The remainder may be uninitialized.
+    std::array<uint32_t, kDataStripCount> sizes{};
+};
+
+SegmentData allocate_segment(size_t strip_capacity);
+
+struct StripRead {
+    SegmentId segment;
+    uint8_t strip_index = 0;  // Below kDataStripCount.
+    std::vector<ByteRange> ranges;
+    // Checks the checksums in the concatenated ranges. Called on the caller's thread, once per candidate result.
+    absl::AnyInvocable<bool(ByteSpan) const> is_valid;
+};
+
+// One thread's access to the segments of all shards.
+class SegmentStorage {
+public:
+    virtual ~SegmentStorage() = default;
+
+    // Returns once all kGroupSize strips are in the object store. Retries until then.
+    virtual Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) = 0;
+    // Returns bytes that passed `read.is_valid`: from the strip's drive, else rebuilt from other drives, else from the
+    // object store. Retries transient failures. Gives kNotFound if the segment has been deleted, and kDataLoss if no
+    // source yields valid bytes.
+    virtual Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) = 0;
+    // Removes the segments from the drives and the object store. Retries until done.
+    virtual Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> segments) = 0;
+    // Returns every segment with at least one strip in the object store, or an error if any page failed.
+    virtual Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard) = 0;
+};
+
+// kLowLatency suits a worker, which only reads, through the drives' log ports. kBulk suits a background thread.
+// `config` must outlive the result.
+std::unique_ptr<SegmentStorage> make_segment_storage(const Runtime& runtime, const Config& config,
+                                                     TrafficClass traffic_class);
+
+}  // namespace vdarray

@@ -1,0 +1,105 @@
+// The data of one shard under one epoch: write buffer, segments, block map and garbage collection.
+#pragma once
+
+#include <memory>
+
+#include "common/config.h"
+#include "format/record.h"
+#include "format/root.h"
+#include "segment/segment_storage.h"
+
+namespace vdarray {
+
+// The shard's log, as the store uses it. Every call retries until it succeeds. If the owner has been deposed, calls
+// never return and the store is destroyed.
+class StoreLog {
+public:
+    virtual ~StoreLog() = default;
+
+    // Returns the headers of the recovered records, in order and in portions, then an empty vector. One call at a time.
+    virtual Task<std::vector<RecordHeader>> read_next_headers() = 0;
+    // Returns the recovered, unflushed records with the ascending `sequences`, in that order. Concurrent calls are
+    // allowed; each should ask for about 1 MiB at most. A call never returns once a checkpoint has passed its records.
+    virtual Task<std::vector<Record>> read_records(std::vector<Sequence> sequences) = 0;
+    // Returns once a root with `checkpoint` is committed. One call at a time, and only after the last header was read.
+    virtual Task<> commit_checkpoint(Checkpoint checkpoint) = 0;
+    // Returns once the last committed checkpoint, or a later one, has been copied to the bucket.
+    virtual Task<> wait_until_checkpoint_is_copied() = 0;
+    // Returns once the drives have confirmed the epoch in reply to a message sent after this call.
+    virtual Task<> confirm_epoch() = 0;
+
+    static constexpr size_t kMaxCheckpointStateSize = 8 * kKiB;
+};
+
+// A thread for packing, merging, collection and bulk transfers. Use it through run_task_on(*tasks, ...).
+struct BackgroundThread {
+    TaskScope* tasks = nullptr;
+    SegmentStorage* storage = nullptr;
+};
+
+// Sizes count data strips only, without parity.
+struct SpaceUsage {
+    uint64_t stored_bytes = 0;  // Segments that have not been deleted yet.
+    uint64_t live_bytes = 0;    // The store's estimate of what collection could not reclaim.
+    uint64_t unflushed_bytes = 0;
+
+    VDARRAY_FIELDS(stored_bytes, live_bytes, unflushed_bytes)
+};
+
+struct GroupSpace {
+    uint64_t capacity_bytes = 0;  // drive.data_capacity * kDataStripCount.
+    SpaceUsage usage;             // Sum over the group's shards on both controllers.
+};
+
+struct StoreStatus {
+    SpaceUsage usage;
+    uint64_t replay_remaining_bytes = 0;  // Recovered payloads that are neither in memory nor flushed.
+    Duration oldest_unflushed_age{};
+    bool is_full = false;
+};
+
+// The references outlive the store and its background tasks, except `log`, which outlives only the store.
+struct StoreOptions {
+    Runtime runtime;
+    const Config& config;
+    StoreLog& log;
+    SegmentStorage& storage;
+    std::span<const BackgroundThread> background_threads;
+    ShardAddress address;
+    Epoch epoch;
+    Checkpoint checkpoint;
+    Sequence last_recovered_sequence = 0;  // Records after checkpoint.flushed_sequence up to this one are in `log`.
+    uint64_t write_buffer_size = 0;
+    uint64_t map_cache_size = 0;
+};
+
+// Runs on the shard's worker. Accepts records from the moment it is created, while it opens its manifest and replays
+// the log in the background. Destruction cancels all its work.
+class Store {
+public:
+    virtual ~Store() = default;
+
+    // Makes a committed record visible. Sequences are consecutive from last_recovered_sequence + 1. Never fails or
+    // reads: a write that covers part of a block is merged when it is read or flushed.
+    virtual void apply(Record record) = 0;
+    // The result includes every record applied before the task started, and each record wholly or not at all.
+    // `length` is at most 1 MiB. The only error is kDataLoss.
+    virtual Task<Result<Buffer>> read(VolumeId volume, uint64_t offset, uint32_t length) = 0;
+    // Describes a non-empty prefix of the range, with bounded work.
+    virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(VolumeId volume, uint64_t offset,
+                                                                       uint64_t length) = 0;
+    // Flushes every record applied so far, without waiting for a full segment.
+    virtual void request_flush() = 0;
+
+    // Cheap. 0 while flush and collection keep up, rising to 1, at which the owner admits no write.
+    virtual double get_backpressure() const = 0;
+    // Cheap. While true, the owner refuses Operation::kWrite with ENOSPC, and admits the other operations.
+    virtual bool is_full() const = 0;
+    // Called about every heartbeat interval.
+    virtual void set_group_space(const GroupSpace& space) = 0;
+    virtual StoreStatus get_status() const = 0;
+};
+
+std::unique_ptr<Store> make_store(StoreOptions options);
+
+}  // namespace vdarray

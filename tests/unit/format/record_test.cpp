@@ -1,0 +1,53 @@
+#include "format/record.h"
+
+#include <gtest/gtest.h>
+
+#include "common/checksum.h"
+#include "support/test_data.h"
+
+namespace vdarray {
+namespace {
+
+Record make_record(size_t size) {
+    Buffer payload = make_random_buffer(size, size);
+    return {{.sequence = 1, .length = size, .payload_checksum = compute_crc32c(payload)}, payload};
+}
+
+std::array<Buffer, kGroupSize> make_fragments(const Record& record) {
+    std::array<Buffer, kGroupSize> fragments;
+    std::array<uint8_t*, kGroupSize> destinations{};
+    for (size_t index = 0; index < kGroupSize; ++index) {
+        fragments[index] = Buffer::allocate(get_fragment_size(record.header));
+        destinations[index] = fragments[index].data();
+    }
+    encode_fragments(record, destinations);
+    return fragments;
+}
+
+std::optional<FragmentView> parse_buffer(ByteSpan bytes) { return parse_fragment(bytes); }
+
+TEST(RecordTest, AnyTwoFragmentsRestoreThePayload) {
+    for (const size_t size : {0U, kSectorSize, kBlockSize, kMaxRecordPayload}) {
+        const Record record = make_record(size);
+        const auto fragments = make_fragments(record);
+        for (size_t first = 0; first < kGroupSize; ++first) {
+            for (size_t second = 0; second < kGroupSize; ++second) {
+                const auto decoded = decode_record(*parse_buffer(fragments[first]), *parse_buffer(fragments[second]));
+                ASSERT_EQ(decoded.has_value(), first != second);
+                if (decoded) EXPECT_TRUE(std::ranges::equal(decoded->payload, record.payload));
+            }
+        }
+    }
+}
+
+TEST(RecordTest, RejectsEveryFlippedByte) {
+    const Buffer fragment = make_fragments(make_record(kSectorSize))[3];
+    for (uint8_t& byte : fragment) {
+        byte ^= 0x10;
+        EXPECT_FALSE(parse_buffer(fragment).has_value());
+        byte ^= 0x10;
+    }
+}
+
+}  // namespace
+}  // namespace vdarray
