@@ -1,0 +1,55 @@
+#include "format/object_keys.h"
+
+#include <fmt/compile.h>
+
+#include <charconv>
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kNameLength = 67;
+
+std::string format_name(const StripKey& key, char separator) {
+    std::string name(kNameLength, '\0');
+    fmt::format_to(name.data(), FMT_COMPILE("{:016x}{}strips{}{:04x}{}{:04x}{}{:016x}-{:016x}"), key.array_id,
+                   separator, separator, key.drive, separator, key.shard, separator, key.segment.epoch.value,
+                   key.segment.number);
+    return name;
+}
+
+template <typename Integer>
+Integer parse_hexadecimal(std::string_view text, size_t offset) {
+    Integer value = 0;
+    std::from_chars(&text[offset], &text[offset] + 2 * sizeof(Integer), value, 16);
+    return value;
+}
+
+std::optional<StripKey> parse_name(std::string_view text, char separator) {
+    if (text.size() != kNameLength) return std::nullopt;
+    const StripKey key{parse_hexadecimal<ArrayId>(text, 0),
+                       parse_hexadecimal<uint16_t>(text, 24),
+                       parse_hexadecimal<ShardId>(text, 29),
+                       {Epoch{parse_hexadecimal<uint64_t>(text, 34)}, parse_hexadecimal<uint64_t>(text, 51)}};
+    if (format_name(key, separator) != text) return std::nullopt;
+    return key;
+}
+
+}  // namespace
+
+std::string get_array_prefix(ArrayId array_id) { return fmt::format("{:016x}/", array_id); }
+
+std::string get_drive_prefix(ArrayId array_id, uint16_t drive) {
+    return fmt::format("{}strips/{:04x}/", get_array_prefix(array_id), drive);
+}
+
+std::string get_shard_prefix(ArrayId array_id, uint16_t drive, ShardId shard) {
+    return fmt::format("{}{:04x}/", get_drive_prefix(array_id, drive), shard);
+}
+
+std::string format_object_key(const StripKey& key) { return format_name(key, '/'); }
+std::optional<StripKey> parse_object_key(std::string_view text) { return parse_name(text, '/'); }
+
+std::string format_file_name(const StripKey& key) { return format_name(key, '-'); }
+std::optional<StripKey> parse_file_name(std::string_view text) { return parse_name(text, '-'); }
+
+}  // namespace vdarray

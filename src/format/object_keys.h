@@ -1,0 +1,38 @@
+// The names of strips in the bucket and on local disks. See docs/formats/strips.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/types.h"
+
+namespace vdarray {
+
+// Identifies one strip. Object keys sort in the same order as these values.
+struct StripKey {
+    ArrayId array_id = 0;
+    uint16_t drive = 0;  // Index in Config::drives.
+    ShardId shard = 0;
+    SegmentId segment;
+
+    auto operator<=>(const StripKey&) const = default;
+    VDARRAY_FIELDS(array_id, drive, shard, segment)
+};
+
+// "ARRAY/": every object of the array is under this prefix.
+std::string get_array_prefix(ArrayId array_id);
+// "ARRAY/strips/DRIVE/"
+std::string get_drive_prefix(ArrayId array_id, uint16_t drive);
+// "ARRAY/strips/DRIVE/SHARD/"
+std::string get_shard_prefix(ArrayId array_id, uint16_t drive, ShardId shard);
+
+// "ARRAY/strips/DRIVE/SHARD/EPOCH-NUMBER"
+std::string format_object_key(const StripKey& key);
+std::optional<StripKey> parse_object_key(std::string_view text);
+
+// "ARRAY-strips-DRIVE-SHARD-EPOCH-NUMBER"
+std::string format_file_name(const StripKey& key);
+std::optional<StripKey> parse_file_name(std::string_view text);
+
+}  // namespace vdarray
