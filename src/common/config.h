@@ -70,11 +70,40 @@ struct Config {
         std::string endpoint;
         std::string bucket;
         std::string region = "us-east-1";
+        std::string credentials_file;        // In the format of ~/.aws/credentials. Empty: the AWS_* variables.
+        std::string ca_file;                 // Empty: the system's certificate authorities.
+        std::string server_side_encryption;  // Empty, "AES256" or "aws:kms".
+        std::string kms_key_id;              // Empty: the bucket's default key.
+        Duration request_timeout = 15s;
     } object_store;
 
     struct Io {
         Duration poll_duration = 0us;  // A foreground thread polls for this long after its last event, then sleeps.
+        bool yield_when_idle = false;  // For polling threads that share a CPU.
     } io;
+
+    // Device models and faults, for benchmarks and tests. Zero disables each.
+    struct Injection {
+        Duration log_latency = 0us;
+        Duration log_jitter = 0us;  // The mean of an exponential delay that is added to log_latency.
+        double log_stall_probability = 0;
+        Duration log_stall_duration = 0us;
+        uint32_t log_queue_depth = 0;
+        uint64_t log_bandwidth = 0;  // Bytes per second.
+        std::string slow_drive;      // The name of a drive whose log writes take slow_drive_latency longer.
+        Duration slow_drive_latency = 20ms;
+
+        // These apply to the object store stand-in.
+        Duration object_latency = 0us;
+        Duration object_jitter = 0us;
+        uint64_t object_bandwidth = 0;                // Bytes per second and connection.
+        double object_error_probability = 0;          // A request is answered with 503.
+        double object_timeout_probability = 0;        // A request is never answered.
+        double object_lost_reply_probability = 0;     // A PUT or DELETE is applied, then its connection is closed.
+        double object_truncation_probability = 0;     // A response body ends halfway.
+        double object_listing_error_probability = 0;  // A listing is answered with 500.
+        uint32_t object_page_size = 1000;             // The most keys in a page of a listing.
+    } injection;
 
     std::vector<ControllerNodeConfig> controllers;
     std::vector<DriveNodeConfig> drives;

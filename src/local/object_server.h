@@ -1,0 +1,21 @@
+// The object store stand-in: the subset of S3 that the array uses, over HTTP, for local arrays and tests.
+#pragma once
+
+#include "common/config.h"
+#include "common/status.h"
+
+namespace vdarray {
+
+struct ObjectServerOptions {
+    Address address;
+    std::string directory;
+    std::string bucket;
+    uint32_t thread_count = 1;
+    std::vector<int> cpus;  // Shared by the threads. Empty: not pinned.
+    Config::Injection injection;
+};
+
+// Serves until the process is killed. Returns only if start-up fails.
+Status run_object_store(const ObjectServerOptions& options);
+
+}  // namespace vdarray

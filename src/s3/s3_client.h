@@ -1,0 +1,20 @@
+// The S3 implementation of ObjectStore. Credentials come from object_store.credentials_file, or else from the AWS
+// environment variables. Without any, requests are unsigned.
+#pragma once
+
+#include "common/config.h"
+#include "common/metrics.h"
+#include "io/object_store.h"
+#include "io/reactor.h"
+
+namespace vdarray {
+
+// The client runs on `reactor`, which should be a background thread's. Others use make_object_store_proxy.
+Result<std::unique_ptr<ObjectStore>> make_s3_client(Reactor& reactor, const Config::ObjectStore& config,
+                                                    Metrics& metrics);
+
+// The start-up check. Returns an error that names the fix if the settings, the credentials or the bucket are wrong.
+// An unreachable server only logs a warning, as the array must start without it. Blocks for at most one second.
+Status check_bucket_access(const Config::ObjectStore& config);
+
+}  // namespace vdarray
