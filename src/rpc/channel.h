@@ -23,6 +23,9 @@ struct Message {
     }
 };
 
+// Returns the error that a kErrorReply message carries.
+Status decode_error_reply(const Message& message);
+
 template <typename Body>
 struct Response {
     Body body;
@@ -115,7 +118,8 @@ struct ChannelOptions {
     TrafficClass traffic_class = TrafficClass::kLowLatency;
 };
 
-// Keeps one channel to a server open, and reconnects within 100 ms of the server becoming reachable.
+// Keeps one channel to a server open. It reconnects within 50 ms of a server starting to listen, and within 300 ms of
+// the end of a silent partition. It does not detect that an open channel is silent: the user closes such a channel.
 class ChannelClient {
 public:
     virtual ~ChannelClient() = default;
@@ -125,9 +129,12 @@ public:
     virtual const Status& get_last_error() const = 0;
 };
 
-// Owns the channels that it accepts.
+// Owns the channels that it accepts. At kMaxChannelCount, a new connection displaces the oldest one that is not
+// authenticated, or else the oldest one.
 class ChannelServer {
 public:
+    static constexpr size_t kMaxChannelCount = 512;
+
     virtual ~ChannelServer() = default;
 };
 

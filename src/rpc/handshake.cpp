@@ -1,0 +1,64 @@
+#include "rpc/handshake.h"
+
+#include <absl/strings/escaping.h>
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+
+namespace vdarray {
+
+Handshake::Handshake(ChannelRole role, const ChannelOptions& options, Random& random)
+    : role_(role),
+      secret_(options.secret),
+      own_hello_{options.server_name, {random.generate_uint64(), random.generate_uint64()}} {}
+
+Status Handshake::handle_message(Channel& channel, const Message& message) {
+    if (!peer_hello_ && message.type == Hello::kType) return handle_hello(channel, message.body);
+    if (peer_hello_ && message.type == Authenticate::kType) return handle_authenticate(channel, message.body);
+    return make_error(StatusCode::kUnauthenticated, "unexpected message type {} before authentication",
+                      static_cast<uint16_t>(message.type));
+}
+
+Status Handshake::handle_hello(Channel& channel, ByteSpan body) {
+    Result<Hello> hello = decode<Hello>(body);
+    RETURN_IF_ERROR(hello.status());
+    if (hello->server_name != own_hello_.server_name) {
+        const bool is_client = role_ == ChannelRole::kClient;
+        return make_error(StatusCode::kFailedPrecondition,
+                          "the client expected node '{}' but reached node '{}'; check the hosts and ports in the "
+                          "configuration file",
+                          absl::CHexEscape((is_client ? own_hello_ : *hello).server_name),
+                          absl::CHexEscape((is_client ? *hello : own_hello_).server_name));
+    }
+    peer_hello_ = *std::move(hello);
+    if (role_ == ChannelRole::kClient) channel.send(make_proof(role_));
+    return {};
+}
+
+Status Handshake::handle_authenticate(Channel& channel, ByteSpan body) {
+    const Result<Authenticate> received = decode<Authenticate>(body);
+    RETURN_IF_ERROR(received.status());
+    const Authenticate expected =
+        make_proof(role_ == ChannelRole::kClient ? ChannelRole::kServer : ChannelRole::kClient);
+    if (CRYPTO_memcmp(received->proof.data(), expected.proof.data(), expected.proof.size()) != 0) {
+        return make_error(StatusCode::kUnauthenticated,
+                          "wrong array secret on a connection to node '{}'; give every node the same array.secret_file",
+                          own_hello_.server_name);
+    }
+    if (role_ == ChannelRole::kServer) channel.send(make_proof(role_));
+    is_complete_ = true;
+    return {};
+}
+
+Authenticate Handshake::make_proof(ChannelRole sender) const {
+    const bool is_client = role_ == ChannelRole::kClient;
+    Bytes transcript;
+    Encoder encoder(transcript);
+    encoder(sender, is_client ? own_hello_ : *peer_hello_, is_client ? *peer_hello_ : own_hello_);
+    Authenticate message;
+    const uint8_t* digest = HMAC(EVP_sha256(), secret_.data(), static_cast<int>(secret_.size()), transcript.data(),
+                                 transcript.size(), message.proof.data(), nullptr);
+    ASSERT_INVARIANT(digest != nullptr, "OpenSSL provides no HMAC-SHA256");
+    return message;
+}
+
+}  // namespace vdarray
