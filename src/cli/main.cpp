@@ -1,1 +1,30 @@
-int main() { return 0; }
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "cli/command.h"
+
+namespace {
+
+// A controller or load generator holds more connections than the usual soft limit of 1024 allows.
+void raise_open_file_limit() {
+    rlimit limit{};
+    getrlimit(RLIMIT_NOFILE, &limit);
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+    using namespace vdarray;
+    std::signal(SIGPIPE, SIG_IGN);
+    raise_open_file_limit();
+
+    CLI::App app("A block storage array of two controllers, groups of seven drives and an object store.", "vdarray");
+    app.set_version_flag("--version", "vdarray " VDARRAY_VERSION);
+    app.require_subcommand(1);
+    add_config_command(app);
+    CLI11_PARSE(app, argc, argv);
+    return 0;
+}

@@ -1,4 +1,5 @@
 // The settings of an array. Every node reads the same TOML file; member `log.device_size` is that key in the file.
+// common/config_table.cpp describes each key and its range.
 #pragma once
 
 #include <string>
@@ -41,9 +42,16 @@ struct Config {
         std::string name = "vdarray";  // Part of the NVMe subsystem NQN.
         uint32_t shard_count = 32;     // Read by `array create` only.
         std::string secret;            // Authenticates nodes to each other. Loaded from array.secret_file.
+        std::string secret_file;
         Duration heartbeat_interval = 100ms;
         Duration failure_timeout = 1s;
     } array;
+
+    struct Admin {
+        std::string token_file;
+        std::string tls_certificate_file;
+        std::string tls_key_file;
+    } admin;
 
     struct Controller {
         uint32_t worker_count = 8;

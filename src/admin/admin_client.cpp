@@ -1,0 +1,150 @@
+#include "admin/admin_client.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <curl/curl.h>
+#include <fmt/format.h>
+
+#include <list>
+
+namespace vdarray {
+namespace {
+
+constexpr std::chrono::milliseconds kStatusTimeout = 3s;
+constexpr std::chrono::milliseconds kCallTimeout = 30s;
+
+class HttpRequest {
+public:
+    HttpRequest(const AdminEndpoints& endpoints, std::string url, std::chrono::milliseconds timeout)
+        : url_(std::move(url)) {
+        curl_easy_setopt(handle_, CURLOPT_URL, url_.c_str());
+        curl_easy_setopt(handle_, CURLOPT_PROTOCOLS_STR, "http,https");
+        curl_easy_setopt(handle_, CURLOPT_NOPROXY, "*");
+        curl_easy_setopt(handle_, CURLOPT_NOSIGNAL, 1L);
+        curl_easy_setopt(handle_, CURLOPT_TIMEOUT_MS, static_cast<long>(timeout.count()));
+        curl_easy_setopt(handle_, CURLOPT_HTTPAUTH, CURLAUTH_BEARER);
+        curl_easy_setopt(handle_, CURLOPT_XOAUTH2_BEARER, endpoints.token.c_str());
+        curl_easy_setopt(handle_, CURLOPT_HTTPHEADER, headers_);
+        if (!endpoints.ca_file.empty()) curl_easy_setopt(handle_, CURLOPT_CAINFO, endpoints.ca_file.c_str());
+        curl_easy_setopt(handle_, CURLOPT_WRITEDATA, &response_);
+        curl_easy_setopt(handle_, CURLOPT_WRITEFUNCTION, append_response);
+    }
+    HttpRequest(const HttpRequest&) = delete;
+    ~HttpRequest() {
+        curl_easy_cleanup(handle_);
+        curl_slist_free_all(headers_);
+    }
+
+    CURL* get_handle() const { return handle_; }
+
+    Result<std::string> perform(const std::string& method, const std::string& body) {
+        if (method != "GET") curl_easy_setopt(handle_, CURLOPT_COPYPOSTFIELDS, body.c_str());
+        curl_easy_setopt(handle_, CURLOPT_CUSTOMREQUEST, method.c_str());
+        return get_result(curl_easy_perform(handle_));
+    }
+
+    Result<std::string> get_result(CURLcode code) const {
+        if (code != CURLE_OK) return make_error(StatusCode::kUnavailable, "{}: {}", url_, curl_easy_strerror(code));
+        long http_status = 0;
+        curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &http_status);
+        if (http_status == 200) return response_;
+        const StatusCode status_code = http_status == 503 ? StatusCode::kUnavailable : StatusCode::kFailedPrecondition;
+        const Json error = Json::parse(response_, nullptr, false);
+        if (error.contains("error") && error["error"].is_string()) {
+            return make_error(status_code, "{}", error["error"].get<std::string>());
+        }
+        return make_error(status_code, "{}: HTTP status {}", url_, http_status);
+    }
+
+private:
+    static size_t append_response(char* data, size_t /*item_size*/, size_t size, void* response) {
+        static_cast<std::string*>(response)->append(data, size);
+        return size;
+    }
+
+    std::string url_;
+    std::string response_;
+    CURL* handle_ = curl_easy_init();
+    curl_slist* headers_ = curl_slist_append(nullptr, "Content-Type: application/json");
+};
+
+Result<Json> parse_response(const Result<std::string>& response, const std::string& url) {
+    RETURN_IF_ERROR(response.status());
+    Json body = Json::parse(*response, nullptr, false);
+    if (body.is_structured()) return body;
+    return make_error(StatusCode::kFailedPrecondition, "{} did not return JSON; use a controller's admin port", url);
+}
+
+// Passes each request's index and result to `consume` as it completes, until that returns true.
+void perform_concurrently(std::list<HttpRequest>& requests, auto consume) {
+    CURLM* multi = curl_multi_init();
+    for (HttpRequest& request : requests) curl_multi_add_handle(multi, request.get_handle());
+    const absl::Cleanup cleanup = [&] {
+        for (HttpRequest& request : requests) curl_multi_remove_handle(multi, request.get_handle());
+        curl_multi_cleanup(multi);
+    };
+    for (int running_count = 1; running_count > 0;) {
+        curl_multi_perform(multi, &running_count);
+        int queued_count = 0;
+        while (const CURLMsg* message = curl_multi_info_read(multi, &queued_count)) {
+            const auto request = std::ranges::find(requests, message->easy_handle, &HttpRequest::get_handle);
+            if (consume(std::distance(requests.begin(), request), request->get_result(message->data.result))) return;
+        }
+        if (running_count > 0) curl_multi_poll(multi, nullptr, 0, kStatusTimeout.count(), nullptr);
+    }
+}
+
+}  // namespace
+
+Result<AdminClient::StatusReply> AdminClient::select_controller() const {
+    std::list<HttpRequest> requests;
+    for (const std::string& url : endpoints_.urls)
+        requests.emplace_back(endpoints_, url + "/v1/status", kStatusTimeout);
+    std::optional<StatusReply> selected;
+    Status refusal;
+    std::vector<std::string> failures;
+    perform_concurrently(requests, [&](size_t index, const Result<std::string>& response) {
+        Result<Json> status = parse_response(response, endpoints_.urls[index]);
+        if (status.ok()) {
+            selected = {endpoints_.urls[index], *std::move(status)};
+            return selected->status.contains("is_serving") && selected->status["is_serving"] == true;
+        }
+        if (!absl::IsUnavailable(status.status())) refusal = status.status();
+        failures.emplace_back(get_message(status.status()));
+        return false;
+    });
+    if (selected) return *std::move(selected);
+    RETURN_IF_ERROR(refusal);
+    return make_error(StatusCode::kUnavailable, "no controller responds ({}); check that the array is running",
+                      fmt::join(failures, "; "));
+}
+
+Result<Json> AdminClient::get_status() const {
+    Result<StatusReply> reply = select_controller();
+    RETURN_IF_ERROR(reply.status());
+    return std::move(reply->status);
+}
+
+Result<Json> AdminClient::call(const std::string& method, const std::string& path, const Json& body) const {
+    const Result<StatusReply> controller = select_controller();
+    RETURN_IF_ERROR(controller.status());
+    HttpRequest request(endpoints_, controller->url + path, kCallTimeout);
+    const std::string text = body.is_null() ? "{}" : body.dump(-1, ' ', false, Json::error_handler_t::replace);
+    return parse_response(request.perform(method, text), controller->url);
+}
+
+Result<std::string> AdminClient::fetch_text(const std::string& url) const {
+    return HttpRequest(endpoints_, url, kStatusTimeout).perform("GET", "");
+}
+
+AdminClient AdminClient::restrict_to(std::string url) const {
+    return AdminClient({{std::move(url)}, endpoints_.token, endpoints_.ca_file});
+}
+
+std::string encode_path_segment(std::string_view text) {
+    const std::string terminated_text(text);
+    const std::unique_ptr<char, decltype(&curl_free)> encoded(curl_easy_escape(nullptr, terminated_text.c_str(), 0),
+                                                              curl_free);
+    return encoded.get();
+}
+
+}  // namespace vdarray

@@ -1,0 +1,46 @@
+// A blocking client of the admin API, which docs/openapi.json describes.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "common/status.h"
+#include "common/types.h"
+
+namespace vdarray {
+
+using Json = nlohmann::ordered_json;
+
+struct AdminEndpoints {
+    std::vector<std::string> urls;  // Such as https://10.0.0.1:8440.
+    std::string token;
+    std::string ca_file;  // Empty: the system's certificate authorities.
+};
+
+// No call waits for an unresponsive controller while the other one serves.
+class AdminClient {
+public:
+    explicit AdminClient(AdminEndpoints endpoints) : endpoints_(std::move(endpoints)) {}
+
+    // GET /v1/status from a controller that serves I/O or, if none does, from any that responds.
+    Result<Json> get_status() const;
+    // Sends one request to the controller that get_status would choose, and returns the body or the API's error.
+    Result<Json> call(const std::string& method, const std::string& path, const Json& body = nullptr) const;
+    // Returns the body of a GET request to one node.
+    Result<std::string> fetch_text(const std::string& url) const;
+    // Returns a client that uses only the node at `url`.
+    AdminClient restrict_to(std::string url) const;
+
+private:
+    struct StatusReply {
+        std::string url;
+        Json status;
+    };
+    Result<StatusReply> select_controller() const;
+
+    AdminEndpoints endpoints_;
+};
+
+// Percent-encodes one segment of a path.
+std::string encode_path_segment(std::string_view text);
+
+}  // namespace vdarray

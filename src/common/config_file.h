@@ -1,0 +1,36 @@
+// The TOML form of a Config. Relative paths in it are relative to the directory of the file.
+#pragma once
+
+#include <filesystem>
+
+#include "common/config.h"
+#include "common/status.h"
+
+namespace vdarray {
+
+// The result has been validated. `source_name` starts each error message.
+Result<Config> parse_config(std::string_view text, const std::string& source_name);
+Result<Config> load_config_file(const std::filesystem::path& path);
+// Omits the keys that have their default values. Never contains a secret.
+std::string format_config(Config config);
+
+// Applies SECTION.KEY=VALUE, or NODE_NAME.KEY=VALUE for one node. Does not validate.
+Status apply_setting(Config& config, std::string_view assignment);
+// Checks the constraints between keys.
+Status validate_config(const Config& config);
+
+struct NodePort {
+    std::string description;  // Names the node and the key.
+    Address address;
+};
+
+std::vector<NodePort> list_ports(const Config& config, const ControllerNodeConfig& node);
+std::vector<NodePort> list_ports(const Config& config, const DriveNodeConfig& node);
+
+// Calls `visitor` with each controller, then each drive.
+void visit_nodes(auto& config, auto&& visitor) {
+    for (auto& node : config.controllers) visitor(node);
+    for (auto& node : config.drives) visitor(node);
+}
+
+}  // namespace vdarray

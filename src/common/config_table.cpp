@@ -1,0 +1,143 @@
+#include "common/config_table.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint64_t kTiB = 1024 * kGiB;
+
+ConfigKey bind_port(std::string name, uint16_t& port, std::string description) {
+    return bind_number(std::move(name), port, 1, UINT16_MAX, std::move(description));
+}
+
+ConfigKey bind_probability(std::string name, double& probability, std::string description) {
+    return bind_number(std::move(name), probability, 0, 1, std::move(description));
+}
+
+std::vector<ConfigKey> bind_node_keys(NodeConfig& node, const std::vector<ConfigKey>& role_keys) {
+    std::vector<ConfigKey> keys = {
+        bind_text("name", node.name, "Unique name of the node."),
+        bind_text("host", node.host, "Address on which the node listens and to which other nodes connect."),
+        bind_port("admin_port", node.admin_port, "HTTP port for metrics and, on a controller, the admin API."),
+        bind_cpu_list("foreground_cpus", node.foreground_cpus,
+                      "One CPU per controller worker, or one for a drive's log thread. Empty: not pinned."),
+        bind_cpu_list("background_cpus", node.background_cpus, "CPUs shared by all other threads. Empty: not pinned."),
+    };
+    keys.insert(keys.end(), role_keys.begin(), role_keys.end());
+    return keys;
+}
+
+}  // namespace
+
+std::vector<ConfigKey> bind_keys(Config& config) {
+    return {
+        bind_text("array.name", config.array.name, "Name of the array, and part of its NVMe subsystem NQN."),
+        bind_number("array.shard_count", config.array.shard_count, 1, kMaxShardCount,
+                    "Number of data shards. Read by `array create` only."),
+        bind_text("array.secret_file", config.array.secret_file,
+                  "File with the secret by which nodes authenticate each other. Required."),
+        bind_duration("array.heartbeat_interval", config.array.heartbeat_interval, 1ms, 10s,
+                      "Time between heartbeats."),
+        bind_duration("array.failure_timeout", config.array.failure_timeout, 10ms, 10min,
+                      "Silence after which a node counts as failed."),
+
+        bind_text("admin.token_file", config.admin.token_file, "File with the admin API's bearer token. Required."),
+        bind_text("admin.tls_certificate_file", config.admin.tls_certificate_file,
+                  "PEM certificate chain of the admin port. Empty: plain HTTP."),
+        bind_text("admin.tls_key_file", config.admin.tls_key_file, "PEM private key of that certificate."),
+
+        bind_number("controller.worker_count", config.controller.worker_count, 1, 64,
+                    "Foreground threads per controller."),
+        bind_number("controller.background_thread_count", config.controller.background_thread_count, 1, 64,
+                    "Threads per controller for flush and garbage collection."),
+        bind_size("controller.write_buffer_size", config.controller.write_buffer_size, kMiB, kTiB,
+                  "Memory for unflushed writes, per controller for its own half of the shards."),
+        bind_size("controller.map_cache_size", config.controller.map_cache_size, kMiB, kTiB,
+                  "Memory for block map pages, per controller."),
+
+        bind_size("log.device_size", config.log.device_size, 16 * kMiB, kTiB, "Size of each drive's log device."),
+        bind_duration("log.batch_interval", config.log.batch_interval, 0us, 10ms,
+                      "Minimum time between two sends from a worker to a drive."),
+
+        bind_size("drive.data_capacity", config.drive.data_capacity, 16 * kMiB, 1024 * kTiB,
+                  "Space for strips on each drive's local disk."),
+
+        bind_size("store.strip_size", config.store.strip_size, 64 * kKiB, 64 * kMiB,
+                  "Largest strip, and so the largest object."),
+        bind_duration("store.flush_age", config.store.flush_age, 10ms, 24h,
+                      "Age at which a write is flushed although its segment is not full."),
+
+        bind_text("object_store.endpoint", config.object_store.endpoint, "URL of the S3 service. Required."),
+        bind_text("object_store.bucket", config.object_store.bucket, "Name of an existing bucket. Required."),
+        bind_text("object_store.region", config.object_store.region, "Region for request signatures."),
+        bind_text("object_store.credentials_file", config.object_store.credentials_file,
+                  "File in the format of ~/.aws/credentials. Empty: the AWS_* environment variables."),
+        bind_text("object_store.ca_file", config.object_store.ca_file,
+                  "Certificate authority of the endpoint. Empty: the system's."),
+        bind_text("object_store.server_side_encryption", config.object_store.server_side_encryption,
+                  "Empty, AES256 or aws:kms."),
+        bind_text("object_store.kms_key_id", config.object_store.kms_key_id, "Empty: the bucket's default key."),
+        bind_duration("object_store.request_timeout", config.object_store.request_timeout, 10ms, 1h,
+                      "Time after which a request is abandoned and retried."),
+
+        bind_duration("io.poll_duration", config.io.poll_duration, 0us, 1h,
+                      "Time for which a foreground thread polls after its last event before it sleeps."),
+        bind_flag("io.yield_when_idle", config.io.yield_when_idle,
+                  "Whether a polling thread yields when it finds no work. For threads that share a CPU."),
+
+        bind_duration("injection.log_latency", config.injection.log_latency, 0us, 1min,
+                      "Minimum duration of a log write. Injection is for benchmarks and tests; 0 disables each key."),
+        bind_duration("injection.log_jitter", config.injection.log_jitter, 0us, 1min,
+                      "Mean of an exponential delay that is added to a log write."),
+        bind_probability("injection.log_stall_probability", config.injection.log_stall_probability,
+                         "Probability that a log write stalls."),
+        bind_duration("injection.log_stall_duration", config.injection.log_stall_duration, 0us, 1min,
+                      "Duration of that stall."),
+        bind_number("injection.log_queue_depth", config.injection.log_queue_depth, 0, 4096,
+                    "Most log writes in flight per device."),
+        bind_size("injection.log_bandwidth", config.injection.log_bandwidth, 0, kTiB,
+                  "Bytes per second per log device."),
+        bind_text("injection.slow_drive", config.injection.slow_drive, "Name of a drive with a slower log device."),
+        bind_duration("injection.slow_drive_latency", config.injection.slow_drive_latency, 0us, 1min,
+                      "Delay that is added to that drive's log writes."),
+        bind_duration("injection.object_latency", config.injection.object_latency, 0us, 1min,
+                      "Minimum duration of a request to the object store stand-in."),
+        bind_duration("injection.object_jitter", config.injection.object_jitter, 0us, 1min,
+                      "Mean of an exponential delay that is added to that request."),
+        bind_size("injection.object_bandwidth", config.injection.object_bandwidth, 0, kTiB,
+                  "Bytes per second per connection to the stand-in."),
+        bind_probability("injection.object_error_probability", config.injection.object_error_probability,
+                         "Probability that a request is answered with 503."),
+        bind_probability("injection.object_timeout_probability", config.injection.object_timeout_probability,
+                         "Probability that a request is never answered."),
+        bind_probability("injection.object_lost_reply_probability", config.injection.object_lost_reply_probability,
+                         "Probability that a PUT or DELETE is applied and its reply is lost."),
+        bind_probability("injection.object_truncation_probability", config.injection.object_truncation_probability,
+                         "Probability that a response body ends halfway."),
+        bind_probability("injection.object_listing_error_probability",
+                         config.injection.object_listing_error_probability,
+                         "Probability that a listing is answered with 500."),
+        bind_number("injection.object_page_size", config.injection.object_page_size, 1, 1000,
+                    "Most keys in a page of the stand-in's listings."),
+    };
+}
+
+std::vector<ConfigKey> bind_keys(ControllerNodeConfig& node) {
+    const std::vector<ConfigKey> keys = {
+        bind_port("nbd_port", node.nbd_port, "Port for NBD clients."),
+        bind_port("nvme_port", node.nvme_port, "Port for NVMe/TCP hosts."),
+        bind_port("peer_port", node.peer_port, "First of `worker_count + 1` ports for the other controller."),
+    };
+    return bind_node_keys(node, keys);
+}
+
+std::vector<ConfigKey> bind_keys(DriveNodeConfig& node) {
+    const std::vector<ConfigKey> keys = {
+        bind_port("log_port", node.log_port, "Port for log requests and small reads."),
+        bind_port("bulk_port", node.bulk_port, "Port for strip transfers."),
+        bind_text("log_path", node.log_path, "File or block device on durable storage. Required."),
+        bind_text("data_directory", node.data_directory, "Directory on the local disk. Required."),
+    };
+    return bind_node_keys(node, keys);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,104 @@
+#include <map>
+#include <regex>
+#include <set>
+
+#include "common/config_file.h"
+#include "common/units.h"
+
+namespace vdarray {
+namespace {
+
+template <typename... Arguments>
+Status require(bool condition, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (condition) return {};
+    return make_error(StatusCode::kInvalidArgument, format, std::forward<Arguments>(arguments)...);
+}
+
+Status require_value(const std::string& value, std::string_view key) {
+    return require(!value.empty(), "{} is missing; `vdarray config keys` describes it", key);
+}
+
+Status validate_name(const std::string& name, std::string_view key) {
+    static const std::regex pattern("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+    return require(
+        std::regex_match(name, pattern),
+        "{} {:?} is not valid; use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", key,
+        name);
+}
+
+Status validate_node(const Config& config, const ControllerNodeConfig& node) {
+    const uint32_t worker_count = config.controller.worker_count;
+    RETURN_IF_ERROR(require(node.peer_port + worker_count <= UINT16_MAX,
+                            "{}.peer_port {} must be followed by {} more ports; lower it", node.name, node.peer_port,
+                            worker_count));
+    return require(node.foreground_cpus.empty() || node.foreground_cpus.size() == worker_count,
+                   "{}.foreground_cpus lists {} CPUs but controller.worker_count is {}; list one per worker, or none",
+                   node.name, node.foreground_cpus.size(), worker_count);
+}
+
+Status validate_node(const Config& /*config*/, const DriveNodeConfig& node) {
+    RETURN_IF_ERROR(require_value(node.log_path, node.name + ".log_path"));
+    RETURN_IF_ERROR(require_value(node.data_directory, node.name + ".data_directory"));
+    return require(node.foreground_cpus.size() <= 1, "{}.foreground_cpus lists {} CPUs; list one, or none", node.name,
+                   node.foreground_cpus.size());
+}
+
+Status validate_nodes(const Config& config) {
+    RETURN_IF_ERROR(require(config.controllers.size() == kControllerCount,
+                            "found {} [[controllers]] tables; an array has exactly {}", config.controllers.size(),
+                            kControllerCount));
+    RETURN_IF_ERROR(require(!config.drives.empty() && config.drives.size() % kGroupSize == 0,
+                            "found {} [[drives]] tables; list drives in whole groups of {}", config.drives.size(),
+                            kGroupSize));
+    Status status;
+    std::set<std::string> names;
+    std::map<Address, std::string> port_owners;
+    visit_nodes(config, [&](const auto& node) {
+        status.Update(validate_name(node.name, "node name"));
+        status.Update(require(names.insert(node.name).second, "two nodes are named {:?}; rename one", node.name));
+        status.Update(require_value(node.host, node.name + ".host"));
+        status.Update(validate_node(config, node));
+        for (const NodePort& port : list_ports(config, node)) {
+            const auto [owner, is_new] = port_owners.emplace(port.address, port.description);
+            status.Update(require(is_new, "{} and {} both use port {} on {}; change one", owner->second,
+                                  port.description, port.address.port, port.address.host));
+        }
+    });
+    return status;
+}
+
+}  // namespace
+
+std::vector<NodePort> list_ports(const Config& config, const ControllerNodeConfig& node) {
+    std::vector<NodePort> ports = {{node.name + ".admin_port", {node.host, node.admin_port}},
+                                   {node.name + ".nbd_port", {node.host, node.nbd_port}},
+                                   {node.name + ".nvme_port", {node.host, node.nvme_port}}};
+    for (uint32_t offset = 0; offset <= config.controller.worker_count; ++offset) {
+        ports.push_back({fmt::format("{}.peer_port + {}", node.name, offset),
+                         {node.host, static_cast<uint16_t>(node.peer_port + offset)}});
+    }
+    return ports;
+}
+
+std::vector<NodePort> list_ports(const Config& /*config*/, const DriveNodeConfig& node) {
+    return {{node.name + ".admin_port", {node.host, node.admin_port}},
+            {node.name + ".log_port", {node.host, node.log_port}},
+            {node.name + ".bulk_port", {node.host, node.bulk_port}}};
+}
+
+Status validate_config(const Config& config) {
+    RETURN_IF_ERROR(validate_name(config.array.name, "array.name"));
+    RETURN_IF_ERROR(require_value(config.array.secret_file, "array.secret_file"));
+    RETURN_IF_ERROR(require_value(config.admin.token_file, "admin.token_file"));
+    RETURN_IF_ERROR(require_value(config.object_store.endpoint, "object_store.endpoint"));
+    RETURN_IF_ERROR(require_value(config.object_store.bucket, "object_store.bucket"));
+    RETURN_IF_ERROR(require(config.admin.tls_certificate_file.empty() == config.admin.tls_key_file.empty(),
+                            "set both admin.tls_certificate_file and admin.tls_key_file, or neither"));
+    RETURN_IF_ERROR(require(config.array.failure_timeout >= 2 * config.array.heartbeat_interval,
+                            "array.failure_timeout {} must be at least twice array.heartbeat_interval {}",
+                            format_duration(config.array.failure_timeout),
+                            format_duration(config.array.heartbeat_interval)));
+    return validate_nodes(config);
+}
+
+}  // namespace vdarray

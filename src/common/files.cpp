@@ -1,0 +1,55 @@
+#include "common/files.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+
+namespace vdarray {
+
+Status make_errno_error(std::string_view context) { return absl::ErrnoToStatus(errno, std::string(context)); }
+
+Result<std::string> read_whole_file(const std::filesystem::path& path) {
+    const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) return make_errno_error("cannot open " + path.string());
+    const absl::Cleanup closer = [descriptor] { close(descriptor); };
+    std::string content;
+    std::array<char, 16384> chunk{};
+    while (const ssize_t size = read(descriptor, chunk.data(), chunk.size())) {
+        if (size < 0) return make_errno_error("cannot read " + path.string());
+        content.append(chunk.data(), size);
+    }
+    return content;
+}
+
+Status write_whole_file(const std::filesystem::path& path, std::string_view content) {
+    const std::string temporary_path = path.string() + ".tmp";
+    const int descriptor = open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+    if (descriptor < 0) return make_errno_error("cannot create " + path.string());
+    const absl::Cleanup closer = [descriptor] { close(descriptor); };
+    while (!content.empty()) {
+        const ssize_t size = write(descriptor, content.data(), content.size());
+        if (size < 0) return make_errno_error("cannot write " + path.string());
+        content.remove_prefix(size);
+    }
+    if (fsync(descriptor) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0) {
+        return make_errno_error("cannot write " + path.string());
+    }
+    return {};
+}
+
+Result<std::string> read_secret_file(const std::filesystem::path& path) {
+    constexpr size_t kMinSecretLength = 16;
+    Result<std::string> secret = read_whole_file(path);
+    RETURN_IF_ERROR(secret.status());
+    absl::StripAsciiWhitespace(&*secret);
+    if (secret->size() >= kMinSecretLength && std::ranges::all_of(*secret, absl::ascii_isgraph)) return secret;
+    return make_error(StatusCode::kInvalidArgument,
+                      "{} must hold one word of at least {} printable ASCII characters; generate one with "
+                      "`openssl rand -hex 32`",
+                      path.string(), kMinSecretLength);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,20 @@
+// Blocking access to small files, for start-up and command-line code.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "common/status.h"
+
+namespace vdarray {
+
+// Returns an error that ends with the description of the current errno.
+Status make_errno_error(std::string_view context);
+
+Result<std::string> read_whole_file(const std::filesystem::path& path);
+// Replaces the file atomically and durably. Only the owner can read it.
+Status write_whole_file(const std::filesystem::path& path, std::string_view content);
+// Returns the content without surrounding white space. Refuses a secret that is too short.
+Result<std::string> read_secret_file(const std::filesystem::path& path);
+
+}  // namespace vdarray

@@ -1,0 +1,48 @@
+// DIR/cluster.json: the processes of a local array.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "common/status.h"
+#include "common/types.h"
+
+namespace vdarray {
+
+enum class NodeRole { kController, kDrive, kObjectStore };
+
+// Identifies a process even after its pid has been reused.
+struct ProcessId {
+    int pid = 0;             // 0: never started.
+    std::string start_time;  // The kernel's boot id and the process's start time in clock ticks.
+};
+
+struct ClusterNode {
+    std::string name;
+    NodeRole role = NodeRole::kController;
+    ProcessId process;
+    uint16_t admin_port = 0;     // Controllers and drives.
+    uint16_t nbd_port = 0;       // Controllers.
+    uint16_t nvme_port = 0;      // Controllers.
+    uint16_t s3_port = 0;        // The object store.
+    size_t group = 0;            // Drives.
+    std::string log_path;        // Drives.
+    std::string data_directory;  // Drives and the object store.
+};
+
+struct ClusterFile {
+    std::string profile;
+    bool is_array_created = false;  // False until the first `cluster up` has formatted the drives.
+    std::vector<int> client_cpus;   // Left free for a load generator. Empty if nodes are not pinned.
+    std::vector<ClusterNode> nodes;
+};
+
+// The other files of a local array.
+constexpr std::string_view kClusterFileName = "cluster.json";
+constexpr std::string_view kClusterConfigName = "vdarray.toml";
+constexpr std::string_view kClusterLogDirectoryName = "logs";
+
+Result<ClusterFile> read_cluster_file(const std::filesystem::path& directory);
+Status write_cluster_file(const std::filesystem::path& directory, const ClusterFile& cluster);
+
+}  // namespace vdarray
