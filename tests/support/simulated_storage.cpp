@@ -1,0 +1,269 @@
+#include "support/simulated_storage.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace vdarray {
+namespace {
+
+Buffer copy_with_flipped_bit(const Buffer& original, size_t byte_offset, SimulationRandom& random) {
+    Buffer copy = Buffer::copy_from(original.get_span());
+    copy.data()[byte_offset] ^= 1U << random.generate_below(8);
+    return copy;
+}
+
+Result<Buffer> read_ranges(const std::map<std::string, Buffer>& entries, const std::string& name,
+                           std::span<const ByteRange> ranges) {
+    const auto entry = entries.find(name);
+    if (entry == entries.end()) return make_error(StatusCode::kNotFound, "{} does not exist", name);
+    size_t total_size = 0;
+    for (const ByteRange& range : ranges) {
+        if (uint64_t{range.offset} + range.length > entry->second.size()) {
+            return make_error(StatusCode::kOutOfRange, "offset={} length={} exceeds size={} of {}", range.offset,
+                              range.length, entry->second.size(), name);
+        }
+        total_size += range.length;
+    }
+    const Buffer result = Buffer::allocate(total_size);
+    uint8_t* output = result.data();
+    for (const ByteRange& range : ranges)
+        output = std::copy_n(entry->second.data() + range.offset, range.length, output);
+    return result;
+}
+
+}  // namespace
+
+class SimulatedDevice::Handle final : public Disk {
+public:
+    Handle(SimulatedDevice& device, SimulatedExecutor& executor) : device_(device), executor_(executor) {}
+
+    uint64_t get_size() const override { return device_.size_; }
+    Future<Status> write_and_sync(uint64_t offset, Buffer data) override {
+        check_range(offset, data.size());
+        const uint64_t write_id = device_.write_count_++;
+        device_.pending_writes_.emplace(write_id, PendingWrite{&executor_, offset, Buffer::copy_from(data.get_span())});
+        return run_operation([&device = device_, write_id] { return device.complete_write(write_id); });
+    }
+    Future<Result<Buffer>> read(uint64_t offset, size_t length) override {
+        check_range(offset, length);
+        return run_operation([&device = device_, offset, length]() -> Result<Buffer> {
+            RETURN_IF_ERROR(device.read_error);
+            return device.read_bytes(offset, length);
+        });
+    }
+
+private:
+    void check_range(uint64_t offset, size_t length) const {
+        executor_.check_thread();
+        ASSERT_INVARIANT(offset % kBlockSize == 0 && length % kBlockSize == 0 && offset + length <= device_.size_,
+                         "offset={} length={} device_size={}", offset, length, device_.size_);
+    }
+    template <typename Operation>
+    Future<std::invoke_result_t<Operation>> run_operation(Operation operation) {
+        return executor_.run_operation(device_.latency.generate_latency(device_.scheduler_.get_random()), operation);
+    }
+
+    SimulatedDevice& device_;
+    SimulatedExecutor& executor_;
+};
+
+std::unique_ptr<Disk> SimulatedDevice::open(SimulatedExecutor& executor) {
+    return std::make_unique<Handle>(*this, executor);
+}
+
+Status SimulatedDevice::complete_write(uint64_t write_id) {
+    const auto entry = pending_writes_.extract(write_id);
+    if (entry.empty()) return make_error(StatusCode::kAborted, "the writer crashed");
+    if (write_error.ok()) {
+        store_write(entry.mapped());
+    } else {
+        tear_write(entry.mapped());
+    }
+    return write_error;
+}
+
+void SimulatedDevice::store_write(const PendingWrite& write) {
+    for (size_t offset = 0; offset < write.data.size(); offset += kBlockSize) {
+        contents[(write.offset + offset) / kBlockSize] = write.data.get_slice(offset, kBlockSize);
+    }
+}
+
+void SimulatedDevice::tear_write(const PendingWrite& write) {
+    SimulationRandom& random = scheduler_.get_random();
+    const double keep_probability = random.choose_from({0.0, 0.5, 0.9, 1.0});
+    const Buffer merged = read_bytes(write.offset, write.data.size());
+    for (size_t offset = 0; offset < merged.size(); offset += kSectorSize) {
+        if (random.generate_bool(keep_probability)) {
+            std::memcpy(merged.data() + offset, write.data.data() + offset, kSectorSize);
+        }
+    }
+    store_write({write.executor, write.offset, merged});
+}
+
+void SimulatedDevice::tear_abandoned_writes() {
+    std::erase_if(pending_writes_, [&](const auto& entry) {
+        if (!entry.second.executor->is_stopped()) return false;
+        tear_write(entry.second);
+        return true;
+    });
+}
+
+Buffer SimulatedDevice::read_bytes(uint64_t offset, size_t length) const {
+    Buffer result = Buffer::allocate_zeroed(length);
+    const auto end = contents.lower_bound((offset + length) / kBlockSize);
+    for (auto block = contents.lower_bound(offset / kBlockSize); block != end; ++block) {
+        std::memcpy(result.data() + (block->first * kBlockSize - offset), block->second.data(), kBlockSize);
+    }
+    return result;
+}
+
+void SimulatedDevice::flip_bit(uint64_t byte_offset) {
+    const uint64_t block_index = byte_offset / kBlockSize;
+    const Buffer block = read_bytes(block_index * kBlockSize, kBlockSize);
+    contents[block_index] = copy_with_flipped_bit(block, byte_offset % kBlockSize, scheduler_.get_random());
+}
+
+void SimulatedDevice::flip_random_bit() {
+    if (contents.empty()) return;
+    SimulationRandom& random = scheduler_.get_random();
+    const auto block = std::next(contents.begin(), static_cast<ptrdiff_t>(random.generate_below(contents.size())));
+    // Headers are at the start of blocks, and padding is at the end.
+    flip_bit(block->first * kBlockSize + random.generate_below(random.choose_from<uint32_t>({128, kBlockSize})));
+}
+
+class SimulatedDirectory::Handle final : public FileStore {
+public:
+    Handle(SimulatedDirectory& directory, SimulatedExecutor& executor) : directory_(directory), executor_(executor) {}
+
+    Future<Status> write_file(std::string name, Buffer data) override {
+        return run_operation<Status>([name, data](SimulatedDirectory& directory) {
+            uint64_t used_size = data.size();
+            for (const auto& [other_name, file] : directory.files) used_size += other_name == name ? 0 : file.size();
+            if (used_size > directory.capacity) return make_error(StatusCode::kResourceExhausted, "the disk is full");
+            directory.files[name] = data;
+            return Status();
+        });
+    }
+    Future<Result<Buffer>> read_file(std::string name, std::vector<ByteRange> ranges) override {
+        return run_operation<Result<Buffer>>(
+            [name, ranges](SimulatedDirectory& directory) { return read_ranges(directory.files, name, ranges); });
+    }
+    Future<Status> remove_file(std::string name) override {
+        return run_operation<Status>([name](SimulatedDirectory& directory) {
+            directory.files.erase(name);
+            return Status();
+        });
+    }
+    Future<Result<std::vector<FileEntry>>> list_files() override {
+        return run_operation<Result<std::vector<FileEntry>>>([](SimulatedDirectory& directory) {
+            std::vector<FileEntry> entries;
+            for (const auto& [name, file] : directory.files) entries.push_back({name, file.size()});
+            std::ranges::reverse(entries);  // The interface promises no order.
+            return entries;
+        });
+    }
+
+private:
+    template <typename Value, typename Operation>
+    Future<Value> run_operation(Operation operation) {
+        executor_.check_thread();
+        const Duration latency = directory_.latency.generate_latency(directory_.scheduler_.get_random());
+        return executor_.run_operation(
+            latency, [&directory = directory_, &executor = executor_, operation = std::move(operation)]() -> Value {
+                if (executor.is_stopped()) return make_error(StatusCode::kAborted, "the caller crashed");
+                RETURN_IF_ERROR(directory.error);
+                return operation(directory);
+            });
+    }
+
+    SimulatedDirectory& directory_;
+    SimulatedExecutor& executor_;
+};
+
+std::unique_ptr<FileStore> SimulatedDirectory::open(SimulatedExecutor& executor) {
+    return std::make_unique<Handle>(*this, executor);
+}
+
+void SimulatedDirectory::damage_files(double probability) {
+    SimulationRandom& random = scheduler_.get_random();
+    std::erase_if(files, [&](const auto&) { return random.generate_bool(probability / 3); });
+    for (auto& [name, file] : files) {
+        if (file.empty() || !random.generate_bool(probability * 2 / (3 - probability))) continue;
+        const size_t offset = random.generate_below(file.size());
+        file = random.generate_bool(0.5) ? file.get_slice(0, offset) : copy_with_flipped_bit(file, offset, random);
+    }
+}
+
+class SimulatedBucket::Handle final : public ObjectStore {
+public:
+    Handle(SimulatedBucket& bucket, SimulatedExecutor& executor) : bucket_(bucket), executor_(executor) {}
+
+    Future<Status> put_object(std::string key, Buffer data) override {
+        ASSERT_INVARIANT(key.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789/_-") == std::string::npos,
+                         "key={} has a character outside [a-z0-9/_-]", key);
+        return run_request<Status>([&bucket = bucket_, key, data] {
+            if (bucket.on_change) bucket.on_change(key, &data);
+            bucket.objects[key] = data;
+            return Status();
+        });
+    }
+    Future<Result<Buffer>> get_object(std::string key, std::optional<ByteRange> range) override {
+        return run_request<Result<Buffer>>([&objects = bucket_.objects, key, range]() -> Result<Buffer> {
+            if (!range && objects.contains(key)) return objects.at(key);
+            return read_ranges(objects, key, std::array{range.value_or(ByteRange{})});
+        });
+    }
+    Future<Status> delete_object(std::string key) override {
+        return run_request<Status>([&bucket = bucket_, key] {
+            if (bucket.on_change) bucket.on_change(key, nullptr);
+            bucket.objects.erase(key);
+            return Status();
+        });
+    }
+    Future<Result<ObjectListing>> list_objects(std::string prefix, std::string start_after) override {
+        return run_request<Result<ObjectListing>>([&bucket = bucket_, prefix, start_after] {
+            ObjectListing listing;
+            auto entry =
+                start_after < prefix ? bucket.objects.lower_bound(prefix) : bucket.objects.upper_bound(start_after);
+            for (; entry != bucket.objects.end() && entry->first.starts_with(prefix); ++entry) {
+                listing.is_truncated = listing.objects.size() == bucket.page_size;
+                if (listing.is_truncated) break;
+                listing.objects.push_back({entry->first, entry->second.size()});
+            }
+            return listing;
+        });
+    }
+
+private:
+    template <typename Value, typename Operation>
+    Future<Value> run_request(Operation operation) {
+        executor_.check_thread();
+        SimulationRandom& random = bucket_.scheduler_.get_random();
+        const Faults& faults = bucket_.faults;
+        const Duration latency = bucket_.latency.generate_latency(random);
+        const auto fail = [&](Duration delay, Status error) {
+            return executor_.run_operation(delay, [error]() -> Value { return error; });
+        };
+        const Status unavailable = make_error(StatusCode::kUnavailable, "injected object store failure");
+        if (faults.is_unreachable) return fail(bucket_.timeout, unavailable);
+        if (!faults.error.ok()) return fail(latency, faults.error);
+        if (random.generate_bool(faults.error_probability)) return fail(latency, unavailable);
+        const bool is_late = random.generate_bool(faults.late_effect_probability);
+        if (is_late || random.generate_bool(faults.lost_reply_probability)) {
+            const Duration delay =
+                is_late ? random.generate_duration(latency, latency + bucket_.max_effect_delay) : latency;
+            bucket_.scheduler_.schedule(delay, [operation = std::move(operation)] { std::ignore = operation(); });
+            return fail(is_late ? latency : bucket_.timeout, unavailable);
+        }
+        return executor_.run_operation(latency, [operation = std::move(operation)]() -> Value { return operation(); });
+    }
+
+    SimulatedBucket& bucket_;
+    SimulatedExecutor& executor_;
+};
+
+std::unique_ptr<ObjectStore> SimulatedBucket::open(SimulatedExecutor& executor) {
+    return std::make_unique<Handle>(*this, executor);
+}
+
+}  // namespace vdarray

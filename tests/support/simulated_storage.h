@@ -1,0 +1,99 @@
+// Storage that outlives processes, and its faults. Each open() returns the interface for one thread.
+#pragma once
+
+#include <map>
+
+#include "io/object_store.h"
+#include "support/simulated_executor.h"
+
+namespace vdarray {
+
+// A log device in sparse memory. Unwritten blocks read as zeros.
+class SimulatedDevice {
+public:
+    using Contents = std::map<uint64_t, Buffer>;  // By block index. The buffers are immutable, so a copy is a snapshot.
+
+    SimulatedDevice(Scheduler& scheduler, uint64_t size) : scheduler_(scheduler), size_(size) {}
+
+    std::unique_ptr<Disk> open(SimulatedExecutor& executor);
+    // Each incomplete write of a crashed thread is lost, kept, or torn by sector. SimulatedProcess::crash calls this.
+    void tear_abandoned_writes();
+    void flip_bit(uint64_t byte_offset);
+    // Flips a bit in a block that has been written, if there is one.
+    void flip_random_bit();
+    uint64_t get_write_count() const { return write_count_; }
+
+    Contents contents;  // Clear it for a blank device, or assign an earlier copy for an old one.
+    LatencyModel latency{.minimum = 20us, .maximum = 200us};
+    Status write_error;  // If not OK, writes are torn and return it.
+    Status read_error;
+
+private:
+    class Handle;
+    struct PendingWrite {
+        SimulatedExecutor* executor;
+        uint64_t offset;
+        Buffer data;
+    };
+
+    Status complete_write(uint64_t write_id);
+    void store_write(const PendingWrite& write);
+    void tear_write(const PendingWrite& write);
+    Buffer read_bytes(uint64_t offset, size_t length) const;
+
+    Scheduler& scheduler_;
+    uint64_t size_;
+    std::map<uint64_t, PendingWrite> pending_writes_;
+    uint64_t write_count_ = 0;
+};
+
+// A directory on a local disk.
+class SimulatedDirectory {
+public:
+    explicit SimulatedDirectory(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+    std::unique_ptr<FileStore> open(SimulatedExecutor& executor);
+    // Removes, truncates or flips a bit in each file with `probability`.
+    void damage_files(double probability);
+
+    std::map<std::string, Buffer> files;  // Clear it to wipe the disk.
+    LatencyModel latency{.minimum = 20us, .maximum = 200us};
+    uint64_t capacity = UINT64_MAX;
+    Status error;  // If not OK, every operation returns it.
+
+private:
+    class Handle;
+
+    Scheduler& scheduler_;
+};
+
+class SimulatedBucket {
+public:
+    struct Faults {
+        double error_probability = 0;        // The call fails without effect.
+        double lost_reply_probability = 0;   // The call takes effect, then fails after `timeout`.
+        double late_effect_probability = 0;  // The call fails, and takes effect up to `max_effect_delay` later.
+        bool is_unreachable = false;         // Every call fails after `timeout`.
+        Status error;                        // If not OK, every call returns it.
+    };
+
+    explicit SimulatedBucket(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+    std::unique_ptr<ObjectStore> open(SimulatedExecutor& executor);
+
+    std::map<std::string, Buffer> objects;
+    LatencyModel latency{.minimum = 1ms, .maximum = 10ms, .spike_maximum = 1s};
+    Duration timeout = 2s;
+    Duration max_effect_delay = 5s;
+    size_t page_size = 3;
+    Faults faults;
+    // Called before a change takes effect. `data` is null for a deletion.
+    Callback<const std::string& /*key*/, const Buffer* /*data*/> on_change;
+
+private:
+    class Handle;
+
+    Scheduler& scheduler_;
+};
+
+}  // namespace vdarray
