@@ -1,0 +1,28 @@
+// Incompressible data in which every sector identifies the write that produced it.
+#pragma once
+
+#include "common/buffer.h"
+
+namespace vdarray {
+
+using WriteTag = uint32_t;
+constexpr WriteTag kZeroTag = 0;              // A sector of zeros.
+constexpr WriteTag kInvalidTag = 0xffffffff;  // Corrupt, or written for another offset or seed.
+
+// The content of a sector is a pseudo-random function of the seed, its offset and a tag. Use one seed per volume.
+class SectorPattern {
+public:
+    explicit SectorPattern(uint64_t seed);
+
+    Buffer generate_data(uint64_t offset, uint32_t length, WriteTag tag) const;
+    // Checks all kSectorSize bytes at the start of `data`, which was read from `offset`.
+    WriteTag decode_tag(uint64_t offset, ByteSpan data) const;
+
+private:
+    uint64_t compute_mask(uint64_t offset) const;
+    void fill_sector(uint64_t offset, WriteTag tag, uint8_t* sector) const;
+
+    uint64_t key_;
+};
+
+}  // namespace vdarray
