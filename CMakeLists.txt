@@ -22,10 +22,11 @@ if(VDARRAY_SANITIZERS)
 endif()
 
 include(cmake/dependencies.cmake)
+include(cmake/assets.cmake)
 
 file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS src/*.cpp)
 list(FILTER library_sources EXCLUDE REGEX "/src/cli/main\\.cpp$")
-add_library(vdarray_library STATIC ${library_sources})
+add_library(vdarray_library STATIC ${library_sources} ${assets_source})
 target_include_directories(vdarray_library PUBLIC src)
 target_link_libraries(vdarray_library PUBLIC vdarray_dependencies)
 

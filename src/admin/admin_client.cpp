@@ -128,7 +128,7 @@ Result<Json> AdminClient::call(const std::string& method, const std::string& pat
     const Result<StatusReply> controller = select_controller();
     RETURN_IF_ERROR(controller.status());
     HttpRequest request(endpoints_, controller->url + path, kCallTimeout);
-    const std::string text = body.is_null() ? "{}" : body.dump(-1, ' ', false, Json::error_handler_t::replace);
+    const std::string text = body.is_null() ? "{}" : format_json(body);
     return parse_response(request.perform(method, text), controller->url);
 }
 

@@ -1,14 +1,11 @@
-// A blocking client of the admin API, which docs/openapi.json describes.
+// A blocking client of the admin API, which assets/openapi.json describes.
 #pragma once
 
-#include <nlohmann/json.hpp>
-
+#include "admin/json.h"
 #include "common/status.h"
 #include "common/types.h"
 
 namespace vdarray {
-
-using Json = nlohmann::ordered_json;
 
 struct AdminEndpoints {
     std::vector<std::string> urls;  // Such as https://10.0.0.1:8440.

@@ -1,8 +1,8 @@
 #include <map>
-#include <regex>
 #include <set>
 
 #include "common/config_file.h"
+#include "common/names.h"
 #include "common/units.h"
 
 namespace vdarray {
@@ -16,14 +16,6 @@ Status require(bool condition, fmt::format_string<Arguments...> format, Argument
 
 Status require_value(const std::string& value, std::string_view key) {
     return require(!value.empty(), "{} is missing; `vdarray config keys` describes it", key);
-}
-
-Status validate_name(const std::string& name, std::string_view key) {
-    static const std::regex pattern("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
-    return require(
-        std::regex_match(name, pattern),
-        "{} {:?} is not valid; use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", key,
-        name);
 }
 
 Status validate_node(const Config& config, const ControllerNodeConfig& node) {

@@ -1,0 +1,51 @@
+#include "admin/blocking_controller.h"
+
+#include <future>
+
+namespace vdarray {
+
+template <typename Function>
+AwaitedValue<std::invoke_result_t<Function>> BlockingController::run_and_wait(Function start_awaitable) {
+    using Value = AwaitedValue<std::invoke_result_t<Function>>;
+    const auto promise = std::make_shared<std::promise<Value>>();
+    std::future<Value> future = promise->get_future();
+    tasks_.get_executor().post([this, promise, &start_awaitable] {
+        tasks_.spawn(
+            forward_result(start_awaitable(), [promise](Value value) { promise->set_value(std::move(value)); }));
+    });
+    return future.get();
+}
+
+Task<BlockingController::View> BlockingController::fetch_view() {
+    constexpr Duration kCatalogTimeout = 200ms;
+    const std::optional<Result<CatalogSnapshot>> catalog =
+        co_await await_with_timeout(node_.read_catalog(), kCatalogTimeout);
+    if (catalog && catalog->ok()) last_catalog_ = **catalog;
+    ArrayStatus status = co_await node_.get_status();
+    co_return View{std::move(status), last_catalog_};
+}
+
+BlockingController::View BlockingController::get_view() {
+    return run_and_wait([this] { return fetch_view(); });
+}
+
+Result<CatalogSnapshot> BlockingController::read_catalog() {
+    return run_and_wait([this] { return node_.read_catalog(); });
+}
+
+Result<CatalogSnapshot> BlockingController::update_catalog(CatalogUpdate update) {
+    return run_and_wait([&] { return node_.update_catalog(std::move(update)); });
+}
+
+Status BlockingController::set_draining(bool is_draining) {
+    return run_and_wait([&] { return make_ready_future(node_.set_draining(is_draining)); });
+}
+
+void BlockingController::force_takeover() {
+    run_and_wait([this] {
+        node_.force_takeover();
+        return make_ready_future(Unit{});
+    });
+}
+
+}  // namespace vdarray

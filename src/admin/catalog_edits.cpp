@@ -1,0 +1,189 @@
+#include "admin/catalog_edits.h"
+
+#include <arpa/inet.h>
+
+#include <regex>
+#include <set>
+
+#include "common/names.h"
+#include "common/units.h"
+
+namespace vdarray {
+namespace {
+
+Result<uint64_t> round_volume_size(uint64_t size_bytes) {
+    if (size_bytes >= kBlockSize && size_bytes <= kMaxVolumeSize) return round_up(size_bytes, kSectorSize);
+    return make_error(StatusCode::kInvalidArgument,
+                      "volume size {} is out of range; use a size from {} to {}, with its unit, such as 300GB",
+                      format_size(size_bytes), format_size(kBlockSize), format_size(kMaxVolumeSize));
+}
+
+class ShardSelector {
+public:
+    explicit ShardSelector(const Catalog& catalog) : volume_counts_(catalog.shard_count) {
+        for (const auto& [id, volume] : catalog.volumes) {
+            if (!volume.is_deleting) record_volume(volume);
+        }
+    }
+
+    void assign_shard(Volume& volume) {
+        const auto group = group_shards_.find(volume.group);
+        volume.shard = group != group_shards_.end() ? group->second
+                                                    : std::ranges::min_element(volume_counts_) - volume_counts_.begin();
+        record_volume(volume);
+    }
+
+private:
+    void record_volume(const Volume& volume) {
+        ++volume_counts_.at(volume.shard);
+        if (!volume.group.empty()) group_shards_[volume.group] = volume.shard;
+    }
+
+    std::vector<size_t> volume_counts_;
+    std::map<std::string, ShardId> group_shards_;
+};
+
+// Returns the form in which the frontends report a client's address.
+Result<std::string> normalize_address(const std::string& address) {
+    for (const int family : {AF_INET, AF_INET6}) {
+        in6_addr binary{};
+        std::array<char, INET6_ADDRSTRLEN> text{};
+        if (inet_pton(family, address.c_str(), &binary) == 1)
+            return inet_ntop(family, &binary, text.data(), text.size());
+    }
+    return make_error(StatusCode::kInvalidArgument,
+                      "address {:?} is not valid; use one IPv4 or IPv6 address, such as 10.0.0.5", address);
+}
+
+Status validate_nqn(const std::string& nqn) {
+    constexpr size_t kMaxNqnLength = 223;
+    static const std::regex pattern(R"(nqn\.\d{4}-\d{2}\.[\w.:-]+)");
+    if (nqn.size() <= kMaxNqnLength && std::regex_match(nqn, pattern)) return {};
+    return make_error(StatusCode::kInvalidArgument, "NQN {:?} is not valid; copy it from /etc/nvme/hostnqn on the host",
+                      nqn);
+}
+
+// A shared NQN or address would give one host the grants of another.
+Status check_identity_is_unique(const Catalog& catalog, const Host& host) {
+    for (const auto& [name, other] : catalog.hosts) {
+        const auto address = std::ranges::find_first_of(host.addresses, other.addresses);
+        const bool is_address_shared = address != host.addresses.end();
+        if (is_address_shared || (!host.nqn.empty() && host.nqn == other.nqn)) {
+            return make_error(StatusCode::kAlreadyExists, "{} already identifies host {}; remove that host first",
+                              is_address_shared ? *address : host.nqn, name);
+        }
+    }
+    return {};
+}
+
+}  // namespace
+
+Result<const Volume*> get_volume(const Catalog& catalog, const std::string& name) {
+    if (const Volume* volume = catalog.find_volume(name)) return volume;
+    return make_error(StatusCode::kNotFound, "volume {:?} does not exist; `vdarray volume list` shows the names", name);
+}
+
+Result<const Host*> get_host(const Catalog& catalog, const std::string& name) {
+    if (const auto entry = catalog.hosts.find(name); entry != catalog.hosts.end()) return &entry->second;
+    return make_error(StatusCode::kNotFound, "host {:?} does not exist; register it with `vdarray host add`", name);
+}
+
+Status create_volumes(Catalog& catalog, const std::vector<std::string>& names, uint64_t size_bytes,
+                      const std::string& group) {
+    const Result<uint64_t> rounded_size = round_volume_size(size_bytes);
+    RETURN_IF_ERROR(rounded_size.status());
+    if (!group.empty()) RETURN_IF_ERROR(validate_name(group, "group name"));
+    if (catalog.volumes.size() + names.size() > kMaxVolumeCount) {
+        return make_error(StatusCode::kResourceExhausted,
+                          "{} more volumes would exceed the limit of {}, as {} exist; delete some first", names.size(),
+                          kMaxVolumeCount, catalog.volumes.size());
+    }
+    std::set<std::string> used_names;
+    for (const auto& [id, volume] : catalog.volumes) {
+        if (!volume.is_deleting) used_names.insert(volume.name);
+    }
+    ShardSelector selector(catalog);
+    for (const std::string& name : names) {
+        RETURN_IF_ERROR(validate_name(name, "volume name"));
+        if (!used_names.insert(name).second) {
+            return make_error(StatusCode::kAlreadyExists,
+                              "volume {:?} already exists or is listed twice; choose another name", name);
+        }
+        Volume volume{.id = catalog.next_volume_id++, .name = name, .group = group, .size_bytes = *rounded_size};
+        selector.assign_shard(volume);
+        catalog.volumes[volume.id] = volume;
+    }
+    return {};
+}
+
+Status change_volume(Catalog& catalog, const std::string& name, const VolumeChanges& changes) {
+    const Result<const Volume*> current = get_volume(catalog, name);
+    RETURN_IF_ERROR(current.status());
+    Volume& volume = catalog.volumes.at((*current)->id);
+    const Result<uint64_t> size_bytes = round_volume_size(changes.size_bytes.value_or(volume.size_bytes));
+    RETURN_IF_ERROR(size_bytes.status());
+    if (*size_bytes < volume.size_bytes) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "volume {} cannot shrink to {}; use a size of at least {}, or copy it to a new volume", name,
+                          format_size(*size_bytes), format_size(volume.size_bytes));
+    }
+    volume.size_bytes = *size_bytes;
+    volume.iops_limit = changes.iops_limit.value_or(volume.iops_limit);
+    volume.bandwidth_limit = changes.bandwidth_limit.value_or(volume.bandwidth_limit);
+    return {};
+}
+
+Status delete_volume(Catalog& catalog, VolumeId id) {
+    if (const auto entry = catalog.volumes.find(id); entry != catalog.volumes.end()) entry->second.is_deleting = true;
+    for (auto& [name, host] : catalog.hosts) std::erase(host.granted_volumes, id);
+    return {};
+}
+
+Status add_host(Catalog& catalog, const std::string& name, const std::string& nqn,
+                const std::vector<std::string>& addresses) {
+    RETURN_IF_ERROR(validate_name(name, "host name"));
+    if (catalog.hosts.contains(name)) {
+        return make_error(StatusCode::kAlreadyExists, "host {} already exists; choose another name", name);
+    }
+    if (catalog.hosts.size() >= kMaxHostCount) {
+        return make_error(StatusCode::kResourceExhausted, "the limit of {} hosts is reached; remove one first",
+                          kMaxHostCount);
+    }
+    if ((nqn.empty() && addresses.empty()) || addresses.size() > kMaxHostAddressCount) {
+        return make_error(StatusCode::kInvalidArgument,
+                          "host {} needs an NQN for NVMe/TCP, 1 to {} addresses for NBD, or both", name,
+                          kMaxHostAddressCount);
+    }
+    if (!nqn.empty()) RETURN_IF_ERROR(validate_nqn(nqn));
+    Host host{.nqn = nqn};
+    for (const std::string& address : addresses) {
+        const Result<std::string> normalized = normalize_address(address);
+        RETURN_IF_ERROR(normalized.status());
+        host.addresses.push_back(*normalized);
+    }
+    RETURN_IF_ERROR(check_identity_is_unique(catalog, host));
+    catalog.hosts[name] = std::move(host);
+    return {};
+}
+
+Status remove_host(Catalog& catalog, const std::string& name) {
+    RETURN_IF_ERROR(get_host(catalog, name).status());
+    catalog.hosts.erase(name);
+    return {};
+}
+
+Status set_grants(Catalog& catalog, const std::string& host_name, const std::vector<std::string>& volume_names,
+                  bool is_granted) {
+    RETURN_IF_ERROR(get_host(catalog, host_name).status());
+    std::vector<VolumeId>& grants = catalog.hosts.at(host_name).granted_volumes;
+    for (const std::string& name : std::set(volume_names.begin(), volume_names.end())) {
+        const Result<const Volume*> volume = get_volume(catalog, name);
+        RETURN_IF_ERROR(volume.status());
+        std::erase(grants, (*volume)->id);
+        if (is_granted) grants.push_back((*volume)->id);
+    }
+    std::ranges::sort(grants);
+    return {};
+}
+
+}  // namespace vdarray

@@ -1,0 +1,218 @@
+#include "admin/controller_api.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "admin/assets.h"
+#include "admin/catalog_edits.h"
+#include "admin/node_routes.h"
+#include "admin/status_report.h"
+#include "common/config_file.h"
+
+namespace vdarray {
+namespace {
+
+// The library would convert a negative or fractional number silently.
+Status read_unsigned_field(const Json& body, const char* field, std::optional<uint64_t>& value) {
+    if (!body.contains(field)) return {};
+    if (!body[field].is_number_unsigned()) {
+        return make_error(StatusCode::kInvalidArgument, "{} is {}; use a non-negative integer", field,
+                          format_json(body[field]));
+    }
+    value = body[field].get<uint64_t>();
+    return {};
+}
+
+class ControllerApi {
+public:
+    ControllerApi(const Config& config, ControllerIndex index, BlockingController& controller)
+        : config_(config), index_(index), controller_(controller) {}
+
+    Result<Json> get_status(const ApiRequest& /*request*/) {
+        const BlockingController::View view = controller_.get_view();
+        return describe_status(config_, index_, view.status, *view.catalog);
+    }
+
+    Result<Json> get_config(const ApiRequest& /*request*/) { return Json{{"toml", format_config(config_)}}; }
+
+    Result<Json> list_volumes(const ApiRequest& /*request*/) { return describe_volumes(controller_.read_catalog(), 0); }
+
+    Result<Json> create_volumes(const ApiRequest& request) {
+        const std::vector<std::string> names = request.body.at("names");
+        const std::string group = request.body.value("group", "");
+        std::optional<uint64_t> size_bytes;
+        RETURN_IF_ERROR(read_unsigned_field(request.body, "size_bytes", size_bytes));
+        if (names.empty() || !size_bytes) {
+            return make_error(StatusCode::kInvalidArgument, "give at least one name in names, and size_bytes");
+        }
+        const Result<CatalogSnapshot> catalog = update_catalog(
+            fmt::format("created {} volumes, the first {}", names.size(), names.front()),
+            [=](Catalog& catalog) { return vdarray::create_volumes(catalog, names, *size_bytes, group); });
+        RETURN_IF_ERROR(catalog.status());
+        return describe_volumes(catalog, (*catalog)->next_volume_id - names.size());
+    }
+
+    Result<Json> change_volume(const ApiRequest& request) {
+        VolumeChanges changes;
+        RETURN_IF_ERROR(read_unsigned_field(request.body, "size_bytes", changes.size_bytes));
+        RETURN_IF_ERROR(read_unsigned_field(request.body, "iops_limit", changes.iops_limit));
+        RETURN_IF_ERROR(read_unsigned_field(request.body, "bandwidth_limit", changes.bandwidth_limit));
+        if (!changes.size_bytes && !changes.iops_limit && !changes.bandwidth_limit) {
+            return make_error(StatusCode::kInvalidArgument, "give a new size, IOPS limit or bandwidth limit");
+        }
+        const Result<CatalogSnapshot> catalog =
+            update_catalog("changed volume " + request.name, [name = request.name, changes](Catalog& catalog) {
+                return vdarray::change_volume(catalog, name, changes);
+            });
+        RETURN_IF_ERROR(catalog.status());
+        const Result<const Volume*> volume = get_volume(**catalog, request.name);
+        RETURN_IF_ERROR(volume.status());
+        return describe_volume(config_, controller_.get_view().status, **volume);
+    }
+
+    Result<Json> delete_volume(const ApiRequest& request) {
+        const Result<CatalogSnapshot> catalog = controller_.read_catalog();
+        RETURN_IF_ERROR(catalog.status());
+        const Result<const Volume*> volume = get_volume(**catalog, request.name);
+        RETURN_IF_ERROR(volume.status());
+        if (!request.is_forced) RETURN_IF_ERROR(check_is_detached(**volume));
+        return make_empty_reply(
+            update_catalog("deleted volume " + request.name, [id = (*volume)->id](Catalog& catalog) {
+                return vdarray::delete_volume(catalog, id);
+            }).status());
+    }
+
+    Result<Json> list_hosts(const ApiRequest& /*request*/) {
+        const Result<CatalogSnapshot> catalog = controller_.read_catalog();
+        RETURN_IF_ERROR(catalog.status());
+        Json hosts = Json::array();
+        for (const auto& [name, host] : (*catalog)->hosts) hosts.push_back(describe_host(config_, **catalog, name));
+        return hosts;
+    }
+
+    Result<Json> get_host(const ApiRequest& request) {
+        return describe_one_host(controller_.read_catalog(), request.name);
+    }
+
+    Result<Json> add_host(const ApiRequest& request) {
+        const std::string name = request.body.at("name");
+        const std::string nqn = request.body.value("nqn", "");
+        const auto addresses = request.body.value("addresses", std::vector<std::string>());
+        const auto update = [=](Catalog& catalog) { return vdarray::add_host(catalog, name, nqn, addresses); };
+        return describe_one_host(update_catalog("added host " + name, update), name);
+    }
+
+    Result<Json> remove_host(const ApiRequest& request) {
+        const auto update = [name = request.name](Catalog& catalog) { return vdarray::remove_host(catalog, name); };
+        return make_empty_reply(update_catalog("removed host " + request.name, update).status());
+    }
+
+    template <bool IsGranted>
+    Result<Json> set_grants(const ApiRequest& request) {
+        const std::vector<std::string> volumes = request.body.at("volumes");
+        const auto update = [name = request.name, volumes](Catalog& catalog) {
+            return vdarray::set_grants(catalog, name, volumes, IsGranted);
+        };
+        return describe_one_host(update_catalog("changed the grants of host " + request.name, update), request.name);
+    }
+
+    template <bool IsDraining>
+    Result<Json> set_draining(const ApiRequest& /*request*/) {
+        return make_empty_reply(controller_.set_draining(IsDraining));
+    }
+
+    Result<Json> force_takeover(const ApiRequest& /*request*/) {
+        spdlog::warn("admin API: forcing the takeovers that wait for all 7 drives");
+        controller_.force_takeover();
+        return Json::object();
+    }
+
+private:
+    static Result<Json> make_empty_reply(const Status& status) {
+        RETURN_IF_ERROR(status);
+        return Json::object();
+    }
+
+    // `description` is logged only after the update has validated the names in it.
+    Result<CatalogSnapshot> update_catalog(const std::string& description, CatalogUpdate update) {
+        Result<CatalogSnapshot> catalog = controller_.update_catalog(std::move(update));
+        if (catalog.ok()) spdlog::info("admin API: {}", description);
+        if (!absl::IsUnavailable(catalog.status())) return catalog;
+        return make_error(
+            StatusCode::kUnavailable,
+            "{}; the change may have been applied, so check `vdarray status` and list before repeating it",
+            get_message(catalog.status()));
+    }
+
+    Result<Json> describe_volumes(const Result<CatalogSnapshot>& catalog, VolumeId first_id) {
+        RETURN_IF_ERROR(catalog.status());
+        const ArrayStatus status = controller_.get_view().status;
+        Json volumes = Json::array();
+        for (const auto& [id, volume] : (*catalog)->volumes) {
+            if (id >= first_id && !volume.is_deleting) volumes.push_back(describe_volume(config_, status, volume));
+        }
+        return volumes;
+    }
+
+    Result<Json> describe_one_host(const Result<CatalogSnapshot>& catalog, const std::string& name) {
+        RETURN_IF_ERROR(catalog.status());
+        RETURN_IF_ERROR(vdarray::get_host(**catalog, name).status());
+        return describe_host(config_, **catalog, name);
+    }
+
+    // Allows time for the connections of a client that has just exited to close.
+    Status check_is_detached(const Volume& volume) {
+        constexpr int kAttemptCount = 10;
+        for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+            if (!is_volume_attached(controller_.get_view().status, volume.id)) return {};
+            std::this_thread::sleep_for(100ms);
+        }
+        return make_error(StatusCode::kFailedPrecondition,
+                          "volume {} is attached; disconnect its clients first, or use --force", volume.name);
+    }
+
+    const Config& config_;
+    const ControllerIndex index_;
+    BlockingController& controller_;
+};
+
+struct Route {
+    HttpMethod method;
+    const char* path;
+    Result<Json> (ControllerApi::*handler)(const ApiRequest&);
+};
+
+constexpr Route kRoutes[] = {
+    {HttpMethod::kGet, "/v1/status", &ControllerApi::get_status},
+    {HttpMethod::kGet, "/v1/config", &ControllerApi::get_config},
+    {HttpMethod::kGet, "/v1/volumes", &ControllerApi::list_volumes},
+    {HttpMethod::kPost, "/v1/volumes", &ControllerApi::create_volumes},
+    {HttpMethod::kPatch, "/v1/volumes/{name}", &ControllerApi::change_volume},
+    {HttpMethod::kDelete, "/v1/volumes/{name}", &ControllerApi::delete_volume},
+    {HttpMethod::kGet, "/v1/hosts", &ControllerApi::list_hosts},
+    {HttpMethod::kPost, "/v1/hosts", &ControllerApi::add_host},
+    {HttpMethod::kGet, "/v1/hosts/{name}", &ControllerApi::get_host},
+    {HttpMethod::kDelete, "/v1/hosts/{name}", &ControllerApi::remove_host},
+    {HttpMethod::kPost, "/v1/hosts/{name}/grant", &ControllerApi::set_grants<true>},
+    {HttpMethod::kPost, "/v1/hosts/{name}/revoke", &ControllerApi::set_grants<false>},
+    {HttpMethod::kPost, "/v1/controller/drain", &ControllerApi::set_draining<true>},
+    {HttpMethod::kPost, "/v1/controller/resume", &ControllerApi::set_draining<false>},
+    {HttpMethod::kPost, "/v1/controller/force-takeover", &ControllerApi::force_takeover},
+};
+
+}  // namespace
+
+void add_controller_routes(HttpServer& server, const Config& config, ControllerIndex index,
+                           BlockingController& controller, Metrics& metrics) {
+    const auto api = std::make_shared<ControllerApi>(config, index, controller);
+    for (const Route& route : kRoutes) {
+        server.add_api_route(route.method, route.path, std::bind_front(route.handler, api));
+    }
+    for (const Asset& asset : get_assets()) {
+        server.add_public_document(asset.path, asset.content_type, [&asset] { return asset.content; });
+    }
+    add_node_routes(server, metrics, [api](Metrics& extra) { export_status_metrics(*api->get_status({}), extra); });
+}
+
+}  // namespace vdarray

@@ -1,0 +1,41 @@
+// Derives the health of the array, and the operator's next actions, from one controller's view.
+#pragma once
+
+#include "common/config.h"
+#include "controller/array_status.h"
+
+namespace vdarray {
+
+// In order of severity.
+enum class Health { kHealthy, kDegraded, kStalled };
+
+struct Problem {
+    Health health = Health::kHealthy;  // kHealthy: a warning that does not reduce the failure budget.
+    std::string description;
+    std::string action;
+};
+
+struct DriveHealth {
+    bool is_member = false;  // Of every shard in its group, so it counts toward their quorums.
+    bool can_stop = false;   // Its group would stay within the failure budget without it.
+};
+
+struct HealthReport {
+    Health health = Health::kHealthy;
+    std::vector<Problem> problems;  // The most severe first.
+    std::vector<DriveHealth> drives;
+    size_t tolerable_drive_failures = 0;  // In the group with the fewest members.
+    size_t tolerable_controller_failures = 0;
+    Duration object_store_lag{};  // The age of the oldest write that is not in the bucket.
+};
+
+HealthReport assess_health(const Config& config, const ArrayStatus& status);
+
+// True if the controller accepts client requests.
+bool is_serving(ControllerState state);
+std::string_view get_name(Health health);
+std::string_view get_name(ControllerState state);
+// The capacity for data, without parity.
+uint64_t get_group_capacity(const Config& config);
+
+}  // namespace vdarray

@@ -1,0 +1,181 @@
+#include "admin/http_server.h"
+
+#include <absl/strings/str_replace.h>
+#include <httplib.h>
+#include <openssl/crypto.h>
+
+#include <semaphore>
+
+#include "common/files.h"
+
+namespace vdarray {
+namespace {
+
+// Blocks the accepting thread while every worker is busy, so that the kernel's listen queue bounds waiting connections.
+class BoundedThreadPool final : public httplib::ThreadPool {
+public:
+    BoundedThreadPool() : ThreadPool(HttpServer::kConnectionCount) {}
+
+    void enqueue(std::function<void()> serve_connection) override {
+        idle_workers_.acquire();
+        ThreadPool::enqueue([this, serve_connection = std::move(serve_connection)] {
+            serve_connection();
+            idle_workers_.release();
+        });
+    }
+
+private:
+    std::counting_semaphore<> idle_workers_{HttpServer::kConnectionCount};
+};
+
+int get_http_status(StatusCode code) {
+    switch (code) {
+        case StatusCode::kInvalidArgument:
+            return 400;
+        case StatusCode::kUnauthenticated:
+            return 401;
+        case StatusCode::kNotFound:
+            return 404;
+        case StatusCode::kAlreadyExists:
+        case StatusCode::kFailedPrecondition:
+        case StatusCode::kResourceExhausted:
+            return 409;
+        case StatusCode::kUnavailable:
+        case StatusCode::kDeadlineExceeded:
+            return 503;
+        default:
+            return 500;
+    }
+}
+
+void set_json_content(httplib::Response& response, const Json& body) {
+    response.set_content(format_json(body) + "\n", "application/json");
+}
+
+void set_result(httplib::Response& response, const Result<Json>& result) {
+    response.status = result.ok() ? 200 : get_http_status(result.status().code());
+    set_json_content(response, result.ok() ? *result : Json{{"error", get_message(result.status())}});
+}
+
+Result<Json> call_handler(const auto& handler, const httplib::Request& request) {
+    // The library copies values recursively, so their depth must be bounded.
+    const auto limit_depth = [](int depth, Json::parse_event_t, Json&) { return depth < 4; };
+    try {
+        const ApiRequest api_request{.name = request.matches.str(1),
+                                     .body = Json::parse(request.body.empty() ? "{}" : request.body, limit_depth),
+                                     .is_forced = request.get_param_value("force") == "true"};
+        if (api_request.body.is_object()) return handler(api_request);
+        return make_error(StatusCode::kInvalidArgument, "the request body must be a JSON object");
+    } catch (const Json::exception& error) {
+        return make_error(StatusCode::kInvalidArgument, "malformed request body: {}; see /v1/openapi.json",
+                          error.what());
+    }
+}
+
+void describe_protocol_error(const httplib::Request& request, httplib::Response& response) {
+    if (!response.body.empty()) return;
+    const std::string message =
+        response.status == 413
+            ? fmt::format("the request body exceeds {} bytes, or is not application/json", HttpServer::kMaxBodySize)
+            : fmt::format("cannot serve {} {}; see /v1/openapi.json", request.method, request.path);
+    set_json_content(response, {{"error", message}});
+}
+
+bool is_equal_in_constant_time(const std::string& left, const std::string& right) {
+    return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
+}
+
+Result<std::unique_ptr<httplib::Server>> make_transport(const Config::Admin& config) {
+    if (config.tls_certificate_file.empty()) return std::make_unique<httplib::Server>();
+    auto server =
+        std::make_unique<httplib::SSLServer>(config.tls_certificate_file.c_str(), config.tls_key_file.c_str());
+    if (!server->is_valid()) {
+        return make_error(StatusCode::kInvalidArgument,
+                          "cannot load admin.tls_certificate_file {} with admin.tls_key_file {}; give readable PEM "
+                          "files of a certificate and its key",
+                          config.tls_certificate_file, config.tls_key_file);
+    }
+    SSL_CTX_set_min_proto_version(server->ssl_context(), TLS1_2_VERSION);
+    return server;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<HttpServer>> HttpServer::create(const Config::Admin& config, const Address& address) {
+    const Result<std::string> token = read_secret_file(config.token_file);
+    RETURN_IF_ERROR(token.status());
+    auto transport = make_transport(config);
+    RETURN_IF_ERROR(transport.status());
+    std::unique_ptr<HttpServer> server(new HttpServer(*std::move(transport), *token));
+    RETURN_IF_ERROR(server->bind_port(address));
+    return server;
+}
+
+HttpServer::HttpServer(std::unique_ptr<httplib::Server> server, std::string token) : server_(std::move(server)) {
+    server_->new_task_queue = [] { return new BoundedThreadPool; };
+    server_->set_keep_alive_max_count(1);
+    server_->set_keep_alive_timeout(kIoTimeout.count());
+    server_->set_read_timeout(kIoTimeout);
+    server_->set_write_timeout(kIoTimeout);
+    server_->set_payload_max_length(kMaxBodySize);
+    server_->set_tcp_nodelay(true);
+    server_->set_default_headers({{"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"},
+                                  {"X-Content-Type-Options", "nosniff"},
+                                  {"Cache-Control", "no-store"}});
+    server_->set_error_handler(httplib::Server::Handler(describe_protocol_error));
+    server_->set_pre_routing_handler([this, credentials = "Bearer " + token](const auto& request, auto& response) {
+        if ((request.method == "GET" && std::ranges::count(public_paths_, request.path) > 0) ||
+            is_equal_in_constant_time(request.get_header_value("Authorization"), credentials)) {
+            return httplib::Server::HandlerResponse::Unhandled;
+        }
+        response.set_header("WWW-Authenticate", "Bearer");
+        set_result(response, make_error(StatusCode::kUnauthenticated,
+                                        "the admin token is missing or wrong; send the content of admin.token_file as "
+                                        "a bearer token, or pass --token-file"));
+        return httplib::Server::HandlerResponse::Handled;
+    });
+}
+
+HttpServer::~HttpServer() = default;
+
+Status HttpServer::bind_port(const Address& address) {
+    // The library's default, SO_REUSEPORT, would let two nodes share the port, and its listen queue holds only 5.
+    const auto listener = std::make_shared<int>(-1);
+    server_->set_socket_options([listener](int descriptor) {
+        const int is_enabled = 1;
+        setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+        *listener = descriptor;
+    });
+    constexpr int kListenQueueLength = 128;
+    if (server_->bind_to_port(address.host, address.port) && listen(*listener, kListenQueueLength) == 0) return {};
+    return make_error(StatusCode::kUnavailable,
+                      "cannot listen on {}:{}: {}; free the port, or change the node's host or admin_port",
+                      address.host, address.port, std::strerror(errno));
+}
+
+void HttpServer::add_api_route(HttpMethod method, const std::string& path,
+                               std::function<Result<Json>(const ApiRequest&)> handler) {
+    const std::string pattern = absl::StrReplaceAll(path, {{"{name}", "([^/]{1,256})"}});
+    const httplib::Server::Handler serve = [handler = std::move(handler)](const auto& request, auto& response) {
+        set_result(response, call_handler(handler, request));
+    };
+    if (method == HttpMethod::kGet) server_->Get(pattern, serve);
+    if (method == HttpMethod::kPost) server_->Post(pattern, serve);
+    if (method == HttpMethod::kPatch) server_->Patch(pattern, serve);
+    if (method == HttpMethod::kDelete) server_->Delete(pattern, serve);
+}
+
+void HttpServer::add_public_document(const std::string& path, const std::string& content_type,
+                                     std::function<std::string()> make_content) {
+    public_paths_.push_back(path);
+    server_->Get(path, [content_type, make_content = std::move(make_content)](const auto&, auto& response) {
+        response.set_content(make_content(), content_type);
+    });
+}
+
+Status HttpServer::run() {
+    server_->listen_after_bind();
+    return make_errno_error("the admin port stopped accepting connections");
+}
+
+}  // namespace vdarray

@@ -1,0 +1,51 @@
+// The admin port of a node.
+#pragma once
+
+#include <functional>
+
+#include "admin/json.h"
+#include "common/config.h"
+#include "common/status.h"
+
+namespace httplib {
+class Server;
+}
+
+namespace vdarray {
+
+enum class HttpMethod { kGet, kPost, kPatch, kDelete };
+
+struct ApiRequest {
+    std::string name;  // The {name} segment of the path.
+    Json body;         // An object.
+    bool is_forced = false;
+};
+
+// Handlers run on the server's own threads. Every request other than a GET of a public document needs the token.
+class HttpServer {
+public:
+    static constexpr size_t kMaxBodySize = kMiB;
+    static constexpr size_t kConnectionCount = 8;  // Served at once. Others wait in the listen queue.
+    static constexpr auto kIoTimeout = 2s;
+
+    // Reads the token and the TLS files, and binds the port.
+    static Result<std::unique_ptr<HttpServer>> create(const Config::Admin& config, const Address& address);
+    ~HttpServer();
+
+    // A Json::exception from `handler` is reported as a malformed request.
+    void add_api_route(HttpMethod method, const std::string& path,
+                       std::function<Result<Json>(const ApiRequest&)> handler);
+    void add_public_document(const std::string& path, const std::string& content_type,
+                             std::function<std::string()> make_content);
+    // Serves until the process ends. Returns only if the listening socket fails.
+    Status run();
+
+private:
+    HttpServer(std::unique_ptr<httplib::Server> server, std::string token);
+    Status bind_port(const Address& address);
+
+    std::unique_ptr<httplib::Server> server_;
+    std::vector<std::string> public_paths_;
+};
+
+}  // namespace vdarray

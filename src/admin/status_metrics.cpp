@@ -1,0 +1,61 @@
+#include "admin/status_report.h"
+
+namespace vdarray {
+namespace {
+
+struct StatusGauge {
+    const char* name;
+    const char* json_pointer;
+    const char* help;
+};
+
+constexpr StatusGauge kArrayGauges[] = {
+    {"serving", "/is_serving", "1 if this controller serves I/O. Otherwise its other array gauges can be stale."},
+    {"tolerable_controller_failures", "/tolerable_failures/controllers", "Further controllers that can fail."},
+    {"tolerable_drive_failures", "/tolerable_failures/drives", "Further drives that can fail in the weakest group."},
+    {"capacity_bytes", "/capacity/total_bytes", "Capacity for data, without parity."},
+    {"used_bytes", "/capacity/used_bytes", "Live data after compression."},
+    {"stored_bytes", "/capacity/stored_bytes", "Live data and garbage that has not been collected."},
+    {"provisioned_bytes", "/capacity/provisioned_bytes", "Sum of the volume sizes."},
+    {"object_store_lag_seconds", "/object_store/lag_seconds", "Age of the oldest write that is not in the bucket."},
+};
+constexpr StatusGauge kControllerGauges[] = {
+    {"controller_shards", "/shard_count", "Shards that the controller owns."},
+    {"controller_unflushed_bytes", "/unflushed_bytes", "Acknowledged writes that are only in the log."},
+};
+constexpr StatusGauge kDriveGauges[] = {
+    {"drive_log_used_bytes", "/log_used_bytes", "Used space on the log device."},
+    {"drive_log_capacity_bytes", "/log_capacity_bytes", "Usable space on the log device."},
+    {"drive_refill_remaining_bytes", "/refill_remaining_bytes", "Strips that the local disk lacks."},
+};
+
+void export_gauges(std::span<const StatusGauge> gauges, const Json& source, const Metrics::Labels& labels,
+                   Metrics& metrics) {
+    for (const StatusGauge& gauge : gauges) {
+        const Json& value = source.at(Json::json_pointer(gauge.json_pointer));
+        metrics.get_gauge(std::string("array_") + gauge.name, gauge.help, labels)
+            .Set(value.is_boolean() ? value.get<bool>() : value.get<double>());
+    }
+}
+
+void export_nodes(std::span<const StatusGauge> gauges, const Json& nodes, Metrics& metrics) {
+    for (const Json& node : nodes) {
+        const Metrics::Labels labels = {{"node", node["name"]}};
+        metrics.get_gauge("array_node_up", "1 if the node's state is up.", labels).Set(node["state"] == "up");
+        export_gauges(gauges, node, labels, metrics);
+    }
+}
+
+}  // namespace
+
+void export_status_metrics(const Json& status, Metrics& metrics) {
+    for (const char* health : {"healthy", "degraded", "stalled"}) {
+        metrics.get_gauge("array_health", "1 for the current health.", {{"health", health}})
+            .Set(status["health"] == health);
+    }
+    export_gauges(kArrayGauges, status, {}, metrics);
+    export_nodes(kControllerGauges, status["controllers"], metrics);
+    export_nodes(kDriveGauges, status["drives"], metrics);
+}
+
+}  // namespace vdarray

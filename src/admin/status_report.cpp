@@ -1,0 +1,228 @@
+#include "admin/status_report.h"
+
+#include "admin/endpoints.h"
+#include "admin/health.h"
+#include "frontend/nvme/host_setup.h"
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kBusiestVolumeCount = 10;
+
+double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+uint64_t subtract_saturating(uint64_t value, uint64_t amount) { return value - std::min(value, amount); }
+
+Json get_owner_name(const Config& config, const ShardStatus& shard) {
+    return shard.owner ? Json(config.controllers.at(*shard.owner).name) : Json();
+}
+
+uint64_t sum_unflushed_bytes(const ArrayStatus& status, ControllerIndex owner) {
+    uint64_t total = 0;
+    for (const ShardStatus& shard : status.shards) total += shard.owner == owner ? shard.usage.unflushed_bytes : 0;
+    return total;
+}
+
+Json describe_controller(const Config& config, const ArrayStatus& status, ControllerIndex index) {
+    const ControllerNodeConfig& node = config.controllers[index];
+    uint64_t replay_remaining_bytes = 0;
+    for (const ShardStatus& shard : status.shards) {
+        if (shard.owner == index) replay_remaining_bytes += shard.replay_remaining_bytes;
+    }
+    return {{"name", node.name},
+            {"state", get_name(status.controllers[index].state)},
+            {"is_leader", status.controllers[index].is_leader},
+            {"shard_count", std::ranges::count(status.shards, index, &ShardStatus::owner)},
+            {"unflushed_bytes", sum_unflushed_bytes(status, index)},
+            {"replay_remaining_bytes", replay_remaining_bytes},
+            {"host", node.host},
+            {"nbd_port", node.nbd_port},
+            {"nvme_port", node.nvme_port},
+            {"admin_url", get_admin_url(config, node)}};
+}
+
+std::string_view get_activity(const DriveStatus& drive, const DriveHealth& health) {
+    if (!drive.is_responding) return "none";
+    if (drive.report.local_disk.refill_remaining_bytes > 0) return "refilling";
+    if (!health.is_member) return "joining";
+    return drive.report.local_disk.is_reconciled ? "none" : "reconciling";
+}
+
+Json describe_drive(const Config& config, size_t index, const DriveStatus& drive, const DriveHealth& health) {
+    const LocalDiskStatus& disk = drive.report.local_disk;
+    const bool has_estimate =
+        drive.is_responding && disk.refill_remaining_bytes > 0 && disk.refill_bytes_per_second > 0;
+    return {
+        {"name", config.drives[index].name},
+        {"state", drive.is_responding ? "up" : "down"},
+        {"activity", get_activity(drive, health)},
+        {"group", index / kGroupSize},
+        {"is_member", health.is_member},
+        {"can_stop", health.can_stop},
+        {"log_id", fmt::format("{:016x}", drive.report.member.log_id)},
+        {"log_used_bytes", drive.report.log_used_bytes},
+        {"log_capacity_bytes", drive.report.log_capacity_bytes},
+        {"disk_used_bytes", disk.used_bytes},
+        {"disk_capacity_bytes", disk.capacity_bytes},
+        {"refill_remaining_bytes", disk.refill_remaining_bytes},
+        {"refill_remaining_seconds",
+         has_estimate ? Json(divide_rounding_up(disk.refill_remaining_bytes, disk.refill_bytes_per_second)) : Json()},
+        {"repaired_strip_count", disk.repaired_strip_count},
+        {"admin_url", get_admin_url(config, config.drives[index])}};
+}
+
+Json describe_shard(const Config& config, const ShardStatus& shard) {
+    return {{"shard", shard.shard},
+            {"owner", get_owner_name(config, shard)},
+            {"epoch", shard.epoch.get_counter()},
+            {"live_member_count", std::popcount(shard.live_member_mask)},
+            {"unflushed_bytes", shard.usage.unflushed_bytes},
+            {"live_bytes", shard.usage.live_bytes},
+            {"stored_bytes", shard.usage.stored_bytes},
+            {"backpressure", shard.backpressure},
+            {"is_full", shard.is_full}};
+}
+
+Json describe_capacity(const Config& config, const ArrayStatus& status, const Catalog& catalog) {
+    SpaceUsage usage;
+    for (const ShardStatus& shard : status.shards) {
+        usage.live_bytes += shard.usage.live_bytes;
+        usage.stored_bytes += shard.usage.stored_bytes;
+    }
+    size_t volume_count = 0;
+    uint64_t provisioned_bytes = 0;
+    for (const auto& [id, volume] : catalog.volumes) {
+        if (volume.is_deleting) continue;
+        ++volume_count;
+        provisioned_bytes += volume.size_bytes;
+    }
+    return {{"total_bytes", get_group_capacity(config) * config.get_group_count()},
+            {"used_bytes", usage.live_bytes},
+            {"stored_bytes", usage.stored_bytes},
+            {"provisioned_bytes", provisioned_bytes},
+            {"volume_count", volume_count}};
+}
+
+// The latencies are the higher of the two controllers' values.
+TrafficStatus sum_traffic(const ArrayStatus& status) {
+    TrafficStatus total;
+    for (const ControllerStatus& controller : status.controllers) {
+        const TrafficStatus& traffic = controller.traffic;
+        total.read_count += traffic.read_count;
+        total.write_count += traffic.write_count;
+        total.read_bytes += traffic.read_bytes;
+        total.write_bytes += traffic.write_bytes;
+        total.read_p99 = std::max(total.read_p99, traffic.read_p99);
+        total.write_p99 = std::max(total.write_p99, traffic.write_p99);
+        for (const auto& [volume, count] : traffic.volume_request_counts) total.volume_request_counts[volume] += count;
+    }
+    return total;
+}
+
+Json describe_traffic(const TrafficStatus& traffic, const Catalog& catalog) {
+    std::multimap<uint64_t, VolumeId, std::greater<>> volumes_by_count;
+    for (const auto& [id, count] : traffic.volume_request_counts) volumes_by_count.emplace(count, id);
+    Json busiest_volumes = Json::array();
+    for (const auto& [count, id] : volumes_by_count) {
+        const Volume* volume = catalog.find_volume(id);
+        if (volume == nullptr || busiest_volumes.size() == kBusiestVolumeCount) continue;
+        busiest_volumes.push_back({{"name", volume->name}, {"requests_per_second", count}});
+    }
+    return {{"reads_per_second", traffic.read_count},
+            {"writes_per_second", traffic.write_count},
+            {"read_bytes_per_second", traffic.read_bytes},
+            {"write_bytes_per_second", traffic.write_bytes},
+            {"read_p99_seconds", convert_to_seconds(traffic.read_p99)},
+            {"write_p99_seconds", convert_to_seconds(traffic.write_p99)},
+            {"busiest_volumes", busiest_volumes}};
+}
+
+// How long the write buffers and the logs would absorb the current, evenly spread, traffic if flush stopped now.
+Json estimate_seconds_until_stall(const Config& config, const ArrayStatus& status, uint64_t write_bytes_per_second) {
+    if (write_bytes_per_second == 0) return nullptr;
+    constexpr double kLogBytesPerWrittenByte = (kWriteQuorum + 1.0) / kDataFragmentCount;
+    const uint64_t unflushed_bytes = sum_unflushed_bytes(status, 0) + sum_unflushed_bytes(status, 1);
+    const uint64_t free_buffer_bytes =
+        subtract_saturating(kControllerCount * config.controller.write_buffer_size, unflushed_bytes);
+    uint64_t free_log_bytes = 0;
+    for (const DriveStatus& drive : status.drives) {
+        if (!drive.is_responding) continue;
+        free_log_bytes += subtract_saturating(drive.report.log_capacity_bytes, drive.report.log_used_bytes);
+    }
+    return std::min<uint64_t>(free_buffer_bytes, free_log_bytes / kLogBytesPerWrittenByte) / write_bytes_per_second;
+}
+
+Json describe_problems(const HealthReport& report) {
+    Json problems = Json::array();
+    for (const Problem& problem : report.problems) {
+        problems.push_back({{"severity", problem.health == Health::kHealthy ? "warning" : get_name(problem.health)},
+                            {"description", problem.description},
+                            {"action", problem.action}});
+    }
+    return problems;
+}
+
+}  // namespace
+
+Json describe_status(const Config& config, ControllerIndex reporter, const ArrayStatus& status,
+                     const Catalog& catalog) {
+    const HealthReport report = assess_health(config, status);
+    const TrafficStatus traffic = sum_traffic(status);
+    Json result = {
+        {"health", get_name(report.health)},
+        {"array_name", config.array.name},
+        {"array_id", fmt::format("{:016x}", catalog.array_id)},
+        {"version", VDARRAY_VERSION},
+        {"reported_by", config.controllers[reporter].name},
+        {"is_serving", is_serving(status.controllers[reporter].state)},
+        {"problems", describe_problems(report)},
+        {"tolerable_failures",
+         {{"controllers", report.tolerable_controller_failures}, {"drives", report.tolerable_drive_failures}}},
+        {"capacity", describe_capacity(config, status, catalog)},
+        {"object_store",
+         {{"lag_seconds", convert_to_seconds(report.object_store_lag)},
+          {"seconds_until_stall", estimate_seconds_until_stall(config, status, traffic.write_bytes)}}},
+        {"traffic", describe_traffic(traffic, catalog)},
+        {"controllers", {describe_controller(config, status, 0), describe_controller(config, status, 1)}},
+        {"drives", Json::array()},
+        {"shards", Json::array()}};
+    for (size_t index = 0; index < status.drives.size(); ++index) {
+        result["drives"].push_back(describe_drive(config, index, status.drives[index], report.drives[index]));
+    }
+    for (const ShardStatus& shard : status.shards) result["shards"].push_back(describe_shard(config, shard));
+    return result;
+}
+
+Json describe_volume(const Config& config, const ArrayStatus& status, const Volume& volume) {
+    return {
+        {"name", volume.name},
+        {"size_bytes", volume.size_bytes},
+        {"owner", volume.shard < status.shards.size() ? get_owner_name(config, status.shards[volume.shard]) : Json()},
+        {"id", volume.id},
+        {"shard", volume.shard},
+        {"group", volume.group},
+        {"iops_limit", volume.iops_limit},
+        {"bandwidth_limit", volume.bandwidth_limit},
+        {"is_attached", is_volume_attached(status, volume.id)}};
+}
+
+Json describe_host(const Config& config, const Catalog& catalog, const std::string& name) {
+    const Host& host = catalog.hosts.at(name);
+    Json volume_names = Json::array();
+    for (const VolumeId id : host.granted_volumes) {
+        if (const Volume* volume = catalog.find_volume(id)) volume_names.push_back(volume->name);
+    }
+    return {{"name", name},
+            {"nqn", host.nqn},
+            {"addresses", host.addresses},
+            {"volumes", volume_names},
+            {"connect_commands", host.nqn.empty() ? Json::array() : Json(make_connect_commands(config, host.nqn))}};
+}
+
+bool is_volume_attached(const ArrayStatus& status, VolumeId volume) {
+    return std::ranges::any_of(status.controllers, [volume](const ControllerStatus& controller) {
+        return std::ranges::count(controller.attached_volumes, volume) > 0;
+    });
+}
+
+}  // namespace vdarray

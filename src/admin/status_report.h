@@ -1,0 +1,22 @@
+// The API's representation of the array. assets/openapi.json defines the fields.
+#pragma once
+
+#include "admin/json.h"
+#include "common/config.h"
+#include "common/metrics.h"
+#include "controller/array_status.h"
+#include "controller/catalog.h"
+
+namespace vdarray {
+
+// The view of the controller `reporter`. `catalog` is empty if it has never been read.
+Json describe_status(const Config& config, ControllerIndex reporter, const ArrayStatus& status, const Catalog& catalog);
+Json describe_volume(const Config& config, const ArrayStatus& status, const Volume& volume);
+Json describe_host(const Config& config, const Catalog& catalog, const std::string& name);
+
+bool is_volume_attached(const ArrayStatus& status, VolumeId volume);
+
+// Exports the result of describe_status as gauges.
+void export_status_metrics(const Json& status, Metrics& metrics);
+
+}  // namespace vdarray
