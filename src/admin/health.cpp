@@ -34,14 +34,14 @@ public:
         }
         check_shards();
         check_flush();
-        std::ranges::stable_sort(report_.problems, std::greater(), &Problem::health);
         if (!report_.problems.empty()) report_.health = report_.problems.front().health;
         return report_;
     }
 
 private:
     void add_problem(Health health, std::string description, std::string action) {
-        report_.problems.push_back({health, std::move(description), std::move(action)});
+        const auto position = std::ranges::upper_bound(report_.problems, health, std::greater(), &Problem::health);
+        report_.problems.insert(position, {health, std::move(description), std::move(action)});
     }
 
     std::vector<const ShardStatus*> list_group_shards(size_t group) const {
