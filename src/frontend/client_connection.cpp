@@ -1,0 +1,206 @@
+#include "frontend/client_connection.h"
+
+#include <isa-l/crc64.h>
+#include <spdlog/spdlog.h>
+
+#include "frontend/connection_pool.h"
+#include "io/async.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kCloseTimeout = 5s;
+constexpr Duration kCatalogRetryInterval = 100ms;
+
+}  // namespace
+
+uint64_t hash_host_name(std::string_view name) {
+    return std::max<uint64_t>(crc64_ecma_refl(0, get_text_bytes(name).data(), name.size()), 1);
+}
+
+ClientConnection::ClientConnection(ConnectionContext context)
+    : pool_(context.pool),
+      id_(context.id),
+      stream_(std::move(context.stream)),
+      peer_address_(stream_->get_peer_address()),
+      timeout_timer_(pool_.get_executor()),
+      scope_(pool_.get_executor()) {}
+
+VolumeService& ClientConnection::get_service() const { return pool_.get_service(); }
+
+void ClientConnection::start(Buffer unread_input) {
+    unread_input_ = std::move(unread_input);
+    stream_->enable_output_gate();
+    stream_->start(*this);
+    on_start();
+    resume_input();
+}
+
+void ClientConnection::close() {
+    if (!stream_) return;
+    stream_.reset();
+    is_open_ = false;
+    timeout_timer_.cancel();
+    pool_.remove_connection(*this);
+    on_closed();
+}
+
+void ClientConnection::close_with_reason(std::string_view reason) {
+    if (!stream_) return;
+    spdlog::info("closing the {} connection from {}:{}: {}", pool_.get_protocol(), peer_address_.host,
+                 peer_address_.port, reason);
+    close();
+}
+
+void ClientConnection::close_after_send() {
+    if (!std::exchange(is_open_, false)) return;
+    stream_->close_after_send();
+    set_timeout(kCloseTimeout, "the client did not read the last reply");
+}
+
+void ClientConnection::set_timeout(Duration timeout, std::string_view reason) {
+    timeout_timer_.cancel();
+    if (timeout > 0s) timeout_timer_.start(timeout, [this, reason] { close_with_reason(reason); });
+}
+
+void ClientConnection::on_close(const Status& /*reason*/) { close(); }
+
+void ClientConnection::expect_input(MutableByteSpan target) {
+    input_target_ = target;
+    filled_size_ = 0;
+}
+
+void ClientConnection::skip_input(size_t size) {
+    expect_input({});
+    skip_size_ = size;
+}
+
+void ClientConnection::pause_input() {
+    is_input_paused_ = true;
+    if (!is_consuming_input_) update_stream_pause();
+}
+
+void ClientConnection::resume_input() {
+    is_input_paused_ = false;
+    if (is_consuming_input_) return;
+    const size_t unread_size = consume_input(unread_input_.get_span()).size();
+    unread_input_ =
+        unread_size == 0 ? Buffer() : unread_input_.get_slice(unread_input_.size() - unread_size, unread_size);
+}
+
+void ClientConnection::on_receive(ByteSpan bytes) {
+    has_progressed_ = true;
+    if (!is_open_) return;
+    const ByteSpan unread = consume_input(bytes);
+    if (stream_ && !unread.empty()) unread_input_ = Buffer::copy_from(unread);
+}
+
+ByteSpan ClientConnection::consume_input(ByteSpan bytes) {
+    is_consuming_input_ = true;
+    while (is_open_ && !is_input_paused_ && fill_target(bytes)) on_input();
+    is_consuming_input_ = false;
+    update_stream_pause();
+    return bytes;
+}
+
+bool ClientConnection::fill_target(ByteSpan& bytes) {
+    if (skip_size_ == 0) return fill_from_stream(bytes, input_target_, filled_size_);
+    const size_t size = std::min(skip_size_, bytes.size());
+    bytes = bytes.subspan(size);
+    skip_size_ -= size;
+    return skip_size_ == 0;
+}
+
+void ClientConnection::update_stream_pause() {
+    if (!is_open_ || is_stream_paused_ == is_input_paused_) return;
+    is_stream_paused_ = is_input_paused_;
+    stream_->set_receive_paused(is_stream_paused_);
+}
+
+void ClientConnection::send_bytes(ByteSpan bytes) {
+    if (is_open_ && !bytes.empty()) stream_->send_copy(bytes);
+}
+
+void ClientConnection::send_buffer(Buffer buffer) {
+    if (is_open_) stream_->send_buffer(std::move(buffer));
+}
+
+bool ClientConnection::try_reserve(size_t data_size) { return is_open_ && pool_.try_charge(*this, data_size); }
+
+void ClientConnection::release_reservation(size_t data_size) {
+    if (!stream_) return;
+    pool_.adjust_charge(*this, ConnectionPool::get_request_charge(data_size), 0);
+    update_output_charge();
+}
+
+void ClientConnection::on_drain() {
+    has_progressed_ = true;
+    update_output_charge();
+}
+
+// Output below the threshold is not charged, because no on_drain would release it.
+void ClientConnection::update_output_charge() {
+    const size_t queued_size = stream_->get_queued_bytes();
+    const size_t charge = queued_size > kDrainThreshold ? queued_size : 0;
+    if (charge != output_charge_) pool_.adjust_charge(*this, std::exchange(output_charge_, charge), charge);
+}
+
+// A connection is stalled if it holds memory that only its client can release.
+void ClientConnection::close_if_stalled() {
+    if (std::exchange(has_progressed_, false) || submitted_count_ > 0) return;
+    if (charge_ > ConnectionPool::kGuaranteedCharge) {
+        close_with_reason("it holds buffers that other clients need, and its client neither sends nor reads");
+    }
+}
+
+void ClientConnection::submit(ClientRequest request) {
+    if (!is_open_) return;
+    ++submitted_count_;
+    pool_.submit(*this, std::move(request));
+}
+
+void ClientConnection::handle_result(ClientRequest request, IoResult result) {
+    --submitted_count_;
+    has_progressed_ = true;
+    if (result.status != IoStatus::kNeedsProof) return on_result(request, std::move(result));
+    request.io.writer.proof_token = result.proof_token;
+    writes_awaiting_proof_.push_back(std::move(request));
+    start_next_proof();
+}
+
+void ClientConnection::start_next_proof() {
+    if (!writes_in_proof_.empty() || writes_awaiting_proof_.empty()) return;
+    writes_in_proof_.swap(writes_awaiting_proof_);
+    start_proof();
+}
+
+void ClientConnection::complete_proof() {
+    for (ClientRequest& request : std::exchange(writes_in_proof_, {})) submit(std::move(request));
+    start_next_proof();
+}
+
+void ClientConnection::move_to(ConnectionPool& target, ConnectionFactory factory) {
+    if (!std::exchange(is_open_, false)) return;
+    spawn(transfer_stream(target, std::move(factory)));
+}
+
+Task<> ClientConnection::transfer_stream(ConnectionPool& target, ConnectionFactory factory) {
+    Future<std::unique_ptr<DetachedConnection>> detachment = stream_->detach();
+    // A caller inside on_input has yet to store unread_input_, and the detachment can be ready at once.
+    co_await sleep_for(0ns);
+    std::unique_ptr<DetachedConnection> detached = co_await detachment;
+    if (detached && stream_) {
+        pool_.send_connection(target, {id_, std::move(detached), std::move(unread_input_), std::move(factory)});
+    }
+    close();
+}
+
+Task<CatalogSnapshot> ClientConnection::wait_for_catalog() {
+    while (true) {
+        Result<CatalogSnapshot> catalog = co_await get_service().read_catalog();
+        if (catalog.ok()) co_return *std::move(catalog);
+        co_await sleep_for(kCatalogRetryInterval);
+    }
+}
+
+}  // namespace vdarray

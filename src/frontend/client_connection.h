@@ -1,0 +1,140 @@
+// The part of a client connection that does not depend on its protocol.
+#pragma once
+
+#include "controller/volume_service.h"
+#include "frontend/wire.h"
+
+namespace vdarray {
+
+class ClientConnection;
+class ConnectionPool;
+
+// Bounds the time from accept to the first I/O, including the wait for a catalog that cannot be confirmed.
+constexpr Duration kHandshakeTimeout = 15s;
+
+using ConnectionId = uint64_t;  // Unique within a frontend, and kept when the connection moves.
+
+struct ConnectionContext {
+    ConnectionPool& pool;
+    ConnectionId id = 0;
+    std::unique_ptr<Connection> stream;
+};
+
+using ConnectionFactory = absl::AnyInvocable<std::unique_ptr<ClientConnection>(ConnectionContext)>;
+
+// `tag` and `flags` belong to the protocol.
+struct ClientRequest {
+    IoRequest io;
+    uint64_t tag = 0;
+    uint16_t flags = 0;
+};
+
+// Returns WriterIdentity::host for a host NQN or an NBD client id.
+uint64_t hash_host_name(std::string_view name);
+
+// One phase of a connection on one worker. Its pool destroys it in a deferred callback after close(), so any method may
+// call close() and continue: output and requests are then dropped.
+class ClientConnection : private ConnectionHandler {
+public:
+    explicit ClientConnection(ConnectionContext context);
+
+    void close();
+    // Also logs `reason`.
+    void close_with_reason(std::string_view reason);
+
+protected:
+    virtual void on_start() = 0;
+    // The target of the last expect_input is full, or skip_input is done. Must set the next target, pause or close.
+    virtual void on_input() = 0;
+    // A try_reserve that failed may succeed now.
+    virtual void on_budget_available() = 0;
+    virtual void on_topology_change() {}
+    virtual void on_closed() {}
+    // Never called with IoStatus::kNeedsProof.
+    virtual void on_result(const ClientRequest& /*request*/, IoResult /*result*/) {}
+    // Must lead to complete_proof() or close(). One proof runs at a time, for all writes that were held when it began.
+    virtual void start_proof() {}
+
+    void expect_input(MutableByteSpan target);
+    template <typename T>
+    void expect_object(T& target) {
+        expect_input({reinterpret_cast<uint8_t*>(&target), sizeof(T)});
+    }
+    void skip_input(size_t size);
+    void pause_input();
+    void resume_input();
+
+    void send_bytes(ByteSpan bytes);
+    void send_object(const auto& object) { send_bytes(get_object_bytes(object)); }
+    void send_buffer(Buffer buffer);
+    // Stops input and further output, and closes once the queued output is sent.
+    void close_after_send();
+    // Closes the connection after `timeout`, unless this is called again. A `timeout` of zero only cancels.
+    void set_timeout(Duration timeout, std::string_view reason);
+
+    // Charges one request with `data_size` bytes of payload to this connection and its worker, if both have room.
+    bool try_reserve(size_t data_size);
+    // Call after sending the reply, which stays charged while it is queued.
+    void release_reservation(size_t data_size);
+
+    void submit(ClientRequest request);
+    void complete_proof();
+
+    // Continues the stream in the object that `factory` makes on the worker of `target`, and closes this object.
+    void move_to(ConnectionPool& target, ConnectionFactory factory);
+    // Retries until the catalog is confirmed.
+    Task<CatalogSnapshot> wait_for_catalog();
+    void spawn(Task<> task) { scope_.spawn(std::move(task)); }
+
+    bool is_open() const { return is_open_; }
+    ConnectionId get_id() const { return id_; }
+    ConnectionPool& get_pool() const { return pool_; }
+    VolumeService& get_service() const;
+    const Address& get_peer_address() const { return peer_address_; }
+
+private:
+    friend class ConnectionPool;
+
+    void on_receive(ByteSpan bytes) final;
+    void on_close(const Status& reason) final;
+    void on_drain() final;
+
+    void start(Buffer unread_input);
+    // Returns the part of `bytes` that is left when input pauses.
+    ByteSpan consume_input(ByteSpan bytes);
+    bool fill_target(ByteSpan& bytes);
+    void update_stream_pause();
+    void update_output_charge();
+    void handle_result(ClientRequest request, IoResult result);
+    void start_next_proof();
+    void close_if_stalled();
+    Task<> transfer_stream(ConnectionPool& target, ConnectionFactory factory);
+
+    ConnectionPool& pool_;
+    const ConnectionId id_;
+    std::unique_ptr<Connection> stream_;  // Null once closed.
+    const Address peer_address_;
+    bool is_open_ = true;  // False once closing or moving.
+
+    MutableByteSpan input_target_;
+    size_t filled_size_ = 0;
+    size_t skip_size_ = 0;
+    Buffer unread_input_;  // Received before a pause took effect.
+    bool is_input_paused_ = false;
+    bool is_stream_paused_ = false;
+    bool is_consuming_input_ = false;
+
+    size_t charge_ = 0;  // Reservations and output_charge_.
+    size_t output_charge_ = 0;
+    size_t submitted_count_ = 0;
+    bool is_waiting_for_budget_ = false;
+    bool has_progressed_ = true;  // Since the last close_if_stalled().
+
+    std::vector<ClientRequest> writes_in_proof_;
+    std::vector<ClientRequest> writes_awaiting_proof_;
+
+    Timer timeout_timer_;
+    TaskScope scope_;
+};
+
+}  // namespace vdarray

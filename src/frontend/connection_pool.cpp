@@ -1,0 +1,149 @@
+#include "frontend/connection_pool.h"
+
+#include <spdlog/spdlog.h>
+
+namespace vdarray {
+namespace {
+
+size_t get_submitted_charge(const IoRequest& request) {
+    const bool has_payload = request.operation == IoOperation::kRead || request.operation == IoOperation::kWrite;
+    return ConnectionPool::get_request_charge(has_payload ? request.length : 0);
+}
+
+}  // namespace
+
+ConnectionPool::ConnectionPool(const FrontendWorker& worker, std::string_view protocol)
+    : worker_(worker),
+      protocol_(protocol),
+      connection_gauge_(worker.runtime.metrics.get_gauge("client_connections", "Open client connections.",
+                                                         {{"protocol", std::string(protocol)}})),
+      stall_timer_(worker.runtime.executor) {}
+
+void ConnectionPool::add_connection(ConnectionId id, std::unique_ptr<Connection> stream, Buffer unread_input,
+                                    ConnectionFactory factory) {
+    if (connections_.size() >= kMaxConnectionCount) {
+        spdlog::warn("refusing the {} connection from {}: its worker has the maximum of {} connections", protocol_,
+                     stream->get_peer_address().host, kMaxConnectionCount);
+        return;
+    }
+    ClientConnection& connection = *(connections_[id] = factory({*this, id, std::move(stream)}));
+    connection_gauge_.Increment();
+    connection.start(std::move(unread_input));
+}
+
+void ConnectionPool::send_connection(ConnectionPool& target, MovingConnection connection) const {
+    target.get_executor().post([&target, reset_count = reset_count_, moving = std::move(connection)]() mutable {
+        // A target that is behind closes the connection when its own reset arrives.
+        if (reset_count < target.reset_count_) return;
+        target.add_connection(moving.id, target.get_runtime().network.attach(std::move(moving.stream)),
+                              std::move(moving.unread_input), std::move(moving.factory));
+    });
+}
+
+ClientConnection* ConnectionPool::find_connection(ConnectionId id) const {
+    const auto entry = connections_.find(id);
+    return entry == connections_.end() ? nullptr : entry->second.get();
+}
+
+void ConnectionPool::close_connection(ConnectionId id) {
+    if (ClientConnection* connection = find_connection(id)) connection->close();
+}
+
+void ConnectionPool::remove_connection(ClientConnection& connection) {
+    adjust_charge(connection, connection.charge_, 0);
+    for (size_t index = 0; connection.submitted_count_ > 0 && index < requests_.size(); ++index) {
+        if (requests_[index].connection != &connection) continue;
+        requests_[index].connection = nullptr;
+        charge_ += get_submitted_charge(requests_[index].request.io);
+        --connection.submitted_count_;
+    }
+    connection_gauge_.Decrement();
+    if (closed_connections_.empty()) get_executor().defer([this] { closed_connections_.clear(); });
+    closed_connections_.push_back(std::move(connections_.extract(connection.id_).mapped()));
+}
+
+// `method` may close any connection.
+void ConnectionPool::for_each_connection(void (ClientConnection::*method)()) {
+    for (auto entry = connections_.begin(); entry != connections_.end();) {
+        const ConnectionId id = entry->first;
+        (*entry->second.*method)();
+        entry = connections_.upper_bound(id);
+    }
+}
+
+void ConnectionPool::reset() {
+    ++reset_count_;
+    requests_.clear();
+    free_request_indexes_.clear();
+    for_each_connection(&ClientConnection::close);
+    charge_ = 0;
+}
+
+void ConnectionPool::notify_topology_change() { for_each_connection(&ClientConnection::on_topology_change); }
+
+bool ConnectionPool::try_charge(ClientConnection& connection, size_t data_size) {
+    const size_t charge = get_request_charge(data_size);
+    const bool is_worker_full = charge_ >= kMaxWorkerCharge;
+    const bool has_room = !is_worker_full && connection.charge_ < kMaxConnectionCharge;
+    if (has_room || connection.charge_ + charge <= kGuaranteedCharge) {
+        adjust_charge(connection, 0, charge);
+        return true;
+    }
+    if (!std::exchange(connection.is_waiting_for_budget_, true)) waiting_connections_.push_back(connection.id_);
+    if (is_worker_full && !stall_timer_.is_pending()) {
+        stall_timer_.start(kStallCheckInterval, [this] {
+            if (charge_ >= kMaxWorkerCharge) for_each_connection(&ClientConnection::close_if_stalled);
+            schedule_wake_up();
+        });
+    }
+    return false;
+}
+
+void ConnectionPool::adjust_charge(ClientConnection& connection, size_t removed, size_t added) {
+    connection.charge_ += added - removed;
+    charge_ += added - removed;
+    if (removed > added) schedule_wake_up();
+}
+
+void ConnectionPool::schedule_wake_up() {
+    if (waiting_connections_.empty() || std::exchange(is_wake_up_scheduled_, true)) return;
+    get_executor().defer([this] { wake_waiting_connections(); });
+}
+
+void ConnectionPool::wake_waiting_connections() {
+    is_wake_up_scheduled_ = false;
+    std::vector<ConnectionId> ids = std::exchange(waiting_connections_, {});
+    // Connections that fail again keep their order, so the rotation gives each of them the first attempt in turn.
+    std::ranges::rotate(ids, ids.begin() + 1);
+    for (const ConnectionId id : ids) {
+        ClientConnection* connection = find_connection(id);
+        if (connection != nullptr && std::exchange(connection->is_waiting_for_budget_, false)) {
+            connection->on_budget_available();
+        }
+    }
+}
+
+void ConnectionPool::submit(ClientConnection& connection, ClientRequest request) {
+    if (free_request_indexes_.empty()) {
+        free_request_indexes_.push_back(requests_.size());
+        requests_.emplace_back();
+    }
+    const uint32_t index = free_request_indexes_.back();
+    free_request_indexes_.pop_back();
+    requests_[index] = {&connection, request};
+    // The captures fit the 16 inline bytes of a Callback.
+    get_service().submit(std::move(request.io), [this, index, reset_count = reset_count_](IoResult result) {
+        if (reset_count == reset_count_) complete_request(index, std::move(result));
+    });
+}
+
+void ConnectionPool::complete_request(uint32_t index, IoResult result) {
+    ClientConnection* connection = std::exchange(requests_[index].connection, nullptr);
+    ClientRequest request = std::move(requests_[index].request);
+    free_request_indexes_.push_back(index);
+    if (connection != nullptr) return connection->handle_result(std::move(request), std::move(result));
+    charge_ -= get_submitted_charge(request.io);
+    schedule_wake_up();
+}
+
+}  // namespace vdarray

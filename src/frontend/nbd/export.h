@@ -1,0 +1,46 @@
+// Export names, and the catalog rules for using an export.
+#pragma once
+
+#include <optional>
+
+#include "controller/volume_service.h"
+
+namespace vdarray::nbd {
+
+constexpr size_t kMaxClientIdLength = 64;
+constexpr size_t kMaxClientsPerVolume = 32;
+
+// Opening a generation fences the connections that the same client opened with a lower one.
+struct ClientGeneration {
+    std::string client_id;
+    uint64_t generation = 0;
+};
+
+// `VOLUME` or `VOLUME?client=ID&generation=N`.
+struct ExportName {
+    std::string volume_name;
+    std::optional<ClientGeneration> client;
+};
+
+Result<ExportName> parse_export_name(std::string_view text);
+
+// The outcome of a negotiation.
+struct Export {
+    VolumeId volume = 0;
+    ShardId shard = 0;
+    uint64_t size_bytes = 0;
+    uint64_t catalog_version = 0;  // Older catalogs say nothing about this export.
+    HostIdentity host;
+    std::optional<ClientGeneration> client;
+    bool has_structured_replies = false;
+    bool has_allocation_context = false;
+};
+
+// Fails if the volume is gone or hidden from the host, or if the client has opened a higher generation.
+Status check_export(const Catalog& catalog, const Export& target);
+// A CatalogUpdate for an export with a client.
+Status record_generation(Catalog& catalog, const Export& target);
+bool is_generation_recorded(const Catalog& catalog, const Export& target);
+WriterIdentity make_writer_identity(const Export& target);
+
+}  // namespace vdarray::nbd

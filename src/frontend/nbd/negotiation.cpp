@@ -1,0 +1,249 @@
+#include "frontend/nbd/negotiation.h"
+
+#include "frontend/nbd/protocol.h"
+#include "frontend/nbd/transmission.h"
+#include "io/async.h"
+
+namespace vdarray::nbd {
+namespace {
+
+constexpr size_t kMaxOptionSize = 16 * kKiB;
+constexpr Duration kUpdateRetryInterval = 100ms;
+
+// Reads the fields of an option. After an overrun, every result is empty and is_complete() is false.
+class OptionReader {
+public:
+    explicit OptionReader(ByteSpan input) : input_(input) {}
+
+    ByteSpan read_bytes(size_t size) {
+        has_failed_ |= size > input_.size();
+        if (has_failed_) return {};
+        return std::exchange(input_, input_.subspan(size)).first(size);
+    }
+    template <typename T>
+    T read_integer() {
+        return load_object<BigEndian<T>>(read_bytes(sizeof(T)));
+    }
+    std::string_view read_string() { return get_bytes_as_text(read_bytes(read_integer<uint32_t>())); }
+    bool has_failed() const { return has_failed_; }
+    bool is_complete() const { return !has_failed_ && input_.empty(); }
+
+private:
+    ByteSpan input_;
+    bool has_failed_ = false;
+};
+
+ExportDescription describe_export(const Export& target) {
+    constexpr uint16_t kFlags = kExportHasFlags | kExportSendFlush | kExportSendFua | kExportSendTrim |
+                                kExportSendWriteZeroes | kExportMultiConnection | kExportSendFastZero;
+    return {target.size_bytes, target.has_structured_replies ? kFlags | kExportSendDontFragment : kFlags};
+}
+
+class Negotiation final : public ClientConnection {
+public:
+    Negotiation(ConnectionContext context, PooledFrontend& frontend)
+        : ClientConnection(std::move(context)), frontend_(frontend), host_{get_peer_address().host} {}
+
+private:
+    enum class Input { kClientFlags, kOptionHeader, kOptionData };
+
+    void on_start() override {
+        set_timeout(kHandshakeTimeout, "no export was opened within the handshake timeout");
+        send_object(ServerGreeting{});
+        expect_object(client_flags_);
+    }
+
+    void on_input() override {
+        switch (input_) {
+            case Input::kClientFlags:
+                if ((client_flags_ & ~uint32_t{kHandshakeFixedNewstyle | kHandshakeNoZeroes}) != 0) {
+                    return close_with_reason("unknown client flags");
+                }
+                return expect_option();
+            case Input::kOptionHeader:
+                if (header_.magic != kOptionMagic) return close_with_reason("wrong option magic");
+                input_ = Input::kOptionData;
+                if (header_.length > kMaxOptionSize) return skip_input(header_.length);
+                data_.resize(header_.length);
+                return expect_input(data_);
+            case Input::kOptionData:
+                pause_input();
+                return on_budget_available();
+        }
+    }
+
+    // The reservation bounds the replies that a client can leave unread.
+    void on_budget_available() override {
+        if (try_reserve(0)) spawn(serve_option());
+    }
+
+    void expect_option() {
+        input_ = Input::kOptionHeader;
+        expect_object(header_);
+    }
+
+    Task<> serve_option() {
+        co_await dispatch_option();
+        release_reservation(0);
+        expect_option();
+        resume_input();
+    }
+
+    Task<> dispatch_option() {
+        if (header_.length > kMaxOptionSize) {
+            if (header_.option == Option::kExportName) co_return close_with_reason("the export name is too long");
+            co_return send_error(OptionReply::kErrorTooBig,
+                                 fmt::format("options are at most {} bytes", kMaxOptionSize));
+        }
+        switch (header_.option) {
+            case Option::kExportName:
+                co_return co_await handle_export_name();
+            case Option::kAbort:
+                send_reply(OptionReply::kAck);
+                co_return close_after_send();
+            case Option::kList:
+                co_return co_await handle_list();
+            case Option::kInfo:
+            case Option::kGo:
+                co_return co_await handle_info();
+            case Option::kStructuredReply:
+                if (!data_.empty()) co_return send_malformed_error();
+                has_structured_replies_ = true;
+                co_return send_reply(OptionReply::kAck);
+            case Option::kListMetaContext:
+            case Option::kSetMetaContext:
+                co_return handle_meta_context();
+        }
+        send_error(OptionReply::kErrorUnsupported, "unsupported option");
+    }
+
+    Task<> handle_export_name() {
+        const Result<Export> target = co_await resolve_export(get_bytes_as_text(data_), true);
+        // This option has no error reply.
+        if (!target.ok()) co_return close_with_reason(get_message(target.status()));
+        send_object(describe_export(*target));
+        if ((client_flags_ & kHandshakeNoZeroes) == 0) send_object(std::array<uint8_t, kExportPaddingSize>{});
+        start_transmission(*target);
+    }
+
+    Task<> handle_list() {
+        if (!data_.empty()) co_return send_malformed_error();
+        const CatalogSnapshot catalog = co_await wait_for_catalog();
+        for (const auto& [id, volume] : catalog->volumes) {
+            if (volume.is_deleting || !catalog->is_volume_visible(volume, host_)) continue;
+            send_numbered_name(OptionReply::kServer, volume.name.size(), volume.name);
+        }
+        send_reply(OptionReply::kAck);
+    }
+
+    Task<> handle_info() {
+        OptionReader reader(data_);
+        const std::string_view name = reader.read_string();
+        reader.read_bytes(reader.read_integer<uint16_t>() * sizeof(InfoType));
+        if (!reader.is_complete()) co_return send_malformed_error();
+        const bool is_opening = header_.option == Option::kGo;
+        const Result<Export> target = co_await resolve_export(name, is_opening);
+        if (!target.ok()) {
+            const bool is_refused = absl::IsFailedPrecondition(target.status());
+            co_return send_error(is_refused ? OptionReply::kErrorPolicy : OptionReply::kErrorUnknownExport,
+                                 get_message(target.status()));
+        }
+        const BlockSizeInfo sizes{.minimum = kSectorSize, .preferred = kBlockSize, .maximum = kMaxTransferSize};
+        send_reply(OptionReply::kInfo, get_object_bytes(ExportInfo{.description = describe_export(*target)}));
+        send_reply(OptionReply::kInfo, get_object_bytes(sizes));
+        send_reply(OptionReply::kAck);
+        if (is_opening) start_transmission(*target);
+    }
+
+    // Every export has the same contexts, so the name is not looked up.
+    void handle_meta_context() {
+        const bool is_selecting = header_.option == Option::kSetMetaContext;
+        if (is_selecting) allocation_export_name_.reset();
+        OptionReader reader(data_);
+        const std::string_view name = reader.read_string();
+        const auto query_count = reader.read_integer<uint32_t>();
+        bool is_match = query_count == 0 && !is_selecting;
+        for (uint32_t index = 0; index < query_count && !reader.has_failed(); ++index) {
+            const std::string_view query = reader.read_string();
+            is_match |= query == kAllocationContext || (query == "base:" && !is_selecting);
+        }
+        if (!reader.is_complete()) return send_malformed_error();
+        if (is_selecting && !has_structured_replies_) {
+            return send_error(OptionReply::kErrorInvalid, "meta contexts require structured replies");
+        }
+        if (is_match) {
+            send_numbered_name(OptionReply::kMetaContext, is_selecting ? kAllocationContextId : 0, kAllocationContext);
+            if (is_selecting) allocation_export_name_ = name;
+        }
+        send_reply(OptionReply::kAck);
+    }
+
+    Task<Result<Export>> resolve_export(std::string_view text, bool is_opening) {
+        const Result<ExportName> name = parse_export_name(text);
+        CO_RETURN_IF_ERROR(name.status());
+        const CatalogSnapshot catalog = co_await wait_for_catalog();
+        const Volume* volume = catalog->find_volume(name->volume_name);
+        if (volume == nullptr || !catalog->is_volume_visible(*volume, host_)) {
+            co_return make_error(StatusCode::kNotFound,
+                                 "no such volume is granted to {}: see `vdarray volume list` and `vdarray host grant`",
+                                 host_.address);
+        }
+        Export target{.volume = volume->id,
+                      .shard = volume->shard,
+                      .size_bytes = volume->size_bytes,
+                      .catalog_version = catalog->version,
+                      .host = host_,
+                      .client = name->client,
+                      .has_structured_replies = has_structured_replies_,
+                      .has_allocation_context = allocation_export_name_ == text};
+        CO_RETURN_IF_ERROR(check_export(*catalog, target));
+        if (is_opening && target.client && !is_generation_recorded(*catalog, target)) {
+            CO_RETURN_IF_ERROR(co_await store_generation(target));
+        }
+        co_return target;
+    }
+
+    Task<Status> store_generation(const Export& target) {
+        const CatalogUpdate update = [target](Catalog& catalog) { return record_generation(catalog, target); };
+        while (true) {
+            const Result<CatalogSnapshot> updated = co_await get_service().update_catalog(update);
+            if (!absl::IsUnavailable(updated.status())) co_return updated.status();
+            co_await sleep_for(kUpdateRetryInterval);
+        }
+    }
+
+    void start_transmission(const Export& target) {
+        move_to(frontend_.get_pool(get_service().get_home_worker(target.shard)),
+                [target](ConnectionContext context) { return make_transmission(std::move(context), target); });
+    }
+
+    void send_reply(OptionReply type, ByteSpan data = {}, std::string_view suffix = {}) {
+        send_object(OptionReplyHeader{.option = header_.option, .type = type, .length = data.size() + suffix.size()});
+        send_bytes(data);
+        send_bytes(get_text_bytes(suffix));
+    }
+    void send_numbered_name(OptionReply type, BigEndian<uint32_t> number, std::string_view name) {
+        send_reply(type, get_object_bytes(number), name);
+    }
+    void send_error(OptionReply type, std::string_view message) { send_reply(type, {}, message); }
+    void send_malformed_error() {
+        send_error(OptionReply::kErrorInvalid, "the option's length does not match its fields");
+    }
+
+    PooledFrontend& frontend_;
+    const HostIdentity host_;
+    Input input_ = Input::kClientFlags;
+    ClientFlags client_flags_;
+    OptionHeader header_;
+    std::vector<uint8_t> data_;
+    bool has_structured_replies_ = false;
+    std::optional<std::string> allocation_export_name_;  // The export for which kAllocationContext is selected.
+};
+
+}  // namespace
+
+std::unique_ptr<ClientConnection> make_negotiation(ConnectionContext context, PooledFrontend& frontend) {
+    return std::make_unique<Negotiation>(std::move(context), frontend);
+}
+
+}  // namespace vdarray::nbd

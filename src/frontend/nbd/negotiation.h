@@ -1,0 +1,11 @@
+// The NBD handshake and option phase.
+#pragma once
+
+#include "frontend/pooled_frontend.h"
+
+namespace vdarray::nbd {
+
+// Once an export is open, the connection moves to the home worker of its volume in `frontend`.
+std::unique_ptr<ClientConnection> make_negotiation(ConnectionContext context, PooledFrontend& frontend);
+
+}  // namespace vdarray::nbd

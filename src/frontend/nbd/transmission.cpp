@@ -1,0 +1,215 @@
+#include "frontend/nbd/transmission.h"
+
+#include "frontend/nbd/protocol.h"
+
+namespace vdarray::nbd {
+namespace {
+
+struct CommandRules {
+    IoOperation operation;
+    uint16_t allowed_flags;  // Besides kCommandFua, which every command may carry.
+    bool has_payload;        // In the request or in the reply.
+    Error out_of_range_error;
+};
+
+// Returns nullopt for a command that does not address a range.
+std::optional<CommandRules> find_command_rules(Command command) {
+    switch (command) {
+        case Command::kRead:
+            return CommandRules{IoOperation::kRead, kCommandDontFragment, true, Error::kInvalid};
+        case Command::kWrite:
+            return CommandRules{IoOperation::kWrite, 0, true, Error::kNoSpace};
+        case Command::kTrim:
+            return CommandRules{IoOperation::kZeroRange, 0, false, Error::kInvalid};
+        case Command::kWriteZeroes:
+            return CommandRules{IoOperation::kZeroRange, kCommandNoHole | kCommandFastZero, false, Error::kNoSpace};
+        case Command::kBlockStatus:
+            return CommandRules{IoOperation::kGetAllocation, kCommandRequestOne, false, Error::kInvalid};
+        default:
+            return std::nullopt;
+    }
+}
+
+class Transmission final : public ClientConnection {
+public:
+    Transmission(ConnectionContext context, Export target)
+        : ClientConnection(std::move(context)), export_(std::move(target)), writer_(make_writer_identity(export_)) {}
+
+private:
+    enum class Input { kHeader, kPayload };
+
+    void on_start() override {
+        get_service().add_attachment(export_.volume);
+        expect_header();
+        on_topology_change();
+    }
+
+    void on_closed() override { get_service().remove_attachment(export_.volume); }
+
+    void on_topology_change() override {
+        const Catalog& catalog = *get_service().get_cached_catalog();
+        if (catalog.version <= export_.catalog_version) return;
+        export_.catalog_version = catalog.version;
+        close_if_invalid(catalog);
+    }
+
+    void close_if_invalid(const Catalog& catalog) {
+        const Status status = check_export(catalog, export_);
+        if (!status.ok()) close_with_reason(get_message(status));
+    }
+
+    void start_proof() override { spawn(confirm_generation()); }
+
+    Task<> confirm_generation() {
+        const CatalogSnapshot catalog = co_await wait_for_catalog();
+        close_if_invalid(*catalog);
+        complete_proof();
+    }
+
+    void expect_header() {
+        input_ = Input::kHeader;
+        expect_object(header_);
+    }
+
+    void on_input() override {
+        if (input_ == Input::kPayload) return execute_request();
+        if (header_.magic != kRequestMagic) return close_with_reason("wrong request magic");
+        if (header_.command == Command::kDisconnect) {
+            pause_input();
+            is_disconnecting_ = true;
+            return close_if_finished();
+        }
+        rules_ = find_command_rules(header_.command);
+        error_ = validate_request();
+        if (!try_start_request()) pause_input();
+    }
+
+    void on_budget_available() override {
+        if (try_start_request()) resume_input();
+    }
+
+    Error validate_request() const {
+        if (!rules_) return header_.command == Command::kFlush ? Error::kNone : Error::kInvalid;
+        const uint64_t offset = header_.offset;
+        const uint32_t length = header_.length;
+        if ((header_.flags & ~(rules_->allowed_flags | kCommandFua)) != 0) return Error::kInvalid;
+        if (length == 0 || (offset | length) % kSectorSize != 0) return Error::kInvalid;
+        if (rules_->has_payload && length > kMaxTransferSize) return Error::kInvalid;
+        if (header_.command == Command::kBlockStatus && !export_.has_allocation_context) return Error::kInvalid;
+        const bool is_in_range = offset <= export_.size_bytes && length <= export_.size_bytes - offset;
+        return is_in_range ? Error::kNone : rules_->out_of_range_error;
+    }
+
+    bool try_start_request() {
+        const bool has_payload = error_ == Error::kNone && rules_ && rules_->has_payload;
+        if (!try_reserve(has_payload ? uint32_t{header_.length} : 0)) return false;
+        ++request_count_;
+        input_ = Input::kPayload;
+        if (header_.command != Command::kWrite) {
+            expect_input({});
+        } else if (has_payload) {
+            payload_ = Buffer::allocate(header_.length);
+            expect_input(payload_.get_span());
+        } else {
+            skip_input(header_.length);
+        }
+        return true;
+    }
+
+    void execute_request() {
+        expect_header();
+        if (error_ != Error::kNone || !rules_) {
+            // A flush succeeds at once, because every acknowledged write is durable.
+            const bool returns_data = header_.command == Command::kRead || header_.command == Command::kBlockStatus;
+            send_status(header_.cookie, error_, returns_data);
+            return finish_request(0);
+        }
+        submit({.io = {.operation = rules_->operation,
+                       .shard = export_.shard,
+                       .volume = export_.volume,
+                       .offset = header_.offset,
+                       .length = header_.length,
+                       .writer = writer_,
+                       .data = std::move(payload_)},
+                .tag = header_.cookie,
+                .flags = header_.flags});
+    }
+
+    void on_result(const ClientRequest& request, IoResult result) override {
+        if (result.status == IoStatus::kNoVolume) return close_with_reason("its volume was deleted");
+        const bool is_read = request.io.operation == IoOperation::kRead;
+        const bool is_block_status = request.io.operation == IoOperation::kGetAllocation;
+        if (result.status != IoStatus::kOk) {
+            send_status(request.tag, result.status == IoStatus::kNoSpace ? Error::kNoSpace : Error::kIo,
+                        is_read || is_block_status);
+        } else if (is_read) {
+            send_read_data(request, std::move(result.data));
+        } else if (is_block_status) {
+            send_block_status(request, result.extents);
+        } else {
+            send_object(SimpleReply{.cookie = request.tag});
+        }
+        finish_request(is_read || request.io.operation == IoOperation::kWrite ? request.io.length : 0);
+    }
+
+    void finish_request(size_t data_size) {
+        release_reservation(data_size);
+        --request_count_;
+        close_if_finished();
+    }
+
+    void close_if_finished() {
+        if (is_disconnecting_ && request_count_ == 0) close_after_send();
+    }
+
+    // With structured replies, a command that returns data must also report its error in a chunk.
+    void send_status(uint64_t cookie, Error error, bool returns_data) {
+        if (!returns_data || !export_.has_structured_replies) {
+            return send_object(SimpleReply{.error = error, .cookie = cookie});
+        }
+        send_chunk_start(cookie, ChunkType::kError, ErrorChunk{.error = error}, 0);
+    }
+
+    void send_read_data(const ClientRequest& request, Buffer data) {
+        if (export_.has_structured_replies) {
+            send_chunk_start(request.tag, ChunkType::kOffsetData, BigEndian(request.io.offset), data.size());
+        } else {
+            send_object(SimpleReply{.cookie = request.tag});
+        }
+        send_buffer(std::move(data));
+    }
+
+    void send_block_status(const ClientRequest& request, std::span<const AllocationExtent> extents) {
+        if ((request.flags & kCommandRequestOne) != 0) extents = extents.first(1);
+        send_chunk_start(request.tag, ChunkType::kBlockStatus, BigEndian(kAllocationContextId),
+                         extents.size() * sizeof(BlockDescriptor));
+        for (const AllocationExtent& extent : extents) {
+            send_object(BlockDescriptor{extent.length, extent.is_allocated ? 0 : kStateHole | kStateZero});
+        }
+    }
+
+    void send_chunk_start(uint64_t cookie, ChunkType type, const auto& fields, size_t remaining_size) {
+        send_object(StructuredReply{.type = type, .cookie = cookie, .length = sizeof(fields) + remaining_size});
+        send_object(fields);
+    }
+
+    Export export_;
+    const WriterIdentity writer_;
+    size_t request_count_ = 0;  // Started and not yet answered.
+    bool is_disconnecting_ = false;
+
+    // The request being received.
+    Input input_ = Input::kHeader;
+    Request header_;
+    std::optional<CommandRules> rules_;
+    Error error_ = Error::kNone;
+    Buffer payload_;
+};
+
+}  // namespace
+
+std::unique_ptr<ClientConnection> make_transmission(ConnectionContext context, Export target) {
+    return std::make_unique<Transmission>(std::move(context), std::move(target));
+}
+
+}  // namespace vdarray::nbd
