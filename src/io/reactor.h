@@ -3,7 +3,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -73,6 +72,7 @@ private:
     std::unique_ptr<DescriptorPoller> poller_;
     std::unique_ptr<TcpNetwork> network_;
     Instant last_event_time_;
+    bool has_recent_event_ = false;  // The last event is within poll_duration.
     bool is_stopped_ = false;
 };
 

@@ -1,0 +1,86 @@
+#include "io/async_file.h"
+
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <sys/vfs.h>
+
+#include "io/ring.h"
+
+namespace vdarray {
+
+bool is_memory_backed(const std::string& path) {
+    struct stat file_status{};
+    struct statfs file_system{};
+    // The node of a block device is on devtmpfs, which reports the same type as tmpfs.
+    return ::stat(path.c_str(), &file_status) == 0 && !S_ISBLK(file_status.st_mode) &&
+           ::statfs(path.c_str(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
+
+struct AsyncFile::Transfer {
+    // Accounts for the `result` of one system call. Returns true if the promise is set.
+    bool advance(ssize_t result) {
+        if (result > 0) {
+            offset += result;
+            remaining = remaining.get_slice(result, remaining.size() - result);
+            if (!remaining.empty()) return false;
+            promise.set_value();
+        } else if (result == 0) {
+            promise.set_value(
+                make_error(StatusCode::kOutOfRange, "offset {} is at or beyond the end of the file", offset));
+        } else {
+            promise.set_value(make_system_error(-result, "cannot {} {} bytes at offset {}", is_write ? "write" : "read",
+                                                remaining.size(), offset));
+        }
+        return true;
+    }
+
+    ssize_t call_kernel(int descriptor) const {
+        const iovec vector{remaining.data(), remaining.size()};
+        const ssize_t result =
+            is_write ? ::pwritev2(descriptor, &vector, 1, offset, flags) : ::preadv(descriptor, &vector, 1, offset);
+        return result < 0 ? -errno : result;
+    }
+
+    bool is_write = false;
+    uint64_t offset = 0;
+    Buffer remaining;
+    int flags = 0;
+    Promise<Status> promise;
+};
+
+AsyncFile::AsyncFile(Reactor& reactor, FileDescriptor descriptor, bool is_inline)
+    : reactor_(&reactor), descriptor_(std::make_shared<FileDescriptor>(std::move(descriptor))), is_inline_(is_inline) {}
+
+Future<Status> AsyncFile::write(uint64_t offset, Buffer data, int flags) const {
+    return start_transfer({.is_write = true, .offset = offset, .remaining = std::move(data), .flags = flags});
+}
+
+Future<Status> AsyncFile::read(uint64_t offset, Buffer destination) const {
+    return start_transfer({.offset = offset, .remaining = std::move(destination)});
+}
+
+Future<Status> AsyncFile::start_transfer(Transfer transfer) const {
+    Future<Status> future = transfer.promise.get_future();
+    if (transfer.remaining.empty()) {
+        transfer.promise.set_value();
+    } else if (is_inline_) {
+        while (!transfer.advance(transfer.call_kernel(get_descriptor()))) {
+        }
+    } else {
+        submit_transfer(std::move(transfer));
+    }
+    return future;
+}
+
+void AsyncFile::submit_transfer(Transfer transfer) const {
+    io_uring_sqe* entry =
+        reactor_->get_ring().prepare([file = *this, transfer](const Ring::Completion& completion) mutable {
+            if (!transfer.advance(completion.result)) file.submit_transfer(std::move(transfer));
+        });
+    io_uring_prep_rw(transfer.is_write ? IORING_OP_WRITE : IORING_OP_READ, entry, get_descriptor(),
+                     transfer.remaining.data(), transfer.remaining.size(), transfer.offset);
+    entry->rw_flags = transfer.flags;
+}
+
+}  // namespace vdarray

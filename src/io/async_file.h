@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "common/buffer.h"
+#include "io/file_descriptor.h"
+#include "io/reactor.h"
+
+namespace vdarray {
+
+// Returns true if `path` is a file or directory on tmpfs.
+bool is_memory_backed(const std::string& path);
+
+// Positioned reads and writes that do not block a reactor. Copies share the descriptor.
+class AsyncFile {
+public:
+    // With `is_inline`, operations are plain system calls. That is for tmpfs, where they never wait and io_uring would
+    // hand each to a kernel thread.
+    AsyncFile(Reactor& reactor, FileDescriptor descriptor, bool is_inline);
+
+    // `flags` are those of pwritev2.
+    Future<Status> write(uint64_t offset, Buffer data, int flags = 0) const;
+    // Fills `destination`, or fails with kOutOfRange at the end of the file.
+    Future<Status> read(uint64_t offset, Buffer destination) const;
+
+    int get_descriptor() const { return descriptor_->get(); }
+
+private:
+    struct Transfer;
+
+    Future<Status> start_transfer(Transfer transfer) const;
+    void submit_transfer(Transfer transfer) const;
+
+    Reactor* reactor_;
+    std::shared_ptr<FileDescriptor> descriptor_;
+    bool is_inline_;
+};
+
+}  // namespace vdarray

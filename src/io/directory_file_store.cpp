@@ -1,0 +1,163 @@
+#include "io/directory_file_store.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "io/async_file.h"
+#include "io/spare_files.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint64_t kSpareCapacity = 256 * kMiB;
+constexpr Duration kSpareIdleTimeout = 3s;
+constexpr size_t kMaxCachedFileCount = 512;
+// Bounds how long a cached descriptor hides a replacement, or holds the space of a file that another thread removed.
+constexpr Duration kCachedFileLifetime = 500ms;
+constexpr size_t kEntriesPerListingStep = 256;
+
+Status create_private_directory(const std::string& directory) {
+    std::error_code error;
+    if (std::filesystem::create_directories(directory, error)) {
+        std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
+    }
+    return error ? make_system_error(error.value(), "cannot create the directory {}", directory) : Status();
+}
+
+class DirectoryFileStore final : public FileStore {
+public:
+    DirectoryFileStore(Reactor& reactor, const std::string& directory, std::shared_ptr<SpareFiles> spares)
+        : reactor_(reactor),
+          directory_(directory),
+          is_inline_(is_memory_backed(directory)),
+          spares_(std::move(spares)),
+          cache_timer_(reactor),
+          spare_timer_(reactor),
+          operations_(reactor) {}
+
+    Future<Status> write_file(std::string name, Buffer data) override {
+        return start_task(operations_, write_or_release_spares(std::move(name), std::move(data)));
+    }
+
+    Future<Result<Buffer>> read_file(std::string name, std::vector<ByteRange> ranges) override {
+        return start_task(operations_, read_ranges(std::move(name), std::move(ranges)));
+    }
+
+    Future<Status> remove_file(std::string name) override {
+        cached_files_.erase(name);
+        const int error = spares_->retire_file(get_path(name));
+        if (!spare_timer_.is_pending()) schedule_spare_release();
+        const bool is_removed = error == 0 || error == ENOENT;
+        return make_ready_future(is_removed ? Status() : make_system_error(error, "cannot remove {}", get_path(name)));
+    }
+
+    Future<Result<std::vector<FileEntry>>> list_files() override { return start_task(operations_, read_directory()); }
+
+private:
+    std::string get_path(const std::string& name) const { return directory_ + '/' + name; }
+
+    void schedule_spare_release() {
+        spare_timer_.start(kSpareIdleTimeout, [this] {
+            if (spares_->release_if_idle()) schedule_spare_release();
+        });
+    }
+
+    Task<Status> write_or_release_spares(std::string name, Buffer data) {
+        const Status status = co_await replace_file(name, data);
+        if (!absl::IsResourceExhausted(status) && !absl::IsNotFound(status)) co_return status;
+        spares_->release_all();
+        CO_RETURN_IF_ERROR(create_private_directory(directory_));
+        co_return co_await replace_file(name, data);
+    }
+
+    Task<Status> replace_file(const std::string& name, const Buffer& data) {
+        const std::string temporary_path = spares_->take_file(data.size());
+        FileDescriptor descriptor(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+        if (!descriptor.is_valid()) co_return make_system_error(errno, "cannot create {}", temporary_path);
+        absl::Cleanup remove_temporary = [&] { ::unlink(temporary_path.c_str()); };
+        const AsyncFile file(reactor_, std::move(descriptor), is_inline_);
+        CO_RETURN_IF_ERROR(co_await file.write(0, data));
+        if (::ftruncate(file.get_descriptor(), data.size()) != 0 ||
+            ::rename(temporary_path.c_str(), get_path(name).c_str()) != 0) {
+            co_return make_system_error(errno, "cannot write {}", get_path(name));
+        }
+        std::move(remove_temporary).Cancel();
+        cached_files_.erase(name);
+        co_return Status();
+    }
+
+    Result<AsyncFile> open_for_reading(const std::string& name) {
+        if (const auto cached = cached_files_.find(name); cached != cached_files_.end()) return cached->second;
+        FileDescriptor descriptor(::open(get_path(name).c_str(), O_RDONLY | O_CLOEXEC));
+        if (!descriptor.is_valid()) return make_system_error(errno, "cannot open {}", get_path(name));
+        AsyncFile file(reactor_, std::move(descriptor), is_inline_);
+        if (cached_files_.size() < kMaxCachedFileCount) cached_files_.emplace(name, file);
+        if (!cache_timer_.is_pending()) cache_timer_.start(kCachedFileLifetime, [this] { cached_files_.clear(); });
+        return file;
+    }
+
+    Task<Result<Buffer>> read_ranges(std::string name, std::vector<ByteRange> ranges) {
+        const Result<AsyncFile> file = open_for_reading(name);
+        CO_RETURN_IF_ERROR(file.status());
+        size_t size = 0;
+        for (const ByteRange& range : ranges) size += range.length;
+        Buffer data = Buffer::allocate(size);
+        std::vector<Future<Status>> reads;
+        size_t offset = 0;
+        for (const ByteRange& range : ranges) {
+            reads.push_back(file->read(range.offset, data.get_slice(offset, range.length)));
+            offset += range.length;
+        }
+        for (Future<Status>& read : reads) CO_RETURN_IF_ERROR(co_await read);
+        co_return data;
+    }
+
+    Task<Result<std::vector<FileEntry>>> read_directory() {
+        CO_RETURN_IF_ERROR(create_private_directory(directory_));
+        const std::unique_ptr<DIR, int (*)(DIR*)> stream(::opendir(directory_.c_str()), ::closedir);
+        if (!stream) co_return make_system_error(errno, "cannot list {}", directory_);
+        std::vector<FileEntry> files;
+        while (true) {
+            errno = 0;
+            const dirent* entry = ::readdir(stream.get());
+            if (entry == nullptr) break;
+            struct stat status{};
+            if (entry->d_name[0] == '.' || ::fstatat(::dirfd(stream.get()), entry->d_name, &status, 0) != 0) continue;
+            if (!S_ISREG(status.st_mode)) continue;
+            files.push_back({entry->d_name, static_cast<uint64_t>(status.st_size)});
+            if (files.size() % kEntriesPerListingStep == 0) co_await sleep_for(0ns);
+        }
+        if (errno != 0) co_return make_system_error(errno, "cannot list {}", directory_);
+        co_return files;
+    }
+
+    Reactor& reactor_;
+    const std::string directory_;
+    const bool is_inline_;
+    const std::shared_ptr<SpareFiles> spares_;
+    absl::flat_hash_map<std::string, AsyncFile> cached_files_;
+    Timer cache_timer_;
+    Timer spare_timer_;
+    TaskScope operations_;
+};
+
+}  // namespace
+
+Result<std::vector<std::unique_ptr<FileStore>>> open_file_stores(const std::vector<Reactor*>& reactors,
+                                                                 const std::string& directory) {
+    RETURN_IF_ERROR(create_private_directory(directory));
+    const auto spares = std::make_shared<SpareFiles>(directory, kSpareCapacity);
+    spares->remove_leftovers();
+    std::vector<std::unique_ptr<FileStore>> stores;
+    stores.reserve(reactors.size());
+    for (Reactor* reactor : reactors)
+        stores.push_back(std::make_unique<DirectoryFileStore>(*reactor, directory, spares));
+    return stores;
+}
+
+}  // namespace vdarray

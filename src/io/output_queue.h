@@ -1,0 +1,36 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <deque>
+#include <vector>
+
+#include "common/buffer.h"
+
+namespace vdarray {
+
+// The unsent bytes of a connection. Bytes keep their address until they are consumed, so the queue may grow while the
+// kernel reads from it.
+class OutputQueue {
+public:
+    void append_copy(ByteSpan bytes);
+    void append_buffer(Buffer buffer);
+
+    size_t get_size() const { return size_; }
+    // Replaces `vectors` with the front of the queue, up to `size_limit` bytes.
+    void gather(std::vector<iovec>& vectors, size_t size_limit) const;
+    void consume(size_t size);
+
+private:
+    struct Segment {
+        Buffer owner;
+        MutableByteSpan bytes;
+    };
+
+    std::deque<Segment> segments_;
+    size_t size_ = 0;
+    Buffer copy_area_;  // Refilled from its start whenever the queue is empty, so that it stays in the cache.
+    size_t copy_offset_ = 0;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,102 @@
+#include "io/socket.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <array>
+#include <cstring>
+
+namespace vdarray {
+namespace {
+
+constexpr int kKeepaliveIdleSeconds = 30;
+constexpr int kKeepaliveIntervalSeconds = 5;
+
+void set_socket_option(int socket, int level, int name, int value) {
+    ::setsockopt(socket, level, name, &value, sizeof(value));
+}
+
+Result<FileDescriptor> create_socket(const SocketAddress& address) {
+    FileDescriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    if (!socket.is_valid()) return make_system_error(errno, "cannot create a socket");
+    // On a client socket, this keeps its ephemeral port from blocking a listener.
+    set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+    set_tcp_options(socket.get());
+    return socket;
+}
+
+Address query_socket_address(int socket, int (*query)(int, sockaddr*, socklen_t*)) {
+    SocketAddress address;
+    std::array<char, NI_MAXHOST> host{};
+    std::array<char, NI_MAXSERV> port{};
+    if (query(socket, address.get_pointer(), &address.size) != 0 ||
+        ::getnameinfo(address.get_pointer(), address.size, host.data(), host.size(), port.data(), port.size(),
+                      NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
+        return {};
+    }
+    return {host.data(), static_cast<uint16_t>(std::stoi(port.data()))};
+}
+
+}  // namespace
+
+Result<SocketAddress> resolve_address(const Address& address, NameLookup lookup) {
+    const addrinfo hints{.ai_flags = AI_NUMERICSERV | (lookup == NameLookup::kNumericOnly ? AI_NUMERICHOST : 0),
+                         .ai_socktype = SOCK_STREAM};
+    addrinfo* entries = nullptr;
+    if (const int error = ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &entries)) {
+        return make_error(StatusCode::kUnavailable, "cannot resolve host {}: {}", address.host, ::gai_strerror(error));
+    }
+    const addrinfo* entry = entries;
+    while (entry->ai_family != AF_INET && entry->ai_next != nullptr) entry = entry->ai_next;
+    SocketAddress resolved{.size = entry->ai_addrlen};
+    std::memcpy(&resolved.storage, entry->ai_addr, entry->ai_addrlen);
+    ::freeaddrinfo(entries);
+    return resolved;
+}
+
+void set_tcp_options(int socket) {
+    // BBR's pacing delays small messages (journal/reactor.md). An unprivileged process may be limited to reno.
+    for (const std::string_view name : {"cubic", "reno"}) {
+        if (::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) break;
+    }
+    set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+    set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+    set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+}
+
+Result<FileDescriptor> open_listening_socket(const Address& address) {
+    Result<SocketAddress> resolved = resolve_address(address, NameLookup::kBlocking);
+    RETURN_IF_ERROR(resolved.status());
+    Result<FileDescriptor> socket = create_socket(*resolved);
+    RETURN_IF_ERROR(socket.status());
+    if (::bind(socket->get(), resolved->get_pointer(), resolved->size) != 0 ||
+        ::listen(socket->get(), SOMAXCONN) != 0) {
+        return make_system_error(errno, "cannot listen on {}:{}", address.host, address.port);
+    }
+    return socket;
+}
+
+Result<FileDescriptor> start_connecting(SocketAddress address) {
+    Result<FileDescriptor> socket = create_socket(address);
+    RETURN_IF_ERROR(socket.status());
+    if (::connect(socket->get(), address.get_pointer(), address.size) != 0 && errno != EINPROGRESS) {
+        return make_system_error(errno, "connect");
+    }
+    return socket;
+}
+
+Status get_connect_status(int socket) {
+    int error = 0;
+    socklen_t size = sizeof(error);
+    ::getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
+    // TCP can connect a socket to itself if nothing listens on a port in the ephemeral range.
+    if (error == 0 && get_local_socket_address(socket) == get_peer_socket_address(socket)) error = ECONNREFUSED;
+    return error == 0 ? Status() : make_system_error(error, "connect");
+}
+
+Address get_local_socket_address(int socket) { return query_socket_address(socket, ::getsockname); }
+Address get_peer_socket_address(int socket) { return query_socket_address(socket, ::getpeername); }
+
+}  // namespace vdarray

@@ -1,0 +1,36 @@
+// TCP socket creation and addresses.
+#pragma once
+
+#include <sys/socket.h>
+
+#include "common/config.h"
+#include "io/file_descriptor.h"
+
+namespace vdarray {
+
+struct SocketAddress {
+    sockaddr_storage storage{};
+    socklen_t size = sizeof(storage);
+
+    sockaddr* get_pointer() { return reinterpret_cast<sockaddr*>(&storage); }
+};
+
+enum class NameLookup { kNumericOnly, kBlocking };
+
+// Prefers IPv4 if `address.host` has addresses of both families.
+Result<SocketAddress> resolve_address(const Address& address, NameLookup lookup);
+
+// Selects a congestion control without pacing, disables Nagle's algorithm and enables keepalive probes.
+void set_tcp_options(int socket);
+
+// The sockets are non-blocking and close on exec. Accepted sockets inherit the TCP options of their listener.
+Result<FileDescriptor> open_listening_socket(const Address& address);
+// The socket becomes writable when the attempt ends; get_connect_status then returns its outcome.
+Result<FileDescriptor> start_connecting(SocketAddress address);
+Status get_connect_status(int socket);
+
+// These return an empty address if the socket is not connected.
+Address get_local_socket_address(int socket);
+Address get_peer_socket_address(int socket);
+
+}  // namespace vdarray

@@ -1,0 +1,73 @@
+#include "io/spare_files.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <utility>
+
+namespace vdarray {
+namespace {
+
+constexpr std::string_view kTemporaryPrefix = ".temporary-";
+constexpr uint64_t kMinSpareSize = 128 * kKiB;  // Also bounds the number of spares.
+
+}  // namespace
+
+void SpareFiles::remove_leftovers() const {
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end; entry.increment(error)) {
+        if (entry->path().filename().native().starts_with(kTemporaryPrefix)) ::unlink(entry->path().c_str());
+    }
+}
+
+int SpareFiles::retire_file(const std::string& path) {
+    struct stat status{};
+    if (::stat(path.c_str(), &status) != 0) return errno;
+    const uint64_t size = status.st_size;
+    if (const std::scoped_lock lock(mutex_); size >= kMinSpareSize && total_size_ + size <= capacity_) {
+        std::string spare_path = make_temporary_path();
+        if (::rename(path.c_str(), spare_path.c_str()) != 0) return errno;
+        spares_.push_back({std::move(spare_path), size});
+        total_size_ += size;
+        return 0;
+    }
+    return ::unlink(path.c_str()) == 0 ? 0 : errno;
+}
+
+std::string SpareFiles::take_file(uint64_t size) {
+    const std::scoped_lock lock(mutex_);
+    if (size < kMinSpareSize || spares_.empty()) return make_temporary_path();
+    is_in_demand_ = true;
+    const auto closest = std::ranges::min_element(
+        spares_, {}, [size](const Spare& spare) { return std::max(spare.size, size) - std::min(spare.size, size); });
+    std::swap(*closest, spares_.back());
+    Spare spare = std::move(spares_.back());
+    spares_.pop_back();
+    total_size_ -= spare.size;
+    return std::move(spare.path);
+}
+
+bool SpareFiles::release_if_idle() {
+    if (const std::scoped_lock lock(mutex_); std::exchange(is_in_demand_, false)) return !spares_.empty();
+    release_all();
+    return false;
+}
+
+void SpareFiles::release_all() {
+    std::vector<Spare> spares;
+    {
+        const std::scoped_lock lock(mutex_);
+        spares.swap(spares_);
+        total_size_ = 0;
+    }
+    for (const Spare& spare : spares) ::unlink(spare.path.c_str());
+}
+
+std::string SpareFiles::make_temporary_path() {
+    return fmt::format("{}/{}{}", directory_, kTemporaryPrefix, next_number_++);
+}
+
+}  // namespace vdarray

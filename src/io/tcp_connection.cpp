@@ -1,0 +1,202 @@
+#include "io/tcp_connection.h"
+
+#include "io/socket.h"
+#include "io/tcp_network.h"
+
+namespace vdarray {
+namespace {
+
+// The kernel copies the bytes during the reactor's system call, which delays all its other connections.
+size_t get_send_size_limit(TrafficClass traffic_class) {
+    return traffic_class == TrafficClass::kBulk ? 2 * kMiB : 256 * kKiB;
+}
+
+bool is_retryable(int result) {
+    return result == -ECANCELED || result == -ENOBUFS || result == -EAGAIN || result == -EINTR;
+}
+
+Status make_stream_error(int result) {
+    if (result == 0) return absl::UnavailableError("the peer closed the connection");
+    return absl::UnavailableError(make_system_error(-result, "the connection failed").message());
+}
+
+}  // namespace
+
+std::unique_ptr<Connection> make_tcp_connection(TcpNetwork& network, FileDescriptor socket,
+                                                TrafficClass traffic_class) {
+    TcpStream stream;
+    stream.local_address = get_local_socket_address(socket.get());
+    stream.peer_address = get_peer_socket_address(socket.get());
+    stream.socket = std::move(socket);
+    stream.traffic_class = traffic_class;
+    return std::make_unique<TcpConnection>(network, std::move(stream));
+}
+
+TcpConnection::TcpConnection(TcpNetwork& network, TcpStream stream)
+    : network_(network),
+      ring_(network.get_reactor().get_ring()),
+      shared_(std::make_shared<SharedState>(this, std::move(stream))),
+      stream_(shared_->stream) {
+    handle_new_output();
+}
+
+// The shutdown ends the stream now and completes the operations in flight. The last of them closes the descriptor.
+TcpConnection::~TcpConnection() {
+    if (is_scheduled_) network_.unschedule(*this);
+    shared_->connection = nullptr;
+    if (stream_.socket.is_valid()) ::shutdown(stream_.socket.get(), SHUT_RDWR);
+}
+
+void TcpConnection::start(ConnectionHandler& handler) {
+    handler_ = &handler;
+    defer_state_change();
+}
+
+void TcpConnection::send_copy(ByteSpan bytes) {
+    if (is_closed_ || is_closing_) return;
+    stream_.output.append_copy(bytes);
+    handle_new_output();
+}
+
+void TcpConnection::send_buffer(Buffer buffer) {
+    if (is_closed_ || is_closing_) return;
+    stream_.output.append_buffer(std::move(buffer));
+    handle_new_output();
+}
+
+// The receive is cancelled only if input arrives during the pause, so a short pause costs nothing.
+void TcpConnection::set_receive_paused(bool is_paused) {
+    if (std::exchange(is_paused_, is_paused) && !is_paused) defer_state_change();
+}
+
+void TcpConnection::close_after_send() {
+    is_closing_ = true;
+    defer_state_change();
+}
+
+Future<std::unique_ptr<DetachedConnection>> TcpConnection::detach() {
+    if (is_closed_) return make_ready_future(std::unique_ptr<DetachedConnection>());
+    detachment_.emplace();
+    cancel_receive();
+    if (send_id_) ring_.cancel(*send_id_);
+    defer_state_change();
+    return detachment_->get_future();
+}
+
+void TcpConnection::schedule() {
+    if (!std::exchange(is_scheduled_, true)) network_.schedule(*this);
+}
+
+void TcpConnection::handle_new_output() {
+    is_drain_awaited_ |= get_queued_bytes() > ConnectionHandler::kDrainThreshold;
+    schedule();
+}
+
+void TcpConnection::start_operations(bool is_gate_open) {
+    is_scheduled_ = false;
+    if (!close_reason_.ok() && stream_.undelivered_input.empty()) return;
+    if (is_ready_to_send()) is_gated_ && !is_gate_open ? schedule() : start_send();
+    if (is_delivering() && !receive_id_ && stream_.undelivered_input.empty()) start_receive();
+}
+
+void TcpConnection::start_send() {
+    std::vector<iovec>& vectors = shared_->send_vectors;
+    stream_.output.gather(vectors, get_send_size_limit(stream_.traffic_class));
+    io_uring_sqe* entry = ring_.prepare([shared = shared_](const Ring::Completion& completion) {
+        if (shared->connection != nullptr) shared->connection->complete_send(completion.result);
+    });
+    if (vectors.size() == 1) {
+        io_uring_prep_send(entry, stream_.socket.get(), vectors[0].iov_base, vectors[0].iov_len, MSG_NOSIGNAL);
+    } else {
+        shared_->send_header = {.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+        io_uring_prep_sendmsg(entry, stream_.socket.get(), &shared_->send_header, MSG_NOSIGNAL);
+    }
+    send_id_ = entry->user_data;
+}
+
+void TcpConnection::start_receive() {
+    const bool is_bulk = stream_.traffic_class == TrafficClass::kBulk;
+    Buffer& buffer = shared_->receive_buffer;
+    if (is_bulk) buffer = handler_->get_receive_buffer();
+    io_uring_sqe* entry = ring_.prepare([shared = shared_](const Ring::Completion& completion) {
+        if (shared->connection != nullptr) shared->connection->complete_receive(completion);
+    });
+    io_uring_prep_recv(entry, stream_.socket.get(), buffer.data(), buffer.size(), 0);
+    if (buffer.empty()) Ring::select_receive_buffer(entry);
+    if (!is_bulk) entry->ioprio |= IORING_RECV_MULTISHOT;
+    receive_id_ = entry->user_data;
+    is_receive_cancelled_ = false;
+}
+
+void TcpConnection::cancel_receive() {
+    if (receive_id_ && !std::exchange(is_receive_cancelled_, true)) ring_.cancel(*receive_id_);
+}
+
+void TcpConnection::complete_send(int result) {
+    send_id_.reset();
+    if (result >= 0) {
+        stream_.output.consume(result);
+    } else if (!is_retryable(result)) {
+        close_reason_.Update(make_stream_error(result));
+        // A handler that pauses until its output drains would never resume.
+        if (is_paused_) stream_.undelivered_input.clear();
+    }
+    if (!close_reason_.ok() || is_closing_ || detachment_) return defer_state_change();
+    if (get_queued_bytes() > 0) return schedule();
+    if (std::exchange(is_drain_awaited_, false) && handler_ != nullptr && !is_closed_) handler_->on_drain();
+}
+
+void TcpConnection::complete_receive(const Ring::Completion& completion) {
+    const Buffer buffer = std::move(shared_->receive_buffer);
+    if (completion.is_last) {
+        receive_id_.reset();
+        schedule();
+    }
+    if (completion.result <= 0 && !is_retryable(completion.result)) {
+        close_reason_.Update(make_stream_error(completion.result));
+    }
+    if (!close_reason_.ok() || detachment_) defer_state_change();
+    if (completion.result <= 0) return;
+
+    const ByteSpan bytes = buffer.empty() ? completion.received : buffer.get_span().first(completion.result);
+    std::vector<uint8_t>& undelivered = stream_.undelivered_input;
+    if (is_delivering() && undelivered.empty()) return handler_->on_receive(bytes);
+    undelivered.insert(undelivered.end(), bytes.begin(), bytes.end());
+    cancel_receive();
+}
+
+void TcpConnection::defer_state_change() {
+    network_.get_reactor().defer([shared = shared_] {
+        if (shared->connection != nullptr) shared->connection->handle_state_change();
+    });
+}
+
+// Makes at most one handler call, as its last action, because the handler can destroy the connection.
+void TcpConnection::handle_state_change() {
+    if (is_closed_) return;
+    if (detachment_) return finish_detachment();
+    if (is_closing_ && get_queued_bytes() == 0) {
+        ::shutdown(stream_.socket.get(), SHUT_WR);
+        close_reason_.Update(absl::CancelledError("the connection was closed locally"));
+        stream_.undelivered_input.clear();
+    }
+    if (handler_ == nullptr) return;
+    schedule();
+    if (!stream_.undelivered_input.empty()) {
+        if (is_paused_) return;
+        defer_state_change();
+        return handler_->on_receive(std::exchange(stream_.undelivered_input, {}));
+    }
+    if (close_reason_.ok()) return;
+    is_closed_ = true;
+    cancel_receive();
+    handler_->on_close(close_reason_);
+}
+
+void TcpConnection::finish_detachment() {
+    if (send_id_ || receive_id_) return;
+    is_closed_ = true;
+    detachment_->set_value(close_reason_.ok() ? std::make_unique<TcpStream>(std::exchange(stream_, {})) : nullptr);
+}
+
+}  // namespace vdarray

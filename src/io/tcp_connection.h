@@ -1,0 +1,92 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <optional>
+
+#include "io/file_descriptor.h"
+#include "io/network.h"
+#include "io/output_queue.h"
+#include "io/ring.h"
+
+namespace vdarray {
+
+class TcpNetwork;
+
+// The part of a connection that does not depend on a reactor.
+struct TcpStream final : DetachedConnection {
+    FileDescriptor socket;
+    TrafficClass traffic_class = TrafficClass::kLowLatency;
+    Address local_address;
+    Address peer_address;
+    OutputQueue output;
+    std::vector<uint8_t> undelivered_input;
+};
+
+// At most one send and one receive are in flight. Methods only record what is needed and schedule the connection;
+// start_operations prepares the operations once per iteration of the reactor.
+class TcpConnection final : public Connection {
+public:
+    TcpConnection(TcpNetwork& network, TcpStream stream);
+    ~TcpConnection() override;
+
+    void start(ConnectionHandler& handler) override;
+    void send_copy(ByteSpan bytes) override;
+    void send_buffer(Buffer buffer) override;
+    size_t get_queued_bytes() const override { return stream_.output.get_size(); }
+    void set_receive_paused(bool is_paused) override;
+    void enable_output_gate() override { is_gated_ = true; }
+    void close_after_send() override;
+    Future<std::unique_ptr<DetachedConnection>> detach() override;
+    Address get_local_address() const override { return stream_.local_address; }
+    Address get_peer_address() const override { return stream_.peer_address; }
+
+    bool has_gated_output() const { return is_gated_ && is_ready_to_send(); }
+    void start_operations(bool is_gate_open);
+
+private:
+    // Kept alive by the operations in flight, so that the kernel never uses freed memory or a reused descriptor.
+    struct SharedState {
+        TcpConnection* connection = nullptr;  // Null once it is destroyed.
+        TcpStream stream;
+        std::vector<iovec> send_vectors;
+        msghdr send_header{};
+        Buffer receive_buffer;
+    };
+
+    bool is_active() const { return !is_closed_ && !detachment_; }
+    bool is_delivering() const { return is_active() && handler_ != nullptr && !is_paused_; }
+    bool is_ready_to_send() const { return is_active() && !send_id_ && get_queued_bytes() > 0; }
+
+    void schedule();
+    void handle_new_output();
+    void start_send();
+    void start_receive();
+    void cancel_receive();
+    void complete_send(int result);
+    void complete_receive(const Ring::Completion& completion);
+    void defer_state_change();
+    void handle_state_change();
+    void finish_detachment();
+
+    TcpNetwork& network_;
+    Ring& ring_;
+    const std::shared_ptr<SharedState> shared_;
+    TcpStream& stream_;
+    ConnectionHandler* handler_ = nullptr;
+    std::optional<uint64_t> send_id_;
+    std::optional<uint64_t> receive_id_;
+    std::optional<Promise<std::unique_ptr<DetachedConnection>>> detachment_;
+    Status close_reason_;  // Not OK once the stream has ended or failed.
+    bool is_scheduled_ = false;
+    bool is_paused_ = false;
+    bool is_gated_ = false;
+    bool is_drain_awaited_ = false;
+    bool is_receive_cancelled_ = false;
+    bool is_closing_ = false;  // close_after_send was called.
+    bool is_closed_ = false;   // on_close was called, or the stream was detached.
+};
+
+std::unique_ptr<Connection> make_tcp_connection(TcpNetwork& network, FileDescriptor socket, TrafficClass traffic_class);
+
+}  // namespace vdarray

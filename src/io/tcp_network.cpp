@@ -1,0 +1,140 @@
+#include "io/tcp_network.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <thread>
+
+#include "io/descriptor_poller.h"
+#include "io/socket.h"
+#include "io/tcp_connection.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kLookupPollInterval = 1ms;
+constexpr Duration kAbandonmentPollInterval = 500ms;
+
+class TcpListener final : public Listener {
+public:
+    TcpListener(TcpNetwork& network, FileDescriptor socket, TrafficClass traffic_class,
+                Callback<std::unique_ptr<Connection>> on_accept)
+        : network_(network),
+          socket_(std::move(socket)),
+          traffic_class_(traffic_class),
+          on_accept_(std::make_shared<Callback<std::unique_ptr<Connection>>>(std::move(on_accept))),
+          watch_(network.get_reactor().get_poller(), socket_.get(), EPOLLIN, [this](uint32_t) { accept_connection(); }),
+          retry_timer_(network.get_reactor()) {}
+
+private:
+    void accept_connection() {
+        FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+        if (!socket.is_valid()) return handle_accept_error(errno);
+        is_failing_ = false;
+        const auto on_accept = on_accept_;  // The call can destroy this listener.
+        (*on_accept)(make_tcp_connection(network_, std::move(socket), traffic_class_));
+    }
+
+    // After EMFILE and similar errors the connection stays in the backlog, so an immediate retry would spin.
+    void handle_accept_error(int error) {
+        if (error == EAGAIN || error == ECONNABORTED) return;
+        if (!std::exchange(is_failing_, true)) {
+            const uint16_t port = get_local_socket_address(socket_.get()).port;
+            spdlog::warn("{}", get_message(make_system_error(error, "cannot accept connections on port {}", port)));
+        }
+        watch_.set_events(0);
+        retry_timer_.start(kAcceptRetryDelay, [this] { watch_.set_events(EPOLLIN); });
+    }
+
+    TcpNetwork& network_;
+    const FileDescriptor socket_;
+    const TrafficClass traffic_class_;
+    const std::shared_ptr<Callback<std::unique_ptr<Connection>>> on_accept_;
+    DescriptorPoller::Watch watch_;
+    Timer retry_timer_;
+    bool is_failing_ = false;
+};
+
+// getaddrinfo cannot be cancelled, so its thread is detached and holds no reference to the reactor.
+Task<Result<SocketAddress>> resolve_without_blocking(Address address) {
+    if (Result<SocketAddress> numeric = resolve_address(address, NameLookup::kNumericOnly); numeric.ok()) {
+        co_return numeric;
+    }
+    std::packaged_task lookup([address] { return resolve_address(address, NameLookup::kBlocking); });
+    std::future<Result<SocketAddress>> result = lookup.get_future();
+    std::thread(std::move(lookup)).detach();
+    while (result.wait_for(0ns) != std::future_status::ready) co_await sleep_for(kLookupPollInterval);
+    co_return result.get();
+}
+
+Task<> wait_until_writable(DescriptorPoller& poller, int socket) {
+    const Promise<> writable;
+    const DescriptorPoller::Watch watch(poller, socket, EPOLLOUT, [writable](uint32_t) { writable.set_value(); });
+    co_await writable.get_future();
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address, TrafficClass traffic_class,
+                                                     Callback<std::unique_ptr<Connection>> on_accept) {
+    Result<FileDescriptor> socket = open_listening_socket(address);
+    RETURN_IF_ERROR(socket.status());
+    return std::make_unique<TcpListener>(*this, std::move(*socket), traffic_class, std::move(on_accept));
+}
+
+Future<TcpNetwork::ConnectResult> TcpNetwork::connect(const Address& address, TrafficClass traffic_class) {
+    const Promise<ConnectResult> promise;
+    attempts_.spawn(run_attempt(address, traffic_class, promise));
+    return promise.get_future();
+}
+
+// Ends an attempt that its caller abandoned, so that retries to a silent host do not accumulate sockets.
+Task<> TcpNetwork::run_attempt(Address address, TrafficClass traffic_class, Promise<ConnectResult> promise) {
+    Condition finished;
+    bool is_finished = false;
+    TaskScope scope(reactor_);
+    scope.spawn(forward_result(establish_connection(address, traffic_class), [&](ConnectResult result) {
+        if (!result.ok()) {
+            result = make_error(StatusCode::kUnavailable, "cannot reach {}:{}: {}", address.host, address.port,
+                                get_message(result.status()));
+        }
+        promise.set_value(std::move(result));
+        is_finished = true;
+        finished.notify_all();
+    }));
+    while (!is_finished && !promise.is_abandoned()) co_await finished.wait_for(kAbandonmentPollInterval);
+}
+
+Task<TcpNetwork::ConnectResult> TcpNetwork::establish_connection(Address address, TrafficClass traffic_class) {
+    const Result<SocketAddress> resolved = co_await resolve_without_blocking(address);
+    CO_RETURN_IF_ERROR(resolved.status());
+    Result<FileDescriptor> socket = start_connecting(*resolved);
+    CO_RETURN_IF_ERROR(socket.status());
+    co_await wait_until_writable(reactor_.get_poller(), socket->get());
+    CO_RETURN_IF_ERROR(get_connect_status(socket->get()));
+    co_return make_tcp_connection(*this, std::move(*socket), traffic_class);
+}
+
+std::unique_ptr<Connection> TcpNetwork::attach(std::unique_ptr<DetachedConnection> connection) {
+    return std::make_unique<TcpConnection>(*this, std::move(static_cast<TcpStream&>(*connection)));
+}
+
+void TcpNetwork::unschedule(TcpConnection& connection) { *std::ranges::find(scheduled_, &connection) = nullptr; }
+
+void TcpNetwork::start_operations() {
+    const bool has_gated_output = std::ranges::any_of(
+        scheduled_, [](const TcpConnection* connection) { return connection && connection->has_gated_output(); });
+    const bool is_gate_open = !is_gate_open_ || (has_gated_output && is_gate_open_());
+
+    // A connection whose output is held by the gate schedules itself again.
+    const size_t count = scheduled_.size();
+    for (size_t index = 0; index < count; ++index) {
+        if (TcpConnection* connection = std::exchange(scheduled_[index], nullptr)) {
+            connection->start_operations(is_gate_open);
+        }
+    }
+    scheduled_.erase(scheduled_.begin(), scheduled_.begin() + count);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "io/reactor.h"
+
+namespace vdarray {
+
+class TcpConnection;
+
+// The Network of a reactor. listen() blocks while it resolves a host name; connect() does not.
+class TcpNetwork final : public Network {
+public:
+    explicit TcpNetwork(Reactor& reactor) : reactor_(reactor), attempts_(reactor) {}
+
+    Result<std::unique_ptr<Listener>> listen(const Address& address, TrafficClass traffic_class,
+                                             Callback<std::unique_ptr<Connection>> on_accept) override;
+    Future<Result<std::unique_ptr<Connection>>> connect(const Address& address, TrafficClass traffic_class) override;
+    std::unique_ptr<Connection> attach(std::unique_ptr<DetachedConnection> connection) override;
+    void set_output_gate(absl::AnyInvocable<bool()> is_open) override { is_gate_open_ = std::move(is_open); }
+
+    Reactor& get_reactor() const { return reactor_; }
+    // Registers a connection for the next start_operations call. A connection is registered at most once.
+    void schedule(TcpConnection& connection) { scheduled_.push_back(&connection); }
+    void unschedule(TcpConnection& connection);
+    // Prepares the sends and receives of the scheduled connections. The reactor submits them immediately afterwards.
+    void start_operations();
+
+private:
+    using ConnectResult = Result<std::unique_ptr<Connection>>;
+
+    Task<> run_attempt(Address address, TrafficClass traffic_class, Promise<ConnectResult> promise);
+    Task<ConnectResult> establish_connection(Address address, TrafficClass traffic_class);
+
+    Reactor& reactor_;
+    absl::AnyInvocable<bool()> is_gate_open_;
+    std::vector<TcpConnection*> scheduled_;  // Null where a connection was unscheduled.
+    TaskScope attempts_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,83 @@
+#include "local/latency_disk.h"
+
+#include <deque>
+
+#include "io/async.h"
+#include "local/latency_model.h"
+
+namespace vdarray {
+namespace {
+
+// A write waits for one of log_queue_depth slots. It then goes to the real disk, and completes once that has finished
+// and the later of its sampled latency and its transfer at log_bandwidth has elapsed.
+class LatencyDisk final : public Disk {
+public:
+    LatencyDisk(std::unique_ptr<Disk> disk, Executor& executor, uint64_t seed, Config::Injection model)
+        : disk_(std::move(disk)), executor_(executor), random_(seed), model_(std::move(model)), writes_(executor) {}
+
+    uint64_t get_size() const override { return disk_->get_size(); }
+    Future<Result<Buffer>> read(uint64_t offset, size_t length) override { return disk_->read(offset, length); }
+
+    Future<Status> write_and_sync(uint64_t offset, Buffer data) override {
+        Future<Status> future = waiting_.emplace_back(offset, std::move(data)).promise.get_future();
+        start_waiting_write();
+        return future;
+    }
+
+private:
+    struct Write {
+        uint64_t offset = 0;
+        Buffer data;
+        Promise<Status> promise;
+    };
+
+    void start_waiting_write() {
+        if (waiting_.empty() || (model_.log_queue_depth > 0 && in_flight_count_ == model_.log_queue_depth)) return;
+        Write write = std::move(waiting_.front());
+        waiting_.pop_front();
+        ++in_flight_count_;
+        writes_.spawn(run_write(std::move(write)));
+    }
+
+    Task<> run_write(Write write) {
+        const Promise<> elapsed;
+        Timer timer(executor_);
+        timer.start(sample_completion_time(write.data.size()), [elapsed] { elapsed.set_value(); });
+        Status status = co_await disk_->write_and_sync(write.offset, std::move(write.data));
+        co_await elapsed.get_future();
+        write.promise.set_value(std::move(status));
+        --in_flight_count_;
+        start_waiting_write();
+    }
+
+    Instant sample_completion_time(size_t size) {
+        const Instant now = executor_.get_time();
+        Duration latency = model_.log_latency + sample_jitter(random_, model_.log_jitter);
+        if (random_.generate_fraction() < model_.log_stall_probability) latency += model_.log_stall_duration;
+        transfer_end_time_ = std::max(transfer_end_time_, now) + get_transfer_duration(size, model_.log_bandwidth);
+        return std::max(now + latency, transfer_end_time_);
+    }
+
+    const std::unique_ptr<Disk> disk_;
+    Executor& executor_;
+    SeededRandom random_;
+    const Config::Injection model_;
+    std::deque<Write> waiting_;
+    uint32_t in_flight_count_ = 0;
+    Instant transfer_end_time_;
+    TaskScope writes_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> inject_disk_latency(std::unique_ptr<Disk> disk, Executor& executor, Random& random,
+                                          const Config::Injection& injection, const std::string& drive_name) {
+    Config::Injection model = injection;
+    if (model.slow_drive == drive_name) model.log_latency += model.slow_drive_latency;
+    const bool has_effect = model.log_latency > 0ns || model.log_jitter > 0ns || model.log_stall_probability > 0 ||
+                            model.log_queue_depth > 0 || model.log_bandwidth > 0;
+    if (!has_effect) return disk;
+    return std::make_unique<LatencyDisk>(std::move(disk), executor, random.generate_uint64(), std::move(model));
+}
+
+}  // namespace vdarray

@@ -1,0 +1,230 @@
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "io/reactor_thread.h"
+#include "support/system_test.h"
+#include "support/test_data.h"
+
+namespace vdarray {
+namespace {
+
+struct RecordingHandler : ConnectionHandler {
+    void on_receive(ByteSpan bytes) override {
+        EXPECT_FALSE(is_closed);
+        if (!destination.empty()) is_zero_copy &= bytes.data() == destination.data() + received.size();
+        received += get_text(bytes);
+        after_receive();
+    }
+    void on_close(const Status&) override { EXPECT_FALSE(std::exchange(is_closed, true)); }
+    void on_drain() override { ++drain_count; }
+    Buffer get_receive_buffer() override {
+        return destination.empty() ? Buffer()
+                                   : destination.get_slice(received.size(), destination.size() - received.size());
+    }
+
+    std::string received;
+    Buffer destination;
+    std::function<void()> after_receive = [] {};
+    bool is_zero_copy = true;
+    bool is_closed = false;
+    int drain_count = 0;
+};
+
+class TcpNetworkTest : public ReactorFixture, public testing::WithParamInterface<TrafficClass> {
+protected:
+    void SetUp() override {
+        client = wait_for_result(network.connect(address, GetParam())).value();
+        reactor->run_until([&] { return server != nullptr; });
+        client->start(client_handler);
+        server->start(server_handler);
+    }
+    Result<std::unique_ptr<Listener>> start_listener() {
+        return network.listen(address, GetParam(), [&](auto connection) { server = std::move(connection); });
+    }
+    void expect_server_input(ByteSpan expected) {
+        reactor->run_until([&] { return server_handler.received.size() >= expected.size(); });
+        EXPECT_TRUE(server_handler.received == get_text(expected));
+    }
+
+    Network& network = reactor->get_network();
+    const Address address = find_unused_address();
+    const Buffer small_data = make_random_buffer(100, 1);
+    const Buffer large_data = make_random_buffer(48 * kMiB, 2);  // Exceeds the socket buffers.
+    RecordingHandler client_handler;
+    RecordingHandler server_handler;
+    std::unique_ptr<Connection> client;
+    std::unique_ptr<Connection> server;
+    std::unique_ptr<Listener> listener = start_listener().value();
+};
+
+TEST_P(TcpNetworkTest, ReportsAddresses) {
+    EXPECT_EQ(client->get_peer_address(), address);
+    EXPECT_EQ(server->get_peer_address(), client->get_local_address());
+}
+
+TEST_P(TcpNetworkTest, DeliversCopiesAndBuffersInOrder) {
+    SeededRandom random(1);
+    for (size_t offset = 0; offset < large_data.size();) {
+        const size_t size = std::min(random.generate_below(1 << random.generate_below(19)), large_data.size() - offset);
+        const Buffer slice = large_data.get_slice(offset, size);
+        random.generate_below(2) == 0 ? client->send_copy(slice) : client->send_buffer(slice);
+        if (random.generate_below(50) == 0) run_iterations(1);
+        offset += size;
+    }
+    expect_server_input(large_data);
+}
+
+TEST_P(TcpNetworkTest, BulkConnectionsReceiveIntoTheBufferOfTheHandler) {
+    server_handler.destination = Buffer::allocate(large_data.size());
+    client->send_buffer(large_data);
+    expect_server_input(large_data);
+    EXPECT_EQ(server_handler.is_zero_copy, GetParam() == TrafficClass::kBulk);
+}
+
+TEST_P(TcpNetworkTest, PauseBlocksTheSenderAndLosesNothing) {
+    server_handler.after_receive = [&] { server->set_receive_paused(true); };
+    client->send_buffer(large_data);
+    reactor->run_until([&] { return !server_handler.received.empty(); });
+    const size_t received_size = server_handler.received.size();
+    run_iterations(1000);
+    EXPECT_EQ(server_handler.received.size(), received_size);
+    EXPECT_GT(client->get_queued_bytes(), 0);
+    EXPECT_EQ(client_handler.drain_count, 0);
+
+    server_handler.after_receive = [] {};
+    server->set_receive_paused(false);
+    expect_server_input(large_data);
+    EXPECT_EQ(client_handler.drain_count, 1);
+}
+
+TEST_P(TcpNetworkTest, InputThatArrivedDuringAPausePrecedesTheClose) {
+    run_iterations(1);
+    server->set_receive_paused(true);
+    client->send_copy(small_data);
+    client->close_after_send();
+    run_iterations(100);
+    server->set_receive_paused(false);
+    reactor->run_until([&] { return server_handler.is_closed; });
+    EXPECT_EQ(server_handler.received, get_text(small_data));
+}
+
+TEST_P(TcpNetworkTest, PausedConnectionReportsAFailedSend) {
+    server_handler.after_receive = [&] { server->set_receive_paused(true); };
+    client->send_buffer(large_data);
+    reactor->run_until([&] { return !server_handler.received.empty(); });
+    server->send_buffer(large_data);
+    client.reset();
+    reactor->run_until([&] { return server_handler.is_closed; });
+}
+
+TEST_P(TcpNetworkTest, CloseAfterSendDeliversEverything) {
+    client->send_buffer(large_data);
+    client->close_after_send();
+    reactor->run_until([&] { return server_handler.is_closed && client_handler.is_closed; });
+    expect_server_input(large_data);
+}
+
+TEST_P(TcpNetworkTest, HandlerMayDestroyItsConnection) {
+    server_handler.after_receive = [&] { EXPECT_NE(std::exchange(server, nullptr), nullptr); };
+    server->send_buffer(large_data);
+    client->send_buffer(large_data);
+    reactor->run_until([&] { return client_handler.is_closed; });
+    EXPECT_FALSE(server_handler.is_closed);
+}
+
+TEST_P(TcpNetworkTest, ClosedGateHoldsOnlyGatedOutput) {
+    bool is_open = false;
+    network.set_output_gate([&] { return is_open; });
+    client->enable_output_gate();
+    client->send_copy(small_data);
+    server->send_copy(small_data);
+    reactor->run_until([&] { return !client_handler.received.empty(); });
+    run_iterations(100);
+    EXPECT_EQ(server_handler.received, "");
+    is_open = true;
+    expect_server_input(small_data);
+}
+
+TEST_P(TcpNetworkTest, DetachmentKeepsInputAndOutput) {
+    client->send_buffer(large_data);
+    server->send_buffer(large_data);
+    while (server_handler.received.size() < large_data.size() / 2) {
+        run_iterations(2);
+        std::unique_ptr<DetachedConnection> detached = wait_for_result(server->detach());
+        ASSERT_NE(detached, nullptr);
+        server = network.attach(std::move(detached));
+        server->start(server_handler);
+    }
+    expect_server_input(large_data);
+    reactor->run_until([&] { return client_handler.received.size() == large_data.size(); });
+    EXPECT_TRUE(client_handler.received == get_text(large_data));
+}
+
+TEST_P(TcpNetworkTest, ConnectionMovesToAnotherThread) {
+    const auto thread = ReactorThread::create({}).value();
+    thread->start();
+    std::unique_ptr<Connection> moved;
+    server->send_buffer(large_data);
+    thread->get_reactor().post([&, detached = wait_for_result(server->detach())]() mutable {
+        moved = thread->get_network().attach(std::move(detached));
+        moved->start(server_handler);
+    });
+    server.reset();
+    reactor->run_until([&] { return client_handler.received.size() == large_data.size(); });
+    thread->stop();
+    moved.reset();
+    reactor->run_until([&] { return client_handler.is_closed; });
+}
+
+TEST_P(TcpNetworkTest, DestroyedListenerFreesItsPortAtOnce) {
+    EXPECT_THAT(get_message(start_listener().status()), testing::HasSubstr(std::to_string(address.port)));
+    listener.reset();
+    EXPECT_TRUE(start_listener().ok());
+    EXPECT_TRUE(absl::IsUnavailable(wait_for_result(network.connect(address, GetParam())).status()));
+}
+
+TEST_P(TcpNetworkTest, PortOfAKilledProcessIsFreeAtOnce) {
+    listener.reset();
+    const pid_t child = ::fork();
+    if (child == 0) {
+        const auto child_reactor = Reactor::create().value();
+        const auto child_listener = child_reactor->get_network().listen(address, GetParam(), [](auto) {});
+        child_reactor->run_until_complete(sleep_for(0ns));
+        ::raise(SIGKILL);
+    }
+    ::waitpid(child, nullptr, 0);
+    EXPECT_TRUE(start_listener().ok());
+}
+
+TEST_P(TcpNetworkTest, ConnectResolvesHostNames) {
+    EXPECT_TRUE(wait_for_result(network.connect({"localhost", address.port}, GetParam())).ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(TrafficClasses, TcpNetworkTest,
+                         testing::Values(TrafficClass::kLowLatency, TrafficClass::kBulk));
+
+using TcpListenerTest = ReactorFixture;
+
+TEST_F(TcpListenerTest, AcceptResumesAfterDescriptorExhaustion) {
+    const Address address = find_unused_address();
+    int accepted_count = 0;
+    const auto listener = reactor->get_network().listen(address, TrafficClass::kBulk, [&](auto) { ++accepted_count; });
+    run_iterations(1);
+    const Result<FileDescriptor> client = start_connecting(*resolve_address(address, NameLookup::kNumericOnly));
+
+    rlimit original{};
+    ::getrlimit(RLIMIT_NOFILE, &original);
+    const rlimit exhausted{0, original.rlim_max};
+    ::setrlimit(RLIMIT_NOFILE, &exhausted);
+    run_iterations(10);
+    ::setrlimit(RLIMIT_NOFILE, &original);
+
+    EXPECT_EQ(accepted_count, 0);
+    reactor->run_until([&] { return accepted_count == 1; });
+}
+
+}  // namespace
+}  // namespace vdarray
