@@ -22,11 +22,11 @@ struct ConnectionContext {
 
 using ConnectionFactory = absl::AnyInvocable<std::unique_ptr<ClientConnection>(ConnectionContext)>;
 
-// `tag` and `flags` belong to the protocol.
+// `tag` and `detail` belong to the protocol.
 struct ClientRequest {
     IoRequest io;
     uint64_t tag = 0;
-    uint16_t flags = 0;
+    uint16_t detail = 0;
 };
 
 // Returns WriterIdentity::host for a host NQN or an NBD client id.
@@ -41,6 +41,8 @@ public:
     void close();
     // Also logs `reason`.
     void close_with_reason(std::string_view reason);
+    // Resubmits the writes that were held when start_proof was called.
+    void complete_proof();
 
 protected:
     virtual void on_start() = 0;
@@ -78,7 +80,6 @@ protected:
     void release_reservation(size_t data_size);
 
     void submit(ClientRequest request);
-    void complete_proof();
 
     // Continues the stream in the object that `factory` makes on the worker of `target`, and closes this object.
     void move_to(ConnectionPool& target, ConnectionFactory factory);

@@ -132,7 +132,7 @@ private:
                        .writer = writer_,
                        .data = std::move(payload_)},
                 .tag = header_.cookie,
-                .flags = header_.flags});
+                .detail = header_.flags});
     }
 
     void on_result(const ClientRequest& request, IoResult result) override {
@@ -180,7 +180,7 @@ private:
     }
 
     void send_block_status(const ClientRequest& request, std::span<const AllocationExtent> extents) {
-        if ((request.flags & kCommandRequestOne) != 0) extents = extents.first(1);
+        if ((request.detail & kCommandRequestOne) != 0) extents = extents.first(1);
         send_chunk_start(request.tag, ChunkType::kBlockStatus, BigEndian(kAllocationContextId),
                          extents.size() * sizeof(BlockDescriptor));
         for (const AllocationExtent& extent : extents) {

@@ -147,6 +147,7 @@ enum class CommandStatus : uint16_t {
     kAsyncEventLimitExceeded = 0x105,
     kInvalidLogPage = 0x109,
     kConnectIncompatibleFormat = 0x180,
+    kConnectControllerBusy = 0x181,
     kConnectInvalidParameters = 0x182,
     kConnectInvalidHost = 0x184,
     kUnrecoveredReadError = 0x281,

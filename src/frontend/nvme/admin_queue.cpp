@@ -1,0 +1,300 @@
+#include "frontend/nvme/admin_queue.h"
+
+namespace vdarray::nvme {
+namespace {
+
+constexpr Duration kDiscoveryIdleTimeout = 2min;
+// Safety does not depend on the keep-alive timer, so a host that is merely late keeps its path.
+constexpr Duration kKeepAliveMargin = 5s;
+// MQES, contiguous queues, a ready timeout of 7.5 s, and the NVM command set.
+constexpr uint64_t kCapabilities = (kMaxQueueSize - 1) | 1ULL << 16 | 15ULL << 24 | 1ULL << 37;
+constexpr uint64_t kAbortNotPerformed = 1;
+constexpr size_t kErrorLogSize = 64;
+
+}  // namespace
+
+AdminQueue::AdminQueue(ConnectionContext context, Subsystem& subsystem, AdminQueueOptions options)
+    : CommandQueue(std::move(context), options.settings),
+      subsystem_(subsystem),
+      host_(std::move(options.host)),
+      is_discovery_(options.is_discovery),
+      keep_alive_timeout_(options.keep_alive_timeout),
+      catalog_(std::move(options.catalog)) {}
+
+void AdminQueue::on_start() {
+    key_.controller_id = subsystem_.register_admin_queue(*this);
+    update_namespaces(catalog_);
+    on_topology_change();
+    changed_namespaces_.clear();
+    pending_notices_ = 0;
+    restart_keep_alive_timer();
+    complete_connect(CommandStatus::kSuccess, key_.controller_id);
+}
+
+void AdminQueue::on_closed() {
+    subsystem_.unregister_admin_queue(key_.controller_id);
+    end_association();
+    replace_namespaces({});
+}
+
+// A queue that is still moving is closed too: here if it has not left, and otherwise by a message that follows it.
+void AdminQueue::end_association() {
+    key_.association = 0;
+    for (const auto& [queue_id, queue] : std::exchange(io_queues_, {})) {
+        get_pool().close_connection(queue.connection);
+        queue.pool->get_executor().post([location = queue] { location.pool->close_connection(location.connection); });
+    }
+    proofs_awaiting_notice_.clear();
+    proofs_awaiting_response_.clear();
+}
+
+CommandStatus AdminQueue::add_io_queue(uint16_t queue_id, const HostIdentity& host, ConnectionPool& pool,
+                                       ConnectionId connection) {
+    if (host.nqn != host_.nqn) return CommandStatus::kConnectInvalidHost;
+    if (!is_ready()) return CommandStatus::kSequenceError;
+    if (is_discovery_ || queue_id > io_queue_limit_) return CommandStatus::kConnectInvalidParameters;
+    // A second connection for a queue would share its association with the writes abandoned on the first.
+    const bool is_new = io_queues_.emplace(queue_id, IoQueueLocation{&pool, connection}).second;
+    return is_new ? CommandStatus::kSuccess : CommandStatus::kSequenceError;
+}
+
+void AdminQueue::restart_keep_alive_timer() {
+    const Duration default_timeout = is_discovery_ ? kDiscoveryIdleTimeout : 0s;
+    set_timeout(keep_alive_timeout_ > 0s ? keep_alive_timeout_ + kKeepAliveMargin : default_timeout,
+                "the keep-alive timeout expired");
+}
+
+void AdminQueue::execute_command(CommandIndex index) {
+    const uint8_t opcode = get_command(index).opcode;
+    if (opcode == kFabricsOpcode) return execute_fabrics_command(index);
+    if ((configuration_ & kConfigurationEnable) == 0) return complete_command(index, CommandStatus::kSequenceError);
+    switch (static_cast<AdminOpcode>(opcode)) {
+        case AdminOpcode::kGetLogPage:
+            return execute_get_log_page(index);
+        case AdminOpcode::kIdentify:
+            return execute_identify(index);
+        case AdminOpcode::kAbort:
+            return complete_command(index, CommandStatus::kSuccess, kAbortNotPerformed);
+        case AdminOpcode::kSetFeatures:
+            return execute_feature_command(index, true);
+        case AdminOpcode::kGetFeatures:
+            return execute_feature_command(index, false);
+        case AdminOpcode::kAsyncEventRequest:
+            return execute_event_request(index);
+        case AdminOpcode::kKeepAlive:
+            restart_keep_alive_timer();
+            return complete_command(index, CommandStatus::kSuccess);
+    }
+    complete_command(index, CommandStatus::kInvalidOpcode);
+}
+
+void AdminQueue::execute_fabrics_command(CommandIndex index) {
+    const Command& command = get_command(index);
+    const auto property = static_cast<Property>(command.dword11);
+    switch (static_cast<FabricsType>(command.namespace_id)) {
+        case FabricsType::kPropertyGet: {
+            const std::optional<uint64_t> value = get_property(property);
+            return complete_command(index, value ? CommandStatus::kSuccess : CommandStatus::kInvalidField,
+                                    value.value_or(0));
+        }
+        case FabricsType::kPropertySet:
+            if (property != Property::kConfiguration) return complete_command(index, CommandStatus::kInvalidField);
+            set_configuration(command.dword12);
+            return complete_command(index, CommandStatus::kSuccess);
+        case FabricsType::kConnect:
+            return complete_command(index, CommandStatus::kSequenceError);
+    }
+    complete_command(index, CommandStatus::kInvalidOpcode);
+}
+
+std::optional<uint64_t> AdminQueue::get_property(Property property) const {
+    switch (property) {
+        case Property::kCapabilities:
+            return kCapabilities;
+        case Property::kVersion:
+            return kVersion;
+        case Property::kConfiguration:
+            return configuration_;
+        case Property::kStatus:
+            return ((configuration_ & kConfigurationEnable) != 0 ? kStatusReady : 0) |
+                   ((configuration_ & kConfigurationShutdownMask) != 0 ? kStatusShutdownComplete : 0);
+    }
+    return std::nullopt;
+}
+
+bool AdminQueue::is_ready() const {
+    return (configuration_ & (kConfigurationEnable | kConfigurationShutdownMask)) == kConfigurationEnable;
+}
+
+// A reset abandons the outstanding commands, so each period of readiness is an association of its own.
+void AdminQueue::set_configuration(uint32_t configuration) {
+    const bool was_ready = is_ready();
+    configuration_ = configuration;
+    if (is_ready() == was_ready) return;
+    if (is_ready()) {
+        key_.association = get_pool().get_runtime().random.generate_id();
+        return;
+    }
+    end_association();
+    if (event_request_) discard_command(*std::exchange(event_request_, std::nullopt));
+}
+
+void AdminQueue::execute_identify(CommandIndex index) {
+    const Command& command = get_command(index);
+    const auto page_type = static_cast<IdentifyPage>(command.dword10);
+    const auto send_page = [&](const Bytes& page) { complete_with_data(index, Buffer::copy_from(page)); };
+    if (is_discovery_ && page_type != IdentifyPage::kController) {
+        return complete_command(index, CommandStatus::kInvalidField);
+    }
+    const uint32_t id = command.namespace_id;
+    const auto entry = namespaces_.find(id);
+    const bool is_active = entry != namespaces_.end();
+    switch (page_type) {
+        case IdentifyPage::kController:
+            return send_page(make_controller_page(*catalog_, is_discovery_ ? kDiscoveryNqn : subsystem_.get_nqn(),
+                                                  key_.controller_id));
+        case IdentifyPage::kCommandSetController:
+            return send_page(make_command_set_controller_page());
+        case IdentifyPage::kActiveNamespaces:
+            return send_page(make_active_namespace_page(namespaces_, id));
+        case IdentifyPage::kNamespace:
+            if (id == 0 || id > kMaxNamespaceId) return complete_command(index, CommandStatus::kInvalidNamespace);
+            return send_page(is_active ? make_namespace_page(catalog_->array_id, *entry->second)
+                                       : Bytes(kIdentifySize));
+        case IdentifyPage::kNamespaceDescriptors:
+            if (!is_active) return complete_command(index, CommandStatus::kInvalidNamespace);
+            return send_page(make_namespace_descriptor_page(catalog_->array_id, id));
+    }
+    complete_command(index, CommandStatus::kInvalidField);
+}
+
+void AdminQueue::execute_get_log_page(CommandIndex index) {
+    const Command& command = get_command(index);
+    const uint64_t size = 4 * (uint64_t{command.dword11 << 16 | command.dword10 >> 16} + 1);
+    const uint64_t offset = uint64_t{command.dword13} << 32 | command.dword12;
+    if (size != command.data.length) return complete_command(index, CommandStatus::kInvalidSglLength);
+    const std::optional<Bytes> page = read_log_page(command);
+    if (!page) return complete_command(index, CommandStatus::kInvalidLogPage);
+    // The host reads the ANA log at its maximum size, so bytes past the end of a page are zeros, not an error.
+    const ByteSpan remainder = ByteSpan(*page).subspan(std::min<uint64_t>(offset, page->size()));
+    Buffer data = Buffer::allocate_zeroed(size);
+    std::copy_n(remainder.begin(), std::min<uint64_t>(size, remainder.size()), data.begin());
+    complete_with_data(index, std::move(data));
+}
+
+std::optional<Bytes> AdminQueue::read_log_page(const Command& command) {
+    const auto page_type = static_cast<LogPage>(command.dword10);
+    if (is_discovery_ != (page_type == LogPage::kDiscovery)) return std::nullopt;
+    switch (page_type) {
+        case LogPage::kErrors:
+            return Bytes(kErrorLogSize);
+        case LogPage::kHealth:
+            return make_health_log();
+        case LogPage::kFirmware:
+            return make_firmware_log();
+        case LogPage::kChangedNamespaces:
+            if ((command.dword10 & kLogRetainEvent) != 0) return make_changed_namespace_log(changed_namespaces_);
+            return make_changed_namespace_log(std::exchange(changed_namespaces_, {}));
+        case LogPage::kAna:
+            if ((command.dword10 & kLogAnaGroupsOnly) != 0) return make_ana_log(ana_states_, {}, ana_change_count_);
+            return make_ana_log(ana_states_, namespaces_, ana_change_count_);
+        case LogPage::kDiscovery:
+            return make_discovery_log(subsystem_.get_config(), subsystem_.get_nqn());
+    }
+    return std::nullopt;
+}
+
+void AdminQueue::execute_feature_command(CommandIndex index, bool is_setting) {
+    const Command& command = get_command(index);
+    const uint32_t value = command.dword11;
+    switch (static_cast<Feature>(command.dword10)) {
+        case Feature::kQueueCount:
+            if (is_setting && !io_queues_.empty()) return complete_command(index, CommandStatus::kSequenceError);
+            if (is_setting) io_queue_limit_ = std::min({value & 0xffff, value >> 16, kMaxIoQueueCount - 1}) + 1;
+            return complete_command(index, CommandStatus::kSuccess,
+                                    (io_queue_limit_ - 1) << 16 | (io_queue_limit_ - 1));
+        case Feature::kAsyncEventConfiguration:
+            if (is_setting) enabled_notices_ = value & (kEnableNamespaceNotice | kEnableAnaNotice);
+            complete_command(index, CommandStatus::kSuccess, enabled_notices_);
+            return send_pending_notice();
+        case Feature::kKeepAliveTimer:
+            if (is_setting) {
+                keep_alive_timeout_ = std::chrono::milliseconds(value);
+                restart_keep_alive_timer();
+            }
+            return complete_command(index, CommandStatus::kSuccess, keep_alive_timeout_ / 1ms);
+    }
+    complete_command(index, CommandStatus::kInvalidField);
+}
+
+void AdminQueue::request_proof(Callback<> on_proof) {
+    proofs_awaiting_notice_.push_back(std::move(on_proof));
+    send_pending_notice();
+}
+
+void AdminQueue::execute_event_request(CommandIndex index) {
+    if (event_request_) return complete_command(index, CommandStatus::kAsyncEventLimitExceeded);
+    event_request_ = index;
+    for (Callback<>& on_proof : std::exchange(proofs_awaiting_response_, {})) on_proof();
+    send_pending_notice();
+}
+
+// Notices are not masked until their log page is read: a host without multipath never reads the ANA log, and must still
+// receive challenges.
+void AdminQueue::send_pending_notice() {
+    const uint32_t due_notices = pending_notices_ & enabled_notices_;
+    if (!event_request_ || (due_notices == 0 && proofs_awaiting_notice_.empty())) return;
+    const bool is_namespace_notice = (due_notices & kEnableNamespaceNotice) != 0;
+    pending_notices_ &= ~(is_namespace_notice ? kEnableNamespaceNotice : kEnableAnaNotice);
+    proofs_awaiting_response_ = std::exchange(proofs_awaiting_notice_, {});
+    complete_command(*std::exchange(event_request_, std::nullopt), CommandStatus::kSuccess,
+                     is_namespace_notice ? kNamespaceNotice : kAnaNotice);
+}
+
+void AdminQueue::on_topology_change() {
+    const CatalogSnapshot& catalog = get_service().get_cached_catalog();
+    if (catalog->version > catalog_->version) update_namespaces(catalog);
+    update_ana_states();
+    send_pending_notice();
+}
+
+void AdminQueue::update_namespaces(CatalogSnapshot catalog) {
+    if (is_discovery_) return;
+    NamespaceMap namespaces;
+    for (const auto& [id, volume] : catalog->volumes) {
+        if (!volume.is_deleting && catalog->is_volume_visible(volume, host_)) namespaces.emplace(id, &volume);
+    }
+    replace_namespaces(std::move(namespaces));
+    catalog_ = std::move(catalog);
+}
+
+void AdminQueue::replace_namespaces(NamespaceMap namespaces) {
+    const auto record_change = [this](VolumeId id) {
+        if (changed_namespaces_.size() < kMaxVolumeCount) changed_namespaces_.insert(id);
+        pending_notices_ |= kEnableNamespaceNotice;
+        ++ana_change_count_;
+    };
+    for (const auto& [id, volume] : namespaces) {
+        const auto previous = namespaces_.extract(id);
+        if (previous.empty()) get_service().add_attachment(id);
+        if (previous.empty() || previous.mapped()->size_bytes != volume->size_bytes) record_change(id);
+    }
+    for (const auto& [id, volume] : std::exchange(namespaces_, std::move(namespaces))) {
+        get_service().remove_attachment(id);
+        record_change(id);
+    }
+}
+
+// No group is ever inaccessible: a request for a shard without an owner waits, so a lost notice cannot park I/O.
+void AdminQueue::update_ana_states() {
+    std::vector<AnaState> states(catalog_->shard_count);
+    for (size_t shard = 0; shard < states.size(); ++shard) {
+        states[shard] = get_service().is_shard_local(shard) ? AnaState::kOptimized : AnaState::kNonOptimized;
+    }
+    if (states == ana_states_) return;
+    ana_states_ = std::move(states);
+    ++ana_change_count_;
+    pending_notices_ |= kEnableAnaNotice;
+}
+
+}  // namespace vdarray::nvme

@@ -1,0 +1,86 @@
+// An admin queue and the state of its association. It stays on the listening worker.
+#pragma once
+
+#include "frontend/nvme/command_queue.h"
+#include "frontend/nvme/pages.h"
+#include "frontend/nvme/subsystem.h"
+
+namespace vdarray::nvme {
+
+struct AdminQueueOptions {
+    QueueSettings settings;
+    HostIdentity host;
+    bool is_discovery = false;
+    Duration keep_alive_timeout{};  // 0: none.
+    CatalogSnapshot catalog;
+};
+
+// Closing it ends the association and closes the I/O queues.
+class AdminQueue final : public CommandQueue {
+public:
+    AdminQueue(ConnectionContext context, Subsystem& subsystem, AdminQueueOptions options);
+
+    const AssociationKey& get_key() const { return key_; }
+    // Registers `connection`, which is about to move to `pool`. A queue id is accepted once per association.
+    CommandStatus add_io_queue(uint16_t queue_id, const HostIdentity& host, ConnectionPool& pool,
+                               ConnectionId connection);
+    // Calls `on_proof` once the host has shown that it used this association after this call.
+    //
+    // The challenge is a notice, and the response is the host's next event request. A host has only one outstanding,
+    // so it cannot have sent that request before it saw the notice. A read of the ANA log proves nothing, because it
+    // can have been in flight.
+    void request_proof(Callback<> on_proof);
+
+private:
+    struct IoQueueLocation {
+        ConnectionPool* pool = nullptr;
+        ConnectionId connection = 0;
+    };
+
+    void on_start() override;
+    void on_closed() override;
+    void on_topology_change() override;
+    void execute_command(CommandIndex index) override;
+
+    void execute_fabrics_command(CommandIndex index);
+    std::optional<uint64_t> get_property(Property property) const;
+    void set_configuration(uint32_t configuration);
+    bool is_ready() const;
+    void end_association();
+    void restart_keep_alive_timer();
+
+    void execute_identify(CommandIndex index);
+    void execute_get_log_page(CommandIndex index);
+    std::optional<Bytes> read_log_page(const Command& command);
+    void execute_feature_command(CommandIndex index, bool is_setting);
+
+    void execute_event_request(CommandIndex index);
+    void send_pending_notice();
+    void update_namespaces(CatalogSnapshot catalog);
+    void replace_namespaces(NamespaceMap namespaces);
+    void update_ana_states();
+
+    Subsystem& subsystem_;
+    const HostIdentity host_;
+    const bool is_discovery_;
+    Duration keep_alive_timeout_;
+    AssociationKey key_;
+    uint32_t configuration_ = 0;
+    uint32_t io_queue_limit_ = kMaxIoQueueCount;
+    std::map<uint16_t, IoQueueLocation> io_queues_;
+
+    CatalogSnapshot catalog_;
+    NamespaceMap namespaces_;  // Each one counts as an attachment.
+    std::set<VolumeId> changed_namespaces_;
+    std::vector<AnaState> ana_states_;
+    uint64_t ana_change_count_ = 0;
+
+    // Sets of kEnableNamespaceNotice and kEnableAnaNotice.
+    uint32_t enabled_notices_ = 0;
+    uint32_t pending_notices_ = 0;
+    std::optional<CommandIndex> event_request_;
+    std::vector<Callback<>> proofs_awaiting_notice_;
+    std::vector<Callback<>> proofs_awaiting_response_;
+};
+
+}  // namespace vdarray::nvme

@@ -1,0 +1,140 @@
+#include "frontend/nvme/command_queue.h"
+
+namespace vdarray::nvme {
+namespace {
+
+enum class Direction : uint8_t { kNone = 0, kToController = 1, kToHost = 2 };
+
+Direction get_direction(const Command& command) {
+    return static_cast<Direction>((command.opcode == kFabricsOpcode ? command.namespace_id : command.opcode) & 3);
+}
+
+CommandStatus validate_transfer(const Command& command, uint32_t in_capsule_size) {
+    if ((command.flags & kCommandFusedMask) != 0) return CommandStatus::kInvalidField;
+    const Direction direction = get_direction(command);
+    const SglDescriptor& sgl = command.data;
+    if (direction == Direction::kNone || sgl.length == 0) {
+        return in_capsule_size == 0 ? CommandStatus::kSuccess : CommandStatus::kInvalidSglLength;
+    }
+    if (sgl.length > kMaxDataSize) return CommandStatus::kInvalidField;
+    const bool is_in_capsule = sgl.type == kSglInCapsule && direction == Direction::kToController && sgl.offset == 0;
+    if (!is_in_capsule && sgl.type != kSglTransport) return CommandStatus::kInvalidSglType;
+    return in_capsule_size == (is_in_capsule ? sgl.length : 0) ? CommandStatus::kSuccess
+                                                               : CommandStatus::kInvalidSglLength;
+}
+
+// Linux deletes a path for good if its reconnection fails with kDoNotRetry.
+bool is_retryable(CommandStatus status) {
+    return status == CommandStatus::kSuccess || status == CommandStatus::kTransientTransportError ||
+           status == CommandStatus::kConnectControllerBusy;
+}
+
+}  // namespace
+
+CommandQueue::CommandQueue(ConnectionContext context, const QueueSettings& settings)
+    : PduConnection(std::move(context), settings.transport), settings_(settings) {}
+
+MutableByteSpan CommandQueue::on_command_header(const Command& command, uint32_t data_size) {
+    if (free_indexes_.empty() && commands_.size() < settings_.queue_size) {
+        free_indexes_.push_back(commands_.size());
+        commands_.emplace_back();
+    }
+    if (free_indexes_.empty() || data_size > kMaxInCapsuleSize) {
+        terminate(free_indexes_.empty() ? FatalError::kSequenceError : FatalError::kDataLimitExceeded);
+        return {};
+    }
+    queue_head_ = (queue_head_ + 1) % settings_.queue_size;
+    receiving_index_ = free_indexes_.back();
+    free_indexes_.pop_back();
+    is_receiving_capsule_ = true;
+
+    ActiveCommand& active = commands_[receiving_index_];
+    active = {.command = command, .transfer_status = validate_transfer(command, data_size)};
+    if (active.transfer_status == CommandStatus::kSuccess && get_direction(command) != Direction::kNone) {
+        active.transfer_size = command.data.length;
+    }
+    if (data_size > 0) active.data = Buffer::allocate(data_size);
+    return active.data.get_span();
+}
+
+MutableByteSpan CommandQueue::on_data_header(const TransferPdu& pdu, uint32_t data_size) {
+    ActiveCommand* active = pdu.transfer_tag < commands_.size() ? &commands_[pdu.transfer_tag] : nullptr;
+    if (active == nullptr || active->missing_size == 0 || active->command.command_id != pdu.command_id ||
+        pdu.length != data_size) {
+        terminate(FatalError::kInvalidHeaderField);
+        return {};
+    }
+    if (pdu.offset != active->transfer_size - active->missing_size || data_size > active->missing_size) {
+        terminate(FatalError::kDataOutOfRange);
+        return {};
+    }
+    receiving_index_ = pdu.transfer_tag;
+    is_receiving_capsule_ = false;
+    active->missing_size -= data_size;
+    return active->data.get_span().subspan(pdu.offset, data_size);
+}
+
+void CommandQueue::on_pdu_end(bool is_data_intact) {
+    ActiveCommand& active = commands_[receiving_index_];
+    if (!is_data_intact) active.transfer_status = CommandStatus::kTransientTransportError;
+    if (!is_receiving_capsule_) {
+        if (active.missing_size == 0) finish_transfer(receiving_index_);
+    } else if (!commands_awaiting_budget_.empty() || !try_start_command(receiving_index_)) {
+        commands_awaiting_budget_.push_back(receiving_index_);
+    }
+}
+
+void CommandQueue::on_budget_available() {
+    while (!commands_awaiting_budget_.empty() && try_start_command(commands_awaiting_budget_.front())) {
+        commands_awaiting_budget_.pop_front();
+    }
+}
+
+bool CommandQueue::try_start_command(CommandIndex index) {
+    ActiveCommand& active = commands_[index];
+    if (!try_reserve(active.transfer_size)) return false;
+    if (get_direction(active.command) == Direction::kToController && active.data.size() < active.transfer_size) {
+        active.data = Buffer::allocate(active.transfer_size);
+        active.missing_size = active.transfer_size;
+        send_ready_to_transfer(active.command.command_id, index, active.transfer_size);
+    } else {
+        finish_transfer(index);
+    }
+    return true;
+}
+
+void CommandQueue::finish_transfer(CommandIndex index) {
+    const CommandStatus status = commands_[index].transfer_status;
+    if (status != CommandStatus::kSuccess) return complete_command(index, status);
+    execute_command(index);
+}
+
+void CommandQueue::complete_command(CommandIndex index, CommandStatus status, uint64_t result) {
+    send_completion(get_command(index).command_id, status, result);
+    discard_command(index);
+}
+
+void CommandQueue::discard_command(CommandIndex index) {
+    ActiveCommand& active = commands_[index];
+    active.data = {};
+    free_indexes_.push_back(index);
+    release_reservation(active.transfer_size);
+}
+
+void CommandQueue::complete_with_data(CommandIndex index, Buffer data) {
+    if (data.size() != commands_[index].transfer_size) return complete_command(index, CommandStatus::kInvalidSglLength);
+    send_data(get_command(index).command_id, std::move(data));
+    complete_command(index, CommandStatus::kSuccess);
+}
+
+void CommandQueue::complete_connect(CommandStatus status, uint64_t result) {
+    queue_head_ = 1;
+    send_completion(settings_.connect_command_id, status, result);
+}
+
+void CommandQueue::send_completion(uint16_t command_id, CommandStatus status, uint64_t result) {
+    const uint16_t status_field = static_cast<uint16_t>(status) << 1 | (is_retryable(status) ? 0 : kDoNotRetry);
+    send_response({result, queue_head_, settings_.queue_id, command_id, status_field});
+}
+
+}  // namespace vdarray::nvme

@@ -1,0 +1,70 @@
+// An NVMe submission and completion queue pair on one connection.
+#pragma once
+
+#include <deque>
+
+#include "frontend/nvme/pdu_connection.h"
+
+namespace vdarray::nvme {
+
+// The outcome of a Connect command.
+struct QueueSettings {
+    TransportSettings transport;
+    uint16_t queue_id = 0;
+    uint16_t queue_size = 2;  // Before Connect, which is the only command then.
+    uint16_t connect_command_id = 0;
+};
+
+// Receives commands and their data. Input is never paused, because the data that frees the budget can follow a command
+// that waits for it. Instead commands wait here, and the queue size bounds them.
+class CommandQueue : public PduConnection {
+public:
+    CommandQueue(ConnectionContext context, const QueueSettings& settings);
+
+protected:
+    using CommandIndex = uint16_t;  // Also the transfer tag. Valid until the command completes.
+
+    // All data of the command has arrived. Must lead to complete_command, complete_with_data or close.
+    virtual void execute_command(CommandIndex index) = 0;
+
+    const Command& get_command(CommandIndex index) const { return commands_[index].command; }
+    // Its size is the length in the command's SGL, and it is a whole allocation.
+    const Buffer& get_command_data(CommandIndex index) const { return commands_[index].data; }
+    void complete_command(CommandIndex index, CommandStatus status, uint64_t result = 0);
+    // Fails the command unless its SGL has the length of `data`.
+    void complete_with_data(CommandIndex index, Buffer data);
+    // Ends the command without a completion.
+    void discard_command(CommandIndex index);
+    // Answers the Connect command that the connection received before it moved here.
+    void complete_connect(CommandStatus status, uint64_t result);
+
+private:
+    struct ActiveCommand {
+        Command command;
+        Buffer data;
+        uint32_t transfer_size = 0;  // In either direction.
+        uint32_t missing_size = 0;   // Requested from the host and not yet received.
+        CommandStatus transfer_status = CommandStatus::kSuccess;
+    };
+
+    MutableByteSpan on_command_header(const Command& command, uint32_t data_size) final;
+    MutableByteSpan on_data_header(const TransferPdu& pdu, uint32_t data_size) final;
+    void on_pdu_end(bool is_data_intact) final;
+    void on_budget_available() final;
+
+    bool try_start_command(CommandIndex index);
+    void finish_transfer(CommandIndex index);
+    void send_completion(uint16_t command_id, CommandStatus status, uint64_t result);
+
+    const QueueSettings settings_;
+    uint16_t queue_head_ = 0;
+    std::deque<ActiveCommand> commands_;
+    std::vector<CommandIndex> free_indexes_;
+    std::deque<CommandIndex> commands_awaiting_budget_;
+
+    // The PDU being received.
+    CommandIndex receiving_index_ = 0;
+    bool is_receiving_capsule_ = false;
+};
+
+}  // namespace vdarray::nvme

@@ -1,0 +1,179 @@
+#include "frontend/nvme/io_queue.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "frontend/nvme/admin_queue.h"
+
+namespace vdarray::nvme {
+namespace {
+
+size_t get_range_count(const Command& command) {
+    return static_cast<IoOpcode>(command.opcode) == IoOpcode::kDatasetManagement ? (command.dword10 & 0xff) + 1 : 1;
+}
+
+// `command` has passed validate_command.
+DatasetRange get_range(const Command& command, const Buffer& data, size_t range_index) {
+    if (static_cast<IoOpcode>(command.opcode) == IoOpcode::kDatasetManagement) {
+        return load_object<DatasetRange>(data.get_span().subspan(range_index * sizeof(DatasetRange)));
+    }
+    return {.lba_count = (command.dword12 & 0xffff) + 1,
+            .first_lba = uint64_t{command.dword11} << 32 | command.dword10};
+}
+
+CommandStatus validate_command(const Command& command) {
+    const auto check_length = [](bool is_valid) {
+        return is_valid ? CommandStatus::kSuccess : CommandStatus::kInvalidSglLength;
+    };
+    switch (static_cast<IoOpcode>(command.opcode)) {
+        case IoOpcode::kRead:
+        case IoOpcode::kWrite:
+            return check_length(command.data.length == get_range(command, {}, 0).lba_count * kLbaSize);
+        case IoOpcode::kDatasetManagement:
+            return check_length(command.data.length >= get_range_count(command) * sizeof(DatasetRange));
+        case IoOpcode::kFlush:
+        case IoOpcode::kWriteZeroes:
+            return CommandStatus::kSuccess;
+    }
+    return CommandStatus::kInvalidOpcode;
+}
+
+// Every acknowledged write is durable, and deallocation is the only dataset attribute that the array uses.
+bool has_effect(const Command& command) {
+    const auto opcode = static_cast<IoOpcode>(command.opcode);
+    return opcode == IoOpcode::kDatasetManagement ? (command.dword11 & kDatasetDeallocate) != 0
+                                                  : opcode != IoOpcode::kFlush;
+}
+
+IoOperation get_operation(const Command& command) {
+    const auto opcode = static_cast<IoOpcode>(command.opcode);
+    if (opcode == IoOpcode::kRead) return IoOperation::kRead;
+    return opcode == IoOpcode::kWrite ? IoOperation::kWrite : IoOperation::kZeroRange;
+}
+
+// Requests wait through failover, so each of these errors is permanent.
+CommandStatus get_error_status(IoStatus status) {
+    if (status == IoStatus::kNoSpace) return CommandStatus::kCapacityExceeded;
+    return status == IoStatus::kNoVolume ? CommandStatus::kInvalidNamespace : CommandStatus::kUnrecoveredReadError;
+}
+
+class IoQueue final : public CommandQueue {
+public:
+    IoQueue(ConnectionContext context, Subsystem& subsystem, const IoQueueOptions& options)
+        : CommandQueue(std::move(context), options.settings),
+          subsystem_(subsystem),
+          host_(options.host),
+          key_(options.key),
+          writer_{hash_host_name(host_.nqn), key_.association},
+          catalog_(get_service().get_cached_catalog()) {}
+
+private:
+    void on_start() override { complete_connect(CommandStatus::kSuccess, key_.controller_id); }
+
+    void on_topology_change() override { update_catalog(get_service().get_cached_catalog()); }
+
+    void update_catalog(const CatalogSnapshot& catalog) {
+        if (catalog->version <= catalog_->version) return;
+        visible_volumes_.clear();
+        catalog_ = catalog;
+    }
+
+    const Volume* find_visible_volume(VolumeId id) {
+        if (const auto entry = visible_volumes_.find(id); entry != visible_volumes_.end()) return entry->second;
+        const Volume* volume = catalog_->find_volume(id);
+        if (volume == nullptr || !catalog_->is_volume_visible(*volume, host_)) return nullptr;
+        return visible_volumes_[id] = volume;
+    }
+
+    void execute_command(CommandIndex index) override {
+        const Command& command = get_command(index);
+        const CommandStatus status = validate_command(command);
+        if (status != CommandStatus::kSuccess || !has_effect(command)) return complete_command(index, status);
+        if (check_ranges(index) == CommandStatus::kSuccess) return submit_range(index, 0);
+        spawn(execute_with_confirmed_catalog(index));
+    }
+
+    // The host can learn of a new or larger volume on another path before this worker does.
+    Task<> execute_with_confirmed_catalog(CommandIndex index) {
+        update_catalog(co_await wait_for_catalog());
+        const CommandStatus status = check_ranges(index);
+        if (status != CommandStatus::kSuccess) co_return complete_command(index, status);
+        submit_range(index, 0);
+    }
+
+    CommandStatus check_ranges(CommandIndex index) {
+        const Command& command = get_command(index);
+        const Volume* volume = find_visible_volume(command.namespace_id);
+        if (volume == nullptr) return CommandStatus::kInvalidNamespace;
+        const uint64_t lba_count = volume->size_bytes / kLbaSize;
+        for (size_t range_index = 0; range_index < get_range_count(command); ++range_index) {
+            const DatasetRange range = get_range(command, get_command_data(index), range_index);
+            if (range.first_lba > lba_count || range.lba_count > lba_count - range.first_lba) {
+                return CommandStatus::kLbaOutOfRange;
+            }
+        }
+        return CommandStatus::kSuccess;
+    }
+
+    // Submits the first non-empty range from `range_index` on. One at a time, so a command is charged as one request.
+    void submit_range(CommandIndex index, uint16_t range_index) {
+        const Command& command = get_command(index);
+        const Volume* volume = find_visible_volume(command.namespace_id);
+        if (volume == nullptr) return complete_command(index, CommandStatus::kInvalidNamespace);
+        const Buffer& data = get_command_data(index);
+        const IoOperation operation = get_operation(command);
+        for (; range_index < get_range_count(command); ++range_index) {
+            const DatasetRange range = get_range(command, data, range_index);
+            if (range.lba_count == 0) continue;
+            return submit({.io = {.operation = operation,
+                                  .shard = volume->shard,
+                                  .volume = volume->id,
+                                  .offset = range.first_lba * kLbaSize,
+                                  .length = uint64_t{range.lba_count} * kLbaSize,
+                                  .writer = writer_,
+                                  .data = operation == IoOperation::kWrite ? data : Buffer()},
+                           .tag = index,
+                           .detail = range_index});
+        }
+        complete_command(index, CommandStatus::kSuccess);
+    }
+
+    void on_result(const ClientRequest& request, IoResult result) override {
+        const auto index = static_cast<CommandIndex>(request.tag);
+        if (result.status != IoStatus::kOk) return complete_command(index, get_error_status(result.status));
+        if (request.io.operation == IoOperation::kRead) return complete_with_data(index, std::move(result.data));
+        if (request.detail + 1U < get_range_count(get_command(index))) return submit_range(index, request.detail + 1);
+        complete_command(index, CommandStatus::kSuccess);
+    }
+
+    // If the association has ended, there is no answer, and the message that closes this queue is on its way.
+    void start_proof() override {
+        Callback<> on_proof = [&pool = get_pool(), id = get_id()] {
+            pool.get_executor().post([&pool, id] {
+                if (ClientConnection* queue = pool.find_connection(id)) queue->complete_proof();
+            });
+        };
+        Executor& admin_executor = subsystem_.get_pool(Subsystem::kListeningWorker).get_executor();
+        admin_executor.post([&subsystem = subsystem_, key = key_, on_proof = std::move(on_proof)]() mutable {
+            AdminQueue* admin_queue = subsystem.find_admin_queue(key.controller_id);
+            if (admin_queue != nullptr && admin_queue->get_key().association == key.association) {
+                admin_queue->request_proof(std::move(on_proof));
+            }
+        });
+    }
+
+    Subsystem& subsystem_;
+    const HostIdentity host_;
+    const AssociationKey key_;
+    const WriterIdentity writer_;
+    CatalogSnapshot catalog_;
+    absl::flat_hash_map<VolumeId, const Volume*> visible_volumes_;  // Filled on demand from catalog_.
+};
+
+}  // namespace
+
+std::unique_ptr<ClientConnection> make_io_queue(ConnectionContext context, Subsystem& subsystem,
+                                                const IoQueueOptions& options) {
+    return std::make_unique<IoQueue>(std::move(context), subsystem, options);
+}
+
+}  // namespace vdarray::nvme

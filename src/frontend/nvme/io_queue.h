@@ -1,0 +1,18 @@
+// An NVMe I/O queue.
+#pragma once
+
+#include "frontend/nvme/command_queue.h"
+#include "frontend/nvme/subsystem.h"
+
+namespace vdarray::nvme {
+
+struct IoQueueOptions {
+    QueueSettings settings;
+    HostIdentity host;
+    AssociationKey key;
+};
+
+std::unique_ptr<ClientConnection> make_io_queue(ConnectionContext context, Subsystem& subsystem,
+                                                const IoQueueOptions& options);
+
+}  // namespace vdarray::nvme

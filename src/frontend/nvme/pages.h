@@ -1,0 +1,33 @@
+// The contents of the Identify and log pages.
+#pragma once
+
+#include <set>
+
+#include "common/codec.h"
+#include "common/config.h"
+#include "controller/catalog.h"
+#include "frontend/nvme/protocol.h"
+
+namespace vdarray::nvme {
+
+constexpr uint32_t kVersion = 0x010400;
+constexpr uint32_t kMaxNamespaceId = 0x7fffffff;  // Namespace ids are volume ids, which are never reused.
+
+// The volumes that one host sees. The pointers refer to a catalog snapshot.
+using NamespaceMap = std::map<VolumeId, const Volume*>;
+
+// `subsystem_nqn` may be kDiscoveryNqn.
+Bytes make_controller_page(const Catalog& catalog, std::string_view subsystem_nqn, uint16_t controller_id);
+Bytes make_command_set_controller_page();
+Bytes make_namespace_page(ArrayId array_id, const Volume& volume);
+Bytes make_namespace_descriptor_page(ArrayId array_id, VolumeId volume);
+Bytes make_active_namespace_page(const NamespaceMap& namespaces, uint32_t after_id);
+
+Bytes make_health_log();
+Bytes make_firmware_log();
+Bytes make_changed_namespace_log(const std::set<VolumeId>& changed_ids);
+// `states` is indexed by shard.
+Bytes make_ana_log(std::span<const AnaState> states, const NamespaceMap& namespaces, uint64_t change_count);
+Bytes make_discovery_log(const Config& config, std::string_view subsystem_nqn);
+
+}  // namespace vdarray::nvme

@@ -1,0 +1,48 @@
+#include "frontend/nvme/subsystem.h"
+
+#include "frontend/nvme/handshake.h"
+#include "frontend/nvme/host_setup.h"
+#include "frontend/nvme/nvme_frontend.h"
+
+namespace vdarray {
+namespace nvme {
+namespace {
+
+constexpr uint16_t kControllerIdsPerNode = 0x7ff0;  // Ids from 0xfff0 are reserved.
+static_assert(ConnectionPool::kMaxConnectionCount < kControllerIdsPerNode);
+
+}  // namespace
+
+Subsystem::Subsystem(const FrontendOptions& options)
+    : PooledFrontend(options, "nvme", options.config.controllers[options.controller].nvme_port),
+      config_(options.config),
+      nqn_(get_subsystem_nqn(options.config.array.name)),
+      first_controller_id_(1 + options.controller * kControllerIdsPerNode) {}
+
+// The id is random, so that a delayed Connect is unlikely to name a later association, also after a restart.
+uint16_t Subsystem::register_admin_queue(AdminQueue& queue) {
+    Random& random = get_pool(kListeningWorker).get_runtime().random;
+    while (true) {
+        const uint16_t id = first_controller_id_ + random.generate_below(kControllerIdsPerNode);
+        if (admin_queues_.emplace(id, &queue).second) return id;
+    }
+}
+
+AdminQueue* Subsystem::find_admin_queue(uint16_t controller_id) const {
+    const auto entry = admin_queues_.find(controller_id);
+    return entry == admin_queues_.end() ? nullptr : entry->second;
+}
+
+ConnectionPool& Subsystem::choose_io_pool() { return get_pool(io_queue_count_++ % get_worker_count()); }
+
+std::unique_ptr<ClientConnection> Subsystem::make_handshake(ConnectionContext context) {
+    return nvme::make_handshake(std::move(context), *this);
+}
+
+}  // namespace nvme
+
+std::unique_ptr<Frontend> make_nvme_frontend(const FrontendOptions& options) {
+    return std::make_unique<nvme::Subsystem>(options);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,40 @@
+// The NVMe subsystem as one array controller presents it.
+#pragma once
+
+#include "frontend/pooled_frontend.h"
+
+namespace vdarray::nvme {
+
+class AdminQueue;
+
+// A host's admin queue and the I/O queues that it creates.
+struct AssociationKey {
+    uint16_t controller_id = 0;
+    uint64_t association = 0;  // WriterIdentity::association.
+};
+
+// Admin queues stay on the listening worker, and only that worker uses the methods that are not const.
+class Subsystem final : public PooledFrontend {
+public:
+    explicit Subsystem(const FrontendOptions& options);
+
+    const Config& get_config() const { return config_; }
+    const std::string& get_nqn() const { return nqn_; }
+
+    // Returns a controller id that the peer controller never uses.
+    uint16_t register_admin_queue(AdminQueue& queue);
+    void unregister_admin_queue(uint16_t controller_id) { admin_queues_.erase(controller_id); }
+    AdminQueue* find_admin_queue(uint16_t controller_id) const;
+    ConnectionPool& choose_io_pool();
+
+private:
+    std::unique_ptr<ClientConnection> make_handshake(ConnectionContext context) override;
+
+    const Config& config_;
+    const std::string nqn_;
+    const uint16_t first_controller_id_;
+    std::map<uint16_t, AdminQueue*> admin_queues_;
+    size_t io_queue_count_ = 0;
+};
+
+}  // namespace vdarray::nvme
