@@ -67,6 +67,10 @@ struct Config {
 
     struct Drive {
         uint64_t data_capacity = 8000 * kGiB;
+        uint64_t refill_min_rate = 550 * kMiB;  // Bytes per second.
+        uint64_t refill_max_rate = 1500 * kMiB;
+        Duration append_latency_target = 600us;
+        Duration scrub_interval = 168h;
     } drive;
 
     struct Store {

@@ -60,6 +60,14 @@ std::vector<ConfigKey> bind_keys(Config& config) {
 
         bind_size("drive.data_capacity", config.drive.data_capacity, 16 * kMiB, 1024 * kTiB,
                   "Space for strips on each drive's local disk."),
+        bind_size("drive.refill_min_rate", config.drive.refill_min_rate, kKiB, kTiB,
+                  "Bytes per second that refill may use whatever the latency of log appends."),
+        bind_size("drive.refill_max_rate", config.drive.refill_max_rate, kKiB, kTiB,
+                  "Bytes per second that refill never exceeds. Takes precedence over the minimum."),
+        bind_duration("drive.append_latency_target", config.drive.append_latency_target, 1us, 1min,
+                      "Refill and scrub slow down while over 1% of a drive's log appends take longer than this."),
+        bind_duration("drive.scrub_interval", config.drive.scrub_interval, 1s, 8760h,
+                      "Time in which a drive verifies all its local strips and objects once."),
 
         bind_size("store.strip_size", config.store.strip_size, 64 * kKiB, 64 * kMiB,
                   "Largest strip, and so the largest object."),

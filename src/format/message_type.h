@@ -25,6 +25,11 @@ enum class MessageType : uint16_t {
     kQueryShard = 24,
 
     // format/strip_messages.h: 48 to 79
+    kWriteStrip = 48,
+    kReadStrip = 49,
+    kReportStrip = 50,
+    kDeleteStrips = 51,
+    kAnnounceStrips = 52,
 
     // controller/peer_messages.h: 80 to 111
 };

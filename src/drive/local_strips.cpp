@@ -1,0 +1,44 @@
+#include "drive/local_strips.h"
+
+#include "format/strip.h"
+
+namespace vdarray {
+
+Task<Status> LocalStrips::write_strip(StripKey key, Buffer strip) {
+    if (index_.get_stored_size(key)) co_await remove_strip(key);
+    Status status;
+    if (has_space_for(strip.size())) {
+        writing_bytes_ += strip.size();
+        status = co_await files_.write_file(format_file_name(key), strip);
+        writing_bytes_ -= strip.size();
+    } else {
+        status =
+            make_error(StatusCode::kResourceExhausted, "local strips have reached drive.data_capacity={}", capacity_);
+    }
+    if (status.ok()) {
+        index_.set_stored(key, strip.size());
+    } else {
+        index_.set_missing(key, strip.size());
+        metrics_.local_error_count.Increment();
+    }
+    co_return status;
+}
+
+Task<Result<Buffer>> LocalStrips::read_verified_strip(StripKey key) {
+    const std::string name = format_file_name(key);
+    const std::optional<uint32_t> size = index_.get_stored_size(key);
+    if (!size) co_return make_error(StatusCode::kNotFound, "strip {} is not stored", name);
+    Result<Buffer> strip = co_await files_.read_file(name, {{0, *size}});
+    CO_RETURN_IF_ERROR(strip.status());
+    metrics_.verified_bytes.Increment(*size);
+    if (is_valid_strip(*strip, key)) co_return strip;
+    co_return make_error(StatusCode::kDataLoss, "file {} has an invalid checksum or trailer", name);
+}
+
+// A file that cannot be removed is found again by the next directory scan.
+Task<> LocalStrips::remove_strip(StripKey key) {
+    (co_await files_.remove_file(format_file_name(key))).IgnoreError();
+    index_.erase(key);
+}
+
+}  // namespace vdarray

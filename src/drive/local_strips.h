@@ -1,0 +1,30 @@
+#pragma once
+
+#include "drive/strip_index.h"
+#include "drive/strip_metrics.h"
+
+namespace vdarray {
+
+// The strip files of the local disk. Keeps the index consistent with them. The caller holds the strip's lock.
+class LocalStrips {
+public:
+    LocalStrips(FileStore& files, StripIndex& index, StripMetrics& metrics, uint64_t capacity)
+        : files_(files), index_(index), metrics_(metrics), capacity_(capacity) {}
+
+    bool has_space_for(uint64_t size) const { return index_.get_stored_bytes() + writing_bytes_ + size <= capacity_; }
+
+    // On failure the strip becomes missing.
+    Task<Status> write_strip(StripKey key, Buffer strip);
+    // Gives kNotFound if there is no file, and kDataLoss if the file is damaged.
+    Task<Result<Buffer>> read_verified_strip(StripKey key);
+    Task<> remove_strip(StripKey key);
+
+private:
+    FileStore& files_;
+    StripIndex& index_;
+    StripMetrics& metrics_;
+    const uint64_t capacity_;
+    uint64_t writing_bytes_ = 0;
+};
+
+}  // namespace vdarray

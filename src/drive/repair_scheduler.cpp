@@ -1,0 +1,75 @@
+#include "drive/repair_scheduler.h"
+
+#include <spdlog/spdlog.h>
+
+namespace vdarray {
+namespace {
+
+// At 30 ms per request and 100 MB/s per connection, these allow 1.6 GB/s with strips of 1 MiB, and 1.8 GB/s with 8 MiB.
+constexpr size_t kMaxConcurrency = 64;
+constexpr uint64_t kMaxActiveBytes = 192 * kMiB;
+constexpr Duration kWarningInterval = 10s;
+
+}  // namespace
+
+RepairScheduler::RepairScheduler(const Runtime& runtime, StripIndex& index, const LocalStrips& local_strips,
+                                 StripRepair& repair, TransferPacer& pacer, StripMetrics& metrics)
+    : clock_(runtime.executor),
+      index_(index),
+      local_strips_(local_strips),
+      repair_(repair),
+      pacer_(pacer),
+      metrics_(metrics),
+      concurrency_limit_(kMaxConcurrency),
+      backoff_(runtime.random),
+      repairs_(runtime.executor) {}
+
+Task<> RepairScheduler::run() {
+    while (true) {
+        if (const Instant now = clock_.get_time(); now < resume_time_) {
+            co_await sleep_for(resume_time_ - now);
+        } else if (const std::optional<StripEntry> strip = select_strip()) {
+            repairs_.spawn(repair_strip(*strip));
+            co_await pacer_.wait_after_transfer(strip->size);
+        } else {
+            co_await index_.get_change_condition().wait();
+        }
+    }
+}
+
+std::optional<StripEntry> RepairScheduler::select_strip() {
+    if (repairs_.get_task_count() >= concurrency_limit_ || active_bytes_ >= kMaxActiveBytes) return std::nullopt;
+    if (const std::optional<StripEntry> strip = index_.find_next_suspect(suspect_cursor_)) {
+        suspect_cursor_ = strip->key;
+        return strip;
+    }
+    const std::optional<StripEntry> strip = index_.find_next_missing(missing_cursor_);
+    if (!strip || !local_strips_.has_space_for(active_bytes_ + strip->size)) return std::nullopt;
+    missing_cursor_ = strip->key;
+    return strip;
+}
+
+Task<> RepairScheduler::repair_strip(StripEntry strip) {
+    const StripIndex::Lock lock(index_, strip.key);
+    const StripIndex::Verification verification = index_.get_verification(strip.key);
+    active_bytes_ += strip.size;
+    const Status status = co_await repair_.repair_strip(strip.key, verification);
+    active_bytes_ -= strip.size;
+    const bool is_verified = status.ok() && index_.get_verification(strip.key) == verification;
+    if (is_verified || index_.is_missing(strip.key)) index_.remove_suspect(strip.key);
+    if (!status.ok()) co_return handle_failure(strip.key, status);
+    concurrency_limit_ = std::min(concurrency_limit_ + 1, kMaxConcurrency);
+    backoff_.reset();
+}
+
+void RepairScheduler::handle_failure(const StripKey& key, const Status& error) {
+    metrics_.failed_repair_count.Increment();
+    concurrency_limit_ = std::max<size_t>(concurrency_limit_ / 2, 1);
+    const Instant now = clock_.get_time();
+    if (now >= resume_time_) resume_time_ = now + backoff_.get_next_delay();
+    if (now < next_warning_time_) return;
+    next_warning_time_ = now + kWarningInterval;
+    spdlog::warn("Retrying refill or verification of strip {}: {}", format_object_key(key), get_message(error));
+}
+
+}  // namespace vdarray

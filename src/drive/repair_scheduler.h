@@ -1,0 +1,40 @@
+#pragma once
+
+#include "drive/strip_repair.h"
+#include "drive/transfer_pacer.h"
+#include "io/retry.h"
+#include "io/runtime.h"
+
+namespace vdarray {
+
+// Runs StripRepair on the index's suspect strips, then on its missing strips, concurrently and paced.
+class RepairScheduler {
+public:
+    RepairScheduler(const Runtime& runtime, StripIndex& index, const LocalStrips& local_strips, StripRepair& repair,
+                    TransferPacer& pacer, StripMetrics& metrics);
+
+    // Never returns. Start it once the index includes the local files.
+    Task<> run();
+
+private:
+    std::optional<StripEntry> select_strip();
+    Task<> repair_strip(StripEntry strip);
+    void handle_failure(const StripKey& key, const Status& error);
+
+    const Clock& clock_;
+    StripIndex& index_;
+    const LocalStrips& local_strips_;
+    StripRepair& repair_;
+    TransferPacer& pacer_;
+    StripMetrics& metrics_;
+    StripKey suspect_cursor_;
+    StripKey missing_cursor_;
+    size_t concurrency_limit_;  // Halved by a failure and raised by a success, so an outage sees few requests.
+    uint64_t active_bytes_ = 0;
+    Backoff backoff_;
+    Instant resume_time_;
+    Instant next_warning_time_;
+    TaskScope repairs_;
+};
+
+}  // namespace vdarray

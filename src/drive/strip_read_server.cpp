@@ -1,0 +1,46 @@
+#include "drive/strip_read_server.h"
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kMaxActiveReadCount = 4096;
+constexpr size_t kMaxQueuedReplyBytes = 256 * kMiB;
+// During refill many reads fail. Batching keeps them from waking the background thread one by one.
+constexpr Duration kReportInterval = 50ms;
+constexpr size_t kMaxReportCount = 64;
+
+}  // namespace
+
+void StripReadServer::handle_message(Channel& channel, const Message& message) {
+    if (message.type == MessageType::kReadStrip) {
+        if (std::optional<ReadStrip> request = channel.parse_body<ReadStrip>(message)) {
+            reads_.spawn(serve_read(channel.shared_from_this(), message.request_id, *std::move(request)));
+        }
+    } else if (message.type == MessageType::kReportStrip) {
+        if (const std::optional<ReportStrip> report = channel.parse_body<ReportStrip>(message)) add_report(report->key);
+    } else {
+        channel.close(make_error(StatusCode::kInvalidArgument, "message type {} is not valid on this port",
+                                 static_cast<int>(message.type)));
+    }
+}
+
+Task<> StripReadServer::serve_read(std::shared_ptr<Channel> channel, uint64_t request_id, ReadStrip request) {
+    if (request.get_size() > ReadStrip::kMaxSize || reads_.get_task_count() > kMaxActiveReadCount ||
+        channel->get_queued_bytes() > kMaxQueuedReplyBytes) {
+        co_return channel->send_error(
+            request_id, make_error(StatusCode::kResourceExhausted, "refused a read of {} bytes with {} reads active",
+                                   request.get_size(), reads_.get_task_count()));
+    }
+    Result<Buffer> bytes = co_await files_.read_file(format_file_name(request.key), std::move(request.ranges));
+    if (bytes.ok()) co_return channel->send_reply(request_id, StripReply{}, *std::move(bytes));
+    channel->send_error(request_id, bytes.status());
+    add_report(request.key);
+}
+
+void StripReadServer::add_report(const StripKey& key) {
+    if (reports_.size() < kMaxReportCount) reports_.insert(key);
+    if (report_timer_.is_pending()) return;
+    report_timer_.start(kReportInterval, [this] { on_reports_(std::exchange(reports_, {})); });
+}
+
+}  // namespace vdarray

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "drive/local_strips.h"
+#include "rpc/channel.h"
+
+namespace vdarray {
+
+// Executes WriteStrip and DeleteStrips. It makes one attempt at each object: the controller retries.
+class StripWriteServer {
+public:
+    StripWriteServer(ObjectStore& object_store, StripIndex& index, LocalStrips& local_strips, StripMetrics& metrics)
+        : object_store_(object_store), index_(index), local_strips_(local_strips), metrics_(metrics) {}
+
+    Task<Status> write_strip(StripKey key, Buffer strip);
+    Task<Status> delete_strips(std::vector<StripKey> keys);
+
+private:
+    Task<Status> store_and_upload(StripKey key, Buffer strip);
+    Task<Status> delete_strip(StripKey key);
+
+    ObjectStore& object_store_;
+    StripIndex& index_;
+    LocalStrips& local_strips_;
+    StripMetrics& metrics_;
+    uint64_t active_write_bytes_ = 0;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,87 @@
+// Requests from a controller about a drive's strips. The log port accepts ReadStrip and ReportStrip, and the bulk port
+// accepts all of them. A request that is answered gets an empty reply or an error.
+#pragma once
+
+#include <vector>
+
+#include "format/message_type.h"
+#include "format/object_keys.h"
+#include "io/disk.h"
+
+namespace vdarray {
+
+struct StripReply {
+    void visit_fields(auto&& /*visitor*/) const {}
+};
+
+// The attachment is the strip. The drive stores it locally if it can, and makes one attempt to upload it. Success means
+// that the strip is in the bucket.
+struct WriteStrip {
+    static constexpr MessageType kType = MessageType::kWriteStrip;
+    using Reply = StripReply;
+
+    StripKey key;
+
+    VDARRAY_FIELDS(key)
+};
+
+// The reply's attachment is the concatenation of `ranges` of the local copy, unverified.
+struct ReadStrip {
+    static constexpr MessageType kType = MessageType::kReadStrip;
+    static constexpr uint64_t kMaxSize = 64 * kMiB;
+    using Reply = StripReply;
+
+    StripKey key;
+    std::vector<ByteRange> ranges;
+
+    uint64_t get_size() const {
+        uint64_t size = 0;
+        for (const ByteRange& range : ranges) size += range.length;
+        return size;
+    }
+    VDARRAY_FIELDS(key, ranges)
+};
+
+// Not answered. The local copy or the object may be damaged: the drive verifies both and repairs what is.
+struct ReportStrip {
+    static constexpr MessageType kType = MessageType::kReportStrip;
+
+    StripKey key;
+
+    VDARRAY_FIELDS(key)
+};
+
+// The drive removes the local copies, and makes one attempt to delete each object. Success means that all are deleted.
+struct DeleteStrips {
+    static constexpr MessageType kType = MessageType::kDeleteStrips;
+    static constexpr size_t kMaxKeyCount = 32;
+    using Reply = StripReply;
+
+    std::vector<StripKey> keys;
+
+    VDARRAY_FIELDS(keys)
+};
+
+struct StripEntry {
+    StripKey key;
+    uint32_t size = 0;
+
+    VDARRAY_FIELDS(key, size)
+};
+
+// Names strips that were uploaded without the drive. Answered at once; the drive downloads them afterwards.
+// Each sender repeats it at least every kInterval. When one falls silent, the keys that it had not yet announced are
+// lost, so the drive lists its prefix.
+struct AnnounceStrips {
+    static constexpr MessageType kType = MessageType::kAnnounceStrips;
+    static constexpr Duration kInterval = 2s;
+    using Reply = StripReply;
+
+    uint64_t sender_id = 0;
+    bool needs_listing = false;  // The sender has discarded keys.
+    std::vector<StripEntry> strips;
+
+    VDARRAY_FIELDS(sender_id, needs_listing, strips)
+};
+
+}  // namespace vdarray

@@ -1,0 +1,87 @@
+#include "segment/drive_link.h"
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kMaxPendingCallCount = 8192;
+constexpr uint64_t kMaxPendingBytes = 128 * kMiB;
+// Closing releases the strips that are queued for a paused drive, and replaces a connection whose peer has vanished.
+constexpr Duration kCloseTimeout = 3s;
+
+ChannelOptions get_channel_options(const Config& config, size_t drive, TrafficClass traffic_class) {
+    const DriveNodeConfig& node = config.drives[drive];
+    const uint16_t port = traffic_class == TrafficClass::kBulk ? node.bulk_port : node.log_port;
+    return {{node.host, port}, node.name, config.array.secret, traffic_class};
+}
+
+}  // namespace
+
+DriveLink::DriveLink(const Runtime& runtime, const Config& config, size_t drive, TrafficClass traffic_class)
+    : executor_(runtime.executor),
+      silence_timeout_(traffic_class == TrafficClass::kBulk ? 1000ms : 100ms),
+      close_timer_(runtime.executor),
+      client_(make_channel_client(runtime, get_channel_options(config, drive, traffic_class), *this)) {}
+
+DriveLink::State DriveLink::get_state() const {
+    if (client_->get_channel() == nullptr || pending_calls_.size() >= kMaxPendingCallCount ||
+        pending_bytes_ >= kMaxPendingBytes) {
+        return State::kUnavailable;
+    }
+    if (overdue_count_ == 0) return State::kResponsive;
+    return executor_.get_time() - silence_start_ < silence_timeout_ ? State::kSlow : State::kUnavailable;
+}
+
+bool DriveLink::has_been_responsive_for(Duration duration) const {
+    return get_state() == State::kResponsive && last_overdue_time_ + duration <= executor_.get_time();
+}
+
+void DriveLink::report_strip(const StripKey& key) {
+    if (get_state() != State::kUnavailable) client_->get_channel()->send(ReportStrip{key});
+}
+
+uint64_t DriveLink::add_call(DriveCall& call, uint64_t transfer_size) {
+    pending_calls_.emplace_hint(pending_calls_.end(), next_request_id_, PendingCall{&call, transfer_size});
+    pending_bytes_ += transfer_size;
+    return next_request_id_++;
+}
+
+void DriveLink::mark_overdue(uint64_t request_id) {
+    if (std::exchange(pending_calls_.at(request_id).is_overdue, true) || overdue_count_++ > 0) return;
+    silence_start_ = executor_.get_time();
+    if (!close_timer_.is_pending()) close_if_silent();
+}
+
+void DriveLink::close_if_silent() {
+    Channel* channel = client_->get_channel();
+    if (overdue_count_ == 0 || channel == nullptr) return;
+    const Instant deadline = silence_start_ + kCloseTimeout;
+    if (executor_.get_time() < deadline) {
+        close_timer_.start(deadline, [this] { close_if_silent(); });
+    } else {
+        channel->close(make_error(StatusCode::kUnavailable, "no reply to {} overdue strip requests", overdue_count_));
+    }
+}
+
+void DriveLink::finish_call(uint64_t request_id, std::optional<Buffer> attachment) {
+    const auto position = pending_calls_.find(request_id);
+    if (position == pending_calls_.end()) return;
+    const PendingCall pending = position->second;
+    pending_calls_.erase(position);
+    pending_bytes_ -= pending.transfer_size;
+    if (overdue_count_ > 0) silence_start_ = last_overdue_time_ = executor_.get_time();
+    if (pending.is_overdue) --overdue_count_;
+    if (pending.call == nullptr) return;
+    pending.call->is_pending_ = false;
+    pending.call->handler_(std::move(attachment));
+}
+
+void DriveLink::on_message(Channel& /*channel*/, const Message& message) {
+    const bool is_successful = message.type == MessageType::kReply;
+    finish_call(message.request_id, is_successful ? std::optional(message.retain_attachment()) : std::nullopt);
+}
+
+void DriveLink::on_close(Channel& /*channel*/, const Status& /*reason*/) {
+    while (!pending_calls_.empty()) finish_call(pending_calls_.begin()->first, std::nullopt);
+}
+
+}  // namespace vdarray

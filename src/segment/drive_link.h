@@ -1,0 +1,94 @@
+// One thread's channel to one drive, and what that thread knows about the drive's responsiveness.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "format/strip_messages.h"
+#include "rpc/channel.h"
+
+namespace vdarray {
+
+class DriveCall;
+
+// A drive is judged by its overdue calls, so a paused drive is avoided exactly until it answers them.
+class DriveLink final : private ChannelHandler {
+public:
+    enum class State {
+        kResponsive,
+        kSlow,         // A call is overdue.
+        kUnavailable,  // Disconnected, silent, or at the limit of pending calls.
+    };
+
+    DriveLink(const Runtime& runtime, const Config& config, size_t drive, TrafficClass traffic_class);
+
+    State get_state() const;
+    // True if the state is kResponsive and no call was overdue during the last `duration`.
+    bool has_been_responsive_for(Duration duration) const;
+    // A drive with an overdue call is unavailable once it has sent nothing for this long.
+    Duration get_silence_timeout() const { return silence_timeout_; }
+    void report_strip(const StripKey& key);
+
+private:
+    friend class DriveCall;
+
+    struct PendingCall {
+        DriveCall* call = nullptr;  // Null once the caller has stopped waiting.
+        uint64_t transfer_size = 0;
+        bool is_overdue = false;
+    };
+
+    uint64_t add_call(DriveCall& call, uint64_t transfer_size);
+    void mark_overdue(uint64_t request_id);
+    void finish_call(uint64_t request_id, std::optional<Buffer> attachment);
+    void close_if_silent();
+
+    void on_message(Channel& channel, const Message& message) override;
+    void on_close(Channel& channel, const Status& reason) override;
+
+    Executor& executor_;
+    const Duration silence_timeout_;
+    absl::btree_map<uint64_t, PendingCall> pending_calls_;
+    uint64_t next_request_id_ = 1;
+    uint64_t pending_bytes_ = 0;
+    size_t overdue_count_ = 0;
+    Instant silence_start_;  // Valid while overdue_count_ > 0.
+    Instant last_overdue_time_ = Instant::min();
+    Timer close_timer_;
+    std::unique_ptr<ChannelClient> client_;
+};
+
+// One request. Destroying it discards the reply.
+class DriveCall {
+public:
+    // Receives the reply's attachment, or nullopt if the request failed. Must not destroy the call.
+    using Handler = Callback<std::optional<Buffer>>;
+
+    // The state of `link` must not be kUnavailable. `transfer_size` counts the attachments in both directions.
+    template <typename Request>
+    DriveCall(DriveLink& link, const Request& request, Buffer attachment, uint64_t transfer_size, Handler handler)
+        : link_(link), handler_(std::move(handler)), request_id_(link.add_call(*this, transfer_size)) {
+        link.client_->get_channel()->send(request, request_id_, std::move(attachment));
+    }
+    DriveCall(const DriveCall&) = delete;
+    ~DriveCall() {
+        if (is_pending_) link_.pending_calls_.at(request_id_).call = nullptr;
+    }
+
+    bool is_pending() const { return is_pending_; }
+    void mark_overdue() {
+        if (is_pending_) link_.mark_overdue(request_id_);
+    }
+
+private:
+    friend class DriveLink;
+
+    DriveLink& link_;
+    Handler handler_;
+    uint64_t request_id_;
+    bool is_pending_ = true;
+};
+
+// Indexed by drive.
+using DriveLinks = std::vector<std::unique_ptr<DriveLink>>;
+
+}  // namespace vdarray

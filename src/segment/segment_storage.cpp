@@ -1,0 +1,104 @@
+#include "segment/segment_storage.h"
+
+#include "io/object_listing.h"
+#include "io/retry.h"
+#include "segment/segment_writer.h"
+#include "segment/strip_reader.h"
+
+namespace vdarray {
+namespace {
+
+// A shard's listing has hundreds of pages, so it would often fail if no page were retried.
+constexpr int kPageAttemptCount = 4;
+
+DriveLinks make_drive_links(const Runtime& runtime, const Config& config, TrafficClass traffic_class) {
+    DriveLinks links;
+    for (size_t drive = 0; drive < config.drives.size(); ++drive) {
+        links.push_back(std::make_unique<DriveLink>(runtime, config, drive, traffic_class));
+    }
+    return links;
+}
+
+class StripedSegmentStorage final : public SegmentStorage {
+public:
+    StripedSegmentStorage(const Runtime& runtime, const Config& config, TrafficClass traffic_class)
+        : runtime_(runtime),
+          group_count_(config.get_group_count()),
+          links_(make_drive_links(runtime, config, traffic_class)),
+          reader_(runtime, links_, traffic_class) {
+        if (traffic_class == TrafficClass::kBulk) writer_.emplace(runtime, links_);
+    }
+
+    Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) override {
+        return get_writer().write_segment(get_keys(shard, segment), std::move(data));
+    }
+
+    Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) override {
+        const SegmentKeys keys = get_keys(shard, read.segment);
+        return reader_.read_strip(keys, std::move(read));
+    }
+
+    Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> segments) override {
+        std::vector<SegmentKeys> keys;
+        keys.reserve(segments.size());
+        for (const SegmentId& segment : segments) keys.push_back(get_keys(shard, segment));
+        return get_writer().delete_segments(std::move(keys));
+    }
+
+    Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard) override {
+        absl::btree_set<SegmentId> segments;
+        std::vector<Task<Status>> listings;
+        for (const StripKey& key : get_keys(shard, {})) {
+            listings.push_back(add_listed_segments(get_shard_prefix(key.array_id, key.drive, key.shard), segments));
+        }
+        for (const Status& status : co_await await_all(std::move(listings))) CO_RETURN_IF_ERROR(status);
+        co_return std::vector<SegmentId>(segments.begin(), segments.end());
+    }
+
+private:
+    SegmentKeys get_keys(ShardAddress shard, SegmentId segment) const {
+        return get_segment_keys(shard.array_id, get_shard_group(shard.shard, group_count_), shard.shard, segment);
+    }
+
+    SegmentWriter& get_writer() {
+        ASSERT_INVARIANT(writer_.has_value(), "writes and deletions need traffic_class=kBulk");
+        return *writer_;
+    }
+
+    Task<Status> add_listed_segments(std::string prefix, absl::btree_set<SegmentId>& segments) {
+        for (ObjectPager pager(runtime_.object_store, std::move(prefix)); !pager.is_finished();) {
+            Result<std::vector<FileEntry>> page = co_await pager.read_next_page();
+            Backoff backoff(runtime_.random);
+            for (int attempt_count = 1; !page.ok() && attempt_count < kPageAttemptCount; ++attempt_count) {
+                co_await backoff.wait();
+                page = co_await pager.read_next_page();
+            }
+            CO_RETURN_IF_ERROR(page.status());
+            for (const FileEntry& object : *page) {
+                if (const std::optional<StripKey> key = parse_object_key(object.name)) segments.insert(key->segment);
+            }
+        }
+        co_return Status();
+    }
+
+    Runtime runtime_;
+    size_t group_count_;
+    DriveLinks links_;
+    StripReader reader_;
+    std::optional<SegmentWriter> writer_;
+};
+
+}  // namespace
+
+SegmentData allocate_segment(size_t strip_capacity) {
+    SegmentData data;
+    for (Buffer& strip : data.strips) strip = Buffer::allocate(strip_capacity + kStripTrailerSize);
+    return data;
+}
+
+std::unique_ptr<SegmentStorage> make_segment_storage(const Runtime& runtime, const Config& config,
+                                                     TrafficClass traffic_class) {
+    return std::make_unique<StripedSegmentStorage>(runtime, config, traffic_class);
+}
+
+}  // namespace vdarray

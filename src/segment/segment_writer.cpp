@@ -1,0 +1,163 @@
+#include "segment/segment_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/checksum.h"
+#include "common/erasure_code.h"
+#include "common/mutation.h"
+#include "io/retry.h"
+
+namespace vdarray {
+namespace {
+
+// A drive that was overdue is bypassed for this long, so that a permanently slow one delays few segments.
+constexpr Duration kBypassDuration = 500ms;
+constexpr Duration kWarningInterval = 10s;
+// Parity and checksums are computed chunk by chunk, so that each byte is loaded from memory once.
+constexpr size_t kChunkSize = 32 * kKiB;
+
+std::array<Buffer, kGroupSize> encode_strips(const SegmentKeys& keys, const SegmentData& data) {
+    const size_t payload_size = std::ranges::max(data.sizes);
+    std::array<Buffer, kGroupSize> strips;
+    for (size_t index = 0; index < kGroupSize; ++index) {
+        if (index < kDataStripCount) {
+            strips[index] = data.strips[index].get_slice(0, payload_size + kStripTrailerSize);
+            std::fill_n(strips[index].data() + data.sizes[index], payload_size - data.sizes[index], 0);
+        } else {
+            strips[index] = Buffer::allocate(payload_size + kStripTrailerSize);
+        }
+    }
+    std::array<uint32_t, kGroupSize> checksums{};
+    for (size_t offset = 0; offset < payload_size; offset += kChunkSize) {
+        const size_t length = std::min(kChunkSize, payload_size - offset);
+        std::array<ErasureCode::Piece, kGroupSize> pieces;
+        for (size_t index = 0; index < kGroupSize; ++index) pieces[index] = {index, strips[index].data() + offset};
+        const std::span<const ErasureCode::Piece> all_pieces(pieces);
+        get_strip_code().compute_pieces(all_pieces.first(kDataStripCount), all_pieces.subspan(kDataStripCount), length);
+        for (const auto& [index, chunk] : pieces) checksums[index] = compute_crc32c({chunk, length}, checksums[index]);
+    }
+    for (size_t index = 0; index < kGroupSize; ++index) {
+        write_strip_trailer(strips[index].get_span(), keys[index], checksums[index]);
+    }
+    return strips;
+}
+
+}  // namespace
+
+// The deadline for one request to each drive of a group. It follows the time that the majority takes, so a slow object
+// store does not make the drives look slow.
+class SegmentWriter::GroupDeadline {
+public:
+    explicit GroupDeadline(Executor& executor) : clock_(executor), start_time_(executor.get_time()), timer_(executor) {
+        timer_.start(kMaxDuration, [this] { expire(); });
+    }
+
+    void record_completion() {
+        if (++completed_count_ != kGroupSize / 2 + 1 || !timer_.is_pending()) return;
+        timer_.start(clock_.get_time() - start_time_ + kSlack, [this] { expire(); });
+    }
+    // Sets `outcome` to false at the deadline.
+    void add_outcome(Promise<bool> outcome) { outcomes_.push_back(std::move(outcome)); }
+
+private:
+    static constexpr Duration kSlack = 100ms;
+    static constexpr Duration kMaxDuration = 3s;
+
+    void expire() {
+        for (const Promise<bool>& outcome : outcomes_) outcome.set_value(false);
+    }
+
+    const Clock& clock_;
+    Instant start_time_;
+    size_t completed_count_ = 0;
+    std::vector<Promise<bool>> outcomes_;
+    Timer timer_;
+};
+
+SegmentWriter::SegmentWriter(const Runtime& runtime, const DriveLinks& links)
+    : runtime_(runtime),
+      links_(links),
+      written_bytes_(
+          runtime.metrics.get_counter("segment_written_bytes_total", "Bytes of strips written, with parity")),
+      direct_upload_count_(runtime.metrics.get_counter("segment_direct_uploads_total",
+                                                       "Strips that the controller uploaded in place of their drive")),
+      retry_count_(runtime.metrics.get_counter("segment_object_retries_total",
+                                               "Failed uploads and deletions that the controller retried")) {
+    for (const auto& link : links) backlogs_.push_back(std::make_unique<DriveBacklog>(runtime, *link));
+}
+
+Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
+    std::array<Buffer, kGroupSize> strips = encode_strips(keys, std::exchange(data, {}));
+    written_bytes_.Increment(strips[0].size() * kGroupSize);
+    GroupDeadline deadline(runtime_.executor);
+    std::vector<Task<>> writes;
+    for (size_t index = 0; index < kGroupSize; ++index) {
+        writes.push_back(write_strip(keys[index], std::move(strips[index]), deadline));
+    }
+    co_await await_all(std::move(writes));
+}
+
+Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, GroupDeadline& deadline) {
+    if (!co_await delegate(key.drive, WriteStrip{key}, strip, deadline)) {
+        direct_upload_count_.Increment();
+        if (is_rule_enabled(Rule::kUploadAllStripsBeforeRoot)) co_await change_object(key, strip);
+        backlogs_[key.drive]->add_upload(key, strip.size());
+    }
+    deadline.record_completion();
+}
+
+Task<> SegmentWriter::delete_segments(std::vector<SegmentKeys> segments) {
+    for (size_t first = 0; first < segments.size(); first += DeleteStrips::kMaxKeyCount) {
+        std::array<DeleteStrips, kGroupSize> requests;
+        for (size_t index = first; index < std::min(segments.size(), first + DeleteStrips::kMaxKeyCount); ++index) {
+            for (const StripKey& key : segments[index]) requests[key.drive % kGroupSize].keys.push_back(key);
+        }
+        GroupDeadline deadline(runtime_.executor);
+        std::vector<Task<>> deletions;
+        for (DeleteStrips& request : requests) deletions.push_back(delete_strips(std::move(request), deadline));
+        co_await await_all(std::move(deletions));
+    }
+}
+
+Task<> SegmentWriter::delete_strips(DeleteStrips request, GroupDeadline& deadline) {
+    const size_t drive = request.keys.front().drive;
+    if (!co_await delegate(drive, request, {}, deadline)) {
+        std::vector<Task<>> deletions;
+        for (const StripKey& key : request.keys) deletions.push_back(change_object(key, {}));
+        co_await await_all(std::move(deletions));
+        for (const StripKey& key : request.keys) backlogs_[drive]->add_deletion(key);
+    }
+    deadline.record_completion();
+}
+
+template <typename Request>
+Task<bool> SegmentWriter::delegate(size_t drive, Request request, Buffer attachment, GroupDeadline& deadline) {
+    DriveLink& link = *links_[drive];
+    if (!link.has_been_responsive_for(kBypassDuration)) co_return false;
+    const Promise<bool> outcome;
+    deadline.add_outcome(outcome);
+    DriveCall call(link, request, attachment, attachment.size(),
+                   [&](std::optional<Buffer> reply) { outcome.set_value(reply.has_value()); });
+    const bool is_successful = co_await outcome.get_future();
+    call.mark_overdue();
+    co_return is_successful;
+}
+
+Task<> SegmentWriter::change_object(StripKey key, Buffer strip) {
+    const std::string name = format_object_key(key);
+    ObjectStore& object_store = runtime_.object_store;
+    for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
+        Future<Status> attempt =
+            strip.empty() ? object_store.delete_object(name) : object_store.put_object(name, strip);
+        const Status status = co_await attempt;
+        if (status.ok()) co_return;
+        retry_count_.Increment();
+        if (const Instant now = runtime_.executor.get_time(); now >= next_warning_time_) {
+            next_warning_time_ = now + kWarningInterval;
+            spdlog::warn("Retrying {} of object {}: {}", strip.empty() ? "deletion" : "upload", name,
+                         get_message(status));
+        }
+    }
+}
+
+}  // namespace vdarray

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "format/strip.h"
+#include "segment/drive_backlog.h"
+#include "segment/segment_storage.h"
+
+namespace vdarray {
+
+// Writes and deletes segments. Each drive is asked to change its own object. If it fails, or takes much longer than
+// the rest of its group, this thread changes the object and adds the key to the drive's backlog.
+class SegmentWriter {
+public:
+    SegmentWriter(const Runtime& runtime, const DriveLinks& links);
+
+    Task<> write_segment(SegmentKeys keys, SegmentData data);
+    // `segments` belong to one group.
+    Task<> delete_segments(std::vector<SegmentKeys> segments);
+
+private:
+    class GroupDeadline;
+
+    Task<> write_strip(StripKey key, Buffer strip, GroupDeadline& deadline);
+    Task<> delete_strips(DeleteStrips request, GroupDeadline& deadline);
+    template <typename Request>
+    Task<bool> delegate(size_t drive, Request request, Buffer attachment, GroupDeadline& deadline);
+    // Uploads `strip`, or deletes the object if `strip` is empty. Retries until it succeeds.
+    Task<> change_object(StripKey key, Buffer strip);
+
+    Runtime runtime_;
+    const DriveLinks& links_;
+    std::vector<std::unique_ptr<DriveBacklog>> backlogs_;
+    Instant next_warning_time_;
+    prometheus::Counter& written_bytes_;
+    prometheus::Counter& direct_upload_count_;
+    prometheus::Counter& retry_count_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,251 @@
+#include "segment/strip_reader.h"
+
+#include "io/retry.h"
+#include "segment/parity_decoder.h"
+
+namespace vdarray {
+namespace {
+
+constexpr int kHedgeDelayFactor = 3;
+constexpr Duration kTransferTimePerByte = 10ns;
+constexpr int kMedianStepDivisor = 16;
+// Damage in transit and drives that are briefly unavailable must not be reported as data loss.
+constexpr int kDataLossAttemptCount = 4;
+
+void merge_adjacent_ranges(std::vector<ByteRange>& ranges) {
+    size_t count = 0;
+    for (const ByteRange range : ranges) {
+        if (count > 0 && ranges[count - 1].offset + ranges[count - 1].length == range.offset) {
+            ranges[count - 1].length += range.length;
+        } else {
+            ranges[count++] = range;
+        }
+    }
+    ranges.resize(count);
+}
+
+// Reads the ranges of `request` with one GET. A short object gives kOutOfRange.
+Task<Result<Buffer>> read_object_ranges(ObjectStore& object_store, StripKey key, const ReadStrip& request) {
+    uint32_t start = UINT32_MAX;
+    uint32_t end = 0;
+    for (const ByteRange& range : request.ranges) {
+        start = std::min(start, range.offset);
+        end = std::max(end, range.offset + range.length);
+    }
+    const Result<Buffer> span = co_await object_store.get_object(format_object_key(key), ByteRange{start, end - start});
+    CO_RETURN_IF_ERROR(span.status());
+    if (span->size() != end - start) co_return make_error(StatusCode::kOutOfRange, "object ends before offset {}", end);
+    Buffer bytes = Buffer::allocate(request.get_size());
+    uint8_t* output = bytes.data();
+    for (const ByteRange& range : request.ranges) {
+        output = std::copy_n(span->data() + (range.offset - start), range.length, output);
+    }
+    co_return bytes;
+}
+
+}  // namespace
+
+// Asks the sources in order of cost: the strip's drive, the other drives, the strip's object, the other objects.
+// A source that is late stays in use while the next one is asked, and the first valid result wins.
+class StripReader::Attempt {
+public:
+    Attempt(StripReader& reader, const SegmentKeys& keys, const StripRead& read, ReadStrip& request)
+        : reader_(reader),
+          executor_(reader.runtime_.executor),
+          keys_(keys),
+          read_(read),
+          request_(request),
+          size_(request.get_size()),
+          decoder_(read.strip_index),
+          timer_(executor_),
+          object_reads_(executor_) {}
+
+    // Gives kUnavailable if the object store failed.
+    Task<Result<Buffer>> run() {
+        const Duration hedge_delay = reader_.get_hedge_delay(size_);
+        const Duration drive_timeout = hedge_delay + get_link(read_.strip_index).get_silence_timeout();
+        if (get_link(read_.strip_index).get_state() == DriveLink::State::kResponsive || !is_rebuild_faster()) {
+            start_drive_read(read_.strip_index);
+            if (pending_count_ > 0) co_await wait_for_sources(hedge_delay);
+            if (result_) co_return *std::move(result_);
+            if (pending_count_ > 0) co_await handle_overdue_drive(drive_timeout);
+        }
+        if (!result_) co_await read_other_drives(drive_timeout);
+        if (!result_) co_await read_objects();
+        if (result_) co_return *std::move(result_);
+        co_return get_error();
+    }
+
+private:
+    DriveLink& get_link(size_t strip_index) const { return *reader_.links_[keys_[strip_index].drive]; }
+
+    // False under general overload, when a rebuild would only multiply the load.
+    bool is_rebuild_faster() const {
+        size_t responsive_count = 0;
+        for (size_t index = 0; index < kGroupSize; ++index) {
+            responsive_count +=
+                index != read_.strip_index && get_link(index).get_state() == DriveLink::State::kResponsive;
+        }
+        return responsive_count >= kDataStripCount;
+    }
+
+    // Resumes when there is a result, when every source has answered, or after `timeout`.
+    Future<> wait_for_sources(Duration timeout) {
+        wakeup_.emplace();
+        timer_.start(timeout, [this] { wakeup_->set_value(); });
+        return wakeup_->get_future();
+    }
+
+    Task<> handle_overdue_drive(Duration timeout) {
+        calls_[read_.strip_index]->mark_overdue();
+        if (!is_rebuild_faster()) co_await wait_for_sources(timeout);
+        if (!result_ && pending_count_ > 0) reader_.hedge_count_.Increment();
+    }
+
+    // Asks all 6, so that one more slow or damaged strip costs no further round trip.
+    Task<> read_other_drives(Duration timeout) {
+        for (size_t index = 0; index < kGroupSize; ++index) {
+            if (index != read_.strip_index) start_drive_read(index);
+        }
+        if (can_drives_succeed()) {
+            co_await wait_for_sources(reader_.get_hedge_delay(kDataStripCount * size_));
+            if (result_) co_return;
+            for (std::optional<DriveCall>& call : calls_) {
+                if (call) call->mark_overdue();
+            }
+        }
+        if (!calls_[read_.strip_index]) start_drive_read(read_.strip_index);
+        if (can_drives_succeed()) co_await wait_for_sources(timeout);
+    }
+
+    bool can_drives_succeed() const {
+        const std::optional<DriveCall>& own_call = calls_[read_.strip_index];
+        if (own_call && own_call->is_pending()) return true;
+        return pending_count_ > 0 && pending_count_ + piece_count_ >= kDataStripCount;
+    }
+
+    Task<> read_objects() {
+        reader_.object_read_count_.Increment();
+        start_object_read(read_.strip_index);
+        co_await wait_for_objects();
+        if (result_ || absl::IsUnavailable(object_error_)) co_return;
+        for (size_t index = 0; index < kGroupSize; ++index) {
+            if (index != read_.strip_index) start_object_read(index);
+        }
+        co_await wait_for_objects();
+    }
+
+    Task<> wait_for_objects() {
+        timer_.cancel();
+        while (!result_ && object_reads_.get_task_count() > 0) co_await wakeup_.emplace().get_future();
+    }
+
+    void start_drive_read(size_t strip_index) {
+        DriveLink& link = get_link(strip_index);
+        if (link.get_state() == DriveLink::State::kUnavailable) return;
+        request_.key = keys_[strip_index];
+        ++pending_count_;
+        if (strip_index == read_.strip_index) own_start_time_ = executor_.get_time();
+        calls_[strip_index].emplace(link, request_, Buffer(), size_, [this, strip_index](std::optional<Buffer> bytes) {
+            --pending_count_;
+            if (strip_index == read_.strip_index) reader_.record_latency(executor_.get_time() - own_start_time_, size_);
+            if (bytes && bytes->size() == size_) add_bytes(strip_index, *std::move(bytes));
+            if ((result_ || pending_count_ == 0) && wakeup_) wakeup_->set_value();
+        });
+    }
+
+    void start_object_read(size_t strip_index) {
+        Task<Result<Buffer>> task = read_object_ranges(reader_.runtime_.object_store, keys_[strip_index], request_);
+        object_reads_.spawn(forward_result(std::move(task), [this, strip_index](Result<Buffer> bytes) {
+            if (bytes.ok()) {
+                add_bytes(strip_index, *std::move(bytes));
+            } else if (absl::IsNotFound(bytes.status())) {
+                is_deleted_ |= strip_index == read_.strip_index;
+            } else if (!absl::IsOutOfRange(bytes.status())) {
+                object_error_ = bytes.status();
+            }
+            if (wakeup_) wakeup_->set_value();
+        }));
+    }
+
+    void add_bytes(size_t strip_index, Buffer bytes) {
+        if (result_) return;
+        if (strip_index != read_.strip_index) {
+            ++piece_count_;
+            result_ = decoder_.add_piece(strip_index, std::move(bytes), read_.is_valid);
+            if (result_) reader_.parity_read_count_.Increment();
+            for (const size_t index : decoder_.get_damaged_strips()) report_damage(index);
+        } else if (read_.is_valid(bytes)) {
+            result_ = std::move(bytes);
+        } else {
+            report_damage(strip_index);
+        }
+    }
+
+    void report_damage(size_t strip_index) {
+        reader_.invalid_read_count_.Increment();
+        get_link(strip_index).report_strip(keys_[strip_index]);
+    }
+
+    Status get_error() const {
+        const std::string name = format_object_key(keys_[read_.strip_index]);
+        if (!object_error_.ok()) return make_error(StatusCode::kUnavailable, "{}", get_message(object_error_));
+        if (is_deleted_) return make_error(StatusCode::kNotFound, "strip {} has been deleted", name);
+        return make_error(StatusCode::kDataLoss, "no copy or parity of strip {} has valid bytes at offset {}", name,
+                          request_.ranges.front().offset);
+    }
+
+    StripReader& reader_;
+    Executor& executor_;
+    const SegmentKeys& keys_;
+    const StripRead& read_;
+    ReadStrip& request_;
+    const uint64_t size_;
+    ParityDecoder decoder_;
+    std::optional<Buffer> result_;
+    size_t pending_count_ = 0;  // Of `calls_`.
+    size_t piece_count_ = 0;
+    Instant own_start_time_;
+    bool is_deleted_ = false;
+    Status object_error_;
+    std::optional<Promise<>> wakeup_;
+    Timer timer_;
+    std::array<std::optional<DriveCall>, kGroupSize> calls_;
+    TaskScope object_reads_;
+};
+
+StripReader::StripReader(const Runtime& runtime, const DriveLinks& links, TrafficClass traffic_class)
+    : runtime_(runtime),
+      links_(links),
+      min_hedge_delay_(traffic_class == TrafficClass::kBulk ? 50ms : Duration(600us)),
+      median_latency_(min_hedge_delay_),
+      hedge_count_(runtime.metrics.get_counter("segment_hedged_reads_total", "Reads whose drive was overdue")),
+      parity_read_count_(runtime.metrics.get_counter("segment_parity_reads_total", "Reads rebuilt from other strips")),
+      object_read_count_(runtime.metrics.get_counter("segment_object_reads_total", "Reads that used the object store")),
+      invalid_read_count_(runtime.metrics.get_counter("segment_invalid_reads_total",
+                                                      "Damaged ranges that reads detected and reported")) {}
+
+Task<Result<Buffer>> StripReader::read_strip(SegmentKeys keys, StripRead read) {
+    ReadStrip request{.ranges = std::move(read.ranges)};
+    merge_adjacent_ranges(request.ranges);
+    if (request.get_size() == 0) co_return Buffer();
+    int data_loss_count = 0;
+    for (Backoff backoff(runtime_.random, 20ms, 500ms);; co_await backoff.wait()) {
+        Attempt attempt(*this, keys, read, request);
+        Result<Buffer> result = co_await attempt.run();
+        if (result.ok() || absl::IsNotFound(result.status())) co_return result;
+        if (absl::IsDataLoss(result.status()) && ++data_loss_count == kDataLossAttemptCount) co_return result;
+    }
+}
+
+Duration StripReader::get_hedge_delay(uint64_t size) const {
+    return std::max(min_hedge_delay_, kHedgeDelayFactor * median_latency_) + kTransferTimePerByte * size;
+}
+
+void StripReader::record_latency(Duration latency, uint64_t size) {
+    const Duration step = median_latency_ / kMedianStepDivisor;
+    const bool is_above = latency > median_latency_ + kTransferTimePerByte * size;
+    median_latency_ = std::max(median_latency_ + (is_above ? step : -step), min_hedge_delay_ / kHedgeDelayFactor);
+}
+
+}  // namespace vdarray
