@@ -1,0 +1,160 @@
+#include "support/fake_volume_service.h"
+
+#include "io/async.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint64_t kProofToken = 77;
+constexpr Duration kCatalogLatency = 1ms;
+
+}  // namespace
+
+class FakeVolumeService final : public VolumeService {
+public:
+    FakeVolumeService(FakeArray& array, size_t worker_index)
+        : cached_catalog(array.catalog_), array_(array), worker_index_(worker_index) {}
+
+    void submit(IoRequest request, Callback<IoResult> on_complete) override {
+        ++array_.request_counts[worker_index_];
+        FakeArray::Submission submission{worker_index_, std::move(request), std::move(on_complete)};
+        if (!array_.is_pausing_requests) return array_.execute_submission(std::move(submission));
+        array_.paused_submissions.push_back(std::move(submission));
+    }
+    Task<Result<CatalogSnapshot>> read_catalog() override {
+        co_await sleep_for(kCatalogLatency);
+        if (!array_.is_catalog_available) co_return absl::UnavailableError("injected");
+        co_return array_.catalog_;
+    }
+    Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override {
+        CO_RETURN_IF_ERROR((co_await read_catalog()).status());
+        CO_RETURN_IF_ERROR(array_.edit_catalog(update));
+        co_return array_.catalog_;
+    }
+    const CatalogSnapshot& get_cached_catalog() const override { return cached_catalog; }
+    size_t get_home_worker(ShardId shard) const override { return shard % array_.runtimes_.size(); }
+    bool is_shard_local(ShardId shard) const override { return (array_.local_shard_mask >> shard & 1) != 0; }
+    void add_attachment(VolumeId volume) override { ++array_.attachment_counts[volume]; }
+    void remove_attachment(VolumeId volume) override { --array_.attachment_counts[volume]; }
+
+    CatalogSnapshot cached_catalog;
+
+private:
+    FakeArray& array_;
+    const size_t worker_index_;
+};
+
+FakeArray::FakeArray(const std::vector<Runtime>& runtimes)
+    : request_counts(runtimes.size()),
+      runtimes_(runtimes),
+      catalog_(std::make_shared<Catalog>(Catalog{.array_id = 0xa11a7, .version = 1, .shard_count = kShardCount})) {
+    for (size_t index = 0; index < runtimes.size(); ++index) {
+        services_.push_back(std::make_unique<FakeVolumeService>(*this, index));
+    }
+}
+
+FakeArray::~FakeArray() = default;
+
+void FakeArray::start_frontend(const FrontendFactory& factory, const Config& config, ControllerIndex controller) {
+    FrontendOptions options{config, controller};
+    for (size_t index = 0; index < runtimes_.size(); ++index) {
+        options.workers.push_back({runtimes_[index], *services_[index]});
+    }
+    frontend_ = factory(options);
+    post_to_workers([](Frontend& frontend, size_t index) {
+        ASSERT_INVARIANT(frontend.open_ports(index).ok(), "worker {} cannot open its ports", index);
+    });
+}
+
+void FakeArray::post_to_workers(const std::function<void(Frontend&, size_t)>& function) {
+    for (size_t index = 0; index < runtimes_.size(); ++index) {
+        runtimes_[index].executor.post([this, function, index] { function(*frontend_, index); });
+    }
+}
+
+void FakeArray::notify_topology_change() {
+    post_to_workers([this](Frontend& frontend, size_t index) {
+        services_[index]->cached_catalog = catalog_;
+        frontend.on_topology_change(index);
+    });
+}
+
+Status FakeArray::edit_catalog(const CatalogUpdate& update) {
+    auto catalog = std::make_shared<Catalog>(*catalog_);
+    RETURN_IF_ERROR(update(*catalog));
+    ++catalog->version;
+    catalog_ = std::move(catalog);
+    return {};
+}
+
+VolumeId FakeArray::add_volume(const std::string& name, uint64_t size_bytes, ShardId shard) {
+    const VolumeId id = catalog_->next_volume_id;
+    edit_catalog([&](Catalog& catalog) {
+        catalog.volumes[catalog.next_volume_id++] = {.id = id, .name = name, .size_bytes = size_bytes, .shard = shard};
+        return Status();
+    }).IgnoreError();
+    notify_topology_change();
+    return id;
+}
+
+void FakeArray::resume_requests() {
+    is_pausing_requests = false;
+    for (Submission& submission : std::exchange(paused_submissions, {})) execute_submission(std::move(submission));
+}
+
+void FakeArray::execute_submission(Submission submission) {
+    runtimes_[submission.worker_index].executor.post(
+        [on_complete = std::move(submission.on_complete), result = execute_request(submission.request)]() mutable {
+            on_complete(std::move(result));
+        });
+}
+
+IoResult FakeArray::execute_request(const IoRequest& request) {
+    const Volume* volume = catalog_->find_volume(request.volume);
+    if (volume == nullptr) return {IoStatus::kNoVolume};
+    ASSERT_INVARIANT(request.shard == volume->shard && request.length > 0 && request.offset < volume->size_bytes &&
+                         request.length <= volume->size_bytes - request.offset &&
+                         (request.offset | request.length) % kSectorSize == 0 &&
+                         request.data.size() == (request.operation == IoOperation::kWrite ? request.length : 0),
+                     "invalid request: offset={} length={}", request.offset, request.length);
+    if (injected_status != IoStatus::kOk) return {injected_status};
+    if (request.operation == IoOperation::kGetAllocation) return {.extents = get_extents(request)};
+    if (request.operation == IoOperation::kRead) {
+        return {.data = read_volume(request.volume, request.offset, request.length)};
+    }
+    if (!is_writer_admitted(request)) return {IoStatus::kNeedsProof, kProofToken};
+    sectors_.erase(sectors_.lower_bound({request.volume, request.offset}),
+                   sectors_.lower_bound({request.volume, request.offset + request.length}));
+    for (size_t offset = 0; offset < request.data.size(); offset += kSectorSize) {
+        sectors_[{request.volume, request.offset + offset}] = request.data.get_slice(offset, kSectorSize);
+    }
+    return {};
+}
+
+bool FakeArray::is_writer_admitted(const IoRequest& request) {
+    if (!is_requiring_proofs || request.writer.host == 0) return true;
+    uint64_t& association = associations_[{request.volume, request.writer.host}];
+    if (request.writer.proof_token == kProofToken) association = request.writer.association;
+    return association == request.writer.association;
+}
+
+Buffer FakeArray::read_volume(VolumeId volume, uint64_t offset, size_t length) const {
+    Buffer data = Buffer::allocate_zeroed(length);
+    const auto end = sectors_.lower_bound({volume, offset + length});
+    for (auto entry = sectors_.lower_bound({volume, offset}); entry != end; ++entry) {
+        std::ranges::copy(entry->second, data.data() + (entry->first.second - offset));
+    }
+    return data;
+}
+
+std::vector<AllocationExtent> FakeArray::get_extents(const IoRequest& request) const {
+    std::vector<AllocationExtent> extents;
+    for (uint64_t offset = 0; offset < std::min(request.length, kMiB); offset += kSectorSize) {
+        const bool is_allocated = sectors_.contains({request.volume, request.offset + offset});
+        if (extents.empty() || extents.back().is_allocated != is_allocated) extents.push_back({0, is_allocated});
+        extents.back().length += kSectorSize;
+    }
+    return extents;
+}
+
+}  // namespace vdarray

@@ -1,0 +1,107 @@
+// The budget and the reset contract, which both protocols share, driven through NBD.
+#include "frontend/connection_pool.h"
+
+#include "unit/frontend/nbd_fixture.h"
+
+namespace vdarray::nbd {
+namespace {
+
+constexpr size_t kLargeRequestsPerWorker = ConnectionPool::kMaxWorkerCharge / kMaxTransferSize;
+
+using ConnectionPoolTest = NbdFixture;
+
+TEST_F(ConnectionPoolTest, RequestsInFlightAreBoundedPerConnectionAndAllAreAnswered) {
+    constexpr size_t kLimit = ConnectionPool::kMaxConnectionCharge / ConnectionPool::get_request_charge(0);
+    TestClient& client = open_client();
+    array.is_pausing_requests = true;
+    for (size_t index = 0; index < kLimit + 500; ++index) client.send_request(Command::kTrim, 0, kBlockSize);
+    simulation.run_for(1s);
+    EXPECT_EQ(array.paused_submissions.size(), kLimit);
+    array.resume_requests();
+    for (size_t index = 0; index < kLimit + 500; ++index) ASSERT_EQ(client.receive_error(), Error::kNone);
+}
+
+TEST_F(ConnectionPoolTest, UnreadRepliesStopNewRequests) {
+    constexpr size_t kRequestCount = 64;
+    TestClient& client = open_client();
+    client.stream.set_receive_paused(true);
+    for (size_t index = 0; index < kRequestCount; ++index) client.send_request(Command::kRead, 0, kMiB);
+    simulation.run_for(1s);
+    EXPECT_LT(array.request_counts[1], 40);
+    client.stream.set_receive_paused(false);
+    for (size_t index = 0; index < kRequestCount; ++index) {
+        ASSERT_EQ(client.receive_error(), Error::kNone);
+        client.stream.receive_bytes(kMiB);
+    }
+}
+
+TEST_F(ConnectionPoolTest, RequestsOfClosedConnectionsCountUntilTheyComplete) {
+    array.is_pausing_requests = true;
+    for (size_t index = 0; index < kLargeRequestsPerWorker; ++index) {
+        open_client().send_request(Command::kRead, 0, kMaxTransferSize);
+    }
+    simulation.run_for(10ms);
+    clients.clear();
+    TestClient& client = open_client();
+    client.send_request(Command::kRead, 0, kMiB);
+    simulation.run_for(1s);
+    EXPECT_EQ(array.paused_submissions.size(), kLargeRequestsPerWorker);
+    array.injected_status = IoStatus::kDataLoss;
+    array.resume_requests();
+    EXPECT_EQ(client.receive_error(), Error::kIo);
+}
+
+TEST_F(ConnectionPoolTest, StalledClientsNeitherBlockSmallRequestsNorKeepTheBudget) {
+    for (size_t index = 0; index < kLargeRequestsPerWorker; ++index) {
+        open_client().send_request(Command::kWrite, 0, kMaxTransferSize, block);
+    }
+    TestClient& client = open_client();
+    const Duration start = simulation.get_elapsed_time();
+    EXPECT_EQ(client.write_data(0, block), Error::kNone);
+    EXPECT_LT(simulation.get_elapsed_time() - start, 100ms);
+    EXPECT_EQ(client.write_data(0, Bytes(kMiB)), Error::kNone);
+    EXPECT_TRUE(clients.front().stream.wait_for_close());
+}
+
+TEST_F(ConnectionPoolTest, ConnectionsBeyondTheLimitAreClosed) {
+    for (size_t index = 0; index < ConnectionPool::kMaxConnectionCount; ++index) connect_client();
+    EXPECT_TRUE(TestStream(simulation, get_address()).wait_for_close());
+    EXPECT_EQ(clients.back().open_export("data"), OptionReply::kAck);
+}
+
+TEST_F(ConnectionPoolTest, ResetClosesThePortAndIgnoresEarlierResults) {
+    TestClient& old_client = open_client();
+    array.is_pausing_requests = true;
+    old_client.send_request(Command::kRead, 0, kBlockSize);
+    simulation.run_for(10ms);
+    reset_clients();
+    EXPECT_TRUE(old_client.stream.wait_for_close());
+    EXPECT_EQ(array.attachment_counts[volume], 0);
+    EXPECT_ANY_THROW(connect_client());
+
+    open_ports();
+    TestClient& client = open_client();
+    client.send_request(Command::kWrite, 0, kBlockSize, block);
+    simulation.run_for(10ms);
+    array.resume_requests();
+    EXPECT_EQ(client.receive_error(), Error::kNone);
+    EXPECT_FALSE(client.stream.wait_for_input());
+}
+
+TEST_F(ConnectionPoolTest, ResetClosesAConnectionThatIsMovingBetweenWorkers) {
+    SimulatedExecutor& home_executor = process.get_thread(1).executor;
+    home_executor.pause();
+    array.post_to_workers([](Frontend& frontend, size_t index) {
+        if (index == 1) frontend.reset_clients(index);
+    });
+    TestClient& client = connect_client();
+    client.send_option(Option::kExportName, get_text_bytes("data"));
+    client.send_request(Command::kWrite, 0, kBlockSize, block);
+    simulation.run_for(100ms);
+    home_executor.resume();
+    EXPECT_TRUE(client.stream.wait_for_close());
+    EXPECT_THAT(array.request_counts, testing::Each(0));
+}
+
+}  // namespace
+}  // namespace vdarray::nbd

@@ -1,0 +1,110 @@
+#include "unit/frontend/nbd_fixture.h"
+
+namespace vdarray::nbd {
+namespace {
+
+using NbdTransmissionTest = NbdFixture;
+
+TEST_F(NbdTransmissionTest, WritesZeroesAndTrimsAreReadBack) {
+    TestClient& client = open_client();
+    Bytes expected = make_random_bytes(kMiB + kSectorSize, 1);
+    EXPECT_EQ(client.execute_request(Command::kWrite, kSectorSize, expected.size(), expected, kCommandFua),
+              Error::kNone);
+    EXPECT_EQ(client.execute_request(Command::kWriteZeroes, kSectorSize, 1024, {}, kCommandNoHole), Error::kNone);
+    EXPECT_EQ(client.execute_request(Command::kTrim, kMiB, 3 * kGiB), Error::kNone);
+    EXPECT_EQ(client.execute_request(Command::kFlush, 0, 0), Error::kNone);
+    std::fill_n(expected.begin(), 1024, 0);
+    std::fill_n(expected.rbegin(), 1024, 0);
+    EXPECT_EQ(client.read_data(kSectorSize, expected.size()), expected);
+}
+
+TEST_F(NbdTransmissionTest, RequestsOutsideTheLimitsFailAndKeepTheConnection) {
+    TestClient& client = open_client();
+    EXPECT_EQ(client.write_data(kVolumeSize - kSectorSize, block), Error::kNoSpace);
+    EXPECT_EQ(client.write_data(-uint64_t{kSectorSize}, block), Error::kNoSpace);
+    EXPECT_EQ(client.write_data(1, block), Error::kInvalid);
+    EXPECT_EQ(client.write_data(0, Bytes(100, 1)), Error::kInvalid);
+    EXPECT_EQ(client.write_data(0, {}), Error::kInvalid);
+    EXPECT_EQ(client.write_data(0, Bytes(kMaxTransferSize + kSectorSize, 1)), Error::kInvalid);
+    EXPECT_EQ(client.execute_request(Command::kWrite, 0, kBlockSize, block, kCommandNoHole), Error::kInvalid);
+    EXPECT_EQ(client.execute_request(Command::kRead, kVolumeSize, kSectorSize), Error::kInvalid);
+    EXPECT_EQ(client.execute_request(Command::kRead, 0, kMaxTransferSize + kSectorSize), Error::kInvalid);
+    EXPECT_EQ(client.execute_request(Command::kBlockStatus, 0, kBlockSize), Error::kInvalid);
+    EXPECT_EQ(client.execute_request(Command{99}, 0, kBlockSize), Error::kInvalid);
+    EXPECT_THAT(array.request_counts, testing::Each(0));
+    EXPECT_EQ(client.write_data(kVolumeSize - kBlockSize, block), Error::kNone);
+}
+
+TEST_F(NbdTransmissionTest, ArrayErrorsBecomeNbdErrors) {
+    TestClient& client = open_client();
+    array.injected_status = IoStatus::kNoSpace;
+    EXPECT_EQ(client.write_data(0, block), Error::kNoSpace);
+    array.injected_status = IoStatus::kDataLoss;
+    EXPECT_EQ(client.execute_request(Command::kRead, 0, kBlockSize), Error::kIo);
+}
+
+TEST_F(NbdTransmissionTest, StructuredRepliesCarryDataExtentsAndErrors) {
+    TestClient& client = connect_client();
+    client.exchange_option(Option::kStructuredReply);
+    Bytes query = encode_string("data");
+    append_bytes(query, get_object_bytes(BigEndian<uint32_t>(1)));
+    append_bytes(query, encode_string(kAllocationContext));
+    ASSERT_EQ(client.exchange_option(Option::kSetMetaContext, query)[0].type, OptionReply::kMetaContext);
+    ASSERT_EQ(client.open_export("data"), OptionReply::kAck);
+    ASSERT_EQ(client.write_data(kBlockSize, block), Error::kNone);
+    const auto receive_chunk = [&](ChunkType expected_type) {
+        const auto header = client.stream.receive_object<StructuredReply>();
+        EXPECT_EQ(header.type, expected_type);
+        return client.stream.receive_bytes(header.length);
+    };
+
+    client.send_request(Command::kRead, kBlockSize, kBlockSize);
+    Bytes expected = copy_bytes(get_object_bytes(BigEndian<uint64_t>(kBlockSize)));
+    append_bytes(expected, block);
+    EXPECT_EQ(receive_chunk(ChunkType::kOffsetData), expected);
+
+    const std::array<BigEndian<uint32_t>, 5> status{kAllocationContextId, 4096, kStateHole | kStateZero, 4096, 0};
+    client.send_request(Command::kBlockStatus, 0, 2 * kBlockSize);
+    EXPECT_EQ(receive_chunk(ChunkType::kBlockStatus), copy_bytes(get_object_bytes(status)));
+    client.send_request(Command::kBlockStatus, 0, 2 * kBlockSize, {}, kCommandRequestOne);
+    EXPECT_EQ(receive_chunk(ChunkType::kBlockStatus), copy_bytes(get_object_bytes(status).first(12)));
+
+    client.send_request(Command::kRead, 1, kBlockSize);
+    EXPECT_EQ(load_object<ErrorChunk>(receive_chunk(ChunkType::kError)).error, Error::kInvalid);
+}
+
+TEST_F(NbdTransmissionTest, DisconnectWaitsForOutstandingRequests) {
+    TestClient& client = open_client();
+    array.is_pausing_requests = true;
+    client.send_request(Command::kWrite, 0, kBlockSize, block);
+    client.send_request(Command::kDisconnect, 0, 0);
+    EXPECT_FALSE(client.stream.wait_for_close());
+    array.resume_requests();
+    EXPECT_EQ(client.receive_error(), Error::kNone);
+    EXPECT_TRUE(client.stream.wait_for_close());
+}
+
+TEST_F(NbdTransmissionTest, WrongMagicClosesOnlyItsConnection) {
+    TestClient& other = open_client();
+    TestClient& client = open_client();
+    client.stream.send_object(Request{.magic = 1});
+    EXPECT_TRUE(client.stream.wait_for_close());
+    EXPECT_EQ(other.write_data(0, block), Error::kNone);
+    EXPECT_EQ(array.attachment_counts[volume], 1);
+}
+
+TEST_F(NbdTransmissionTest, DeletionClosesTheConnection) {
+    TestClient& client = open_client();
+    publish_catalog_edit([&](Catalog& catalog) { catalog.volumes[volume].is_deleting = true; });
+    EXPECT_TRUE(client.stream.wait_for_close());
+}
+
+TEST_F(NbdTransmissionTest, RevocationClosesTheConnection) {
+    TestClient& client = open_client();
+    publish_catalog_edit([](Catalog& catalog) { catalog.hosts["host"].granted_volumes.clear(); });
+    EXPECT_TRUE(client.stream.wait_for_close());
+    EXPECT_EQ(array.attachment_counts[volume], 0);
+}
+
+}  // namespace
+}  // namespace vdarray::nbd

@@ -1,0 +1,177 @@
+#include "unit/frontend/nvme_fixture.h"
+
+namespace vdarray::nvme {
+namespace {
+
+using enum CommandStatus;
+
+constexpr uint8_t kBothDigests = kPduHeaderDigest | kPduDataDigest;
+
+class NvmeIoTest : public NvmeFixture {
+protected:
+    Association association = create_association();
+};
+
+TEST_F(NvmeIoTest, InCapsuleAndRequestedDataAreReadBackWithEachDigestSetting) {
+    for (uint8_t digests = 0; digests <= kBothDigests; ++digests) {
+        TestQueue& queue = add_io_queue(association, digests, /*alignment=*/digests * 10);
+        const Bytes data = make_random_bytes(kMaxDataSize, digests);
+        const ByteSpan head = ByteSpan(data).first(kMaxInCapsuleSize);
+        const ByteSpan tail = ByteSpan(data).subspan(kMaxInCapsuleSize);
+        EXPECT_EQ(queue.execute_command(make_write_command(0, head.size()), head).status, kSuccess);
+        queue.send_command(make_write_command(head.size(), tail.size()));
+        const auto request = load_object<TransferPdu>(queue.receive_pdu());
+        ASSERT_EQ(request.length, tail.size());
+        queue.send_data(request, 0, tail.first(100));
+        queue.send_data(request, 100, tail.subspan(100));
+        EXPECT_EQ(queue.receive_result().status, kSuccess);
+        EXPECT_EQ(queue.execute_command(make_io_command(IoOpcode::kRead, volume, 0, data.size())).data, data);
+    }
+    EXPECT_THAT(array.request_counts, testing::ElementsAre(6, 6));
+}
+
+TEST_F(NvmeIoTest, WriteZeroesAndEveryDeallocatedRangeReadAsZeros) {
+    TestQueue& queue = add_io_queue(association);
+    ASSERT_EQ(queue.execute_command(make_write_command(), block).status, kSuccess);
+    EXPECT_EQ(queue.execute_command(make_io_command(IoOpcode::kWriteZeroes, volume, 0, kLbaSize)).status, kSuccess);
+    const std::array<DatasetRange, 4> ranges{{{0, 1, 2}, {0, 0, 4}, {0, kVolumeSize / kLbaSize - 6, 6}, {0, 0, 0}}};
+    const Command deallocate{.opcode = static_cast<uint8_t>(IoOpcode::kDatasetManagement),
+                             .namespace_id = volume,
+                             .dword10 = ranges.size() - 1,
+                             .dword11 = kDatasetDeallocate};
+    EXPECT_EQ(queue.execute_command(deallocate, get_object_bytes(ranges)).status, kSuccess);
+    EXPECT_EQ(queue.execute_command({.namespace_id = volume}).status, kSuccess);  // Flush.
+    Bytes expected = block;
+    for (const size_t lba : {0, 2, 6, 7}) std::fill_n(&expected[lba * kLbaSize], kLbaSize, 0);
+    EXPECT_EQ(read_volume(0, kBlockSize), expected);
+}
+
+TEST_F(NvmeIoTest, InvalidCommandsFailAndKeepTheQueue) {
+    const VolumeId private_volume = array.add_volume("private", kVolumeSize);
+    TestQueue& queue = add_io_queue(association);
+    EXPECT_EQ(queue.execute_command(make_write_command(kVolumeSize - kLbaSize), block).status, kLbaOutOfRange);
+    EXPECT_EQ(queue.execute_command(make_write_command(0, 2 * kBlockSize), block).status, kInvalidSglLength);
+    EXPECT_EQ(queue.execute_command(make_write_command(0, 2 * kMaxDataSize)).status, kInvalidField);
+    EXPECT_EQ(queue.execute_command(make_io_command(IoOpcode::kRead, private_volume, 0, 512)).status,
+              kInvalidNamespace);
+    EXPECT_EQ(queue.execute_command({.opcode = 0x44}).status, kInvalidOpcode);
+    EXPECT_THAT(array.request_counts, testing::Each(0));
+    array.injected_status = IoStatus::kNoSpace;
+    EXPECT_EQ(queue.execute_command(make_write_command(), block).status, kCapacityExceeded);
+}
+
+TEST_F(NvmeIoTest, StaleCachedCatalogCausesNoError) {
+    TestQueue& queue = add_io_queue(association);
+    edit_catalog([&](Catalog& catalog) { catalog.volumes[volume].size_bytes *= 2; });
+    EXPECT_EQ(queue.execute_command(make_write_command(kVolumeSize), block).status, kSuccess);
+}
+
+TEST_F(NvmeIoTest, RevokedVolumeIsRefused) {
+    TestQueue& queue = add_io_queue(association);
+    EXPECT_EQ(queue.execute_command(make_write_command(), block).status, kSuccess);
+    publish_catalog_edit([](Catalog& catalog) { catalog.hosts["host"].granted_volumes.clear(); });
+    EXPECT_EQ(queue.execute_command(make_write_command(), block).status, kInvalidNamespace);
+}
+
+TEST_F(NvmeIoTest, WriteWithAWrongDataDigestIsNotApplied) {
+    TestQueue& queue = add_io_queue(association, kBothDigests);
+    Bytes pdu = queue.encode_command(make_write_command(), block);
+    pdu[1000] ^= 1;
+    queue.stream.send_bytes(pdu);
+    EXPECT_EQ(queue.receive_result().status, kTransientTransportError);
+    EXPECT_EQ(read_volume(0, kBlockSize), Bytes(kBlockSize));
+}
+
+TEST_F(NvmeIoTest, MalformedPduClosesOnlyItsConnection) {
+    TestQueue& survivor = add_io_queue(association);
+    // The offsets of the type, flags, header length, data offset, PDU length and command.
+    for (const size_t offset : {0, 1, 2, 3, 7, 20}) {
+        TestQueue& queue = add_io_queue(association, kBothDigests);
+        Bytes pdu = queue.encode_command(make_write_command(), block);
+        pdu[offset] ^= 0x4d;
+        queue.stream.send_bytes(pdu);
+        EXPECT_EQ(queue.receive_termination(),
+                  offset < 4 ? FatalError::kInvalidHeaderField : FatalError::kHeaderDigestError);
+    }
+    TestQueue& oversized = add_io_queue(association);
+    oversized.send_command(make_write_command(), Bytes(kMaxInCapsuleSize + 1));
+    EXPECT_EQ(oversized.receive_termination(), FatalError::kDataLimitExceeded);
+    TestQueue& unsolicited = add_io_queue(association);
+    unsolicited.send_data({}, 0, block);
+    EXPECT_EQ(unsolicited.receive_termination(), FatalError::kInvalidHeaderField);
+    TestQueue& overrunning = add_io_queue(association);
+    overrunning.send_command(make_write_command(0, kLbaSize));
+    overrunning.send_data(load_object<TransferPdu>(overrunning.receive_pdu()), 0, block);
+    EXPECT_EQ(overrunning.receive_termination(), FatalError::kDataOutOfRange);
+    EXPECT_THAT(array.request_counts, testing::Each(0));
+    EXPECT_EQ(survivor.execute_command(make_write_command(), block).status, kSuccess);
+}
+
+TEST_F(NvmeIoTest, ExceedingTheQueueSizeIsFatal) {
+    TestQueue& queue = add_io_queue(association);
+    array.is_pausing_requests = true;
+    for (size_t index = 0; index <= kMaxQueueSize; ++index) queue.send_command(make_write_command(), block);
+    EXPECT_EQ(queue.receive_termination(), FatalError::kSequenceError);
+    EXPECT_EQ(array.paused_submissions.size(), kMaxQueueSize);
+}
+
+TEST_F(NvmeIoTest, WritesBeyondTheBudgetWaitWithoutBlockingRequestedData) {
+    constexpr size_t kCommandCount = 40;
+    TestQueue& queue = add_io_queue(association);
+    const Bytes data(kMaxDataSize, 7);
+    for (size_t index = 0; index < kCommandCount; ++index) queue.send_command(make_write_command(0, kMaxDataSize));
+    for (size_t response_count = 0; response_count < kCommandCount;) {
+        const auto pdu = load_object<TransferPdu>(queue.receive_pdu());
+        if (pdu.header.type == PduType::kReadyToTransfer) queue.send_data(pdu, 0, data);
+        response_count += pdu.header.type == PduType::kResponse ? 1 : 0;
+    }
+    EXPECT_EQ(array.request_counts[0], kCommandCount);
+}
+
+TEST_F(NvmeIoTest, HeldWriteIsReleasedByTheNextEventRequestAndNotByALogRead) {
+    array.is_requiring_proofs = true;
+    TestQueue& queue = add_io_queue(association);
+    association.admin.send_event_request();
+    queue.send_command(make_write_command(), block);
+    EXPECT_EQ(association.admin.receive_result().value, kAnaNotice);
+    association.admin.read_log_page(LogPage::kAna, 4096);
+    EXPECT_FALSE(queue.stream.wait_for_input());
+    association.admin.send_event_request();
+    EXPECT_EQ(queue.receive_result().status, kSuccess);
+    EXPECT_EQ(queue.execute_command(make_write_command(), block).status, kSuccess);
+    EXPECT_FALSE(association.admin.stream.wait_for_input());
+}
+
+TEST_F(NvmeIoTest, NoticeSentBeforeTheWriteProvesNothing) {
+    array.is_requiring_proofs = true;
+    TestQueue& queue = add_io_queue(association);
+    association.admin.send_event_request();
+    add_granted_volume("second", 0);
+    EXPECT_EQ(association.admin.receive_result().value, kNamespaceNotice);
+    queue.send_command(make_write_command(), block);
+    simulation.run_for(10ms);
+    association.admin.send_event_request();
+    EXPECT_EQ(association.admin.receive_result().value, kAnaNotice);
+    EXPECT_FALSE(queue.stream.wait_for_input());
+    queues.pop_front();  // The admin queue.
+    EXPECT_TRUE(queue.stream.wait_for_close());
+    EXPECT_EQ(read_volume(0, kBlockSize), Bytes(kBlockSize));
+}
+
+TEST_F(NvmeIoTest, OneChallengeServesSeveralQueuesAndVolumes) {
+    array.is_requiring_proofs = true;
+    const VolumeId second_volume = add_granted_volume("second", 0);
+    TestQueue& first = add_io_queue(association);
+    TestQueue& second = add_io_queue(association);
+    first.send_command(make_write_command(), block);
+    second.send_command(make_io_command(IoOpcode::kWrite, second_volume, 0, kBlockSize), block);
+    simulation.run_for(10ms);
+    association.admin.send_event_request();
+    association.admin.receive_result();
+    association.admin.send_event_request();
+    EXPECT_EQ(first.receive_result().status, kSuccess);
+    EXPECT_EQ(second.receive_result().status, kSuccess);
+}
+
+}  // namespace
+}  // namespace vdarray::nvme
