@@ -146,7 +146,7 @@ struct Fence {
     struct Reply {
         std::optional<ShardPromise> rejection;
         std::optional<Root> root;
-        std::vector<HeldRecords> held;  // One entry per epoch.
+        std::vector<HeldRecords> held;  // Ascending. An epoch has several entries if its records lie far apart.
 
         VDARRAY_FIELDS(rejection, root, held)
     };

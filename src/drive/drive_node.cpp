@@ -1,0 +1,73 @@
+#include "drive/drive_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "drive/log_scrub.h"
+#include "drive/log_service.h"
+
+namespace vdarray {
+namespace {
+
+class RunningDrive final : public DriveNode {
+public:
+    explicit RunningDrive(DriveOptions options)
+        : options_(std::move(options)),
+          metrics_(options_.foreground.metrics),
+          disk_(options_.log_device, [this](Status error) { leave_service(std::move(error)); }),
+          device_(options_.foreground.executor, disk_, metrics_),
+          strips_(make_strip_service(options_)),
+          transition_timer_(options_.foreground.executor),
+          scope_(options_.foreground.executor) {
+        transition_timer_.start(0ns, [this] { scope_.spawn(run()); });
+    }
+
+private:
+    Task<> run() {
+        if (Status status = co_await start_serving(); !status.ok()) co_return leave_service(std::move(status));
+        co_await scrub_log_device(device_);
+    }
+
+    Task<Status> start_serving() {
+        CO_RETURN_IF_ERROR(strips_.status());
+        const Runtime& runtime = options_.foreground;
+        const Instant start_time = runtime.executor.get_time();
+        CO_RETURN_IF_ERROR(co_await device_.open(options_.index, runtime.random));
+        spdlog::info("opened log device {:016x} of array {:016x} in {} ms: {} of {} bytes in use", device_.get_log_id(),
+                     device_.get_array_id(), (runtime.executor.get_time() - start_time) / 1ms, device_.get_used_bytes(),
+                     device_.get_capacity_bytes());
+        service_.emplace(runtime, options_.index, device_, metrics_, **strips_);
+
+        const DriveNodeConfig& node = options_.config.drives[options_.index];
+        Result<std::unique_ptr<ChannelServer>> server = make_channel_server(
+            runtime, {{node.host, node.log_port}, node.name, options_.config.array.secret}, *service_);
+        CO_RETURN_IF_ERROR(server.status());
+        server_ = *std::move(server);
+        co_return Status();
+    }
+
+    // Closing the port tells the controllers at once, and ends the replies that are served from memory.
+    void leave_service(Status error) {
+        transition_timer_.start(0ns, [this, error = std::move(error)] {
+            server_.reset();
+            options_.on_fatal_error(error);
+        });
+    }
+
+    DriveOptions options_;
+    LogMetrics metrics_;
+    FailStopDisk disk_;
+    LogDevice device_;
+    Result<std::unique_ptr<StripService>> strips_;
+    std::optional<LogService> service_;
+    std::unique_ptr<ChannelServer> server_;
+    Timer transition_timer_;  // Starts and ends service from the executor, outside any handler call.
+    TaskScope scope_;
+};
+
+}  // namespace
+
+std::unique_ptr<DriveNode> make_drive_node(DriveOptions options) {
+    return std::make_unique<RunningDrive>(std::move(options));
+}
+
+}  // namespace vdarray

@@ -1,0 +1,104 @@
+#include "drive/fragment_index.h"
+
+#include "io/async.h"
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kGroupsPerTrimStep = 256;
+constexpr size_t kInitialGroupCapacity = 16;
+// A longer run of missing sequences starts another HeldRecords, so that a bitmap's size follows what is held.
+constexpr Sequence kMaxReportedGap = 4096;
+
+// Returns the bits, counted from `first_sequence`, that stand for sequences of at least `bound`.
+uint64_t get_mask_from(Sequence first_sequence, Sequence bound) {
+    if (bound <= first_sequence) return ~uint64_t{0};
+    return bound - first_sequence >= 64 ? 0 : ~uint64_t{0} << (bound - first_sequence);
+}
+
+}  // namespace
+
+void FragmentIndex::Group::insert_fragment(const IndexedFragment& fragment) {
+    const uint64_t bit = get_bit(fragment.header.sequence);
+    if ((mask & bit) != 0) return;
+    fragments.reserve(kInitialGroupCapacity);
+    fragments.insert(fragments.begin() + get_rank(bit), fragment);
+    mask |= bit;
+    oldest_position = std::min(oldest_position, fragment.location.write_position);
+    highest_commit_sequence = std::max(highest_commit_sequence, fragment.header.get_commit_sequence());
+}
+
+void FragmentIndex::Group::retain_fragments(uint64_t retained_mask) {
+    if ((mask & ~retained_mask) == 0) return;
+    const Group previous = std::exchange(*this, {});
+    if ((previous.mask & retained_mask) == 0) return;
+    for (const IndexedFragment& fragment : previous.fragments) {
+        if ((get_bit(fragment.header.sequence) & retained_mask) != 0) insert_fragment(fragment);
+    }
+}
+
+const IndexedFragment* FragmentIndex::find_fragment(Epoch epoch, Sequence sequence) const {
+    const GroupKey key = get_key(epoch, sequence);
+    if (groups_.empty()) return nullptr;
+    // Appends almost always concern the last group, or one after it.
+    auto group = std::prev(groups_.end());
+    if (key < group->first) group = groups_.lower_bound(key);
+    if (group->first != key || (group->second.mask & get_bit(sequence)) == 0) return nullptr;
+    return &group->second.fragments[group->second.get_rank(get_bit(sequence))];
+}
+
+void FragmentIndex::insert_fragment(const IndexedFragment& fragment) {
+    const auto hint = groups_.empty() ? groups_.end() : std::prev(groups_.end());
+    const auto group = groups_.try_emplace(hint, get_key(fragment.header.epoch, fragment.header.sequence));
+    group->second.insert_fragment(fragment);
+    oldest_position_ = std::min(oldest_position_, fragment.location.write_position);
+    oldest_retained_position_ = std::min(oldest_retained_position_, fragment.location.write_position);
+}
+
+std::vector<HeldRecords> FragmentIndex::get_held_records() const {
+    std::vector<HeldRecords> held;
+    Sequence previous_sequence = 0;
+    for (const auto& [key, group] : groups_) {
+        const auto [epoch, first_sequence] = key;
+        if (held.empty() || held.back().records.epoch != epoch ||
+            first_sequence - previous_sequence > kMaxReportedGap) {
+            held.push_back({.records = {.epoch = epoch, .first_sequence = first_sequence}});
+        }
+        HeldRecords& entry = held.back();
+        entry.records.bitmap.resize((first_sequence - entry.records.first_sequence) / kGroupLength);
+        entry.records.bitmap.push_back(group.mask);
+        entry.highest_commit_sequence = std::max(entry.highest_commit_sequence, group.highest_commit_sequence);
+        previous_sequence = first_sequence;
+    }
+    return held;
+}
+
+uint64_t FragmentIndex::get_retained_mask(const GroupKey& key, const Root& root) {
+    const auto [epoch, first_sequence] = key;
+    const uint64_t unflushed_mask = get_mask_from(first_sequence, root.checkpoint.flushed_sequence + 1);
+    if (epoch >= root.epoch) return unflushed_mask;
+    uint64_t assigned_mask = 0;
+    for (const EpochRange& range : root.ranges) {
+        const uint64_t range_mask = get_mask_from(first_sequence, range.first_sequence);
+        assigned_mask = range.epoch == epoch ? assigned_mask | range_mask : assigned_mask & ~range_mask;
+    }
+    return unflushed_mask & assigned_mask;
+}
+
+Task<> FragmentIndex::trim_records(const Root& root) {
+    oldest_retained_position_ = kNoPosition;
+    auto group = groups_.begin();
+    for (size_t visited_count = 1; group != groups_.end(); ++visited_count) {
+        if (visited_count % kGroupsPerTrimStep == 0) {
+            const GroupKey key = group->first;
+            co_await sleep_for(0ns);
+            group = groups_.find(key);
+        }
+        group->second.retain_fragments(get_retained_mask(group->first, root));
+        oldest_retained_position_ = std::min(oldest_retained_position_, group->second.oldest_position);
+        group = group->second.mask == 0 ? groups_.erase(group) : std::next(group);
+    }
+    oldest_position_ = oldest_retained_position_;
+}
+
+}  // namespace vdarray

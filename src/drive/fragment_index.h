@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <limits>
+
+#include "drive/log_ring.h"
+
+namespace vdarray {
+
+struct IndexedFragment {
+    RecordHeader header;
+    FragmentLocation location;
+};
+
+// The fragments of one shard that a log device holds, in groups of 64 consecutive sequences of one epoch.
+class FragmentIndex {
+public:
+    static constexpr LogPosition kNoPosition = std::numeric_limits<LogPosition>::max();
+
+    // The result is valid until the index changes.
+    const IndexedFragment* find_fragment(Epoch epoch, Sequence sequence) const;
+    // Keeps the existing entry if there is one. Locations must not decrease from call to call.
+    void insert_fragment(const IndexedFragment& fragment);
+    std::vector<HeldRecords> get_held_records() const;
+
+    // Removes the records that `root` has flushed, and those of earlier epochs that it does not assign. Yields to the
+    // executor between steps. At most one call may be in progress.
+    Task<> trim_records(const Root& root);
+    // No fragment lies in an earlier write. kNoPosition if the index is empty.
+    LogPosition get_oldest_position() const { return oldest_position_; }
+
+private:
+    static constexpr Sequence kGroupLength = 64;
+    using GroupKey = std::pair<Epoch, Sequence>;  // The sequence is a multiple of kGroupLength.
+
+    struct Group {
+        uint64_t mask = 0;                       // Bit `index` stands for the key's sequence plus `index`.
+        std::vector<IndexedFragment> fragments;  // One per set bit, in ascending order.
+        LogPosition oldest_position = kNoPosition;
+        Sequence highest_commit_sequence = 0;
+
+        size_t get_rank(uint64_t bit) const { return std::popcount(mask & (bit - 1)); }
+        void insert_fragment(const IndexedFragment& fragment);
+        void retain_fragments(uint64_t retained_mask);
+    };
+
+    static GroupKey get_key(Epoch epoch, Sequence sequence) { return {epoch, sequence - sequence % kGroupLength}; }
+    static uint64_t get_bit(Sequence sequence) { return uint64_t{1} << sequence % kGroupLength; }
+    static uint64_t get_retained_mask(const GroupKey& key, const Root& root);
+
+    absl::btree_map<GroupKey, Group> groups_;
+    LogPosition oldest_position_ = kNoPosition;
+    LogPosition oldest_retained_position_ = kNoPosition;  // Of the fragments kept or inserted during the current trim.
+};
+
+}  // namespace vdarray

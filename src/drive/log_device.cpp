@@ -1,0 +1,248 @@
+#include "drive/log_device.h"
+
+#include <spdlog/spdlog.h>
+
+#include "drive/log_recovery.h"
+
+namespace vdarray {
+namespace {
+
+// Bounds how long damage to the last writes could pass for an unfinished write.
+constexpr Duration kPositionStoreInterval = 1s;
+// Bounds the memory of fragments that wait for a slow device.
+constexpr uint64_t kMaxUnwrittenBytes = 64 * kMiB;
+constexpr uint64_t kMaxReserveDivisor = 4;
+constexpr uint64_t kFlushThresholdDivisor = 4;
+
+}  // namespace
+
+LogDevice::LogDevice(Executor& executor, FailStopDisk& disk, LogMetrics& metrics)
+    : executor_(executor),
+      disk_(disk),
+      metrics_(metrics),
+      stored_superblock_(executor, disk, kSuperblockRegion),
+      ring_(disk, superblock_),
+      scope_(executor) {}
+
+LogDevice::Shard& LogDevice::get_shard(ShardId shard) {
+    return shards_.try_emplace(shard, executor_, disk_, shard).first->second;
+}
+
+Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
+    if (disk_.get_size() < kLogRingOffset + kMinLogRingSize) {
+        co_return make_error(StatusCode::kFailedPrecondition,
+                             "the log device has {} bytes and needs at least {}; raise log.device_size",
+                             disk_.get_size(), kLogRingOffset + kMinLogRingSize);
+    }
+    const Status recovery = co_await recover(drive_index);
+    if (absl::IsFailedPrecondition(recovery)) co_return recovery;
+    if (absl::IsDataLoss(recovery)) {
+        spdlog::error("the log device is corrupt and is reformatted as a blank one: {}", get_message(recovery));
+        metrics_.corruptions.Increment();
+        metrics_.reformats.Increment();
+    }
+    if (!recovery.ok()) format(drive_index, random);
+    ++superblock_.boot_number;
+    superblock_.durable_position = superblock_.boot_position;
+    co_await stored_superblock_.wait_until_durable(store_superblock());
+    durable_tail_position_ = superblock_.tail_position;
+    writer_.emplace(executor_, ring_, metrics_, superblock_.boot_position);
+    scope_.spawn(store_positions_periodically());
+    co_return Status();
+}
+
+// Errors: kNotFound (blank), kDataLoss (corrupt) and kFailedPrecondition (refused, and left unchanged).
+Task<Status> LogDevice::recover(uint32_t drive_index) {
+    const Result<Bytes> stored = co_await stored_superblock_.load();
+    CO_RETURN_IF_ERROR(stored.status());
+    Result<Superblock> superblock = decode<Superblock>(*stored);
+    CO_RETURN_IF_ERROR(superblock.status());
+    superblock_ = *std::move(superblock);
+    CO_RETURN_IF_ERROR(validate_superblock(drive_index));
+    for (const ShardId shard : superblock_.shards) CO_RETURN_IF_ERROR(co_await load_shard(shard));
+    co_await repair_metadata(0ns);
+
+    const Result<LogPosition> head_position =
+        co_await recover_ring(ring_, superblock_, [this](const RecordHeader& header, FragmentLocation location) {
+            get_shard(header.shard).index.insert_fragment({header, location});
+        });
+    CO_RETURN_IF_ERROR(head_position.status());
+    superblock_.boot_position = *head_position;
+    co_return Status();
+}
+
+Status LogDevice::validate_superblock(uint32_t drive_index) const {
+    constexpr LogPosition kMaxPosition = LogPosition{1} << 62;
+    if (superblock_.drive_index != drive_index) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "the log device belongs to drive index {}, and this drive has index {}; correct log_path or "
+                          "the order of the drives in the configuration file",
+                          superblock_.drive_index, drive_index);
+    }
+    if (superblock_.ring_size > disk_.get_size() - kLogRingOffset) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "the log device was formatted with {} bytes and now has {}; restore its size, or replace it",
+                          kLogRingOffset + superblock_.ring_size, disk_.get_size());
+    }
+    const bool is_well_formed = superblock_.log_id != 0 && superblock_.ring_size >= kMinLogRingSize &&
+                                superblock_.ring_size % kBlockSize == 0 && superblock_.tail_position < kMaxPosition &&
+                                superblock_.tail_position % kBlockSize == 0 &&
+                                std::ranges::all_of(superblock_.shards, is_valid_shard);
+    return is_well_formed ? Status() : absl::DataLossError("the superblock has a value out of range");
+}
+
+Task<Status> LogDevice::load_shard(ShardId id) {
+    Shard& shard = get_shard(id);
+    if (shard.listing_generation) co_return make_error(StatusCode::kDataLoss, "shard {} is listed twice", id);
+    const Result<Bytes> stored = co_await shard.stored_metadata.load();
+    if (absl::IsFailedPrecondition(stored.status())) co_return stored.status();
+    Result<ShardMetadata> metadata = stored.ok() ? decode<ShardMetadata>(*stored) : stored.status();
+    if (!metadata.ok() || metadata->promise.shard != id) {
+        co_return make_error(StatusCode::kDataLoss, "both copies of the promise and root of shard {} are damaged", id);
+    }
+    shard.metadata = *std::move(metadata);
+    shard.listing_generation = stored_superblock_.get_generation();
+    if (shard.metadata.root) array_id_ = shard.metadata.root->array_id;
+    co_return Status();
+}
+
+// The new ring key and the empty shard list invalidate all earlier contents, so only the superblock is written.
+void LogDevice::format(uint32_t drive_index, Random& random) {
+    shards_.clear();
+    array_id_ = 0;
+    superblock_ = {.log_id = random.generate_id(),
+                   .drive_index = drive_index,
+                   .ring_size = (disk_.get_size() - kLogRingOffset) / kBlockSize * kBlockSize,
+                   .ring_key = random.generate_id()};
+}
+
+void LogDevice::update_metadata(const ShardPromise& promise, std::optional<Root> root) {
+    Shard& shard = get_shard(promise.shard);
+    ShardMetadata& metadata = shard.metadata;
+    const bool is_newer_root = root && (!metadata.root || root->get_version() > metadata.root->get_version());
+    if (!is_newer_root && promise.epoch <= metadata.promise.epoch && promise.view <= metadata.promise.view) return;
+    metadata.promise.epoch = std::max(metadata.promise.epoch, promise.epoch);
+    metadata.promise.view = std::max(metadata.promise.view, promise.view);
+    if (is_newer_root) {
+        array_id_ = root->array_id;
+        metadata.root = std::move(root);
+    }
+    shard.stored_metadata.store(encode(metadata));
+}
+
+Task<> LogDevice::wait_until_metadata_durable(ShardId shard) {
+    Shard& state = get_shard(shard);
+    const MirroredValue::Generation generation = state.stored_metadata.get_generation();
+    if (generation == 0) co_return;
+    co_await state.stored_metadata.wait_until_durable(generation);
+    // A region is listed only after it was written, so that a listed region with no intact copy proves corruption.
+    if (!state.listing_generation) {
+        superblock_.shards.push_back(shard);
+        state.listing_generation = store_superblock();
+    }
+    co_await stored_superblock_.wait_until_durable(*state.listing_generation);
+}
+
+bool LogDevice::needs_fragment(const RecordHeader& header) {
+    const Shard& shard = get_shard(header.shard);
+    const Root* root = shard.committed_root.get();
+    // A late copy of a flushed record would pin the tail until the shard's next root.
+    const bool is_flushed =
+        root != nullptr && header.epoch <= root->epoch && header.sequence <= root->checkpoint.flushed_sequence;
+    return !is_flushed && shard.index.find_fragment(header.epoch, header.sequence) == nullptr;
+}
+
+bool LogDevice::has_space(uint64_t fragments_size, bool can_use_reserve) const {
+    if (fragments_size == 0) return true;
+    if (can_use_reserve) return get_used_bytes() + LogWriter::get_required_space(fragments_size) <= ring_.get_size();
+    return get_used_bytes() + LogWriter::get_required_space(fragments_size) <= get_capacity_bytes() &&
+           writer_->get_head_position() - writer_->get_durable_position() < kMaxUnwrittenBytes;
+}
+
+LogPosition LogDevice::store_fragment(const FragmentView& fragment) {
+    const RecordHeader& header = fragment.header.record;
+    FragmentIndex& index = get_shard(header.shard).index;
+    if (needs_fragment(header)) {
+        const FragmentLocation location = writer_->append_fragment(fragment);
+        index.insert_fragment({header, location});
+        return location.write_position;
+    }
+    const IndexedFragment* stored = index.find_fragment(header.epoch, header.sequence);
+    const bool is_in_flight = stored != nullptr && stored->location.write_position >= writer_->get_durable_position();
+    return is_in_flight ? stored->location.write_position : FragmentIndex::kNoPosition;
+}
+
+void LogDevice::trim_shard(ShardId shard) { scope_.spawn(run_trim(shard)); }
+
+Task<> LogDevice::run_trim(ShardId id) {
+    Shard& shard = get_shard(id);
+    auto root = std::make_shared<const Root>(*shard.metadata.root);
+    // After a crash, the device must not report a root that needs records which it has freed.
+    co_await wait_until_metadata_durable(id);
+    if (shard.committed_root && shard.committed_root->get_version() > root->get_version()) co_return;
+    shard.committed_root = root;
+    if (std::exchange(shard.is_trimming, true)) co_return;
+    do {
+        root = shard.committed_root;
+        co_await shard.index.trim_records(*root);
+    } while (root != shard.committed_root);
+    shard.is_trimming = false;
+    co_await store_positions();
+}
+
+Task<> LogDevice::store_positions() {
+    const LogPosition durable_position = writer_->get_durable_position();
+    LogPosition tail_position = durable_position;
+    for (const auto& [id, shard] : shards_) tail_position = std::min(tail_position, shard.index.get_oldest_position());
+    if (tail_position == superblock_.tail_position && durable_position == superblock_.durable_position) co_return;
+    superblock_.tail_position = tail_position;
+    superblock_.durable_position = durable_position;
+    co_await stored_superblock_.wait_until_durable(store_superblock());
+    durable_tail_position_ = std::max(durable_tail_position_, tail_position);
+}
+
+Task<> LogDevice::store_positions_periodically() {
+    for (;;) {
+        co_await sleep_for(kPositionStoreInterval);
+        co_await store_positions();
+    }
+}
+
+uint64_t LogDevice::get_capacity_bytes() const {
+    const uint64_t reserve = superblock_.shards.size() * LogWriter::get_required_space(kMaxUncommittedFragmentBytes);
+    return ring_.get_size() - std::min(reserve, ring_.get_size() / kMaxReserveDivisor);
+}
+
+std::vector<ShardId> LogDevice::get_shards_to_flush() const {
+    const LogPosition head_position = writer_->get_head_position();
+    const uint64_t threshold = std::min(head_position, get_capacity_bytes() / kFlushThresholdDivisor);
+    const LogPosition limit = std::max(flush_position_, head_position - threshold);
+    std::vector<ShardId> shards;
+    for (const auto& [id, shard] : shards_) {
+        if (shard.index.get_oldest_position() < limit) shards.push_back(id);
+    }
+    std::ranges::sort(shards, {},
+                      [this](ShardId id) { return std::pair(shards_.at(id).index.get_oldest_position(), id); });
+    return shards;
+}
+
+void LogDevice::report_damage(LogPosition write_position) {
+    if (write_position < std::max(get_tail_position(), reported_damage_end_)) return;
+    spdlog::error("the log write at position {} is corrupt; requesting a flush of every shard", write_position);
+    metrics_.corruptions.Increment();
+    request_flush();
+    reported_damage_end_ = flush_position_;
+}
+
+Task<> LogDevice::repair_metadata(Duration delay_per_shard) {
+    size_t repaired_count = co_await stored_superblock_.repair_copies();
+    for (auto& [id, shard] : shards_) {
+        co_await sleep_for(delay_per_shard);
+        repaired_count += co_await shard.stored_metadata.repair_copies();
+    }
+    if (repaired_count == 0) co_return;
+    spdlog::warn("rewrote {} damaged or unfinished metadata copies on the log device", repaired_count);
+    metrics_.repaired_metadata_copies.Increment(repaired_count);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,96 @@
+// The state that a drive keeps on its log device: a promise and a root per shard, and the fragments in the ring.
+#pragma once
+
+#include <map>
+
+#include "drive/fragment_index.h"
+#include "drive/log_writer.h"
+#include "drive/mirrored_value.h"
+#include "io/random.h"
+
+namespace vdarray {
+
+// Changes take effect in memory at once and become durable later. Epochs are not checked here. Every `shard` argument
+// must satisfy is_valid_shard().
+class LogDevice {
+public:
+    LogDevice(Executor& executor, FailStopDisk& disk, LogMetrics& metrics);
+
+    // Recovers the device, or formats it if it is blank or corrupt. Must succeed before any other call.
+    Task<Status> open(uint32_t drive_index, Random& random);
+
+    uint64_t get_log_id() const { return superblock_.log_id; }
+    ArrayId get_array_id() const { return array_id_; }  // That of the stored roots.
+
+    const ShardMetadata& get_metadata(ShardId shard) { return get_shard(shard).metadata; }
+    // Raises the shard's promise to `promise`, and keeps `root` if its version is higher than the stored one.
+    void update_metadata(const ShardPromise& promise, std::optional<Root> root);
+    // Waits for the metadata as it is when the task starts.
+    Task<> wait_until_metadata_durable(ShardId shard);
+
+    const FragmentIndex& get_index(ShardId shard) { return get_shard(shard).index; }
+    // False if the device holds the record, or if a committed root has flushed it.
+    bool needs_fragment(const RecordHeader& header);
+    bool has_space(uint64_t fragments_size, bool can_use_reserve) const;
+    // Appends `fragment` if needs_fragment(). Returns the position of the write that must complete before the fragment
+    // is acknowledged, or FragmentIndex::kNoPosition.
+    LogPosition store_fragment(const FragmentView& fragment);
+    // Frees, in the background, the records that the shard's current root no longer needs.
+    void trim_shard(ShardId shard);
+
+    LogWriter& get_writer() { return *writer_; }
+    LogRing& get_ring() { return ring_; }
+    // Space below this position may be overwritten at any time.
+    LogPosition get_tail_position() const { return superblock_.tail_position; }
+    uint64_t get_capacity_bytes() const;
+    uint64_t get_used_bytes() const { return writer_->get_head_position() - durable_tail_position_; }
+
+    // Oldest first.
+    std::vector<ShardId> get_shards_to_flush() const;
+    // Asks for a flush of every record that the device now holds.
+    void request_flush() { flush_position_ = writer_->get_head_position(); }
+    // Reports that the durable write at `write_position` failed verification. Until the tail has passed it, a restart
+    // would find the device corrupt, so this requests a flush.
+    void report_damage(LogPosition write_position);
+    // Verifies both copies of the superblock and of each shard's metadata, and rewrites the damaged ones.
+    Task<> repair_metadata(Duration delay_per_shard);
+
+private:
+    struct Shard {
+        Shard(Executor& executor, FailStopDisk& disk, ShardId id)
+            : metadata{.promise = {.shard = id}}, stored_metadata(executor, disk, get_shard_region(id)) {}
+
+        ShardMetadata metadata;
+        MirroredValue stored_metadata;
+        std::optional<MirroredValue::Generation> listing_generation;  // Of the first superblock that lists the shard.
+        FragmentIndex index;
+        std::shared_ptr<const Root> committed_root;  // The latest that was passed to trim_shard() in this boot.
+        bool is_trimming = false;
+    };
+
+    Shard& get_shard(ShardId shard);
+    Task<Status> recover(uint32_t drive_index);
+    Status validate_superblock(uint32_t drive_index) const;
+    Task<Status> load_shard(ShardId id);
+    void format(uint32_t drive_index, Random& random);
+    MirroredValue::Generation store_superblock() { return stored_superblock_.store(encode(superblock_)); }
+    Task<> run_trim(ShardId id);
+    Task<> store_positions();
+    Task<> store_positions_periodically();
+
+    Executor& executor_;
+    FailStopDisk& disk_;
+    LogMetrics& metrics_;
+    Superblock superblock_;
+    MirroredValue stored_superblock_;
+    LogRing ring_;
+    std::optional<LogWriter> writer_;
+    std::map<ShardId, Shard> shards_;
+    ArrayId array_id_ = 0;
+    LogPosition durable_tail_position_ = 0;  // Recovery starts here or later, so only earlier space is reused.
+    LogPosition flush_position_ = 0;         // Shards with fragments below this are asked to flush.
+    LogPosition reported_damage_end_ = 0;
+    TaskScope scope_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,61 @@
+// The regions of a log device. docs/formats/log-device.md describes their contents.
+#pragma once
+
+#include "format/log_messages.h"
+
+namespace vdarray {
+
+constexpr uint32_t kLogFormatVersion = 1;
+
+// Two adjacent copies of `copy_size` bytes each.
+struct MirroredRegion {
+    uint64_t offset = 0;
+    uint64_t copy_size = 0;
+
+    constexpr uint64_t get_end() const { return offset + 2 * copy_size; }
+};
+
+constexpr MirroredRegion kSuperblockRegion{0, kBlockSize};
+constexpr MirroredRegion kCatalogRegion{kSuperblockRegion.get_end(), kMaxCatalogRootSize + kBlockSize};
+
+constexpr bool is_valid_shard(ShardId shard) { return shard < kMaxShardCount || shard == kCatalogShard; }
+
+constexpr MirroredRegion get_shard_region(ShardId shard) {
+    constexpr uint64_t kCopySize = kMaxDataRootSize + kBlockSize;
+    if (shard == kCatalogShard) return kCatalogRegion;
+    return {kCatalogRegion.get_end() + shard * (2 * kCopySize), kCopySize};
+}
+
+// The ring takes the rest of the device.
+constexpr uint64_t kLogRingOffset = get_shard_region(kMaxShardCount - 1).get_end();
+constexpr uint64_t kMinLogRingSize = 128 * kKiB;
+
+// A byte offset in the endless stream of ring writes. It is stored at `position % ring_size` in the ring.
+using LogPosition = uint64_t;
+
+struct Superblock {
+    uint64_t log_id = 0;
+    uint32_t drive_index = 0;
+    uint64_t ring_size = 0;
+    // In every write header. It never leaves the drive, so client data cannot imitate a header.
+    uint64_t ring_key = 0;
+    // The writes from `boot_position` onward carry `boot_number`.
+    uint32_t boot_number = 0;
+    LogPosition boot_position = 0;
+    LogPosition tail_position = 0;     // The start of the oldest write that is still needed.
+    LogPosition durable_position = 0;  // Every write below this was complete.
+    std::vector<ShardId> shards;       // Those whose region has been written.
+
+    VDARRAY_FIELDS(log_id, drive_index, ring_size, ring_key, boot_number, boot_position, tail_position,
+                   durable_position, shards)
+};
+
+// The contents of a shard's region.
+struct ShardMetadata {
+    ShardPromise promise;
+    std::optional<Root> root;
+
+    VDARRAY_FIELDS(promise, root)
+};
+
+}  // namespace vdarray

@@ -1,0 +1,276 @@
+#include "drive/log_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/checksum.h"
+#include "common/mutation.h"
+
+namespace vdarray {
+namespace {
+
+// Each reader runs one step per executor iteration, so this also bounds the delay that reads add to an append.
+constexpr size_t kMaxConcurrentReads = 2;
+constexpr size_t kMaxWaitingRequests = 16384;
+constexpr size_t kMaxQueuedReplyBytes = 512 * kMiB;
+
+bool has_valid_ids(const DriveHeartbeat& request) { return request.controller < kControllerCount; }
+bool has_valid_ids(const Fence& request) { return is_valid_shard(request.promise.shard); }
+bool has_valid_ids(const StoreRoot& request) {
+    return is_valid_shard(request.root.shard) && request.root.array_id != 0;
+}
+bool has_valid_ids(const RootCommitted& request) { return is_valid_shard(request.shard); }
+bool has_valid_ids(const QueryShard& request) { return is_valid_shard(request.shard); }
+bool has_valid_ids(const ConfirmEpochs& request) {
+    return std::ranges::all_of(request.shards, is_valid_shard, &ShardEpoch::shard);
+}
+template <MessageType Type>
+bool has_valid_ids(const ReadRecords<Type>& request) {
+    return is_valid_shard(request.owner.shard);
+}
+
+void add_rejection(std::vector<ShardPromise>& rejections, const ShardPromise& promise) {
+    if (std::ranges::count(rejections, promise.shard, &ShardPromise::shard) == 0) rejections.push_back(promise);
+}
+
+void close_with_warning(Channel& channel, const Status& error) {
+    spdlog::warn("closing a log connection: {}", get_message(error));
+    channel.close(error);
+}
+
+}  // namespace
+
+LogService::LogService(const Runtime& runtime, size_t drive_index, LogDevice& device, LogMetrics& metrics,
+                       StripService& strips)
+    : executor_(runtime.executor),
+      slot_(drive_index % kGroupSize),
+      member_{device.get_log_id(), runtime.random.generate_id()},
+      device_(device),
+      metrics_(metrics),
+      strips_(strips),
+      readers_(runtime.executor),
+      pending_replies_(runtime.executor) {
+    if (device.get_array_id() != 0) strips.set_array_id(device.get_array_id());
+}
+
+void LogService::on_message(Channel& channel, const Message& message) {
+    switch (message.type) {
+        case Append::kType:
+            return handle_append(channel, message);
+        case DriveHeartbeat::kType:
+            return dispatch_request<DriveHeartbeat>(channel, message);
+        case ConfirmEpochs::kType:
+            return dispatch_request<ConfirmEpochs>(channel, message);
+        case Fence::kType:
+            return dispatch_request<Fence>(channel, message);
+        case StoreRoot::kType:
+            return dispatch_request<StoreRoot>(channel, message);
+        case RootCommitted::kType:
+            return dispatch_request<RootCommitted>(channel, message);
+        case ReadHeaders::kType:
+            return dispatch_request<ReadHeaders>(channel, message);
+        case ReadFragments::kType:
+            return dispatch_request<ReadFragments>(channel, message);
+        case QueryShard::kType:
+            return dispatch_request<QueryShard>(channel, message);
+        default:
+            return strips_.handle_message(channel, message);
+    }
+}
+
+void LogService::on_close(Channel& channel, const Status& /*reason*/) {
+    for (std::optional<ReceivedPresence>& presence : presences_) {
+        if (presence && presence->channel == &channel) presence.reset();
+    }
+}
+
+template <typename Request>
+void LogService::dispatch_request(Channel& channel, const Message& message) {
+    std::optional<Request> request = channel.parse_body<Request>(message);
+    if (!request) return;
+    const size_t waiting_count = queued_reads_.size() + pending_replies_.get_task_count();
+    if (!has_valid_ids(*request)) {
+        close_with_warning(channel, make_error(StatusCode::kInvalidArgument, "an id in message type {} is out of range",
+                                               static_cast<uint16_t>(message.type)));
+    } else if (waiting_count >= kMaxWaitingRequests || channel.get_queued_bytes() > kMaxQueuedReplyBytes) {
+        close_with_warning(channel, make_error(StatusCode::kResourceExhausted, "{} requests and {} reply bytes wait",
+                                               waiting_count, channel.get_queued_bytes()));
+    } else {
+        handle_request({channel.shared_from_this(), message.request_id}, *std::move(request));
+    }
+}
+
+std::optional<ShardPromise> LogService::check_epoch(ShardId shard, Epoch epoch) {
+    const ShardPromise& promise = device_.get_metadata(shard).promise;
+    if (epoch < promise.epoch && is_rule_enabled(Rule::kRejectStaleEpoch)) return promise;
+    return std::nullopt;
+}
+
+void LogService::handle_append(Channel& channel, const Message& message) {
+    const Instant arrival_time = executor_.get_time();
+    const std::optional<Append> request = channel.parse_body<Append>(message);
+    if (!request) return;
+    Append::Reply reply;
+    if (const Status status = select_fragments(*request, message.attachment, reply.rejections); !status.ok()) {
+        return close_with_warning(channel, status);
+    }
+    if (!has_space_for_selected(message.attachment.size(), request->repair_epoch.has_value())) {
+        metrics_.full_refusals.Increment();
+        device_.request_flush();
+        reply.is_log_full = true;
+        return channel.send_reply(message.request_id, reply);
+    }
+    LogPosition first_position = FragmentIndex::kNoPosition;
+    for (const FragmentView& fragment : selected_fragments_) {
+        first_position = std::min(first_position, device_.store_fragment(fragment));
+    }
+    device_.get_writer().notify_when_durable(first_position,
+                                             [this, caller = Caller{channel.shared_from_this(), message.request_id},
+                                              reply = std::move(reply), arrival_time] {
+                                                 caller.send_reply(reply);
+                                                 const Duration latency = executor_.get_time() - arrival_time;
+                                                 metrics_.record_append(latency);
+                                                 strips_.record_append_latency(latency);
+                                             });
+}
+
+// Verifies the fragments in `input`, and puts those that pass the epoch check in `selected_fragments_`.
+Status LogService::select_fragments(const Append& request, ByteSpan input, std::vector<ShardPromise>& rejections) {
+    selected_fragments_.clear();
+    while (!input.empty()) {
+        const std::optional<FragmentView> fragment = parse_fragment(input);
+        if (!fragment) return absl::DataLossError("an append has a malformed fragment or a wrong checksum");
+        const RecordHeader& record = fragment->header.record;
+        if (fragment->header.index != slot_ || record.shard >= kMaxShardCount) {
+            return make_error(StatusCode::kInvalidArgument, "slot {} received a fragment with index={} shard={}", slot_,
+                              fragment->header.index, record.shard);
+        }
+        if (const auto rejection = check_epoch(record.shard, request.repair_epoch.value_or(record.epoch))) {
+            add_rejection(rejections, *rejection);
+        } else {
+            selected_fragments_.push_back(*fragment);
+        }
+    }
+    return {};
+}
+
+bool LogService::has_space_for_selected(size_t attachment_size, bool is_repair) {
+    if (device_.has_space(attachment_size, is_repair)) return true;
+    size_t needed_size = 0;
+    for (const FragmentView& fragment : selected_fragments_) {
+        if (device_.needs_fragment(fragment.header.record)) needed_size += fragment.bytes.size();
+    }
+    return device_.has_space(needed_size, is_repair);
+}
+
+void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
+    const Instant now = executor_.get_time();
+    if (request.presence) presences_[request.controller] = {*request.presence, now, caller.channel.get()};
+    DriveHeartbeat::Reply reply{.member = member_,
+                                .array_id = device_.get_array_id(),
+                                .catalog_epoch = device_.get_metadata(kCatalogShard).promise.epoch,
+                                .log_capacity_bytes = device_.get_capacity_bytes(),
+                                .log_used_bytes = device_.get_used_bytes(),
+                                .shards_to_flush = device_.get_shards_to_flush(),
+                                .local_disk = strips_.get_status()};
+    for (size_t index = 0; index < kControllerCount; ++index) {
+        if (const auto& received = presences_[index])
+            reply.controllers[index] = {received->presence, now - received->time};
+    }
+    caller.send_reply(reply);
+    metrics_.publish(reply.log_used_bytes, reply.log_capacity_bytes);
+}
+
+void LogService::handle_request(Caller caller, const ConfirmEpochs& request) {
+    ConfirmEpochs::Reply reply;
+    for (const auto& [shard, epoch] : request.shards) {
+        if (const auto rejection = check_epoch(shard, epoch)) add_rejection(reply.rejections, *rejection);
+    }
+    caller.send_reply(reply);
+}
+
+// The report is taken on arrival, so that it names only what is durable when it is sent.
+void LogService::handle_request(Caller caller, const Fence& request) {
+    const ShardId shard = request.promise.shard;
+    const ShardMetadata& metadata = device_.get_metadata(shard);
+    if (check_epoch(shard, request.promise.epoch) || request.promise.view < metadata.promise.view) {
+        return caller.send_reply(Fence::Reply{.rejection = metadata.promise});
+    }
+    device_.update_metadata(request.promise, std::nullopt);
+    Fence::Reply reply{.root = metadata.root, .held = device_.get_index(shard).get_held_records()};
+    pending_replies_.spawn(reply_when_durable(std::move(caller), shard, std::move(reply)));
+}
+
+void LogService::handle_request(Caller caller, StoreRoot request) {
+    const ShardPromise promise{request.root.shard, request.root.epoch, request.root.view};
+    if (const Status status = validate_root(request.root); !status.ok()) return caller.send_error(status);
+    if (const auto rejection = check_epoch(promise.shard, promise.epoch)) {
+        return caller.send_reply(StoreRoot::Reply{rejection});
+    }
+    if (device_.get_array_id() == 0) strips_.set_array_id(request.root.array_id);
+    device_.update_metadata(promise, std::move(request.root));
+    if (!is_rule_enabled(Rule::kTrimOnlyOnCommittedRoot)) device_.trim_shard(promise.shard);
+    pending_replies_.spawn(reply_when_durable(std::move(caller), promise.shard, StoreRoot::Reply{}));
+}
+
+Status LogService::validate_root(const Root& root) const {
+    if (device_.get_array_id() != 0 && device_.get_array_id() != root.array_id) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "the drive belongs to array {:016x}, not to array {:016x}; wipe its log device to reuse it",
+                          device_.get_array_id(), root.array_id);
+    }
+    const size_t max_size = root.shard == kCatalogShard ? kMaxCatalogRootSize : kMaxDataRootSize;
+    if (const size_t size = encode(root).size(); size > max_size) {
+        return make_error(StatusCode::kInvalidArgument, "the root of shard {} has {} bytes; the limit is {}",
+                          root.shard, size, max_size);
+    }
+    return {};
+}
+
+void LogService::handle_request(Caller /*caller*/, const RootCommitted& request) {
+    const std::optional<Root>& root = device_.get_metadata(request.shard).root;
+    if (request.shard == kCatalogShard || check_epoch(request.shard, request.epoch)) return;
+    if (root && root->get_version() == std::tuple(request.epoch, request.revision)) device_.trim_shard(request.shard);
+}
+
+void LogService::handle_request(Caller caller, const QueryShard& request) {
+    const ShardMetadata& metadata = device_.get_metadata(request.shard);
+    pending_replies_.spawn(
+        reply_when_durable(std::move(caller), request.shard, QueryShard::Reply{metadata.promise, metadata.root}));
+}
+
+template <typename Reply>
+Task<> LogService::reply_when_durable(Caller caller, ShardId shard, Reply reply) {
+    Future<> appends =
+        std::is_same_v<Reply, Fence::Reply> ? device_.get_writer().wait_until_durable() : make_ready_future(Unit{});
+    co_await device_.wait_until_metadata_durable(shard);
+    co_await appends;
+    caller.send_reply(reply);
+}
+
+template <MessageType Type>
+void LogService::handle_request(Caller caller, ReadRecords<Type> request) {
+    if (const auto rejection = check_epoch(request.owner.shard, request.owner.epoch)) {
+        return caller.send_reply(typename ReadRecords<Type>::Reply{rejection});
+    }
+    const RecordPart part = Type == ReadHeaders::kType ? RecordPart::kHeader : RecordPart::kFragment;
+    queued_reads_.push_back({std::move(caller), request.owner.shard, std::move(request.records), part});
+    if (readers_.get_task_count() < kMaxConcurrentReads) readers_.spawn(serve_queued_reads());
+}
+
+Task<> LogService::serve_queued_reads() {
+    while (!queued_reads_.empty()) {
+        const QueuedRead read = std::move(queued_reads_.front());
+        queued_reads_.pop_front();
+        if (!read.caller.channel->is_open()) continue;
+        Result<Buffer> records = co_await read_records(device_, read.shard, read.records, read.part);
+        if (!records.ok()) {
+            read.caller.send_error(records.status());
+        } else if (read.part == RecordPart::kHeader) {
+            read.caller.send_reply(ReadHeaders::Reply{.header_checksum = compute_crc32c(*records)}, *records);
+        } else {
+            read.caller.send_reply(ReadFragments::Reply{}, *std::move(records));
+        }
+    }
+}
+
+}  // namespace vdarray

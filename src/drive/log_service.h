@@ -1,0 +1,79 @@
+#pragma once
+
+#include "drive/log_device.h"
+#include "drive/record_reader.h"
+#include "drive/strip_service.h"
+
+namespace vdarray {
+
+// Answers the requests of format/log_messages.h from an open log device, and enforces their epochs. Other messages go
+// to `strips`.
+class LogService final : public ChannelHandler {
+public:
+    LogService(const Runtime& runtime, size_t drive_index, LogDevice& device, LogMetrics& metrics,
+               StripService& strips);
+
+    void on_message(Channel& channel, const Message& message) override;
+    void on_close(Channel& channel, const Status& reason) override;
+
+private:
+    // Where to send the reply to a request.
+    struct Caller {
+        std::shared_ptr<Channel> channel;
+        uint64_t request_id = 0;
+
+        void send_reply(const auto& body, Buffer attachment = {}) const {
+            channel->send_reply(request_id, body, std::move(attachment));
+        }
+        void send_error(const Status& error) const { channel->send_error(request_id, error); }
+    };
+
+    struct ReceivedPresence {
+        ControllerPresence presence;
+        Instant time;
+        const Channel* channel = nullptr;
+    };
+
+    struct QueuedRead {
+        Caller caller;
+        ShardId shard = 0;
+        RecordSet records;
+        RecordPart part{};
+    };
+
+    template <typename Request>
+    void dispatch_request(Channel& channel, const Message& message);
+    void handle_request(Caller caller, const DriveHeartbeat& request);
+    void handle_request(Caller caller, const ConfirmEpochs& request);
+    void handle_request(Caller caller, const Fence& request);
+    void handle_request(Caller caller, StoreRoot request);
+    void handle_request(Caller caller, const RootCommitted& request);
+    void handle_request(Caller caller, const QueryShard& request);
+    template <MessageType Type>
+    void handle_request(Caller caller, ReadRecords<Type> request);
+
+    void handle_append(Channel& channel, const Message& message);
+    Status select_fragments(const Append& request, ByteSpan input, std::vector<ShardPromise>& rejections);
+    bool has_space_for_selected(size_t attachment_size, bool is_repair);
+
+    // Returns the shard's promise if `epoch` is below it.
+    std::optional<ShardPromise> check_epoch(ShardId shard, Epoch epoch);
+    Status validate_root(const Root& root) const;
+    template <typename Reply>
+    Task<> reply_when_durable(Caller caller, ShardId shard, Reply reply);
+    Task<> serve_queued_reads();
+
+    Executor& executor_;
+    size_t slot_;
+    Member member_;
+    LogDevice& device_;
+    LogMetrics& metrics_;
+    StripService& strips_;
+    std::array<std::optional<ReceivedPresence>, kControllerCount> presences_;
+    std::vector<FragmentView> selected_fragments_;  // Of the current append. A member, to reuse its memory.
+    std::deque<QueuedRead> queued_reads_;
+    TaskScope readers_;
+    TaskScope pending_replies_;
+};
+
+}  // namespace vdarray

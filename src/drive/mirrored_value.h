@@ -1,0 +1,45 @@
+#pragma once
+
+#include "drive/fail_stop_disk.h"
+#include "drive/log_layout.h"
+#include "io/async.h"
+
+namespace vdarray {
+
+// A byte string that is replaced atomically on a log device. Its two copies are written one after the other, so a
+// crash tears at most one, and a value that was reported durable survives damage to either.
+class MirroredValue {
+public:
+    using Generation = uint64_t;
+
+    MirroredValue(Executor& executor, FailStopDisk& disk, MirroredRegion region)
+        : disk_(disk), region_(region), scope_(executor) {}
+
+    // Returns the newest intact copy. Errors: kNotFound (never written), kDataLoss (no intact copy) and
+    // kFailedPrecondition (unsupported version). The result is not durable in both copies until repair_copies().
+    Task<Result<Bytes>> load();
+    // Rewrites each copy that differs from the current value, and returns their number. Does nothing during a write.
+    Task<size_t> repair_copies();
+
+    // Starts to write `value`. Values that are replaced before their write starts are skipped.
+    Generation store(ByteSpan value);
+    Generation get_generation() const { return generation_; }
+    Task<> wait_until_durable(Generation generation);
+
+private:
+    Task<Result<Buffer>> read_image(uint64_t offset);
+    Task<> write_pending_images();
+    std::array<uint64_t, 2> get_copy_offsets() const { return {region_.offset, region_.offset + region_.copy_size}; }
+
+    FailStopDisk& disk_;
+    MirroredRegion region_;
+    Buffer durable_image_;  // An image is the header, the value, and padding to a multiple of kBlockSize.
+    Buffer pending_image_;
+    Generation generation_ = 0;
+    Generation durable_generation_ = 0;
+    bool is_writing_ = false;
+    Condition written_;
+    TaskScope scope_;
+};
+
+}  // namespace vdarray
