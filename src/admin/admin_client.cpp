@@ -140,11 +140,4 @@ AdminClient AdminClient::restrict_to(std::string url) const {
     return AdminClient({{std::move(url)}, endpoints_.token, endpoints_.ca_file});
 }
 
-std::string encode_path_segment(std::string_view text) {
-    const std::string terminated_text(text);
-    const std::unique_ptr<char, decltype(&curl_free)> encoded(curl_easy_escape(nullptr, terminated_text.c_str(), 0),
-                                                              curl_free);
-    return encoded.get();
-}
-
 }  // namespace vdarray

@@ -37,7 +37,4 @@ private:
     AdminEndpoints endpoints_;
 };
 
-// Percent-encodes one segment of a path.
-std::string encode_path_segment(std::string_view text);
-
 }  // namespace vdarray

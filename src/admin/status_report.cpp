@@ -184,6 +184,7 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
           {"seconds_until_stall", estimate_seconds_until_stall(config, status, traffic.write_bytes)}}},
         {"traffic", describe_traffic(traffic, catalog)},
         {"controllers", {describe_controller(config, status, 0), describe_controller(config, status, 1)}},
+        {"connect_commands", make_connect_commands(config, "")},
         {"drives", Json::array()},
         {"shards", Json::array()}};
     for (size_t index = 0; index < status.drives.size(); ++index) {

@@ -10,6 +10,20 @@
 namespace vdarray {
 namespace {
 
+constexpr const char* kDefaultConfigPath = "/etc/vdarray/vdarray.toml";
+
+// The libraries for files and JSON report errors by exceptions.
+Status catch_exceptions(const std::function<Status()>& action) {
+    try {
+        return action();
+    } catch (const std::filesystem::filesystem_error& error) {
+        return make_error(StatusCode::kInternal, "cannot use {}: {}", error.path1().string(), error.code().message());
+    } catch (const Json::exception& error) {
+        return make_error(StatusCode::kInternal, "unexpected reply: {}; use the array's version of vdarray",
+                          error.what());
+    }
+}
+
 CLI::Validator make_unit_parser(std::function<Result<uint64_t>(std::string_view)> parse) {
     const auto convert = [parse = std::move(parse)](std::string& text) {
         const Result<uint64_t> value = parse(text);
@@ -42,7 +56,7 @@ Result<AdminEndpoints> find_endpoints(const ArrayTarget& target) {
 
 void set_action(CLI::App& command, std::function<Status()> action) {
     command.callback([action = std::move(action)] {
-        const Status status = action();
+        const Status status = catch_exceptions(action);
         if (status.ok()) return;
         fmt::print(stderr, "error: {}\n", get_message(status));
         throw CLI::RuntimeError(1);
@@ -57,6 +71,11 @@ CLI::Validator make_duration_parser() {
         RETURN_IF_ERROR(duration.status());
         return duration->count();
     });
+}
+
+void add_config_option(CLI::App& command, std::string& path) {
+    path = kDefaultConfigPath;
+    command.add_option("--config", path, "Configuration file")->type_name("FILE")->capture_default_str();
 }
 
 void add_target_options(CLI::App& command, ArrayTarget& target) {

@@ -27,9 +27,19 @@ struct ArrayTarget {
 void add_target_options(CLI::App& command, ArrayTarget& target);
 Result<AdminClient> make_admin_client(const ArrayTarget& target);
 
-constexpr const char* kDefaultConfigPath = "/etc/vdarray/vdarray.toml";
+// Adds --config, with the installed file as its default.
+void add_config_option(CLI::App& command, std::string& path);
 
-// Each of these is defined in the file of its name.
+// The command groups.
+void add_array_command(CLI::App& app);
+void add_cluster_command(CLI::App& app);
 void add_config_command(CLI::App& app);
+void add_controller_maintenance_commands(CLI::App& group);
+void add_drive_maintenance_commands(CLI::App& group);
+void add_host_command(CLI::App& app);
+void add_node_commands(CLI::App& app);
+void add_status_command(CLI::App& app);
+void add_support_bundle_command(CLI::App& app);
+void add_volume_command(CLI::App& app);
 
 }  // namespace vdarray

@@ -29,8 +29,8 @@ void add_config_command(CLI::App& app) {
     });
 
     CLI::App& check = *group.add_subcommand("check", "Validate a file and print the values that are not defaults");
-    const auto path = std::make_shared<std::string>(kDefaultConfigPath);
-    check.add_option("--config", *path, "Configuration file")->type_name("FILE")->capture_default_str();
+    const auto path = std::make_shared<std::string>();
+    add_config_option(check, *path);
     set_action(check, [path] {
         const Result<Config> config = load_config_file(*path);
         if (config.ok()) fmt::print("{}", format_config(*config));

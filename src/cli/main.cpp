@@ -1,4 +1,5 @@
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <csignal>
 
@@ -19,12 +20,17 @@ void raise_open_file_limit() {
 int main(int argc, char** argv) {
     using namespace vdarray;
     std::signal(SIGPIPE, SIG_IGN);
+    umask(S_IRWXG | S_IRWXO);
     raise_open_file_limit();
 
     CLI::App app("A block storage array of two controllers, groups of seven drives and an object store.", "vdarray");
     app.set_version_flag("--version", "vdarray " VDARRAY_VERSION);
     app.require_subcommand(1);
+    add_status_command(app);
+    add_volume_command(app);
+    add_host_command(app);
     add_config_command(app);
+    add_support_bundle_command(app);
     CLI11_PARSE(app, argc, argv);
     return 0;
 }

@@ -54,7 +54,7 @@ std::vector<ConfigKey> bind_keys(Config& config) {
         bind_size("controller.map_cache_size", config.controller.map_cache_size, kMiB, kTiB,
                   "Memory for block map pages, per controller."),
 
-        bind_size("log.device_size", config.log.device_size, 16 * kMiB, kTiB, "Size of each drive's log device."),
+        bind_size("log.device_size", config.log.device_size, 24 * kMiB, kTiB, "Size of each drive's log device."),
         bind_duration("log.batch_interval", config.log.batch_interval, 0us, 10ms,
                       "Minimum time between two sends from a worker to a drive."),
 

@@ -36,7 +36,8 @@ void visit_node_fields(auto& node, auto visit) {
 }
 
 ClusterFile convert_from_json(const OrderedJson& document) {
-    ClusterFile cluster{document.at("profile"), document.at("is_array_created"), document.at("client_cpus")};
+    ClusterFile cluster{document.at("profile"), document.at("is_array_created"), document.at("has_fixed_ports"),
+                        document.at("cpus"), document.at("client_cpus")};
     for (const OrderedJson& entry : document.at("nodes")) {
         visit_node_fields(cluster.nodes.emplace_back(),
                           [&](const char* name, auto& member) { entry.at(name).get_to(member); });
@@ -71,6 +72,8 @@ Status write_cluster_file(const std::filesystem::path& directory, const ClusterF
     OrderedJson document = {{"version", kClusterFileVersion},
                             {"profile", cluster.profile},
                             {"is_array_created", cluster.is_array_created},
+                            {"has_fixed_ports", cluster.has_fixed_ports},
+                            {"cpus", cluster.cpus},
                             {"client_cpus", cluster.client_cpus}};
     for (const ClusterNode& node : cluster.nodes) {
         OrderedJson& entry = document["nodes"].emplace_back();

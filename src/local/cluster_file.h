@@ -32,9 +32,11 @@ struct ClusterNode {
 
 struct ClusterFile {
     std::string profile;
-    bool is_array_created = false;  // False until the first `cluster up` has formatted the drives.
-    std::vector<int> client_cpus;   // Left free for a load generator. Empty if nodes are not pinned.
-    std::vector<ClusterNode> nodes;
+    bool is_array_created = false;   // False until the first `cluster up` has formatted the drives.
+    bool has_fixed_ports = false;    // --base-port was given, so the array never moves to other ports by itself.
+    std::vector<int> cpus;           // The affinity mask for which the nodes' CPUs were chosen.
+    std::vector<int> client_cpus;    // Left free for a load generator. Empty if nodes are not pinned.
+    std::vector<ClusterNode> nodes;  // The controllers, the drives, then the object store.
 };
 
 // The other files of a local array.

@@ -1,0 +1,40 @@
+#include "cli/api_command.h"
+
+#include "common/names.h"
+
+namespace vdarray {
+
+void set_api_action(CLI::App& command, std::function<Status(const AdminClient&, const ArrayTarget&)> action) {
+    const auto target = std::make_shared<ArrayTarget>();
+    add_target_options(command, *target);
+    set_action(command, [target, action = std::move(action)] {
+        const Result<AdminClient> client = make_admin_client(*target);
+        RETURN_IF_ERROR(client.status());
+        return action(*client, *target);
+    });
+}
+
+void set_api_request(CLI::App& command, std::function<Result<Json>(const AdminClient&)> request,
+                     std::function<void(const Json&)> print_result) {
+    const auto is_json = add_flag(command, "--json", "Print the result as JSON");
+    set_api_action(command, [=](const AdminClient& client, const ArrayTarget&) {
+        const Result<Json> result = request(client);
+        if (result.ok() && *is_json) fmt::print("{}\n", format_json(*result));
+        if (result.ok() && !*is_json) print_result(*result);
+        return result.status();
+    });
+}
+
+Result<Json> call_resource(const AdminClient& client, const std::string& method, const std::string& kind,
+                           const std::string& name, const std::string& suffix, const Json& body) {
+    RETURN_IF_ERROR(validate_name(name, kind + " name"));
+    return client.call(method, fmt::format("/v1/{}s/{}{}", kind, name, suffix), body);
+}
+
+std::shared_ptr<bool> add_flag(CLI::App& command, const std::string& name, const std::string& description) {
+    auto value = std::make_shared<bool>();
+    command.add_flag(name, *value, description);
+    return value;
+}
+
+}  // namespace vdarray

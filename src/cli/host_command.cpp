@@ -1,0 +1,88 @@
+#include "cli/api_command.h"
+#include "cli/output.h"
+
+namespace vdarray {
+namespace {
+
+void print_hosts(const Json& hosts) {
+    Table table = {{"NAME", "NQN", "ADDRESSES", "VOLUMES"}};
+    for (const Json& host : hosts) {
+        table.push_back({host.at("name"), format_cell(host.at("nqn")), format_cell(host.at("addresses")),
+                         format_cell(host.at("volumes"))});
+    }
+    print_table(table);
+}
+
+void print_host(const Json& host) { print_hosts(Json::array({host})); }
+
+std::shared_ptr<std::string> add_host_name(CLI::App& command) {
+    return add_value<std::string>(command, "host", "HOST", "Name of the host");
+}
+
+void add_registration_command(CLI::App& group) {
+    CLI::App& command = *group.add_subcommand("add", "Register a host by its NQN, its addresses, or both");
+    const auto name = add_host_name(command);
+    const auto nqn = add_value<std::string>(command, "--nqn", "NQN", "For NVMe/TCP: the content of /etc/nvme/hostnqn");
+    const auto addresses =
+        add_value<std::vector<std::string>>(command, "--address", "IP", "For NBD: a source address. Can be repeated");
+    command.get_option("--address")->allow_extra_args(false);
+    const auto request = [=](const AdminClient& client) {
+        return client.call("POST", "/v1/hosts", {{"name", *name}, {"nqn", *nqn}, {"addresses", *addresses}});
+    };
+    set_api_request(command, request, print_host);
+}
+
+void add_grant_command(CLI::App& group, const std::string& verb, const std::string& description) {
+    CLI::App& command = *group.add_subcommand(verb, description);
+    const auto name = add_host_name(command);
+    const auto volumes = add_value<std::vector<std::string>>(command, "volumes", "VOLUME", "Names of the volumes");
+    const auto request = [=](const AdminClient& client) {
+        return call_resource(client, "POST", "host", *name, "/" + verb, {{"volumes", *volumes}});
+    };
+    set_api_request(command, request, print_host);
+}
+
+void add_removal_command(CLI::App& group) {
+    CLI::App& command = *group.add_subcommand("remove", "Remove a host and its grants");
+    const auto name = add_host_name(command);
+    set_api_request(
+        command, [name](const AdminClient& client) { return call_resource(client, "DELETE", "host", *name); },
+        [name](const Json&) { fmt::print("Removed host {}.\n", *name); });
+}
+
+Result<Json> get_connect_commands(const AdminClient& client, const std::string& name) {
+    const Result<Json> host = name.empty() ? client.get_status() : call_resource(client, "GET", "host", name);
+    RETURN_IF_ERROR(host.status());
+    if (!host->at("connect_commands").empty()) return host->at("connect_commands");
+    return make_error(StatusCode::kFailedPrecondition, "host {} has no NQN; remove it, and add it again with --nqn",
+                      name);
+}
+
+void add_connect_command(CLI::App& group) {
+    CLI::App& command = *group.add_subcommand("connect-command", "Print the `nvme connect` lines to run on a host");
+    const auto name = add_host_name(command);
+    command.get_option("host")->required(false)->description(
+        "Name of the host. Without it, the lines name no host NQN");
+    set_api_request(
+        command, [name](const AdminClient& client) { return get_connect_commands(client, *name); },
+        [](const Json& lines) {
+            for (const Json& line : lines) fmt::print("{}\n", format_cell(line));
+        });
+}
+
+}  // namespace
+
+void add_host_command(CLI::App& app) {
+    CLI::App& group = *app.add_subcommand("host", "Control which hosts see which volumes");
+    group.require_subcommand(1);
+    add_registration_command(group);
+    set_api_request(
+        *group.add_subcommand("list", "List the hosts and their grants"),
+        [](const AdminClient& client) { return client.call("GET", "/v1/hosts"); }, print_hosts);
+    add_grant_command(group, "grant", "Let a host use volumes");
+    add_grant_command(group, "revoke", "Withdraw a host's access to volumes");
+    add_removal_command(group);
+    add_connect_command(group);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,149 @@
+// Planned maintenance of running nodes.
+#include "cli/api_command.h"
+#include "cli/output.h"
+#include "local/launcher.h"
+#include "local/wait.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+
+// `role` is "controller" or "drive".
+Result<Json> get_node_status(const AdminClient& client, const std::string& role, const std::string& name) {
+    const Result<Json> status = client.get_status();
+    RETURN_IF_ERROR(status.status());
+    for (const Json& node : status->at(role + "s")) {
+        if (node.at("name") == name) return node;
+    }
+    return make_error(StatusCode::kNotFound, "the array has no {} {:?}; `vdarray status` shows the names", role, name);
+}
+
+Result<AdminClient> connect_to_controller(const AdminClient& client, const std::string& name) {
+    const Result<Json> node = get_node_status(client, "controller", name);
+    RETURN_IF_ERROR(node.status());
+    return client.restrict_to(node->at("admin_url"));
+}
+
+Status drain_controller(const AdminClient& client, const std::string& name) {
+    constexpr Duration kDrainTimeout = 10min;
+    const Result<AdminClient> controller = connect_to_controller(client, name);
+    RETURN_IF_ERROR(controller.status());
+    RETURN_IF_ERROR(controller->call("POST", "/v1/controller/drain").status());
+    ProgressLine progress;
+    double initial_shard_count = 1;
+    Result<Json> node;
+    const auto has_finished = [&] {
+        node = get_node_status(*controller, "controller", name);
+        if (!node.ok()) return true;
+        const double shard_count = node->at("shard_count");
+        initial_shard_count = std::max(initial_shard_count, shard_count);
+        progress.update(1 - shard_count / initial_shard_count, fmt::format("{} shards to move", shard_count));
+        return node->at("state") != "draining";
+    };
+    wait_until(has_finished, kDrainTimeout, kPollInterval);
+    RETURN_IF_ERROR(node.status());
+    if (node->at("state") == "drained") return {};
+    return make_error(StatusCode::kAborted, "{} is {}, not drained; keep it running, and see `vdarray status`", name,
+                      format_cell(node->at("state")));
+}
+
+Status force_takeover(const AdminClient& client) {
+    const Result<Json> status = client.get_status();
+    RETURN_IF_ERROR(status.status());
+    Status result = make_error(StatusCode::kUnavailable, "no controller accepted the request; start one and repeat it");
+    for (const Json& node : status->at("controllers")) {
+        if (!client.restrict_to(node.at("admin_url")).call("POST", "/v1/controller/force-takeover").ok()) continue;
+        fmt::print("{} proceeds with 5 drives per group.\n", format_cell(node.at("name")));
+        result = {};
+    }
+    return result;
+}
+
+// Follows a drive from the moment when it no longer has the log device `old_log_id` until it is full again.
+void follow_replacement(const AdminClient& client, const std::string& name, const Json& old_log_id) {
+    ProgressLine progress;
+    for (;; std::this_thread::sleep_for(4 * kPollInterval)) {
+        const Result<Json> drive = get_node_status(client, "drive", name);
+        if (!drive.ok() || drive->at("state") != "up" || drive->at("log_id") == old_log_id) {
+            progress.update(0, drive.ok() ? "waiting for the replacement" : "waiting for a controller");
+            continue;
+        }
+        if (drive->at("activity") == "none") return progress.update(1, "done");
+        const double used_bytes = drive->at("disk_used_bytes");
+        progress.update(used_bytes / (used_bytes + drive->at("refill_remaining_bytes").get<double>() + 1),
+                        format_drive_activity(*drive));
+    }
+}
+
+Status check_failure_budget(const Json& drive) {
+    if (drive.at("can_stop") == true) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "without {}, group {} would exceed the failure budget of 2 drives; first restore the drives that "
+                      "`vdarray status` lists",
+                      format_cell(drive.at("name")), format_cell(drive.at("group")));
+}
+
+Status replace_drive(const AdminClient& client, const ArrayTarget& target, const std::string& name) {
+    const Result<Json> drive = get_node_status(client, "drive", name);
+    RETURN_IF_ERROR(drive.status());
+    RETURN_IF_ERROR(check_failure_budget(*drive));
+    if (target.directory.empty()) {
+        fmt::print(stderr,
+                   "{0} can be replaced. Stop it, then start {0} at the same address with a blank log device.\n"
+                   "This command only follows the progress, and can be interrupted.\n",
+                   name);
+    } else {
+        RETURN_IF_ERROR(stop_cluster_node(target.directory, name));
+        RETURN_IF_ERROR(start_cluster_node(target.directory, name, true));
+    }
+    follow_replacement(client, name, drive->at("log_id"));
+    fmt::print("{} is replaced and refilled.\n", name);
+    return {};
+}
+
+}  // namespace
+
+void add_controller_maintenance_commands(CLI::App& group) {
+    CLI::App& drain = *group.add_subcommand("drain", "Move a controller's shards to its peer, so that it can stop");
+    set_api_action(drain, [name = add_value<std::string>(drain, "name", "NAME", "Name of the controller")](
+                              const AdminClient& client, const ArrayTarget&) {
+        RETURN_IF_ERROR(drain_controller(client, *name));
+        fmt::print("{0} is drained and can stop. A restart or `vdarray controller resume {0}` returns its shards.\n",
+                   *name);
+        return Status();
+    });
+
+    CLI::App& resume = *group.add_subcommand("resume", "Cancel a drain");
+    set_api_action(resume, [name = add_value<std::string>(resume, "name", "NAME", "Name of the controller")](
+                               const AdminClient& client, const ArrayTarget&) {
+        const Result<AdminClient> controller = connect_to_controller(client, *name);
+        RETURN_IF_ERROR(controller.status());
+        return controller->call("POST", "/v1/controller/resume").status();
+    });
+
+    CLI::App& force = *group.add_subcommand(
+        "force-takeover", "After a power loss, serve with 5 restarted drives per group in place of all 7");
+    force.add_flag("--accept-data-loss")
+        ->description("Acknowledged writes are lost if one of the drives has an old copy of its log device")
+        ->required();
+    set_api_action(force, [](const AdminClient& client, const ArrayTarget&) { return force_takeover(client); });
+}
+
+void add_drive_maintenance_commands(CLI::App& group) {
+    CLI::App& check = *group.add_subcommand("can-stop", "Succeed if stopping a drive stays within the failure budget");
+    set_api_action(check, [name = add_value<std::string>(check, "name", "NAME", "Name of the drive")](
+                              const AdminClient& client, const ArrayTarget&) {
+        const Result<Json> drive = get_node_status(client, "drive", *name);
+        return drive.ok() ? check_failure_budget(*drive) : drive.status();
+    });
+
+    CLI::App& replace = *group.add_subcommand(
+        "replace", "Check the failure budget, then follow a drive's replacement. With --directory, also carry it out");
+    set_api_action(replace, [name = add_value<std::string>(replace, "name", "NAME", "Name of the drive")](
+                                const AdminClient& client, const ArrayTarget& target) {
+        return replace_drive(client, target, *name);
+    });
+}
+
+}  // namespace vdarray

@@ -1,0 +1,131 @@
+// The long-running processes: controller, drive and object-store.
+#include <fmt/format.h>
+
+#include "admin/controller_api.h"
+#include "admin/node_routes.h"
+#include "cli/command.h"
+#include "cli/node_process.h"
+#include "common/config_file.h"
+#include "common/units.h"
+#include "drive/drive_node.h"
+#include "frontend/nbd/nbd_frontend.h"
+#include "frontend/nvme/nvme_frontend.h"
+#include "io/directory_file_store.h"
+#include "io/file_disk.h"
+#include "local/array_setup.h"
+#include "local/latency_disk.h"
+#include "local/object_server.h"
+#include "local/ports.h"
+
+namespace vdarray {
+namespace {
+
+[[noreturn]] void run_controller(const Config& config, ControllerIndex index) {
+    NodeProcess process(config, config.controllers[index]);
+    std::vector<Runtime> background_threads;
+    std::vector<Runtime> workers;
+    for (uint32_t thread_index = 0; thread_index < config.controller.background_thread_count; ++thread_index) {
+        background_threads.push_back(process.add_background_thread(fmt::format("background-{}", thread_index)).runtime);
+    }
+    for (uint32_t thread_index = 0; thread_index < config.controller.worker_count; ++thread_index) {
+        workers.push_back(process.add_foreground_thread(fmt::format("worker-{}", thread_index), thread_index).runtime);
+    }
+    const Runtime control = process.add_control_thread().runtime;
+    const auto node = get_value_or_exit(make_controller_node({.config = config,
+                                                              .index = index,
+                                                              .control = control,
+                                                              .workers = workers,
+                                                              .background_threads = background_threads,
+                                                              .frontends = {make_nbd_frontend, make_nvme_frontend},
+                                                              .on_fatal_error = exit_with_error}));
+    BlockingController controller(*node, control.executor);
+    add_controller_routes(process.get_admin_server(), config, index, controller, process.get_metrics());
+    process.run();
+}
+
+[[noreturn]] void run_drive(const Config& config, size_t index) {
+    const DriveNodeConfig& drive = config.drives[index];
+    NodeProcess process(config, drive);
+    const NodeThread& background = process.add_background_thread("strips");
+    const NodeThread& foreground = process.add_foreground_thread("log", 0);
+    Reactor& log_reactor = foreground.thread->get_reactor();
+    const uint64_t log_size = config.log.device_size / kBlockSize * kBlockSize;
+    const std::unique_ptr<Disk> log_device =
+        inject_disk_latency(get_value_or_exit(open_file_disk(log_reactor, drive.log_path, log_size)), log_reactor,
+                            foreground.runtime.random, config.injection, drive.name);
+    const auto file_stores =
+        get_value_or_exit(open_file_stores({&log_reactor, &background.thread->get_reactor()}, drive.data_directory));
+    const auto node = make_drive_node({.config = config,
+                                       .index = index,
+                                       .foreground = foreground.runtime,
+                                       .log_device = *log_device,
+                                       .foreground_files = *file_stores[0],
+                                       .background = background.runtime,
+                                       .background_files = *file_stores[1],
+                                       .on_fatal_error = exit_with_error});
+    add_node_routes(process.get_admin_server(), process.get_metrics());
+    process.run();
+}
+
+template <typename Node>
+void add_node_options(CLI::App& command, std::vector<Node> Config::* nodes, auto run_node) {
+    struct Options {
+        std::string config_path;
+        std::string name;
+    };
+    const auto options = std::make_shared<Options>();
+    add_config_option(command, options->config_path);
+    command.add_option("--name", options->name, "Name of this node in the configuration file")->type_name("NAME");
+    set_action(command, [&command, options, nodes, run_node]() -> Status {
+        if (!command.get_subcommands().empty()) return {};
+        const Result<Config> config = load_node_config(options->config_path);
+        RETURN_IF_ERROR(config.status());
+        std::vector<std::string> names;
+        for (const Node& node : (*config).*nodes) {
+            if (node.name == options->name) run_node(*config, names.size());
+            names.push_back(node.name);
+        }
+        return make_error(StatusCode::kNotFound, "{} has no {} named {:?}; give --name with one of {}",
+                          options->config_path, command.get_name(), options->name, fmt::join(names, ", "));
+    });
+}
+
+void add_object_store_command(CLI::App& app) {
+    struct Options {
+        std::string config_path;
+        std::string cpu_list;
+        ObjectServerOptions server{.address = {kLoopbackHost}};
+    };
+    const auto options = std::make_shared<Options>();
+    CLI::App& command = *app.add_subcommand("object-store", "Run the S3 stand-in of a local array, on loopback");
+    add_config_option(command, options->config_path);
+    command.add_option("--data-directory", options->server.directory, "Directory for the objects")->required();
+    command.add_option("--port", options->server.address.port, "HTTP port")->required();
+    command.add_option("--threads", options->server.thread_count, "Number of threads")->check(CLI::Range(1, 64));
+    command.add_option("--cpus", options->cpu_list, "CPUs of the threads, such as 0-3");
+    set_action(command, [options] {
+        const Result<Config> config = load_config_file(options->config_path);
+        RETURN_IF_ERROR(config.status());
+        const Result<std::vector<int>> cpus = parse_cpu_list(options->cpu_list);
+        RETURN_IF_ERROR(cpus.status());
+        options->server.cpus = *cpus;
+        options->server.bucket = config->object_store.bucket;
+        options->server.injection = config->injection;
+        start_node_log("object-store");
+        return run_object_store(options->server);
+    });
+}
+
+}  // namespace
+
+void add_node_commands(CLI::App& app) {
+    CLI::App& controller = *app.add_subcommand("controller", "Run a controller, or maintain a running one");
+    add_node_options(controller, &Config::controllers, run_controller);
+    add_controller_maintenance_commands(controller);
+    CLI::App& drive = *app.add_subcommand("drive", "Run a drive, or replace one");
+    add_node_options(drive, &Config::drives, run_drive);
+    add_drive_maintenance_commands(drive);
+    add_object_store_command(app);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,67 @@
+#include "cli/node_process.h"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+#include "admin/node_routes.h"
+#include "common/units.h"
+#include "io/object_store_proxy.h"
+#include "s3/s3_client.h"
+
+namespace vdarray {
+namespace {
+
+void confine_to_cpus(const std::vector<int>& cpus) {
+    cpu_set_t mask{};
+    for (const int cpu : cpus) CPU_SET(cpu, &mask);
+    if (!cpus.empty() && sched_setaffinity(0, sizeof(mask), &mask) != 0) {
+        spdlog::warn("none of background_cpus {} is available, so those threads are not pinned", format_cpu_list(cpus));
+    }
+}
+
+}  // namespace
+
+void exit_with_error(const Status& error) {
+    spdlog::critical("{}", get_message(error));
+    _exit(1);
+}
+
+NodeProcess::NodeProcess(const Config& config, const NodeConfig& node) : config_(config), node_(node) {
+    start_node_log(node.name);
+    confine_to_cpus(node.background_cpus);
+    if (const Status status = check_bucket_access(config.object_store); !status.ok()) exit_with_error(status);
+    admin_server_ = get_value_or_exit(HttpServer::create(config.admin, {node.host, node.admin_port}));
+}
+
+const NodeThread& NodeProcess::add_background_thread(const std::string& name) {
+    ++background_thread_count_;
+    return add_thread({.name = name}, nullptr);
+}
+
+const NodeThread& NodeProcess::add_control_thread() { return add_thread({.name = "control"}, &threads_.front()); }
+
+const NodeThread& NodeProcess::add_foreground_thread(const std::string& name, size_t index) {
+    ReactorThreadOptions options{
+        .name = name,
+        .reactor = {.poll_duration = config_.io.poll_duration, .yield_when_idle = config_.io.yield_when_idle}};
+    if (!node_.foreground_cpus.empty()) options.cpus = {node_.foreground_cpus.at(index)};
+    return add_thread(std::move(options), &threads_.at(index % background_thread_count_));
+}
+
+const NodeThread& NodeProcess::add_thread(ReactorThreadOptions options, const NodeThread* object_store_thread) {
+    std::unique_ptr<ReactorThread> thread = get_value_or_exit(ReactorThread::create(std::move(options)));
+    Reactor& reactor = thread->get_reactor();
+    std::unique_ptr<ObjectStore> object_store =
+        object_store_thread == nullptr ? get_value_or_exit(make_s3_client(reactor, config_.object_store, metrics_))
+                                       : make_object_store_proxy(reactor, object_store_thread->runtime.executor,
+                                                                 *object_store_thread->object_store);
+    const Runtime runtime{reactor, thread->get_network(), *object_store, thread->get_random(), metrics_};
+    return threads_.emplace_back(std::move(thread), std::move(object_store), runtime);
+}
+
+void NodeProcess::run() {
+    for (NodeThread& entry : threads_) entry.thread->start();
+    exit_with_error(admin_server_->run());
+}
+
+}  // namespace vdarray

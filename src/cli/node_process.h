@@ -1,0 +1,55 @@
+// The threads, object store clients and admin port that a controller or a drive process runs on.
+#pragma once
+
+#include <deque>
+
+#include "admin/http_server.h"
+#include "io/reactor_thread.h"
+#include "io/runtime.h"
+
+namespace vdarray {
+
+// Nodes are crash-only. They have no shutdown procedure, and any error ends the process at once.
+[[noreturn]] void exit_with_error(const Status& error);
+
+template <typename T>
+T get_value_or_exit(Result<T> result) {
+    if (!result.ok()) exit_with_error(result.status());
+    return *std::move(result);
+}
+
+struct NodeThread {
+    std::unique_ptr<ReactorThread> thread;
+    std::unique_ptr<ObjectStore> object_store;
+    Runtime runtime;
+};
+
+class NodeProcess {
+public:
+    // Confines the calling thread, and so every thread that is not pinned later, to the node's background CPUs.
+    NodeProcess(const Config& config, const NodeConfig& node);
+
+    // Has its own S3 client.
+    const NodeThread& add_background_thread(const std::string& name);
+    // These send their S3 requests through the background threads, which must be added first.
+    const NodeThread& add_control_thread();
+    const NodeThread& add_foreground_thread(const std::string& name, size_t index);
+
+    Metrics& get_metrics() { return metrics_; }
+    HttpServer& get_admin_server() { return *admin_server_; }
+
+    // Starts the threads, and serves the admin port on the calling one.
+    [[noreturn]] void run();
+
+private:
+    const NodeThread& add_thread(ReactorThreadOptions options, const NodeThread* object_store_thread);
+
+    const Config& config_;
+    const NodeConfig& node_;
+    Metrics metrics_;
+    std::unique_ptr<HttpServer> admin_server_;
+    std::deque<NodeThread> threads_;
+    size_t background_thread_count_ = 0;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,57 @@
+#include "cli/output.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/time/time.h>
+#include <unistd.h>
+
+#include "common/units.h"
+
+namespace vdarray {
+
+void print_table(const Table& rows) {
+    std::vector<size_t> widths;
+    for (const auto& row : rows) {
+        widths.resize(std::max(widths.size(), row.size()));
+        for (size_t index = 0; index < row.size(); ++index) widths[index] = std::max(widths[index], row[index].size());
+    }
+    for (const auto& row : rows) {
+        for (size_t index = 0; index + 1 < row.size(); ++index) fmt::print("{:{}}  ", row[index], widths[index]);
+        fmt::print("{}\n", row.back());
+    }
+}
+
+std::string format_cell(const Json& value) {
+    if (value.empty() || value == "") return "-";
+    if (value.is_string()) return value;
+    if (!value.is_array()) return value.dump();
+    return absl::StrJoin(value, ",", [](std::string* output, const Json& item) { *output += format_cell(item); });
+}
+
+std::string format_size_cell(const Json& bytes) { return format_approximate_size(bytes); }
+
+std::string format_drive_activity(const Json& drive) {
+    if (drive.at("activity") != "refilling") return drive.at("activity") == "none" ? "-" : drive.at("activity");
+    const Json& seconds = drive.at("refill_remaining_seconds");
+    const std::string estimate =
+        seconds.is_null() ? "" : ", about " + absl::FormatDuration(absl::Seconds(seconds.get<int64_t>()));
+    return fmt::format("refilling: {} left{}", format_size_cell(drive.at("refill_remaining_bytes")), estimate);
+}
+
+ProgressLine::~ProgressLine() {
+    if (has_drawn_) fmt::print(stderr, "\n");
+}
+
+void ProgressLine::update(double fraction, const std::string& text) {
+    constexpr size_t kBarWidth = 30;
+    const std::string bar(static_cast<size_t>(std::clamp(fraction, 0.0, 1.0) * kBarWidth), '#');
+    const std::string line = fmt::format("[{:.<{}}] {:3.0f}% {}", bar, kBarWidth, 100 * fraction, text);
+    if (isatty(STDERR_FILENO) != 0) {
+        fmt::print(stderr, "\r{}\x1b[K", line);
+        has_drawn_ = true;
+    } else if (const auto now = std::chrono::steady_clock::now(); now >= next_print_time_) {
+        fmt::print(stderr, "{}\n", line);
+        next_print_time_ = now + 5s;
+    }
+}
+
+}  // namespace vdarray

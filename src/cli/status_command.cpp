@@ -1,0 +1,85 @@
+#include "cli/api_command.h"
+#include "cli/output.h"
+
+namespace vdarray {
+namespace {
+
+std::string format_fill(const Json& used, const Json& capacity) {
+    if (capacity == 0) return "-";
+    return fmt::format("{:.0f}% of {}", 100 * used.get<double>() / capacity.get<double>(), format_size_cell(capacity));
+}
+
+std::string format_traffic(const Json& traffic, const std::string& operation) {
+    return fmt::format("{}/s, {}/s, p99 {:.2f} ms", format_cell(traffic.at(operation + "s_per_second")),
+                       format_size_cell(traffic.at(operation + "_bytes_per_second")),
+                       1000 * traffic.at(operation + "_p99_seconds").get<double>());
+}
+
+std::string format_lag(const Json& object_store) {
+    std::string lag = fmt::format("{:.1f} s behind", object_store.at("lag_seconds").get<double>());
+    const Json& seconds = object_store.at("seconds_until_stall");
+    if (!seconds.is_null()) lag += fmt::format("; writes would stall {} s after flush stops", format_cell(seconds));
+    return lag;
+}
+
+void print_summary(const Json& status) {
+    const Json& capacity = status.at("capacity");
+    const Json& tolerable = status.at("tolerable_failures");
+    print_table({
+        {"Array", fmt::format("{} (id {}), as seen by {}", format_cell(status.at("array_name")),
+                              format_cell(status.at("array_id")), format_cell(status.at("reported_by")))},
+        {"Health", status.at("health")},
+        {"Can still lose", fmt::format("{} controller(s) and any {} drive(s)", format_cell(tolerable.at("controllers")),
+                                       format_cell(tolerable.at("drives")))},
+        {"Capacity",
+         fmt::format("{} used ({}); {} provisioned in {} volume(s)", format_size_cell(capacity.at("used_bytes")),
+                     format_fill(capacity.at("used_bytes"), capacity.at("total_bytes")),
+                     format_size_cell(capacity.at("provisioned_bytes")), format_cell(capacity.at("volume_count")))},
+        {"Object store", format_lag(status.at("object_store"))},
+        {"Writes", format_traffic(status.at("traffic"), "write")},
+        {"Reads", format_traffic(status.at("traffic"), "read")},
+    });
+    for (const Json& problem : status.at("problems")) {
+        fmt::print("\n{}: {}\n  Next: {}\n", format_cell(problem.at("severity")),
+                   format_cell(problem.at("description")), format_cell(problem.at("action")));
+    }
+}
+
+void print_controllers(const Json& controllers) {
+    Table table = {{"CONTROLLER", "STATE", "SHARDS", "UNFLUSHED", "TO REPLAY", "HOST", "NBD", "NVME"}};
+    for (const Json& node : controllers) {
+        table.push_back({node.at("name"), node.at("state"), format_cell(node.at("shard_count")),
+                         format_size_cell(node.at("unflushed_bytes")),
+                         format_size_cell(node.at("replay_remaining_bytes")), node.at("host"),
+                         format_cell(node.at("nbd_port")), format_cell(node.at("nvme_port"))});
+    }
+    print_table(table);
+}
+
+void print_drives(const Json& drives) {
+    Table table = {{"DRIVE", "STATE", "GROUP", "LOG", "LOCAL DISK", "ACTIVITY"}};
+    for (const Json& node : drives) {
+        table.push_back({node.at("name"), node.at("state"), format_cell(node.at("group")),
+                         format_fill(node.at("log_used_bytes"), node.at("log_capacity_bytes")),
+                         format_fill(node.at("disk_used_bytes"), node.at("disk_capacity_bytes")),
+                         format_drive_activity(node)});
+    }
+    print_table(table);
+}
+
+void print_status(const Json& status) {
+    print_summary(status);
+    fmt::print("\n");
+    print_controllers(status.at("controllers"));
+    fmt::print("\n");
+    print_drives(status.at("drives"));
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+    set_api_request(*app.add_subcommand("status", "Show health, capacity, traffic and the next action"),
+                    &AdminClient::get_status, print_status);
+}
+
+}  // namespace vdarray

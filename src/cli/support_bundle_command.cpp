@@ -1,0 +1,97 @@
+#include <absl/cleanup/cleanup.h>
+#include <fmt/chrono.h>
+
+#include <future>
+
+#include "cli/api_command.h"
+#include "common/files.h"
+#include "local/cluster_file.h"
+#include "local/process.h"
+
+namespace vdarray {
+namespace {
+
+namespace fs = std::filesystem;
+
+// By file name. A file that could not be collected holds its error, as a bundle is needed most when nodes are down.
+using BundleFiles = std::map<std::string, Result<std::string>>;
+
+Result<std::string> convert_to_text(const Result<Json>& value) {
+    RETURN_IF_ERROR(value.status());
+    return format_json(*value);
+}
+
+BundleFiles collect_node_files(const AdminClient& client, const Json& node) {
+    const std::string name = fs::path(node.at("name")).filename();
+    const std::string url = node.at("admin_url");
+    BundleFiles files = {{name + ".metrics.txt", client.fetch_text(url + "/metrics")},
+                         {name + ".recent-log.json", client.fetch_text(url + "/v1/log")}};
+    if (node.contains("nbd_port")) {
+        files[name + ".status.json"] = client.fetch_text(url + "/v1/status");
+        files[name + ".config.json"] = client.fetch_text(url + "/v1/config");
+    }
+    return files;
+}
+
+BundleFiles collect_api_files(const AdminClient& client, const Json& status) {
+    std::vector<std::future<BundleFiles>> node_files;
+    for (const char* role : {"controllers", "drives"}) {
+        for (const Json& node : status.at(role)) {
+            node_files.push_back(std::async(std::launch::async, collect_node_files, client, node));
+        }
+    }
+    BundleFiles files = {{"volumes.json", convert_to_text(client.call("GET", "/v1/volumes"))},
+                         {"hosts.json", convert_to_text(client.call("GET", "/v1/hosts"))}};
+    for (auto& future : node_files) files.merge(future.get());
+    return files;
+}
+
+BundleFiles collect_local_files(const fs::path& directory) {
+    BundleFiles files;
+    for (const std::string_view name : {kClusterFileName, kClusterConfigName}) {
+        files.emplace(name, read_whole_file(directory / name));
+    }
+    for (const fs::path& path : fs::directory_iterator(directory / kClusterLogDirectoryName)) {
+        files.emplace(path.filename(), read_whole_file(path));
+    }
+    return files;
+}
+
+Status write_archive(const BundleFiles& files, const fs::path& output_path) {
+    std::string staging_path = fs::temp_directory_path() / "vdarray-XXXXXX";
+    if (mkdtemp(staging_path.data()) == nullptr) return make_errno_error("cannot create " + staging_path);
+    const absl::Cleanup remover = [&] { fs::remove_all(staging_path); };
+    const fs::path content_directory = fs::path(staging_path) / "vdarray-support";
+    fs::create_directory(content_directory);
+    for (const auto& [name, content] : files) {
+        RETURN_IF_ERROR(content.ok()
+                            ? write_whole_file(content_directory / name, *content)
+                            : write_whole_file(content_directory / (name + ".error"), get_message(content.status())));
+    }
+    return run_program({"tar", "--create", "--gzip", "--file", fs::absolute(output_path), "--directory", staging_path,
+                        content_directory.filename()});
+}
+
+Status write_support_bundle(const AdminClient& client, const ArrayTarget& target, const std::string& output_path) {
+    const Result<Json> status = client.get_status();
+    if (target.directory.empty()) RETURN_IF_ERROR(status.status());
+    BundleFiles files = {{"status.json", convert_to_text(status)}};
+    if (status.ok()) files.merge(collect_api_files(client, *status));
+    if (!target.directory.empty()) files.merge(collect_local_files(target.directory));
+    RETURN_IF_ERROR(write_archive(files, output_path));
+    fmt::print("Wrote {}. It holds names and addresses, but no secrets or volume data.\n", output_path);
+    return {};
+}
+
+}  // namespace
+
+void add_support_bundle_command(CLI::App& app) {
+    CLI::App& command = *app.add_subcommand("support-bundle", "Collect status, logs, metrics and configuration");
+    const auto path = add_value<std::string>(command, "--output", "FILE", "The archive [vdarray-support-TIME.tar.gz]");
+    *path = fmt::format("vdarray-support-{:%Y%m%dT%H%M%SZ}.tar.gz", fmt::gmtime(std::time(nullptr)));
+    set_api_action(command, [path](const AdminClient& client, const ArrayTarget& target) {
+        return write_support_bundle(client, target, *path);
+    });
+}
+
+}  // namespace vdarray

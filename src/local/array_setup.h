@@ -1,0 +1,16 @@
+// Blocking forms of the operations in controller/array_format.h.
+#pragma once
+
+#include <filesystem>
+
+#include "controller/array_format.h"
+
+namespace vdarray {
+
+// Loads the file and the array secret. Changes the working directory to the file's, which resolves relative paths.
+Result<Config> load_node_config(const std::filesystem::path& path);
+
+Result<ArrayId> run_create_array(const Config& config);
+Result<RestoredArray> run_restore_array(const Config& config, std::optional<ArrayId> array_id);
+
+}  // namespace vdarray

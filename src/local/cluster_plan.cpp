@@ -1,0 +1,176 @@
+#include "local/cluster_plan.h"
+
+#include "local/process.h"
+#include "local/profiles.h"
+
+namespace vdarray {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kObjectStoreName = "object-store";
+
+std::string get_stand_in_url(uint16_t port) { return fmt::format("http://{}:{}", kLoopbackHost, port); }
+
+// Derives cluster.nodes from the configuration, and keeps the processes.
+void update_nodes(ClusterPlan& plan, uint16_t s3_port) {
+    std::vector<ClusterNode> nodes;
+    nodes.reserve(plan.config.controllers.size() + plan.config.drives.size() + 1);
+    for (const ControllerNodeConfig& node : plan.config.controllers) {
+        nodes.push_back({.name = node.name,
+                         .role = NodeRole::kController,
+                         .admin_port = node.admin_port,
+                         .nbd_port = node.nbd_port,
+                         .nvme_port = node.nvme_port});
+    }
+    for (size_t index = 0; index < plan.config.drives.size(); ++index) {
+        const DriveNodeConfig& node = plan.config.drives[index];
+        nodes.push_back({.name = node.name,
+                         .role = NodeRole::kDrive,
+                         .admin_port = node.admin_port,
+                         .group = index / kGroupSize,
+                         .log_path = plan.directory / node.log_path,
+                         .data_directory = plan.directory / node.data_directory});
+    }
+    nodes.push_back({.name = kObjectStoreName,
+                     .role = NodeRole::kObjectStore,
+                     .s3_port = s3_port,
+                     .data_directory = plan.directory / kObjectStoreName});
+    for (size_t index = 0; index < std::min(nodes.size(), plan.cluster.nodes.size()); ++index) {
+        nodes[index].process = plan.cluster.nodes[index].process;
+    }
+    plan.cluster.nodes = std::move(nodes);
+}
+
+uint16_t get_s3_port(const ClusterPlan& plan) {
+    return plan.cluster.nodes.empty() ? 0 : plan.cluster.nodes.back().s3_port;
+}
+
+void move_ports(ClusterPlan& plan, uint16_t base_port) {
+    std::string& endpoint = plan.config.object_store.endpoint;
+    const bool is_stand_in_used = endpoint.empty() || endpoint == get_stand_in_url(get_s3_port(plan));
+    update_nodes(plan, assign_ports(plan.config, base_port));
+    if (is_stand_in_used) endpoint = get_stand_in_url(get_s3_port(plan));
+}
+
+std::vector<NodePort> list_stopped_node_ports(ClusterPlan& plan) {
+    std::vector<NodePort> ports;
+    for (const ClusterNode* node : plan.list_stopped_nodes()) {
+        std::ranges::move(plan.list_node_ports(*node), std::back_inserter(ports));
+    }
+    return ports;
+}
+
+Status make_running_error(std::string_view change) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "cannot change {} while nodes are running; run `vdarray cluster down` first", change);
+}
+
+Status choose_ports(ClusterPlan& plan, std::optional<uint16_t> base_port, bool is_running) {
+    if (base_port) {
+        if (is_running && *base_port != plan.config.controllers.front().nbd_port) {
+            return make_running_error(fmt::format("the base port to {}", *base_port));
+        }
+        plan.cluster.has_fixed_ports = true;
+        if (!is_running) move_ports(plan, *base_port);
+        return {};
+    }
+    if (is_running || plan.cluster.has_fixed_ports) return {};
+    if (!plan.cluster.nodes.empty() && check_ports_are_free(list_stopped_node_ports(plan)).ok()) return {};
+    Result<PortBlock> block = find_free_port_block();
+    RETURN_IF_ERROR(block.status());
+    move_ports(plan, block->base_port);
+    plan.port_reservation = std::move(block->reservation);
+    return {};
+}
+
+Status apply_settings(Config& config, const std::vector<std::string>& settings) {
+    for (const std::string& setting : settings) RETURN_IF_ERROR(apply_setting(config, setting));
+    return {};
+}
+
+Status configure_nodes(ClusterPlan& plan, const std::vector<std::string>& settings, bool is_running) {
+    const uint32_t old_worker_count = plan.config.controller.worker_count;
+    RETURN_IF_ERROR(apply_settings(plan.config, settings));
+    const bool has_worker_count_changed = plan.config.controller.worker_count != old_worker_count;
+    if (is_running && has_worker_count_changed) return make_running_error("controller.worker_count");
+
+    const Result<Profile> profile = find_profile(plan.cluster.profile);
+    RETURN_IF_ERROR(profile.status());
+    const std::vector<int> cpus = get_allowed_cpus();
+    if (profile->is_pinned && !is_running && (has_worker_count_changed || cpus != plan.cluster.cpus)) {
+        plan.cluster.cpus = cpus;
+        plan.cluster.client_cpus = assign_cpus(plan.config, cpus);
+        // The layout depends on the settings, and the settings override the layout.
+        RETURN_IF_ERROR(apply_settings(plan.config, settings));
+    }
+    update_nodes(plan, get_s3_port(plan));
+    return validate_config(plan.config);
+}
+
+// A first `cluster up` that was interrupted may have written cluster.json but not the configuration file.
+Result<bool> is_new_directory(const fs::path& directory) {
+    const Result<ClusterFile> cluster = read_cluster_file(directory);
+    if (cluster.ok()) return !cluster->is_array_created && !fs::exists(directory / kClusterConfigName);
+    if (!absl::IsNotFound(cluster.status())) return cluster.status();
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+        if (entry.path().filename() == "lost+found" || entry.path().stem() == kClusterFileName) continue;
+        return make_error(StatusCode::kFailedPrecondition,
+                          "{} is not empty and holds no array; give an empty or absent directory", directory.string());
+    }
+    return true;
+}
+
+Result<ClusterPlan> make_initial_plan(const ClusterOptions& options) {
+    const Result<Profile> profile = find_profile(options.profile.value_or("dev"));
+    RETURN_IF_ERROR(profile.status());
+    const Result<bool> is_new = is_new_directory(options.directory);
+    RETURN_IF_ERROR(is_new.status());
+    if (!*is_new) return load_cluster_plan(options.directory);
+    return ClusterPlan{fs::canonical(options.directory), make_local_config(*profile), {.profile = profile->name}};
+}
+
+}  // namespace
+
+std::vector<NodePort> ClusterPlan::list_node_ports(const ClusterNode& node) const {
+    std::vector<NodePort> ports = {{node.name, {kLoopbackHost, node.s3_port}}};
+    visit_nodes(config, [&](const auto& candidate) {
+        if (candidate.name == node.name) ports = list_ports(config, candidate);
+    });
+    return ports;
+}
+
+std::vector<ClusterNode*> ClusterPlan::list_stopped_nodes() {
+    std::vector<ClusterNode*> nodes;
+    for (ClusterNode& node : cluster.nodes) {
+        if (!is_process_running(node.process)) nodes.push_back(&node);
+    }
+    return nodes;
+}
+
+Result<ClusterPlan> load_cluster_plan(const fs::path& directory) {
+    Result<ClusterFile> cluster = read_cluster_file(directory);
+    RETURN_IF_ERROR(cluster.status());
+    Result<Config> config = load_config_file(directory / kClusterConfigName);
+    RETURN_IF_ERROR(config.status());
+    ClusterPlan plan{fs::canonical(directory), *std::move(config), *std::move(cluster)};
+    update_nodes(plan, get_s3_port(plan));
+    return plan;
+}
+
+Result<ClusterPlan> make_cluster_plan(const ClusterOptions& options) {
+    Result<ClusterPlan> plan = make_initial_plan(options);
+    RETURN_IF_ERROR(plan.status());
+    if (options.profile && *options.profile != plan->cluster.profile) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "{} holds a {} array; omit --profile {}, or use another directory", plan->directory.string(),
+                          plan->cluster.profile, *options.profile);
+    }
+    const bool is_running = plan->list_stopped_nodes().size() < plan->cluster.nodes.size();
+    RETURN_IF_ERROR(choose_ports(*plan, options.base_port, is_running));
+    RETURN_IF_ERROR(configure_nodes(*plan, options.settings, is_running));
+    RETURN_IF_ERROR(check_ports_are_free(list_stopped_node_ports(*plan)));
+    return plan;
+}
+
+}  // namespace vdarray

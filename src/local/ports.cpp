@@ -1,0 +1,88 @@
+#include "local/ports.h"
+
+#include <netdb.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include "local/wait.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint16_t kDefaultBasePort = 10809;
+constexpr uint16_t kFirstEphemeralPort = 32768;
+
+// Calls bind or connect on a new socket. Returns errno, or 0 for success.
+int probe_address(const Address& address, int (*operation)(int, const sockaddr*, socklen_t)) {
+    const addrinfo hints{.ai_socktype = SOCK_STREAM};
+    addrinfo* entry = nullptr;
+    if (getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &entry) != 0) {
+        return EADDRNOTAVAIL;
+    }
+    const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> entry_owner(entry, freeaddrinfo);
+    const FileDescriptor probe(socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const int is_enabled = 1;
+    const timeval connect_timeout{.tv_sec = 1};
+    setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+    setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &connect_timeout, sizeof(connect_timeout));
+    return operation(probe.get(), entry->ai_addr, entry->ai_addrlen) == 0 ? 0 : errno;
+}
+
+// An abstract socket name has the same scope as a port, the network namespace, and ends with the process.
+FileDescriptor reserve_block(uint16_t base_port) {
+    sockaddr_un address{.sun_family = AF_UNIX};
+    fmt::format_to(address.sun_path + 1, "vdarray-ports-{}", base_port);
+    FileDescriptor reservation(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    if (bind(reservation.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) != 0) return {};
+    return reservation;
+}
+
+bool is_block_free(uint16_t base_port) {
+    for (uint16_t port = base_port; port < base_port + kPortBlockSize; ++port) {
+        if (probe_address({kLoopbackHost, port}, bind) != 0) return false;
+    }
+    return true;
+}
+
+}  // namespace
+
+uint16_t assign_ports(Config& config, uint16_t base_port) {
+    uint16_t port = base_port;
+    for (ControllerNodeConfig& node : config.controllers) node.nbd_port = port++;
+    for (ControllerNodeConfig& node : config.controllers) node.nvme_port = port++;
+    visit_nodes(config, [&](NodeConfig& node) { node.admin_port = port++; });
+    for (DriveNodeConfig& node : config.drives) {
+        node.log_port = port++;
+        node.bulk_port = port++;
+    }
+    const uint16_t s3_port = port++;
+    const uint16_t peer_port_count = (base_port + kPortBlockSize - port) / kControllerCount;
+    for (ControllerNodeConfig& node : config.controllers) node.peer_port = std::exchange(port, port + peer_port_count);
+    return s3_port;
+}
+
+Result<PortBlock> find_free_port_block() {
+    for (uint16_t port = kDefaultBasePort; port + kPortBlockSize <= kFirstEphemeralPort; port += kPortBlockSize) {
+        FileDescriptor reservation = reserve_block(port);
+        if (reservation.is_valid() && is_block_free(port)) return PortBlock{port, std::move(reservation)};
+    }
+    return make_error(StatusCode::kResourceExhausted,
+                      "found no {} consecutive free ports from {} to {}; choose a block with --base-port",
+                      kPortBlockSize, kDefaultBasePort, kFirstEphemeralPort);
+}
+
+Status check_ports_are_free(const std::vector<NodePort>& ports) {
+    for (const NodePort& port : ports) {
+        int error_number = 0;
+        wait_until([&] { return (error_number = probe_address(port.address, bind)) != EADDRINUSE; }, 2s);
+        if (error_number == 0) continue;
+        return make_error(StatusCode::kUnavailable,
+                          "cannot use port {} on {} for {}: {}; free it, or choose another block with --base-port",
+                          port.address.port, port.address.host, port.description, std::strerror(error_number));
+    }
+    return {};
+}
+
+bool is_port_listening(const Address& address) { return probe_address(address, connect) == 0; }
+
+}  // namespace vdarray

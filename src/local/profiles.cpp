@@ -1,0 +1,112 @@
+#include "local/profiles.h"
+
+#include <fmt/format.h>
+
+#include "common/assert.h"
+#include "common/config_file.h"
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kLocalDriveCount = 2 * kGroupSize;
+
+Profile make_dev_profile() {
+    return {.name = "dev",
+            .settings = {
+                "array.shard_count=8",
+                "controller.worker_count=2",
+                "controller.background_thread_count=2",
+                "controller.write_buffer_size=128MiB",
+                "controller.map_cache_size=64MiB",
+                "log.device_size=64MiB",
+                "drive.data_capacity=8GiB",
+                "store.strip_size=1MiB",
+            }};
+}
+
+// The reference configuration of docs/performance.md.
+Profile make_saltmarsh_profile() {
+    return {.name = "saltmarsh",
+            .settings =
+                {
+                    "controller.worker_count=4",
+                    "controller.background_thread_count=4",
+                    "controller.write_buffer_size=2GiB",
+                    "controller.map_cache_size=512MiB",
+                    "log.device_size=2GiB",
+                    "drive.data_capacity=1.5GiB",
+                    "store.strip_size=1MiB",
+                    "injection.log_latency=200us",
+                    "injection.log_jitter=30us",
+                    "injection.log_stall_probability=0.001",
+                    "injection.log_stall_duration=2ms",
+                    "injection.log_queue_depth=32",
+                    "injection.log_bandwidth=1GB",
+                    "injection.object_latency=20ms",
+                    "injection.object_jitter=10ms",
+                    "injection.object_bandwidth=100MB",
+                    "injection.object_error_probability=0.001",
+                },
+            .is_pinned = true,
+            .object_store_thread_count = 4};
+}
+
+}  // namespace
+
+Result<Profile> find_profile(std::string_view name) {
+    for (const Profile& profile : {make_dev_profile(), make_saltmarsh_profile()}) {
+        if (profile.name == name) return profile;
+    }
+    return make_error(StatusCode::kInvalidArgument, "unknown profile {:?}; use dev or saltmarsh", name);
+}
+
+Config make_local_config(const Profile& profile) {
+    Config config;
+    config.array.secret_file = "array.secret";
+    config.admin.token_file = "admin.token";
+    config.object_store.bucket = "vdarray";
+    for (size_t index = 0; index < kControllerCount; ++index) {
+        config.controllers.emplace_back().name = fmt::format("controller-{}", index);
+    }
+    for (size_t index = 0; index < kLocalDriveCount; ++index) {
+        DriveNodeConfig& drive = config.drives.emplace_back();
+        drive.name = fmt::format("drive-{:02}", index);
+        drive.log_path = drive.name + "/log";
+        drive.data_directory = drive.name + "/data";
+    }
+    for (const std::string& setting : profile.settings) {
+        ASSERT_INVARIANT(apply_setting(config, setting).ok(), "profile {} has invalid setting {}", profile.name,
+                         setting);
+    }
+    return config;
+}
+
+std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus) {
+    constexpr size_t kDriveCpuCount = kGroupSize;  // The drives that share a CPU are in different groups.
+    constexpr size_t kClientCpuCount = 4;
+    constexpr size_t kMinBackgroundCpuCount = 4;
+    const size_t worker_count = config.controller.worker_count;
+    const bool is_pinned =
+        cpus.size() >= kControllerCount * worker_count + kDriveCpuCount + kClientCpuCount + kMinBackgroundCpuCount;
+
+    // Foreground threads take the highest CPUs, as the kernel's own work tends to run on the lowest.
+    std::vector<int> background_cpus = is_pinned ? cpus : std::vector<int>();
+    const auto take_cpus = [&](size_t count) {
+        const auto first = background_cpus.end() - std::min(count, background_cpus.size());
+        std::vector<int> taken(first, background_cpus.end());
+        background_cpus.erase(first, background_cpus.end());
+        return taken;
+    };
+    for (NodeConfig& controller : config.controllers) controller.foreground_cpus = take_cpus(worker_count);
+    for (size_t index = 0; index < config.drives.size(); ++index) {
+        config.drives[index].foreground_cpus =
+            index < kDriveCpuCount ? take_cpus(1) : config.drives[index % kDriveCpuCount].foreground_cpus;
+    }
+    std::vector<int> client_cpus = take_cpus(kClientCpuCount);
+    visit_nodes(config, [&](NodeConfig& node) { node.background_cpus = background_cpus; });
+    config.io.poll_duration = is_pinned ? 20ms : 0ms;
+    config.io.yield_when_idle = is_pinned;
+    return client_cpus;
+}
+
+}  // namespace vdarray
