@@ -138,7 +138,10 @@ public:
     Future<Status> write_file(std::string name, Buffer data) override {
         return run_operation<Status>([name, data](SimulatedDirectory& directory) {
             uint64_t used_size = data.size();
-            for (const auto& [other_name, file] : directory.files) used_size += other_name == name ? 0 : file.size();
+            if (directory.capacity != UINT64_MAX) {
+                for (const auto& [other_name, file] : directory.files)
+                    used_size += other_name == name ? 0 : file.size();
+            }
             if (used_size > directory.capacity) return make_error(StatusCode::kResourceExhausted, "the disk is full");
             directory.files[name] = data;
             return Status();
