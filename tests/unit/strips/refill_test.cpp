@@ -1,0 +1,226 @@
+#include <mimalloc.h>
+#include <sanitizer/allocator_interface.h>
+
+#include "strip_cluster.h"
+
+namespace vdarray {
+namespace {
+
+size_t get_heap_size() {
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+    return __sanitizer_get_current_allocated_bytes();
+#else
+    const auto add_area = [](const mi_heap_t*, const mi_heap_area_t* area, void*, size_t, void* total) {
+        *static_cast<size_t*>(total) += area->used * area->block_size;
+        return true;
+    };
+    size_t total = 0;
+    mi_heap_visit_blocks(mi_heap_get_default(), false, add_area, &total);
+    return total;
+#endif
+}
+
+class Refill : public StripCluster {
+public:
+    void restart_wiped(size_t drive) {
+        crash_drive(drive);
+        directories[drive]->files.clear();
+        start_drive(drive);
+    }
+    LocalDiskStatus get_status(size_t drive) { return drives[drive]->get_service().get_status(); }
+    void set_refill_rate(uint64_t strips_per_second) {
+        config.drive.refill_min_rate = config.drive.refill_max_rate = strips_per_second * kStripSize;
+    }
+    // Returns the bytes that drive 0 refills in one second during which appends take `append_latency`.
+    double measure_refill(Duration append_latency) {
+        const double start_bytes = drives[0]->get_counter("strip_refilled_bytes_total");
+        for (int step = 0; step < 100; ++step) {
+            drives[0]->get_service().record_append_latency(append_latency);
+            simulation.run_for(10ms);
+        }
+        return drives[0]->get_counter("strip_refilled_bytes_total") - start_bytes;
+    }
+};
+
+TEST_F(Refill, WipedDriveReportsProgressAndResumesAfterARestart) {
+    write_segments(0, 100);
+    set_refill_rate(20);
+    restart_wiped(0);
+    EXPECT_FALSE(get_status(0).is_reconciled);
+    simulation.run_for(2500ms);
+    const LocalDiskStatus status = get_status(0);
+    EXPECT_TRUE(status.is_reconciled);
+    EXPECT_EQ(status.used_bytes + status.refill_remaining_bytes, 100 * kStripSize);
+    EXPECT_NEAR(status.refill_bytes_per_second, 20 * kStripSize, 2 * kStripSize);
+
+    crash_drive(0);
+    const size_t missing_count = 100 - directories[0]->files.size();
+    EXPECT_NEAR(missing_count, 50, 5);
+    start_drive(0);
+    EXPECT_TRUE(wait_until_in_sync());
+    EXPECT_EQ(drives[0]->get_counter("strip_refilled_bytes_total"), missing_count * kStripSize);
+}
+
+TEST_F(Refill, RateFollowsAppendLatencyAboveTheMinimum) {
+    write_segments(0, 500);
+    config.drive.refill_min_rate = 20 * kStripSize;
+    config.drive.refill_max_rate = 100 * kStripSize;
+    restart_wiped(0);
+    measure_refill(100us);
+    EXPECT_NEAR(measure_refill(100us), 100 * kStripSize, 5 * kStripSize);
+    measure_refill(5ms);
+    EXPECT_NEAR(measure_refill(5ms), 20 * kStripSize, 2 * kStripSize);
+}
+
+TEST_F(Refill, ConcurrentWritesDeletionsAndFailuresLoseNothing) {
+    write_segments(0, 100);
+    set_refill_rate(100);
+    restart_wiped(0);
+    for (uint64_t step = 0; step < 80; ++step) {
+        if (step == 20) crash_drive(1);
+        if (step % 7 == 6) crash_drive(0), start_drive(0);
+        if (step == 50) directories[1]->files.clear(), start_drive(1);
+        write_segments(100 + step, 1);
+        delete_segments(step, 1);
+        expect_readable(99 + step, 2);
+    }
+    simulation.run_for(10s);
+    ASSERT_TRUE(wait_until_in_sync());
+    EXPECT_EQ(bucket.objects.size(), 100 * kGroupSize);
+    crash_drive(2);
+    crash_drive(3);
+    bucket.faults.is_unreachable = true;
+    expect_readable(80, 100);
+}
+
+TEST_F(Refill, NoticesADirectoryThatIsWipedWhileItRuns) {
+    write_segments(0, 50);
+    directories[4]->files.clear();
+    EXPECT_TRUE(wait_until_in_sync(5s));
+}
+
+TEST_F(Refill, RestartReplacesFilesThatACrashDamaged) {
+    write_segments(0, 50);
+    crash_drive(2, CrashMode::kPowerLoss);
+    directories[2]->damage_files(0.5);
+    start_drive(2);
+    EXPECT_TRUE(wait_until_in_sync());
+}
+
+TEST_F(Refill, OldDiskDropsDeletedAndForeignStripsAndKeepsOtherFiles) {
+    write_segments(0, 10);
+    std::map<std::string, Buffer> old_files = directories[0]->files;
+    old_files[format_file_name({kShard.array_id + 1, 0, 0, {}})] = Buffer::allocate_zeroed(100);
+    old_files["notes.txt"] = Buffer::allocate_zeroed(100);
+    delete_segments(0, 5);
+    write_segments(10, 5);
+    crash_drive(0);
+    directories[0]->files = old_files;
+    start_drive(0);
+    simulation.run_for(5s);
+    EXPECT_EQ(directories[0]->files.erase("notes.txt"), 1);
+    EXPECT_TRUE(is_in_sync(0));
+    EXPECT_EQ(bucket.objects.size(), 10 * kGroupSize);
+}
+
+TEST_F(Refill, FailedOrEmptyListingDropsNothing) {
+    write_segments(0, 30);
+    crash_drive(0);
+    start_drive(0);
+    simulation.run_for(20ms);
+    bucket.faults.error = absl::UnavailableError("500");
+    simulation.run_for(60s);
+    EXPECT_FALSE(get_status(0).is_reconciled);
+    EXPECT_EQ(directories[0]->files.size(), 30);
+
+    bucket.faults = {};
+    bucket.objects.clear();
+    crash_drive(0);
+    start_drive(0);
+    simulation.run_for(60s);
+    EXPECT_EQ(directories[0]->files.size(), 30);
+}
+
+TEST_F(Refill, CompletesDespiteObjectStoreFaults) {
+    write_segments(0, 100);
+    bucket.faults = {.error_probability = 0.3, .lost_reply_probability = 0.05};
+    restart_wiped(0);
+    EXPECT_TRUE(wait_until_in_sync(2min));
+}
+
+TEST_F(Refill, RebuildsDamagedObjectsFromParity) {
+    write_segments(0, 10);
+    const SegmentKeys keys = get_keys(find_segment_on(0));
+    flip_bit(get_object(keys[0]));
+    get_object(keys[1]) = get_object(keys[1]).get_slice(0, 1000);
+    restart_wiped(0);
+    restart_wiped(1);
+    EXPECT_TRUE(wait_until_in_sync());
+    EXPECT_EQ(get_status(0).repaired_strip_count, 1);
+    EXPECT_EQ(get_status(1).repaired_strip_count, 1);
+}
+
+TEST_F(Refill, ScrubRepairsDamageThatNobodyReads) {
+    write_segments(0, 21);
+    const std::map<std::string, Buffer> original_objects = bucket.objects;
+    const auto get_key = [](uint64_t number) {
+        return get_keys(number)[get_strip_index({0, 0, kShard.shard, get_segment_id(number)})];
+    };
+    flip_bit(get_file(get_key(1)));
+    flip_bit(get_file(get_key(2)), kStripSize - 1);
+    flip_bit(get_object(get_key(3)));
+    bucket.objects.erase(format_object_key(get_key(4)));
+    flip_bit(get_file(get_key(5)));
+    flip_bit(get_object(get_key(5)));
+    config.drive.scrub_interval = 100s;
+    simulation.run_for(50s);
+    EXPECT_NEAR(drives[1]->get_counter("strip_verified_bytes_total"), 10 * kStripSize, kStripSize);
+    simulation.run_for(60s);
+    EXPECT_TRUE(is_in_sync(0));
+    for (const auto& [name, object] : original_objects)
+        EXPECT_TRUE(std::ranges::equal(bucket.objects.at(name), object));
+    EXPECT_EQ(drives[0]->get_counter("strip_repairs_total", {{"copy", "local"}}), 3);
+    EXPECT_EQ(drives[0]->get_counter("strip_repairs_total", {{"copy", "object"}}), 3);
+    EXPECT_EQ(get_status(1).repaired_strip_count, 0);
+}
+
+// 8 TB of 8 MiB strips. They have no payload, and only the refilled drive's objects exist.
+TEST_F(Refill, FullSizeDriveSurvivesARestartAndASecondFailureInBoundedMemory) {
+    constexpr uint64_t kStripCount = 950'000;
+    constexpr uint64_t kMaxBytesPerStrip = 100;
+    write_segments(0, 10);
+    for (uint64_t index = 0; index < kStripCount; ++index) {
+        const StripKey key{kShard.array_id, 0, static_cast<ShardId>(index * 16 / kStripCount), {Epoch{9}, index}};
+        const Buffer strip = Buffer::allocate(kStripTrailerSize);
+        write_strip_trailer(strip.get_span(), key, 0);
+        bucket.objects.emplace(format_object_key(key), strip);
+    }
+    bucket.page_size = 1000;
+    bucket.faults.error_probability = 0.001;
+    restart_wiped(0);
+    ASSERT_TRUE(simulation.run_until([&] { return directories[0]->files.size() >= kStripCount / 2; }, 1h));
+    crash_drive(1);
+    expect_readable(0, 10);
+
+    const size_t heap_size = get_heap_size();
+    crash_drive(0);
+    const size_t drive_heap_size = heap_size - get_heap_size();
+    RecordProperty("drive_heap_size", std::to_string(drive_heap_size));
+    EXPECT_GE(drive_heap_size, kStripCount * sizeof(StripKey));
+    EXPECT_LE(drive_heap_size, kStripCount * kMaxBytesPerStrip);
+    const uint64_t missing_count = kStripCount + 10 - directories[0]->files.size();
+    start_drive(0);
+    write_segments(10, 10);
+    expect_readable(0, 20);
+    while (directories[0]->files.size() < kStripCount + 20 && simulation.get_elapsed_time() < 2h)
+        simulation.run_for(1s);
+    EXPECT_TRUE(is_in_sync(0));
+    EXPECT_LE(drives[0]->get_counter("strip_refilled_bytes_total"),
+              missing_count * kStripTrailerSize + 20 * kStripSize);
+    bucket.faults.is_unreachable = true;
+    crash_drive(2);
+    expect_readable(0, 20);
+}
+
+}  // namespace
+}  // namespace vdarray

@@ -1,0 +1,191 @@
+#include "segment/drive_backlog.h"
+#include "strip_cluster.h"
+
+namespace vdarray {
+namespace {
+
+class SegmentWrite : public StripCluster {
+public:
+    Duration measure_write(uint64_t number) {
+        const Duration start_time = simulation.get_elapsed_time();
+        write_segments(number, 1);
+        return simulation.get_elapsed_time() - start_time;
+    }
+    Result<std::vector<SegmentId>> list_segments() {
+        return simulation.run_task(get_executor(), bulk_storage->list_segments(kShard));
+    }
+};
+
+TEST_F(SegmentWrite, DrivesStoreAndUploadTheirOwnStrips) {
+    write_segments(0, 10);
+    EXPECT_EQ(bucket.objects.size(), 10 * kGroupSize);
+    EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), 0);
+    for (size_t drive = 0; drive < kGroupSize; ++drive) EXPECT_TRUE(is_in_sync(drive));
+}
+
+TEST_F(SegmentWrite, SmallSegmentMakesSmallStripsWithValidParity) {
+    SegmentData data = allocate_segment(kMiB);
+    for (Buffer& strip : data.strips) std::ranges::fill(strip, 0xee);
+    std::copy_n(get_payload(0, 0).data(), 100, data.strips[0].data());
+    data.sizes = {100, 7, 0, 0, 0};
+    simulation.run_task(get_executor(), bulk_storage->write_segment(kShard, get_segment_id(0), std::move(data)));
+    for (const StripKey& key : get_keys(0)) EXPECT_EQ(get_object(key).size(), 100 + kStripTrailerSize);
+    EXPECT_EQ(get_object(get_keys(0)[1]).data()[7], 0);
+    crash_drive(get_keys(0)[0].drive);
+    bucket.faults.is_unreachable = true;
+    EXPECT_TRUE(simulation.run_task(get_executor(), start_read(0, 0, {{0, 100}})).ok());
+}
+
+TEST_F(SegmentWrite, PausedDriveDelaysOneSegmentAndCatchesUpWithoutListing) {
+    write_segments(0, 10);
+    drives[2]->get_process().pause();
+    EXPECT_LT(measure_write(10), 200ms);
+    for (uint64_t number = 11; number < 30; ++number) EXPECT_LT(measure_write(number), 20ms);
+    delete_segments(5, 10);
+    simulation.run_for(60s);
+    drives[2]->get_process().resume();
+    simulation.run_for(10s);
+    EXPECT_TRUE(is_in_sync(2));
+    EXPECT_EQ(bucket.objects.size(), 20 * kGroupSize);
+    EXPECT_EQ(drives[2]->get_counter("strip_listings_total"), 1);
+    EXPECT_EQ(drives[2]->get_counter("strip_refilled_bytes_total"), 15 * kStripSize);
+}
+
+TEST_F(SegmentWrite, RepeatedShortPausesDoNotStallWrites) {
+    uint64_t number = 0;
+    for (int round = 0; round < 10; ++round) {
+        for (const auto& [is_paused, duration] : {std::pair(true, 200ms), std::pair(false, 800ms)}) {
+            is_paused ? drives[4]->get_process().pause() : drives[4]->get_process().resume();
+            const Duration end_time = simulation.get_elapsed_time() + duration;
+            while (simulation.get_elapsed_time() < end_time) EXPECT_LT(measure_write(number++), 200ms);
+        }
+    }
+    EXPECT_TRUE(wait_until_in_sync());
+    EXPECT_EQ(drives[4]->get_counter("strip_listings_total"), 1);
+}
+
+TEST_F(SegmentWrite, DelayedWriteDoesNotRecreateADeletedSegment) {
+    write_segments(0, 1);
+    drives[1]->get_process().pause();
+    write_segments(1, 1);
+    delete_segments(1, 1);
+    drives[1]->get_process().resume();
+    simulation.run_for(5s);
+    EXPECT_EQ(bucket.objects.size(), kGroupSize);
+    EXPECT_TRUE(is_in_sync(1));
+}
+
+TEST_F(SegmentWrite, CompletesWithEveryDriveSilent) {
+    for (auto& drive : drives) drive->get_process().pause();
+    write_segments(0, 3);
+    delete_segments(0, 1);
+    EXPECT_EQ(bucket.objects.size(), 2 * kGroupSize);
+}
+
+TEST_F(SegmentWrite, SlowObjectStoreDoesNotMakeDrivesLookSlow) {
+    bucket.latency = {.minimum = 500ms, .maximum = 900ms};
+    write_segments(0, 10);
+    EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), 0);
+}
+
+TEST_F(SegmentWrite, DriveThatLostPowerIsUsedAgainAfterItsRestart) {
+    crash_drive(3, CrashMode::kPowerLoss);
+    write_segments(0, 5);
+    start_drive(3);
+    simulation.run_for(10s);
+    const double direct_upload_count = get_controller_counter("segment_direct_uploads_total");
+    write_segments(5, 5);
+    EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), direct_upload_count);
+    EXPECT_TRUE(wait_until_in_sync());
+}
+
+TEST_F(SegmentWrite, DriveListsItsPrefixWhenTheControllerLosesItsBacklog) {
+    write_segments(0, 5);
+    drives[5]->get_process().pause();
+    write_segments(5, 5);
+    delete_segments(0, 2);
+    restart_controller();
+    drives[5]->get_process().resume();
+    EXPECT_TRUE(wait_until_in_sync());
+    EXPECT_EQ(directories[5]->files.size(), 8);
+}
+
+TEST_F(SegmentWrite, DriveListsItsPrefixWhenTheBacklogOverflows) {
+    write_segments(0, 5);
+    drives[5]->get_process().pause();
+    write_segments(5, 5);
+    delete_segments(0, 2);
+    delete_segments(100, DriveBacklog::kMaxKeyCount);
+    drives[5]->get_process().resume();
+    EXPECT_TRUE(wait_until_in_sync());
+    EXPECT_EQ(drives[5]->get_counter("strip_listings_total"), 2);
+}
+
+TEST_F(SegmentWrite, FullOrBrokenDiskStillUploadsAndIsRefilledLater) {
+    directories[0]->capacity = 2 * kStripSize;
+    directories[1]->error = absl::InternalError("I/O error");
+    write_segments(0, 10);
+    EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), 0);
+    EXPECT_EQ(drives[0]->get_service().get_status().refill_remaining_bytes, 8 * kStripSize);
+    expect_readable(0, 10);
+    simulation.run_for(60s);
+    EXPECT_LT(drives[1]->get_counter("strip_repair_retries_total"), 100);
+    directories[0]->capacity = UINT64_MAX;
+    directories[1]->error = {};
+    EXPECT_TRUE(wait_until_in_sync());
+}
+
+TEST_F(SegmentWrite, DriveStaysWithinItsDataCapacity) {
+    config.drive.data_capacity = 3 * kStripSize;
+    crash_drive(0);
+    start_drive(0);
+    simulation.run_for(1s);
+    write_segments(0, 5);
+    simulation.run_for(5s);
+    EXPECT_EQ(directories[0]->files.size(), 3);
+    delete_segments(0, 2);
+    EXPECT_TRUE(wait_until_in_sync());
+}
+
+TEST_F(SegmentWrite, WaitsOutAnObjectStoreOutageWithFewRequests) {
+    bucket.faults.error = absl::UnavailableError("503");
+    TaskScope scope(get_executor());
+    const Future<> write = start_task(scope, start_write(0));
+    simulation.run_for(10min);
+    EXPECT_FALSE(write.is_ready());
+    EXPECT_LT(get_controller_counter("segment_object_retries_total"), kGroupSize * 600);
+    bucket.faults = {};
+    EXPECT_TRUE(simulation.run_until([&] { return write.is_ready(); }, 3s));
+    EXPECT_EQ(bucket.objects.size(), kGroupSize);
+    EXPECT_TRUE(wait_until_in_sync());
+}
+
+TEST_F(SegmentWrite, ObjectStoreFaultsCostOnlyTime) {
+    bucket.faults = {.error_probability = 0.2, .lost_reply_probability = 0.1, .late_effect_probability = 0.1};
+    bucket.latency.spike_probability = 0.05;
+    write_segments(0, 40);
+    simulation.run_for(bucket.max_effect_delay + 2s);
+    delete_segments(0, 20);
+    expect_readable(20, 20);
+    bucket.faults = {};
+    simulation.run_for(30s);
+    EXPECT_TRUE(wait_until_in_sync());
+    EXPECT_EQ(bucket.objects.size(), 20 * kGroupSize);
+}
+
+TEST_F(SegmentWrite, ListingIncludesPartialSegmentsAndIsNeverIncomplete) {
+    write_segments(0, 10);
+    for (size_t index = 1; index < kGroupSize; ++index) bucket.objects.erase(format_object_key(get_keys(4)[index]));
+    bucket.faults.error_probability = 0.4;
+    int error_count = 0;
+    for (int round = 0; round < 30; ++round) {
+        const Result<std::vector<SegmentId>> segments = list_segments();
+        error_count += !segments.ok();
+        EXPECT_TRUE(!segments.ok() || segments->size() == 10);
+    }
+    EXPECT_GT(error_count, 0);
+    EXPECT_LT(error_count, 30);
+}
+
+}  // namespace
+}  // namespace vdarray

@@ -1,0 +1,82 @@
+// One group of simulated drives without logs, and a controller that writes and reads segments.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "drive/strip_service.h"
+#include "format/strip.h"
+#include "segment/segment_storage.h"
+#include "support/simulation.h"
+
+namespace vdarray {
+
+class TestDrive final : private ChannelHandler {
+public:
+    TestDrive(Simulation& simulation, const Config& config, size_t index, SimulatedDirectory& directory);
+
+    SimulatedProcess& get_process() { return process_; }
+    StripService& get_service() { return *service_; }
+    double get_counter(const std::string& name, const Metrics::Labels& labels = {});
+
+private:
+    void on_message(Channel& channel, const Message& message) override { service_->handle_message(channel, message); }
+
+    SimulatedProcess& process_;
+    std::unique_ptr<Disk> log_device_;
+    std::unique_ptr<FileStore> foreground_files_;
+    std::unique_ptr<FileStore> background_files_;
+    DriveOptions options_;
+    std::unique_ptr<StripService> service_;
+    std::unique_ptr<ChannelServer> log_port_;
+};
+
+class StripCluster : public testing::Test {
+public:
+    static constexpr ShardAddress kShard{0xa11a7, 3};
+    static constexpr uint32_t kPayloadSize = 16 * kKiB;
+    static constexpr uint32_t kStripSize = kPayloadSize + kStripTrailerSize;
+    static constexpr ByteRange kBlock{kBlockSize, kBlockSize};
+
+    explicit StripCluster(uint64_t seed = 1);
+
+    static SegmentId get_segment_id(uint64_t number) { return {Epoch{7}, number}; }
+    static SegmentKeys get_keys(uint64_t number);
+    static Buffer get_payload(uint64_t number, size_t strip_index);
+    // Returns the first segment at or after `first_number` whose strip 0 is on `drive`.
+    static uint64_t find_segment_on(size_t drive, uint64_t first_number = 0);
+
+    void start_drive(size_t drive);
+    void crash_drive(size_t drive, CrashMode mode = CrashMode::kKill);
+    void restart_controller();
+    Executor& get_executor() { return controller->get_runtime().executor; }
+
+    Task<> start_write(uint64_t number);
+    void write_segments(uint64_t first_number, uint64_t count);
+    void delete_segments(uint64_t first_number, uint64_t count);
+    Task<Result<Buffer>> start_read(uint64_t number, size_t strip_index, std::vector<ByteRange> ranges = {kBlock},
+                                    TrafficClass traffic_class = TrafficClass::kLowLatency);
+    Status read_block(uint64_t number, size_t strip_index);
+    // Expects success.
+    Duration measure_read(uint64_t number, size_t strip_index);
+    void expect_readable(uint64_t first_number, uint64_t count);
+
+    Buffer& get_file(const StripKey& key) { return directories[key.drive]->files.at(format_file_name(key)); }
+    Buffer& get_object(const StripKey& key) { return bucket.objects.at(format_object_key(key)); }
+    // Flips a bit inside kBlock.
+    static void flip_bit(Buffer& strip, uint32_t offset = kBlock.offset + 9);
+    // True if the drive reports that it is filled, and its files are exactly its objects, all of them valid.
+    bool is_in_sync(size_t drive);
+    bool wait_until_in_sync(Duration timeout = 30s);
+    double get_controller_counter(const std::string& name);
+
+    Simulation simulation;
+    SimulatedBucket& bucket = simulation.get_bucket();
+    Config config;
+    std::array<SimulatedDirectory*, kGroupSize> directories{};
+    std::array<std::unique_ptr<TestDrive>, kGroupSize> drives;
+    SimulatedProcess* controller = nullptr;
+    std::unique_ptr<SegmentStorage> bulk_storage;
+    std::unique_ptr<SegmentStorage> worker_storage;
+};
+
+}  // namespace vdarray

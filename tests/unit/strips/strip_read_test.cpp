@@ -1,0 +1,169 @@
+// Durations here are simulated, so they count round trips and timeouts, not the speed of the machine.
+#include "strip_cluster.h"
+
+namespace vdarray {
+namespace {
+
+class StripReadTest : public StripCluster {
+public:
+    static constexpr uint64_t kSegmentCount = 14;
+
+    StripReadTest() { write_segments(0, kSegmentCount); }
+
+    double get_parity_read_count() { return get_controller_counter("segment_parity_reads_total"); }
+    double get_object_read_count() { return get_controller_counter("segment_object_reads_total"); }
+    void set_drive_delay(size_t drive, Duration delay) {
+        simulation.get_network().set_extra_delay(config.drives[drive].host, "controller", delay);
+    }
+    Duration measure_slowest_read() {
+        Duration slowest{};
+        for (uint64_t index = 0; index < 500; ++index) {
+            slowest = std::max(slowest, measure_read(index % kSegmentCount, index % kDataStripCount));
+        }
+        return slowest;
+    }
+
+    const SegmentKeys keys = get_keys(0);
+};
+
+TEST_F(StripReadTest, HealthyReadUsesOneDrive) {
+    expect_readable(0, kSegmentCount);
+    EXPECT_EQ(get_controller_counter("segment_hedged_reads_total"), 0);
+    EXPECT_EQ(get_parity_read_count(), 0);
+    EXPECT_EQ(get_object_read_count(), 0);
+}
+
+TEST_F(StripReadTest, ManyRangesAreConcatenatedFromEverySource) {
+    std::vector<ByteRange> ranges{{9000, 10}};
+    for (uint32_t offset = 0; offset < 16000; offset += 40) ranges.push_back({offset, offset % 80 == 0 ? 40U : 25U});
+    for (size_t index = 0; index < 4; ++index) {
+        EXPECT_TRUE(simulation.run_task(get_executor(), start_read(0, 0, ranges, TrafficClass::kBulk)).ok());
+        crash_drive(keys[index].drive);
+    }
+    EXPECT_EQ(get_parity_read_count(), 2);
+    EXPECT_EQ(get_object_read_count(), 1);
+}
+
+TEST_F(StripReadTest, AnyTwoDrivesMayBeDownWithoutTheObjectStore) {
+    bucket.faults.is_unreachable = true;
+    for (size_t drive = 1; drive < kGroupSize; ++drive) {
+        crash_drive(0);
+        crash_drive(drive);
+        expect_readable(0, kSegmentCount);
+        start_drive(0);
+        start_drive(drive);
+        simulation.run_for(1s);
+    }
+    EXPECT_EQ(get_object_read_count(), 0);
+}
+
+TEST_F(StripReadTest, PausedDriveCostsOneHedgeDelay) {
+    measure_slowest_read();
+    drives[3]->get_process().pause();
+    EXPECT_LT(measure_slowest_read(), 2ms);
+    EXPECT_EQ(get_controller_counter("segment_hedged_reads_total"), 1);
+    drives[3]->get_process().resume();
+    simulation.run_for(10ms);
+    const double parity_read_count = get_parity_read_count();
+    measure_slowest_read();
+    EXPECT_EQ(get_parity_read_count(), parity_read_count);
+}
+
+TEST_F(StripReadTest, PermanentlySlowDriveAndAStoppedOneAreHidden) {
+    measure_slowest_read();
+    set_drive_delay(3, 20ms);
+    crash_drive(4);
+    EXPECT_LT(measure_slowest_read(), 2ms);
+}
+
+TEST_F(StripReadTest, SlowNetworkCausesNoHedging) {
+    for (const Duration delay : {Duration(600us), Duration(10ms)}) {
+        for (size_t drive = 0; drive < kGroupSize; ++drive) set_drive_delay(drive, delay);
+        measure_slowest_read();
+        const double hedge_count = get_controller_counter("segment_hedged_reads_total");
+        measure_slowest_read();
+        EXPECT_EQ(get_controller_counter("segment_hedged_reads_total"), hedge_count);
+    }
+}
+
+TEST_F(StripReadTest, SuddenOverloadOfAllDrivesCausesFewRebuilds) {
+    measure_slowest_read();
+    for (size_t drive = 0; drive < kGroupSize; ++drive) set_drive_delay(drive, 20ms);
+    TaskScope scope(get_executor());
+    int success_count = 0;
+    for (uint64_t index = 0; index < 2000; ++index) {
+        scope.spawn(forward_result(start_read(index % kSegmentCount, index % kDataStripCount),
+                                   [&](const Result<Buffer>& bytes) { success_count += bytes.ok(); }));
+        simulation.run_for(20us);
+    }
+    EXPECT_TRUE(simulation.run_until([&] { return success_count == 2000; }));
+    EXPECT_LT(get_controller_counter("segment_hedged_reads_total") + get_parity_read_count(), 40);
+    EXPECT_EQ(get_object_read_count(), 0);
+}
+
+TEST_F(StripReadTest, ThreeSilentDrivesFallBackToTheObjectStore) {
+    for (size_t index = 0; index < 3; ++index) drives[keys[index].drive]->get_process().pause();
+    EXPECT_LT(measure_read(0, 0), 300ms);
+    EXPECT_LT(measure_read(0, 1), 20ms);
+    EXPECT_EQ(get_object_read_count(), 2);
+}
+
+TEST_F(StripReadTest, WaitsForAnySourceToReturn) {
+    for (size_t index = 0; index < 3; ++index) crash_drive(keys[index].drive);
+    bucket.faults.is_unreachable = true;
+    TaskScope scope(get_executor());
+    Future<Result<Buffer>> read = start_task(scope, start_read(0, 0));
+    simulation.run_for(60s);
+    EXPECT_FALSE(read.is_ready());
+    start_drive(keys[1].drive);
+    EXPECT_TRUE(simulation.run_task(get_executor(), std::move(read)).ok());
+}
+
+TEST_F(StripReadTest, TwoDamagedStripsAreRebuiltRepairedAndCounted) {
+    flip_bit(get_file(keys[0]));
+    flip_bit(get_file(keys[1]));
+    directories[keys[6].drive]->latency = {.minimum = 300us, .maximum = 300us};
+    measure_read(0, 0);
+    EXPECT_EQ(get_object_read_count(), 0);
+    EXPECT_TRUE(wait_until_in_sync());
+    EXPECT_EQ(drives[keys[0].drive]->get_service().get_status().repaired_strip_count, 1);
+    EXPECT_EQ(drives[keys[1].drive]->get_service().get_status().repaired_strip_count, 1);
+}
+
+TEST_F(StripReadTest, CombinesDrivesAndObjectsWhenNeitherSuffices) {
+    for (const size_t index : {0, 1, 2}) flip_bit(get_file(keys[index]));
+    for (const size_t index : {0, 3, 4}) flip_bit(get_object(keys[index]));
+    measure_read(0, 0);
+}
+
+TEST_F(StripReadTest, ReportsDataLossWhenNoSourceIsValid) {
+    for (const uint32_t index : {0, 1, 2}) {
+        flip_bit(get_file(keys[index]), kBlock.offset + index);
+        flip_bit(get_object(keys[index]), kBlock.offset + index);
+    }
+    EXPECT_TRUE(absl::IsDataLoss(read_block(0, 0)));
+    EXPECT_GT(drives[keys[0].drive]->get_counter("strip_unrecoverable_total"), 0);
+    EXPECT_TRUE(simulation.run_task(get_executor(), start_read(0, 0, {{0, kBlockSize}})).ok());
+}
+
+TEST_F(StripReadTest, DeletedSegmentIsNotFoundAndIsNotRecreated) {
+    delete_segments(0, 1);
+    EXPECT_TRUE(absl::IsNotFound(read_block(0, 0)));
+    simulation.run_for(5s);
+    EXPECT_EQ(bucket.objects.size(), (kSegmentCount - 1) * kGroupSize);
+    EXPECT_TRUE(wait_until_in_sync());
+}
+
+TEST_F(StripReadTest, CancelledReadsAndWritesLeaveTheStorageUsable) {
+    drives[keys[0].drive]->get_process().pause();
+    for (Duration timeout = 10us; timeout < 2ms; timeout += 50us) {
+        simulation.try_run_task(get_executor(), start_read(0, 0), timeout);
+        simulation.try_run_task(get_executor(), start_write(100), timeout);
+    }
+    drives[keys[0].drive]->get_process().resume();
+    write_segments(100, 1);
+    expect_readable(100, 1);
+}
+
+}  // namespace
+}  // namespace vdarray
