@@ -1,0 +1,64 @@
+"""Fixtures for tests on arrays of real processes."""
+
+import contextlib
+import signal
+import threading
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import Cluster  # noqa: E402
+
+ARRAY_TIMEOUT_SECONDS = 600
+CLUSTERS_KEY = pytest.StashKey()
+
+
+def pytest_configure():
+    # Nodes run in their own sessions, so only the fixtures' clean-up stops them.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    report = (yield).get_result()
+    if report.failed:
+        for cluster in item.config.stash.get(CLUSTERS_KEY, []):
+            report.sections.append((f"array in {cluster.directory}", cluster.describe_state()))
+
+
+@contextlib.contextmanager
+def manage_cluster(config):
+    cluster = Cluster()
+    clusters = config.stash.setdefault(CLUSTERS_KEY, [])
+    clusters.append(cluster)
+    # Stopping the array fails a client call that would otherwise block forever.
+    watchdog = threading.Timer(ARRAY_TIMEOUT_SECONDS, cluster.run_cli, ["cluster", "down"])
+    watchdog.start()
+    try:
+        yield cluster
+        cluster.check_no_node_crashed()
+    finally:
+        watchdog.cancel()
+        clusters.remove(cluster)
+        cluster.destroy()
+
+
+@pytest.fixture
+def make_cluster(pytestconfig):
+    """Returns a function that makes a Cluster, not yet started: make_cluster().start({"store.flush_age": "1s"})."""
+    with contextlib.ExitStack() as stack:
+        yield lambda: stack.enter_context(manage_cluster(pytestconfig))
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    """A running dev array with no volumes."""
+    return make_cluster().start()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(pytestconfig):
+    """A running dev array for the tests of one module, which must use distinct names and leave it healthy."""
+    with manage_cluster(pytestconfig) as shared:
+        yield shared.start()

@@ -1,0 +1,247 @@
+"""Runs local arrays of real processes through the vdarray command line.
+
+VDARRAY_BINARY          the program under test (default: build/release/vdarray)
+VDARRAY_TEST_BASE_PORT  the first port that tests may use; each running array takes 100
+VDARRAY_TEST_DIRECTORY  where arrays are created (default: /dev/shm if it is large, else the temporary directory)
+"""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+
+import nbd
+
+KIB, MIB, GIB = 2**10, 2**20, 2**30
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("VDARRAY_BINARY", REPOSITORY / "build/release/vdarray")).resolve()
+CONTROLLERS = ["controller-0", "controller-1"]
+DRIVES = [f"drive-{index:02}" for index in range(14)]
+OBJECT_STORE = "object-store"
+PORT_BLOCK_SIZE = 100
+HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def run_command(*arguments, check=True, timeout=120, **options):
+    """Runs a program and returns its CompletedProcess. With check, a failure is reported with the output."""
+    command = [str(argument) for argument in arguments]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
+    assert not check or result.returncode == 0, (
+        f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout[-4000:]}{result.stderr[-4000:]}"
+    )
+    return result
+
+
+def run_vdarray(*arguments, **options):
+    return run_command(BINARY, *arguments, **options)
+
+
+def wait_until(get_result, description, timeout=60, interval=0.05):
+    """Returns the first true result of get_result."""
+    deadline = time.monotonic() + timeout
+    while not (result := get_result()):
+        assert time.monotonic() < deadline, f"timed out after {timeout} s waiting until {description}"
+        time.sleep(interval)
+    return result
+
+
+def is_process_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] not in "ZX"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def reserve_port_block():
+    """Returns a base port, and a socket that keeps other test processes off the block until it is closed."""
+    for base_port in range(int(os.environ.get("VDARRAY_TEST_BASE_PORT", 15000)), 32700, PORT_BLOCK_SIZE):
+        reservation = socket.socket(socket.AF_UNIX)
+        try:
+            reservation.bind(f"\0vdarray-test-ports-{base_port}")
+            for port in range(base_port, base_port + PORT_BLOCK_SIZE):
+                socket.create_server(("127.0.0.1", port)).close()
+            return base_port, reservation
+        except OSError:
+            reservation.close()
+    raise RuntimeError("no block of ports is free; lower VDARRAY_TEST_BASE_PORT")
+
+
+def create_scratch_directory():
+    default_parent = "/dev/shm" if shutil.disk_usage("/dev/shm").free > 32 * GIB else None
+    return Path(tempfile.mkdtemp(prefix="vdarray-test-", dir=os.environ.get("VDARRAY_TEST_DIRECTORY", default_parent)))
+
+
+class Cluster:
+    """One local array. Nodes are addressed by name, and controllers also by index where a client connects."""
+
+    def __init__(self):
+        self.scratch_directory = create_scratch_directory()  # For a test's own files too.
+        self.directory = self.scratch_directory / "array"
+        self.config_path = self.directory / "vdarray.toml"
+        self.base_port, self._port_reservation = reserve_port_block()
+        self._stopped_nodes = set()
+
+    def run_cli(self, *arguments, **options):
+        return run_vdarray(*arguments, "--directory", self.directory, **options)
+
+    def run_json(self, *arguments):
+        return json.loads(self.run_cli(*arguments, "--json").stdout)
+
+    def start(self, settings=None, profile="dev"):
+        """Runs `cluster up`, which starts the stopped nodes. settings maps configuration keys to values."""
+        self.check_no_node_crashed()
+        assignments = [f"--set={key}={value}" for key, value in (settings or {}).items()]
+        self.run_cli("cluster", "up", "--profile", profile, "--base-port", self.base_port, *assignments)
+        self._stopped_nodes.clear()
+        return self
+
+    def stop(self):
+        """Runs `cluster down`, which kills every node."""
+        self.check_no_node_crashed()
+        self.allow_exit(*self.get_nodes())
+        self.run_cli("cluster", "down")
+
+    def get_nodes(self):
+        """Returns the entries of cluster.json by name."""
+        path = self.directory / "cluster.json"
+        return {node["name"]: node for node in json.loads(path.read_text())["nodes"]} if path.exists() else {}
+
+    def get_node(self, name):
+        return self.get_nodes()[CONTROLLERS[name] if isinstance(name, int) else name]
+
+    def kill_nodes(self, *names):
+        """Sends SIGKILL to all the nodes, then waits for them to exit."""
+        self.check_no_node_crashed()
+        self.allow_exit(*names)
+        self._signal_nodes(names, signal.SIGKILL)
+        for name in names:
+            self.wait_for_exit(name)
+
+    def pause_nodes(self, *names):
+        self._signal_nodes(names, signal.SIGSTOP)
+
+    def resume_nodes(self, *names):
+        self._signal_nodes(names, signal.SIGCONT)
+
+    def start_node(self, name, wipe=False):
+        self.run_cli("cluster", "start-node", name, *(["--wipe"] if wipe else []))
+        self._stopped_nodes.discard(name)
+
+    def allow_exit(self, *names):
+        """Declares that the test makes these nodes exit by other means than kill_nodes."""
+        self._stopped_nodes.update(names)
+
+    def wait_for_exit(self, name):
+        pid = self.get_node(name)["pid"]
+        wait_until(lambda: not is_process_running(pid), f"{name} exits", interval=0.002)
+
+    def get_status(self):
+        return self.run_json("status")
+
+    def wait_for_status(self, predicate, description, timeout=60):
+        """Returns the first status that satisfies predicate. Tolerates controllers that do not respond."""
+
+        def get_matching_status():
+            result = self.run_cli("status", "--json", check=False)
+            status = json.loads(result.stdout) if result.returncode == 0 else None
+            return status if status and predicate(status) else None
+
+        return wait_until(get_matching_status, description, timeout)
+
+    def wait_for_health(self, health, timeout=60):
+        return self.wait_for_status(lambda status: status["health"] == health, f"health is {health}", timeout)
+
+    def wait_until_healthy(self, timeout=60):
+        return self.wait_for_health("healthy", timeout)
+
+    def wait_until_flushed(self, timeout=60):
+        """Waits until every write is in the bucket. Start the array with a short store.flush_age."""
+
+        def is_flushed(status):
+            backlog = sum(node["unflushed_bytes"] + node["replay_remaining_bytes"] for node in status["controllers"])
+            return status["health"] != "stalled" and backlog == 0
+
+        # The status of a shard can be a few heartbeats old.
+        time.sleep(0.3)
+        return self.wait_for_status(is_flushed, "all writes are flushed", timeout)
+
+    def get_admin_url(self, name):
+        return f"http://127.0.0.1:{self.get_node(name)['admin_port']}"
+
+    def get_token(self):
+        return (self.directory / "admin.token").read_text().strip()
+
+    def get_metrics(self, name):
+        """Returns a node's samples by series, such as 'vdarray_array_health{health="healthy"}'."""
+        with HTTP_OPENER.open(self.get_admin_url(name) + "/metrics", timeout=10) as response:
+            samples = re.findall(r"^([^#\s].*) (\S+)$", response.read().decode(), re.MULTILINE)
+        return {series: float(value) for series, value in samples}
+
+    def sum_metric(self, metric, names):
+        """Adds all the series of metric on the nodes in names."""
+        samples = (sample for name in names for sample in self.get_metrics(name).items())
+        return sum(value for series, value in samples if series.partition("{")[0] == metric)
+
+    def create_volumes(self, *names, size="1GiB", group=None):
+        return self.run_json("volume", "create", *names, "--size", size, *(["--group", group] if group else []))
+
+    def list_volumes(self):
+        """Returns the volumes by name."""
+        return {volume["name"]: volume for volume in self.run_json("volume", "list")}
+
+    def get_nbd_uri(self, volume, controller=0):
+        return f"nbd://127.0.0.1:{self.get_node(controller)['nbd_port']}/{volume}"
+
+    @contextlib.contextmanager
+    def open_volume(self, volume, controller=0):
+        """Yields a connected libnbd handle."""
+        handle = nbd.NBD()
+        handle.connect_uri(self.get_nbd_uri(volume, controller))
+        try:
+            yield handle
+        finally:
+            with contextlib.suppress(nbd.Error):
+                handle.shutdown()
+
+    def write_volume(self, volume, data, offset=0, controller=0):
+        with self.open_volume(volume, controller) as handle:
+            for start in range(0, len(data), 4 * MIB):
+                handle.pwrite(data[start:start + 4 * MIB], offset + start)
+
+    def read_volume(self, volume, length, offset=0, controller=0):
+        with self.open_volume(volume, controller) as handle:
+            starts = range(0, length, 4 * MIB)
+            return b"".join(handle.pread(min(4 * MIB, length - start), offset + start) for start in starts)
+
+    def read_log(self, name):
+        path = self.directory / "logs" / f"{name}.log"
+        return path.read_text(errors="replace") if path.exists() else ""
+
+    def check_no_node_crashed(self):
+        for name, node in self.get_nodes().items():
+            is_expected = name in self._stopped_nodes or node["pid"] == 0 or is_process_running(node["pid"])
+            assert is_expected, f"{name} exited unexpectedly:\n{self.read_log(name)[-4000:]}"
+
+    def describe_state(self):
+        """Returns the status and the end of each log, for a failure report."""
+        status = self.run_cli("status", check=False)
+        logs = (f"--- {name}\n" + "\n".join(self.read_log(name).splitlines()[-25:]) for name in self.get_nodes())
+        return "\n".join([status.stdout + status.stderr, *logs])
+
+    def destroy(self):
+        self.run_cli("cluster", "down", check=False)
+        shutil.rmtree(self.scratch_directory, ignore_errors=True)
+        self._port_reservation.close()
+
+    def _signal_nodes(self, names, signal_number):
+        for pid in [self.get_node(name)["pid"] for name in names]:
+            assert pid > 0, f"one of {names} has never been started"
+            os.kill(pid, signal_number)
