@@ -1,6 +1,6 @@
 # Defines vdarray_dependencies from the Debian packages in scripts/packages/build.txt.
 find_package(PkgConfig REQUIRED)
-pkg_check_modules(system_libraries REQUIRED IMPORTED_TARGET liburing libisal liblz4 libcurl openssl cpp-httplib)
+pkg_check_modules(system_libraries REQUIRED IMPORTED_TARGET liburing libisal liblz4 libcurl openssl cpp-httplib pugixml)
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)

@@ -1,5 +1,7 @@
 #include "common/buffer.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <cstdlib>
 
@@ -30,6 +32,14 @@ Buffer Buffer::copy_from(ByteSpan bytes) {
     return buffer;
 }
 
+Buffer Buffer::adopt_mapping(MutableByteSpan mapping) {
+    Buffer buffer;
+    buffer.storage_ = new Storage{.bytes = mapping.data(), .mapping_size = mapping.size()};
+    buffer.data_ = mapping.data();
+    buffer.size_ = mapping.size();
+    return buffer;
+}
+
 Buffer Buffer::get_slice(size_t offset, size_t length) const {
     ASSERT_INVARIANT(offset <= size_ && length <= size_ - offset, "offset={} length={} size={}", offset, length, size_);
     Buffer slice = *this;
@@ -39,7 +49,11 @@ Buffer Buffer::get_slice(size_t offset, size_t length) const {
 }
 
 void Buffer::release_storage(Storage* storage) {
-    std::free(storage->bytes);
+    if (storage->mapping_size > 0) {
+        ::munmap(storage->bytes, storage->mapping_size);
+    } else {
+        std::free(storage->bytes);
+    }
     delete storage;
 }
 

@@ -35,8 +35,12 @@ public:
     static Buffer allocate(size_t size);
     static Buffer allocate_zeroed(size_t size);
     static Buffer copy_from(ByteSpan bytes);
+    // Takes ownership of a result of mmap.
+    static Buffer adopt_mapping(MutableByteSpan mapping);
 
     Buffer get_slice(size_t offset, size_t length) const;
+    // Returns true if another buffer refers to the same allocation.
+    bool is_shared() const { return storage_ != nullptr && storage_->reference_count.load() > 1; }
 
     uint8_t* data() const { return data_; }
     size_t size() const { return size_; }
@@ -49,6 +53,7 @@ private:
     struct Storage {
         std::atomic<uint32_t> reference_count{1};
         uint8_t* bytes = nullptr;
+        size_t mapping_size = 0;  // 0 for heap memory.
     };
     static void release_storage(Storage* storage);
 

@@ -11,6 +11,14 @@ namespace vdarray {
 
 Status make_errno_error(std::string_view context) { return absl::ErrnoToStatus(errno, std::string(context)); }
 
+Status create_private_directory(const std::filesystem::path& directory) {
+    std::error_code error;
+    if (std::filesystem::create_directories(directory, error)) {
+        std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
+    }
+    return absl::ErrnoToStatus(error.value(), "cannot create the directory " + directory.string());
+}
+
 Result<std::string> read_whole_file(const std::filesystem::path& path) {
     const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) return make_errno_error("cannot open " + path.string());

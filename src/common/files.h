@@ -11,6 +11,9 @@ namespace vdarray {
 // Returns an error that ends with the description of the current errno.
 Status make_errno_error(std::string_view context);
 
+// Creates `directory` with mode 0700, and its parents, if it is missing.
+Status create_private_directory(const std::filesystem::path& directory);
+
 Result<std::string> read_whole_file(const std::filesystem::path& path);
 // Replaces the file atomically and durably. Only the owner can read it.
 Status write_whole_file(const std::filesystem::path& path, std::string_view content);

@@ -1,8 +1,9 @@
 #include "io/descriptor_poller.h"
 
+#include <spdlog/spdlog.h>
+
 #include <array>
 
-#include "common/assert.h"
 #include "io/ring.h"
 
 namespace vdarray {
@@ -25,8 +26,9 @@ void DescriptorPoller::Watch::set_events(uint32_t events) {
 
 void DescriptorPoller::Watch::control(int operation) {
     epoll_event event{.events = events_, .data = {.u64 = id_}};
-    const int result = ::epoll_ctl(poller_.epoll_.get(), operation, descriptor_, &event);
-    ASSERT_INVARIANT(result == 0, "epoll_ctl operation={} descriptor={} errno={}", operation, descriptor_, errno);
+    if (::epoll_ctl(poller_.epoll_.get(), operation, descriptor_, &event) != 0) {
+        spdlog::error("{}", get_message(make_system_error(errno, "cannot watch descriptor {}", descriptor_)));
+    }
 }
 
 DescriptorPoller::DescriptorPoller(Ring& ring) : ring_(ring), epoll_(::epoll_create1(EPOLL_CLOEXEC)) {

@@ -6,8 +6,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <filesystem>
-
+#include "common/files.h"
 #include "io/async_file.h"
 #include "io/spare_files.h"
 
@@ -15,19 +14,10 @@ namespace vdarray {
 namespace {
 
 constexpr uint64_t kSpareCapacity = 256 * kMiB;
-constexpr Duration kSpareIdleTimeout = 3s;
 constexpr size_t kMaxCachedFileCount = 512;
 // Bounds how long a cached descriptor hides a replacement, or holds the space of a file that another thread removed.
 constexpr Duration kCachedFileLifetime = 500ms;
 constexpr size_t kEntriesPerListingStep = 256;
-
-Status create_private_directory(const std::string& directory) {
-    std::error_code error;
-    if (std::filesystem::create_directories(directory, error)) {
-        std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
-    }
-    return error ? make_system_error(error.value(), "cannot create the directory {}", directory) : Status();
-}
 
 class DirectoryFileStore final : public FileStore {
 public:
@@ -62,7 +52,7 @@ private:
     std::string get_path(const std::string& name) const { return directory_ + '/' + name; }
 
     void schedule_spare_release() {
-        spare_timer_.start(kSpareIdleTimeout, [this] {
+        spare_timer_.start(SpareFiles::kIdleTimeout, [this] {
             if (spares_->release_if_idle()) schedule_spare_release();
         });
     }
@@ -76,7 +66,7 @@ private:
     }
 
     Task<Status> replace_file(const std::string& name, const Buffer& data) {
-        const std::string temporary_path = spares_->take_file(data.size());
+        const std::string temporary_path = spares_->take_file(data.size()).path;
         FileDescriptor descriptor(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
         if (!descriptor.is_valid()) co_return make_system_error(errno, "cannot create {}", temporary_path);
         absl::Cleanup remove_temporary = [&] { ::unlink(temporary_path.c_str()); };

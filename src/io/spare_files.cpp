@@ -23,31 +23,31 @@ void SpareFiles::remove_leftovers() const {
     }
 }
 
-int SpareFiles::retire_file(const std::string& path) {
+int SpareFiles::retire_file(const std::string& path, Buffer mapping) {
     struct stat status{};
     if (::stat(path.c_str(), &status) != 0) return errno;
     const uint64_t size = status.st_size;
     if (const std::scoped_lock lock(mutex_); size >= kMinSpareSize && total_size_ + size <= capacity_) {
         std::string spare_path = make_temporary_path();
         if (::rename(path.c_str(), spare_path.c_str()) != 0) return errno;
-        spares_.push_back({std::move(spare_path), size});
+        spares_.push_back({std::move(spare_path), size, std::move(mapping)});
         total_size_ += size;
         return 0;
     }
     return ::unlink(path.c_str()) == 0 ? 0 : errno;
 }
 
-std::string SpareFiles::take_file(uint64_t size) {
+SpareFiles::File SpareFiles::take_file(uint64_t size) {
     const std::scoped_lock lock(mutex_);
-    if (size < kMinSpareSize || spares_.empty()) return make_temporary_path();
+    if (size < kMinSpareSize || spares_.empty()) return {make_temporary_path()};
     is_in_demand_ = true;
     const auto closest = std::ranges::min_element(
-        spares_, {}, [size](const Spare& spare) { return std::max(spare.size, size) - std::min(spare.size, size); });
+        spares_, {}, [size](const File& spare) { return std::max(spare.size, size) - std::min(spare.size, size); });
     std::swap(*closest, spares_.back());
-    Spare spare = std::move(spares_.back());
+    File spare = std::move(spares_.back());
     spares_.pop_back();
     total_size_ -= spare.size;
-    return std::move(spare.path);
+    return spare;
 }
 
 bool SpareFiles::release_if_idle() {
@@ -57,13 +57,13 @@ bool SpareFiles::release_if_idle() {
 }
 
 void SpareFiles::release_all() {
-    std::vector<Spare> spares;
+    std::vector<File> spares;
     {
         const std::scoped_lock lock(mutex_);
         spares.swap(spares_);
         total_size_ = 0;
     }
-    for (const Spare& spare : spares) ::unlink(spare.path.c_str());
+    for (const File& spare : spares) ::unlink(spare.path.c_str());
 }
 
 std::string SpareFiles::make_temporary_path() {

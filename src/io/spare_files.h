@@ -1,11 +1,10 @@
 #pragma once
 
 #include <mutex>
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "common/types.h"
+#include "common/buffer.h"
 
 namespace vdarray {
 
@@ -13,30 +12,33 @@ namespace vdarray {
 // on tmpfs costs several times the copy. Spare and temporary files have names that start with a dot. Thread-safe.
 class SpareFiles {
 public:
+    struct File {
+        std::string path;
+        uint64_t size = 0;
+        Buffer mapping;  // Optional. Reusing it also avoids the page faults of a new one.
+    };
+
+    static constexpr Duration kIdleTimeout = 3s;  // The interval between calls of release_if_idle.
+
     SpareFiles(std::string directory, uint64_t capacity) : directory_(std::move(directory)), capacity_(capacity) {}
 
     // Removes the temporary files of an earlier process.
     void remove_leftovers() const;
     // Makes the file at `path` a spare, or deletes it if the spares would exceed `capacity` bytes. Returns an errno.
-    int retire_file(const std::string& path);
-    // Returns the path of a spare file of about `size` bytes, or an unused temporary path. The caller owns the file.
-    std::string take_file(uint64_t size);
+    int retire_file(const std::string& path, Buffer mapping = {});
+    // Returns a spare file of about `size` bytes, or else an unused temporary path. The caller owns the file.
+    File take_file(uint64_t size);
     // Deletes the spares if none was taken since the previous call. Returns true if spares remain.
     bool release_if_idle();
     void release_all();
 
 private:
-    struct Spare {
-        std::string path;
-        uint64_t size = 0;
-    };
-
     std::string make_temporary_path();
 
     const std::string directory_;
     const uint64_t capacity_;
     std::mutex mutex_;
-    std::vector<Spare> spares_;
+    std::vector<File> spares_;
     uint64_t total_size_ = 0;
     uint64_t next_number_ = 0;
     bool is_in_demand_ = false;

@@ -1,6 +1,8 @@
 // The object store stand-in: the subset of S3 that the array uses, over HTTP, for local arrays and tests.
 #pragma once
 
+#include <memory>
+
 #include "common/config.h"
 #include "common/status.h"
 
@@ -14,6 +16,14 @@ struct ObjectServerOptions {
     std::vector<int> cpus;  // Shared by the threads. Empty: not pinned.
     Config::Injection injection;
 };
+
+// Destruction stops the server.
+class ObjectServer {
+public:
+    virtual ~ObjectServer() = default;
+};
+
+Result<std::unique_ptr<ObjectServer>> start_object_server(const ObjectServerOptions& options);
 
 // Serves until the process is killed. Returns only if start-up fails.
 Status run_object_store(const ObjectServerOptions& options);

@@ -116,7 +116,7 @@ TEST_P(StorageTest, SpareFilesAreBoundedAndReleasedWhenIdleOrAfterRestart) {
     };
     retire_three_files();
     EXPECT_EQ(count_files(), 2);
-    fs::remove(spares.take_file(kMiB));
+    fs::remove(spares.take_file(kMiB).path);
     EXPECT_TRUE(spares.release_if_idle());
     EXPECT_FALSE(spares.release_if_idle());
     EXPECT_EQ(count_files(), 0);

@@ -1,0 +1,44 @@
+// The S3 operations of the stand-in: PUT, GET with an optional range, DELETE and ListObjectsV2 with start-after.
+// Requests are not authenticated.
+#pragma once
+
+#include "local/object_directory.h"
+
+namespace vdarray {
+
+struct ObjectRequest {
+    std::string method;
+    std::string target;  // The path and the query.
+    std::string range;   // The value of the Range header.
+    // The destination of the body of a PUT, or the reason why there is none.
+    Result<std::unique_ptr<ObjectDirectory::Upload>> upload = absl::InvalidArgumentError("Content-Length is missing");
+
+    bool is_listing() const { return method == "GET" && target.find('?') != std::string::npos; }
+};
+
+struct ObjectResponse {
+    int status_code = 200;
+    std::string headers;  // Each ends with CRLF. Content-Length is not among them.
+    Buffer body;
+};
+
+ObjectResponse make_error_response(int status_code, std::string_view error_code, std::string_view message);
+
+class ObjectApi {
+public:
+    ObjectApi(ObjectDirectory& directory, std::string bucket, size_t page_size)
+        : directory_(directory), bucket_(std::move(bucket)), page_size_(page_size) {}
+
+    ObjectDirectory& get_directory() const { return directory_; }
+    ObjectResponse execute_request(const ObjectRequest& request) const;
+
+private:
+    Result<ObjectResponse> execute_object_request(const ObjectRequest& request, const std::string& key) const;
+    ObjectResponse list_objects(const std::string& query) const;
+
+    ObjectDirectory& directory_;
+    const std::string bucket_;
+    const size_t page_size_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,109 @@
+#include "local/object_server.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "io/reactor_thread.h"
+#include "local/object_session.h"
+
+namespace vdarray {
+namespace {
+
+// One thread and its sessions.
+class ServerWorker {
+public:
+    ServerWorker(std::unique_ptr<ReactorThread> thread, const ObjectApi& api, const Config::Injection& injection)
+        : thread_(std::move(thread)),
+          context_{thread_->get_reactor(), thread_->get_random(), api, injection,
+                   [this](ObjectSession& session) { sessions_.erase(&session); }} {}
+
+    ReactorThread& get_thread() { return *thread_; }
+
+    // Any thread.
+    void adopt_connection(std::unique_ptr<DetachedConnection> connection) {
+        thread_->get_reactor().post([this, connection = std::move(connection)]() mutable {
+            auto session =
+                std::make_unique<ObjectSession>(context_, thread_->get_network().attach(std::move(connection)));
+            const ObjectSession* key = session.get();
+            sessions_.emplace(key, std::move(session));
+        });
+    }
+
+private:
+    const std::unique_ptr<ReactorThread> thread_;
+    const ObjectSession::Context context_;
+    absl::flat_hash_map<const ObjectSession*, std::unique_ptr<ObjectSession>> sessions_;
+};
+
+// The first worker also accepts connections, and assigns them to the workers in rotation.
+class ThreadedObjectServer final : public ObjectServer {
+public:
+    ThreadedObjectServer(const ObjectServerOptions& options, std::unique_ptr<ObjectDirectory> directory)
+        : options_(options),
+          directory_(std::move(directory)),
+          api_(*directory_, options.bucket, std::max(options.injection.object_page_size, 1U)) {}
+    ~ThreadedObjectServer() override {
+        for (const auto& worker : workers_) worker->get_thread().stop();
+    }
+
+    Status start() {
+        do {
+            auto thread = ReactorThread::create({fmt::format("objects-{}", workers_.size()), options_.cpus});
+            RETURN_IF_ERROR(thread.status());
+            workers_.push_back(std::make_unique<ServerWorker>(std::move(*thread), api_, options_.injection));
+        } while (workers_.size() < options_.thread_count);
+
+        ReactorThread& first_thread = workers_.front()->get_thread();
+        tasks_.emplace(first_thread.get_reactor());
+        tasks_->spawn(release_idle_space());
+        listener_ = first_thread.get_network().listen(options_.address, TrafficClass::kBulk, [this](auto connection) {
+            tasks_->spawn(assign_connection(std::move(connection)));
+        });
+        RETURN_IF_ERROR(listener_.status());
+        for (const auto& worker : workers_) worker->get_thread().start();
+        return {};
+    }
+
+private:
+    Task<> assign_connection(std::unique_ptr<Connection> connection) {
+        if (std::unique_ptr<DetachedConnection> detached = co_await connection->detach()) {
+            workers_[accepted_count_++ % workers_.size()]->adopt_connection(std::move(detached));
+        }
+    }
+
+    Task<> release_idle_space() {
+        while (true) {
+            co_await sleep_for(SpareFiles::kIdleTimeout);
+            directory_->release_idle_space();
+        }
+    }
+
+    const ObjectServerOptions options_;
+    const std::unique_ptr<ObjectDirectory> directory_;
+    const ObjectApi api_;
+    std::vector<std::unique_ptr<ServerWorker>> workers_;
+    size_t accepted_count_ = 0;
+    Result<std::unique_ptr<Listener>> listener_;
+    std::optional<TaskScope> tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ObjectServer>> start_object_server(const ObjectServerOptions& options) {
+    Result<std::unique_ptr<ObjectDirectory>> directory = ObjectDirectory::open(options.directory);
+    RETURN_IF_ERROR(directory.status());
+    auto server = std::make_unique<ThreadedObjectServer>(options, std::move(*directory));
+    RETURN_IF_ERROR(server->start());
+    return server;
+}
+
+Status run_object_store(const ObjectServerOptions& options) {
+    const Result<std::unique_ptr<ObjectServer>> server = start_object_server(options);
+    RETURN_IF_ERROR(server.status());
+    spdlog::info("serving bucket {} from {} on {}:{}", options.bucket, options.directory, options.address.host,
+                 options.address.port);
+    while (true) ::pause();
+}
+
+}  // namespace vdarray

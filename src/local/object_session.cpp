@@ -1,0 +1,140 @@
+#include "local/object_session.h"
+
+#include <absl/strings/match.h>
+
+#include "local/latency_model.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint64_t kMaxObjectSize = kGiB;
+
+ByteSpan get_bytes(std::string_view text) { return {reinterpret_cast<const uint8_t*>(text.data()), text.size()}; }
+
+}  // namespace
+
+ObjectSession::ObjectSession(const Context& context, std::unique_ptr<Connection> connection)
+    : context_(context), connection_(std::move(connection)), response_timer_(context.executor) {
+    http_parser_init(&parser_, HTTP_REQUEST);
+    parser_.data = this;
+    connection_->start(*this);
+}
+
+const http_parser_settings& ObjectSession::get_parser_settings() {
+    static constexpr http_parser_settings kSettings{
+        .on_message_begin = [](http_parser* parser) { return get_session(parser).is_response_pending_ ? -1 : 0; },
+        .on_url =
+            [](http_parser* parser, const char* text, size_t size) {
+                get_session(parser).request_.target.append(text, size);
+                return 0;
+            },
+        .on_header_field =
+            [](http_parser* parser, const char* text, size_t size) {
+                get_session(parser).append_header_name({text, size});
+                return 0;
+            },
+        .on_header_value =
+            [](http_parser* parser, const char* text, size_t size) {
+                get_session(parser).append_header_value({text, size});
+                return 0;
+            },
+        .on_headers_complete =
+            [](http_parser* parser) {
+                get_session(parser).start_body();
+                return 0;
+            },
+        .on_body =
+            [](http_parser* parser, const char* text, size_t size) {
+                get_session(parser).append_body(get_bytes({text, size}));
+                return 0;
+            },
+        .on_message_complete =
+            [](http_parser* parser) {
+                get_session(parser).handle_request();
+                return 0;
+            },
+    };
+    return kSettings;
+}
+
+void ObjectSession::on_receive(ByteSpan bytes) {
+    const auto* text = reinterpret_cast<const char*>(bytes.data());
+    http_parser_execute(&parser_, &get_parser_settings(), text, bytes.size());
+    if (HTTP_PARSER_ERRNO(&parser_) != HPE_OK) context_.destroy_session(*this);
+}
+
+void ObjectSession::on_close(const Status&) { context_.destroy_session(*this); }
+
+// The parser reports a name or a value in several parts if it spans several receives.
+void ObjectSession::append_header_name(std::string_view text) {
+    if (!std::exchange(is_in_header_name_, true)) headers_.emplace_back();
+    headers_.back().first += text;
+}
+
+void ObjectSession::append_header_value(std::string_view text) {
+    is_in_header_name_ = false;
+    if (!headers_.empty()) headers_.back().second += text;
+}
+
+void ObjectSession::start_body() {
+    request_.method = http_method_str(static_cast<http_method>(parser_.method));
+    is_in_header_name_ = false;
+    for (const auto& [name, value] : std::exchange(headers_, {})) {
+        if (absl::EqualsIgnoreCase(name, "range")) request_.range = value;
+        if (absl::EqualsIgnoreCase(name, "expect")) connection_->send_copy(get_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
+    }
+    if (parser_.method != HTTP_PUT || (parser_.flags & F_CONTENTLENGTH) == 0) return;
+    if (parser_.content_length > kMaxObjectSize) {
+        request_.upload = make_error(StatusCode::kInvalidArgument, "Content-Length exceeds {}", kMaxObjectSize);
+        return;
+    }
+    request_.upload = context_.api.get_directory().start_upload(parser_.content_length);
+    if (request_.upload.ok()) unfilled_body_ = (*request_.upload)->get_body();
+}
+
+void ObjectSession::append_body(ByteSpan bytes) {
+    body_size_ += bytes.size();
+    size_t filled_size = 0;
+    const bool is_full = fill_from_stream(bytes, unfilled_body_.get_span(), filled_size);
+    unfilled_body_ = is_full ? Buffer() : unfilled_body_.get_slice(filled_size, unfilled_body_.size() - filled_size);
+}
+
+void ObjectSession::handle_request() {
+    const Config::Injection& injection = context_.injection;
+    const ObjectRequest request = std::exchange(request_, {});
+    const uint64_t request_size = std::exchange(body_size_, 0);
+    unfilled_body_ = {};
+    is_response_pending_ = true;
+    if (sample_event(injection.object_timeout_probability)) return;
+
+    ObjectResponse response = execute_or_fail(request);
+    if (request.method != "GET" && sample_event(injection.object_lost_reply_probability)) {
+        return connection_->close_after_send();
+    }
+    const Duration delay = injection.object_latency + sample_jitter(context_.random, injection.object_jitter) +
+                           get_transfer_duration(request_size + response.body.size(), injection.object_bandwidth);
+    response_timer_.start(delay, [this, response = std::move(response)] { send_response(response); });
+}
+
+ObjectResponse ObjectSession::execute_or_fail(const ObjectRequest& request) {
+    if (sample_event(context_.injection.object_error_probability)) {
+        return make_error_response(503, "SlowDown", "injection.object_error_probability");
+    }
+    if (request.is_listing() && sample_event(context_.injection.object_listing_error_probability)) {
+        return make_error_response(500, "InternalError", "injection.object_listing_error_probability");
+    }
+    return context_.api.execute_request(request);
+}
+
+void ObjectSession::send_response(const ObjectResponse& response) {
+    const Buffer& body = response.body;
+    connection_->send_copy(get_bytes(fmt::format("HTTP/1.1 {} {}\r\nContent-Length: {}\r\n{}\r\n", response.status_code,
+                                                 http_status_str(static_cast<http_status>(response.status_code)),
+                                                 body.size(), response.headers)));
+    const bool is_truncated = !body.empty() && sample_event(context_.injection.object_truncation_probability);
+    connection_->send_buffer(is_truncated ? body.get_slice(0, body.size() / 2) : body);
+    if (is_truncated || http_should_keep_alive(&parser_) == 0) return connection_->close_after_send();
+    is_response_pending_ = false;
+}
+
+}  // namespace vdarray

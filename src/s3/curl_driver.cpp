@@ -1,0 +1,108 @@
+#include "s3/curl_driver.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <array>
+
+namespace vdarray {
+namespace {
+
+constexpr long kMaxConnectionCount = 256;
+
+StatusCode classify_transport_error(CURLcode code) {
+    const bool is_permanent = code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_SSL_CACERT_BADFILE ||
+                              code == CURLE_URL_MALFORMAT || code == CURLE_UNSUPPORTED_PROTOCOL;
+    return is_permanent ? StatusCode::kFailedPrecondition : StatusCode::kUnavailable;
+}
+
+}  // namespace
+
+CurlDriver::CurlDriver(Reactor& reactor) : reactor_(reactor), timer_(reactor) {
+    curl_global_init(CURL_GLOBAL_DEFAULT);
+    multi_ = curl_multi_init();
+    curl_multi_setopt(multi_, CURLMOPT_SOCKETFUNCTION, update_socket);
+    curl_multi_setopt(multi_, CURLMOPT_SOCKETDATA, this);
+    curl_multi_setopt(multi_, CURLMOPT_TIMERFUNCTION, update_timer);
+    curl_multi_setopt(multi_, CURLMOPT_TIMERDATA, this);
+    curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMaxConnectionCount);
+    curl_multi_setopt(multi_, CURLMOPT_MAX_TOTAL_CONNECTIONS, kMaxConnectionCount);
+}
+
+CurlDriver::~CurlDriver() {
+    for (CURL* handle : idle_handles_) curl_easy_cleanup(handle);
+    curl_multi_cleanup(multi_);
+    curl_global_cleanup();
+}
+
+Task<Result<int>> CurlDriver::perform_transfer(Callback<CURL*> configure) {
+    Promise<CURLcode> finished;
+    std::array<char, CURL_ERROR_SIZE> error_text{};
+    CURL* handle = acquire_handle();
+    const absl::Cleanup release_handle = [&] {
+        curl_multi_remove_handle(multi_, handle);
+        curl_easy_reset(handle);
+        idle_handles_.push_back(handle);
+    };
+    configure(handle);
+    curl_easy_setopt(handle, CURLOPT_PRIVATE, &finished);
+    curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text.data());
+    curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+    // Otherwise a transfer that times out during name resolution blocks until the resolver thread ends.
+    curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);
+    if (const CURLMcode code = curl_multi_add_handle(multi_, handle); code != CURLM_OK) {
+        co_return absl::UnavailableError(curl_multi_strerror(code));
+    }
+
+    if (const CURLcode code = co_await finished.get_future(); code != CURLE_OK) {
+        co_return Status(classify_transport_error(code), error_text[0] ? error_text.data() : curl_easy_strerror(code));
+    }
+    long status_code = 0;
+    curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status_code);
+    co_return static_cast<int>(status_code);
+}
+
+CURL* CurlDriver::acquire_handle() {
+    if (idle_handles_.empty()) return curl_easy_init();
+    CURL* handle = idle_handles_.back();
+    idle_handles_.pop_back();
+    return handle;
+}
+
+int CurlDriver::update_socket(CURL*, curl_socket_t socket, int action, void* driver, void*) {
+    auto& self = *static_cast<CurlDriver*>(driver);
+    if (action == CURL_POLL_REMOVE) {
+        self.watches_.erase(socket);
+        return 0;
+    }
+    const auto on_ready = [&self, socket](uint32_t ready) {
+        self.handle_event(socket, (ready & (EPOLLIN | EPOLLHUP | EPOLLERR) ? CURL_CSELECT_IN : 0) |
+                                      (ready & EPOLLOUT ? CURL_CSELECT_OUT : 0));
+    };
+    const uint32_t events = (action & CURL_POLL_IN ? EPOLLIN : 0U) | (action & CURL_POLL_OUT ? EPOLLOUT : 0U);
+    const auto entry = self.watches_.try_emplace(socket, self.reactor_.get_poller(), socket, events, on_ready).first;
+    entry->second.set_events(events);
+    return 0;
+}
+
+int CurlDriver::update_timer(CURLM*, long timeout_ms, void* driver) {
+    auto& self = *static_cast<CurlDriver*>(driver);
+    self.timer_.cancel();
+    if (timeout_ms >= 0) self.timer_.start(timeout_ms * 1ms, [&self] { self.handle_event(CURL_SOCKET_TIMEOUT, 0); });
+    return 0;
+}
+
+void CurlDriver::handle_event(curl_socket_t socket, int events) {
+    int count = 0;
+    curl_multi_socket_action(multi_, socket, events, &count);
+    while (const CURLMsg* message = curl_multi_info_read(multi_, &count)) {
+        Promise<CURLcode>* finished = nullptr;
+        curl_easy_getinfo(message->easy_handle, CURLINFO_PRIVATE, &finished);
+        finished->set_value(message->data.result);
+    }
+    // libcurl does not call update_timer again if its timer fired early and the deadline is unchanged.
+    long timeout_ms = -1;
+    if (!timer_.is_pending() && curl_multi_timeout(multi_, &timeout_ms) == CURLM_OK)
+        update_timer(multi_, timeout_ms, this);
+}
+
+}  // namespace vdarray

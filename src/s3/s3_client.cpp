@@ -1,0 +1,218 @@
+#include "s3/s3_client.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
+#include <spdlog/spdlog.h>
+
+#include "s3/credentials.h"
+#include "s3/curl_driver.h"
+#include "s3/http_exchange.h"
+#include "s3/request_signature.h"
+#include "s3/s3_response.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kConnectTimeout = 3s;
+constexpr Duration kCredentialsReloadInterval = 10s;  // Temporary credentials are rotated by rewriting their file.
+constexpr Duration kStartUpCheckTimeout = 1s;
+
+struct MethodMetrics {
+    MethodMetrics(Metrics& metrics, const std::string& method)
+        : method(method),
+          requests(metrics.get_counter("object_store_requests_total", "Requests sent to the object store.",
+                                       {{"method", method}})),
+          errors(metrics.get_counter("object_store_errors_total",
+                                     "Object store requests that failed, except for a missing key.",
+                                     {{"method", method}})),
+          bytes(metrics.get_counter(fmt::format("object_store_{}_bytes_total", absl::AsciiStrToLower(method)),
+                                    fmt::format("Body bytes of successful {} requests.", method))) {}
+
+    std::string method;
+    prometheus::Counter& requests;
+    prometheus::Counter& errors;
+    prometheus::Counter& bytes;
+};
+
+// '/' is the only character of a key that a query string must encode.
+std::string encode_query_value(const std::string& key) { return absl::StrReplaceAll(key, {{"/", "%2F"}}); }
+
+long to_milliseconds(Duration duration) { return std::chrono::ceil<std::chrono::milliseconds>(duration).count(); }
+
+class S3Client final : public ObjectStore {
+public:
+    S3Client(Reactor& reactor, const Config::ObjectStore& config, S3Credentials credentials, Metrics& metrics)
+        : reactor_(reactor),
+          config_(config),
+          bucket_url_(std::string(absl::StripSuffix(config.endpoint, "/")) + '/' + config.bucket),
+          credentials_(std::move(credentials)),
+          credentials_time_(reactor.get_time()),
+          put_metrics_(metrics, "PUT"),
+          get_metrics_(metrics, "GET"),
+          delete_metrics_(metrics, "DELETE"),
+          list_metrics_(metrics, "LIST"),
+          driver_(reactor),
+          requests_(reactor) {}
+
+    Future<Status> put_object(std::string key, Buffer data) override {
+        return start_task(requests_, run_put(std::move(key), std::move(data)));
+    }
+    Future<Result<Buffer>> get_object(std::string key, std::optional<ByteRange> range) override {
+        return start_task(requests_, run_get(std::move(key), range));
+    }
+    Future<Status> delete_object(std::string key) override { return start_task(requests_, run_delete(std::move(key))); }
+    Future<Result<ObjectListing>> list_objects(std::string prefix, std::string start_after) override {
+        return start_task(requests_, run_list(std::move(prefix), std::move(start_after)));
+    }
+
+private:
+    Task<Status> run_put(std::string key, Buffer data) {
+        HttpRequest request{"PUT", bucket_url_ + '/' + key, {}, std::move(data)};
+        if (!config_.server_side_encryption.empty()) {
+            request.headers["x-amz-server-side-encryption"] = config_.server_side_encryption;
+        }
+        if (!config_.kms_key_id.empty()) {
+            request.headers["x-amz-server-side-encryption-aws-kms-key-id"] = config_.kms_key_id;
+        }
+        co_return (co_await send_request(std::move(request), put_metrics_)).status();
+    }
+
+    Task<Result<Buffer>> run_get(std::string key, std::optional<ByteRange> range) {
+        if (range && range->length == 0) co_return Buffer();  // HTTP cannot express an empty range.
+        HttpRequest request{"GET", bucket_url_ + '/' + key};
+        if (range) {
+            request.headers["range"] =
+                fmt::format("bytes={}-{}", range->offset, uint64_t{range->offset} + range->length - 1);
+        }
+        Result<Buffer> body = co_await send_request(std::move(request), get_metrics_);
+        if (body.ok() && range && body->size() != range->length) {
+            co_return make_error(StatusCode::kFailedPrecondition, "GET {} with offset={} length={} returned {} bytes",
+                                 key, range->offset, range->length, body->size());
+        }
+        co_return body;
+    }
+
+    Task<Status> run_delete(std::string key) {
+        const Result<Buffer> body = co_await send_request({"DELETE", bucket_url_ + '/' + key}, delete_metrics_);
+        co_return absl::IsNotFound(body.status()) ? Status() : body.status();
+    }
+
+    // The parameters are in the order that sign_request requires.
+    Task<Result<ObjectListing>> run_list(std::string prefix, std::string start_after) {
+        std::string url = bucket_url_ + "?list-type=2&prefix=" + encode_query_value(prefix);
+        if (!start_after.empty()) url += "&start-after=" + encode_query_value(start_after);
+        const Result<Buffer> body = co_await send_request({"GET", std::move(url)}, list_metrics_);
+        CO_RETURN_IF_ERROR(body.status());
+        co_return parse_object_listing(*body, start_after);
+    }
+
+    // Returns the body of a 2xx response.
+    Task<Result<Buffer>> send_request(HttpRequest request, MethodMetrics& metrics) {
+        reload_credentials_if_due();
+        if (!credentials_.access_key_id.empty())
+            sign_request(request, credentials_, config_.region, std::time(nullptr));
+        const std::string url = request.url;
+        const size_t request_size = request.body.size();
+        HttpExchange exchange(std::move(request));
+        metrics.requests.Increment();
+        const Result<int> status_code = co_await driver_.perform_transfer([&](CURL* handle) {
+            exchange.configure_handle(handle);
+            configure_handle(handle);
+        });
+
+        Buffer body = exchange.get_response_body();
+        if (status_code.ok() && *status_code / 100 == 2) {
+            metrics.bytes.Increment(static_cast<double>(request_size + body.size()));
+            co_return body;
+        }
+        const Status error = status_code.ok() ? make_response_error(*status_code, body) : status_code.status();
+        if (!absl::IsNotFound(error)) metrics.errors.Increment();
+        co_return make_error(error.code(), "{} {}: {}", metrics.method, url, get_message(error));
+    }
+
+    void configure_handle(CURL* handle) const {
+        curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, to_milliseconds(config_.request_timeout));
+        curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, to_milliseconds(kConnectTimeout));
+        // With a CA directory, libcurl parses the CA file again for every connection.
+        curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+        if (!config_.ca_file.empty()) curl_easy_setopt(handle, CURLOPT_CAINFO, config_.ca_file.c_str());
+        // A proxy from the environment cannot reach this machine's loopback interface.
+        if (config_.endpoint.starts_with("http://127.")) curl_easy_setopt(handle, CURLOPT_PROXY, "");
+    }
+
+    void reload_credentials_if_due() {
+        if (reactor_.get_time() - credentials_time_ < kCredentialsReloadInterval) return;
+        credentials_time_ = reactor_.get_time();
+        Result<S3Credentials> loaded = load_s3_credentials(config_.credentials_file);
+        if (!loaded.ok()) return spdlog::warn("keeping the previous credentials: {}", get_message(loaded.status()));
+        credentials_ = std::move(*loaded);
+    }
+
+    Reactor& reactor_;
+    const Config::ObjectStore config_;
+    const std::string bucket_url_;
+    S3Credentials credentials_;
+    Instant credentials_time_;
+    MethodMetrics put_metrics_;
+    MethodMetrics get_metrics_;
+    MethodMetrics delete_metrics_;
+    MethodMetrics list_metrics_;
+    CurlDriver driver_;
+    TaskScope requests_;
+};
+
+Status validate_settings(const Config::ObjectStore& config) {
+    if (!config.endpoint.starts_with("http://") && !config.endpoint.starts_with("https://")) {
+        return make_error(StatusCode::kInvalidArgument,
+                          "object_store.endpoint is \"{}\"; it must start with https:// or http://", config.endpoint);
+    }
+    if (config.bucket.empty()) return absl::InvalidArgumentError("object_store.bucket is not set");
+    const std::string& encryption = config.server_side_encryption;
+    if (!encryption.empty() && encryption != "AES256" && encryption != "aws:kms") {
+        return make_error(StatusCode::kInvalidArgument,
+                          "object_store.server_side_encryption is \"{}\"; it must be empty, AES256 or aws:kms",
+                          encryption);
+    }
+    if (!config.kms_key_id.empty() && encryption != "aws:kms") {
+        return absl::InvalidArgumentError(
+            "object_store.kms_key_id needs object_store.server_side_encryption = \"aws:kms\"");
+    }
+    return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ObjectStore>> make_s3_client(Reactor& reactor, const Config::ObjectStore& config,
+                                                    Metrics& metrics) {
+    RETURN_IF_ERROR(validate_settings(config));
+    Result<S3Credentials> credentials = load_s3_credentials(config.credentials_file);
+    RETURN_IF_ERROR(credentials.status());
+    return std::make_unique<S3Client>(reactor, config, std::move(*credentials), metrics);
+}
+
+Status check_bucket_access(const Config::ObjectStore& config) {
+    Config::ObjectStore check_config = config;
+    check_config.request_timeout = std::min(config.request_timeout, kStartUpCheckTimeout);
+    const Result<std::unique_ptr<Reactor>> reactor = Reactor::create();
+    RETURN_IF_ERROR(reactor.status());
+    Metrics metrics;
+    const Result<std::unique_ptr<ObjectStore>> client = make_s3_client(**reactor, check_config, metrics);
+    RETURN_IF_ERROR(client.status());
+
+    const Status status = (*reactor)->run_until_complete((*client)->list_objects("start-up-check", "")).status();
+    if (absl::IsUnavailable(status)) spdlog::warn("starting without the object store: {}", get_message(status));
+    if (status.ok() || absl::IsUnavailable(status)) return {};
+    if (absl::IsPermissionDenied(status)) {
+        return make_error(status.code(),
+                          "the object store rejected the credentials for bucket \"{}\". Check "
+                          "object_store.credentials_file, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. {}",
+                          config.bucket, get_message(status));
+    }
+    return make_error(status.code(),
+                      "cannot use bucket \"{}\". Create it, or check the keys endpoint, bucket, region and ca_file of "
+                      "[object_store]. {}",
+                      config.bucket, get_message(status));
+}
+
+}  // namespace vdarray

@@ -1,0 +1,91 @@
+#include "local/object_directory.h"
+
+#include <gmock/gmock.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "support/system_test.h"
+#include "support/test_data.h"
+
+namespace vdarray {
+namespace {
+
+class ObjectDirectoryTest : public testing::Test {
+protected:
+    void put_object(const std::string& key, const Buffer& body) {
+        const auto upload = objects->start_upload(body.size()).value();
+        std::ranges::copy(body, upload->get_body().begin());
+        ASSERT_EQ(objects->commit_upload(key, *upload), Status());
+    }
+    void reopen_directory() {
+        objects.reset();
+        objects = ObjectDirectory::open(path).value();
+    }
+    bool has_object(const std::string& key, const Buffer& expected) {
+        return get_text(objects->get_object(key).value()) == get_text(expected);
+    }
+    size_t count_files() const { return std::distance(std::filesystem::directory_iterator(path), {}); }
+
+    const TemporaryDirectory directory;
+    const std::string path = directory.get_path("objects");
+    const Buffer data = make_random_buffer(kMiB, 1);
+    std::unique_ptr<ObjectDirectory> objects = ObjectDirectory::open(path).value();
+};
+
+TEST_F(ObjectDirectoryTest, ReusedFileGrowsAndShrinks) {
+    for (const size_t size : {kMiB, kMiB, kMiB + 1, 300 * kKiB, 5 * kMiB, 2 * kMiB - 1}) {
+        ASSERT_EQ(objects->delete_object("a/b"), Status());
+        put_object("a/b", make_random_buffer(size, size));
+        EXPECT_EQ(count_files(), 1);
+        EXPECT_TRUE(has_object("a/b", make_random_buffer(size, size)));
+    }
+    reopen_directory();
+    EXPECT_TRUE(has_object("a/b", make_random_buffer(2 * kMiB - 1, 2 * kMiB - 1)));
+}
+
+TEST_F(ObjectDirectoryTest, ObjectThatIsBeingReadIsNotOverwritten) {
+    for (const bool is_reopened : {false, true}) {
+        put_object("a", data);
+        if (is_reopened) reopen_directory();
+        const Buffer body = objects->get_object("a").value();
+        ASSERT_EQ(objects->delete_object("a"), Status());
+        put_object("b", make_random_buffer(kMiB, 2));
+        EXPECT_TRUE(get_text(body) == get_text(data));
+    }
+}
+
+TEST_F(ObjectDirectoryTest, DeletionAndAbandonedUploadsFreeSpace) {
+    EXPECT_TRUE(objects->start_upload(kMiB).ok());
+    put_object("a", data);
+    ASSERT_EQ(objects->delete_object("a"), Status());
+    objects->release_idle_space();
+    EXPECT_EQ(count_files(), 0);
+}
+
+TEST_F(ObjectDirectoryTest, KilledProcessLeavesNoPartialObject) {
+    const pid_t child = ::fork();
+    if (child == 0) {
+        put_object("kept", data);
+        put_object("deleted", data);
+        std::ignore = objects->delete_object("deleted");
+        const auto upload = objects->start_upload(kMiB).value();
+        std::fill_n(upload->get_body().begin(), kBlockSize, 0);
+        ::raise(SIGKILL);
+    }
+    ::waitpid(child, nullptr, 0);
+    reopen_directory();
+    EXPECT_THAT(objects->list_objects("", "", 10).objects, testing::ElementsAre(testing::FieldsAre("kept", kMiB)));
+    EXPECT_TRUE(has_object("kept", data));
+    EXPECT_EQ(count_files(), 1);
+}
+
+TEST_F(ObjectDirectoryTest, DirectoryIsExclusive) { EXPECT_FALSE(ObjectDirectory::open(path).ok()); }
+
+TEST(ObjectKeyTest, KeysCannotNameOtherFiles) {
+    EXPECT_TRUE(ObjectDirectory::is_valid_key("a/b-c_0"));
+    for (const char* key : {"", "..", ".temporary-0", "a+b", "a<b"}) EXPECT_FALSE(ObjectDirectory::is_valid_key(key));
+}
+
+}  // namespace
+}  // namespace vdarray

@@ -1,0 +1,157 @@
+// The S3 client against the object store stand-in.
+#include "s3/s3_client.h"
+
+#include <gmock/gmock.h>
+
+#include "io/object_store_proxy.h"
+#include "io/reactor_thread.h"
+#include "local/object_server.h"
+#include "support/system_test.h"
+#include "support/test_data.h"
+
+namespace vdarray {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+
+class S3ClientTest : public ReactorFixture {
+protected:
+    void restart_server(const Config::Injection& injection = {}) {
+        server.reset();
+        server = start_object_server({address, directory.get_path("objects"), "bucket", 2, {}, injection}).value();
+    }
+    void SetUp() override { restart_server(); }
+    void put_object(const std::string& key, const Buffer& body) {
+        ASSERT_EQ(wait_for_result(client->put_object(key, body)), Status());
+    }
+    Result<Buffer> get_object(const std::string& key, std::optional<ByteRange> range = {}) {
+        return wait_for_result(client->get_object(key, range));
+    }
+    void expect_object(const std::string& key, const Buffer& expected) {
+        EXPECT_TRUE(get_text(get_object(key).value()) == get_text(expected)) << key;
+    }
+
+    const TemporaryDirectory directory;
+    const Address address = find_unused_address();
+    const Buffer data = make_random_buffer(kMiB + 100, 1);
+    Config::ObjectStore config{.endpoint = fmt::format("http://127.0.0.1:{}/", address.port), .bucket = "bucket"};
+    Metrics metrics;
+    std::unique_ptr<ObjectServer> server;
+    std::unique_ptr<ObjectStore> client = make_s3_client(*reactor, config, metrics).value();
+};
+
+TEST_F(S3ClientTest, ObjectsOfAnySizeSurviveARestart) {
+    const std::vector<size_t> sizes{0, 1, kBlockSize, 2 * kMiB, 9 * kMiB + 1};
+    for (const size_t size : sizes) put_object(fmt::format("a/{}", size), make_random_buffer(size, size));
+    for (const size_t size : sizes) expect_object(fmt::format("a/{}", size), make_random_buffer(size, size));
+    restart_server();
+    for (const size_t size : sizes) expect_object(fmt::format("a/{}", size), make_random_buffer(size, size));
+}
+
+TEST_F(S3ClientTest, RangeIsReturnedExactlyOrNotAtAll) {
+    put_object("a", data);
+    EXPECT_EQ(get_text(get_object("a", ByteRange{4000, 200}).value()), get_text(data).substr(4000, 200));
+    EXPECT_TRUE(absl::IsFailedPrecondition(get_object("a", ByteRange{kMiB, 101}).status()));
+    EXPECT_TRUE(absl::IsFailedPrecondition(get_object("a", ByteRange{2 * kMiB, 1}).status()));
+}
+
+TEST_F(S3ClientTest, DeletionIsIdempotentAndCounted) {
+    put_object("a", data);
+    for (int attempt = 0; attempt < 2; ++attempt) EXPECT_EQ(wait_for_result(client->delete_object("a")), Status());
+    EXPECT_TRUE(absl::IsNotFound(get_object("a").status()));
+    EXPECT_EQ(metrics.get_counter("object_store_requests_total", "", {{"method", "DELETE"}}).Value(), 2);
+    EXPECT_EQ(metrics.get_counter("object_store_put_bytes_total", "").Value(), data.size());
+}
+
+TEST_F(S3ClientTest, ListingIsPagedAndLimitedToThePrefix) {
+    restart_server({.object_page_size = 2});
+    for (const char* key : {"a", "b/3", "b/1", "b/2", "b/4", "c"}) put_object(key, data.get_slice(0, 7));
+    EXPECT_THAT(wait_for_result(client->list_objects("b/", "")).value(),
+                FieldsAre(ElementsAre(FieldsAre("b/1", 7), FieldsAre("b/2", 7)), true));
+    EXPECT_THAT(wait_for_result(client->list_objects("b/", "b/2")).value(),
+                FieldsAre(ElementsAre(FieldsAre("b/3", 7), FieldsAre("b/4", 7)), false));
+}
+
+TEST_F(S3ClientTest, RequestsBeyondTheConnectionLimitAreQueued) {
+    std::vector<Future<Status>> puts;
+    for (size_t index = 0; index < 300; ++index) {
+        puts.push_back(client->put_object(std::to_string(index), data.get_slice(index, 1000)));
+    }
+    EXPECT_THAT(wait_for_result(await_all(std::move(puts))), testing::Each(Status()));
+    for (size_t index = 0; index < 300; ++index) expect_object(std::to_string(index), data.get_slice(index, 1000));
+}
+
+TEST_F(S3ClientTest, InjectedLatencyAndBandwidthAreLowerBounds) {
+    restart_server({.object_latency = 20ms, .object_bandwidth = 50 * kMiB});
+    const Instant start = reactor->get_time();
+    put_object("a", data);
+    expect_object("a", data);
+    EXPECT_GE(reactor->get_time() - start, 80ms);
+}
+
+TEST_F(S3ClientTest, EveryReadFaultIsRetryable) {
+    put_object("a", data);
+    config.request_timeout = 100ms;
+    client = make_s3_client(*reactor, config, metrics).value();
+    for (const Config::Injection& injection : std::vector<Config::Injection>{{.object_error_probability = 1},
+                                                                             {.object_timeout_probability = 1},
+                                                                             {.object_truncation_probability = 1}}) {
+        restart_server(injection);
+        EXPECT_TRUE(absl::IsUnavailable(get_object("a").status()));
+        EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->list_objects("", "")).status()));
+    }
+    restart_server({.object_listing_error_probability = 1});
+    EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->list_objects("", "")).status()));
+    server.reset();
+    EXPECT_TRUE(absl::IsUnavailable(get_object("a").status()));
+}
+
+TEST_F(S3ClientTest, PutWithALostReplyFailsButIsApplied) {
+    restart_server({.object_lost_reply_probability = 1});
+    EXPECT_TRUE(absl::IsNotFound(get_object("a").status()));  // On a reused connection, libcurl resends the body.
+    EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->put_object("a", data))));
+    expect_object("a", data);
+}
+
+TEST_F(S3ClientTest, ClientMayBeDestroyedWithRequestsInFlight) {
+    restart_server({.object_timeout_probability = 1});
+    const Future<Status> put = client->put_object("a", data);
+    run_iterations(20);
+    client.reset();
+    EXPECT_FALSE(put.is_ready());
+}
+
+TEST_F(S3ClientTest, ProxyRunsRequestsOnAnotherThread) {
+    const auto thread = ReactorThread::create({}).value();
+    const auto remote_client = make_s3_client(thread->get_reactor(), config, metrics).value();
+    client = make_object_store_proxy(*reactor, thread->get_reactor(), *remote_client);
+    thread->start();
+    put_object("a", data);
+    expect_object("a", data);
+    EXPECT_EQ(wait_for_result(client->list_objects("", "")).value().objects.size(), 1);
+    EXPECT_EQ(wait_for_result(client->delete_object("a")), Status());
+    thread->stop();
+    client.reset();
+}
+
+TEST_F(S3ClientTest, StartUpCheckRejectsAMissingBucketButToleratesAnOutage) {
+    EXPECT_EQ(check_bucket_access(config), Status());
+    config.bucket = "other";
+    EXPECT_THAT(get_message(check_bucket_access(config)), AllOf(HasSubstr("\"other\""), HasSubstr("NoSuchBucket")));
+    server.reset();
+    EXPECT_EQ(check_bucket_access(config), Status());
+}
+
+TEST_F(S3ClientTest, StartUpCheckNamesAnInvalidSetting) {
+    config.kms_key_id = "key";
+    EXPECT_THAT(get_message(check_bucket_access(config)), HasSubstr("object_store.kms_key_id"));
+    config.server_side_encryption = "yes";
+    EXPECT_THAT(get_message(check_bucket_access(config)), HasSubstr("must be empty, AES256 or aws:kms"));
+    config.endpoint = "127.0.0.1";
+    EXPECT_THAT(get_message(check_bucket_access(config)), HasSubstr("object_store.endpoint"));
+}
+
+}  // namespace
+}  // namespace vdarray

@@ -1,0 +1,130 @@
+// The S3 client against a server that records one request and sends a fixed response.
+#include <gmock/gmock.h>
+
+#include "common/files.h"
+#include "s3/request_signature.h"
+#include "s3/s3_client.h"
+#include "support/system_test.h"
+
+namespace vdarray {
+namespace {
+
+using testing::FieldsAre;
+using testing::HasSubstr;
+
+class S3ProtocolTest : public ReactorFixture, public ConnectionHandler {
+protected:
+    void SetUp() override {
+        ::unsetenv("AWS_PROFILE");
+        ASSERT_EQ(write_whole_file(config.credentials_file,
+                                   "[other]\naws_access_key_id=other\naws_secret_access_key=other-secret\n"
+                                   "[default]\r\n# aws_access_key_id = comment\naws_access_key_id = id\r\n"
+                                   "aws_secret_access_key = secret\naws_session_token = token==\n"),
+                  Status());
+        client = make_s3_client(*reactor, config, metrics).value();
+    }
+    void on_receive(ByteSpan bytes) override {
+        request += get_text(bytes);
+        if (!request.ends_with("\r\n\r\n")) return;
+        connection->send_copy({reinterpret_cast<const uint8_t*>(response.data()), response.size()});
+        connection->close_after_send();
+    }
+    void on_close(const Status&) override {}
+    void set_response(int status_code, const std::string& body) {
+        response = fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}", status_code,
+                               body.size(), body);
+    }
+    StatusCode get_error_code(int status_code, const std::string& error_code) {
+        set_response(status_code, error_code.empty() ? "<html>" : "<Error><Code>" + error_code + "</Code></Error>");
+        return wait_for_result(client->get_object("a", {})).status().code();
+    }
+
+    const TemporaryDirectory directory;
+    const Address address = find_unused_address();
+    const Config::ObjectStore config{.endpoint = fmt::format("http://127.0.0.1:{}", address.port),
+                                     .bucket = "bucket",
+                                     .region = "region-1",
+                                     .credentials_file = directory.get_path("credentials"),
+                                     .server_side_encryption = "aws:kms",
+                                     .kms_key_id = "key-1"};
+    std::string request;
+    std::string response;
+    std::unique_ptr<Connection> connection;
+    const Result<std::unique_ptr<Listener>> listener =
+        reactor->get_network().listen(address, TrafficClass::kBulk, [this](auto accepted) {
+            connection = std::move(accepted);
+            connection->start(*this);
+        });
+    Metrics metrics;
+    std::unique_ptr<ObjectStore> client;
+};
+
+TEST_F(S3ProtocolTest, PutSignsItsTokenAndEncryptionHeadersButNotItsPayload) {
+    set_response(200, "");
+    ASSERT_EQ(wait_for_result(client->put_object("a/b", {})), Status());
+    for (const char* expected :
+         {"PUT /bucket/a/b HTTP/1.1", "Credential=id/", "/region-1/s3/aws4_request",
+          "x-amz-security-token;x-amz-server-side-encryption;", "x-amz-security-token: token==\r",
+          "x-amz-server-side-encryption: aws:kms", "kms-key-id: key-1", "UNSIGNED-PAYLOAD"}) {
+        EXPECT_THAT(request, HasSubstr(expected));
+    }
+    EXPECT_THAT(request, Not(AnyOf(HasSubstr("secret"), HasSubstr("Expect"))));
+}
+
+// The GET Object example of the Amazon S3 API reference.
+TEST(RequestSignatureTest, MatchesThePublishedExample) {
+    HttpRequest request{"GET",
+                        "https://examplebucket.s3.amazonaws.com/test.txt",
+                        {{"range", "bytes=0-9"},
+                         {"x-amz-content-sha256", "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"}}};
+    sign_request(request, {"AKIAIOSFODNN7EXAMPLE", "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"}, "us-east-1",
+                 1369353600);
+    EXPECT_THAT(request.headers["authorization"],
+                testing::EndsWith("Signature=f0e8bdb87c964420e857bd35b5d6ed310bd44f0170aba48dd91039c6036bdb41"));
+}
+
+TEST_F(S3ProtocolTest, ErrorsAreClassified) {
+    EXPECT_EQ(get_error_code(404, "NoSuchKey"), StatusCode::kNotFound);
+    EXPECT_EQ(get_error_code(404, "NoSuchBucket"), StatusCode::kFailedPrecondition);
+    EXPECT_EQ(get_error_code(404, ""), StatusCode::kFailedPrecondition);
+    EXPECT_EQ(get_error_code(301, "PermanentRedirect"), StatusCode::kFailedPrecondition);
+    EXPECT_EQ(get_error_code(403, "SignatureDoesNotMatch"), StatusCode::kPermissionDenied);
+    EXPECT_EQ(get_error_code(400, "ExpiredToken"), StatusCode::kPermissionDenied);
+    EXPECT_EQ(get_error_code(400, "RequestTimeout"), StatusCode::kUnavailable);
+    EXPECT_EQ(get_error_code(429, ""), StatusCode::kUnavailable);
+    EXPECT_EQ(get_error_code(502, ""), StatusCode::kUnavailable);
+}
+
+TEST_F(S3ProtocolTest, ChunkedBodyIsAcceptedOnlyWhenComplete) {
+    response = "HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n5\r\nbcdef\r\n";
+    EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->get_object("a", {})).status()));
+    response += "0\r\n\r\n";
+    EXPECT_EQ(get_text(wait_for_result(client->get_object("a", {})).value()), "abcdef");
+}
+
+TEST_F(S3ProtocolTest, DamagedListingIsNeverTakenForAShortOne) {
+    const std::string start = "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>b</Key></Contents>";
+    for (const std::string& body : {std::string(), std::string("<html></html>"), start,
+                                    start + "<Contents><Key>a</Key></Contents></ListBucketResult>"}) {
+        set_response(200, body);
+        EXPECT_FALSE(wait_for_result(client->list_objects("", "")).ok()) << body;
+    }
+}
+
+TEST_F(S3ProtocolTest, CredentialsComeFromTheFileOrElseTheEnvironment) {
+    ::setenv("AWS_ACCESS_KEY_ID", "environment", 1);
+    ::unsetenv("AWS_SECRET_ACCESS_KEY");
+    EXPECT_THAT(get_message(load_s3_credentials("").status()), HasSubstr("AWS_SECRET_ACCESS_KEY"));
+    ::setenv("AWS_SECRET_ACCESS_KEY", "environment-secret", 1);
+    ::setenv("AWS_SESSION_TOKEN", "token", 1);
+    EXPECT_THAT(load_s3_credentials("").value(), FieldsAre("environment", "environment-secret", "token"));
+
+    ::setenv("AWS_PROFILE", "other", 1);
+    EXPECT_THAT(load_s3_credentials(config.credentials_file).value(), FieldsAre("other", "other-secret", ""));
+    ::setenv("AWS_PROFILE", "missing", 1);
+    EXPECT_THAT(get_message(load_s3_credentials(config.credentials_file).status()), HasSubstr("[missing]"));
+    for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"}) ::unsetenv(name);
+}
+
+}  // namespace
+}  // namespace vdarray
