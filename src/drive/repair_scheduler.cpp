@@ -30,6 +30,8 @@ Task<> RepairScheduler::run() {
             co_await sleep_for(resume_time_ - now);
         } else if (const std::optional<StripEntry> strip = select_strip()) {
             repairs_.spawn(repair_strip(*strip));
+            // A memory-backed disk verifies a strip without suspending, and must not starve the thread's other work.
+            if (!index_.is_locked(strip->key)) co_await sleep_for(0ns);
             co_await pacer_.wait_after_transfer(strip->size);
         } else {
             co_await index_.get_change_condition().wait();
