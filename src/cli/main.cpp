@@ -29,6 +29,7 @@ int main(int argc, char** argv) {
     add_status_command(app);
     add_volume_command(app);
     add_host_command(app);
+    add_bench_command(app);
     add_config_command(app);
     add_support_bundle_command(app);
     CLI11_PARSE(app, argc, argv);

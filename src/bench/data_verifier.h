@@ -1,0 +1,37 @@
+// Supplies the data that is written to one volume, and checks the data that is read.
+#pragma once
+
+#include "bench/block_client.h"
+#include "bench/sector_pattern.h"
+
+namespace vdarray {
+
+// One transmission of a request for a whole slot of a VolumeLayout.
+struct Attempt {
+    uint64_t slot = 0;
+    BlockRequest request;
+    // Private to the verifier.
+    uint32_t id = 0;
+    WriteTag oldest_valid_tag = kZeroTag;
+};
+
+// A slot must be written before it is read. Wrong data gives kDataLoss.
+class DataVerifier {
+public:
+    virtual ~DataVerifier() = default;
+
+    // Sets attempt.request.data for a write. The other calls do not use it.
+    virtual void begin_attempt(Attempt& attempt) = 0;
+    virtual Status complete_attempt(const Attempt& attempt, ByteSpan read_data) = 0;
+    // The attempt was not answered, and can no longer take effect.
+    virtual void expire_attempt(const Attempt& attempt) = 0;
+    virtual Status finish_checks() const = 0;
+};
+
+// Uses 16 bytes per slot and checks each read at once. Of a chain of writes to a slot that overlap in time, it accepts
+// any as the last.
+std::unique_ptr<DataVerifier> make_version_verifier(uint64_t slot_count, uint64_t seed);
+// Records every request, and checks the whole history exactly in finish_checks.
+std::unique_ptr<DataVerifier> make_history_verifier(const Clock& clock, uint64_t seed);
+
+}  // namespace vdarray

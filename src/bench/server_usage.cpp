@@ -1,0 +1,101 @@
+#include "bench/server_usage.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <unistd.h>
+
+#include "common/files.h"
+
+namespace vdarray {
+namespace {
+
+std::optional<ProcessUsage> read_process_usage(const ClusterNode& node) {
+    // Indexes into the fields of proc_pid_stat(5) that follow the command name.
+    constexpr size_t kUserTime = 11;
+    constexpr size_t kSystemTime = 12;
+    constexpr size_t kResidentPages = 21;
+    const Result<std::string> text = read_whole_file(fmt::format("/proc/{}/stat", node.process.pid));
+    if (!text.ok()) return std::nullopt;
+    const std::vector<std::string> fields = absl::StrSplit(text->substr(text->rfind(')') + 2), ' ');
+    if (fields.size() <= kResidentPages) return std::nullopt;
+    return ProcessUsage{node.role,
+                        (std::stod(fields[kUserTime]) + std::stod(fields[kSystemTime])) / sysconf(_SC_CLK_TCK),
+                        std::stoull(fields[kResidentPages]) * sysconf(_SC_PAGESIZE)};
+}
+
+std::map<std::string, double> parse_metrics(const std::string& text) {
+    std::map<std::string, double> metrics;
+    for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
+        double value = 0;
+        if (line.front() == '#' || !absl::SimpleAtod(line.substr(line.rfind(' ') + 1), &value)) continue;
+        metrics[std::string(line.substr(0, line.find_first_of("{ ")))] += value;
+    }
+    return metrics;
+}
+
+double get_counter_increase(const ServerSample& before, const ServerSample& after, const std::string& name) {
+    const auto get_value = [full_name = "vdarray_" + name](const ServerSample& sample, const std::string& node) {
+        const auto metrics = sample.nodes.find(node);
+        return metrics != sample.nodes.end() && metrics->second.contains(full_name) ? metrics->second.at(full_name) : 0;
+    };
+    double total = 0;
+    for (const auto& [node, metrics] : after.nodes) {
+        const double first = get_value(before, node);
+        const double last = get_value(after, node);
+        total += last >= first ? last - first : last;  // A counter restarts with its process.
+    }
+    return total;
+}
+
+Json compute_ratio(double numerator, double denominator) {
+    return denominator > 0 ? Json(std::round(numerator / denominator * 1000) / 1000) : Json();
+}
+
+}  // namespace
+
+ServerSample sample_servers(const AdminClient& admin, const std::string& directory) {
+    ServerSample sample;
+    if (const Result<ClusterFile> cluster = read_cluster_file(directory); !directory.empty() && cluster.ok()) {
+        for (const ClusterNode& node : cluster->nodes) {
+            if (const auto usage = read_process_usage(node)) sample.processes[node.process.pid] = *usage;
+        }
+    }
+    const Result<Json> status = admin.get_status();
+    if (!status.ok()) return sample;
+    for (const char* kind : {"controllers", "drives"}) {
+        for (const Json& node : status->at(kind)) {
+            if (node.at("state") == "down") continue;
+            const Result<std::string> text = admin.fetch_text(node.at("admin_url").get<std::string>() + "/metrics");
+            if (text.ok()) sample.nodes[node.at("name")] = parse_metrics(*text);
+        }
+    }
+    return sample;
+}
+
+Json describe_server_usage(const ServerSample& before, const ServerSample& after, uint64_t request_count) {
+    std::map<NodeRole, double> cpu_us;
+    double total_cpu_us = 0;
+    uint64_t resident_bytes = 0;
+    for (const auto& [pid, usage] : after.processes) {
+        const double initial = before.processes.contains(pid) ? before.processes.at(pid).cpu_seconds : 0;
+        cpu_us[usage.role] += (usage.cpu_seconds - initial) * 1e6;
+        total_cpu_us += (usage.cpu_seconds - initial) * 1e6;
+        resident_bytes += usage.resident_bytes;
+    }
+    const double divisor = after.processes.empty() ? 0 : request_count;
+    const auto get_increase = std::bind_front(get_counter_increase, std::cref(before), std::cref(after));
+    const double written_bytes = get_increase("store_written_bytes_total");
+    const double stored_bytes = get_increase("store_flushed_bytes_total") + get_increase("store_relocated_bytes_total");
+    return {
+        {"cpu_us_per_request", compute_ratio(total_cpu_us, divisor)},
+        {"controller_cpu_us_per_request", compute_ratio(cpu_us[NodeRole::kController], divisor)},
+        {"drive_cpu_us_per_request", compute_ratio(cpu_us[NodeRole::kDrive], divisor)},
+        {"object_store_cpu_us_per_request", compute_ratio(cpu_us[NodeRole::kObjectStore], divisor)},
+        {"resident_bytes", after.processes.empty() ? Json() : Json(resident_bytes)},
+        {"write_amplification", compute_ratio(stored_bytes, written_bytes)},
+        {"overwrite_share", compute_ratio(get_increase("store_overwritten_bytes_total"), written_bytes)},
+        {"uploaded_bytes_per_written_byte", compute_ratio(get_increase("object_store_put_bytes_total"), written_bytes)},
+        {"object_requests_per_gb", compute_ratio(get_increase("object_store_requests_total"), written_bytes / 1e9)}};
+}
+
+}  // namespace vdarray

@@ -1,0 +1,28 @@
+// The resources that the array consumes during a phase.
+#pragma once
+
+#include <map>
+
+#include "admin/admin_client.h"
+#include "local/cluster_file.h"
+
+namespace vdarray {
+
+struct ProcessUsage {
+    NodeRole role = NodeRole::kController;
+    double cpu_seconds = 0;
+    uint64_t resident_bytes = 0;
+};
+
+// Nodes that are down are omitted.
+struct ServerSample {
+    std::map<int, ProcessUsage> processes;                       // By pid. Empty for a remote array.
+    std::map<std::string, std::map<std::string, double>> nodes;  // Metrics by node and name, summed over labels.
+};
+
+// `directory` is that of a local array, or empty.
+ServerSample sample_servers(const AdminClient& admin, const std::string& directory);
+// A figure that the samples do not determine is null.
+Json describe_server_usage(const ServerSample& before, const ServerSample& after, uint64_t request_count);
+
+}  // namespace vdarray
