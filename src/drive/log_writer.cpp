@@ -17,7 +17,7 @@ constexpr size_t kMaxFragmentSize = sizeof(FragmentHeader) + kMaxRecordPayload /
 }  // namespace
 
 LogWriter::LogWriter(Executor& executor, LogRing& ring, LogMetrics& metrics, LogPosition head_position)
-    : ring_(ring), metrics_(metrics), durable_position_(head_position), issue_timer_(executor), scope_(executor) {}
+    : ring_(ring), metrics_(metrics), durable_position_(head_position), scope_(executor) {}
 
 uint64_t LogWriter::get_required_space(uint64_t fragments_size) {
     constexpr size_t kMinFullWriteSize = kMaxLogWriteSize - sizeof(LogWriteHeader) - kMaxFragmentSize;
@@ -63,12 +63,14 @@ Future<> LogWriter::wait_until_durable() {
     return promise.get_future();
 }
 
-// A deadline in the past fires after the messages that are already available, so that they share the write.
+// Deferred, so that all the messages of one executor iteration share a write.
 void LogWriter::schedule_issue() {
-    if (unissued_count_ > 0 && !issue_timer_.is_pending()) issue_timer_.start(Instant(), [this] { issue_writes(); });
+    if (unissued_count_ == 0 || std::exchange(is_issue_scheduled_, true)) return;
+    scope_.get_executor().defer([this] { issue_writes(); });
 }
 
 void LogWriter::issue_writes() {
+    is_issue_scheduled_ = false;
     while (unissued_count_ > 0) {
         Write& write = writes_[writes_.size() - unissued_count_];
         if (!can_issue(write)) return;

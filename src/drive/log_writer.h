@@ -50,7 +50,7 @@ private:
     std::deque<Write> writes_;  // From `durable_position_` onward. The last `unissued_count_` are not yet issued.
     size_t unissued_count_ = 0;
     size_t in_flight_count_ = 0;
-    Timer issue_timer_;
+    bool is_issue_scheduled_ = false;
     TaskScope scope_;
 };
 

@@ -1,0 +1,189 @@
+#include "common/checksum.h"
+#include "drive/log_ring.h"
+#include "log_fixture.h"
+
+namespace vdarray {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// An append of one record takes one block, so record `index + 1` is in ring block `index` of a new device.
+class LogRecoveryTest : public LogFixture {
+protected:
+    static uint64_t get_block_offset(size_t index) { return kLogRingOffset + index * kBlockSize; }
+
+    void append_separately(Sequence first, Sequence last) {
+        for (Sequence sequence = first; sequence <= last; ++sequence) append_records(sequence, sequence);
+    }
+    void expect_reformat_at_restart() {
+        const uint64_t log_id = send_heartbeat().member.log_id;
+        ASSERT_TRUE(restart_drive());
+        const DriveHeartbeat::Reply reply = send_heartbeat();
+        EXPECT_NE(reply.member.log_id, log_id);
+        EXPECT_EQ(reply.array_id, 0);
+        EXPECT_EQ(get_counter("drive_log_reformats_total"), 1);
+        EXPECT_FALSE(call(QueryShard{0}).body.root);
+        EXPECT_THAT(get_held_sequences(), IsEmpty());
+    }
+};
+
+TEST_F(LogRecoveryTest, KeepsTheLogIdAndChangesTheBootId) {
+    const Member before = send_heartbeat().member;
+    ASSERT_TRUE(restart_drive());
+    const Member after = send_heartbeat().member;
+    EXPECT_EQ(after.log_id, before.log_id);
+    EXPECT_NE(after.boot_id, before.boot_id);
+}
+
+TEST_F(LogRecoveryTest, ScansPastAnUnfinishedWriteInEveryLaterBoot) {
+    start_slow_append(1);
+    append_records(2, 2);
+    crash_drive();
+    device.contents.erase(get_block_offset(0) / kBlockSize);
+    ASSERT_TRUE(start_drive());
+    append_separately(3, 4);
+    ASSERT_TRUE(restart_drive());
+    EXPECT_THAT(get_held_sequences(), ElementsAre(2, 3, 4));
+}
+
+TEST_F(LogRecoveryTest, IgnoresAWriteThatAnEarlierRecoveryDidNotFind) {
+    append_separately(1, 2);
+    crash_drive();
+    auto late_block = device.contents.extract(get_block_offset(1) / kBlockSize);
+    ASSERT_TRUE(start_drive());
+    device.contents.insert(std::move(late_block));
+    ASSERT_TRUE(restart_drive());
+    EXPECT_THAT(get_held_sequences(), ElementsAre(1));
+}
+
+TEST_F(LogRecoveryTest, IgnoresFragmentsOfAnEarlierLapInATornWrite) {
+    constexpr Sequence kBlockCount = kRingSize / kBlockSize;
+    const auto block_index = get_block_offset(0) / kBlockSize;
+    append_records(1, 1);
+    const Buffer torn = Buffer::copy_from(device.contents.at(block_index));
+    for (Sequence sequence = 2; sequence <= kBlockCount; ++sequence) {
+        commit_root(make_root(0, kFirstEpoch, sequence, sequence - 1));
+        append_records(sequence, sequence);
+    }
+    append_records(kBlockCount + 1, kBlockCount + 1);
+    crash_drive();
+    std::memcpy(torn.data(), device.contents.at(block_index).data(), sizeof(LogWriteHeader));
+    device.contents[block_index] = torn;
+    ASSERT_TRUE(start_drive());
+    EXPECT_THAT(get_held_sequences(), ElementsAre(kBlockCount));
+}
+
+// Client data can hold such an image, and it is well formed in everything but the ring key.
+TEST_F(LogRecoveryTest, IgnoresWritesOfAnEarlierFormat) {
+    append_separately(1, 3);
+    crash_drive();
+    device.contents.erase(0);
+    device.contents.erase(1);
+    ASSERT_TRUE(start_drive());
+    ASSERT_TRUE(restart_drive());
+    EXPECT_THAT(get_held_sequences(), IsEmpty());
+}
+
+TEST_F(LogRecoveryTest, DamageBeforeTheDurablePositionMakesTheDeviceBlank) {
+    commit_root(make_root(0, kFirstEpoch, 1));
+    append_separately(1, 3);
+    device.flip_bit(get_block_offset(1) + 500);
+    expect_reformat_at_restart();
+}
+
+TEST_F(LogRecoveryTest, DamageToTheLastWriteOfAnIdleLogMakesTheDeviceBlank) {
+    append_records(1, 1);
+    simulation.run_for(2s);
+    device.flip_bit(get_block_offset(0) + 500);
+    expect_reformat_at_restart();
+}
+
+TEST_F(LogRecoveryTest, LossOfBothRootCopiesMakesTheDeviceBlank) {
+    commit_root(make_root(0, kFirstEpoch, 1));
+    const MirroredRegion region = get_shard_region(0);
+    device.contents.erase(region.offset / kBlockSize);
+    device.contents.erase((region.offset + region.copy_size) / kBlockSize);
+    expect_reformat_at_restart();
+}
+
+TEST_F(LogRecoveryTest, RestartAndScrubRepairADamagedMetadataCopy) {
+    commit_root(make_root(0, kFirstEpoch, 7));
+    const uint64_t log_id = send_heartbeat().member.log_id;
+    for (const MirroredRegion& region : {kSuperblockRegion, get_shard_region(0)}) {
+        for (size_t byte_offset = 0; byte_offset < 48; byte_offset += 4) {
+            device.flip_bit(region.offset + byte_offset);
+            ASSERT_TRUE(restart_drive());
+            device.flip_bit(region.offset + region.copy_size + byte_offset);
+            simulation.run_for(11s);
+            EXPECT_EQ(get_counter("drive_log_repaired_metadata_copies_total"), 2);
+        }
+    }
+    EXPECT_EQ(send_heartbeat().member.log_id, log_id);
+    EXPECT_EQ(call(QueryShard{0}).body.root->revision, 7);
+}
+
+TEST_F(LogRecoveryTest, AReadLeavesOutACorruptFragmentAndRequestsAFlush) {
+    append_separately(1, 2);
+    device.flip_bit(get_block_offset(0) + 500);
+    EXPECT_TRUE(std::ranges::equal(read_fragments(1, 2), make_fragments(0, kFirstEpoch, 2, 2)));
+    EXPECT_EQ(get_counter("drive_log_corruptions_total"), 1);
+    EXPECT_THAT(send_heartbeat().shards_to_flush, ElementsAre(0));
+    EXPECT_THAT(get_held_sequences(), ElementsAre(1, 2));
+}
+
+TEST_F(LogRecoveryTest, ScrubFindsCorruptionAndAFlushRemovesIt) {
+    append_separately(1, 3);
+    simulation.run_for(15s);
+    EXPECT_EQ(get_counter("drive_log_corruptions_total"), 0);
+    device.flip_bit(get_block_offset(1) + 10);
+    simulation.run_for(30s);
+    EXPECT_EQ(get_counter("drive_log_corruptions_total"), 1);
+    EXPECT_THAT(send_heartbeat().shards_to_flush, ElementsAre(0));
+    commit_root(make_root(0, kFirstEpoch, 1, 3));
+    ASSERT_TRUE(restart_drive());
+    EXPECT_EQ(get_counter("drive_log_reformats_total"), 0);
+}
+
+TEST_F(LogRecoveryTest, RefusesTheDeviceOfAnotherSlot) {
+    crash_drive();
+    const uint64_t write_count = device.get_write_count();
+    EXPECT_FALSE(start_drive(3));
+    EXPECT_THAT(std::string(fatal_error.message()), HasSubstr("belongs to drive index 0"));
+    EXPECT_EQ(device.get_write_count(), write_count);
+}
+
+TEST_F(LogRecoveryTest, RefusesANewerFormat) {
+    crash_drive();
+    const Buffer block = Buffer::copy_from(device.contents.at(0));
+    block.data()[12] = kLogFormatVersion + 1;
+    const uint32_t checksum = compute_crc32c(block.get_span().subspan(12, 20 + block.data()[24]));
+    std::memcpy(block.data() + 8, &checksum, sizeof(checksum));
+    device.contents[0] = block;
+    EXPECT_FALSE(start_drive());
+    EXPECT_THAT(std::string(fatal_error.message()), HasSubstr("format version 2"));
+}
+
+TEST(LogDeviceSizeTest, RefusesADeviceThatIsTooSmall) {
+    DriveHarness harness(kMinLogRingSize - kBlockSize);
+    EXPECT_FALSE(harness.start_drive());
+    EXPECT_THAT(std::string(harness.fatal_error.message()), HasSubstr("log.device_size"));
+}
+
+TEST(LogDeviceSizeTest, RecoversALogThatSpansManyReadsAndTrimSteps) {
+    constexpr Sequence kRecordCount = 24000;
+    DriveHarness harness(64 * kMiB);
+    ASSERT_TRUE(harness.start_drive());
+    for (Sequence first = 1; first < kRecordCount; first += 1000) {
+        ASSERT_FALSE(harness.call(Append{}, make_fragments(0, kFirstEpoch, first, first + 999)).body.is_log_full);
+    }
+    ASSERT_TRUE(harness.restart_drive());
+    EXPECT_EQ(get_sequences(harness.call(Fence{{0, kFirstEpoch}}).body, kFirstEpoch).size(), kRecordCount);
+    harness.commit_root(make_root(0, kFirstEpoch, 1, kRecordCount - 1));
+    EXPECT_THAT(get_sequences(harness.call(Fence{{0, kFirstEpoch}}).body, kFirstEpoch), ElementsAre(kRecordCount));
+    EXPECT_LE(harness.send_heartbeat().log_used_bytes, kMaxLogWriteSize);
+}
+
+}  // namespace
+}  // namespace vdarray
