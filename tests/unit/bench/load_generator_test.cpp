@@ -1,0 +1,181 @@
+#include "bench/load_generator.h"
+
+#include <gmock/gmock.h>
+
+#include "support/simulation.h"
+
+namespace vdarray {
+namespace {
+
+using testing::HasSubstr;
+
+// A volume that serves one request at a time.
+class SerialVolume final : public BlockClient {
+public:
+    explicit SerialVolume(Executor& executor) : executor_(executor), scope_(executor) {}
+
+    void submit(BlockRequest request, Callback<BlockResult> on_complete) override {
+        max_pending_count = std::max(max_pending_count, ++pending_count_);
+        busy_until = std::max(busy_until, executor_.get_time()) + service_time;
+        scope_.spawn(serve_request(std::move(request), std::move(on_complete)));
+    }
+    bool is_connected() const override { return true; }
+    void disconnect() override {}
+
+    Duration service_time = 10us;
+    Instant busy_until;
+    uint64_t max_pending_count = 0;
+    bool is_dropping_writes = false;
+    Status next_error;
+    std::map<uint64_t, Buffer> contents;
+
+private:
+    Task<> serve_request(BlockRequest request, Callback<BlockResult> on_complete) {
+        co_await sleep_for(busy_until - executor_.get_time());
+        --pending_count_;
+        on_complete(apply_request(request));
+    }
+    BlockResult apply_request(const BlockRequest& request) {
+        RETURN_IF_ERROR(std::exchange(next_error, {}));
+        if (request.operation == BlockOperation::kRead) return contents.at(request.offset);
+        if (is_dropping_writes) return Buffer();
+        contents[request.offset] = request.data.empty() ? Buffer::allocate_zeroed(request.length) : request.data;
+        return Buffer();
+    }
+
+    Executor& executor_;
+    uint64_t pending_count_ = 0;
+    TaskScope scope_;
+};
+
+class LoadGeneratorTest : public testing::Test {
+protected:
+    void start_generator(bool should_check_history = false) {
+        std::vector<LoadVolume> volumes(1);
+        volumes[0].name = "data";
+        volumes[0].layout = VolumeLayout::create(options.workload, 1, kGiB).value();
+        volumes[0].verifier = should_check_history ? make_history_verifier(executor, 1)
+                                                   : make_version_verifier(volumes[0].layout.get_slot_count(), 1);
+        volume = new SerialVolume(executor);
+        volumes[0].clients.emplace_back(volume);
+        generator.emplace(executor, options, std::move(volumes));
+        ASSERT_EQ(simulation.run_task(generator->prefill_slots()), Status());
+    }
+    Result<PhaseStatistics> run_phase(const LoadPhase& phase) {
+        return simulation.run_task(generator->run_phase(phase, executor.get_time()));
+    }
+    std::string verify_slots() { return std::string(get_message(simulation.run_task(generator->verify_slots()))); }
+
+    Simulation simulation;
+    Executor& executor = simulation.get_executor();
+    LoadGeneratorOptions options{.workload = {.working_set_size = 256 * kKiB}};
+    SerialVolume* volume = nullptr;
+    std::optional<LoadGenerator> generator;
+};
+
+TEST_F(LoadGeneratorTest, OffersTheRateAndMixAndAcceptsCorrectData) {
+    options.workload = {.working_set_size = 256 * kKiB, .read_share = 0.7, .zero_share = 0.1, .repeat_share = 0.5};
+    for (const bool should_check_history : {false, true}) {
+        start_generator(should_check_history);
+        const PhaseStatistics statistics = run_phase({.rate = 10000, .duration = 2s}).value();
+        EXPECT_NEAR(statistics.reply_count, 20000, 500);
+        EXPECT_NEAR(statistics.read_latency.get_count(), 14000, 500);
+        EXPECT_EQ(statistics.unsent_count, 0);
+        EXPECT_EQ(verify_slots(), "");
+    }
+}
+
+TEST_F(LoadGeneratorTest, CountsEveryArrivalDuringAStall) {
+    start_generator();
+    volume->busy_until = executor.get_time() + 1s;
+    const PhaseStatistics statistics = run_phase({.rate = 1000, .duration = 2s}).value();
+    EXPECT_NEAR(statistics.write_latency.get_percentile_us(0.75), 500000, 60000);
+    EXPECT_NEAR(statistics.longest_stall / 1ms, 1000, 20);
+    EXPECT_EQ(statistics.seconds[0].reply_count, 0);
+    EXPECT_GT(statistics.seconds[0].latency.get_percentile_us(0.99), 950000);
+}
+
+TEST_F(LoadGeneratorTest, BoundsPendingRequestsAndCountsUnsentOnesWhenOverloaded) {
+    options.workload.request_size = 256 * kKiB;
+    start_generator();
+    volume->service_time = 10ms;
+    const PhaseStatistics statistics = run_phase({.rate = 10000, .duration = 1s}).value();
+    EXPECT_EQ(volume->max_pending_count * options.workload.request_size, LoadGenerator::kMaxPendingBytes);
+    EXPECT_NEAR(statistics.reply_count, 100, 2);
+    EXPECT_NEAR(statistics.unsent_count, 9300, 400);
+    EXPECT_NEAR(statistics.write_latency.get_count(), 10000, 400);
+    EXPECT_GT(statistics.write_latency.get_percentile_us(0.5), 1000000);
+}
+
+TEST_F(LoadGeneratorTest, KeepsTheQueueDepthInAClosedLoop) {
+    start_generator();
+    volume->max_pending_count = 0;
+    volume->service_time = 1ms;
+    EXPECT_NEAR(run_phase({.queue_depth = 7, .duration = 1s})->reply_count, 1000, 2);
+    EXPECT_EQ(volume->max_pending_count, 7);
+}
+
+TEST_F(LoadGeneratorTest, DetectsLostWrites) {
+    for (const bool should_check_history : {false, true}) {
+        start_generator(should_check_history);
+        volume->is_dropping_writes = true;
+        ASSERT_EQ(run_phase({.rate = 100, .duration = 100ms}).status(), Status());
+        EXPECT_THAT(verify_slots(), HasSubstr(should_check_history ? "stale read" : "expected write #"));
+    }
+}
+
+TEST_F(LoadGeneratorTest, DetectsCorruptAndZeroedBlocks) {
+    start_generator();
+    volume->contents.begin()->second.data()[1000] ^= 1;
+    EXPECT_THAT(verify_slots(), HasSubstr("corrupt data"));
+    start_generator();
+    volume->contents.begin()->second = Buffer::allocate_zeroed(kBlockSize);
+    EXPECT_THAT(verify_slots(), HasSubstr("read zeros"));
+}
+
+TEST_F(LoadGeneratorTest, FailsOnAnIoError) {
+    start_generator();
+    volume->next_error = absl::UnavailableError("reset");
+    EXPECT_THAT(run_phase({.rate = 100, .duration = 1s}).status().ToString(), HasSubstr("volume data: offset"));
+}
+
+TEST_F(LoadGeneratorTest, FailsAfterTheTimeout) {
+    start_generator();
+    volume->service_time = 1h;
+    EXPECT_EQ(run_phase({.rate = 100, .duration = 1s}).status().code(), StatusCode::kDeadlineExceeded);
+}
+
+TEST(WorkloadTest, SlotsAreDisjointAndSpanTheVolume) {
+    for (const uint32_t size : {512, 1536, 4096, 4608, 65536}) {
+        const VolumeLayout layout = VolumeLayout::create({.request_size = size}, 0.1, kGiB).value();
+        uint64_t end = 0;
+        for (uint64_t slot = 0; slot < layout.get_slot_count(); ++slot) {
+            ASSERT_GE(layout.get_slot_offset(slot), end);
+            end = layout.get_slot_offset(slot) + size;
+        }
+        EXPECT_LE(end, kGiB);
+        EXPECT_GT(end, kGiB * 0.98);
+    }
+    EXPECT_FALSE(VolumeLayout::create({}, 1, kMiB).ok());
+}
+
+TEST(WorkloadTest, ThreadsGetEqualShares) {
+    const std::vector<double> shares = compute_zipf_shares(400, 0.8);
+    EXPECT_NEAR(shares[0] / shares[31], 16, 1e-9);
+    const std::vector<size_t> threads = assign_threads(shares, 4);
+    std::vector<double> totals(4);
+    for (size_t index = 0; index < shares.size(); ++index) totals[threads[index]] += shares[index];
+    EXPECT_THAT(totals, testing::Each(testing::DoubleNear(0.25, 0.001)));
+}
+
+TEST(LatencyHistogramTest, PercentilesAreUpperBoundsWithinOnePercent) {
+    LatencyHistogram histogram;
+    for (int value = 1; value <= 100000; ++value) histogram.record(value * 1us);
+    for (const double fraction : {0.001, 0.00257, 0.01, 0.5, 0.99, 1.0}) {
+        EXPECT_GE(histogram.get_percentile_us(fraction), std::floor(fraction * 100000));
+        EXPECT_LE(histogram.get_percentile_us(fraction), fraction * 101000);
+    }
+}
+
+}  // namespace
+}  // namespace vdarray
