@@ -33,6 +33,8 @@ target_link_libraries(vdarray_library PUBLIC vdarray_dependencies)
 add_executable(vdarray src/cli/main.cpp)
 target_link_libraries(vdarray PRIVATE vdarray_library)
 
+include(cmake/packaging.cmake)
+
 include(CTest)
 if(BUILD_TESTING)
   add_subdirectory(tests)

@@ -10,7 +10,7 @@ endfunction()
 add_asset(/ "text/html; charset=utf-8" dashboard.html)
 add_asset(/dashboard.css text/css dashboard.css)
 add_asset(/dashboard.js text/javascript dashboard.js)
-add_asset(/v1/openapi.json application/json openapi.json)
+add_asset(/v1/openapi.yaml application/yaml openapi.yaml)
 
 set(assets_source ${PROJECT_BINARY_DIR}/generated/assets.cpp)
 file(CONFIGURE OUTPUT ${assets_source} @ONLY CONTENT [[

@@ -1,4 +1,4 @@
-// A blocking client of the admin API, which assets/openapi.json describes.
+// A blocking client of the admin API, which assets/openapi.yaml describes.
 #pragma once
 
 #include "admin/json.h"

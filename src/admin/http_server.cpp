@@ -67,7 +67,7 @@ Result<Json> call_handler(const auto& handler, const httplib::Request& request) 
         if (api_request.body.is_object()) return handler(api_request);
         return make_error(StatusCode::kInvalidArgument, "the request body must be a JSON object");
     } catch (const Json::exception& error) {
-        return make_error(StatusCode::kInvalidArgument, "malformed request body: {}; see /v1/openapi.json",
+        return make_error(StatusCode::kInvalidArgument, "malformed request body: {}; see /v1/openapi.yaml",
                           error.what());
     }
 }
@@ -77,7 +77,7 @@ void describe_protocol_error(const httplib::Request& request, httplib::Response&
     const std::string message =
         response.status == 413
             ? fmt::format("the request body exceeds {} bytes, or is not application/json", HttpServer::kMaxBodySize)
-            : fmt::format("cannot serve {} {}; see /v1/openapi.json", request.method, request.path);
+            : fmt::format("cannot serve {} {}; see /v1/openapi.yaml", request.method, request.path);
     set_json_content(response, {{"error", message}});
 }
 

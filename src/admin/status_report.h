@@ -1,4 +1,4 @@
-// The API's representation of the array. assets/openapi.json defines the fields.
+// The API's representation of the array. assets/openapi.yaml defines the fields.
 #pragma once
 
 #include "admin/json.h"

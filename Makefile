@@ -1,0 +1,71 @@
+# Entry points. Each installs the Debian packages that it lacks; INSTALL_PACKAGES=: skips that.
+INSTALL_PACKAGES ?= scripts/install_packages.sh
+JOBS ?= $(shell scripts/count_jobs.sh 1 1200)
+ARRAY_JOBS ?= $(shell scripts/count_jobs.sh 4 6000)
+DEMO_DIRECTORY ?= build/demo
+
+# Debian's interpreter, which sees Debian's Python packages.
+PYTHON = /usr/bin/python3
+VDARRAY = build/release/vdarray
+CXX_SOURCES = $(shell find src tests -name '*.h' -o -name '*.cpp')
+CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --test-dir
+
+# $(call build_preset,PRESET,TARGET)
+build_preset = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --build build/$(1) --parallel $(JOBS) --target $(2)
+
+.NOTPARALLEL:
+.PHONY: build run bench package test test-packages test-release test-mutations test-sanitizers test-cluster lint \
+	format clean
+
+build:
+	@$(INSTALL_PACKAGES) build
+	$(call build_preset,release,vdarray)
+
+run: build
+	@$(INSTALL_PACKAGES) run
+	@scripts/run_demo.sh $(VDARRAY) $(DEMO_DIRECTORY)
+
+bench: build
+	$(PYTHON) benchmarks/reference.py
+
+package: build
+	@$(INSTALL_PACKAGES) package
+	cpack --config build/release/CPackConfig.cmake -B build/package
+
+test: test-release test-cluster test-mutations test-sanitizers
+
+test-packages:
+	@$(INSTALL_PACKAGES) build run package test
+
+test-release: test-packages
+	$(call build_preset,release,all)
+	$(CTEST) build/release
+
+test-cluster: test-packages build
+	$(PYTHON) -m pytest --numprocesses=$(ARRAY_JOBS) $(PYTEST_ARGS)
+
+test-mutations: test-packages
+	$(call build_preset,mutations,mutation_tests)
+	$(CTEST) build/mutations --label-regex mutation
+
+test-sanitizers: test-packages
+	$(call build_preset,asan,unit_tests)
+	$(CTEST) build/asan --label-regex unit
+
+lint:
+	@$(INSTALL_PACKAGES) build test lint
+	@clang-format-19 --dry-run --Werror $(CXX_SOURCES)
+	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy $(wildcard scripts/*.py benchmarks/*.py)
+	$(PYTHON) scripts/check_include_order.py
+	cmake --preset release >/dev/null
+	run-clang-tidy-19 -quiet -j $(JOBS) -p build/release >build/clang-tidy.log 2>&1 || \
+		{ grep -A 3 'error:' build/clang-tidy.log; exit 1; }
+
+format:
+	@$(INSTALL_PACKAGES) lint
+	@clang-format-19 -i $(CXX_SOURCES)
+
+clean:
+	if [ -e $(DEMO_DIRECTORY)/cluster.json ]; then $(VDARRAY) cluster down --directory $(DEMO_DIRECTORY); fi
+	rm -rf build

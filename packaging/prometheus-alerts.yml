@@ -1,0 +1,46 @@
+# Example alert rules. Scrape /metrics on the admin port of every node, in one job per array whose name starts with
+# "vdarray". Both controllers report the array-wide gauges; only those of a serving controller are current.
+groups:
+  - name: vdarray
+    rules:
+      - alert: VdarrayStalled
+        expr: max by (job) (vdarray_array_health{health="stalled"} and on (instance) vdarray_array_serving == 1) == 1
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "Some volumes accept no writes. Run `vdarray status`."}
+      - alert: VdarrayNoControllerServing
+        expr: absent(vdarray_array_serving == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "No controller serves I/O."}
+      - alert: VdarrayDriveBudgetExhausted
+        expr: min by (job) (vdarray_array_tolerable_drive_failures and on (instance) vdarray_array_serving == 1) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "One more drive failure in a group stalls its writes."}
+      - alert: VdarrayObjectStoreLagging
+        expr: max by (job) (vdarray_array_object_store_lag_seconds) > 60
+        labels: {severity: page}
+        annotations: {summary: "Flush is {{ $value | humanizeDuration }} behind. Check the object store."}
+      - alert: VdarrayLogFilling
+        expr: max by (job, node) (vdarray_array_drive_log_used_bytes / vdarray_array_drive_log_capacity_bytes) > 0.85
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The log of {{ $labels.node }} is almost full. Check the object store."}
+      - alert: VdarrayNodeDown
+        expr: min by (job, node) (vdarray_array_node_up and on (instance) vdarray_array_serving == 1) == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} is not in service."}
+      - alert: VdarrayRefillNotProgressing
+        expr: >-
+          vdarray_array_drive_refill_remaining_bytes > 0
+          and delta(vdarray_array_drive_refill_remaining_bytes[10m]) >= 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The refill of {{ $labels.node }} makes no progress."}
+      - alert: VdarrayCapacityLow
+        expr: max by (job) (vdarray_array_used_bytes / vdarray_array_capacity_bytes) > 0.75
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The array is {{ $value | humanizePercentage }} full."}

@@ -1,0 +1,29 @@
+"""Checks that each directory of src/ includes only the directories below it."""
+
+import re
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+LAYERS = "common io format rpc s3 segment drive log store controller frontend admin local bench cli".split()
+# These layers may be included only by the layers that assemble a process.
+RESTRICTED_LAYERS = {"drive", "s3"}
+ASSEMBLING_LAYERS = {"local", "cli"}
+
+
+def is_include_allowed(layer: str, included_layer: str) -> bool:
+    if included_layer in RESTRICTED_LAYERS and layer not in ASSEMBLING_LAYERS | {included_layer}:
+        return False
+    return included_layer in LAYERS[: LAYERS.index(layer) + 1]
+
+
+def find_violations(source_directory: Path) -> Iterator[str]:
+    for path in sorted([*source_directory.rglob("*.h"), *source_directory.rglob("*.cpp")]):
+        layer = path.relative_to(source_directory).parts[0]
+        for included_layer in re.findall(r'^#include "(\w+)/', path.read_text(), re.MULTILINE):
+            if not is_include_allowed(layer, included_layer):
+                yield f"{path}: {layer}/ must not include {included_layer}/"
+
+
+if __name__ == "__main__":
+    sys.exit("\n".join(find_violations(Path(__file__).resolve().parents[1] / "src")) or None)

@@ -1,0 +1,299 @@
+openapi: 3.1.0
+info:
+  title: vdarray admin API
+  version: "1"
+  description: >-
+    Both controllers serve every path. Drives serve /metrics and /v1/log. Prefer a controller whose status has
+    is_serving. A change that is answered with 503 may have been applied.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+security: [{token: []}]
+
+paths:
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: The array as this controller sees it.
+      responses:
+        "200": {description: The status., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volumes:
+    get:
+      operationId: listVolumes
+      summary: List the volumes.
+      responses: &volumes_responses
+        "200":
+          description: The volumes, in order of creation.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Volume"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createVolumes
+      summary: Create volumes, all or none.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [names, size_bytes]
+              properties:
+                names: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Name"}}
+                size_bytes: {type: integer, minimum: 4096, description: Rounded up to a multiple of 512.}
+                group: {type: string, description: Volumes of one group share a shard.}
+      responses: *volumes_responses
+  /v1/volumes/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    patch:
+      operationId: changeVolume
+      summary: Grow a volume, or set its limits.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              minProperties: 1
+              properties:
+                size_bytes: {type: integer, description: At least the current size.}
+                iops_limit: {type: integer, minimum: 0}
+                bandwidth_limit: {type: integer, minimum: 0}
+      responses:
+        "200": {description: The volume., content: {application/json: {schema: {$ref: "#/components/schemas/Volume"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteVolume
+      summary: Delete a volume and its data.
+      parameters: [{name: force, in: query, description: Delete it although it is attached., schema: {type: boolean}}]
+      responses: &empty_responses
+        "200": {description: Done., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts:
+    get:
+      operationId: listHosts
+      summary: List the hosts.
+      responses:
+        "200":
+          description: The hosts, in order of name.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Host"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addHost
+      summary: Register a host by its NQN, its addresses, or both.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {$ref: "#/components/schemas/Name"}
+                nqn: {type: string, maxLength: 223}
+                addresses: {type: array, maxItems: 16, items: {type: string}}
+      responses: &host_responses
+        "200": {description: The host., content: {application/json: {schema: {$ref: "#/components/schemas/Host"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    get: {operationId: getHost, summary: Describe a host., responses: *host_responses}
+    delete: {operationId: removeHost, summary: Remove a host and its grants., responses: *empty_responses}
+  /v1/hosts/{name}/grant:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: grantVolumes
+      summary: Let a host use volumes.
+      requestBody: {$ref: "#/components/requestBodies/VolumeNames"}
+      responses: *host_responses
+  /v1/hosts/{name}/revoke:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: revokeVolumes
+      summary: Withdraw a host's access to volumes.
+      requestBody: {$ref: "#/components/requestBodies/VolumeNames"}
+      responses: *host_responses
+  /v1/controller/drain:
+    post:
+      operationId: drainController
+      summary: Start moving this controller's shards to its peer. Poll the status until its state is drained.
+      requestBody: {$ref: "#/components/requestBodies/Empty"}
+      responses: *empty_responses
+  /v1/controller/resume:
+    post:
+      operationId: resumeController
+      summary: Cancel this controller's drain.
+      requestBody: {$ref: "#/components/requestBodies/Empty"}
+      responses: *empty_responses
+  /v1/controller/force-takeover:
+    post:
+      operationId: forceTakeover
+      summary: Proceed with 5 restarted drives per group. Loses acknowledged writes if one has an old log device.
+      requestBody: {$ref: "#/components/requestBodies/Empty"}
+      responses: *empty_responses
+  /v1/config:
+    get:
+      operationId: getConfig
+      summary: This controller's settings that are not defaults. Contains no secret.
+      responses:
+        "200":
+          description: The settings.
+          content: {application/json: {schema: {type: object, properties: {toml: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/log:
+    get:
+      operationId: getLog
+      summary: The last 2,000 lines of this node's log.
+      responses:
+        "200": {description: The lines., content: {application/json: {schema: {type: array, items: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: This node's metrics.
+      security: []
+      responses:
+        "200": {description: The Prometheus text format., content: {text/plain: {schema: {type: string}}}}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The content of admin.token_file.}
+  parameters:
+    Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+  requestBodies:
+    Empty: {required: true, content: {application/json: {schema: {type: object}}}}
+    VolumeNames:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [volumes]
+            properties: {volumes: {type: array, items: {$ref: "#/components/schemas/Name"}}}
+  responses:
+    Error:
+      description: >-
+        400: invalid value. 401: missing or wrong token. 404: no such name or path. 409: refused in the current state.
+        413: body over 1 MiB. 503: the catalog is unavailable.
+      content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
+  schemas:
+    Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
+    Volume:
+      type: object
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        size_bytes: {type: integer}
+        owner: {type: [string, "null"], description: The controller that owns its shard. Null during takeover.}
+        id: {type: integer, description: Never reused.}
+        shard: {type: integer}
+        group: {type: string}
+        iops_limit: {type: integer, description: "Requests per second and controller. 0: no limit."}
+        bandwidth_limit: {type: integer, description: "Bytes per second and controller. 0: no limit."}
+        is_attached: {type: boolean}
+    Host:
+      type: object
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        nqn: {type: string}
+        addresses: {type: array, items: {type: string}}
+        volumes: {type: array, items: {type: string}, description: The granted volumes.}
+        connect_commands: {type: array, items: {type: string}, description: Empty without an NQN.}
+    Status:
+      type: object
+      properties:
+        health:
+          enum: [healthy, degraded, stalled]
+          description: "healthy: full failure budget and nothing to refill. stalled: some volume's writes wait."
+        array_name: {type: string}
+        array_id: {type: string, description: The prefix of the array's keys in the bucket.}
+        version: {type: string}
+        reported_by: {type: string}
+        is_serving: {type: boolean, description: Whether the reporting controller accepts clients.}
+        problems:
+          type: array
+          description: The most severe first.
+          items:
+            type: object
+            properties:
+              severity: {enum: [warning, degraded, stalled]}
+              description: {type: string}
+              action: {type: string}
+        tolerable_failures:
+          type: object
+          properties:
+            controllers: {type: integer}
+            drives: {type: integer, description: In the group with the fewest members.}
+        capacity:
+          type: object
+          description: Without parity.
+          properties:
+            total_bytes: {type: integer}
+            used_bytes: {type: integer, description: An estimate of the flushed live data after compression.}
+            stored_bytes: {type: integer, description: Includes garbage that has not been collected.}
+            provisioned_bytes: {type: integer}
+            volume_count: {type: integer}
+        object_store:
+          type: object
+          properties:
+            lag_seconds: {type: number, description: The age of the oldest write that is not in the bucket.}
+            seconds_until_stall:
+              type: [integer, "null"]
+              description: How long evenly spread writes could continue at the current rate without flush.
+        traffic:
+          type: object
+          description: The last complete second. A latency is the higher of the two controllers' values.
+          properties:
+            reads_per_second: {type: integer}
+            writes_per_second: {type: integer}
+            read_bytes_per_second: {type: integer}
+            write_bytes_per_second: {type: integer}
+            read_p99_seconds: {type: number}
+            write_p99_seconds: {type: number}
+            busiest_volumes:
+              type: array
+              items: {type: object, properties: {name: {type: string}, requests_per_second: {type: integer}}}
+        connect_commands: {type: array, items: {type: string}}
+        controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
+        drives: {type: array, items: {$ref: "#/components/schemas/Drive"}}
+        shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+    Controller:
+      type: object
+      properties:
+        name: {type: string}
+        state: {enum: [down, standby, up, draining, drained]}
+        is_leader: {type: boolean, description: Whether it owns the catalog.}
+        shard_count: {type: integer}
+        unflushed_bytes: {type: integer}
+        replay_remaining_bytes: {type: integer, description: Log records that it has still to load after a takeover.}
+        host: {type: string}
+        nbd_port: {type: integer}
+        nvme_port: {type: integer}
+        admin_url: {type: string}
+    Drive:
+      type: object
+      description: The numbers of a drive that is down are its last reported ones.
+      properties:
+        name: {type: string}
+        state: {enum: [up, down]}
+        activity: {enum: [none, joining, reconciling, refilling]}
+        group: {type: integer}
+        is_member: {type: boolean, description: Whether it counts toward the quorum of every shard in its group.}
+        can_stop: {type: boolean, description: Whether its group stays within the failure budget without it.}
+        log_id: {type: string, description: Changes when the log device is blank.}
+        log_used_bytes: {type: integer}
+        log_capacity_bytes: {type: integer}
+        disk_used_bytes: {type: integer}
+        disk_capacity_bytes: {type: integer}
+        refill_remaining_bytes: {type: integer}
+        refill_remaining_seconds: {type: [integer, "null"]}
+        repaired_strip_count: {type: integer}
+        admin_url: {type: string}
+    Shard:
+      type: object
+      properties:
+        shard: {type: integer}
+        owner: {type: [string, "null"]}
+        epoch: {type: integer}
+        live_member_count: {type: integer}
+        unflushed_bytes: {type: integer}
+        live_bytes: {type: integer}
+        stored_bytes: {type: integer}
+        backpressure: {type: number, description: "0 to 1. At 1, writes wait."}
+        is_full: {type: boolean}
