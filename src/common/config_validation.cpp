@@ -35,6 +35,19 @@ Status validate_node(const Config& /*config*/, const DriveNodeConfig& node) {
                    node.foreground_cpus.size());
 }
 
+// Two drives that shared a directory would delete each other's strips.
+Status validate_drive_paths(const Config& config) {
+    std::map<std::pair<std::string, std::filesystem::path>, std::string> path_owners;
+    for (const DriveNodeConfig& node : config.drives) {
+        for (const auto& [key, path] : {std::pair(".log_path", node.log_path), {".data_directory", node.data_directory}}) {
+            const auto normal_path = (std::filesystem::path(path) / "").lexically_normal();
+            const auto [owner, is_new] = path_owners.emplace(std::pair(node.host, normal_path), node.name + key);
+            RETURN_IF_ERROR(require(is_new, "{} and {}{} are both {} on {}; change one", owner->second, node.name, key, path, node.host));
+        }
+    }
+    return {};
+}
+
 Status validate_nodes(const Config& config) {
     RETURN_IF_ERROR(require(config.controllers.size() == kControllerCount,
                             "found {} [[controllers]] tables; an array has exactly {}", config.controllers.size(),
@@ -90,7 +103,8 @@ Status validate_config(const Config& config) {
                             "array.failure_timeout {} must be at least twice array.heartbeat_interval {}",
                             format_duration(config.array.failure_timeout),
                             format_duration(config.array.heartbeat_interval)));
-    return validate_nodes(config);
+    RETURN_IF_ERROR(validate_nodes(config));
+    return validate_drive_paths(config);
 }
 
 }  // namespace vdarray

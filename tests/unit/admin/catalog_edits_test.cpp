@@ -1,0 +1,86 @@
+#include "admin/catalog_edits.h"
+
+#include <gmock/gmock.h>
+
+namespace vdarray {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr const char* kNqn = "nqn.2014-08.org.nvmexpress:uuid:1b4e28ba-2fa1-11d2-883f-0016d3cca427";
+
+class CatalogEditsTest : public testing::Test {
+protected:
+    StatusCode create(const std::vector<std::string>& names, uint64_t size = kGiB, const std::string& group = "") {
+        return create_volumes(catalog, names, size, group).code();
+    }
+    const Volume& get(const std::string& name) const { return **get_volume(catalog, name); }
+    std::vector<ShardId> list_shards() const {
+        std::vector<ShardId> shards;
+        for (const auto& [id, volume] : catalog.volumes) shards.push_back(volume.shard);
+        return shards;
+    }
+
+    Catalog catalog{.shard_count = 4};
+};
+
+TEST_F(CatalogEditsTest, AssignsConsecutiveLeastLoadedShardsAndKeepsGroupsTogether) {
+    create({"a"});
+    create({"data", "wal"}, kGiB, "db");
+    create({"b", "c", "d", "e"});
+    create({"index"}, kGiB, "db");
+    EXPECT_THAT(list_shards(), ElementsAre(0, 1, 1, 2, 3, 0, 2, 1));
+}
+
+TEST_F(CatalogEditsTest, RoundsSizesUpToSectorsOnly) {
+    create({"exact"}, 300'000'000'000);
+    create({"rounded"}, 1'000'000);
+    EXPECT_EQ(get("exact").size_bytes, 300'000'000'000);
+    EXPECT_EQ(get("rounded").size_bytes, 1'000'448);
+    for (const uint64_t size : {uint64_t{0}, uint64_t{300}, kMaxVolumeSize + 1, UINT64_MAX}) {
+        EXPECT_EQ(create({"invalid"}, size), StatusCode::kInvalidArgument) << size;
+    }
+}
+
+TEST_F(CatalogEditsTest, RejectsInvalidAndDuplicateNames) {
+    for (const std::string& name : std::vector<std::string>{"", "a b", "a/b", "a?b", "-a", "..", "<b>", "a\n",
+                                                            std::string(64, 'a')}) {
+        EXPECT_EQ(create({name}), StatusCode::kInvalidArgument) << name;
+    }
+    EXPECT_EQ(create({"a", "a"}), StatusCode::kAlreadyExists);
+    EXPECT_EQ(create(std::vector<std::string>(kMaxVolumeCount + 1)), StatusCode::kResourceExhausted);
+}
+
+TEST_F(CatalogEditsTest, GrowsButNeverShrinks) {
+    create({"a"});
+    EXPECT_TRUE(change_volume(catalog, "a", {.iops_limit = 100}).ok());
+    EXPECT_TRUE(change_volume(catalog, "a", {.size_bytes = 2 * kGiB}).ok());
+    EXPECT_FALSE(change_volume(catalog, "a", {.size_bytes = kGiB}).ok());
+    EXPECT_EQ(get("a").size_bytes, 2 * kGiB);
+    EXPECT_EQ(get("a").iops_limit, 100);
+}
+
+TEST_F(CatalogEditsTest, ARecreatedVolumeHasANewIdAndNoGrants) {
+    create({"a"});
+    const VolumeId old_id = get("a").id;
+    ASSERT_TRUE(add_host(catalog, "db", kNqn, {}).ok());
+    ASSERT_TRUE(set_grants(catalog, "db", {"a", "a"}, true).ok());
+    EXPECT_THAT(catalog.hosts["db"].granted_volumes, ElementsAre(old_id));
+    ASSERT_TRUE(delete_volume(catalog, old_id).ok());
+    EXPECT_EQ(create({"a"}), StatusCode::kOk);
+    EXPECT_GT(get("a").id, old_id);
+    EXPECT_THAT(catalog.hosts["db"].granted_volumes, ElementsAre());
+}
+
+TEST_F(CatalogEditsTest, HostIdentitiesAreValidNormalizedAndUnique) {
+    ASSERT_TRUE(add_host(catalog, "db", kNqn, {"10.0.0.5", "FD00:0:0::1"}).ok());
+    EXPECT_THAT(catalog.hosts["db"].addresses, ElementsAre("10.0.0.5", "fd00::1"));
+    EXPECT_EQ(add_host(catalog, "other", kNqn, {}).code(), StatusCode::kAlreadyExists);
+    EXPECT_EQ(add_host(catalog, "other", "", {"fd00::0001"}).code(), StatusCode::kAlreadyExists);
+    EXPECT_EQ(add_host(catalog, "other", "", {}).code(), StatusCode::kInvalidArgument);
+    EXPECT_EQ(add_host(catalog, "other", "", {"10.0.0.0/24"}).code(), StatusCode::kInvalidArgument);
+    EXPECT_EQ(add_host(catalog, "other", "nqn.2014-08.a b", {}).code(), StatusCode::kInvalidArgument);
+}
+
+}  // namespace
+}  // namespace vdarray

@@ -1,0 +1,62 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+#include <set>
+
+#include "local/ports.h"
+#include "local/process.h"
+#include "local/profiles.h"
+
+namespace vdarray {
+namespace {
+
+std::vector<int> make_cpu_range(int first, int count) {
+    std::vector<int> cpus(count);
+    std::iota(cpus.begin(), cpus.end(), first);
+    return cpus;
+}
+
+TEST(CpuLayoutTest, PartitionsTheAllowedCpus) {
+    Config config = make_local_config(*find_profile("saltmarsh"));
+    const std::vector<int> allowed_cpus = make_cpu_range(8, 32);
+    std::vector<int> used_cpus = assign_cpus(config, allowed_cpus);
+    std::set<std::vector<int>> cpu_sets;
+    visit_nodes(config, [&](const NodeConfig& node) {
+        EXPECT_FALSE(node.foreground_cpus.empty());
+        cpu_sets.insert({node.foreground_cpus, node.background_cpus});
+    });
+    for (const std::vector<int>& cpus : cpu_sets) used_cpus.insert(used_cpus.end(), cpus.begin(), cpus.end());
+    EXPECT_THAT(used_cpus, testing::UnorderedElementsAreArray(allowed_cpus));
+    EXPECT_GT(config.io.poll_duration, 0s);
+}
+
+TEST(CpuLayoutTest, NeitherPinsNorPollsOnFewCpus) {
+    Config config = make_local_config(*find_profile("saltmarsh"));
+    assign_cpus(config, make_cpu_range(0, 32));
+    EXPECT_TRUE(assign_cpus(config, make_cpu_range(0, 8)).empty());
+    visit_nodes(config, [](const NodeConfig& node) {
+        EXPECT_TRUE(node.foreground_cpus.empty() && node.background_cpus.empty());
+    });
+    EXPECT_EQ(config.io.poll_duration, 0s);
+}
+
+TEST(PortLayoutTest, PortsAreDistinctAndInsideTheBlock) {
+    constexpr uint16_t kBasePort = 20000;
+    Config config = make_local_config(*find_profile("dev"));
+    config.controller.worker_count = 24;
+    std::set<uint16_t> ports = {assign_ports(config, kBasePort)};
+    visit_nodes(config, [&](const auto& node) {
+        for (const NodePort& port : list_ports(config, node)) EXPECT_TRUE(ports.insert(port.address.port).second);
+    });
+    EXPECT_EQ(*ports.begin(), kBasePort);
+    EXPECT_LT(*ports.rbegin(), kBasePort + kPortBlockSize);
+}
+
+TEST(ProcessTest, IgnoresAProcessThatReusesThePid) {
+    const ProcessId earlier_process{.pid = getpid(), .start_time = "another start time"};
+    EXPECT_FALSE(is_process_running(earlier_process));
+    EXPECT_TRUE(kill_processes({earlier_process, ProcessId{}}).ok());
+}
+
+}  // namespace
+}  // namespace vdarray
