@@ -12,6 +12,7 @@ find_package(Threads REQUIRED)
 add_library(vdarray_dependencies INTERFACE)
 if(NOT VDARRAY_SANITIZERS)
   target_link_libraries(vdarray_dependencies INTERFACE mimalloc)
+  target_compile_definitions(vdarray_dependencies INTERFACE VDARRAY_MIMALLOC)
 endif()
 target_link_libraries(vdarray_dependencies INTERFACE
   PkgConfig::system_libraries Threads::Threads http_parser prometheus-cpp-core

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "common/buffer.h"
 
 namespace {
 
@@ -22,6 +23,7 @@ int main(int argc, char** argv) {
     std::signal(SIGPIPE, SIG_IGN);
     umask(S_IRWXG | S_IRWXO);
     raise_open_file_limit();
+    retain_freed_memory();
 
     CLI::App app("A block storage array of two controllers, groups of seven drives and an object store.", "vdarray");
     app.set_version_flag("--version", "vdarray " VDARRAY_VERSION);

@@ -7,12 +7,35 @@
 
 #include "common/assert.h"
 
+#ifdef VDARRAY_MIMALLOC
+#include <mimalloc.h>
+#endif
+
 namespace vdarray {
+namespace {
+
+void* allocate_aligned_blocks(size_t size) {
+#ifdef VDARRAY_MIMALLOC
+    // These size classes are aligned already, and mimalloc 2.0 would add a block to each request for alignment.
+    void* bytes = std::malloc(size);
+    if (reinterpret_cast<uintptr_t>(bytes) % kBlockSize == 0) return bytes;
+    std::free(bytes);
+#endif
+    return std::aligned_alloc(kBlockSize, size);
+}
+
+}  // namespace
+
+void retain_freed_memory() {
+#ifdef VDARRAY_MIMALLOC
+    mi_option_disable(mi_option_allow_decommit);
+#endif
+}
 
 Buffer Buffer::allocate(size_t size) {
     Buffer buffer;
     if (size == 0) return buffer;
-    void* bytes = size >= kBlockSize ? std::aligned_alloc(kBlockSize, round_up(size, kBlockSize)) : std::malloc(size);
+    void* bytes = size >= kBlockSize ? allocate_aligned_blocks(round_up(size, kBlockSize)) : std::malloc(size);
     ASSERT_INVARIANT(bytes != nullptr, "cannot allocate size={}", size);
     buffer.data_ = static_cast<uint8_t*>(bytes);
     buffer.storage_ = new Storage{.bytes = buffer.data_};
