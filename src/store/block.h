@@ -1,0 +1,66 @@
+// Keys and contents of the 4 KiB blocks that the store manages.
+#pragma once
+
+#include <optional>
+
+#include "common/buffer.h"
+#include "common/types.h"
+
+namespace vdarray {
+
+// The volume id above the block index, so that keys sort by volume and then by offset.
+using BlockKey = uint64_t;
+
+constexpr unsigned kBlockIndexBits = 38;
+constexpr uint64_t kMaxAddressableVolumeSize = uint64_t{kBlockSize} << kBlockIndexBits;
+constexpr VolumeId kMaxAddressableVolumeId = (1U << (64 - kBlockIndexBits)) - 2;
+
+constexpr BlockKey make_block_key(VolumeId volume, uint64_t offset) {
+    return (uint64_t{volume} << kBlockIndexBits) + offset / kBlockSize;
+}
+constexpr VolumeId get_block_volume(BlockKey key) { return key >> kBlockIndexBits; }
+constexpr uint64_t get_block_offset(BlockKey key) { return key * kBlockSize % kMaxAddressableVolumeSize; }
+
+struct KeyRange {
+    BlockKey begin = 0;
+    BlockKey end = 0;  // Exclusive.
+
+    uint64_t get_block_count() const { return end - begin; }
+    VDARRAY_FIELDS(begin, end)
+};
+
+constexpr KeyRange kAllKeys{0, ~BlockKey{0}};
+
+// Bit `index` stands for sector `index` of a block.
+using SectorMask = uint8_t;
+
+constexpr size_t kSectorsPerBlock = kBlockSize / kSectorSize;
+constexpr SectorMask kAllSectors = 0xff;
+
+// A sector-aligned range of bytes.
+struct VolumeRange {
+    VolumeId volume = 0;
+    uint64_t offset = 0;
+    uint64_t length = 0;
+
+    KeyRange get_overlapped_keys() const {
+        return {make_block_key(volume, offset), make_block_key(volume, offset + length + kBlockSize - 1)};
+    }
+    // Returns the part of block `key`, which must be an overlapped block, that the range covers.
+    SectorMask get_sectors(BlockKey key) const;
+};
+
+// A block that is assembled from sources in order of decreasing recency. Each sector is taken from the first source
+// that has it.
+struct BlockImage {
+    Buffer data;  // kBlockSize bytes, or empty if every sector found so far is zero.
+    SectorMask missing_sectors = kAllSectors;
+    std::optional<uint32_t> checksum;  // CRC32C of `data`, if the source knew it.
+
+    // `source` holds the consecutive sectors of this block from `first_sector` up to the last one of `sectors`.
+    // It is shared instead of copied if it provides the whole block.
+    void fill_sectors(SectorMask sectors, const Buffer& source, size_t first_sector = 0);
+    void fill_zeros(SectorMask sectors = kAllSectors) { missing_sectors &= ~sectors; }
+};
+
+}  // namespace vdarray

@@ -1,0 +1,31 @@
+// The stored form of a block. Its length tells the encoding:
+//   below kBlockSize   LZ4
+//   kBlockSize         uncompressed
+//   kBlockSize + 1     uncompressed, then the mask of the sectors whose earlier contents were unreadable at flush
+#pragma once
+
+#include <array>
+
+#include "common/status.h"
+#include "store/block.h"
+
+namespace vdarray {
+
+struct EncodedBlock {
+    ByteSpan bytes;
+    uint32_t checksum = 0;  // CRC32C of `bytes`.
+};
+
+class BlockEncoder {
+public:
+    // The result is valid until the next call, and for as long as `image` exists.
+    EncodedBlock encode_block(const BlockImage& image);
+
+private:
+    std::array<uint8_t, kBlockSize + 1> scratch_;
+};
+
+// Fills the missing sectors of `image` that `encoded` holds.
+Status decode_block(const Buffer& encoded, BlockImage& image);
+
+}  // namespace vdarray

@@ -1,0 +1,145 @@
+#include "store/block_map.h"
+
+#include "store/map_page.h"
+
+namespace vdarray {
+namespace {
+
+// A partition serves 32 times the keys of a page, so pages are evicted first, down to this fraction of the cache.
+constexpr size_t kMinPageShareDivisor = 8;
+constexpr size_t kItemOverhead = 128;  // Bookkeeping and allocator rounding.
+constexpr size_t kMaxEvictionsPerQuery = 64;
+
+}  // namespace
+
+BlockMap::BlockMap(ChunkReader reader, size_t cache_size, const StoreMetrics& metrics)
+    : reader_(reader), cache_size_(cache_size), metrics_(metrics) {}
+
+Task<Result<std::optional<ChunkAddress>>> BlockMap::find_block(const RunList& runs, BlockKey key) {
+    evict_items(runs);
+    const BloomFilter::Probe probe(key);
+    for (const RunPointer& run : runs) {
+        const size_t partition_count = count_index_entries_up_to(run->footer.partitions, key);
+        if (partition_count == 0) continue;
+        const size_t partition_index = partition_count - 1;
+        Result<std::shared_ptr<Partition>> loaded_partition = nullptr;
+        const Partition* partition = run->cached_partitions[partition_index].get();
+        if (partition == nullptr) {
+            loaded_partition = co_await get_partition(run, partition_index);
+            CO_RETURN_IF_ERROR(loaded_partition.status());
+            partition = loaded_partition->get();
+        }
+        if (partition->is_in_tombstone(key)) break;
+        if (!partition->filter.may_contain(probe)) continue;
+        const size_t page_count = count_index_entries_up_to(partition->pages, key);
+        if (page_count == 0) continue;
+        Result<Buffer> loaded_page = Buffer();
+        const Buffer* page = partition->find_cached_page(page_count - 1);
+        if (page == nullptr) {
+            loaded_page = co_await get_page(run, partition_index, *partition, page_count - 1);
+            CO_RETURN_IF_ERROR(loaded_page.status());
+            page = &*loaded_page;
+        }
+        if (const auto location = MapPage(*page).find_block(key)) co_return run->footer.get_address(*location);
+    }
+    co_return std::nullopt;
+}
+
+Task<Result<MapScan>> BlockMap::scan_entries(const RunList& runs, KeyRange range) {
+    evict_items(runs);
+    std::vector<EntryList> lists;
+    for (const RunPointer& run : runs) {
+        Result<MapScan> scan = co_await scan_run(run, range);
+        CO_RETURN_IF_ERROR(scan.status());
+        range.end = scan->end;
+        lists.push_back(std::move(scan->entries));
+    }
+    for (EntryList& list : lists) list = clip_entries(list, range);
+    co_return MapScan{overlay_entries(std::move(lists)), range.end};
+}
+
+Task<Result<MapScan>> BlockMap::scan_run(const RunPointer& run, KeyRange range) {
+    // Returns the number of entries up to range.begin, and ends `range` where the next one starts.
+    const auto narrow_range = [&range](std::span<const IndexEntry> index) {
+        const size_t count = count_index_entries_up_to(index, range.begin);
+        if (count < index.size()) range.end = std::min(range.end, index[count].first_key);
+        return count;
+    };
+    const size_t partition_count = narrow_range(run->footer.partitions);
+    if (partition_count == 0) co_return MapScan{.end = range.end};
+    const Result<std::shared_ptr<Partition>> partition = co_await get_partition(run, partition_count - 1);
+    CO_RETURN_IF_ERROR(partition.status());
+    std::vector<EntryList> lists{(*partition)->get_tombstone_entries()};
+    if (const size_t page_count = narrow_range((*partition)->pages); page_count > 0) {
+        const Result<Buffer> page = co_await get_page(run, partition_count - 1, **partition, page_count - 1);
+        CO_RETURN_IF_ERROR(page.status());
+        MapPage(*page).append_entries(lists.emplace_back());
+    }
+    co_return MapScan{overlay_entries(std::move(lists)), range.end};
+}
+
+Task<Result<std::shared_ptr<Partition>>> BlockMap::get_partition(const RunPointer& run, size_t index) {
+    std::shared_ptr<Partition>& cached = run->cached_partitions[index];
+    if (cached) co_return cached;
+    metrics_.map_reads.Increment();
+    Result<std::shared_ptr<Partition>> loaded = co_await load_partition(reader_, *run, index);
+    if (loaded.ok() && !cached) {
+        cached = *loaded;
+        partitions_.push_item({run, static_cast<uint32_t>(index), 0, cached->get_memory_size() + kItemOverhead});
+        has_cache_grown_ = true;
+    }
+    co_return loaded;
+}
+
+// `partition` can be evicted during the read, so it is used only before it.
+Task<Result<Buffer>> BlockMap::get_page(const RunPointer& run, size_t partition_index, const Partition& partition,
+                                        size_t page_index) {
+    if (const Buffer* page = partition.find_cached_page(page_index)) co_return *page;
+    metrics_.map_reads.Increment();
+    Result<Buffer> page =
+        co_await reader_.read_map_chunk(run->footer.get_address(partition.pages[page_index].location));
+    Partition* cached = run->cached_partitions[partition_index].get();
+    if (page.ok() && cached != nullptr && cached->find_cached_page(page_index) == nullptr) {
+        // A copy, because `page` may be a slice of a much larger buffer.
+        cached->cached_pages.push_back({page_index, Buffer::copy_from(*page)});
+        pages_.push_item({run, static_cast<uint32_t>(partition_index), static_cast<uint32_t>(page_index),
+                          page->size() + kItemOverhead});
+        has_cache_grown_ = true;
+    }
+    co_return page;
+}
+
+void BlockMap::evict_items(const RunList& runs) {
+    if (!has_cache_grown_) return;
+    size_t resident_bytes = 0;
+    for (const RunPointer& run : runs) resident_bytes += run->resident_bytes;
+    const size_t capacity = cache_size_ - std::min(resident_bytes, cache_size_ / 2);
+    for (size_t count = 0; count < kMaxEvictionsPerQuery; ++count) {
+        has_cache_grown_ = partitions_.size + pages_.size > capacity;
+        if (!has_cache_grown_) return;
+        const bool is_page = pages_.size > capacity / kMinPageShareDivisor;
+        const CacheItem item = is_page ? pages_.pop_item() : partitions_.pop_item();
+        const RunPointer run = item.run.lock();
+        if (!run) continue;
+        std::shared_ptr<Partition>& partition = run->cached_partitions[item.partition_index];
+        if (!is_page) {
+            partition.reset();
+        } else if (partition) {
+            std::erase_if(partition->cached_pages, [&](const auto& page) { return page.index == item.page_index; });
+        }
+    }
+}
+
+void BlockMap::CacheQueue::push_item(CacheItem item) {
+    size += item.size;
+    items.push_back(std::move(item));
+}
+
+BlockMap::CacheItem BlockMap::CacheQueue::pop_item() {
+    CacheItem item = std::move(items.front());
+    items.pop_front();
+    size -= item.size;
+    return item;
+}
+
+}  // namespace vdarray

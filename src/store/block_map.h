@@ -1,0 +1,57 @@
+// Queries of the block map on the shard's worker, through a bounded cache.
+#pragma once
+
+#include <deque>
+
+#include "store/run.h"
+#include "store/store_metrics.h"
+
+namespace vdarray {
+
+// The entries of a prefix of a requested range.
+struct MapScan {
+    EntryList entries;
+    BlockKey end = 0;
+};
+
+class BlockMap {
+public:
+    BlockMap(ChunkReader reader, size_t cache_size, const StoreMetrics& metrics);
+
+    // Returns nullopt for a block that reads as zeros. Suspends only on a cache miss.
+    Task<Result<std::optional<ChunkAddress>>> find_block(const RunList& runs, BlockKey key);
+    // Covers a non-empty prefix of `range` and reads at most one page of each run. Locations are not usable.
+    Task<Result<MapScan>> scan_entries(const RunList& runs, KeyRange range);
+
+private:
+    // Identifies one cached partition or page.
+    struct CacheItem {
+        std::weak_ptr<const Run> run;
+        uint32_t partition_index = 0;
+        uint32_t page_index = 0;
+        size_t size = 0;
+    };
+    // Items are evicted in the order of insertion, so that a hit writes no memory.
+    struct CacheQueue {
+        void push_item(CacheItem item);
+        CacheItem pop_item();
+
+        std::deque<CacheItem> items;
+        size_t size = 0;
+    };
+
+    Task<Result<std::shared_ptr<Partition>>> get_partition(const RunPointer& run, size_t index);
+    Task<Result<Buffer>> get_page(const RunPointer& run, size_t partition_index, const Partition& partition,
+                                  size_t page_index);
+    Task<Result<MapScan>> scan_run(const RunPointer& run, KeyRange range);
+    void evict_items(const RunList& runs);
+
+    const ChunkReader reader_;
+    const size_t cache_size_;
+    const StoreMetrics& metrics_;
+    CacheQueue partitions_;
+    CacheQueue pages_;
+    bool has_cache_grown_ = false;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,65 @@
+// When to collect garbage and how much. docs/block-map.md explains the policy, and journal/garbage-collection.md the
+// measurements behind its constants.
+#pragma once
+
+#include "store/run.h"
+#include "store/store.h"
+
+namespace vdarray {
+
+// Relocating a segment that is fuller than this costs over 19 bytes for each byte reclaimed.
+constexpr double kMaxVictimLiveFraction = 0.95;
+// On an idle shard, segments up to this live fraction are collected even if space is plentiful.
+constexpr double kMaxIdleVictimLiveFraction = 0.75;
+
+// What the last pass left behind.
+struct CollectionHistory {
+    void count_garbage(const SegmentUsage& segment);
+
+    uint64_t reclaimable_bytes = 0;       // Garbage in the segments up to kMaxVictimLiveFraction.
+    uint64_t idle_reclaimable_bytes = 0;  // Garbage in the segments up to kMaxIdleVictimLiveFraction.
+    bool is_growing = true;               // Most of the data that it merged was new, not overwritten.
+};
+
+// What is known about a shard between passes. "Upper" runs are those that no pass has merged yet.
+struct ShardSummary {
+    static ShardSummary make(const RunList& runs);
+
+    uint64_t stored_bytes = 0;
+    uint64_t live_bytes = 0;  // At the last pass.
+    uint64_t bottom_entry_count = 0;
+    uint64_t upper_entry_count = 0;
+    uint64_t upper_stored_bytes = 0;
+    uint64_t upper_tombstone_block_count = 0;
+};
+
+struct CollectionInput {
+    ShardSummary shard;
+    CollectionHistory history;
+    GroupSpace group;
+    size_t segment_block_capacity = 0;
+    bool is_idle = false;    // No record has arrived for a while.
+    bool is_rested = false;  // Enough time has passed since the last pass to start one that is not urgent.
+};
+
+struct CollectionPlan {
+    // Returns how much of `garbage_bytes` to reclaim from a shard with `live_bytes`.
+    uint64_t get_bytes_to_reclaim(uint64_t garbage_bytes, uint64_t live_bytes) const;
+
+    uint64_t garbage_allowance = 0;  // The shard's share of the group's spare space.
+    double max_victim_live_fraction = kMaxVictimLiveFraction;
+    uint64_t max_relocated_bytes = 0;
+    uint64_t max_candidate_block_count = 0;  // Bounds the memory of the pass.
+};
+
+// Returns nullopt if no pass is due.
+std::optional<CollectionPlan> plan_collection(const CollectionInput& input);
+
+// True if discarding `block_count` blocks could free enough of a shard of `stored_bytes` to justify a pass.
+bool is_discard_significant(uint64_t block_count, uint64_t stored_bytes);
+
+bool is_group_full(const GroupSpace& group);
+// Returns the Store::get_backpressure() that lets collection catch up before the group's local disks overflow.
+double get_space_backpressure(const GroupSpace& group);
+
+}  // namespace vdarray

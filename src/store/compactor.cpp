@@ -1,0 +1,124 @@
+#include "store/compactor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "store/segment_packer.h"
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kMergeFanIn = 12;
+constexpr Duration kIdleDelay = 2s;
+constexpr Duration kMinRestDuration = 500ms;
+constexpr int kRestToPassDurationRatio = 3;
+constexpr Duration kFailedPassRetryDelay = 1min;
+
+}  // namespace
+
+Compactor::Compactor(const StoreOptions& options, JobRunner& jobs, Manifest& manifest, SegmentDeleter& deleter)
+    : jobs_(jobs),
+      manifest_(manifest),
+      deleter_(deleter),
+      shard_(options.address.shard),
+      segment_block_capacity_(get_segment_block_capacity(options.config.store.strip_size)),
+      last_activity_time_(options.runtime.executor.get_time()),
+      scope_(options.runtime.executor) {}
+
+void Compactor::start_compacting() {
+    // The first pass replaces this upper bound with what it counts.
+    const ShardSummary shard = ShardSummary::make(*manifest_.get_runs());
+    history_.reclaimable_bytes = shard.stored_bytes - shard.upper_stored_bytes - shard.live_bytes;
+    history_.idle_reclaimable_bytes = history_.reclaimable_bytes;
+    scope_.spawn(schedule_merges());
+}
+
+void Compactor::update_conditions(const GroupSpace& group, Sequence applied_sequence) {
+    group_ = group;
+    if (std::exchange(applied_sequence_, applied_sequence) != applied_sequence) last_activity_time_ = get_time();
+    manifest_.get_change_condition().notify_all();
+}
+
+Task<> Compactor::schedule_merges() {
+    for (;;) {
+        if (const std::optional<CollectionPlan> plan = plan_next_pass()) scope_.spawn(collect_garbage(*plan));
+        if (RunList runs = select_tier(); runs.size() >= kMergeFanIn) {
+            co_await merge_tier(std::move(runs));
+        } else {
+            co_await manifest_.get_change_condition().wait();
+        }
+    }
+}
+
+std::optional<CollectionPlan> Compactor::plan_next_pass() const {
+    const Instant now = get_time();
+    if (newest_collected_run_ || now < retry_time_) return std::nullopt;
+    return plan_collection({.shard = ShardSummary::make(*manifest_.get_runs()),
+                            .history = history_,
+                            .group = group_,
+                            .segment_block_capacity = segment_block_capacity_,
+                            .is_idle = now - last_activity_time_ >= kIdleDelay,
+                            .is_rested = now >= rested_time_});
+}
+
+// Returns the longest series of adjacent runs of one tier.
+RunList Compactor::select_tier() const {
+    const RunList& runs = *manifest_.get_runs();
+    const auto end = std::ranges::find_if(runs, [this](const RunPointer& run) {
+        return run->footer.tier == kBottomTier || run == newest_collected_run_ || run == newest_unmergeable_run_;
+    });
+    std::span<const RunPointer> longest;
+    for (auto first = runs.begin(); first != end;) {
+        const uint8_t tier = (*first)->footer.tier;
+        const auto last = std::find_if(first, end, [tier](const RunPointer& run) { return run->footer.tier != tier; });
+        if (last - first > std::ssize(longest)) longest = {first, last};
+        first = last;
+    }
+    return {longest.begin(), longest.end()};
+}
+
+Task<> Compactor::merge_tier(RunList runs) {
+    Result<MergeOutput> output;
+    {
+        const Manifest::FloorPin pin(manifest_);
+        output = co_await jobs_.run_job([runs](const JobContext& context) { return merge_runs(context, runs); });
+    }
+    if (output.ok()) co_return install_output(std::move(runs), *std::move(output));
+    newest_unmergeable_run_ = runs.front();
+    co_await report_unreadable_run(output.status());
+}
+
+Task<> Compactor::collect_garbage(CollectionPlan plan) {
+    const Instant start_time = get_time();
+    const PassInput input{*manifest_.get_runs(), plan, unreadable_segments_};
+    newest_collected_run_ = input.runs.front();
+    Result<PassOutput> output;
+    {
+        const Manifest::FloorPin pin(manifest_);
+        output =
+            co_await jobs_.run_job([input](const JobContext& context) { return run_collection_pass(context, input); });
+    }
+    newest_collected_run_ = nullptr;
+    rested_time_ = get_time() + std::max(kMinRestDuration, kRestToPassDurationRatio * (get_time() - start_time));
+    if (!output.ok()) {
+        retry_time_ = rested_time_ + kFailedPassRetryDelay;
+        co_return co_await report_unreadable_run(output.status());
+    }
+    history_ = output->history;
+    unreadable_segments_ = std::move(output->unreadable_segments);
+    jobs_.get_metrics().collection_passes.Increment();
+    install_output(input.runs, std::move(output->merge));
+}
+
+void Compactor::install_output(RunList inputs, MergeOutput output) {
+    manifest_.replace_runs(inputs, output);
+    deleter_.schedule_deletion(std::move(output.released_segments), std::move(inputs));
+}
+
+Task<> Compactor::report_unreadable_run(Status error) {
+    // Publishes the floor that the failed job had held down. A deposed owner, whose runs may be gone, stops here.
+    co_await manifest_.commit_changes();
+    jobs_.get_metrics().read_errors.Increment();
+    spdlog::error("shard {}: cannot merge the block map: {}", shard_, get_message(error));
+}
+
+}  // namespace vdarray

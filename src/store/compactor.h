@@ -1,0 +1,47 @@
+#pragma once
+
+#include "store/collection_pass.h"
+#include "store/segment_deleter.h"
+
+namespace vdarray {
+
+// Schedules the merges of a shard: at most one collection pass, which takes all the runs that exist when it starts,
+// and beside it at most one merge of a tier of newer runs.
+class Compactor {
+public:
+    Compactor(const StoreOptions& options, JobRunner& jobs, Manifest& manifest, SegmentDeleter& deleter);
+
+    // Requires an open manifest, and a log that accepts checkpoints.
+    void start_compacting();
+    // Also serves as the periodic tick. `applied_sequence` tells whether the shard is idle.
+    void update_conditions(const GroupSpace& group, Sequence applied_sequence);
+
+private:
+    Task<> schedule_merges();
+    std::optional<CollectionPlan> plan_next_pass() const;
+    RunList select_tier() const;
+    Task<> merge_tier(RunList runs);
+    Task<> collect_garbage(CollectionPlan plan);
+    void install_output(RunList inputs, MergeOutput output);
+    Task<> report_unreadable_run(Status error);
+    Instant get_time() const { return scope_.get_executor().get_time(); }
+
+    JobRunner& jobs_;
+    Manifest& manifest_;
+    SegmentDeleter& deleter_;
+    const ShardId shard_;
+    const size_t segment_block_capacity_;
+    GroupSpace group_;
+    Sequence applied_sequence_ = 0;
+    Instant last_activity_time_;
+    Instant rested_time_;  // Passes that are not urgent wait until then.
+    Instant retry_time_;   // All passes wait until then.
+    CollectionHistory history_;
+    std::set<SegmentId> unreadable_segments_;
+    // Tier merges use only the runs that are newer than both of these.
+    RunPointer newest_collected_run_;  // Null unless a pass is running.
+    RunPointer newest_unmergeable_run_;
+    TaskScope scope_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,110 @@
+#include "store/flusher.h"
+
+#include "store/collection_policy.h"
+#include "store/segment_packer.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kDiscardFlushAge = 1s;
+constexpr size_t kConcurrentPartialBlockReadCount = 32;
+
+}  // namespace
+
+Flusher::Flusher(const StoreOptions& options, JobRunner& jobs, WriteBuffer& buffer, Manifest& manifest,
+                 BlockReader& reader)
+    : jobs_(jobs),
+      buffer_(buffer),
+      manifest_(manifest),
+      reader_(reader),
+      flush_age_(options.config.store.flush_age),
+      max_flush_count_(get_segment_pipeline_depth(options.config.store.strip_size)),
+      scope_(options.runtime.executor) {}
+
+void Flusher::start_flushing() {
+    scope_.spawn(start_flushes());
+    scope_.spawn(commit_flushes());
+}
+
+void Flusher::request_flush(Sequence sequence) {
+    requested_sequence_ = sequence;
+    buffer_.get_change_condition().notify_all();
+}
+
+Task<> Flusher::start_flushes() {
+    const WriteBuffer::MemtableQueue& memtables = buffer_.get_memtables();
+    Condition& changed = buffer_.get_change_condition();
+    for (;;) {
+        const size_t index = flushes_.size();
+        if (index >= std::min(max_flush_count_, memtables.size()) || !memtables[index]->has_all_payloads()) {
+            co_await changed.wait();
+            continue;
+        }
+        // Freezing only when the flush can start lets a memtable fill up behind a backlog.
+        if (memtables[index].get() == buffer_.get_active_memtable()) {
+            const Duration delay = get_flush_deadline(*memtables[index]) - scope_.get_executor().get_time();
+            if (delay > 0ns) {
+                co_await changed.wait_for(delay);
+                continue;
+            }
+            buffer_.freeze_active_memtable();
+        }
+        scope_.spawn(run_flush(flushes_.emplace_back(manifest_, memtables[index])));
+    }
+}
+
+Instant Flusher::get_flush_deadline(const Memtable& memtable) const {
+    if (memtable.get_first_sequence() <= requested_sequence_) return memtable.get_creation_time();
+    const bool can_free_space =
+        is_discard_significant(memtable.get_discarded_block_count(), manifest_.get_usage().stored_bytes);
+    return memtable.get_creation_time() + (can_free_space ? std::min(flush_age_, kDiscardFlushAge) : flush_age_);
+}
+
+Task<> Flusher::run_flush(Flush& flush) {
+    FlushInput input{flush.memtable, co_await merge_partial_blocks(*flush.memtable)};
+    flush.output = co_await jobs_.run_job(
+        [input = std::move(input)](const JobContext& context) { return write_memtable(context, input); });
+    flush_finished_.notify_all();
+}
+
+Task<std::map<BlockKey, BlockImage>> Flusher::merge_partial_blocks(const Memtable& memtable) {
+    std::map<BlockKey, BlockImage> blocks;
+    for (std::span keys = memtable.get_partial_keys(); !keys.empty();) {
+        co_await manifest_.wait_until_open();
+        std::vector<Task<BlockReader::BlockImages>> reads;
+        for (const BlockKey key : keys.first(std::min(keys.size(), kConcurrentPartialBlockReadCount))) {
+            const VolumeRange range{get_block_volume(key), get_block_offset(key), kBlockSize};
+            reads.push_back(reader_.read_blocks(range, memtable.get_last_sequence()));
+        }
+        for (BlockReader::BlockImages& images : co_await await_all(std::move(reads))) {
+            blocks.emplace(keys.front(), std::move(images.front()));
+            keys = keys.subspan(1);
+        }
+        co_await sleep_for(0ns);
+    }
+    co_return blocks;
+}
+
+Task<> Flusher::commit_flushes() {
+    co_await manifest_.wait_until_open();
+    for (;;) {
+        while (flushes_.empty() || !flushes_.front().output) co_await flush_finished_.wait();
+        while (manifest_.get_runs()->size() >= Manifest::kMaxRunCount) co_await manifest_.get_change_condition().wait();
+        size_t count = 0;
+        for (; count < flushes_.size() && flushes_[count].output; ++count) {
+            Flush& flush = flushes_[count];
+            manifest_.add_flushed_run(flush.output->run, flush.memtable->get_last_sequence());
+            flush.floor_pin.reset();
+            if (flush.output->compression_ratio) buffer_.set_compression_ratio(*flush.output->compression_ratio);
+        }
+        // Until then, reads see these memtables on top of their own runs, which gives the same contents.
+        co_await manifest_.commit_changes();
+        for (; count > 0; --count) {
+            flushes_.pop_front();
+            buffer_.remove_oldest_memtable();
+        }
+        buffer_.get_change_condition().notify_all();
+    }
+}
+
+}  // namespace vdarray

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "store/block_reader.h"
+#include "store/flush_job.h"
+
+namespace vdarray {
+
+// Writes the oldest memtables concurrently, and adds their runs to the manifest in order.
+class Flusher {
+public:
+    Flusher(const StoreOptions& options, JobRunner& jobs, WriteBuffer& buffer, Manifest& manifest, BlockReader& reader);
+
+    // Requires every recovered header to be in the write buffer.
+    void start_flushing();
+    // Flushes the records up to `sequence` without waiting for a full memtable.
+    void request_flush(Sequence sequence);
+
+private:
+    struct Flush {
+        Flush(Manifest& manifest, std::shared_ptr<const Memtable> memtable)
+            : floor_pin(manifest), memtable(std::move(memtable)) {}
+
+        std::optional<Manifest::FloorPin> floor_pin;
+        std::shared_ptr<const Memtable> memtable;
+        std::optional<FlushOutput> output;
+    };
+
+    Task<> start_flushes();
+    Instant get_flush_deadline(const Memtable& memtable) const;
+    Task<> run_flush(Flush& flush);
+    Task<std::map<BlockKey, BlockImage>> merge_partial_blocks(const Memtable& memtable);
+    Task<> commit_flushes();
+
+    JobRunner& jobs_;
+    WriteBuffer& buffer_;
+    Manifest& manifest_;
+    BlockReader& reader_;
+    const Duration flush_age_;
+    const size_t max_flush_count_;
+    Sequence requested_sequence_ = 0;
+    std::deque<Flush> flushes_;  // Element `index` is for memtable `index` of the write buffer.
+    Condition flush_finished_;
+    TaskScope scope_;
+};
+
+}  // namespace vdarray

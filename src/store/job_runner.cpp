@@ -1,0 +1,26 @@
+#include "store/job_runner.h"
+
+namespace vdarray {
+namespace {
+
+// Run sizes grow geometrically, so the runs below this fraction of the map cache take less than half of it together.
+constexpr size_t kResidentRunSizeDivisor = 32;
+
+}  // namespace
+
+JobRunner::JobRunner(const StoreOptions& options)
+    : random_(options.runtime.random), threads_(options.background_threads) {
+    const StoreMetrics metrics(options.runtime.metrics);
+    const auto next_segment_number = std::make_shared<std::atomic<uint64_t>>(0);
+    for (const BackgroundThread& thread : threads_) {
+        contexts_.push_back({.executor = thread.tasks->get_executor(),
+                             .reader = {*thread.storage, options.address},
+                             .epoch = options.epoch,
+                             .next_segment_number = next_segment_number,
+                             .strip_size = options.config.store.strip_size,
+                             .max_resident_run_size = options.map_cache_size / kResidentRunSizeDivisor,
+                             .metrics = metrics});
+    }
+}
+
+}  // namespace vdarray

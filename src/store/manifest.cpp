@@ -1,0 +1,113 @@
+#include "store/manifest.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/mutation.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kOpenRetryDelay = 2s;
+
+Result<ManifestState> decode_state(ByteSpan bytes) {
+    if (bytes.empty()) return ManifestState();
+    if (bytes.front() != kStoreFormatVersion) {
+        return make_error(StatusCode::kDataLoss, "store format version={} is not the supported version {}",
+                          bytes.front(), kStoreFormatVersion);
+    }
+    return decode<ManifestState>(bytes);
+}
+
+Task<Result<RunList>> load_runs(const JobContext& context, const Result<ManifestState>& state) {
+    CO_RETURN_IF_ERROR(state.status());
+    std::vector<Task<Result<RunPointer>>> loads;
+    for (const RunReference& reference : state->runs) loads.push_back(load_run(context.reader, reference));
+    RunList runs;
+    for (const Result<RunPointer>& run : co_await await_all(std::move(loads))) {
+        CO_RETURN_IF_ERROR(run.status());
+        runs.push_back(*run);
+    }
+    co_return runs;
+}
+
+}  // namespace
+
+Manifest::Manifest(const StoreOptions& options, JobRunner& jobs)
+    : log_(options.log),
+      jobs_(jobs),
+      shard_(options.address.shard),
+      flushed_sequence_(options.checkpoint.flushed_sequence),
+      scope_(options.runtime.executor) {
+    scope_.spawn(open_runs(options.checkpoint.state));
+    scope_.spawn(commit_checkpoints());
+}
+
+Task<> Manifest::open_runs(Bytes encoded_state) {
+    const Result<ManifestState> state = decode_state(encoded_state);
+    if (state.ok()) state_ = *state;
+    for (;;) {
+        Result<RunList> runs = co_await jobs_.run_job([state](auto& context) { return load_runs(context, state); });
+        if (runs.ok()) co_return set_runs(*std::move(runs));
+        // A successor may have deleted the runs, in which case this does not return.
+        co_await log_.confirm_epoch();
+        if (!has_open_failed_) {
+            spdlog::error("shard {}: cannot open the manifest, retrying: {}", shard_, get_message(runs.status()));
+        }
+        has_open_failed_ = true;
+        changed_.notify_all();
+        co_await sleep_for(kOpenRetryDelay);
+    }
+}
+
+Task<> Manifest::wait_until_open() {
+    while (!is_open()) co_await changed_.wait();
+}
+
+void Manifest::set_runs(RunList runs) {
+    std::erase(runs, nullptr);
+    state_ = {};
+    for (const RunPointer& run : runs) {
+        state_.runs.push_back(run->reference);
+        state_.stored_bytes += run->usage.stored_bytes;
+        if (run->footer.tier == kBottomTier) state_.live_bytes += run->usage.live_bytes;
+    }
+    runs_ = std::make_shared<const RunList>(std::move(runs));
+    changed_.notify_all();
+}
+
+void Manifest::add_flushed_run(RunPointer run, Sequence flushed_sequence) {
+    RunList runs{std::move(run)};
+    runs.insert(runs.end(), runs_->begin(), runs_->end());
+    flushed_sequence_ = flushed_sequence;
+    set_runs(std::move(runs));
+}
+
+void Manifest::replace_runs(const RunList& inputs, const MergeOutput& output) {
+    RunList runs = *runs_;
+    const auto first = std::search(runs.begin(), runs.end(), inputs.begin(), inputs.end());
+    ASSERT_INVARIANT(first != runs.end(), "the {} merged runs are not adjacent in the manifest", inputs.size());
+    const auto merged = runs.insert(runs.erase(first, first + inputs.size()), output.merged_run);
+    runs.insert(is_rule_enabled(Rule::kRelocationBelowNewerWrites) ? merged : runs.begin(), output.relocation_run);
+    ++merge_count_;
+    set_runs(std::move(runs));
+}
+
+Task<> Manifest::commit_changes() {
+    const uint64_t number = ++requested_commit_number_;
+    commit_requested_.notify_all();
+    while (completed_commit_number_ < number) co_await committed_.wait();
+}
+
+Task<> Manifest::commit_checkpoints() {
+    for (;;) {
+        while (completed_commit_number_ == requested_commit_number_) co_await commit_requested_.wait();
+        const uint64_t number = requested_commit_number_;
+        const SegmentId floor = get_segment_floor();
+        co_await log_.commit_checkpoint({flushed_sequence_, floor, encode(state_)});
+        completed_commit_number_ = number;
+        committed_floor_ = floor;
+        committed_.notify_all();
+    }
+}
+
+}  // namespace vdarray

@@ -1,0 +1,89 @@
+// The runs of a shard, and through them its segments, as they change from checkpoint to checkpoint.
+#pragma once
+
+#include <set>
+
+#include "store/run_merger.h"
+
+namespace vdarray {
+
+// The contents of Checkpoint::state.
+struct ManifestState {
+    uint8_t version = kStoreFormatVersion;
+    uint64_t stored_bytes = 0;
+    uint64_t live_bytes = 0;
+    std::vector<RunReference> runs;  // From newest to oldest.
+
+    VDARRAY_FIELDS(version, stored_bytes, live_bytes, runs)
+};
+
+// Changes take effect in memory at once, and reach the root by group commit.
+class Manifest {
+public:
+    // Flush waits at this many runs, which keeps ManifestState well within StoreLog::kMaxCheckpointStateSize.
+    static constexpr size_t kMaxRunCount = 200;
+
+    // Keeps the segment floor at or below the segments of a job, from before it starts until its runs are added.
+    class FloorPin {
+    public:
+        explicit FloorPin(Manifest& manifest)
+            : pins_(manifest.pins_), position_(pins_.insert(manifest.jobs_.get_next_segment_id())) {}
+        FloorPin(const FloorPin&) = delete;
+        ~FloorPin() { pins_.erase(position_); }
+
+    private:
+        std::multiset<SegmentId>& pins_;
+        std::multiset<SegmentId>::iterator position_;
+    };
+
+    // Starts to load the footers of the runs, and retries until it succeeds.
+    Manifest(const StoreOptions& options, JobRunner& jobs);
+
+    bool is_open() const { return runs_ != nullptr; }
+    bool has_open_failed() const { return has_open_failed_; }
+    Task<> wait_until_open();
+    // Notified when an attempt to open ends, and when the runs change.
+    Condition& get_change_condition() { return changed_; }
+    // Returns the size of the segments that the runs hold, and of the live chunks at the last collection pass.
+    RunUsage get_usage() const { return {state_.stored_bytes, state_.live_bytes}; }
+
+    // The remaining methods require is_open().
+    std::shared_ptr<const RunList> get_runs() const { return runs_; }
+    // A segment that get_runs() refers to is not deleted for as long as this value stays the same.
+    uint64_t get_merge_count() const { return merge_count_; }
+    // No later checkpoint adds a segment below this.
+    SegmentId get_segment_floor() const { return pins_.empty() ? jobs_.get_next_segment_id() : *pins_.begin(); }
+
+    // `run` may be null.
+    void add_flushed_run(RunPointer run, Sequence flushed_sequence);
+    // `inputs` are adjacent runs. The runs of `output` take their position, below every newer run.
+    void replace_runs(const RunList& inputs, const MergeOutput& output);
+    // Returns once a checkpoint is committed that has every change, and at least the segment floor, as of this call.
+    Task<> commit_changes();
+    SegmentId get_committed_segment_floor() const { return committed_floor_; }
+    Future<> wait_for_commit() { return committed_.wait(); }
+
+private:
+    Task<> open_runs(Bytes encoded_state);
+    void set_runs(RunList runs);
+    Task<> commit_checkpoints();
+
+    StoreLog& log_;
+    JobRunner& jobs_;
+    const ShardId shard_;
+    ManifestState state_;
+    std::shared_ptr<const RunList> runs_;
+    bool has_open_failed_ = false;
+    Sequence flushed_sequence_;
+    uint64_t merge_count_ = 0;
+    std::multiset<SegmentId> pins_;
+    uint64_t requested_commit_number_ = 0;
+    uint64_t completed_commit_number_ = 0;
+    SegmentId committed_floor_;
+    Condition changed_;
+    Condition commit_requested_;
+    Condition committed_;
+    TaskScope scope_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,38 @@
+// Entries of the block map, and the precedence of newer entries over older ones.
+#pragma once
+
+#include <vector>
+
+#include "store/block.h"
+
+namespace vdarray {
+
+// A ChunkAddress that names its segment by an index into the segment table of a run.
+struct ChunkLocation {
+    uint32_t segment_index = 0;
+    uint32_t offset = 0;
+    uint32_t length = 0;
+    uint8_t strip_index = 0;
+
+    bool operator==(const ChunkLocation&) const = default;
+    VDARRAY_FIELDS(segment_index, offset, length, strip_index)
+};
+
+// One stored block, or a tombstone for any number of blocks, which read as zeros.
+struct MapEntry {
+    KeyRange keys;
+    ChunkLocation location;  // Of length 0 in a tombstone.
+
+    bool is_tombstone() const { return location.length == 0; }
+};
+
+// Ascending and disjoint.
+using EntryList = std::vector<MapEntry>;
+
+// Combines lists that are ordered from newest to oldest. For each key, the newest list that covers it wins.
+EntryList overlay_entries(std::vector<EntryList> lists);
+
+// Returns the parts of `entries` that lie within `range`.
+EntryList clip_entries(std::span<const MapEntry> entries, KeyRange range);
+
+}  // namespace vdarray

@@ -1,0 +1,117 @@
+#include "store/map_page.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+namespace vdarray {
+namespace {
+
+using Row = std::array<uint64_t, MapPage::kColumnCount>;
+
+static_assert(sizeof(MapPage::Header) == 48);
+// Values are read and written as 64-bit words that start at any byte, so the last one is followed by padding.
+constexpr size_t kPaddingSize = sizeof(uint64_t);
+// A wider value might not fit in such a word. Only keys can be wider; they are the first column and so byte-aligned.
+constexpr unsigned kMaxUnalignedBitWidth = 57;
+
+Row make_row(const MapEntry& entry) {
+    const ChunkLocation& location = entry.location;
+    return {entry.keys.begin, location.segment_index, location.offset, location.length, location.strip_index};
+}
+
+MapPage::Header make_header(std::span<const MapEntry> entries) {
+    MapPage::Header header{.minimums = make_row(entries.front()), .entry_count = static_cast<uint16_t>(entries.size())};
+    Row maximums = header.minimums;
+    for (const MapEntry& entry : entries) {
+        const Row row = make_row(entry);
+        for (size_t column = 0; column < row.size(); ++column) {
+            header.minimums[column] = std::min(header.minimums[column], row[column]);
+            maximums[column] = std::max(maximums[column], row[column]);
+        }
+    }
+    for (size_t column = 0; column < maximums.size(); ++column) {
+        const unsigned width = std::bit_width(maximums[column] - header.minimums[column]);
+        header.bit_widths[column] = width > kMaxUnalignedBitWidth ? 64 : width;
+    }
+    return header;
+}
+
+// Writes values at increasing bit positions, without reading back what it has written.
+class BitWriter {
+public:
+    explicit BitWriter(uint8_t* output) : output_(output) {}
+
+    void append_value(uint64_t value, unsigned bit_width) {
+        pending_ |= value << pending_count_;
+        pending_count_ += bit_width;
+        std::memcpy(output_, &pending_, sizeof(pending_));
+        const unsigned byte_count = pending_count_ / 8;
+        output_ += byte_count;
+        pending_ = byte_count == sizeof(pending_) ? 0 : pending_ >> byte_count * 8;
+        pending_count_ %= 8;
+    }
+
+private:
+    uint8_t* output_;
+    uint64_t pending_ = 0;
+    unsigned pending_count_ = 0;
+};
+
+}  // namespace
+
+Buffer encode_map_page(std::span<const MapEntry> entries) {
+    const MapPage::Header header = make_header(entries);
+    size_t bit_count = 0;
+    for (const uint8_t width : header.bit_widths) bit_count += width * entries.size();
+    Buffer page = Buffer::allocate_zeroed(sizeof(header) + divide_rounding_up(bit_count, 8) + kPaddingSize);
+    std::memcpy(page.data(), &header, sizeof(header));
+    BitWriter writer(page.data() + sizeof(header));
+#pragma unroll
+    for (size_t column = 0; column < MapPage::kColumnCount; ++column) {
+        for (const MapEntry& entry : entries) {
+            writer.append_value(make_row(entry)[column] - header.minimums[column], header.bit_widths[column]);
+        }
+    }
+    return page;
+}
+
+MapPage::MapPage(ByteSpan bytes) : bits_(bytes.data() + sizeof(Header)) {
+    std::memcpy(&header_, bytes.data(), sizeof(Header));
+    size_t bit_count = 0;
+    for (size_t column = 0; column < kColumnCount; ++column) {
+        first_bits_[column] = bit_count;
+        bit_count += header_.bit_widths[column] * header_.entry_count;
+    }
+}
+
+inline uint64_t MapPage::get_value(Column column, size_t row) const {
+    const unsigned width = header_.bit_widths[column];
+    const size_t position = first_bits_[column] + row * width;
+    uint64_t word = 0;
+    std::memcpy(&word, bits_ + position / 8, sizeof(word));
+    const uint64_t mask = width == 64 ? ~uint64_t{0} : (uint64_t{1} << width) - 1;
+    return header_.minimums[column] + (word >> position % 8 & mask);
+}
+
+inline ChunkLocation MapPage::get_location(size_t row) const {
+    return {static_cast<uint32_t>(get_value(kSegmentIndex, row)), static_cast<uint32_t>(get_value(kOffset, row)),
+            static_cast<uint32_t>(get_value(kLength, row)), static_cast<uint8_t>(get_value(kStripIndex, row))};
+}
+
+std::optional<ChunkLocation> MapPage::find_block(BlockKey key) const {
+    size_t row = 0;
+    for (size_t count = header_.entry_count; count > 1; count -= count / 2) {
+        if (get_value(kKey, row + count / 2) <= key) row += count / 2;
+    }
+    return get_value(kKey, row) == key ? std::optional(get_location(row)) : std::nullopt;
+}
+
+void MapPage::append_entries(EntryList& entries) const {
+    for (size_t row = 0; row < header_.entry_count; ++row) {
+        const BlockKey key = get_value(kKey, row);
+        entries.push_back({{key, key + 1}, get_location(row)});
+    }
+}
+
+}  // namespace vdarray

@@ -1,0 +1,157 @@
+#include "store/memtable.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kMaxBlocksPerRecord = kMaxRecordPayload / kBlockSize + 1;
+
+VolumeRange get_record_range(const RecordHeader& header) {
+    if (header.operation == Operation::kDropVolume) return {header.volume, 0, kMaxAddressableVolumeSize};
+    return {header.volume, header.offset, header.length};
+}
+
+size_t get_missing_size(const Record& record) { return record.header.get_payload_size() - record.payload.size(); }
+
+}  // namespace
+
+Memtable::Memtable(Limits limits, Instant creation_time) : limits_(limits), creation_time_(creation_time) {
+    blocks_.reserve(limits.block_count + kMaxBlocksPerRecord);
+}
+
+bool Memtable::can_add_record(const RecordHeader& header) const {
+    if (records_.empty() || header.operation != Operation::kWrite) return true;
+    return blocks_.size() + get_record_range(header).get_overlapped_keys().get_block_count() <= limits_.block_count;
+}
+
+void Memtable::add_record(Record added_record) {
+    const Record& record = records_.emplace_back(std::move(added_record));
+    const RecordNumber number = records_.size();
+    if (number == 1) first_sequence_ = record.header.sequence;
+    payload_bytes_ += record.header.get_payload_size();
+    size_ += sizeof(Record) + record.header.get_payload_size();
+    if (get_missing_size(record) > 0) ++missing_payload_count_;
+
+    const VolumeRange range = get_record_range(record.header);
+    if (range.length == 0) return;
+    if (record.header.operation != Operation::kWrite) return index_zero_range(range, number);
+    const KeyRange keys = range.get_overlapped_keys();
+    for (BlockKey key = keys.begin; key < keys.end; ++key) index_sectors(range, key, number);
+}
+
+void Memtable::index_sectors(const VolumeRange& range, BlockKey key, RecordNumber record) {
+    const SectorMask sectors = range.get_sectors(key);
+    const auto [block, is_new] = blocks_.try_emplace(key);
+    if (is_new && sectors != kAllSectors) partial_keys_.push_back(key);
+    for (size_t sector = 0; sector < kSectorsPerBlock; ++sector) {
+        if ((sectors >> sector & 1) != 0) block->second[sector] = record;
+    }
+}
+
+void Memtable::index_zero_range(const VolumeRange& range, RecordNumber record) {
+    KeyRange keys = range.get_overlapped_keys();
+    if (range.get_sectors(keys.begin) != kAllSectors) index_sectors(range, keys.begin++, record);
+    if (keys.begin < keys.end && range.get_sectors(keys.end - 1) != kAllSectors) {
+        index_sectors(range, --keys.end, record);
+    }
+    if (keys.begin < keys.end) index_discarded_blocks(keys, record);
+}
+
+void Memtable::index_discarded_blocks(KeyRange keys, RecordNumber record) {
+    for (const BlockKey boundary : {keys.begin, keys.end}) {
+        const auto next = discards_.lower_bound(boundary);
+        if (next == discards_.begin()) continue;
+        DiscardedRange& previous = std::prev(next)->second;
+        if (previous.end <= boundary) continue;
+        discards_.emplace_hint(next, boundary, previous);
+        previous.end = boundary;
+    }
+    const auto next = discards_.erase(discards_.lower_bound(keys.begin), discards_.lower_bound(keys.end));
+    discards_.emplace_hint(next, keys.begin, DiscardedRange{keys.end, record});
+    discarded_block_count_ += keys.get_block_count();
+}
+
+Memtable::RecordNumber Memtable::find_discard(BlockKey key) const {
+    const auto next = discards_.upper_bound(key);
+    if (next == discards_.begin()) return 0;
+    const DiscardedRange& range = std::prev(next)->second;
+    return key < range.end ? range.record : 0;
+}
+
+size_t Memtable::get_missing_payload_size(Sequence sequence) const {
+    return get_missing_size(records_[sequence - first_sequence_]);
+}
+
+void Memtable::set_missing_payload(Record record) {
+    records_[record.header.sequence - first_sequence_].payload = std::move(record.payload);
+    --missing_payload_count_;
+}
+
+void Memtable::fill_block(BlockKey key, BlockImage& image, std::vector<Sequence>& missing_payloads) const {
+    const RecordNumber discard = find_discard(key);
+    if (const auto block = blocks_.find(key); block != blocks_.end()) {
+        const SectorRecords& numbers = block->second;
+        for (size_t first = 0; first < kSectorsPerBlock; ++first) {
+            if (numbers[first] <= discard || (image.missing_sectors >> first & 1) == 0) continue;
+            SectorMask sectors = 0;
+            for (size_t sector = first; sector < kSectorsPerBlock; ++sector) {
+                if (numbers[sector] == numbers[first]) sectors |= 1U << sector;
+            }
+            const Record& record = records_[numbers[first] - 1];
+            if (get_missing_size(record) > 0) missing_payloads.push_back(record.header.sequence);
+            fill_from_record(key, record, sectors, image);
+        }
+    }
+    if (discard != 0) image.fill_zeros();
+}
+
+void Memtable::fill_from_record(BlockKey key, const Record& record, SectorMask sectors, BlockImage& image) const {
+    if (record.payload.empty()) return image.fill_zeros(sectors);
+    if ((sectors & image.missing_sectors) == kAllSectors && record.payload.size() == kBlockSize) {
+        image.checksum = record.header.payload_checksum;
+    }
+    const size_t first_sector = std::countr_zero(sectors);
+    const size_t offset = get_block_offset(key) + first_sector * kSectorSize - record.header.offset;
+    image.fill_sectors(sectors, record.payload.get_slice(offset, record.payload.size() - offset), first_sector);
+}
+
+EntryList Memtable::collect_entries(KeyRange& range, size_t max_count) const {
+    EntryList tombstones;
+    auto discard = discards_.upper_bound(range.begin);
+    if (discard != discards_.begin()) --discard;
+    for (; discard != discards_.end() && discard->first < range.end; ++discard) {
+        if (tombstones.size() == max_count) range.end = discard->first;
+        tombstones.push_back({.keys = {discard->first, discard->second.end}});
+    }
+
+    std::vector<BlockKey> keys;
+    for (const auto& [key, numbers] : blocks_) {
+        if (key >= range.begin && key < range.end && std::ranges::max(numbers) > find_discard(key)) keys.push_back(key);
+    }
+    if (keys.size() > max_count) {
+        std::ranges::nth_element(keys, keys.begin() + max_count);
+        range.end = keys[max_count];
+        keys.resize(max_count);
+    }
+    std::ranges::sort(keys);
+
+    std::vector<EntryList> lists(2);
+    lists.front().reserve(keys.size());
+    for (const BlockKey key : keys) lists.front().push_back({{key, key + 1}, {.length = kBlockSize}});
+    lists.back() = clip_entries(tombstones, range);
+    return overlay_entries(std::move(lists));
+}
+
+uint64_t Memtable::count_surviving_payload_bytes() const {
+    uint64_t sector_count = 0;
+    for (const auto& [key, numbers] : blocks_) {
+        const RecordNumber discard = find_discard(key);
+        sector_count += std::ranges::count_if(
+            numbers, [&](RecordNumber number) { return number > discard && !records_[number - 1].payload.empty(); });
+    }
+    return sector_count * kSectorSize;
+}
+
+}  // namespace vdarray

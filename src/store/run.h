@@ -1,0 +1,112 @@
+// A run is an immutable EntryList, stored as a tree of chunks: a footer, partitions and pages.
+//
+// Each segment of a shard is in the segment table of exactly one run. The list of runs is therefore the whole
+// manifest, a flush adds to it only its own run, and a merge can tell by itself which segments have no live chunk.
+#pragma once
+
+#include <memory>
+
+#include "store/bloom_filter.h"
+#include "store/chunk.h"
+#include "store/map_entry.h"
+
+namespace vdarray {
+
+// Flush produces tier 0, and merging runs of one tier produces the next. Collection produces the bottom tier.
+constexpr uint8_t kBottomTier = 0xff;
+
+struct SegmentUsage {
+    SegmentId id;
+    uint32_t stored_bytes = 0;  // 0 once the segment is released: only shadowed entries still refer to it.
+    uint32_t live_bytes = 0;    // Chunks of this run, including the blocks that newer runs shadow.
+    uint32_t live_block_count = 0;
+
+    bool is_released() const { return stored_bytes == 0; }
+    uint32_t get_garbage_bytes() const { return stored_bytes - live_bytes; }
+    double get_live_fraction() const { return static_cast<double>(live_bytes) / stored_bytes; }
+    VDARRAY_FIELDS(id, stored_bytes, live_bytes, live_block_count)
+};
+
+// Refers to the page or partition that holds the entries from `first_key` up to the `first_key` of the next one.
+struct IndexEntry {
+    BlockKey first_key = 0;
+    ChunkLocation location;
+
+    VDARRAY_FIELDS(first_key, location)
+};
+
+// Returns the number of entries of `index` whose first_key is at most `key`.
+size_t count_index_entries_up_to(std::span<const IndexEntry> index, BlockKey key);
+
+struct Partition {
+    struct CachedPage {
+        size_t index = 0;
+        Buffer bytes;
+    };
+
+    bool is_in_tombstone(BlockKey key) const;
+    EntryList get_tombstone_entries() const;
+    const Buffer* find_cached_page(size_t index) const;
+    size_t get_memory_size() const;  // Without cached pages.
+
+    BloomFilter filter;                // Of the keys in `pages`.
+    std::vector<KeyRange> tombstones;  // Ascending, and disjoint from the keys in `pages`.
+    std::vector<IndexEntry> pages;
+    std::vector<CachedPage> cached_pages;
+
+    VDARRAY_FIELDS(filter, tombstones, pages)
+};
+
+struct RunFooter {
+    uint8_t tier = 0;
+    uint64_t entry_count = 0;
+    uint64_t tombstone_block_count = 0;
+    std::vector<SegmentUsage> segments;
+    std::vector<IndexEntry> partitions;
+
+    // Adds the chunk's segment to `segments` unless it is the last one, and extends its stored_bytes over the chunk.
+    ChunkLocation register_chunk(const ChunkAddress& address);
+    ChunkAddress get_address(const ChunkLocation& location) const {
+        return {segments[location.segment_index].id, location.strip_index, location.offset, location.length};
+    }
+
+    VDARRAY_FIELDS(tier, entry_count, tombstone_block_count, segments, partitions)
+};
+
+// A footer that exceeds one chunk is split, and the list of its chunks is stored in the same way, `depth` times over.
+struct RunReference {
+    ChunkAddress address;
+    uint8_t depth = 0;
+
+    VDARRAY_FIELDS(address, depth)
+};
+
+struct RunUsage {
+    uint64_t stored_bytes = 0;
+    uint64_t live_bytes = 0;
+};
+
+struct Run {
+    // `footer_chunks` holds the chunks that `reference` leads to, in the order written. A stored footer cannot
+    // account for them itself.
+    Run(RunReference reference, RunFooter footer, std::span<const ChunkAddress> footer_chunks);
+
+    bool is_resident() const { return resident_bytes > 0; }
+
+    RunReference reference;
+    RunFooter footer;
+    RunUsage usage;
+    size_t resident_bytes = 0;
+    // Parallel to footer.partitions. In a resident run, every partition and page is present and never changes, so any
+    // thread may use them. In other runs, they belong to the BlockMap on the shard's worker.
+    mutable std::vector<std::shared_ptr<Partition>> cached_partitions;
+};
+
+using RunPointer = std::shared_ptr<const Run>;
+using RunList = std::vector<RunPointer>;  // From newest to oldest.
+
+// Reads only the footer.
+Task<Result<RunPointer>> load_run(const ChunkReader& reader, RunReference reference);
+Task<Result<std::shared_ptr<Partition>>> load_partition(const ChunkReader& reader, const Run& run, size_t index);
+
+}  // namespace vdarray

@@ -1,0 +1,93 @@
+#include "store/run_merger.h"
+
+#include "store/map_page.h"
+#include "store/run_writer.h"
+
+namespace vdarray {
+namespace {
+
+// Bypasses the cache, which belongs to the worker, unless `run` is resident.
+Task<Result<std::shared_ptr<Partition>>> load_partition_with_pages(const ChunkReader& reader, const Run& run,
+                                                                   size_t index) {
+    if (run.is_resident()) co_return run.cached_partitions[index];
+    const Result<std::shared_ptr<Partition>> loaded = co_await load_partition(reader, run, index);
+    CO_RETURN_IF_ERROR(loaded.status());
+    Partition& partition = **loaded;
+    std::vector<ChunkIdentity> identities;
+    for (const IndexEntry& page : partition.pages) identities.push_back({run.footer.get_address(page.location)});
+    Result<std::vector<Chunk>> pages = co_await reader.read_chunks(std::move(identities));
+    CO_RETURN_IF_ERROR(pages.status());
+    for (Chunk& page : *pages) partition.cached_pages.push_back({partition.cached_pages.size(), std::move(page.bytes)});
+    co_return loaded;
+}
+
+}  // namespace
+
+RunMerger::RunMerger(const ChunkReader& reader, const RunList& runs) : reader_(reader) {
+    for (const RunPointer& run : runs) {
+        Cursor& cursor = cursors_.emplace_back(Cursor{.run = run.get()});
+        for (const SegmentUsage& segment : run->footer.segments) {
+            cursor.segment_indexes.push_back(segments_.size());
+            if (!segment.is_released()) segments_.push_back(segment);
+        }
+    }
+}
+
+std::vector<SegmentUsage> RunMerger::get_uncounted_segments() const {
+    std::vector<SegmentUsage> segments;
+    segments.reserve(segments_.size());
+    for (const SegmentUsage& segment : segments_) segments.push_back({segment.id, segment.stored_bytes});
+    return segments;
+}
+
+BlockKey RunMerger::Cursor::get_next_partition_key() const {
+    const std::vector<IndexEntry>& partitions = run->footer.partitions;
+    return next_partition_index < partitions.size() ? partitions[next_partition_index].first_key : kAllKeys.end;
+}
+
+Task<Status> RunMerger::read_next_partition(Cursor& cursor) {
+    const auto partition = co_await load_partition_with_pages(reader_, *cursor.run, cursor.next_partition_index++);
+    CO_RETURN_IF_ERROR(partition.status());
+    std::vector<EntryList> lists{(*partition)->get_tombstone_entries()};
+    EntryList& blocks = lists.emplace_back(std::move(cursor.entries));
+    blocks.clear();
+    blocks.reserve((*partition)->pages.size() * kMaxPageEntryCount);
+    for (const Partition::CachedPage& page : (*partition)->cached_pages) MapPage(page.bytes).append_entries(blocks);
+    for (MapEntry& entry : blocks) entry.location.segment_index = cursor.segment_indexes[entry.location.segment_index];
+    cursor.entries = overlay_entries(std::move(lists));
+    co_return Status();
+}
+
+Task<Result<EntryList>> RunMerger::read_next_entries() {
+    KeyRange window{position_, kAllKeys.end};
+    for (Cursor& cursor : cursors_) {
+        if (cursor.next_partition_index == 0 || cursor.get_next_partition_key() <= position_) {
+            CO_RETURN_IF_ERROR(co_await read_next_partition(cursor));
+        }
+        window.end = std::min(window.end, cursor.get_next_partition_key());
+    }
+    std::vector<EntryList> lists;
+    lists.reserve(cursors_.size());
+    for (const Cursor& cursor : cursors_) lists.push_back(clip_entries(cursor.entries, window));
+    position_ = window.end;
+    co_return overlay_entries(std::move(lists));
+}
+
+Task<Result<MergeOutput>> merge_runs(const JobContext& context, const RunList& runs) {
+    RunMerger merger(context.reader, runs);
+    const uint8_t tier = runs.front()->footer.tier + 1;
+    RunWriter writer(context, context.metrics.map,
+                     {.tier = tier, .inherited_segments = merger.get_uncounted_segments()});
+    while (!merger.is_finished()) {
+        const Result<EntryList> entries = co_await merger.read_next_entries();
+        CO_RETURN_IF_ERROR(entries.status());
+        for (const MapEntry& entry : *entries) writer.add_entry(entry);
+        co_await writer.yield_thread();
+    }
+    MergeOutput output;
+    output.merged_run = writer.finish_run(output.released_segments);
+    co_await writer.wait_until_written();
+    co_return output;
+}
+
+}  // namespace vdarray

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "store/job_runner.h"
+#include "store/run.h"
+
+namespace vdarray {
+
+// Streams the overlay of adjacent runs, with one decoded partition per run in memory.
+class RunMerger {
+public:
+    // `reader` and `runs` must outlive the merger.
+    RunMerger(const ChunkReader& reader, const RunList& runs);
+
+    // Returns the unreleased segments of all the runs. The merged entries refer to this table.
+    const std::vector<SegmentUsage>& get_segments() const { return segments_; }
+    // Returns get_segments() with no live chunks counted.
+    std::vector<SegmentUsage> get_uncounted_segments() const;
+    bool is_finished() const { return position_ == kAllKeys.end; }
+    // Returns the next entries, which may be none.
+    Task<Result<EntryList>> read_next_entries();
+
+private:
+    struct Cursor {
+        BlockKey get_next_partition_key() const;
+
+        const Run* run = nullptr;
+        std::vector<uint32_t> segment_indexes;  // Maps the run's segment table to `segments_`.
+        size_t next_partition_index = 0;
+        EntryList entries;  // Of the current partition.
+    };
+
+    Task<Status> read_next_partition(Cursor& cursor);
+
+    const ChunkReader& reader_;
+    std::vector<SegmentUsage> segments_;
+    std::vector<Cursor> cursors_;
+    BlockKey position_ = kAllKeys.begin;
+};
+
+// The runs that replace the inputs of a merge.
+struct MergeOutput {
+    RunPointer merged_run;      // Null if no entry is left.
+    RunPointer relocation_run;  // Null unless collection moved blocks. It shadows their entries in `merged_run`.
+    std::vector<SegmentUsage> released_segments;
+};
+
+// Merges `runs`, which are adjacent and of one tier, into one run of the next tier.
+Task<Result<MergeOutput>> merge_runs(const JobContext& context, const RunList& runs);
+
+}  // namespace vdarray

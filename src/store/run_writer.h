@@ -1,0 +1,55 @@
+#pragma once
+
+#include "common/codec.h"
+#include "store/run.h"
+#include "store/segment_packer.h"
+
+namespace vdarray {
+
+// Streams one run, and optionally the blocks that it refers to, into segments of its own. Memory use is one partition
+// and the footer, plus the whole run for as long as it is small enough to stay resident.
+class RunWriter {
+public:
+    struct Options {
+        uint8_t tier = 0;
+        bool is_base = false;  // No older run exists, so tombstones and filters are omitted.
+        // The segments of the merged runs, with no live chunks counted. Entries may refer to them by index.
+        std::vector<SegmentUsage> inherited_segments;
+    };
+
+    RunWriter(const JobContext& context, const SegmentCounters& counters, Options options);
+
+    // Stores a block. It counts as live once add_entry refers to it. `checksum` is the CRC32C of `bytes`.
+    ChunkLocation write_block(BlockKey key, ByteSpan bytes, uint32_t checksum);
+    // Entries must be ascending and disjoint.
+    void add_entry(const MapEntry& entry);
+    // Stops counting the block at `location` as live. A newer run must shadow its entry from the start.
+    void mark_block_shadowed(const ChunkLocation& location);
+    const RunFooter& get_footer() const { return footer_; }
+    Task<> yield_thread() { return packer_.yield_thread(); }
+
+    // Returns null if the run has no entries. Appends the inherited segments without live blocks to `released`.
+    // The run may be used once wait_until_written() has returned.
+    RunPointer finish_run(std::vector<SegmentUsage>& released);
+    Task<> wait_until_written() { return packer_.wait_until_written(); }
+
+private:
+    void add_tombstone(KeyRange keys);
+    void write_page();
+    void write_partition();
+    ChunkLocation write_map_chunk(ByteSpan bytes);
+    RunReference write_footer(std::vector<ChunkAddress>& footer_chunks);
+
+    SegmentPacker packer_;
+    const bool is_base_;
+    const size_t max_resident_bytes_;
+    RunFooter footer_;
+    EntryList page_entries_;
+    Partition partition_;
+    std::optional<BlockKey> partition_first_key_;
+    std::vector<BlockKey> partition_keys_;
+    std::vector<std::shared_ptr<Partition>> resident_partitions_;
+    size_t resident_bytes_ = 0;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,89 @@
+#include "store/segment_deleter.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/mutation.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kFirstSweepDelay = 2s;
+constexpr Duration kMaxSweepInterval = 1h;
+
+Task<Result<std::vector<SegmentUsage>>> find_orphans(const JobContext& context, const RunList& runs, SegmentId floor) {
+    const auto listed = co_await context.reader.storage.list_segments(context.reader.shard);
+    CO_RETURN_IF_ERROR(listed.status());
+    std::vector<SegmentId> held;
+    for (const RunPointer& run : runs) {
+        for (const SegmentUsage& segment : run->footer.segments) {
+            if (!segment.is_released()) held.push_back(segment.id);
+        }
+    }
+    std::ranges::sort(held);
+    std::vector<SegmentUsage> orphans;
+    for (const SegmentId& id : *listed) {
+        const bool is_below_floor = id < floor || !is_rule_enabled(Rule::kDeleteOnlyBelowSegmentFloor);
+        if (is_below_floor && !std::ranges::binary_search(held, id)) orphans.push_back({.id = id});
+    }
+    co_return orphans;
+}
+
+}  // namespace
+
+SegmentDeleter::SegmentDeleter(const StoreOptions& options, JobRunner& jobs, Manifest& manifest)
+    : log_(options.log),
+      jobs_(jobs),
+      manifest_(manifest),
+      shard_(options.address.shard),
+      scope_(options.runtime.executor) {}
+
+void SegmentDeleter::schedule_deletion(std::vector<SegmentUsage> segments, RunList retired_runs) {
+    scope_.spawn(delete_segments(std::move(segments), std::move(retired_runs)));
+}
+
+Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunList retired_runs) {
+    uint64_t size = 0;
+    std::vector<SegmentId> ids;
+    for (const SegmentUsage& segment : segments) {
+        size += segment.stored_bytes;
+        ids.push_back(segment.id);
+    }
+    pending_bytes_ += size;
+    co_await manifest_.commit_changes();
+    if (!ids.empty()) {
+        const SegmentId highest_id = std::ranges::max(ids);
+        while (is_rule_enabled(Rule::kDeleteOnlyBelowSegmentFloor) &&
+               manifest_.get_committed_segment_floor() <= highest_id) {
+            co_await manifest_.wait_for_commit();
+        }
+        co_await log_.wait_until_checkpoint_is_copied();
+        co_await jobs_.run_job([ids = std::move(ids)](const JobContext& context) {
+            return context.reader.storage.delete_segments(context.reader.shard, ids);
+        });
+    }
+    pending_bytes_ -= size;
+    jobs_.get_metrics().deleted_segments.Increment(segments.size());
+    jobs_.dispose_value(std::move(retired_runs));
+}
+
+Task<Status> SegmentDeleter::delete_orphans() {
+    Result<std::vector<SegmentUsage>> orphans =
+        co_await jobs_.run_job([runs = manifest_.get_runs(), floor = manifest_.get_segment_floor()](
+                                   const JobContext& context) { return find_orphans(context, *runs, floor); });
+    CO_RETURN_IF_ERROR(orphans.status());
+    if (!orphans->empty()) co_await delete_segments(*std::move(orphans), {});
+    co_return Status();
+}
+
+Task<> SegmentDeleter::sweep_orphans() {
+    for (Duration interval = kFirstSweepDelay;;) {
+        co_await sleep_for(interval);
+        if (const Status status = co_await delete_orphans(); status.ok()) {
+            interval = std::min(2 * interval, kMaxSweepInterval);
+        } else {
+            spdlog::debug("shard {}: cannot list segments, retrying: {}", shard_, get_message(status));
+        }
+    }
+}
+
+}  // namespace vdarray

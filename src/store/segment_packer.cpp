@@ -1,0 +1,79 @@
+#include "store/segment_packer.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace vdarray {
+namespace {
+
+// Consecutive chunks stay in one strip for up to this many bytes, so that a medium-sized read needs few drives.
+size_t get_stripe_unit(size_t strip_size) { return std::min<size_t>(strip_size / 64, 16 * kKiB); }
+
+}  // namespace
+
+size_t get_segment_block_capacity(size_t strip_size) {
+    constexpr size_t kRunBytesPerBlock = 20;
+    constexpr size_t kRunBytesPerStrip = 512;
+    return kDataStripCount * ((strip_size - kRunBytesPerStrip) / (kBlockSize + kChunkTrailerSize + kRunBytesPerBlock));
+}
+
+size_t get_segment_pipeline_depth(size_t strip_size) {
+    constexpr size_t kPipelineBytes = 100 * kMiB;  // 500 MB/s at an upload latency of 200 ms.
+    return std::clamp<size_t>(kPipelineBytes / (kDataStripCount * strip_size), 4, 20);
+}
+
+SegmentPacker::SegmentPacker(const JobContext& context, const SegmentCounters& counters)
+    : context_(context), counters_(counters), scope_(context.executor) {}
+
+ChunkAddress SegmentPacker::append_chunk(BlockKey key, ByteSpan bytes, uint32_t checksum) {
+    ASSERT_INVARIANT(bytes.size() <= get_max_chunk_length(), "a chunk of {} bytes exceeds store.strip_size={}",
+                     bytes.size(), context_.strip_size);
+    select_strip(bytes.size() + kChunkTrailerSize);
+    uint32_t& strip_size = segment_->sizes[strip_index_];
+    const ChunkAddress address{segment_id_, strip_index_, strip_size, static_cast<uint32_t>(bytes.size())};
+    const uint32_t trailer = checksum ^ compute_identity_checksum(context_.reader.shard, {address, key});
+    uint8_t* destination = segment_->strips[strip_index_].data() + address.offset;
+    std::memcpy(destination, bytes.data(), bytes.size());
+    std::memcpy(destination + bytes.size(), &trailer, kChunkTrailerSize);
+    strip_size = address.get_end_offset();
+    return address;
+}
+
+void SegmentPacker::select_strip(size_t size) {
+    if (segment_) {
+        const auto& sizes = segment_->sizes;
+        const auto shortest = std::ranges::min_element(sizes);
+        const size_t limit = std::min(context_.strip_size, *shortest + get_stripe_unit(context_.strip_size));
+        if (sizes[strip_index_] + size > limit) strip_index_ = shortest - sizes.begin();
+        if (sizes[strip_index_] + size <= context_.strip_size) return;
+        seal_segment();
+    }
+    segment_ = allocate_segment(context_.strip_size);
+    segment_id_ = context_.allocate_segment_id();
+}
+
+void SegmentPacker::seal_segment() {
+    if (!segment_) return;
+    scope_.spawn(write_segment(segment_id_, *std::exchange(segment_, std::nullopt)));
+}
+
+Task<> SegmentPacker::write_segment(SegmentId id, SegmentData data) {
+    const size_t size = kDataStripCount * std::ranges::max(data.sizes);
+    ++in_flight_count_;
+    co_await context_.reader.storage.write_segment(context_.reader.shard, id, std::move(data));
+    --in_flight_count_;
+    counters_.segments.Increment();
+    counters_.bytes.Increment(size);
+    segment_written_.notify_all();
+}
+
+Task<> SegmentPacker::yield_thread() {
+    co_await sleep_for(0ns);
+    while (in_flight_count_ >= get_segment_pipeline_depth(context_.strip_size)) co_await segment_written_.wait();
+}
+
+Task<> SegmentPacker::wait_until_written() {
+    while (in_flight_count_ > 0) co_await segment_written_.wait();
+}
+
+}  // namespace vdarray

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "store/job_runner.h"
+
+namespace vdarray {
+
+// Returns how many uncompressed blocks fit in one segment together with their run.
+size_t get_segment_block_capacity(size_t strip_size);
+// Returns how many segments one writer, or one shard's flush, keeps in flight.
+size_t get_segment_pipeline_depth(size_t strip_size);
+
+// Packs chunks into as many segments as they need, and writes each one as soon as it is full. Strips are padded to a
+// common length, so they are filled evenly.
+class SegmentPacker {
+public:
+    SegmentPacker(const JobContext& context, const SegmentCounters& counters);
+
+    // `checksum` is the CRC32C of `bytes`, which must not exceed get_max_chunk_length().
+    ChunkAddress append_chunk(BlockKey key, ByteSpan bytes, uint32_t checksum);
+    size_t get_max_chunk_length() const { return context_.strip_size - kChunkTrailerSize; }
+    // Lets the thread's other tasks run, and waits while too many segments are in flight.
+    Task<> yield_thread();
+    // Starts to write the segment being filled, if there is one.
+    void seal_segment();
+    Task<> wait_until_written();
+
+private:
+    void select_strip(size_t size);
+    Task<> write_segment(SegmentId id, SegmentData data);
+
+    const JobContext& context_;
+    const SegmentCounters& counters_;
+    std::optional<SegmentData> segment_;
+    SegmentId segment_id_;
+    uint8_t strip_index_ = 0;
+    size_t in_flight_count_ = 0;
+    Condition segment_written_;
+    TaskScope scope_;
+};
+
+}  // namespace vdarray
