@@ -42,8 +42,9 @@ public:
             {node.host, node.bulk_port}, node.name, options_.config.array.secret, TrafficClass::kBulk};
         Result<std::unique_ptr<ChannelServer>> server =
             make_channel_server(options_.background, channel_options, *this);
-        if (server.ok()) server_ = *std::move(server);
-        return server.status();
+        RETURN_IF_ERROR(server.status());
+        server_ = *std::move(server);
+        return {};
     }
 
     void set_array_id(ArrayId array_id) override {

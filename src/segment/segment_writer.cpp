@@ -91,6 +91,7 @@ Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
     written_bytes_.Increment(strips[0].size() * kGroupSize);
     GroupDeadline deadline(runtime_.executor);
     std::vector<Task<>> writes;
+    writes.reserve(kGroupSize);
     for (size_t index = 0; index < kGroupSize; ++index) {
         writes.push_back(write_strip(keys[index], std::move(strips[index]), deadline));
     }
@@ -114,6 +115,7 @@ Task<> SegmentWriter::delete_segments(std::vector<SegmentKeys> segments) {
         }
         GroupDeadline deadline(runtime_.executor);
         std::vector<Task<>> deletions;
+        deletions.reserve(kGroupSize);
         for (DeleteStrips& request : requests) deletions.push_back(delete_strips(std::move(request), deadline));
         co_await await_all(std::move(deletions));
     }
@@ -123,6 +125,7 @@ Task<> SegmentWriter::delete_strips(DeleteStrips request, GroupDeadline& deadlin
     const size_t drive = request.keys.front().drive;
     if (!co_await delegate(drive, request, {}, deadline)) {
         std::vector<Task<>> deletions;
+        deletions.reserve(request.keys.size());
         for (const StripKey& key : request.keys) deletions.push_back(change_object(key, {}));
         co_await await_all(std::move(deletions));
         for (const StripKey& key : request.keys) backlogs_[drive]->add_deletion(key);

@@ -6,10 +6,14 @@
 namespace vdarray {
 namespace {
 
-size_t get_heap_size() {
 #if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
-    return __sanitizer_get_current_allocated_bytes();
+constexpr uint64_t kStripCount = 50'000;  // The full count takes over a minute with a sanitizer.
+
+size_t get_heap_size() { return __sanitizer_get_current_allocated_bytes(); }
 #else
+constexpr uint64_t kStripCount = 950'000;
+
+size_t get_heap_size() {
     const auto add_area = [](const mi_heap_t*, const mi_heap_area_t* area, void*, size_t, void* total) {
         *static_cast<size_t*>(total) += area->used * area->block_size;
         return true;
@@ -17,8 +21,8 @@ size_t get_heap_size() {
     size_t total = 0;
     mi_heap_visit_blocks(mi_heap_get_default(), false, add_area, &total);
     return total;
-#endif
 }
+#endif
 
 class Refill : public StripCluster {
 public:
@@ -186,7 +190,6 @@ TEST_F(Refill, ScrubRepairsDamageThatNobodyReads) {
 
 // 8 TB of 8 MiB strips. They have no payload, and only the refilled drive's objects exist.
 TEST_F(Refill, FullSizeDriveSurvivesARestartAndASecondFailureInBoundedMemory) {
-    constexpr uint64_t kStripCount = 950'000;
     constexpr uint64_t kMaxBytesPerStrip = 100;
     write_segments(0, 10);
     for (uint64_t index = 0; index < kStripCount; ++index) {

@@ -101,8 +101,8 @@ void StripCluster::write_segments(uint64_t first_number, uint64_t count) {
 }
 
 void StripCluster::delete_segments(uint64_t first_number, uint64_t count) {
-    std::vector<SegmentId> segments;
-    for (uint64_t index = 0; index < count; ++index) segments.push_back(get_segment_id(first_number + index));
+    std::vector<SegmentId> segments(count);
+    for (uint64_t index = 0; index < count; ++index) segments[index] = get_segment_id(first_number + index);
     simulation.run_task(get_executor(), bulk_storage->delete_segments(kShard, segments), 1h);
 }
 
