@@ -13,7 +13,8 @@ struct ObjectListing {
 
 // One thread's client of the bucket. Each call is one attempt with a timeout, and a failed call may have taken effect.
 // Errors: kNotFound (no such key), kPermissionDenied (credentials), kFailedPrecondition (no such bucket, or another
-// permanent refusal) and kUnavailable (retry). Keys use the characters [a-z0-9/_-].
+// permanent refusal), kOutOfRange (the object ends before the range does) and kUnavailable (retry). Keys use the
+// characters [a-z0-9/_-].
 class ObjectStore {
 public:
     virtual ~ObjectStore() = default;

@@ -87,8 +87,8 @@ private:
         }
         Result<Buffer> body = co_await send_request(std::move(request), get_metrics_);
         if (body.ok() && range && body->size() != range->length) {
-            co_return make_error(StatusCode::kFailedPrecondition, "GET {} with offset={} length={} returned {} bytes",
-                                 key, range->offset, range->length, body->size());
+            co_return make_error(StatusCode::kOutOfRange, "GET {} with offset={} length={} returned {} bytes", key,
+                                 range->offset, range->length, body->size());
         }
         co_return body;
     }

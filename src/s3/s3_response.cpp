@@ -10,6 +10,7 @@ StatusCode classify_error(int status_code, std::string_view error_code) {
     if (status_code == 401 || status_code == 403 || error_code == "ExpiredToken" || error_code == "InvalidToken") {
         return StatusCode::kPermissionDenied;
     }
+    if (status_code == 416) return StatusCode::kOutOfRange;
     const bool is_transient = status_code >= 500 || status_code == 408 || status_code == 409 || status_code == 429 ||
                               error_code == "RequestTimeout" || error_code == "IncompleteBody";
     return is_transient ? StatusCode::kUnavailable : StatusCode::kFailedPrecondition;
