@@ -1,5 +1,7 @@
 #include "cli/api_command.h"
 #include "cli/output.h"
+#include "common/units.h"
+#include "local/wait.h"
 
 namespace vdarray {
 namespace {
@@ -75,11 +77,28 @@ void print_status(const Json& status) {
     print_drives(status.at("drives"));
 }
 
+Result<Json> wait_until_healthy(const AdminClient& client, Duration timeout) {
+    Result<Json> status;
+    const auto has_finished = [&] {
+        status = client.get_status();
+        return status.ok() ? status->at("health") == "healthy" : !absl::IsUnavailable(status.status());
+    };
+    if (wait_until(has_finished, timeout, 100ms) || !status.ok()) return status;
+    return make_error(StatusCode::kDeadlineExceeded, "the array is still {} after {}: {}", format_cell(status->at("health")),
+                      format_duration(timeout), format_cell(status->at("problems").at(0).at("description")));
+}
+
 }  // namespace
 
 void add_status_command(CLI::App& app) {
-    set_api_request(*app.add_subcommand("status", "Show health, capacity, traffic and the next action"),
-                    &AdminClient::get_status, print_status);
+    CLI::App& command = *app.add_subcommand("status", "Show health, capacity, traffic and the next action");
+    const auto timeout = add_value<std::optional<uint64_t>>(
+        command, "--wait-until-healthy", "TIMEOUT", "Fail unless the array becomes healthy within this time, such as 10m");
+    command.get_option("--wait-until-healthy")->transform(make_duration_parser());
+    const auto request = [timeout](const AdminClient& client) {
+        return *timeout ? wait_until_healthy(client, Duration(**timeout)) : client.get_status();
+    };
+    set_api_request(command, request, print_status);
 }
 
 }  // namespace vdarray

@@ -92,6 +92,12 @@ class Cluster:
     def run_cli(self, *arguments, **options):
         return run_vdarray(*arguments, "--directory", self.directory, **options)
 
+    def get_cli_error(self, *arguments):
+        """Returns the error message of a command that must be refused."""
+        result = self.run_cli(*arguments, check=False)
+        assert result.returncode > 0, f"{arguments} exited with {result.returncode}:\n{result.stdout}"
+        return result.stderr
+
     def run_json(self, *arguments):
         return json.loads(self.run_cli(*arguments, "--json").stdout)
 

@@ -1,0 +1,154 @@
+"""The REST API, its security, the metrics and the support bundle."""
+
+import json
+import os
+import re
+import tarfile
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+import jsonschema
+import pytest
+import yaml
+
+from harness import CONTROLLERS, DRIVES, HTTP_OPENER, MIB, REPOSITORY, run_command, run_vdarray, wait_until
+
+
+def send_request(cluster, method, path, body=None, node="controller-0", token=None):
+    """Returns the HTTP status and the response body."""
+    data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+    headers = {"Authorization": f"Bearer {token or cluster.get_token()}", "Content-Type": "application/json"}
+    request = urllib.request.Request(cluster.get_admin_url(node) + path, data, headers, method=method)
+    try:
+        with HTTP_OPENER.open(request, timeout=30) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+
+
+def make_strict(schema):
+    """Returns a copy of schema in which every object has exactly its documented properties."""
+    if not isinstance(schema, dict):
+        return schema
+    strict = {key: make_strict(value) for key, value in schema.items()}
+    if "properties" in schema:
+        strict.update(required=list(schema["properties"]), additionalProperties=False)
+    return strict
+
+
+@pytest.mark.parametrize("node", CONTROLLERS)
+def test_every_operation_matches_the_openapi_description(cluster, node):
+    document = yaml.safe_load(send_request(cluster, "GET", "/v1/openapi.yaml", node=node)[1])
+    request_bodies = {
+        "createVolumes": {"names": ["example"], "size_bytes": MIB},
+        "addHost": {"name": "example", "nqn": "nqn.2014-08.org.example:host"},
+        "changeVolume": {"iops_limit": 10},
+        "grantVolumes": {"volumes": ["example"]},
+        "revokeVolumes": {"volumes": ["example"]},
+    }
+    operations = [
+        (method.upper(), path.format(name="example"), operation)
+        for path, methods in document["paths"].items()
+        for method, operation in methods.items()
+        if method != "parameters" and path.startswith("/v1/")
+    ]
+    # Creation first and deletion last, so that the other operations find the volume and the host.
+    operations.sort(key=lambda entry: (entry[0] == "DELETE", entry[2]["operationId"][:3] not in ("cre", "add")))
+    for method, path, operation in operations:
+        body = request_bodies.get(operation["operationId"], {}) if "requestBody" in operation else None
+        assert send_request(cluster, method, path, node=node, token="wrong", body=body)[0] == 401
+        http_status, text = send_request(cluster, method, path, body, node)
+        assert http_status == 200, (method, path, text)
+        schema = operation["responses"]["200"]["content"]["application/json"]["schema"]
+        jsonschema.validate(json.loads(text), make_strict({**schema, "components": document["components"]}))
+
+
+@pytest.mark.parametrize(
+    "body, expected_status",
+    [
+        (b"{", 400),
+        (b"[]", 400),
+        (b"\xff", 400),
+        (b'{"names": ' + b"[" * 100_000 + b"]" * 100_000 + b"}", 400),
+        ({"names": "a", "size_bytes": MIB}, 400),
+        ({"names": ["a"], "size_bytes": -MIB}, 400),
+        ({"names": ["a"], "size_bytes": "1GiB"}, 400),
+        ({"names": ["a"]}, 400),
+        (b" " * 2 * MIB, 413),
+    ],
+    ids=lambda value: str(value)[:40],
+)
+def test_a_malformed_request_gets_an_error(shared_cluster, body, expected_status):
+    http_status, text = send_request(shared_cluster, "POST", "/v1/volumes", body)
+    assert http_status == expected_status and json.loads(text)["error"]
+
+
+def test_an_endpoint_needs_the_token(shared_cluster):
+    arguments = ["status", "--endpoint", shared_cluster.get_admin_url(1) + "/"]
+    assert "--token-file" in run_vdarray(*arguments, check=False).stderr
+    run_vdarray(*arguments, "--token-file", shared_cluster.directory / "admin.token")
+    run_vdarray(*arguments, env={**os.environ, "VDARRAY_TOKEN": shared_cluster.get_token()})
+    assert send_request(shared_cluster, "GET", "/v1/log", node="drive-00", token="wrong")[0] == 401
+
+
+def test_listeners_bind_to_loopback(shared_cluster):
+    ports = f"sport >= {shared_cluster.base_port} and sport < {shared_cluster.base_port + 100}"
+    lines = run_command("ss", "--listening", "--tcp", "--numeric", "--no-header", ports).stdout.splitlines()
+    assert {line.split()[3].rpartition(":")[0] for line in lines} == {"127.0.0.1"}
+
+
+def test_tls_protects_the_admin_port(make_cluster):
+    cluster = make_cluster()
+    certificate, key = cluster.scratch_directory / "admin.crt", cluster.scratch_directory / "admin.key"
+    subject = ["-subj", "/CN=vdarray", "-addext", "subjectAltName=IP:127.0.0.1"]
+    run_command("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-keyout", key, "-out", certificate, *subject)
+    cluster.start({"admin.tls_certificate_file": certificate, "admin.tls_key_file": key})
+    cluster.create_volumes("secure")
+
+    url = cluster.get_admin_url(0).replace("http:", "https:")
+    arguments = ["volume", "list", "--endpoint", url, "--token-file", cluster.directory / "admin.token"]
+    assert "certificate" in run_vdarray(*arguments, check=False).stderr
+    assert "secure" in run_vdarray(*arguments, "--ca-file", certificate).stdout
+    with pytest.raises(OSError):
+        cluster.get_metrics("drive-00")
+
+
+def test_a_drive_with_another_secret_is_refused(cluster):
+    cluster.kill_nodes("drive-04")
+    (cluster.directory / "array.secret").write_text("another-array-secret\n")
+    cluster.start_node("drive-04")
+    status = cluster.wait_for_status(lambda status: "secret" in str(status["problems"]), "the refusal is reported")
+    assert status["drives"][4]["state"] == "down"
+
+
+def test_every_node_has_metrics_and_the_alert_rules_use_them(shared_cluster):
+    shared_cluster.create_volumes("measured")
+    shared_cluster.write_volume("measured", os.urandom(MIB))
+    for metric, nodes in [("client_latency", CONTROLLERS), ("drive_append_latency", DRIVES)]:
+        wait_until(lambda: shared_cluster.sum_metric(f"vdarray_{metric}_seconds_count", nodes), f"{metric} has samples")
+    assert shared_cluster.sum_metric("vdarray_build_info", CONTROLLERS + DRIVES) == 16
+
+    samples = shared_cluster.get_metrics("controller-1")
+    assert samples['vdarray_array_health{health="healthy"}'] == 1
+    rules = yaml.safe_load((REPOSITORY / "packaging/prometheus-alerts.yml").read_text())["groups"][0]["rules"]
+    used_metrics = {metric for rule in rules for metric in re.findall(r"vdarray_\w+", rule["expr"])}
+    assert used_metrics <= {series.partition("{")[0] for series in samples}
+
+
+def test_the_support_bundle_has_no_secrets_or_volume_data(cluster):
+    cluster.create_volumes("ledger")
+    cluster.write_volume("ledger", b"account-balance-" * 4096)
+    cluster.kill_nodes("drive-13")
+    path = cluster.scratch_directory / "bundle.tar.gz"
+    cluster.run_cli("support-bundle", "--output", path)
+    with tarfile.open(path) as archive:
+        files = {Path(entry.name).name: archive.extractfile(entry).read() for entry in archive if entry.isfile()}
+
+    assert json.loads(files["status.json"])["health"] == "degraded"
+    assert b"ledger" in files["volumes.json"] and b"starting vdarray" in files["drive-00.recent-log.json"]
+    assert {"vdarray.toml", "drive-13.log", "drive-13.metrics.txt.error", "controller-1.metrics.txt"} <= set(files)
+    command_lines = [Path(f"/proc/{cluster.get_node(name)['pid']}/cmdline").read_bytes() for name in CONTROLLERS]
+    secrets = [(cluster.directory / name).read_bytes().strip() for name in ("admin.token", "array.secret")]
+    for content in [*files.values(), *command_lines]:
+        assert not any(secret in content for secret in [*secrets, b"account-balance"])

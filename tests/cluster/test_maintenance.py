@@ -1,0 +1,177 @@
+"""Status during failures, planned maintenance, and recovery from the bucket."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import json
+import os
+import shutil
+import threading
+import time
+from pathlib import Path
+
+import nbd
+
+from harness import CONTROLLERS, DRIVES, KIB, MIB, OBJECT_STORE, run_vdarray
+
+BLOCK_SIZE = 4 * KIB
+VOLUMES = [f"volume-{shard}" for shard in range(8)]
+
+
+def write_until_stopped(cluster, volume, stop_event):
+    """Writes and reads back like a multipath host. Returns the final blocks by offset, and the longest stall."""
+    blocks, longest_stall, last_reply_time = {}, 0, time.monotonic()
+    offsets = itertools.cycle(range(0, MIB, BLOCK_SIZE))
+    offset, data = next(offsets), os.urandom(BLOCK_SIZE)
+    for controller in itertools.cycle([0, 1]):
+        handle = nbd.NBD()
+        try:
+            handle.connect_uri(cluster.get_nbd_uri(volume, controller))
+            while True:
+                handle.pwrite(data, offset)
+                assert handle.pread(BLOCK_SIZE, offset) == data
+                blocks[offset] = data
+                longest_stall = max(longest_stall, time.monotonic() - last_reply_time)
+                last_reply_time = time.monotonic()
+                if stop_event.wait(0.005):
+                    return blocks, longest_stall
+                offset, data = next(offsets), os.urandom(BLOCK_SIZE)
+        except nbd.Error as error:
+            assert not handle.aio_is_ready(), f"I/O error on a live connection: {error}"
+            assert time.monotonic() - last_reply_time < 30, f"no controller serves {volume}: {error}"
+            time.sleep(0.005)
+
+
+@contextlib.contextmanager
+def run_load(cluster, max_stall_seconds):
+    """Keeps every shard under load, then checks the stalls and the data."""
+    cluster.create_volumes(*VOLUMES)
+    stop_event = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor(len(VOLUMES)) as pool:
+        futures = {volume: pool.submit(write_until_stopped, cluster, volume, stop_event) for volume in VOLUMES}
+        try:
+            yield
+        finally:
+            stop_event.set()
+    for volume, future in futures.items():
+        blocks, longest_stall = future.result()
+        print(f"{volume}: longest stall {longest_stall:.3f} s")
+        assert longest_stall < max_stall_seconds
+        content = cluster.read_volume(volume, MIB)
+        assert all(content[offset:offset + BLOCK_SIZE] == data for offset, data in blocks.items())
+
+
+def fill_volumes(cluster):
+    """Writes to every shard, and returns the content by volume."""
+    cluster.create_volumes(*VOLUMES)
+    contents = {volume: os.urandom(2 * MIB) for volume in VOLUMES}
+    for volume, data in contents.items():
+        cluster.write_volume(volume, data)
+    return contents
+
+
+def verify_volumes(cluster, contents):
+    for volume, data in contents.items():
+        assert cluster.read_volume(volume, len(data)) == data, volume
+
+
+def test_rolling_restart_under_load(cluster):
+    with run_load(cluster, max_stall_seconds=1):
+        for name in DRIVES + CONTROLLERS:
+            cluster.run_cli(*(["drive", "can-stop"] if name in DRIVES else ["controller", "drain"]), name)
+            cluster.allow_exit(name)
+            cluster.run_cli("cluster", "stop-node", name)
+            cluster.start_node(name)
+            cluster.run_cli("status", "--wait-until-healthy", "60s")
+
+
+def test_drain_moves_the_shards_and_needs_the_peer(cluster):
+    contents = fill_volumes(cluster)
+    cluster.run_cli("controller", "drain", "controller-0")
+    assert {volume["owner"] for volume in cluster.list_volumes().values()} == {"controller-1"}
+    verify_volumes(cluster, contents)
+    assert "controller-0" in cluster.get_cli_error("controller", "drain", "controller-1")
+    cluster.run_cli("controller", "resume", "controller-0")
+    assert [node["shard_count"] for node in cluster.wait_until_healthy()["controllers"]] == [4, 4]
+
+
+def test_replace_refills_a_drive_within_the_failure_budget_only(make_cluster):
+    cluster = make_cluster().start({"store.flush_age": "200ms"})
+    contents = fill_volumes(cluster)
+    cluster.wait_until_flushed()
+    cluster.kill_nodes("drive-01", "drive-02")
+    cluster.wait_for_status(lambda status: status["tolerable_failures"]["drives"] == 0, "both failures are seen")
+    old_pid = cluster.get_node("drive-00")["pid"]
+    assert "failure budget" in cluster.get_cli_error("drive", "replace", "drive-00")
+    assert cluster.get_node("drive-00")["pid"] == old_pid
+
+    for name in ["drive-01", "drive-00", "drive-02"]:
+        cluster.run_cli("drive", "replace", name)
+        assert any(path.is_file() for path in Path(cluster.get_node(name)["data_directory"]).rglob("*"))
+    cluster.wait_until_healthy()
+    verify_volumes(cluster, contents)
+
+
+def test_status_counts_down_the_failure_budget(cluster):
+    assert cluster.get_status()["tolerable_failures"] == {"controllers": 1, "drives": 2}
+    for name, expected in [("drive-07", ("degraded", 1)), ("drive-08", ("degraded", 0)), ("drive-09", ("stalled", 0))]:
+        cluster.kill_nodes(name)
+        cluster.wait_for_status(
+            lambda status: (status["health"], status["tolerable_failures"]["drives"]) == expected, f"{name} is counted"
+        )
+    assert "Next: Start drive-09" in cluster.run_cli("status").stdout
+    assert "still stalled" in cluster.get_cli_error("status", "--wait-until-healthy", "100ms")
+    cluster.start()
+    cluster.wait_until_healthy()
+
+
+def test_commands_bypass_a_paused_controller(cluster):
+    cluster.pause_nodes("controller-0")
+    cluster.wait_for_status(
+        lambda status: status["health"] == "degraded" and status["controllers"][1]["shard_count"] == 8, "takeover ends"
+    )
+    assert [volume["owner"] for volume in cluster.create_volumes("first", "second")] == ["controller-1"] * 2
+    cluster.resume_nodes("controller-0")
+    cluster.wait_until_healthy()
+
+
+def test_force_takeover_proceeds_without_a_drive_after_a_power_loss(cluster):
+    contents = fill_volumes(cluster)
+    cluster.stop()
+    for name in [OBJECT_STORE, *DRIVES[1:], *CONTROLLERS]:
+        cluster.start_node(name)
+    cluster.wait_for_status(
+        lambda status: status["health"] == "stalled" and "drive-00" in status["problems"][0]["description"],
+        "status names the drive that takeover needs",
+    )
+    assert "--accept-data-loss" in cluster.get_cli_error("controller", "force-takeover")
+    cluster.run_cli("controller", "force-takeover", "--accept-data-loss")
+    cluster.wait_for_status(
+        lambda status: status["health"] == "degraded" and status["tolerable_failures"]["controllers"], "both serve"
+    )
+    verify_volumes(cluster, contents)
+
+
+def test_restore_rebuilds_the_array_from_the_bucket_alone(make_cluster):
+    cluster = make_cluster().start({"store.flush_age": "200ms"})
+    contents = fill_volumes(cluster)
+    array_id = cluster.wait_until_flushed()["array_id"]
+    time.sleep(2)  # A committed root is copied to the bucket asynchronously.
+    for command in ["create", "restore"]:
+        assert run_vdarray("array", command, "--config", cluster.config_path, check=False).returncode == 1
+    cluster.stop()
+    for name in DRIVES:
+        shutil.rmtree(cluster.directory / name)
+    for name in [OBJECT_STORE, *DRIVES]:
+        cluster.start_node(name)
+
+    report = json.loads(run_vdarray("array", "restore", "--config", cluster.config_path, "--json").stdout)
+    assert report["array_id"] == array_id
+    assert {shard["shard"] for shard in report["shards"] if shard["sequence"] > 0} == set(range(8))
+    cluster.start()
+    verify_volumes(cluster, contents)
+    contents[VOLUMES[0]] = os.urandom(MIB)
+    cluster.write_volume(VOLUMES[0], contents[VOLUMES[0]])
+    cluster.wait_until_healthy()
+    cluster.stop()
+    verify_volumes(cluster.start(), contents)
