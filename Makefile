@@ -15,7 +15,7 @@ build_preset = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --bui
 
 .NOTPARALLEL:
 .PHONY: build run bench package test test-packages test-release test-mutations test-sanitizers test-cluster lint \
-	format clean
+	format docs clean
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -65,6 +65,11 @@ lint:
 format:
 	@$(INSTALL_PACKAGES) lint
 	@clang-format-19 -i $(CXX_SOURCES)
+
+# Regenerates the key tables at the end of the configuration page.
+docs: build
+	sed -i '/^## Array-wide keys/,$$d' docs/configuration.md
+	$(VDARRAY) config keys | sed '$$d' >>docs/configuration.md
 
 clean:
 	if [ -e $(DEMO_DIRECTORY)/cluster.json ]; then $(VDARRAY) cluster down --directory $(DEMO_DIRECTORY); fi
