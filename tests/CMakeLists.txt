@@ -18,3 +18,7 @@ foreach(directory ${unit_directories})
   set_tests_properties(${name} PROPERTIES LABELS unit)
   add_dependencies(unit_tests ${name}_test)
 endforeach()
+
+if(VDARRAY_SANITIZERS MATCHES "fuzzer")
+  add_subdirectory(fuzz)
+endif()

@@ -62,6 +62,11 @@ bool DriveHarness::restart_drive() {
     return start_drive();
 }
 
+ChannelOptions DriveHarness::get_bulk_options() const {
+    const DriveNodeConfig& drive = config_.drives.front();
+    return {{drive.host, drive.bulk_port}, drive.name, config_.array.secret, TrafficClass::kBulk};
+}
+
 double DriveHarness::get_counter(const std::string& name) const {
     return process_->get_metrics().get_counter(name, "").Value();
 }

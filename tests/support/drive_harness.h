@@ -25,6 +25,7 @@ public:
 
     Channel& get_channel() const { return *client_->get_channel(); }
     bool is_connected() const { return client_->get_channel() != nullptr; }
+    ChannelOptions get_bulk_options() const;
     double get_counter(const std::string& name) const;
 
     // Throws if the request fails.

@@ -1,0 +1,15 @@
+# Each *_fuzzer.cpp is one libFuzzer program. Its test is a short run from a fixed seed and the generated seed inputs.
+add_custom_target(fuzzers)
+add_library(fuzz_support OBJECT fuzz_target.cpp)
+target_link_libraries(fuzz_support PUBLIC test_support)
+
+file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cpp)
+foreach(source ${fuzzer_sources})
+  get_filename_component(name ${source} NAME_WE)
+  add_executable(${name} ${source})
+  target_link_libraries(${name} PRIVATE fuzz_support)
+  target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  add_dependencies(fuzzers ${name})
+  add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_fuzzer.sh $<TARGET_FILE:${name}> short)
+  set_tests_properties(${name} PROPERTIES LABELS fuzz)
+endforeach()
