@@ -53,8 +53,8 @@ TEST_F(S3ClientTest, ObjectsOfAnySizeSurviveARestart) {
 TEST_F(S3ClientTest, RangeIsReturnedExactlyOrNotAtAll) {
     put_object("a", data);
     EXPECT_EQ(get_text(get_object("a", ByteRange{4000, 200}).value()), get_text(data).substr(4000, 200));
-    EXPECT_TRUE(absl::IsFailedPrecondition(get_object("a", ByteRange{kMiB, 101}).status()));
-    EXPECT_TRUE(absl::IsFailedPrecondition(get_object("a", ByteRange{2 * kMiB, 1}).status()));
+    EXPECT_TRUE(absl::IsOutOfRange(get_object("a", ByteRange{kMiB, 101}).status()));
+    EXPECT_TRUE(absl::IsOutOfRange(get_object("a", ByteRange{2 * kMiB, 1}).status()));
 }
 
 TEST_F(S3ClientTest, DeletionIsIdempotentAndCounted) {
