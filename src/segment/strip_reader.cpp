@@ -12,18 +12,6 @@ constexpr int kMedianStepDivisor = 16;
 // Damage in transit and drives that are briefly unavailable must not be reported as data loss.
 constexpr int kDataLossAttemptCount = 4;
 
-void merge_adjacent_ranges(std::vector<ByteRange>& ranges) {
-    size_t count = 0;
-    for (const ByteRange range : ranges) {
-        if (count > 0 && ranges[count - 1].offset + ranges[count - 1].length == range.offset) {
-            ranges[count - 1].length += range.length;
-        } else {
-            ranges[count++] = range;
-        }
-    }
-    ranges.resize(count);
-}
-
 // Reads the ranges of `request` with one GET. A short object gives kOutOfRange.
 Task<Result<Buffer>> read_object_ranges(ObjectStore& object_store, StripKey key, const ReadStrip& request) {
     uint32_t start = UINT32_MAX;
@@ -227,7 +215,6 @@ StripReader::StripReader(const Runtime& runtime, const DriveLinks& links, Traffi
 
 Task<Result<Buffer>> StripReader::read_strip(SegmentKeys keys, StripRead read) {
     ReadStrip request{.ranges = std::move(read.ranges)};
-    merge_adjacent_ranges(request.ranges);
     if (request.get_size() == 0) co_return Buffer();
     int data_loss_count = 0;
     for (Backoff backoff(runtime_.random, 20ms, 500ms);; co_await backoff.wait()) {
