@@ -98,6 +98,10 @@ Status create_volumes(Catalog& catalog, const std::vector<std::string>& names, u
                           "{} more volumes would exceed the limit of {}, as {} exist; delete some first", names.size(),
                           kMaxVolumeCount, catalog.volumes.size());
     }
+    if (catalog.next_volume_id + names.size() - 1 > kMaxAddressableVolumeId) {
+        return make_error(StatusCode::kResourceExhausted, "all {} volume ids have been used; create a new array",
+                          kMaxAddressableVolumeId);
+    }
     std::set<std::string> used_names;
     for (const auto& [id, volume] : catalog.volumes) {
         if (!volume.is_deleting) used_names.insert(volume.name);

@@ -5,10 +5,11 @@
 
 #include "common/status.h"
 #include "controller/catalog.h"
+#include "store/block.h"
 
 namespace vdarray {
 
-constexpr uint64_t kMaxVolumeSize = kGiB << 20;
+constexpr uint64_t kMaxVolumeSize = kMaxAddressableVolumeSize;
 constexpr size_t kMaxHostCount = 1024;
 constexpr size_t kMaxHostAddressCount = 16;
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
 #include <thread>
 
 #include "admin/assets.h"
@@ -36,7 +37,9 @@ public:
 
     Result<Json> get_config(const ApiRequest& /*request*/) { return Json{{"toml", format_config(config_)}}; }
 
-    Result<Json> list_volumes(const ApiRequest& /*request*/) { return describe_volumes(controller_.read_catalog(), 0); }
+    Result<Json> list_volumes(const ApiRequest& /*request*/) {
+        return describe_volumes(controller_.read_catalog(), [](const Volume&) { return true; });
+    }
 
     Result<Json> create_volumes(const ApiRequest& request) {
         const std::vector<std::string> names = request.body.at("names");
@@ -49,8 +52,8 @@ public:
         const Result<CatalogSnapshot> catalog = update_catalog(
             fmt::format("created {} volumes, the first {}", names.size(), names.front()),
             [=](Catalog& catalog) { return vdarray::create_volumes(catalog, names, *size_bytes, group); });
-        RETURN_IF_ERROR(catalog.status());
-        return describe_volumes(catalog, (*catalog)->next_volume_id - names.size());
+        const std::set<std::string> created_names(names.begin(), names.end());
+        return describe_volumes(catalog, [&](const Volume& volume) { return created_names.contains(volume.name); });
     }
 
     Result<Json> change_volume(const ApiRequest& request) {
@@ -145,12 +148,13 @@ private:
             get_message(catalog.status()));
     }
 
-    Result<Json> describe_volumes(const Result<CatalogSnapshot>& catalog, VolumeId first_id) {
+    Result<Json> describe_volumes(const Result<CatalogSnapshot>& catalog,
+                                  const std::function<bool(const Volume&)>& is_selected) {
         RETURN_IF_ERROR(catalog.status());
         const ArrayStatus status = controller_.get_view().status;
         Json volumes = Json::array();
         for (const auto& [id, volume] : (*catalog)->volumes) {
-            if (id >= first_id && !volume.is_deleting) volumes.push_back(describe_volume(config_, status, volume));
+            if (is_selected(volume) && !volume.is_deleting) volumes.push_back(describe_volume(config_, status, volume));
         }
         return volumes;
     }

@@ -19,6 +19,7 @@ import urllib.request
 from pathlib import Path
 
 import nbd
+import pytest
 
 KIB, MIB, GIB = 2**10, 2**20, 2**30
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -58,6 +59,11 @@ def is_process_running(pid):
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] not in "ZX"
     except (FileNotFoundError, ProcessLookupError):
         return False
+
+
+needs_network_namespace = pytest.mark.skipif(
+    run_command("unshare", "--net", "true", check=False).returncode != 0, reason="a network namespace needs root"
+)
 
 
 def reserve_port_block():

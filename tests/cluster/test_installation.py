@@ -1,8 +1,13 @@
 """The installed forms of the program, and the parts of the manual that come from it."""
 
+import contextlib
+import os
+import re
+import subprocess
+
 import pytest
 
-from harness import BINARY, REPOSITORY, run_command, run_vdarray
+from harness import BINARY, CONTROLLERS, DRIVES, MIB, REPOSITORY, needs_network_namespace, run_command, run_vdarray
 
 BUILD_DIRECTORY = BINARY.parent
 
@@ -30,6 +35,63 @@ def test_the_installed_program_runs_the_demo(make_cluster, install):
     run_command(program, "cluster", "up", "--directory", cluster.directory, "--base-port", cluster.base_port, cwd="/")
     output = run_command(REPOSITORY / "scripts/run_demo.sh", program, cluster.directory, cwd="/").stdout
     assert cluster.get_nbd_uri("demo", controller=1) in output
+
+
+def write_example_configuration(directory):
+    """Edits the example as docs/installation.md says, for small nodes that share one file system."""
+    text = (REPOSITORY / "packaging/vdarray.example.toml").read_text()
+    text = re.sub(r'"(drive-..)"(.*)"/srv/log/log"(.*)"/srv/data"', r'"\1"\2"\1.log"\3"\1"', text)
+    values = {"endpoint": '"http://127.0.0.1:9000"', "device_size": '"64MiB"', "poll_duration": 0, "worker_count": 2}
+    for key, value in values.items():
+        text = re.sub(rf"^{key} = \S+", f"{key} = {value}", text, flags=re.MULTILINE)
+    (directory / "vdarray.toml").write_text(text)
+    (directory / "credentials").write_text("[default]\naws_access_key_id = KEY\naws_secret_access_key = SECRET\n")
+    for name in ["array.secret", "admin.token"]:
+        (directory / name).write_text(os.urandom(32).hex() + "\n")
+
+
+@pytest.fixture
+def start_process():
+    with contextlib.ExitStack() as stack:
+
+        def start(*arguments, **options):
+            process = stack.enter_context(subprocess.Popen([str(argument) for argument in arguments], **options))
+            stack.callback(process.kill)
+            return process
+
+        yield start
+
+
+@needs_network_namespace
+def test_the_example_configuration_serves_only_granted_hosts(make_cluster, start_process):
+    directory = make_cluster().scratch_directory
+    write_example_configuration(directory)
+    # A connection to 10.0.0.X in the namespace has the source address 10.0.0.1.
+    script = "ip link set lo up; ip address add 10.0.0.1/16 dev lo; echo ready; exec cat"
+    namespace = start_process("unshare", "--net", "sh", "-ec", script, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert namespace.stdout.readline() == b"ready\n"
+    enter = ["nsenter", f"--net=/proc/{namespace.pid}/ns/net"]
+    config = ["--config", directory / "vdarray.toml"]
+
+    start_process(*enter, BINARY, "object-store", *config, "--port=9000", "--data-directory", directory / "bucket")
+    for name in DRIVES:
+        start_process(*enter, BINARY, "drive", *config, "--name", name)
+    run_command(*enter, BINARY, "array", "create", *config)
+    for name in CONTROLLERS:
+        start_process(*enter, BINARY, "controller", *config, "--name", name)
+    run_command(*enter, BINARY, "status", "--wait-until-healthy", "1m", *config)
+    run_command(*enter, BINARY, "volume", "create", "ledger", "--size", "1MiB", *config)
+    run_command(*enter, BINARY, "host", "add", "db-1", "--address", "10.0.0.1", *config)
+
+    sample, copy = directory / "sample", directory / "copy"
+    sample.write_bytes(os.urandom(MIB))
+    assert run_command(*enter, "nbdinfo", "nbd://10.0.0.10/ledger", check=False).returncode != 0
+    run_command(*enter, BINARY, "host", "grant", "db-1", "ledger", *config)
+    run_command(*enter, "nbdcopy", sample, "nbd://10.0.0.10/ledger")
+    run_command(*enter, "nbdcopy", "nbd://10.0.0.11/ledger", copy)
+    assert copy.read_bytes() == sample.read_bytes()
+    run_command(*enter, BINARY, "host", "revoke", "db-1", "ledger", *config)
+    assert run_command(*enter, "nbdinfo", "nbd://10.0.0.11/ledger", check=False).returncode != 0
 
 
 def test_the_manual_lists_the_current_configuration_keys():

@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import BINARY, CONTROLLERS, DRIVES, MIB, OBJECT_STORE, is_process_running, run_command, run_vdarray
+from harness import BINARY, CONTROLLERS, DRIVES, MIB, OBJECT_STORE
+from harness import is_process_running, needs_network_namespace, run_command, run_vdarray
 
 
 def get_pids(cluster):
@@ -112,9 +113,8 @@ def test_down_ignores_a_process_that_reuses_a_pid(cluster):
         assert other_process.poll() is None
 
 
+@needs_network_namespace
 def test_concurrent_arrays_choose_distinct_free_ports(make_cluster):
-    if run_command("unshare", "--net", "true", check=False).returncode != 0:
-        pytest.skip("creating a network namespace needs root")
     clusters = [make_cluster(), make_cluster()]
     script = 'ip link set lo up; "$0" cluster up --directory "$1" & "$0" cluster up --directory "$2" && wait $!'
     run_command("unshare", "--net", "sh", "-ec", script, BINARY, *(cluster.directory for cluster in clusters))
