@@ -18,9 +18,9 @@ struct ShardPromise {
 // What a controller says about itself, for its peer to read through the drives.
 struct ControllerPresence {
     bool is_eligible = false;  // It reaches a fence quorum in every group, and its workers run.
-    bool is_leader = false;
+    bool is_active = false;    // It serves clients, or is acquiring the catalog in order to.
 
-    VDARRAY_FIELDS(is_eligible, is_leader)
+    VDARRAY_FIELDS(is_eligible, is_active)
 };
 
 struct ObservedPresence {

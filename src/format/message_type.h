@@ -31,7 +31,18 @@ enum class MessageType : uint16_t {
     kDeleteStrips = 51,
     kAnnounceStrips = 52,
 
-    // controller/peer_messages.h: 80 to 111
+    // controller/peer_messages.h
+    kPeerHeartbeat = 80,
+    kPeerState = 81,
+    kGetReport = 82,
+    kReadCatalog = 83,
+    kReplaceCatalog = 84,
+    kAcquireShard = 85,
+    kReleaseShard = 86,
+    kForceTakeover = 87,
+    kShardAnnouncement = 88,
+    kForwardedPiece = 89,
+    kForwardedResult = 90,
 };
 
 }  // namespace vdarray

@@ -82,6 +82,14 @@ private:
     std::vector<Promise<>> waiters_;
 };
 
+// Notifies `target` whenever `source` is notified, so that one task can wait for either.
+inline Task<> relay_notifications(Condition& source, Condition& target) {
+    while (true) {
+        co_await source.wait();
+        target.notify_all();
+    }
+}
+
 // Calls `function` on `target` and returns its result. `function` runs even if the caller is cancelled, so it must own
 // its inputs or refer only to objects that live as long as `target`.
 template <typename Function>

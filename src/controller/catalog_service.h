@@ -1,0 +1,59 @@
+// Reads and updates the catalog: from its shard on the leader, and through the leader on the follower.
+#pragma once
+
+#include "controller/worker_pool.h"
+
+namespace vdarray {
+
+class CatalogService final : ShardLog::Listener {
+public:
+    CatalogService(const Runtime& runtime, const Config& config, DriveGroup& drives, Takeover& takeover, PeerLink& peer,
+                   const WorkerPool& workers);
+
+    Status lead(RecoveredShard shard);
+    void follow(Epoch view);
+    // Ends either role.
+    void stop();
+
+    // These wait briefly for a role, and end within a few failure timeouts.
+    Task<Result<CatalogSnapshot>> read();
+    Task<Result<CatalogSnapshot>> update(CatalogUpdate edit);
+    // The leader's side of the follower's requests.
+    Task<Result<ReadCatalog::Reply>> serve(ReadCatalog request);
+    Task<Result<ReplaceCatalog::Reply>> serve(ReplaceCatalog request);
+
+    // The newest that was committed and posted to the workers, or null.
+    const CatalogSnapshot& get_snapshot() const { return snapshot_; }
+    // Notified when the snapshot or the role changes.
+    Condition& get_changed() { return changed_; }
+    // Null unless this controller leads.
+    const ShardLog* get_log() const { return log_.get(); }
+
+private:
+    void on_commit(Record /*record*/) override {}
+    void on_flush_request() override {}
+
+    template <typename T>
+    Task<Result<T>> limit_duration(Task<Result<T>> task) const;
+    Task<Result<CatalogSnapshot>> read_without_timeout();
+    Task<Status> confirm_leadership(Epoch view);
+    Task<Result<EmptyReply>> replace_as_leader(ReplaceCatalog request);
+    Task<> commit(Catalog catalog, Bytes state);
+    void publish(Catalog catalog);
+
+    Runtime runtime_;
+    const Config& config_;
+    Takeover& takeover_;
+    PeerLink& peer_;
+    const WorkerPool& workers_;
+    AppendBatcher batcher_;
+    Epoch view_;  // Zero without a role.
+    CatalogSnapshot snapshot_;
+    bool is_updating_ = false;
+    Condition update_finished_;
+    Condition changed_;
+    std::unique_ptr<ShardLog> log_;
+    TaskScope commits_;  // At most one task.
+};
+
+}  // namespace vdarray

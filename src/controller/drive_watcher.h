@@ -1,0 +1,45 @@
+// The control thread's view of the drives, and through them, of the other controller.
+#pragma once
+
+#include "controller/array_status.h"
+#include "log/drive_group.h"
+
+namespace vdarray {
+
+// What the drives know at one moment.
+struct DriveSurvey {
+    bool has_catalog_quorum = false;         // A fence quorum of the catalog's group answered.
+    ArrayId array_id = 0;                    // The one that most drives report.
+    Epoch catalog_epoch;                     // The highest promised.
+    std::optional<ControllerPresence> peer;  // Absent if no drive has heard from it within array.failure_timeout.
+};
+
+class DriveWatcher {
+public:
+    DriveWatcher(const Runtime& runtime, const Config& config, ControllerIndex controller);
+
+    DriveGroup& get_group(size_t index) const { return *groups_[index]; }
+    DriveGroup& get_catalog_group() const { return get_group(get_shard_group(kCatalogShard, groups_.size())); }
+    void set_presence(ControllerPresence presence);
+
+    // The number of responding drives in the group that has the fewest.
+    size_t get_min_responding_count() const;
+    bool is_any_responding() const;
+    // From the last heartbeats, which are old if this thread was paused.
+    DriveSurvey get_last_survey() const;
+    // From replies to requests sent after the call. Waits only briefly for drives beyond a fence quorum.
+    Task<DriveSurvey> take_survey();
+    std::vector<DriveStatus> get_statuses() const;
+
+private:
+    using Reports = std::array<std::optional<DriveHeartbeat::Reply>, kGroupSize>;
+
+    DriveSurvey summarize(const Reports& reports) const;
+
+    const Config& config_;
+    ControllerIndex controller_;
+    ControllerPresence presence_;
+    std::vector<std::unique_ptr<DriveGroup>> groups_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,125 @@
+// Messages between the two controllers.
+//
+// A session is the period in which the follower belongs to the leader's view. It has one control connection and one
+// connection per worker, and ends when any of them closes. Each session has its own view.
+#pragma once
+
+#include "controller/array_status.h"
+#include "controller/piece.h"
+
+namespace vdarray {
+
+struct EmptyReply {
+    void visit_fields(auto&& /*visitor*/) const {}
+};
+
+// Sent on every connection.
+struct PeerHeartbeat : EmptyReply {
+    static constexpr MessageType kType = MessageType::kPeerHeartbeat;
+};
+
+// Sent on the control connection whenever it changes. The messages up to ForceTakeover also use that connection.
+struct PeerState {
+    static constexpr MessageType kType = MessageType::kPeerState;
+
+    bool is_eligible = false;
+    bool is_active = false;
+    bool is_leader = false;
+    bool is_draining = false;
+    Epoch view;                    // The view that the sender leads or follows, or zero.
+    uint64_t catalog_version = 0;  // Every worker of the sender has this version or a later one.
+
+    bool operator==(const PeerState&) const = default;
+    VDARRAY_FIELDS(is_eligible, is_active, is_leader, is_draining, view, catalog_version)
+};
+
+struct ControllerReport {
+    ControllerStatus controller;
+    std::vector<ShardStatus> shards;  // Those assigned to the controller, including the catalog on the leader.
+    bool is_balanced = false;         // Set by the leader.
+
+    VDARRAY_FIELDS(controller, shards, is_balanced)
+};
+
+struct GetReport : EmptyReply {
+    static constexpr MessageType kType = MessageType::kGetReport;
+    using Reply = ControllerReport;
+};
+
+// To the leader. Its success also proves that `view` was still current after the request was sent.
+struct ReadCatalog {
+    static constexpr MessageType kType = MessageType::kReadCatalog;
+    struct Reply {
+        std::optional<Catalog> catalog;  // Absent if it still has `known_version`.
+
+        VDARRAY_FIELDS(catalog)
+    };
+
+    Epoch view;
+    uint64_t known_version = 0;
+
+    VDARRAY_FIELDS(view, known_version)
+};
+
+// To the leader. Fails with kAborted unless `catalog.version` is the successor of the current version.
+struct ReplaceCatalog {
+    static constexpr MessageType kType = MessageType::kReplaceCatalog;
+    using Reply = EmptyReply;
+
+    Epoch view;
+    Catalog catalog;
+
+    VDARRAY_FIELDS(view, catalog)
+};
+
+// To the follower. AcquireShard is answered at once. ReleaseShard is answered once the shard is flushed and closed.
+template <MessageType Type>
+struct ShardCommand {
+    static constexpr MessageType kType = Type;
+    using Reply = EmptyReply;
+
+    Epoch view;
+    ShardId shard = 0;
+
+    VDARRAY_FIELDS(view, shard)
+};
+using AcquireShard = ShardCommand<MessageType::kAcquireShard>;
+using ReleaseShard = ShardCommand<MessageType::kReleaseShard>;
+
+struct ForceTakeover : EmptyReply {
+    static constexpr MessageType kType = MessageType::kForceTakeover;
+};
+
+// The remaining messages use a worker's connection. The receiver ignores them unless `view` is its session's.
+struct ShardAnnouncement {
+    static constexpr MessageType kType = MessageType::kShardAnnouncement;
+
+    Epoch view;
+    ShardEpoch owner;
+
+    VDARRAY_FIELDS(view, owner)
+};
+
+// The attachment is the data of a write.
+struct ForwardedPiece {
+    static constexpr MessageType kType = MessageType::kForwardedPiece;
+
+    Epoch view;
+    Piece piece;
+
+    VDARRAY_FIELDS(view, piece)
+};
+
+// The attachment is the data of a read.
+struct ForwardedResult {
+    static constexpr MessageType kType = MessageType::kForwardedResult;
+
+    Epoch view;
+    PieceId id;
+    uint32_t data_checksum = 0;
+    IoResult result;
+
+    VDARRAY_FIELDS(view, id, data_checksum, result)
+};
+
+}  // namespace vdarray

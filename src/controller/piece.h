@@ -1,0 +1,34 @@
+// A piece is the part of a client request that a shard's owner handles as one record or one read.
+#pragma once
+
+#include "controller/volume_service.h"
+
+namespace vdarray {
+
+// Names one delivery of a piece. A router sends each piece at most once to each epoch of the shard.
+struct PieceId {
+    ControllerIndex controller = 0;
+    uint64_t session = 0;  // Changes whenever that controller discards its clients' requests.
+    ShardId shard = 0;
+    Epoch epoch;
+    bool is_mutation = false;  // Mutations and reads are numbered separately.
+    uint64_t number = 0;
+
+    VDARRAY_FIELDS(controller, session, shard, epoch, is_mutation, number)
+};
+
+struct Piece {
+    PieceId id;
+    uint16_t open_piece_span = 0;  // Every piece below `id.number - open_piece_span` has been answered.
+    bool is_retry = false;         // It was also sent to an earlier epoch, which may have applied it.
+    uint32_t data_checksum = 0;    // CRC32C of request.data.
+    IoRequest request;
+
+    VDARRAY_FIELDS(id, open_piece_span, is_retry, data_checksum, request)
+};
+
+constexpr bool is_mutation(IoOperation operation) {
+    return operation != IoOperation::kRead && operation != IoOperation::kGetAllocation;
+}
+
+}  // namespace vdarray

@@ -1,0 +1,224 @@
+#include "controller/shard_owner.h"
+
+#include <numeric>
+
+#include "common/mutation.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kRootBackupDelay = 2s;
+constexpr size_t kHeadersPerRead = 2048;
+
+// Under backpressure p, a shard admits kUnthrottledBytesPerSecond * (1 - p)^2.
+constexpr double kUnthrottledBytesPerSecond = 512e6;
+constexpr Duration kMaxAdmissionDelay = 20ms;
+constexpr Duration kAdmissionBurst = 1ms;
+
+// The tails of all of a group's shards must fit in the part of a log device that is reserved for repair.
+size_t compute_window_size(const Config& config, size_t shard_count) {
+    const size_t shards_per_group = divide_rounding_up(shard_count, config.get_group_count());
+    return std::min<size_t>(kMaxUncommittedFragmentBytes, config.log.device_size / 16 / shards_per_group);
+}
+
+RecordHeader make_header(const Piece& piece) {
+    const IoRequest& request = piece.request;
+    return {.offset = request.offset,
+            .length = request.length,
+            .origin_session = piece.id.session,
+            .origin_piece = piece.id.number,
+            .volume = request.volume,
+            .payload_checksum = piece.data_checksum,
+            .origin_open_piece_span = piece.open_piece_span,
+            .origin_controller = piece.id.controller,
+            .operation = request.operation == IoOperation::kWrite       ? Operation::kWrite
+                         : request.operation == IoOperation::kZeroRange ? Operation::kZeroRange
+                                                                        : Operation::kDropVolume};
+}
+
+}  // namespace
+
+ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
+    : executor_(options.runtime.executor),
+      catalog_(options.catalog),
+      listener_(options.listener),
+      applied_pieces_(shard.root.applied_pieces),
+      writers_(options.runtime.random),
+      is_replaying_headers_(!shard.holders.slots.empty()),
+      next_header_sequence_(shard.holders.first_sequence),
+      admission_timer_(executor_),
+      log_({options.runtime, options.batcher, options.takeover,
+            compute_window_size(options.config, catalog_->shard_count), kRootBackupDelay},
+           std::move(shard), *this),
+      tasks_(executor_) {
+    const Root& root = log_.get_root();
+    const Config::Controller& limits = options.config.controller;
+    store_ = make_store(
+        {.runtime = options.runtime,
+         .config = options.config,
+         .log = *this,
+         .storage = options.storage,
+         .background_threads = options.background_threads,
+         .address = {root.array_id, root.shard},
+         .epoch = root.epoch,
+         .checkpoint = root.checkpoint,
+         .last_recovered_sequence = root.commit_sequence,
+         .write_buffer_size = limits.write_buffer_size / divide_rounding_up(catalog_->shard_count, kControllerCount),
+         .map_cache_size = limits.map_cache_size / catalog_->shard_count});
+}
+
+void ShardOwner::submit(Piece piece) {
+    if (!piece.id.is_mutation) {
+        tasks_.spawn(serve_read(std::move(piece)));
+    } else if (piece.is_retry && is_replaying_headers_) {
+        deferred_retries_.push_back(std::move(piece));
+    } else if (!waiting_pieces_.empty() || !try_to_admit(piece)) {
+        waiting_pieces_.push_back(std::move(piece));
+    }
+}
+
+void ShardOwner::discard_waiting_pieces(ControllerIndex controller) {
+    const auto is_discarded = [controller](const Piece& piece) { return piece.id.controller == controller; };
+    std::erase_if(waiting_pieces_, is_discarded);
+    std::erase_if(deferred_retries_, is_discarded);
+    admit_waiting_pieces();
+}
+
+void ShardOwner::admit_waiting_pieces() {
+    while (!waiting_pieces_.empty() && try_to_admit(waiting_pieces_.front())) waiting_pieces_.pop_front();
+}
+
+bool ShardOwner::try_to_admit(Piece& piece) {
+    std::optional<IoResult> result = find_early_result(piece);
+    if (!result) {
+        const RecordHeader header = make_header(piece);
+        if (!log_.get_queue().has_room_for(header) || !take_write_budget(header)) return false;
+        // This check must be where the order of writes is decided.
+        const uint64_t token = writers_.admit_write(piece.request.volume, piece.request.writer);
+        if (token == 0 || !is_rule_enabled(Rule::kHoldAbandonedWrite)) {
+            log_.get_queue().append({header, std::move(piece.request.data)});
+            return true;
+        }
+        result = {.status = IoStatus::kNeedsProof, .proof_token = token};
+    }
+    tasks_.spawn(send_result_later(piece.id, *std::move(result)));
+    return true;
+}
+
+// A piece reaches each epoch once, so the original of a retry is in the recovered log, which is committed, or nowhere.
+std::optional<IoResult> ShardOwner::find_early_result(const Piece& piece) const {
+    const IoRequest& request = piece.request;
+    if (piece.is_retry && applied_pieces_.contains(piece.id) && is_rule_enabled(Rule::kApplyWriteOnce))
+        return IoResult{};
+    if (request.operation == IoOperation::kDropVolume) return std::nullopt;
+    if (is_volume_deleted(request.volume)) return IoResult{.status = IoStatus::kNoVolume};
+    if (request.operation == IoOperation::kWrite && store_->is_full()) return IoResult{.status = IoStatus::kNoSpace};
+    return std::nullopt;
+}
+
+bool ShardOwner::take_write_budget(const RecordHeader& header) {
+    // On a full array, the operations that free space must get through.
+    const double backpressure = std::max(log_.get_backpressure(), store_->is_full() ? 0 : store_->get_backpressure());
+    if (backpressure == 0) return true;
+    const Instant now = executor_.get_time();
+    if (backpressure >= 1 || now < next_admission_time_) {
+        const Instant retry_time = backpressure >= 1 ? now + kMaxAdmissionDelay / 4 : next_admission_time_;
+        admission_timer_.start(retry_time, [this] { admit_waiting_pieces(); });
+        return false;
+    }
+    const double bytes_per_second = kUnthrottledBytesPerSecond * (1 - backpressure) * (1 - backpressure);
+    const std::chrono::duration<double> cost(std::max<size_t>(header.get_payload_size(), kSectorSize) /
+                                             bytes_per_second);
+    next_admission_time_ = std::max(next_admission_time_, now - kAdmissionBurst) +
+                           std::chrono::duration_cast<Duration>(std::min<decltype(1.0s)>(cost, kMaxAdmissionDelay));
+    return true;
+}
+
+// The other controller can know a new volume before this worker does.
+bool ShardOwner::is_volume_deleted(VolumeId volume) const {
+    return volume < catalog_->next_volume_id && catalog_->find_volume(volume) == nullptr;
+}
+
+void ShardOwner::on_commit(Record record) {
+    const RecordHeader header = record.header;
+    if (is_replaying_headers_) {
+        deferred_headers_.push_back(header);
+    } else {
+        applied_pieces_.add_record(header);
+    }
+    store_->apply(std::move(record));
+    if (!admission_timer_.is_pending()) admit_waiting_pieces();
+    listener_.on_piece_result(
+        {header.origin_controller, header.origin_session, header.shard, header.epoch, true, header.origin_piece}, {});
+}
+
+Task<> ShardOwner::serve_read(Piece piece) {
+    const IoRequest& request = piece.request;
+    Future<> confirmation = log_.get_queue().confirm_epoch();
+    IoResult result;
+    if (request.operation == IoOperation::kRead) {
+        Result<Buffer> data = co_await store_->read(request.volume, request.offset, request.length);
+        if (data.ok()) result.data = *std::move(data);
+        if (!data.ok()) result.status = IoStatus::kDataLoss;
+    } else {
+        auto extents = co_await store_->get_allocation(request.volume, request.offset, request.length);
+        if (extents.ok()) result.extents = *std::move(extents);
+        if (!extents.ok()) result.status = IoStatus::kDataLoss;
+    }
+    if (is_rule_enabled(Rule::kConfirmEpochBeforeRead)) {
+        co_await confirmation;
+    } else {
+        co_await sleep_for(0ns);
+    }
+    if (is_volume_deleted(request.volume)) result = {.status = IoStatus::kNoVolume};
+    listener_.on_piece_result(piece.id, std::move(result));
+}
+
+Task<> ShardOwner::send_result_later(PieceId id, IoResult result) {
+    co_await sleep_for(0ns);
+    listener_.on_piece_result(id, std::move(result));
+}
+
+Task<std::vector<RecordHeader>> ShardOwner::read_next_headers() {
+    const Sequence end_sequence = log_.get_reader().get_holders().get_last_sequence() + 1;
+    std::vector<Sequence> sequences(std::min<size_t>(end_sequence - next_header_sequence_, kHeadersPerRead));
+    std::iota(sequences.begin(), sequences.end(), next_header_sequence_);
+    std::vector<RecordHeader> headers = co_await log_.get_reader().read_headers(std::move(sequences));
+    for (const RecordHeader& header : headers) applied_pieces_.add_record(header);
+    next_header_sequence_ += headers.size();
+    if (is_replaying_headers_ && next_header_sequence_ == end_sequence) finish_header_replay();
+    co_return headers;
+}
+
+void ShardOwner::finish_header_replay() {
+    is_replaying_headers_ = false;
+    for (const RecordHeader& header : std::exchange(deferred_headers_, {})) applied_pieces_.add_record(header);
+    for (Piece& piece : std::exchange(deferred_retries_, {})) submit(std::move(piece));
+}
+
+Task<std::vector<Record>> ShardOwner::read_records(std::vector<Sequence> sequences) {
+    return log_.get_reader().read_records(std::move(sequences));
+}
+
+Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
+    ASSERT_INVARIANT(!is_replaying_headers_, "checkpoint before header sequence={} was read", next_header_sequence_);
+    co_await log_.commit_checkpoint(std::move(checkpoint), applied_pieces_.get_entries());
+}
+
+Task<> ShardOwner::confirm_epoch() { co_await log_.get_queue().confirm_epoch(); }
+
+ShardStatus ShardOwner::get_status() const {
+    const StoreStatus store = store_->get_status();
+    return {.shard = log_.get_root().shard,
+            .owner = get_epoch().get_controller(),
+            .epoch = get_epoch(),
+            .live_member_mask = log_.get_live_members(),
+            .problem = log_.describe_stall(),
+            .usage = store.usage,
+            .replay_remaining_bytes = store.replay_remaining_bytes,
+            .oldest_unflushed_age = store.oldest_unflushed_age,
+            .backpressure = std::max(log_.get_backpressure(), store_->get_backpressure()),
+            .is_full = store.is_full};
+}
+
+}  // namespace vdarray

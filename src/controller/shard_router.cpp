@@ -1,0 +1,186 @@
+#include "controller/shard_router.h"
+
+#include "common/checksum.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint64_t kMaxReadPieceSize = 128 * kKiB;
+constexpr uint64_t kMutationWindowSize = 768 * kKiB;
+constexpr uint64_t kReadWindowSize = 1 * kMiB;
+// A volume with less than this open ignores the window, so that it never waits behind a bulk transfer.
+constexpr uint64_t kLightVolumeSize = 16 * kKiB;
+// Bounds the bitmap that a root keeps for retries.
+constexpr size_t kMaxMutationSpan = 4096;
+constexpr size_t kMaxPartialWriteCount = 4096;
+
+// Large transfers are split at multiples of this size, so that no aligned page is torn.
+uint64_t get_piece_size(const IoRequest& request) {
+    return request.operation == IoOperation::kWrite ? kMaxRecordPayload : kMaxReadPieceSize;
+}
+
+bool has_data(const IoRequest& request) {
+    return request.operation == IoOperation::kWrite || request.operation == IoOperation::kRead;
+}
+
+uint32_t count_pieces(const IoRequest& request) {
+    const uint64_t size = get_piece_size(request);
+    if (!has_data(request) || request.length <= size) return 1;
+    return divide_rounding_up(request.offset + request.length, size) - request.offset / size;
+}
+
+// Returns the offset of piece `index` within the request.
+uint64_t get_piece_start(const IoRequest& request, uint32_t piece_count, uint32_t index) {
+    if (index == 0) return 0;
+    if (index == piece_count) return request.length;
+    return index * get_piece_size(request) - request.offset % get_piece_size(request);
+}
+
+}  // namespace
+
+ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, Listener& listener)
+    : runtime_(runtime),
+      controller_(controller),
+      listener_(listener),
+      session_(runtime.random.generate_id()),
+      mutations_{.is_mutation = true, .window_size = kMutationWindowSize},
+      reads_{.window_size = kReadWindowSize},
+      next_partial_write_token_(runtime.random.generate_id() / 2) {}
+
+void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
+    Lane& lane = is_mutation(request.operation) ? mutations_ : reads_;
+    VolumeQueue& queue = lane.volumes[request.volume];
+    if (queue.requests.empty()) lane.backlogged_volumes.push_back(&queue);
+    ClientRequest& client_request = *queue.requests.emplace_back(std::make_shared<ClientRequest>());
+    client_request.piece_count = count_pieces(request);
+    client_request.request = std::move(request);
+    client_request.on_complete = std::move(on_complete);
+    client_request.arrival_time = runtime_.executor.get_time();
+    if (lane.is_mutation && client_request.piece_count > 1) resume_partial_write(client_request);
+    start_pieces(lane);
+}
+
+void ShardRouter::start_pieces(Lane& lane) {
+    auto& volumes = lane.backlogged_volumes;
+    for (size_t skipped_count = 0; skipped_count < volumes.size();) {
+        if (lane.is_mutation && lane.pieces.size() >= kMaxMutationSpan) return;
+        VolumeQueue& queue = *volumes.front();
+        volumes.pop_front();
+        if (lane.open_size < lane.window_size || queue.open_size < kLightVolumeSize) {
+            start_next_piece(lane, queue);
+            skipped_count = 0;
+        } else {
+            ++skipped_count;
+        }
+        if (!queue.requests.empty()) volumes.push_back(&queue);
+    }
+}
+
+void ShardRouter::start_next_piece(Lane& lane, VolumeQueue& queue) {
+    ClientRequest& parent = *queue.requests.front();
+    const auto skip_applied_pieces = [&parent] {
+        while (parent.started_count < parent.applied_pieces.size() && parent.applied_pieces[parent.started_count]) {
+            ++parent.started_count;
+        }
+    };
+    skip_applied_pieces();
+    const uint32_t index = parent.started_count++;
+    skip_applied_pieces();
+    const uint32_t size = has_data(parent.request) ? get_piece_start(parent.request, parent.piece_count, index + 1) -
+                                                         get_piece_start(parent.request, parent.piece_count, index)
+                                                   : kBlockSize;
+    lane.pieces.push_back({queue.requests.front(), &queue, index, size});
+    lane.open_size += size;
+    queue.open_size += size;
+    if (parent.started_count == parent.piece_count) queue.requests.pop_front();
+    if (owner_epoch_ != Epoch{}) send_piece(lane, lane.pieces.size() - 1);
+}
+
+void ShardRouter::send_piece(Lane& lane, size_t position) {
+    OpenPiece& open_piece = lane.pieces[position];
+    const ClientRequest& parent = *open_piece.parent;
+    Piece piece{.id = {controller_, session_, parent.request.shard, owner_epoch_, lane.is_mutation,
+                       lane.first_number + position},
+                .open_piece_span = static_cast<uint16_t>(lane.is_mutation ? position : 0),
+                .is_retry = std::exchange(open_piece.was_sent, true),
+                .request = parent.request};
+    IoRequest& request = piece.request;
+    if (parent.piece_count > 1) {
+        const uint64_t start = get_piece_start(parent.request, parent.piece_count, open_piece.index);
+        request.offset += start;
+        request.length = open_piece.size;
+        if (lane.is_mutation) request.data = request.data.get_slice(start, request.length);
+    }
+    piece.data_checksum = compute_crc32c(request.data);
+    listener_.send_piece(std::move(piece));
+}
+
+void ShardRouter::set_owner(Epoch epoch) {
+    if (epoch <= owner_epoch_) return;
+    owner_epoch_ = epoch;
+    for (Lane* lane : {&mutations_, &reads_}) {
+        for (size_t position = 0; position < lane->pieces.size(); ++position) {
+            if (lane->pieces[position].parent) send_piece(*lane, position);
+        }
+    }
+}
+
+void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
+    Lane& lane = id.is_mutation ? mutations_ : reads_;
+    const uint64_t position = id.number - lane.first_number;
+    // An earlier owner's refusal says nothing about the copy that the current owner has.
+    if (id.session != session_ || id.epoch != owner_epoch_ || position >= lane.pieces.size()) return;
+    const OpenPiece piece = std::move(lane.pieces[position]);
+    if (!piece.parent) return;
+    lane.open_size -= piece.size;
+    piece.queue->open_size -= piece.size;
+    for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
+
+    merge_result(*piece.parent, piece.index, std::move(result));
+    start_pieces(lane);
+    if (++piece.parent->completed_count == piece.parent->piece_count) complete_request(*piece.parent);
+}
+
+void ShardRouter::merge_result(ClientRequest& parent, uint32_t index, IoResult result) {
+    if (parent.piece_count == 1 || result.status != IoStatus::kOk) {
+        parent.result = std::move(result);
+    } else if (parent.request.operation == IoOperation::kWrite) {
+        parent.applied_pieces[index] = true;
+    } else if (parent.result.status == IoStatus::kOk) {
+        if (parent.result.data.empty()) parent.result.data = Buffer::allocate(parent.request.length);
+        const uint64_t start = get_piece_start(parent.request, parent.piece_count, index);
+        std::copy_n(result.data.data(), std::min(result.data.size(), parent.request.length - start),
+                    parent.result.data.data() + start);
+    }
+}
+
+void ShardRouter::complete_request(ClientRequest& client_request) {
+    if (client_request.result.status == IoStatus::kNeedsProof) {
+        suspend_partial_write(client_request);
+    } else {
+        listener_.on_request_complete(client_request.request,
+                                      runtime_.executor.get_time() - client_request.arrival_time);
+    }
+    client_request.on_complete(std::move(client_request.result));
+}
+
+void ShardRouter::suspend_partial_write(ClientRequest& client_request) {
+    if (std::ranges::count(client_request.applied_pieces, true) == 0) return;
+    // The oldest entries belong to associations that ended without a proof.
+    if (partial_writes_.size() >= kMaxPartialWriteCount) partial_writes_.erase(partial_writes_.begin());
+    const uint64_t token = next_partial_write_token_++;
+    partial_writes_[token] = {std::exchange(client_request.result.proof_token, token),
+                              std::move(client_request.applied_pieces)};
+}
+
+void ShardRouter::resume_partial_write(ClientRequest& client_request) {
+    uint64_t& token = client_request.request.writer.proof_token;
+    if (auto entry = partial_writes_.extract(token)) {
+        token = entry.mapped().owner_token;
+        client_request.applied_pieces = std::move(entry.mapped().applied_pieces);
+        client_request.completed_count = std::ranges::count(client_request.applied_pieces, true);
+    }
+    client_request.applied_pieces.resize(client_request.piece_count);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,91 @@
+// Holds the requests that this controller's clients sent for one shard, until the shard's owner has answered them.
+//
+// It splits requests into pieces, takes turns between volumes, bounds what is open at the owner, and sends every open
+// piece again to each new owner. Requests for a local owner take the same path as forwarded ones.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+
+#include "controller/piece.h"
+
+namespace vdarray {
+
+class ShardRouter {
+public:
+    class Listener {
+    public:
+        virtual ~Listener() = default;
+        // Delivers `piece` to the owner with epoch `piece.id.epoch`, or drops it if that owner is gone.
+        // Must not call the router.
+        virtual void send_piece(Piece piece) = 0;
+        virtual void on_request_complete(const IoRequest& request, Duration latency) = 0;
+    };
+
+    ShardRouter(const Runtime& runtime, ControllerIndex controller, Listener& listener);
+
+    void submit(IoRequest request, Callback<IoResult> on_complete);
+    // Ignored unless `epoch` is higher than the current owner's.
+    void set_owner(Epoch epoch);
+    void complete_piece(const PieceId& id, IoResult result);
+
+private:
+    struct ClientRequest {
+        IoRequest request;
+        Callback<IoResult> on_complete;
+        Instant arrival_time;
+        IoResult result;
+        uint32_t piece_count = 0;
+        uint32_t started_count = 0;
+        uint32_t completed_count = 0;
+        std::vector<bool> applied_pieces;  // For a write of several pieces.
+    };
+    struct VolumeQueue {
+        std::deque<std::shared_ptr<ClientRequest>> requests;  // Those with pieces that have not started.
+        uint64_t open_size = 0;
+    };
+    struct OpenPiece {
+        std::shared_ptr<ClientRequest> parent;  // Null once answered.
+        VolumeQueue* queue = nullptr;
+        uint32_t index = 0;
+        uint32_t size = 0;
+        bool was_sent = false;
+    };
+    // Mutations and reads have separate lanes, so that reads continue while writes are stalled.
+    struct Lane {
+        bool is_mutation = false;
+        uint64_t window_size = 0;
+        absl::node_hash_map<VolumeId, VolumeQueue> volumes;
+        std::deque<VolumeQueue*> backlogged_volumes;
+        std::deque<OpenPiece> pieces;  // From `first_number` upward.
+        uint64_t first_number = 0;
+        uint64_t open_size = 0;
+    };
+    // A write that needs a proof after some of its pieces were applied. Those must not be applied again.
+    struct PartialWrite {
+        uint64_t owner_token = 0;
+        std::vector<bool> applied_pieces;
+    };
+
+    void start_pieces(Lane& lane);
+    void start_next_piece(Lane& lane, VolumeQueue& queue);
+    void send_piece(Lane& lane, size_t position);
+    static void merge_result(ClientRequest& parent, uint32_t index, IoResult result);
+    void complete_request(ClientRequest& client_request);
+    void suspend_partial_write(ClientRequest& client_request);
+    void resume_partial_write(ClientRequest& client_request);
+
+    Runtime runtime_;
+    ControllerIndex controller_;
+    Listener& listener_;
+    uint64_t session_;
+    Epoch owner_epoch_;  // Zero until an owner is known.
+    Lane mutations_;
+    Lane reads_;
+    absl::btree_map<uint64_t, PartialWrite> partial_writes_;  // By the token given to the frontend.
+    uint64_t next_partial_write_token_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,122 @@
+// One worker thread of a controller: connects the frontends, the routers, the shards and the peer's worker.
+#pragma once
+
+#include <bitset>
+
+#include "controller/peer_link.h"
+#include "controller/peer_messages.h"
+#include "controller/shard_host.h"
+#include "controller/shard_router.h"
+#include "controller/suspension_gate.h"
+#include "controller/traffic_meter.h"
+#include "controller/volume_limiter.h"
+
+namespace vdarray {
+
+// What workers need from the control thread. Called on that thread.
+class ControlPlane {
+public:
+    virtual ~ControlPlane() = default;
+    virtual Task<Result<CatalogSnapshot>> read_catalog() = 0;
+    virtual Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) = 0;
+    virtual void on_session_failure(Epoch view) = 0;
+    virtual void on_view_superseded(Epoch view) = 0;
+};
+
+struct WorkerReport {
+    std::vector<ShardStatus> shards;
+    std::vector<VolumeId> attached_volumes;
+    TrafficMeter traffic;  // Since the previous report.
+    bool is_linked_to_peer = false;
+};
+
+class Worker;
+
+// Shared by the threads of a controller, and constant once they run.
+struct WorkerContext {
+    const Config& config;
+    ControllerIdentity controller;
+    TaskScope& control_tasks;
+    ControlPlane* control_plane = nullptr;
+    std::vector<Worker*> workers;
+    std::vector<BackgroundThread> background_threads;
+    std::vector<Frontend*> frontends;
+
+    // The same on both controllers. With an even worker count, a worker's shards are all in one of two groups, which
+    // halves its messages.
+    size_t get_home_worker(ShardId shard) const { return shard / kControllerCount % workers.size(); }
+};
+
+class Worker final : public VolumeService, PeerLink::Listener, ShardHost::Listener, ShardRouter::Listener {
+public:
+    Worker(const Runtime& runtime, const WorkerContext& context, size_t index);
+
+    void submit(IoRequest request, Callback<IoResult> on_complete) override;
+    Task<Result<CatalogSnapshot>> read_catalog() override;
+    Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override;
+    const CatalogSnapshot& get_cached_catalog() const override { return catalog_; }
+    size_t get_home_worker(ShardId shard) const override { return context_.get_home_worker(shard); }
+    bool is_shard_local(ShardId shard) const override { return local_shards_[shard]; }
+    void add_attachment(VolumeId volume) override { ++attachment_counts_[volume]; }
+    void remove_attachment(VolumeId volume) override;
+
+    // The control thread calls the rest through this scope and its executor.
+    TaskScope& get_tasks() { return tasks_; }
+    ShardHost& get_shards() { return shards_; }
+    Status start() { return peer_.start(context_.controller.index, 1 + index_); }
+    Status open_ports();
+    // Closes all client connections and all shards, and discards every request.
+    void reset();
+    void set_catalog(CatalogSnapshot catalog);
+    // Starts the session with the peer in `view`, or with the zero epoch, ends it.
+    void set_session(Epoch view);
+    void set_group_spaces(const std::vector<GroupSpace>& spaces);
+    WorkerReport take_report();
+
+private:
+    void on_peer_connect() override {}
+    void on_peer_disconnect() override;
+    void on_peer_message(Channel& channel, const Message& message) override;
+    void on_shard_open(ShardEpoch owner) override;
+    void on_shard_close(ShardId shard) override { broadcast_locality(shard, false); }
+    void on_view_superseded(Epoch view) override;
+    void on_piece_result(const PieceId& id, IoResult result) override;
+    void send_piece(Piece piece) override;
+    void on_request_complete(const IoRequest& request, Duration latency) override {
+        traffic_.record_request(request, latency);
+    }
+
+    void submit_to_other_worker(Worker& home, IoRequest request, Callback<IoResult> on_complete);
+    ShardRouter& get_router(ShardId shard);
+    void deliver_to_owner(Piece piece);
+    // Returns the body of a message that belongs to the current session.
+    template <typename Body>
+    std::optional<Body> parse_session_message(Channel& channel, const Message& message);
+    void receive_piece(Channel& channel, const Message& message);
+    void receive_result(Channel& channel, const Message& message);
+    void broadcast_locality(ShardId shard, bool is_local);
+    void notify_frontends();
+    Task<bool> confirm_view();
+    Task<Result<CatalogSnapshot>> cache_catalog(Task<Result<CatalogSnapshot>> source);
+
+    Runtime runtime_;
+    const WorkerContext& context_;
+    size_t index_;
+    CatalogSnapshot catalog_;
+    std::bitset<kMaxShardCount> local_shards_;
+    std::map<VolumeId, size_t> attachment_counts_;
+    TrafficMeter traffic_;
+    uint64_t reset_count_ = 0;  // Equal on all workers whenever the ports are open.
+    Epoch session_view_;
+    absl::flat_hash_map<uint64_t, Callback<IoResult>> remote_callbacks_;  // Of requests passed to other workers.
+    uint64_t next_remote_callback_id_ = 0;
+    std::array<std::unique_ptr<ShardRouter>, kMaxShardCount> routers_;
+    VolumeLimiter limiter_;
+    ShardHost shards_;
+    PeerLink peer_;
+    SuspensionGate gate_;
+    Timer topology_timer_;
+    TaskScope tasks_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,235 @@
+#include "log/append_batcher.h"
+
+#include <algorithm>
+
+#include "log/record_queue.h"
+
+namespace vdarray {
+namespace {
+
+// A drive with more than this unanswered is skipped.
+constexpr size_t kMaxUnansweredSize = 4 * kMiB;
+constexpr size_t kMaxTrackedRequestCount = 4096;
+
+// Added to twice the latency of a quorum, to give the threshold for a slow drive and for a resend.
+constexpr Duration kLatencySlack = 100us;
+constexpr Duration kMaxResendCheckInterval = 20ms;
+
+constexpr Duration kResendCostPerByte = 30ns;  // 33 MB/s of fragments.
+constexpr Duration kResendBurst = 50ms;
+
+}  // namespace
+
+AppendBatcher::AppendBatcher(Executor& executor, DriveGroup& drives, Duration batch_interval)
+    : executor_(executor),
+      drives_(drives),
+      batch_interval_(batch_interval),
+      batch_timer_(executor),
+      resend_timer_(executor) {
+    drives_.set_observer(this);
+}
+
+AppendBatcher::~AppendBatcher() { drives_.set_observer(nullptr); }
+
+void AppendBatcher::schedule_batch() {
+    if (!batch_timer_.is_pending()) batch_timer_.start(batch_time_ + batch_interval_, [this] { send_batch(); });
+}
+
+void AppendBatcher::send_batch() {
+    const Instant previous_batch_time = std::exchange(batch_time_, executor_.get_time());
+    rank_slots();
+    std::optional<Instant> oldest_send_time;
+    for (RecordQueue* queue : queues_) {
+        if (const std::optional<Instant> send_time = queue->plan_batch()) {
+            oldest_send_time = std::min(*send_time, oldest_send_time.value_or(*send_time));
+        }
+    }
+    if (oldest_send_time && !resend_timer_.is_pending()) {
+        const Duration delay = std::max(resend_delay_, (batch_time_ - *oldest_send_time) / 4);
+        resend_timer_.start(batch_time_ + std::min(delay, kMaxResendCheckInterval), [this] { schedule_batch(); });
+    }
+
+    const bool is_empty = planned_records_.empty() && std::ranges::all_of(targets_, [](const Target& target) {
+                              return target.next_check.runs.empty();
+                          });
+    if (is_empty) {
+        batch_time_ = previous_batch_time;  // An empty batch must not delay the next request.
+        return;
+    }
+    std::array<Buffer, kGroupSize> fragments = encode_planned_records();
+    for (size_t slot = 0; slot < kGroupSize; ++slot) send_requests(slot, std::move(fragments[slot]));
+    rotation_ = (rotation_ + kSendCount) % kGroupSize;
+}
+
+// Drives of about equal latency take turns, which spreads the load and the log space. Slow drives come last.
+void AppendBatcher::rank_slots() {
+    std::array<Duration, kGroupSize> latencies;
+    latencies.fill(Duration::max());
+    ranking_.clear();
+    for (size_t step = 0; step < kGroupSize; ++step) {
+        const size_t slot = (rotation_ + step) % kGroupSize;
+        const Target& target = targets_[slot];
+        if (drives_.get_channel(slot) == nullptr || target.unanswered_size > kMaxUnansweredSize ||
+            target.requests.size() > kMaxTrackedRequestCount) {
+            continue;
+        }
+        const Duration silence = target.unanswered_count > 0 ? batch_time_ - target.progress_time : 0ns;
+        latencies[slot] = std::max(target.mean_latency, silence);
+        ranking_.push_back(slot);
+    }
+    std::array<Duration, kGroupSize> sorted = latencies;
+    std::ranges::sort(sorted);
+    resend_delay_ = 2 * std::min(sorted[kWriteQuorum - 1], kMaxResendCheckInterval) + kLatencySlack;
+    std::ranges::sort(ranking_, {}, [&](size_t slot) {
+        return std::pair(std::max(latencies[slot], resend_delay_), (slot + kGroupSize - rotation_) % kGroupSize);
+    });
+}
+
+SlotMask AppendBatcher::choose_slots(SlotMask candidates, size_t count) const {
+    SlotMask chosen = 0;
+    for (const size_t slot : ranking_) {
+        if (count == 0) break;
+        if (!has_slot(candidates, slot)) continue;
+        chosen |= get_slot_bit(slot);
+        --count;
+    }
+    return chosen;
+}
+
+bool AppendBatcher::take_resend_budget(size_t size) {
+    if (resend_budget_time_ > batch_time_) return false;
+    resend_budget_time_ = std::max(resend_budget_time_, batch_time_ - kResendBurst) + kResendCostPerByte * size;
+    return true;
+}
+
+void AppendBatcher::add_record(const Record& record, SlotMask slots) {
+    if (slots == 0) return;
+    planned_records_.push_back({&record, slots});
+    const RecordHeader& header = record.header;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (!has_slot(slots, slot)) continue;
+        Request& request = targets_[slot].next_append;
+        request.size += get_fragment_size(header);
+        if (request.runs.empty() || request.runs.back().owner.shard != header.shard ||
+            request.runs.back().first + request.runs.back().count != header.sequence) {
+            request.runs.push_back({{header.shard, header.epoch}, header.sequence});
+        }
+        ++request.runs.back().count;
+    }
+}
+
+void AppendBatcher::add_epoch_check(ShardEpoch owner, uint64_t round, SlotMask slots) {
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (has_slot(slots, slot)) targets_[slot].next_check.runs.push_back({owner, round});
+    }
+}
+
+std::array<Buffer, kGroupSize> AppendBatcher::encode_planned_records() {
+    std::array<Buffer, kGroupSize> buffers;
+    std::array<uint8_t*, kGroupSize> cursors{};
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        buffers[slot] = Buffer::allocate(targets_[slot].next_append.size);
+        cursors[slot] = buffers[slot].data();
+    }
+    for (const auto& [record, slots] : planned_records_) {
+        std::array<uint8_t*, kGroupSize> destinations{};
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            if (!has_slot(slots, slot)) continue;
+            destinations[slot] = cursors[slot];
+            cursors[slot] += get_fragment_size(record->header);
+        }
+        encode_fragments(*record, destinations);
+    }
+    planned_records_.clear();
+    return buffers;
+}
+
+void AppendBatcher::send_requests(size_t slot, Buffer fragments) {
+    Target& target = targets_[slot];
+    if (!target.next_check.runs.empty()) {
+        check_message_.shards.clear();
+        for (const Run& run : target.next_check.runs) check_message_.shards.push_back(run.owner);
+        drives_.get_channel(slot)->send(check_message_, track_request(target, target.next_check));
+    }
+    if (!fragments.empty()) {
+        drives_.get_channel(slot)->send(Append{}, track_request(target, target.next_append), std::move(fragments));
+    }
+}
+
+uint64_t AppendBatcher::track_request(Target& target, Request& request) {
+    request.send_time = batch_time_;
+    if (target.unanswered_count++ == 0) target.progress_time = batch_time_;
+    target.unanswered_size += request.size;
+    target.requests.push_back(std::exchange(request, {}));
+    return target.first_request_id + target.requests.size() - 1;
+}
+
+void AppendBatcher::on_reply(size_t slot, Channel& channel, const Message& message) {
+    Target& target = targets_[slot];
+    const uint64_t index = message.request_id - target.first_request_id;
+    if (index >= target.requests.size() || target.requests[index].is_answered) {
+        channel.close(make_error(StatusCode::kInvalidArgument, "reply to unknown request {}", message.request_id));
+        return;
+    }
+    Request& request = target.requests[index];
+    target.progress_time = executor_.get_time();
+    if (request.size == 0) {
+        const auto reply = channel.parse_body<ConfirmEpochs::Reply>(message);
+        if (!reply) return;
+        complete_request(slot, request, true, reply->rejections);
+    } else {
+        const auto reply = channel.parse_body<Append::Reply>(message);
+        if (!reply) return;
+        if (reply->is_log_full) full_slots_ |= get_slot_bit(slot);
+        target.mean_latency += (target.progress_time - request.send_time - target.mean_latency) / 16;
+        complete_request(slot, request, !reply->is_log_full, reply->rejections);
+    }
+    request.is_answered = true;
+    --target.unanswered_count;
+    target.unanswered_size -= request.size;
+    for (; !target.requests.empty() && target.requests.front().is_answered; ++target.first_request_id) {
+        target.requests.pop_front();
+    }
+}
+
+void AppendBatcher::complete_request(size_t slot, const Request& request, bool is_successful,
+                                     const std::vector<ShardPromise>& rejections) {
+    for (const Run& run : request.runs) {
+        RecordQueue* queue = find_queue(run.owner);
+        if (queue == nullptr) continue;
+        const auto rejection = std::ranges::find(rejections, run.owner.shard, &ShardPromise::shard);
+        if (rejection != rejections.end()) {
+            queue->on_rejection(*rejection);
+        } else if (run.count > 0) {
+            queue->on_append_result(slot, run.first, run.count, is_successful);
+        } else if (is_successful) {
+            queue->on_epoch_confirmed(slot, run.first);
+        }
+    }
+}
+
+void AppendBatcher::on_report(size_t slot) {
+    full_slots_ &= ~get_slot_bit(slot);
+    // A drive that is skipped for being slow gets no new samples, so let it be tried again.
+    if (executor_.get_time() - targets_[slot].progress_time > kMaxResendCheckInterval) {
+        targets_[slot].mean_latency -= targets_[slot].mean_latency / 4;
+    }
+    for (RecordQueue* queue : queues_) queue->update_voters();
+}
+
+void AppendBatcher::on_disconnect(size_t slot) {
+    const Target target = std::exchange(targets_[slot], {});
+    for (RecordQueue* queue : queues_) queue->update_voters();
+    for (const Request& request : target.requests) {
+        if (!request.is_answered) complete_request(slot, request, false, {});
+    }
+}
+
+RecordQueue* AppendBatcher::find_queue(ShardEpoch owner) const {
+    for (RecordQueue* queue : queues_) {
+        if (queue->get_owner().shard == owner.shard && queue->get_owner().epoch == owner.epoch) return queue;
+    }
+    return nullptr;
+}
+
+}  // namespace vdarray

@@ -1,0 +1,102 @@
+// Sends the records and epoch checks of all of a worker's shards in one group, with one send per drive per batch.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+
+#include "format/record.h"
+#include "log/drive_group.h"
+
+namespace vdarray {
+
+class RecordQueue;
+
+class AppendBatcher final : DriveGroup::Observer {
+public:
+    // One more than kWriteQuorum, so that one slow drive delays nothing.
+    static constexpr size_t kSendCount = kWriteQuorum + 1;
+
+    AppendBatcher(Executor& executor, DriveGroup& drives, Duration batch_interval);
+    ~AppendBatcher() override;
+
+    DriveGroup& get_drives() const { return drives_; }
+    void add_queue(RecordQueue& queue) { queues_.push_back(&queue); }
+    void remove_queue(RecordQueue& queue) { std::erase(queues_, &queue); }
+    // Makes sure that RecordQueue::plan_batch is called within the batch interval.
+    void schedule_batch();
+
+    // The rest is for RecordQueue::plan_batch.
+    Instant get_batch_time() const { return batch_time_; }
+    // A request that has been unanswered for this long should go to further drives.
+    Duration get_resend_delay() const { return resend_delay_; }
+    // Returns up to `count` of `candidates`, the most responsive first. Omits drives that are too far behind.
+    SlotMask choose_slots(SlotMask candidates, size_t count) const;
+    SlotMask get_full_slots() const { return full_slots_; }
+    // Limits the rate of resends, so that they cannot feed an overload.
+    bool take_resend_budget(size_t size);
+    // `record` must stay valid until plan_batch has returned for every queue.
+    void add_record(const Record& record, SlotMask slots);
+    void add_epoch_check(ShardEpoch owner, uint64_t round, SlotMask slots);
+
+private:
+    // Consecutive records of one shard, or with `count` 0, the epoch check whose round is `first`.
+    struct Run {
+        ShardEpoch owner;
+        uint64_t first = 0;
+        uint32_t count = 0;
+    };
+    struct Request {
+        absl::InlinedVector<Run, 4> runs;
+        size_t size = 0;  // 0 for epoch checks.
+        Instant send_time;
+        bool is_answered = false;
+    };
+    struct Target {
+        Request next_append;
+        Request next_check;
+        std::deque<Request> requests;  // Sent, from `first_request_id` upward.
+        uint64_t first_request_id = 1;
+        size_t unanswered_count = 0;
+        size_t unanswered_size = 0;
+        Instant progress_time;  // Of the last reply, or of the send that ended an idle period.
+        Duration mean_latency{};
+    };
+    struct PlannedRecord {
+        const Record* record;
+        SlotMask slots;
+    };
+
+    void on_report(size_t slot) override;
+    void on_disconnect(size_t slot) override;
+    void on_reply(size_t slot, Channel& channel, const Message& message) override;
+
+    void send_batch();
+    void rank_slots();
+    std::array<Buffer, kGroupSize> encode_planned_records();
+    void send_requests(size_t slot, Buffer fragments);
+    uint64_t track_request(Target& target, Request& request);
+    void complete_request(size_t slot, const Request& request, bool is_successful,
+                          const std::vector<ShardPromise>& rejections);
+    RecordQueue* find_queue(ShardEpoch owner) const;
+
+    Executor& executor_;
+    DriveGroup& drives_;
+    Duration batch_interval_;
+    std::vector<RecordQueue*> queues_;
+    std::array<Target, kGroupSize> targets_;
+    SlotMask full_slots_ = 0;
+
+    Instant batch_time_;
+    absl::InlinedVector<uint8_t, kGroupSize> ranking_;
+    size_t rotation_ = 0;
+    Duration resend_delay_{};
+    Instant resend_budget_time_;  // The budget is what has accrued since this time.
+    std::vector<PlannedRecord> planned_records_;
+    ConfirmEpochs check_message_;  // Reused for its capacity.
+
+    Timer batch_timer_;
+    Timer resend_timer_;
+};
+
+}  // namespace vdarray

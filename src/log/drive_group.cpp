@@ -1,0 +1,121 @@
+#include "log/drive_group.h"
+
+namespace vdarray {
+
+class DriveGroup::Link final : public ChannelHandler {
+public:
+    Link(const Runtime& runtime, DriveGroup& group, size_t slot) : group_(group), slot_(slot) {
+        const DriveNodeConfig& drive = group.config_.drives[group.first_drive_ + slot];
+        client =
+            make_channel_client(runtime, {{drive.host, drive.log_port}, drive.name, group.config_.array.secret}, *this);
+    }
+
+    void send_heartbeat() const {
+        if (Channel* channel = client->get_channel()) channel->send(group_.make_heartbeat_());
+    }
+
+    void check_silence() {
+        Channel* channel = client->get_channel();
+        const Config::Array& array = group_.config_.array;
+        if (channel == nullptr || ++silent_heartbeat_count_ * array.heartbeat_interval <= array.failure_timeout) return;
+        channel->close(make_error(StatusCode::kDeadlineExceeded, "no reply within array.failure_timeout"));
+    }
+
+    void on_open(Channel& /*channel*/) override {
+        ++connection_number;
+        silent_heartbeat_count_ = 0;
+        send_heartbeat();
+    }
+
+    void on_message(Channel& channel, const Message& message) override {
+        silent_heartbeat_count_ = 0;
+        if (message.type != MessageType::kReply) {
+            channel.close(make_error(StatusCode::kUnavailable, "the drive refused a log request"));
+        } else if (message.request_id != 0) {
+            if (group_.observer_ != nullptr) group_.observer_->on_reply(slot_, channel, message);
+        } else if (auto reply = channel.parse_body<DriveHeartbeat::Reply>(message)) {
+            report = *std::move(reply);
+            if (!has_slot(group_.responding_slots_, slot_)) group_.changed_.notify_all();
+            group_.responding_slots_ |= get_slot_bit(slot_);
+            if (group_.observer_ != nullptr) group_.observer_->on_report(slot_);
+            group_.updated_.notify_all();
+        }
+    }
+
+    void on_close(Channel& /*channel*/, const Status& /*reason*/) override {
+        group_.responding_slots_ &= ~get_slot_bit(slot_);
+        if (group_.observer_ != nullptr) group_.observer_->on_disconnect(slot_);
+        group_.changed_.notify_all();
+        group_.updated_.notify_all();
+    }
+
+    DriveHeartbeat::Reply report;
+    uint64_t connection_number = 0;
+    std::unique_ptr<ChannelClient> client;
+
+private:
+    DriveGroup& group_;
+    size_t slot_;
+    int silent_heartbeat_count_ = 0;
+};
+
+DriveGroup::DriveGroup(const Runtime& runtime, const Config& config, size_t group_index,
+                       std::function<DriveHeartbeat()> make_heartbeat)
+    : config_(config),
+      first_drive_(group_index * kGroupSize),
+      make_heartbeat_(std::move(make_heartbeat)),
+      tasks_(runtime.executor) {
+    for (size_t slot = 0; slot < kGroupSize; ++slot) links_[slot] = std::make_unique<Link>(runtime, *this, slot);
+    tasks_.spawn(run_heartbeats());
+}
+
+DriveGroup::~DriveGroup() = default;
+
+Task<> DriveGroup::run_heartbeats() {
+    while (true) {
+        co_await sleep_for(config_.array.heartbeat_interval);
+        for (const auto& link : links_) link->check_silence();
+        send_heartbeats();
+    }
+}
+
+void DriveGroup::send_heartbeats() {
+    for (const auto& link : links_) link->send_heartbeat();
+}
+
+SlotMask DriveGroup::get_live_members(const std::array<Member, kGroupSize>& members) const {
+    SlotMask slots = 0;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (links_[slot]->report.member == members[slot]) slots |= get_slot_bit(slot);
+    }
+    return slots & responding_slots_;
+}
+
+SlotMask DriveGroup::get_slots_of_array(ArrayId array_id) const {
+    SlotMask slots = 0;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        const ArrayId reported_id = links_[slot]->report.array_id;
+        if (reported_id == array_id || reported_id == 0) slots |= get_slot_bit(slot);
+    }
+    return slots & responding_slots_;
+}
+
+const DriveHeartbeat::Reply& DriveGroup::get_report(size_t slot) const { return links_[slot]->report; }
+
+uint64_t DriveGroup::get_connection_number(size_t slot) const { return links_[slot]->connection_number; }
+
+const Status& DriveGroup::get_last_error(size_t slot) const { return links_[slot]->client->get_last_error(); }
+
+Channel* DriveGroup::get_channel(size_t slot) const {
+    return has_slot(responding_slots_, slot) ? links_[slot]->client->get_channel() : nullptr;
+}
+
+std::string DriveGroup::get_drive_names(SlotMask slots) const {
+    std::string names;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (has_slot(slots, slot)) names += (names.empty() ? "" : ", ") + config_.drives[first_drive_ + slot].name;
+    }
+    return names;
+}
+
+}  // namespace vdarray

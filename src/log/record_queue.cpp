@@ -1,0 +1,163 @@
+#include "log/record_queue.h"
+
+#include "common/mutation.h"
+
+namespace vdarray {
+namespace {
+
+// Bounds the time that one shard's bulk writes add to a batch.
+constexpr size_t kMaxPayloadPerBatch = 128 * kKiB;
+
+}  // namespace
+
+RecordQueue::RecordQueue(AppendBatcher& batcher, const Root& root, size_t window_size, Listener& listener)
+    : batcher_(batcher),
+      listener_(listener),
+      owner_{root.shard, root.epoch},
+      window_size_(window_size),
+      members_(root.members),
+      commit_sequence_(root.commit_sequence) {
+    batcher_.add_queue(*this);
+    update_voters();
+}
+
+RecordQueue::~RecordQueue() { batcher_.remove_queue(*this); }
+
+void RecordQueue::append(Record record) {
+    record.header.shard = owner_.shard;
+    record.header.epoch = owner_.epoch;
+    record.header.commit_distance = records_.size() + 1;
+    record.header.sequence = commit_sequence_ + record.header.commit_distance;
+    uncommitted_size_ += get_fragment_size(record.header);
+    records_.push_back({std::move(record)});
+    batcher_.schedule_batch();
+}
+
+Future<> RecordQueue::confirm_epoch() {
+    while (!epoch_waiters_.empty() && epoch_waiters_.front().promise.is_abandoned()) epoch_waiters_.pop_front();
+    batcher_.schedule_batch();
+    return epoch_waiters_.emplace_back(EpochWaiter{sent_round_ + 1}).promise.get_future();
+}
+
+void RecordQueue::set_member(size_t slot, Member member) {
+    members_[slot] = member;
+    confirmed_rounds_[slot] = 0;
+    for (PendingRecord& pending : records_) {
+        pending.sent_slots &= ~get_slot_bit(slot);
+        pending.holding_slots &= ~get_slot_bit(slot);
+    }
+    has_lost_sends_ = true;
+    update_voters();
+}
+
+void RecordQueue::update_voters() {
+    const DriveGroup& drives = batcher_.get_drives();
+    const SlotMask voters =
+        is_rule_enabled(Rule::kOnlyMembersVote) ? drives.get_live_members(members_) : drives.get_responding_slots();
+    if (std::exchange(voters_, voters) == voters) return;
+    has_lost_sends_ = true;
+    batcher_.schedule_batch();
+    commit_durable_records();
+}
+
+std::optional<Instant> RecordQueue::plan_batch() {
+    if (records_.empty() && epoch_waiters_.empty()) return std::nullopt;
+    const SlotMask candidates = voters_ & ~batcher_.get_full_slots();
+    plan_resends(candidates);
+    plan_new_records(candidates);
+    plan_epoch_check();
+    return records_.empty() ? round_send_time_ : records_.front().send_time;
+}
+
+void RecordQueue::plan_resends(SlotMask candidates) {
+    const bool checks_every_record = std::exchange(has_lost_sends_, false);
+    for (size_t index = 0; index < sent_count_; ++index) {
+        PendingRecord& pending = records_[index];
+        const bool is_overdue = batcher_.get_batch_time() - pending.send_time >= batcher_.get_resend_delay();
+        if (!is_overdue && !checks_every_record) break;
+        if (count_slots(pending.holding_slots) >= kWriteQuorum) continue;
+
+        const SlotMask unused_slots = candidates & ~pending.sent_slots;
+        const size_t sent_count = count_slots(pending.sent_slots);
+        SlotMask slots = 0;
+        if (sent_count < AppendBatcher::kSendCount) {
+            slots = batcher_.choose_slots(unused_slots, AppendBatcher::kSendCount - sent_count);
+        } else if (is_overdue) {
+            slots = batcher_.choose_slots(unused_slots, kGroupSize);
+            const size_t size = count_slots(slots) * get_fragment_size(pending.record.header);
+            if (slots != 0 && !batcher_.take_resend_budget(size)) continue;
+        }
+        pending.sent_slots |= slots;
+        batcher_.add_record(pending.record, slots);
+    }
+}
+
+void RecordQueue::plan_new_records(SlotMask candidates) {
+    const SlotMask slots = batcher_.choose_slots(candidates, AppendBatcher::kSendCount);
+    for (size_t payload_size = 0; sent_count_ < records_.size(); ++sent_count_) {
+        if (payload_size >= kMaxPayloadPerBatch) {
+            batcher_.schedule_batch();
+            return;
+        }
+        PendingRecord& pending = records_[sent_count_];
+        pending.send_time = batcher_.get_batch_time();
+        pending.sent_slots = slots;
+        payload_size += pending.record.payload.size();
+        batcher_.add_record(pending.record, slots);
+    }
+}
+
+// A later round also serves the earlier waiters, so an overdue round is repeated as a new one, to every member.
+void RecordQueue::plan_epoch_check() {
+    if (epoch_waiters_.empty()) return;
+    const bool has_new_waiter = epoch_waiters_.back().round > sent_round_;
+    if (!has_new_waiter && batcher_.get_batch_time() - round_send_time_ < batcher_.get_resend_delay()) return;
+    round_send_time_ = batcher_.get_batch_time();
+    batcher_.add_epoch_check(owner_, ++sent_round_,
+                             batcher_.choose_slots(voters_, has_new_waiter ? AppendBatcher::kSendCount : kGroupSize));
+}
+
+void RecordQueue::on_append_result(size_t slot, Sequence first_sequence, size_t count, bool is_stored) {
+    for (Sequence sequence = std::max(first_sequence, commit_sequence_ + 1); sequence < first_sequence + count;
+         ++sequence) {
+        PendingRecord& pending = records_[sequence - commit_sequence_ - 1];
+        if (is_stored) {
+            pending.holding_slots |= get_slot_bit(slot);
+        } else {
+            pending.sent_slots &= ~get_slot_bit(slot);
+            has_lost_sends_ = true;
+            batcher_.schedule_batch();
+        }
+    }
+    commit_durable_records();
+}
+
+void RecordQueue::commit_durable_records() {
+    if (count_slots(voters_) < kFenceQuorum && is_rule_enabled(Rule::kStallBeyondFailureBudget)) return;
+    const auto is_durable = [](const PendingRecord& pending) {
+        return count_slots(pending.holding_slots) >= (is_rule_enabled(Rule::kDurableOnWriteQuorum) ? kWriteQuorum : 2);
+    };
+    while (!records_.empty() && (is_durable(records_.front()) || (!is_rule_enabled(Rule::kCommitInOrder) &&
+                                                                  std::ranges::any_of(records_, is_durable)))) {
+        Record record = std::move(records_.front().record);
+        records_.pop_front();
+        --sent_count_;
+        ++commit_sequence_;
+        uncommitted_size_ -= get_fragment_size(record.header);
+        listener_.on_commit(std::move(record));
+    }
+}
+
+void RecordQueue::on_epoch_confirmed(size_t slot, uint64_t round) {
+    confirmed_rounds_[slot] = round;
+    while (!epoch_waiters_.empty()) {
+        const EpochWaiter& waiter = epoch_waiters_.front();
+        const size_t vote_count =
+            std::ranges::count_if(confirmed_rounds_, [&](uint64_t confirmed) { return confirmed >= waiter.round; });
+        if (vote_count < kWriteQuorum) return;
+        waiter.promise.set_value();
+        epoch_waiters_.pop_front();
+    }
+}
+
+}  // namespace vdarray

@@ -1,0 +1,85 @@
+// The uncommitted records and the open epoch checks of one shard under one epoch.
+//
+// Invariant: a record commits only after every earlier record, when kWriteQuorum members hold it, and while at least
+// kFenceQuorum members respond. Only a drive that is the root's member for its slot is sent a record or a check.
+#pragma once
+
+#include <deque>
+
+#include "log/append_batcher.h"
+
+namespace vdarray {
+
+class RecordQueue {
+public:
+    class Listener {
+    public:
+        virtual ~Listener() = default;
+        // Called in sequence order. May call append().
+        virtual void on_commit(Record record) = 0;
+        virtual void on_rejection(const ShardPromise& promise) = 0;
+    };
+
+    // `window_size` limits the fragment bytes of the uncommitted records, per drive.
+    RecordQueue(AppendBatcher& batcher, const Root& root, size_t window_size, Listener& listener);
+    ~RecordQueue();
+
+    bool has_room_for(const RecordHeader& header) const {
+        return records_.empty() || uncommitted_size_ + get_fragment_size(header) <= window_size_;
+    }
+    // Assigns the record's shard, epoch and sequence. Requires has_room_for.
+    void append(Record record);
+    // Ready once kWriteQuorum members have confirmed the epoch in reply to a message sent after this call.
+    Future<> confirm_epoch();
+
+    // Changes the member of `slot`, and forgets which uncommitted records the previous one holds.
+    void set_member(size_t slot, Member member);
+    SlotMask get_voters() const { return voters_; }
+    Sequence get_commit_sequence() const { return commit_sequence_; }
+    const ShardEpoch& get_owner() const { return owner_; }
+
+    // The rest is for AppendBatcher.
+    // Adds what is due to the batch. Returns when the oldest unfinished request was first sent.
+    std::optional<Instant> plan_batch();
+    void update_voters();
+    void on_append_result(size_t slot, Sequence first_sequence, size_t count, bool is_stored);
+    void on_epoch_confirmed(size_t slot, uint64_t round);
+    void on_rejection(const ShardPromise& promise) { listener_.on_rejection(promise); }
+
+private:
+    struct PendingRecord {
+        Record record;
+        Instant send_time;
+        SlotMask sent_slots = 0;  // Those that hold it, or have yet to answer.
+        SlotMask holding_slots = 0;
+    };
+    struct EpochWaiter {
+        uint64_t round = 0;
+        Promise<> promise;
+    };
+
+    void plan_resends(SlotMask candidates);
+    void plan_new_records(SlotMask candidates);
+    void plan_epoch_check();
+    void commit_durable_records();
+
+    AppendBatcher& batcher_;
+    Listener& listener_;
+    ShardEpoch owner_;
+    size_t window_size_;
+    std::array<Member, kGroupSize> members_;
+    SlotMask voters_ = 0;
+
+    Sequence commit_sequence_;
+    std::deque<PendingRecord> records_;  // From commit_sequence_ + 1 upward.
+    size_t sent_count_ = 0;              // A prefix of records_.
+    size_t uncommitted_size_ = 0;
+    bool has_lost_sends_ = false;  // A record may be on its way to fewer drives than could take it.
+
+    std::deque<EpochWaiter> epoch_waiters_;
+    uint64_t sent_round_ = 0;
+    Instant round_send_time_;
+    std::array<uint64_t, kGroupSize> confirmed_rounds_{};
+};
+
+}  // namespace vdarray

@@ -1,0 +1,103 @@
+#include "log/recovery_plan.h"
+
+#include "common/mutation.h"
+
+namespace vdarray {
+namespace {
+
+const Root* find_highest_root(const FenceReports& reports) {
+    const Root* highest = nullptr;
+    for (const auto& report : reports) {
+        if (!report || !report->reply.root) continue;
+        if (highest == nullptr || report->reply.root->get_version() > highest->get_version())
+            highest = &*report->reply.root;
+    }
+    return highest;
+}
+
+// Sets `plan.replied_members`, and substitutes restarted drives if too few members still run.
+Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPlan& plan) {
+    SlotMask replied = 0;
+    SlotMask restarted = 0;
+    size_t vacant_count = 0;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        const Member& member = plan.root.members[slot];
+        vacant_count += member.is_vacant();
+        if (!reports[slot]) continue;
+        replied |= get_slot_bit(slot);
+        if (reports[slot]->member == member) {
+            plan.replied_members |= get_slot_bit(slot);
+        } else if (reports[slot]->member.log_id == member.log_id) {
+            restarted |= get_slot_bit(slot);
+        }
+    }
+    const size_t needed_count =
+        is_rule_enabled(Rule::kFenceQuorum) ? kFenceQuorum - std::min<size_t>(vacant_count, 1) : 2;
+    if (count_slots(plan.replied_members) >= needed_count) return {};
+
+    const size_t intact_count = count_slots(plan.replied_members | restarted);
+    if (intact_count < needed_count) {
+        return make_error(StatusCode::kUnavailable, "only {} of the {} required log devices are present and intact",
+                          intact_count, needed_count);
+    }
+    if (replied != kAllSlots && !is_forced && is_rule_enabled(Rule::kRestartedMembersNeedAllSlots)) {
+        return make_error(StatusCode::kUnavailable,
+                          "{} drives have restarted, and one may have an old log device, so all {} drives must answer",
+                          count_slots(restarted), kGroupSize);
+    }
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (has_slot(restarted, slot)) plan.root.members[slot] = reports[slot]->member;
+    }
+    plan.replied_members |= restarted;
+    return {};
+}
+
+// A fragment is the same whoever holds it, so the reports of non-members also count here.
+void find_record_holders(const FenceReports& reports, RecoveryPlan& plan) {
+    const Root& root = plan.root;
+    RecordHolders& holders = plan.holders;
+    holders.first_sequence = root.checkpoint.flushed_sequence + 1;
+    plan.commit_sequence = root.commit_sequence;
+    size_t reported_bit_count = 0;  // No contiguous run is longer than this.
+    for (const auto& report : reports) {
+        if (!report) continue;
+        for (const HeldRecords& held : report->reply.held) reported_bit_count += held.records.bitmap.size() * 64;
+    }
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (!reports[slot]) continue;
+        for (const HeldRecords& held : reports[slot]->reply.held) {
+            const Epoch epoch = held.records.epoch;
+            // root.commit_sequence already covers every closed range.
+            if (!root.ranges.empty() && epoch == root.ranges.back().epoch) {
+                plan.commit_sequence = std::max(plan.commit_sequence, held.highest_commit_sequence);
+            }
+            held.records.visit_sequences([&](Sequence sequence) {
+                const uint64_t index = sequence - holders.first_sequence;
+                if (sequence < holders.first_sequence || index >= reported_bit_count) return;
+                if (root.get_assigned_epoch(sequence) != epoch && is_rule_enabled(Rule::kRecordAssignedByRoot)) return;
+                if (index >= holders.slots.size()) holders.slots.resize(index + 1);
+                holders.slots[index] |= get_slot_bit(slot);
+            });
+        }
+    }
+    const auto is_gap = [](SlotMask slots) { return count_slots(slots) < kDataFragmentCount; };
+    holders.slots.erase(std::ranges::find_if(holders.slots, is_gap), holders.slots.end());
+}
+
+}  // namespace
+
+Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced) {
+    const Root* root = find_highest_root(reports);
+    if (root == nullptr) return make_error(StatusCode::kNotFound, "no drive that answered has a root for the shard");
+    RecoveryPlan plan{*root};
+    RETURN_IF_ERROR(find_fence_quorum(reports, is_forced, plan));
+    find_record_holders(reports, plan);
+    if (plan.holders.get_last_sequence() < plan.commit_sequence) {
+        return make_error(StatusCode::kDataLoss,
+                          "committed record {} has fewer than {} fragments on the drives that answered",
+                          plan.holders.get_last_sequence() + 1, kDataFragmentCount);
+    }
+    return plan;
+}
+
+}  // namespace vdarray

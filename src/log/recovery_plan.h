@@ -1,0 +1,30 @@
+// The decision at the center of takeover, as a pure function of the drives' replies to a fence.
+#pragma once
+
+#include "log/record_reader.h"
+
+namespace vdarray {
+
+struct FenceReport {
+    Member member;
+    Fence::Reply reply;
+};
+
+using FenceReports = std::array<std::optional<FenceReport>, kGroupSize>;
+
+struct RecoveryPlan {
+    // The highest root, with the boot ids of the restarted drives that stand for members.
+    Root root;
+    // The contiguous records after root.checkpoint.flushed_sequence that can be restored. They include every committed
+    // one.
+    RecordHolders holders;
+    // The records up to this one were committed. The later ones may be on fewer than kWriteQuorum members.
+    Sequence commit_sequence = 0;
+    SlotMask replied_members = 0;
+};
+
+// Fails, with the reason, if `reports` are not enough to block the old owner and to find every committed record.
+// With `is_forced`, restarted drives stand for members although some slots have not replied.
+Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced);
+
+}  // namespace vdarray

@@ -1,0 +1,38 @@
+// Copies of committed roots in the bucket. The newest copy of each shard is enough to restore the array.
+#pragma once
+
+#include "io/runtime.h"
+#include "log/root_writer.h"
+
+namespace vdarray {
+
+// Keeps the copy of one shard's root current, and deletes older copies.
+class RootBackup {
+public:
+    // A root is copied within `delay` of its commit, or at once if a task waits for it.
+    RootBackup(const Runtime& runtime, RootWriter& roots, Duration delay);
+
+    // Returns once the root that is committed now, or a later one, is in the bucket.
+    Task<> wait_until_copied();
+
+private:
+    Task<> run_copies();
+    Task<> run_deletions();
+
+    Runtime runtime_;
+    RootWriter& roots_;
+    Duration delay_;
+    uint64_t copied_revision_ = 0;
+    uint64_t awaited_revision_ = 0;
+    std::string copied_key_;
+    Condition awaited_;
+    Condition copied_;
+    TaskScope tasks_;
+};
+
+// Returns the newest copy of each shard that has one.
+Task<Result<std::map<ShardId, Root>>> read_root_backups(ObjectStore& object_store, ArrayId array_id);
+// Returns the ids of the arrays that have objects in the bucket.
+Task<Result<std::vector<ArrayId>>> list_arrays(ObjectStore& object_store);
+
+}  // namespace vdarray

@@ -1,0 +1,96 @@
+#include "log/root_writer.h"
+
+#include "common/mutation.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kRetryInterval = 50ms;
+
+}  // namespace
+
+RootWriter::RootWriter(Executor& executor, DriveGroup& drives, Root first_root,
+                       Callback<const ShardPromise&> on_rejection)
+    : drives_(drives),
+      on_rejection_(std::move(on_rejection)),
+      committed_(first_root),
+      latest_{std::move(first_root)},
+      tasks_(executor) {
+    for (size_t slot = 0; slot < kGroupSize; ++slot) tasks_.spawn(run_replica(slot));
+    tasks_.spawn(run_updates());
+    tasks_.spawn(relay_notifications(drives_.get_changed(), progress_));
+}
+
+Future<> RootWriter::update(Callback<Root&> edit) {
+    progress_.notify_all();
+    return updates_.emplace_back(Update{std::move(edit)}).promise.get_future();
+}
+
+Task<> RootWriter::wait_until_first_root_is_committed() {
+    while (committed_revision_ == 0) co_await committed_condition_.wait();
+}
+
+Task<> RootWriter::run_updates() {
+    Promise<> promise;
+    while (true) {
+        while (!has_quorum()) co_await progress_.wait();
+        committed_ = latest_.root;
+        committed_revision_ = committed_.revision;
+        for (size_t slot = 0; slot < kGroupSize; ++slot) announce_commit(slot);
+        committed_condition_.notify_all();
+        promise.set_value();
+
+        while (updates_.empty()) co_await progress_.wait();
+        updates_.front().edit(latest_.root);
+        ++latest_.root.revision;
+        promise = updates_.front().promise;
+        updates_.pop_front();
+        progress_.notify_all();
+    }
+}
+
+bool RootWriter::has_quorum() const {
+    size_t vote_count = 0;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        const Replica& replica = replicas_[slot];
+        vote_count += replica.stored_revision == latest_.root.revision &&
+                      replica.member == latest_.root.members[slot] && replica.member == committed_.members[slot];
+    }
+    return vote_count >= (is_rule_enabled(Rule::kRootCommittedOnQuorum) ? kWriteQuorum : 1);
+}
+
+// One request per drive at a time, so that a paused drive accumulates nothing.
+Task<> RootWriter::run_replica(size_t slot) {
+    Replica& replica = replicas_[slot];
+    while (true) {
+        const uint64_t connection_number = drives_.get_connection_number(slot);
+        const uint64_t revision = latest_.root.revision;
+        const bool is_current = replica.connection_number == connection_number && replica.stored_revision == revision;
+        if (is_current || !has_slot(drives_.get_slots_of_array(latest_.root.array_id), slot)) {
+            co_await progress_.wait();
+            continue;
+        }
+        const Member member = drives_.get_report(slot).member;
+        const auto response = co_await drives_.call(slot, latest_);
+        if (!response.ok()) {
+            co_await sleep_for(kRetryInterval);
+        } else if (response->body.rejection) {
+            on_rejection_(*response->body.rejection);
+            co_return;
+        } else {
+            replica = {connection_number, member, revision};
+            announce_commit(slot);
+            progress_.notify_all();
+        }
+    }
+}
+
+void RootWriter::announce_commit(size_t slot) {
+    Replica& replica = replicas_[slot];
+    Channel* channel = drives_.get_channel(slot);
+    if (channel == nullptr || replica.stored_revision > committed_revision_) return;
+    if (std::exchange(replica.announced_revision, replica.stored_revision) == replica.stored_revision) return;
+    channel->send(RootCommitted{committed_.shard, committed_.epoch, replica.stored_revision});
+}
+
+}  // namespace vdarray

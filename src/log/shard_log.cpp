@@ -1,0 +1,128 @@
+#include "log/shard_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/mutation.h"
+
+namespace vdarray {
+namespace {
+
+constexpr double kSlowdownLogFill = 0.80;
+constexpr double kStallLogFill = 0.97;
+// Each takeover adds a range until the next flush. This keeps the root within kMaxDataRootSize.
+constexpr size_t kMaxRangeCount = 512;
+
+}  // namespace
+
+ShardLog::ShardLog(const Options& options, RecoveredShard shard, Listener& listener)
+    : runtime_(options.runtime),
+      drives_(options.batcher.get_drives()),
+      takeover_(options.takeover),
+      listener_(listener),
+      roots_(runtime_.executor, drives_, shard.root, [this](const ShardPromise& promise) { on_rejection(promise); }),
+      queue_(options.batcher, shard.root, options.window_size, *this),
+      reader_(drives_, shard.root.epoch, shard.root, std::move(shard.holders),
+              [this](const ShardPromise& promise) { on_rejection(promise); }),
+      backup_(runtime_, roots_, options.backup_delay),
+      tasks_(runtime_.executor) {
+    tasks_.spawn(run_drive_monitor());
+    tasks_.spawn(run_member_replacement());
+}
+
+Future<> ShardLog::commit_checkpoint(Checkpoint checkpoint,
+                                     std::array<AppliedPieces, kControllerCount> applied_pieces) {
+    return roots_.update(
+        [this, checkpoint = std::move(checkpoint), applied_pieces = std::move(applied_pieces)](Root& root) mutable {
+            root.checkpoint = std::move(checkpoint);
+            root.applied_pieces = std::move(applied_pieces);
+            root.commit_sequence = queue_.get_commit_sequence();
+            while (root.ranges.size() > 1 && root.ranges[1].first_sequence <= root.checkpoint.flushed_sequence + 1) {
+                root.ranges.erase(root.ranges.begin());
+            }
+        });
+}
+
+Task<> ShardLog::flush() {
+    const Sequence sequence = queue_.get_commit_sequence();
+    if (get_root().checkpoint.flushed_sequence < sequence) listener_.on_flush_request();
+    while (get_root().checkpoint.flushed_sequence < sequence) co_await roots_.get_committed().wait();
+}
+
+void ShardLog::on_rejection(const ShardPromise& promise) {
+    takeover_.record_rejection(promise);
+    lost_.set_value();
+}
+
+Task<> ShardLog::run_drive_monitor() {
+    while (true) {
+        backpressure_ = compute_backpressure();
+        co_await drives_.get_updated().wait();
+        SlotMask former_members = get_candidate_slots();
+        bool is_flush_requested = false;
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            if (get_root().members[slot].is_vacant()) former_members |= get_slot_bit(slot);
+            is_flush_requested |= has_slot(drives_.get_responding_slots(), slot) &&
+                                  std::ranges::count(drives_.get_report(slot).shards_to_flush, get_root().shard) > 0;
+        }
+        if (kGroupSize - count_slots(former_members) < kWriteQuorum) lost_.set_value();
+        if (is_flush_requested) listener_.on_flush_request();
+    }
+}
+
+// A record needs kWriteQuorum members with room, so the fullest members do not count.
+double ShardLog::compute_backpressure() const {
+    if (get_root().ranges.size() >= kMaxRangeCount) return 1;
+    std::array<double, kGroupSize> fills;
+    fills.fill(1);
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        const DriveHeartbeat::Reply& report = drives_.get_report(slot);
+        if (!has_slot(queue_.get_voters(), slot) || report.log_capacity_bytes == 0) continue;
+        fills[slot] = static_cast<double>(report.log_used_bytes) / static_cast<double>(report.log_capacity_bytes);
+    }
+    std::ranges::sort(fills);
+    return std::clamp((fills[kWriteQuorum - 1] - kSlowdownLogFill) / (kStallLogFill - kSlowdownLogFill), 0.0, 1.0);
+}
+
+std::string ShardLog::describe_stall() const {
+    const SlotMask voters = queue_.get_voters();
+    if (count_slots(voters) >= kFenceQuorum) return {};
+    return fmt::format("writes need {} of {} drives; waiting for {}", kFenceQuorum, kGroupSize,
+                       drives_.get_drive_names(kAllSlots & ~voters));
+}
+
+SlotMask ShardLog::get_candidate_slots() const {
+    return drives_.get_slots_of_array(get_root().array_id) & ~drives_.get_live_members(get_root().members);
+}
+
+// Consecutive roots differ in one slot, which is vacant in one of them, and no root has two vacant slots.
+Task<> ShardLog::run_member_replacement() {
+    co_await sleep_for(0ns);  // The listener may still be under construction.
+    while (true) {
+        while (const SlotMask candidates = get_candidate_slots()) {
+            const auto& members = get_root().members;
+            const size_t vacant_slot = std::ranges::find_if(members, &Member::is_vacant) - members.begin();
+            if (vacant_slot < kGroupSize) {
+                // If that slot's drive is away, a member that does not exist takes it, so that others can be replaced.
+                const Member absent_member{runtime_.random.generate_id(), runtime_.random.generate_id()};
+                co_await commit_member(vacant_slot, has_slot(candidates, vacant_slot)
+                                                        ? drives_.get_report(vacant_slot).member
+                                                        : absent_member);
+                continue;
+            }
+            const size_t slot = std::countr_zero(candidates);
+            queue_.set_member(slot, {});
+            if (is_rule_enabled(Rule::kFlushBeforeReplacingMember)) co_await flush();
+            co_await commit_member(slot, {});
+        }
+        co_await drives_.get_changed().wait();
+    }
+}
+
+Task<> ShardLog::commit_member(size_t slot, Member member) {
+    co_await roots_.update([slot, member](Root& root) { root.members[slot] = member; });
+    queue_.set_member(slot, member);
+    if (member.is_vacant()) co_return;
+    spdlog::info("shard {}: admitted {}", get_root().shard, drives_.get_drive_names(get_slot_bit(slot)));
+}
+
+}  // namespace vdarray

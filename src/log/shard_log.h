@@ -1,0 +1,73 @@
+// The log of one shard under one epoch: appends, checkpoints, and the replacement of members.
+#pragma once
+
+#include "log/record_queue.h"
+#include "log/root_backup.h"
+#include "log/takeover.h"
+
+namespace vdarray {
+
+class ShardLog final : RecordQueue::Listener {
+public:
+    class Listener {
+    public:
+        virtual ~Listener() = default;
+        // Called in sequence order. May append.
+        virtual void on_commit(Record record) = 0;
+        // Asks for a checkpoint that covers every record committed so far.
+        virtual void on_flush_request() = 0;
+    };
+
+    struct Options {
+        Runtime runtime;
+        AppendBatcher& batcher;
+        Takeover& takeover;
+        size_t window_size = 0;  // See RecordQueue.
+        Duration backup_delay{};
+    };
+
+    ShardLog(const Options& options, RecoveredShard shard, Listener& listener);
+
+    RecordQueue& get_queue() { return queue_; }
+    RecordReader& get_reader() { return reader_; }
+    RootBackup& get_backup() { return backup_; }
+    const Root& get_root() const { return roots_.get_root(); }
+    SlotMask get_live_members() const { return queue_.get_voters(); }
+
+    // Commits a root, whether or not the result is awaited.
+    Future<> commit_checkpoint(Checkpoint checkpoint, std::array<AppliedPieces, kControllerCount> applied_pieces);
+    // Returns once a checkpoint covers every record committed so far.
+    Task<> flush();
+    // Ready once this epoch cannot continue: a drive has promised a higher one, or too few members are left.
+    Future<> wait_until_lost() const { return lost_.get_future(); }
+
+    // 0 while the log devices have room, rising to 1 as they fill.
+    double get_backpressure() const { return backpressure_; }
+    // Empty unless writes are stalled.
+    std::string describe_stall() const;
+
+private:
+    void on_commit(Record record) override { listener_.on_commit(std::move(record)); }
+    void on_rejection(const ShardPromise& promise) override;
+
+    Task<> run_drive_monitor();
+    double compute_backpressure() const;
+    // The slots whose drive responds but is not the member.
+    SlotMask get_candidate_slots() const;
+    Task<> run_member_replacement();
+    Task<> commit_member(size_t slot, Member member);
+
+    Runtime runtime_;
+    DriveGroup& drives_;
+    Takeover& takeover_;
+    Listener& listener_;
+    Promise<> lost_;
+    double backpressure_ = 0;
+    RootWriter roots_;
+    RecordQueue queue_;
+    RecordReader reader_;
+    RootBackup backup_;
+    TaskScope tasks_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,194 @@
+#include "log/takeover.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/mutation.h"
+#include "log/root_writer.h"
+
+namespace vdarray {
+namespace {
+
+Buffer encode_fragments_for_slot(const std::vector<Record>& records, size_t slot) {
+    size_t size = 0;
+    for (const Record& record : records) size += get_fragment_size(record.header);
+    Buffer fragments = Buffer::allocate(size);
+    std::array<uint8_t*, kGroupSize> destinations{};
+    destinations[slot] = fragments.data();
+    for (const Record& record : records) {
+        encode_fragments(record, destinations);
+        destinations[slot] += get_fragment_size(record.header);
+    }
+    return fragments;
+}
+
+// Closes the previous owner's range after the recovered records, and opens one for `promise.epoch`.
+Root make_successor_root(const RecoveryPlan& plan, const ShardPromise& promise) {
+    Root root = plan.root;
+    root.epoch = promise.epoch;
+    root.view = promise.view;
+    root.revision = 1;
+    root.commit_sequence = plan.holders.get_last_sequence();
+    std::erase_if(root.ranges, [&](const EpochRange& range) { return range.first_sequence > root.commit_sequence; });
+    root.ranges.push_back({promise.epoch, root.commit_sequence + 1});
+    return root;
+}
+
+}  // namespace
+
+class Takeover::Attempt {
+public:
+    Attempt(Executor& executor, Takeover& takeover, ArrayId array_id, ShardPromise promise)
+        : executor_(executor),
+          takeover_(takeover),
+          drives_(takeover.drives_),
+          array_id_(array_id),
+          promise_(promise),
+          excluded_slots_(std::exchange(takeover.damaged_slots_, 0)),
+          tasks_(executor) {}
+
+    Task<Result<RecoveredShard>> run() {
+        tasks_.spawn(forward_result(recover(), [this](RecoveredShard shard) { outcome_.set_value(std::move(shard)); }));
+        // Longer than it takes to notice a silent drive, so that the next attempt does not depend on it.
+        auto outcome = co_await await_with_timeout(outcome_.get_future(), 2 * takeover_.config_.array.failure_timeout);
+        if (outcome) co_return *std::move(outcome);
+        if (reader_) takeover_.damaged_slots_ = reader_->get_damaged_slots();
+        co_return describe_obstacle();
+    }
+
+private:
+    Task<RecoveredShard> recover() {
+        const Instant start_time = executor_.get_time();
+        RecoveryPlan plan = co_await fence_drives();
+        const Instant fence_time = executor_.get_time();
+        if (is_rule_enabled(Rule::kRepairTail)) co_await repair_tail(plan);
+        const Instant repair_time = executor_.get_time();
+
+        obstacle_ = make_error(StatusCode::kUnavailable, "fewer than {} members stored the new root", kWriteQuorum);
+        RootWriter writer(executor_, drives_, make_successor_root(plan, promise_), make_rejection_handler());
+        co_await writer.wait_until_first_root_is_committed();
+        spdlog::info("shard {}: acquired with epoch {} and {} unflushed records; fence {} us, repair {} us, root {} us",
+                     promise_.shard, promise_.epoch.get_counter(), plan.holders.slots.size(),
+                     (fence_time - start_time) / 1us, (repair_time - fence_time) / 1us,
+                     (executor_.get_time() - repair_time) / 1us);
+        co_return RecoveredShard{writer.get_root(), std::move(plan.holders)};
+    }
+
+    Task<RecoveryPlan> fence_drives() {
+        for (size_t slot = 0; slot < kGroupSize; ++slot) tasks_.spawn(fence_drive(slot));
+        while (true) {
+            if (!is_rule_enabled(Rule::kTakeoverNeverCreatesShard)) invent_missing_root();
+            Result<RecoveryPlan> plan = plan_recovery(reports_, executor_.get_time() < takeover_.force_deadline_);
+            if (plan.ok()) co_return *std::move(plan);
+            obstacle_ = plan.status();
+            co_await progress_.wait();
+        }
+    }
+
+    Task<> fence_drive(size_t slot) {
+        while (!reports_[slot]) {
+            if (has_slot(drives_.get_slots_of_array(array_id_), slot)) co_await request_fence(slot);
+            if (!reports_[slot]) co_await drives_.get_changed().wait();
+        }
+        progress_.notify_all();
+    }
+
+    Task<> request_fence(size_t slot) {
+        const Member member = drives_.get_report(slot).member;
+        auto response = co_await drives_.call(slot, Fence{promise_});
+        if (!response.ok()) co_return;
+        Fence::Reply& reply = response->body;
+        if (reply.rejection) co_return handle_rejection(*reply.rejection);
+        if (reply.root && reply.root->epoch.get_controller() != takeover_.controller_.index) {
+            takeover_.highest_peer_epoch_ = std::max(takeover_.highest_peer_epoch_, reply.root->epoch);
+        }
+        if (has_slot(excluded_slots_, slot)) {
+            reports_[slot] = FenceReport{{.log_id = ~member.log_id}, {.root = std::move(reply.root)}};
+        } else {
+            reports_[slot] = FenceReport{member, std::move(reply)};
+        }
+    }
+
+    // Exists only to show that the checkers detect a shard that comes up empty.
+    void invent_missing_root() {
+        if (!std::ranges::all_of(reports_, [](const auto& report) { return report && !report->reply.root; })) return;
+        Root& root = reports_[0]->reply.root.emplace(Root{array_id_, promise_.shard});
+        for (size_t slot = 0; slot < kGroupSize; ++slot) root.members[slot] = reports_[slot]->member;
+    }
+
+    // Copies the records that were in flight until kWriteQuorum members hold each. They keep their epoch, so a drive
+    // stores a fragment once however many attempts send it.
+    Task<> repair_tail(const RecoveryPlan& plan) {
+        std::vector<Sequence> sequences;
+        for (Sequence sequence = plan.commit_sequence + 1; sequence <= plan.holders.get_last_sequence(); ++sequence) {
+            if (count_slots(plan.holders.get_slots(sequence) & plan.replied_members) < kWriteQuorum) {
+                sequences.push_back(sequence);
+            }
+        }
+        if (sequences.empty()) co_return;
+        obstacle_ = make_error(StatusCode::kUnavailable, "the last records of the log could not be read");
+        reader_.emplace(drives_, promise_.epoch, plan.root, plan.holders, make_rejection_handler());
+        const std::vector<Record> records = co_await reader_->read_records(std::move(sequences));
+
+        obstacle_ = make_error(StatusCode::kUnavailable, "fewer than {} members stored the last records", kWriteQuorum);
+        const SlotMask members = drives_.get_live_members(plan.root.members) & ~excluded_slots_;
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            if (has_slot(members, slot)) tasks_.spawn(repair_drive(slot, encode_fragments_for_slot(records, slot)));
+        }
+        while (repaired_count_ < kWriteQuorum) co_await progress_.wait();
+    }
+
+    Task<> repair_drive(size_t slot, Buffer fragments) {
+        const auto response = co_await drives_.call(slot, Append{promise_.epoch}, std::move(fragments));
+        if (!response.ok() || response->body.is_log_full) co_return;
+        if (!response->body.rejections.empty()) co_return handle_rejection(response->body.rejections.front());
+        ++repaired_count_;
+        progress_.notify_all();
+    }
+
+    void handle_rejection(const ShardPromise& promise) {
+        takeover_.record_rejection(promise);
+        outcome_.set_value(
+            make_error(StatusCode::kAborted, "a drive has promised epoch {}", promise.epoch.get_counter()));
+    }
+
+    Callback<const ShardPromise&> make_rejection_handler() {
+        return [this](const ShardPromise& promise) { handle_rejection(promise); };
+    }
+
+    Status describe_obstacle() const {
+        SlotMask silent_slots = 0;
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            if (!reports_[slot]) silent_slots |= get_slot_bit(slot);
+        }
+        if (silent_slots == 0) return obstacle_;
+        return make_error(obstacle_.code(), "{}; waiting for {}", get_message(obstacle_),
+                          drives_.get_drive_names(silent_slots));
+    }
+
+    Executor& executor_;
+    Takeover& takeover_;
+    DriveGroup& drives_;
+    ArrayId array_id_;
+    ShardPromise promise_;
+    SlotMask excluded_slots_;
+    FenceReports reports_;
+    std::optional<RecordReader> reader_;
+    size_t repaired_count_ = 0;
+    Status obstacle_;  // What the attempt is waiting for.
+    Condition progress_;
+    Promise<Result<RecoveredShard>> outcome_;
+    TaskScope tasks_;
+};
+
+Task<Result<RecoveredShard>> Takeover::attempt(ArrayId array_id, std::optional<Epoch> view) {
+    const Epoch epoch = Epoch::make(++highest_counter_, controller_.index, controller_.boot_id);
+    Attempt attempt(co_await GetExecutor{}, *this, array_id, {shard_, epoch, view.value_or(epoch)});
+    co_return co_await attempt.run();
+}
+
+void Takeover::record_rejection(const ShardPromise& promise) {
+    highest_counter_ = std::max(highest_counter_, promise.epoch.get_counter());
+    highest_view_ = std::max(highest_view_, promise.view);
+}
+
+}  // namespace vdarray

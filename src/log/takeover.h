@@ -1,0 +1,51 @@
+// Acquires a shard: fences its drives, repairs the tail of its log, and commits a root under a new epoch.
+// Start-up, failover and planned moves all use this procedure. It never creates a shard.
+#pragma once
+
+#include "log/recovery_plan.h"
+
+namespace vdarray {
+
+struct ControllerIdentity {
+    ControllerIndex index = 0;
+    uint32_t boot_id = 0;
+};
+
+struct RecoveredShard {
+    Root root;  // Committed. Every record up to its commit_sequence is committed.
+    RecordHolders holders;
+};
+
+// One instance per shard must last for the life of the process, so that no epoch is used twice.
+class Takeover {
+public:
+    Takeover(DriveGroup& drives, const Config& config, ControllerIdentity controller, ShardId shard)
+        : drives_(drives), config_(config), controller_(controller), shard_(shard) {}
+
+    // Makes one attempt, of bounded duration. `view` is absent for the catalog, whose new epoch is the new view.
+    // Gives kAborted if a drive has promised a higher epoch or view; the next attempt then uses a higher epoch.
+    Task<Result<RecoveredShard>> attempt(ArrayId array_id, std::optional<Epoch> view);
+    // On the operator's word, restarted drives stand for members although some slots do not answer.
+    void force_until(Instant deadline) { force_deadline_ = deadline; }
+    void record_rejection(const ShardPromise& promise);
+
+    // The highest view that a drive has reported in a rejection.
+    Epoch get_highest_view() const { return highest_view_; }
+    // The highest epoch of the other controller in any root that an attempt has seen.
+    Epoch get_highest_peer_epoch() const { return highest_peer_epoch_; }
+
+private:
+    class Attempt;
+
+    DriveGroup& drives_;
+    const Config& config_;
+    ControllerIdentity controller_;
+    ShardId shard_;
+    uint32_t highest_counter_ = 0;
+    Epoch highest_view_;
+    Epoch highest_peer_epoch_;
+    SlotMask damaged_slots_ = 0;  // Drives that could not deliver a tail record count as blank in the next attempt.
+    Instant force_deadline_;
+};
+
+}  // namespace vdarray
