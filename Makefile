@@ -25,8 +25,9 @@ run: build
 	@$(INSTALL_PACKAGES) run
 	@scripts/run_demo.sh $(VDARRAY) $(DEMO_DIRECTORY)
 
+# For example: make bench RATE=100000,250000 DURATION=20 SET="log.batch_interval=40us controller.worker_count=6"
 bench: build
-	$(PYTHON) benchmarks/reference.py
+	$(PYTHON) benchmarks/reference.py $(RATE:%=--rate %) $(DURATION:%=--duration %) $(SET:%=--set %)
 
 package: build
 	@$(INSTALL_PACKAGES) package

@@ -99,6 +99,8 @@ private:
         const Result<Json> status = admin_.get_status();
         RETURN_IF_ERROR(status.status());
         assign_owners(*status, volumes_);
+        std::erase_if(volumes_, [&](const auto& volume) { return options_.owner && volume.owner != options_.owner; });
+        if (volumes_.empty()) return absl::FailedPreconditionError("--owned-by selects no volume; raise --volumes");
         const auto plans = plan_threads();
         RETURN_IF_ERROR(plans.status());
 

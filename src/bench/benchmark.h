@@ -10,6 +10,7 @@ namespace vdarray {
 
 struct BenchmarkOptions {
     VolumeSet volume_set;
+    std::optional<ControllerIndex> owner;  // Leaves out the volumes that this controller does not own at the start.
     Workload workload;
     ConnectionOptions connection;
     std::vector<LoadPhase> phases;

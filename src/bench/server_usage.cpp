@@ -84,17 +84,15 @@ Json describe_server_usage(const ServerSample& before, const ServerSample& after
     }
     const double divisor = after.processes.empty() ? 0 : request_count;
     const auto get_increase = std::bind_front(get_counter_increase, std::cref(before), std::cref(after));
-    const double written_bytes = get_increase("store_written_bytes_total");
-    const double stored_bytes = get_increase("store_flushed_bytes_total") + get_increase("store_relocated_bytes_total");
+    const double written_bytes = get_increase("store_user_bytes_total");
     return {
         {"cpu_us_per_request", compute_ratio(total_cpu_us, divisor)},
         {"controller_cpu_us_per_request", compute_ratio(cpu_us[NodeRole::kController], divisor)},
         {"drive_cpu_us_per_request", compute_ratio(cpu_us[NodeRole::kDrive], divisor)},
         {"object_store_cpu_us_per_request", compute_ratio(cpu_us[NodeRole::kObjectStore], divisor)},
         {"resident_bytes", after.processes.empty() ? Json() : Json(resident_bytes)},
-        {"write_amplification", compute_ratio(stored_bytes, written_bytes)},
-        {"overwrite_share", compute_ratio(get_increase("store_overwritten_bytes_total"), written_bytes)},
-        {"uploaded_bytes_per_written_byte", compute_ratio(get_increase("object_store_put_bytes_total"), written_bytes)},
+        {"write_amplification", compute_ratio(get_increase("store_segment_bytes_total"), written_bytes)},
+        {"overwrite_share", compute_ratio(get_increase("store_absorbed_bytes_total"), written_bytes)},
         {"object_requests_per_gb", compute_ratio(get_increase("object_store_requests_total"), written_bytes / 1e9)}};
 }
 

@@ -49,8 +49,8 @@ void add_size_option(CLI::App& command, const std::string& name, auto& value, co
         ->default_str(format_size(value));
 }
 
-template <typename Enum>
-void add_choice_option(CLI::App& command, const std::string& name, Enum& value, std::map<std::string, Enum> choices,
+template <typename Value>
+void add_choice_option(CLI::App& command, const std::string& name, Value& value, std::map<std::string, Value> choices,
                        const std::string& description) {
     command
         .add_option_function<std::string>(
@@ -76,7 +76,9 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
         ->default_str(format_duration(kDefaultDuration));
     command.add_option("--threads", arguments.thread_count, "Load threads [one per CPU of --cpus, or 1]")
         ->check(CLI::Range(1, 256));
-    command.add_option("--cpus", arguments.cpu_list, "CPUs on which the threads poll [client_cpus of a local array]")
+    command
+        .add_option("--cpus", arguments.cpu_list,
+                    "CPUs on which the threads poll, or none [client_cpus of a local array]")
         ->type_name("LIST");
 }
 
@@ -93,6 +95,8 @@ void add_workload_options(CLI::App& command, BenchmarkOptions& options) {
         .add_option("--prefix", options.volume_set.name_prefix,
                     "Volumes are PREFIX000 and so on. Their data is overwritten")
         ->capture_default_str();
+    add_choice_option(command, "--owned-by", options.owner, {{"controller-0", 0}, {"controller-1", 1}},
+                      "Use only the volumes that this controller owns at the start");
     add_size_option(command, "--volume-size", options.volume_set.size_bytes, "Size of the volumes that are created");
     add_size_option(command, "--working-set", workload.working_set_size, "Bytes written first, and then addressed");
     add_size_option(command, "--size", workload.request_size, "Request size");
@@ -176,6 +180,7 @@ Result<std::vector<LoadPhase>> make_phases(const BenchArguments& arguments) {
 }
 
 Result<std::vector<int>> select_cpus(const BenchArguments& arguments) {
+    if (arguments.cpu_list == "none") return std::vector<int>();
     if (arguments.cpu_list || arguments.target.directory.empty())
         return parse_cpu_list(arguments.cpu_list.value_or(""));
     const Result<ClusterFile> cluster = read_cluster_file(arguments.target.directory);

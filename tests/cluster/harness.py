@@ -143,8 +143,8 @@ class Cluster:
     def resume_nodes(self, *names):
         self._signal_nodes(names, signal.SIGCONT)
 
-    def start_node(self, name, wipe=False):
-        self.run_cli("cluster", "start-node", name, *(["--wipe"] if wipe else []))
+    def start_node(self, name, wipe=False, **options):
+        self.run_cli("cluster", "start-node", name, *(["--wipe"] if wipe else []), **options)
         self._stopped_nodes.discard(name)
 
     def allow_exit(self, *names):

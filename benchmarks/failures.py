@@ -1,0 +1,136 @@
+#!/usr/bin/python3
+"""Measures latency and recovery time across failures, under verified load."""
+
+import signal
+import time
+
+from local_array import BenchOptions, Json
+from scenario import Environment, Scenario, run_scenarios
+
+UNFLUSHED_BYTES = 8 * 10**9
+OBJECT_STORE = "object-store"
+UNDISTURBED_SECONDS = 5
+
+
+def is_replayed(status: Json) -> bool:
+    survivor = status["controllers"][1]
+    return bool(survivor["shard_count"] == len(status["shards"]) and survivor["replay_remaining_bytes"] == 0)
+
+
+def is_healthy(status: Json) -> bool:
+    return bool(status["health"] == "healthy")
+
+
+def define_takeover(
+    description: str, signal_number: int, lost_drives: tuple[str, ...] = (), is_store_paused: bool = False
+) -> Scenario:
+    """The object store is paused during the prefill, so that all of it is unflushed when controller-0 fails."""
+
+    def measure_takeover(environment: Environment) -> Json:
+        sizes = {"controller.write_buffer_size": 16 * 2**30, "log.device_size": 3 * 2**30}
+        settings = [f"{key}={round(size * environment.scale / 2**20)}MiB" for key, size in sizes.items()]
+        overrides: BenchOptions = {
+            "owned-by": "controller-0",
+            "working-set": UNFLUSHED_BYTES,
+            "skew": 0,
+            "read-share": 0.1 if is_store_paused else 0,
+            "multipath": True,
+            "check-history": True,
+            "path": "owner",
+            "repeat-share": 0,
+        }
+        with environment.create_array(*settings, "drive.data_capacity=3GiB") as array:
+            array.run_cli("volume", "create", *(f"vol{index:03}" for index in range(400)), "--size=300GB")
+            array.signal_nodes(signal.SIGSTOP, OBJECT_STORE)
+            bench = array.start_bench(environment.make_options(overrides))
+            bench.wait_for_load()
+            unflushed_bytes = array.get_status()["controllers"][0]["unflushed_bytes"]
+            array.signal_nodes(signal.SIGKILL, *lost_drives)
+            array.signal_nodes(signal_number, "controller-0")
+            failure_time = array.record_event(f"controller-0 fails with {unflushed_bytes / 1e9:.1f} GB unflushed")
+            if not is_store_paused:
+                array.signal_nodes(signal.SIGCONT, OBJECT_STORE)
+            array.wait_for_status(is_replayed)
+            replay_seconds = array.record_event("log replayed") - failure_time
+            array.signal_nodes(signal.SIGCONT, OBJECT_STORE)
+            figures = {"unflushed_bytes": unflushed_bytes, "replay_seconds": round(replay_seconds, 2)}
+            return {**bench.wait_for_report(), "events": array.events, "figures": figures}
+
+    measure_takeover.__doc__ = description
+    return measure_takeover
+
+
+def measure_failback(environment: Environment) -> Json:
+    """controller-0 returns and takes its shards back; the load stays on controller-1"""
+    with environment.create_array() as array:
+        array.signal_nodes(signal.SIGKILL, "controller-0")
+        array.wait_for_status(is_replayed)
+        bench = array.start_bench(environment.make_options({"path": "controller-1"}))
+        bench.wait_for_load()
+        time.sleep(UNDISTURBED_SECONDS)
+        start_time = array.record_event("controller-0 starts")
+        array.run_cli("cluster", "start-node", "controller-0")
+        array.wait_for_status(is_healthy)
+        figures = {"failback_seconds": round(array.record_event("healthy") - start_time, 2)}
+        return {**bench.wait_for_report(), "events": array.events, "figures": figures}
+
+
+def define_drive_pause(description: str, pause_seconds: float, run_seconds: float, pause_count: int) -> Scenario:
+    def measure_drive_pause(environment: Environment) -> Json:
+        with environment.create_array() as array:
+            bench = array.start_bench(environment.make_options())
+            bench.wait_for_load()
+            time.sleep(UNDISTURBED_SECONDS)
+            array.record_event("drive-03 pauses")
+            for _ in range(pause_count):
+                array.signal_nodes(signal.SIGSTOP, "drive-03")
+                time.sleep(pause_seconds)
+                array.signal_nodes(signal.SIGCONT, "drive-03")
+                time.sleep(run_seconds)
+            array.record_event("drive-03 runs")
+            return {**bench.wait_for_report(), "events": array.events}
+
+    measure_drive_pause.__doc__ = description
+    return measure_drive_pause
+
+
+def measure_refill(environment: Environment) -> Json:
+    """drive-03 is lost and replaced, and drive-04 is lost during the refill"""
+
+    def is_refilled(status: Json) -> bool:
+        return bool(status["drives"][3]["state"] == "up" and status["drives"][3]["activity"] == "none")
+
+    with environment.create_array() as array:
+        bench = array.start_bench(environment.make_options())
+        bench.wait_for_load()
+        time.sleep(UNDISTURBED_SECONDS)
+        array.signal_nodes(signal.SIGKILL, "drive-03")
+        array.record_event("drive-03 lost")
+        time.sleep(UNDISTURBED_SECONDS)
+        array.run_cli("cluster", "start-node", "drive-03", "--wipe")
+        start_time = array.record_event("drive-03 replaced")
+        time.sleep(0.5)
+        array.signal_nodes(signal.SIGKILL, "drive-04")
+        array.record_event("drive-04 lost")
+        array.wait_for_status(is_refilled)
+        figures = {"refill_seconds": round(array.record_event("drive-03 refilled") - start_time, 2)}
+        return {**bench.wait_for_report(), "events": array.events, "figures": figures}
+
+
+SCENARIOS = {
+    "controller-killed": define_takeover("SIGKILL with 8 GB unflushed", signal.SIGKILL),
+    "controller-paused": define_takeover("SIGSTOP with 8 GB unflushed", signal.SIGSTOP),
+    "controller-and-drives": define_takeover(
+        "controller-killed, and two drives of a group die too", signal.SIGKILL, lost_drives=("drive-00", "drive-01")
+    ),
+    "controller-and-store": define_takeover(
+        "controller-killed with 10% reads; the object store stays paused", signal.SIGKILL, is_store_paused=True
+    ),
+    "failback": measure_failback,
+    "drive-paused": define_drive_pause("one drive pauses for 20 s", 20, 0, 1),
+    "drive-intermittent": define_drive_pause("one drive pauses for 200 ms in each of 20 seconds", 0.2, 0.8, 20),
+    "drive-refill": measure_refill,
+}
+
+if __name__ == "__main__":
+    run_scenarios(__doc__, SCENARIOS)

@@ -1,0 +1,60 @@
+"""`vdarray bench` and the benchmark scripts."""
+
+import subprocess
+import sys
+
+import pytest
+from harness import BINARY, MIB, REPOSITORY, run_command
+
+SHORT_RUN = ("--duration=300ms", "--working-set=4MiB")
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "--queue-depth=1,16 --size=512 --read-share=0.5",
+        "--protocol=nvme --path=peer --size=256KiB --sequential --rate=100 --read-share=0.5",
+        "--check-history --repeat-share=1 --threads=2",
+        "--multipath --owned-by=controller-1 --zero-share=0.3",
+    ],
+)
+def test_workload_is_verified(shared_cluster, options):
+    report = shared_cluster.run_json("bench", *SHORT_RUN, *options.split())
+    assert report["verified_bytes"] == pytest.approx(4 * MIB, rel=0.25)
+    for phase in report["phases"]:
+        assert phase["write_latency_us"]["count"] > 0
+        assert phase["server"]["cpu_us_per_request"] is not None
+
+
+def test_wrong_data_fails_the_run(shared_cluster):
+    options = ["--prefix=damaged", "--volumes=1", "--sequential", "--read-share=1", "--working-set=64KiB"]
+    command = [BINARY, "bench", "--directory", shared_cluster.directory, *options]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        next(line for line in process.stderr if line.startswith("load"))
+        shared_cluster.write_volume("damaged000", b"x" * 512, offset=8192)
+        assert "volume damaged000: offset 8192: read corrupt data" in process.stderr.read()
+    assert process.returncode == 1
+
+
+@pytest.mark.parametrize(
+    "options, message",
+    [
+        ("--size=1000", "multiple of 512"),
+        ("--read-share=0.8 --zero-share=0.3", "exceeds 1"),
+        ("--rate=1,2,3 --duration=1s,2s", "one per phase"),
+        ("--prefix=small --volume-size=1MiB", "lower --working-set"),
+    ],
+)
+def test_invalid_options_are_explained(shared_cluster, options, message):
+    result = shared_cluster.run_cli("bench", *options.split(), check=False)
+    assert result.returncode == 1 and message in result.stderr
+
+
+def test_reference_script_prints_headlines_and_cleans_up(make_cluster):
+    unstarted = make_cluster()
+    options = ["--profile=dev", "--scale=0.002", "--duration=1", f"--base-port={unstarted.base_port}"]
+    script = REPOSITORY / "benchmarks/reference.py"
+    result = run_command(sys.executable, script, *options, "--parent-directory", unstarted.scratch_directory)
+    figures = dict(line.split(": ") for line in result.stdout.splitlines())
+    assert figures["offered_rate"] == "500" and int(figures["p99_us"]) > 0
+    assert not list(unstarted.scratch_directory.iterdir())
