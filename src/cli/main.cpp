@@ -31,6 +31,9 @@ int main(int argc, char** argv) {
     add_status_command(app);
     add_volume_command(app);
     add_host_command(app);
+    add_cluster_command(app);
+    add_array_command(app);
+    add_node_commands(app);
     add_bench_command(app);
     add_config_command(app);
     add_support_bundle_command(app);
