@@ -29,6 +29,7 @@ ControllerIndex Leadership::choose_owner(ShardId shard) const {
 }
 
 bool Leadership::is_balanced() const {
+    if (follower_ && !follower_->is_eligible) return false;
     for (size_t shard = 0; shard < placements_.size(); ++shard) {
         if (placements_[shard].is_moving || placements_[shard].owner != choose_owner(shard)) return false;
     }
