@@ -15,7 +15,7 @@ build_preset = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --bui
 
 .NOTPARALLEL:
 .PHONY: build run bench package test test-packages test-release test-mutations test-sanitizers test-cluster lint \
-	format docs clean
+	format docs clean ledger-test
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -44,6 +44,9 @@ test-release: test-packages
 
 test-cluster: test-packages build
 	$(PYTHON) -m pytest --numprocesses=$(ARRAY_JOBS) $(PYTEST_ARGS)
+
+ledger-test: test-packages build
+	$(PYTHON) -m pytest --capture=no tests/cluster/ledger_check.py
 
 test-mutations: test-packages
 	$(call build_preset,mutations,mutation_tests)

@@ -9,6 +9,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness import Cluster  # noqa: E402
+from linux_guest import enter_network_namespace  # noqa: E402
 
 ARRAY_TIMEOUT_SECONDS = 600
 CLUSTERS_KEY = pytest.StashKey()
@@ -62,3 +63,14 @@ def shared_cluster(pytestconfig):
     """A running dev array for the tests of one module, which must use distinct names and leave it healthy."""
     with manage_cluster(pytestconfig) as shared:
         yield shared.start()
+
+
+@pytest.fixture
+def isolated_network():
+    """Runs the test, and the fixtures after this one, in a network namespace that has only a loopback interface."""
+    with contextlib.ExitStack() as stack:
+        try:
+            stack.enter_context(enter_network_namespace())
+        except PermissionError:
+            pytest.skip("creating a network namespace requires root")
+        yield

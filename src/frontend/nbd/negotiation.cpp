@@ -95,7 +95,7 @@ private:
             co_return send_error(OptionReply::kErrorTooBig,
                                  fmt::format("options are at most {} bytes", kMaxOptionSize));
         }
-        switch (header_.option) {
+        switch (Option{header_.option}) {
             case Option::kExportName:
                 co_return co_await handle_export_name();
             case Option::kAbort:

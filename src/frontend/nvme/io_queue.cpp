@@ -115,7 +115,7 @@ private:
     }
 
     // Submits the first non-empty range from `range_index` on. One at a time, so a command is charged as one request.
-    void submit_range(CommandIndex index, uint16_t range_index) {
+    void submit_range(CommandIndex index, size_t range_index) {
         const Command& command = get_command(index);
         const Volume* volume = find_visible_volume(command.namespace_id);
         if (volume == nullptr) return complete_command(index, CommandStatus::kInvalidNamespace);
@@ -132,7 +132,7 @@ private:
                                   .writer = writer_,
                                   .data = operation == IoOperation::kWrite ? data : Buffer()},
                            .tag = index,
-                           .detail = range_index});
+                           .detail = static_cast<uint16_t>(range_index)});
         }
         complete_command(index, CommandStatus::kSuccess);
     }

@@ -108,8 +108,8 @@ struct SglDescriptor {
 };
 
 // Read, write and write zeroes: dword10 and dword11 are the first LBA, and the low half of dword12 is the count - 1.
-// Connect: the high half of dword10 is the queue id, the low half of dword11 is the queue size - 1, bit 18 of dword11
-// disables submission queue flow control, and dword12 is the keep-alive timeout in ms.
+// Connect: the high half of dword10 is the queue id, the low half of dword11 is the queue size - 1, and dword12
+// is the keep-alive timeout in ms.
 // Property get and set: dword11 is the Property, and dword12 is the value to set.
 struct Command {
     uint8_t opcode = 0;
@@ -172,7 +172,6 @@ static_assert(sizeof(ResponsePdu) == 24);
 
 constexpr std::string_view kDiscoveryNqn = "nqn.2014-08.org.nvmexpress.discovery";
 constexpr uint16_t kDynamicControllerId = 0xffff;
-constexpr uint32_t kConnectDisableFlowControl = 1 << 18;
 
 using NqnField = std::array<char, 256>;  // Terminated by a zero byte.
 

@@ -1,0 +1,78 @@
+"""Builds a bootable guest from Debian's kernel package, without installing anything on the host."""
+
+import dataclasses
+import fcntl
+import pathlib
+import re
+import shutil
+import tempfile
+
+from harness import REPOSITORY, run_command
+
+CACHE_DIRECTORY = REPOSITORY / "build/guest"
+MODULES = ["virtio_pci", "virtio_net", "9pnet_virtio", "9p", "crc32c_generic", "nvme-tcp", "ext4"]
+# The guest takes all other programs and libraries from the host's /usr.
+NVME_PACKAGES = ["nvme-cli", "libnvme1", "libjson-c5", "libdbus-1-3"]
+
+
+@dataclasses.dataclass(frozen=True)
+class GuestImage:
+    kernel_path: pathlib.Path
+    initramfs_path: pathlib.Path
+    package_directory: pathlib.Path  # The guest's /opt.
+
+
+def unpack_packages(packages):
+    """Returns a directory with the files of `packages`, which are downloaded unless it already exists."""
+    directory = CACHE_DIRECTORY / "+".join(packages)
+    CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    with open(CACHE_DIRECTORY / "lock", "w") as lock, tempfile.TemporaryDirectory(dir=CACHE_DIRECTORY) as downloads:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if directory.exists():
+            return directory
+        run_command("apt-get", "download", *packages, cwd=downloads, timeout=600)
+        unpacked_directory = pathlib.Path(downloads, "unpacked")
+        for archive in pathlib.Path(downloads).glob("*.deb"):
+            run_command("dpkg-deb", "--extract", archive, unpacked_directory)
+        unpacked_directory.rename(directory)
+    return directory
+
+
+def find_kernel_package():
+    dependencies = run_command("apt-cache", "depends", "linux-image-amd64").stdout
+    return re.search(r"linux-image-\d\S+", dependencies).group()
+
+
+def sort_modules(kernel_directory):
+    """Returns the paths of MODULES and their dependencies, each after its dependencies."""
+    paths = {path.stem.replace("-", "_"): path for path in kernel_directory.rglob("*.ko")}
+    ordered_paths = []
+
+    def visit_module(name):
+        path = paths[name.replace("-", "_")]
+        if path in ordered_paths:
+            return
+        dependencies = re.search(rb"\0depends=([^\0]*)", path.read_bytes()).group(1).decode()
+        for dependency in filter(None, dependencies.split(",")):
+            visit_module(dependency)
+        ordered_paths.append(path)
+
+    for name in MODULES:
+        visit_module(name)
+    return ordered_paths
+
+
+def build_guest_image(output_directory, extra_packages=()):
+    kernel_directory = unpack_packages([find_kernel_package(), "busybox-static"])
+    root = output_directory / "initramfs"
+    (root / "modules").mkdir(parents=True)
+    for index, path in enumerate(sort_modules(kernel_directory)):
+        shutil.copy(path, root / "modules" / f"{index:02}-{path.name}")
+    shutil.copy(kernel_directory / "bin/busybox", root)
+    shutil.copy(pathlib.Path(__file__).with_name("guest_init.sh"), root / "init")
+    (root / "init").chmod(0o755)
+    root.chmod(0o755)
+    initramfs_path = output_directory / "initramfs.cpio"
+    run_command("sh", "-c", 'find . | ./busybox cpio -o -H newc >"$0"', initramfs_path, cwd=root)
+    kernel_path = next(kernel_directory.glob("boot/vmlinuz-*"))
+    return GuestImage(kernel_path, initramfs_path, unpack_packages([*NVME_PACKAGES, *extra_packages]))

@@ -1,0 +1,141 @@
+"""PostgreSQL on an array volume loses no confirmed commit. `make ledger-test` runs this; `make test` does not.
+
+The server runs in the guest. pgbench runs outside it, so its log of confirmed commits survives the guest's power cut,
+which discards every cache above the array.
+"""
+
+import collections
+import os
+import subprocess
+
+import pytest
+
+from attached_guest import AttachedGuest, create_granted_volumes, register_guest
+from guest_image import build_guest_image
+from harness import CONTROLLERS, DRIVES, run_command, wait_until
+
+POSTGRESQL_PACKAGES = ["postgresql-15", "postgresql-client-15", "libpq5", "libicu72", "libxml2"]
+CLIENT_COUNT = 4
+COMMITS_PER_PHASE = 1500
+AS_POSTGRES = "setpriv --reuid=100 --regid=100 --clear-groups"
+SERVER_SETTINGS = "-c listen_addresses=0.0.0.0 -c unix_socket_directories=/tmp -c jit=off -c checkpoint_timeout=30s"
+# pgbench's TPC-B transaction, with each client's transaction number in the history row.
+TRANSACTION = r"""
+\set number :number + 1
+\set aid random(1, 100000)
+\set tid random(1, 10)
+\set delta random(-5000, 5000)
+BEGIN;
+UPDATE pgbench_accounts SET abalance = abalance + :delta WHERE aid = :aid;
+UPDATE pgbench_tellers SET tbalance = tbalance + :delta WHERE tid = :tid;
+UPDATE pgbench_branches SET bbalance = bbalance + :delta;
+INSERT INTO pgbench_history (tid, bid, aid, delta, filler) VALUES (:tid, 1, :aid, :delta, :client_id || ' ' || :number);
+END;
+"""
+
+
+class Database:
+    """PostgreSQL's client programs, run on the host."""
+
+    def __init__(self, image, port):
+        self.port = port
+        self._program_directory = image.package_directory / "usr/lib/postgresql/15/bin"
+        library_path = str(image.package_directory / "usr/lib/x86_64-linux-gnu")
+        self._environment = dict(os.environ, LD_LIBRARY_PATH=library_path)
+        self._environment.update(PGHOST="127.0.0.1", PGPORT=str(port), PGUSER="postgres", PGDATABASE="postgres")
+
+    def run_program(self, name, *arguments):
+        return run_command(self._program_directory / name, *arguments, env=self._environment, timeout=300).stdout
+
+    def run_query(self, query):
+        return self.run_program("psql", "--no-psqlrc", "--no-align", "--tuples-only", "--command", query).splitlines()
+
+    def start_pgbench(self, directory):
+        (directory / "transaction.sql").write_text(TRANSACTION)
+        options = [f"--client={CLIENT_COUNT}", "--time=500", "--define=number=0", "--file=transaction.sql", "--log"]
+        command = [self._program_directory / "pgbench", "--no-vacuum", *options]
+        return subprocess.Popen(command, cwd=directory, env=self._environment)
+
+    def wait_for_commits(self):
+        def count_commits():
+            return int(self.run_query("SELECT count(*) FROM pgbench_history")[0])
+
+        target = count_commits() + COMMITS_PER_PHASE
+        wait_until(lambda: count_commits() >= target, f"{target} transactions have committed", timeout=120, interval=1)
+
+
+def start_server(guest, database):
+    options = f"-p {database.port} {SERVER_SETTINGS}"
+    guest.run_command(f"{AS_POSTGRES} pg_ctl start -D /mnt/data -l /tmp/server.log -t 240 -o '{options}'")
+    guest.forward_port(database.port)
+    assert database.run_query("SELECT current_setting('fsync'), current_setting('synchronous_commit')") == ["on|on"]
+
+
+def create_database(guest, device):
+    guest.run_command(f"mkfs.ext4 -q {device} && mount -t ext4 {device} /mnt && chown 100 /mnt")
+    guest.run_command(f"{AS_POSTGRES} initdb -D /mnt/data --data-checksums --no-locale --auth=trust")
+    guest.run_command("echo 'host all all samenet trust' >>/mnt/data/pg_hba.conf && sync")
+
+
+def read_confirmed_commits(directory):
+    """Returns '<client> <transaction number>' for each commit in pgbench's log."""
+    counts = collections.Counter()
+    commits = set()
+    for line in next(directory.glob("pgbench_log.*")).read_text().splitlines():
+        client = line.split()[0]
+        counts[client] += 1
+        commits.add(f"{client} {counts[client]}")
+    return commits
+
+
+def check_ledger(database, confirmed_commits):
+    stored_commits = set(database.run_query("SELECT trim(filler) FROM pgbench_history"))
+    print(f"{len(confirmed_commits)} commits were confirmed, and {len(stored_commits)} are stored")
+    assert not confirmed_commits - stored_commits
+    assert len(stored_commits - confirmed_commits) <= CLIENT_COUNT
+    columns = {"accounts": "abalance", "tellers": "tbalance", "branches": "bbalance", "history": "delta"}
+    totals = [database.run_query(f"SELECT sum({column}) FROM pgbench_{table}")[0] for table, column in columns.items()]
+    assert len(set(totals)) == 1, totals
+    database.run_program("pg_amcheck", "--install-missing", "--heapallindexed")
+
+
+@pytest.mark.usefixtures("isolated_network")
+def test_confirmed_commits_survive_the_loss_of_a_controller_and_two_drives(make_cluster):
+    cluster = make_cluster().start({"store.flush_age": "5s"})
+    register_guest(cluster)
+    create_granted_volumes(cluster, "ledger", size="4GiB")
+    volume = cluster.list_volumes()["ledger"]
+    log_group = volume["shard"] // len(CONTROLLERS) % 2
+    lost_drives = [name for name in DRIVES if cluster.get_node(name)["group"] == log_group][:2]
+    image = build_guest_image(cluster.scratch_directory, POSTGRESQL_PACKAGES)
+    database = Database(image, cluster.base_port + 99)
+
+    with AttachedGuest(image, cluster) as guest:
+        guest.connect_paths()
+        create_database(guest, guest.wait_for_device("ledger"))
+        start_server(guest, database)
+        database.run_program("pgbench", "--initialize", "--init-steps=dtGvp")
+        with database.start_pgbench(cluster.scratch_directory) as pgbench:
+            try:
+                database.wait_for_commits()
+                cluster.kill_nodes(volume["owner"], *lost_drives)
+                database.wait_for_commits()
+                assert pgbench.poll() is None
+            finally:
+                guest.cut_power()
+        guest.assert_no_io_errors()
+
+    # The drives come back blank, so nothing that only they held can return.
+    for name in lost_drives:
+        cluster.start_node(name, wipe=True)
+    cluster.start_node(volume["owner"])
+    cluster.wait_until_healthy()
+    with AttachedGuest(image, cluster) as guest:
+        guest.connect_paths()
+        device = guest.wait_for_device("ledger")
+        guest.run_command(f"mount -t ext4 {device} /mnt && rm /mnt/data/postmaster.pid")
+        start_server(guest, database)
+        check_ledger(database, read_confirmed_commits(cluster.scratch_directory))
+        guest.run_command(f"{AS_POSTGRES} pg_ctl stop -D /mnt/data && umount /mnt && e2fsck -fn {device}")
+        print(guest.run_command(f"mount -t ext4 {device} /mnt && pg_checksums --check -D /mnt/data"))
+        guest.assert_no_io_errors()

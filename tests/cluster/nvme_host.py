@@ -1,0 +1,89 @@
+"""A minimal NVMe/TCP host whose test decides when bytes are sent and whether notices are answered."""
+
+import select
+import socket
+import struct
+
+TIMEOUT_SECONDS = 30
+INITIALIZE_REQUEST, COMMAND, RESPONSE = 0, 4, 5
+WRITE, ASYNC_EVENT_REQUEST, FABRICS = 0x01, 0x0C, 0x7F
+PROPERTY_SET, CONNECT = 0, 1
+CONFIGURATION_PROPERTY = 0x14
+LBA_SIZE = 512
+
+
+def encode_command(opcode, namespace_id=0, dwords=(0, 0, 0), data=b""):
+    """Returns a command PDU. dwords are command dwords 10 to 12, and data travels in the capsule."""
+    header = struct.pack("<BBBBI", COMMAND, 0, 72, 72 if data else 0, 72 + len(data))
+    sgl = struct.pack("<QI3xB", 0, len(data), 0x01 if data else 0x5A)
+    return header + struct.pack("<BBHI16x16s3I12x", opcode, 0x40, 0, namespace_id, sgl, *dwords) + data
+
+
+def encode_write(volume_id, data):
+    """Returns a write at offset 0."""
+    return encode_command(WRITE, volume_id, (0, 0, len(data) // LBA_SIZE - 1), data)
+
+
+def receive_exactly(connection, size):
+    received = b""
+    while len(received) < size:
+        chunk = connection.recv(size - len(received))
+        if not chunk:
+            raise ConnectionResetError("the controller closed the queue")
+        received += chunk
+    return received
+
+
+def receive_result(connection):
+    pdu_type, result, status = struct.unpack("<B7xQ6xH", receive_exactly(connection, 24))
+    assert (pdu_type, status) == (RESPONSE, 0), f"received PDU type {pdu_type} with status {status:#x}"
+    return result
+
+
+class Association:
+    """An admin queue and one I/O queue, without a keep-alive timeout."""
+
+    def __init__(self, port, subsystem_nqn, host_nqn):
+        self._port = port
+        self._nqns = (subsystem_nqn.encode(), host_nqn.encode())
+        self.admin_queue, controller_id = self._connect_queue(0, 0xFFFF)
+        self.admin_queue.sendall(encode_command(FABRICS, PROPERTY_SET, (0, CONFIGURATION_PROPERTY, 1)))
+        receive_result(self.admin_queue)
+        self.io_queue, _ = self._connect_queue(1, controller_id)
+        self.send_event_request()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        self.close()
+
+    def close(self):
+        self.io_queue.close()
+        self.admin_queue.close()
+
+    def send_event_request(self):
+        self.admin_queue.sendall(encode_command(ASYNC_EVENT_REQUEST))
+
+    def write_data(self, volume_id, data):
+        """Answers notices, as a live host does, until the write completes."""
+        self.io_queue.sendall(encode_write(volume_id, data))
+        while self.wait_for_input() is self.admin_queue:
+            receive_result(self.admin_queue)
+            self.send_event_request()
+        receive_result(self.io_queue)
+
+    def wait_for_input(self):
+        """Returns a readable queue, and prefers the I/O queue."""
+        readable, _, _ = select.select([self.io_queue, self.admin_queue], [], [], TIMEOUT_SECONDS)
+        assert readable, f"no queue had input within {TIMEOUT_SECONDS} s"
+        return readable[0]
+
+    def _connect_queue(self, queue_id, controller_id):
+        connection = socket.create_connection(("127.0.0.1", self._port), TIMEOUT_SECONDS)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection.sendall(struct.pack("<BBBBI120x", INITIALIZE_REQUEST, 0, 128, 0, 128))
+        receive_exactly(connection, 128)
+        data = struct.pack("<16xH238x256s256s256x", controller_id, *self._nqns)
+        connection.sendall(encode_command(FABRICS, CONNECT, (queue_id << 16, 31, 0), data))
+        return connection, receive_result(connection)

@@ -1,0 +1,136 @@
+"""Debian's kernel as an NVMe/TCP host with native multipath. Run with `-s` to see the measured stalls."""
+
+import contextlib
+import json
+import pathlib
+
+import pytest
+
+from attached_guest import HOST_NAME, HOST_NQN, AttachedGuest, create_granted_volumes, register_guest
+from guest_image import build_guest_image
+from harness import CONTROLLERS, GIB, KIB, wait_until
+from linux_guest import get_gateway_address
+
+pytestmark = pytest.mark.usefixtures("isolated_network")
+
+
+@pytest.fixture
+def guest(cluster):
+    register_guest(cluster)
+    with AttachedGuest(build_guest_image(cluster.scratch_directory), cluster) as attached_guest:
+        yield attached_guest
+
+
+def run_nvme_json(guest, arguments):
+    return json.loads(guest.run_command(f"nvme {arguments} --output-format=json"))
+
+
+def check_identification(guest, cluster, device):
+    ports = [str(cluster.get_node(name)["nvme_port"]) for name in CONTROLLERS]
+    discovery = run_nvme_json(guest, f"discover -t tcp -a {get_gateway_address(0)} -s {ports[0]} -q {HOST_NQN}")
+    assert [record["trsvcid"] for record in discovery["records"]] == ports
+
+    (subsystem,) = run_nvme_json(guest, f"list-subsys {device}")[0]["Subsystems"]
+    assert [path["State"] for path in subsystem["Paths"]] == ["live", "live"]
+    controllers = [run_nvme_json(guest, f"id-ctrl /dev/nvme{index}") for index in (0, 1)]
+    assert controllers[0].pop("cntlid") != controllers[1].pop("cntlid")
+    assert controllers[0] == controllers[1]
+    assert (controllers[0]["subnqn"], controllers[0]["vwc"]) == (subsystem["NQN"], 0)
+
+    namespace = run_nvme_json(guest, f"id-ns {device}")
+    assert (namespace["nsze"] * 512, (namespace["nawupf"] + 1) * 512) == (GIB, 64 * KIB)
+    groups = [run_nvme_json(guest, f"ana-log /dev/nvme{index}")["ANA DESC LIST "] for index in (0, 1)]
+    states = [group["state"] for group in groups[0] + groups[1] if group["grpid"] == namespace["anagrpid"]]
+    assert sorted(states) == ["non-optimized", "optimized"]
+
+
+def test_identification_verified_io_and_catalog_changes(cluster, guest):
+    create_granted_volumes(cluster, "data")
+    cluster.create_volumes("later")
+    guest.connect_paths(extra_options="--hdr-digest --data-digest")
+    device = guest.wait_for_device("data")
+    assert guest.run_command("ls /dev/nvme*n*").split() == [device]
+    guest.wait_until_owner_is_optimized("data")
+    check_identification(guest, cluster, device)
+
+    guest.run_command(
+        f"fio --name=verify --filename={device} --direct=1 --ioengine=libaio --iodepth=32 --rw=randwrite "
+        "--bsrange=512-2m --size=32m --verify=crc32c --verify_state_save=0"
+    )
+    guest.run_command(f"blkdiscard --force --length 16M {device} && blkdiscard -f -z -o 16M -l 16M {device}")
+    assert not any(cluster.read_volume("data", 32 * KIB * KIB))
+
+    cluster.run_cli("volume", "resize", "data", "--size", "2GiB")
+    wait_until(lambda: int(guest.run_command(f"blockdev --getsize64 {device}")) == 2 * GIB, "the device has grown")
+    cluster.run_cli("host", "grant", HOST_NAME, "later")
+    guest.wait_for_device("later")
+    cluster.run_cli("host", "revoke", HOST_NAME, "later")
+    wait_until(lambda: not guest.find_paths("later"), "the revoked volume has disappeared")
+    guest.run_command("nvme disconnect-all")
+    guest.assert_no_io_errors()
+
+
+@contextlib.contextmanager
+def run_ext4_workload(guest, device):
+    guest.run_command(f"mkfs.ext4 -q {device} && mount -t ext4 -o discard {device} /mnt")
+    iteration = "rm -rf /mnt/lib; cp -r /opt/usr/lib /mnt; sync -f /mnt; sleep 0.5"
+    guest.run_command(f"(set -e; until [ -e /tmp/stop ]; do {iteration}; done) & ext4_pid=$!")
+    yield
+    guest.run_command(f"touch /tmp/stop && wait $ext4_pid && umount /mnt && e2fsck -fn {device}")
+    guest.run_command(f"mount -t ext4 {device} /mnt && diff -r --no-dereference /opt/usr/lib /mnt/lib")
+
+
+@contextlib.contextmanager
+def run_block_workload(guest, devices):
+    """Yields a function that waits for progress, and returns the longest stall since its last call."""
+    source = pathlib.Path(__file__).with_name("guest_workload.py").read_text()
+    guest.run_command(f"cat >/tmp/workload.py <<'END'\n{source}END")
+    guest.run_command("mkfifo /tmp/requests /tmp/reports")
+    guest.run_command(f"python3 /tmp/workload.py {' '.join(devices)} </tmp/requests >/tmp/reports & workload_pid=$!")
+    guest.run_command("exec 3>/tmp/requests 4</tmp/reports")
+    yield lambda: float(guest.run_command("(echo report >&3) && read -r seconds <&4 && echo $seconds"))
+    guest.run_command("(echo stop >&3) && wait $workload_pid")
+
+
+@contextlib.contextmanager
+def kill_controller(cluster, index):
+    cluster.kill_nodes(CONTROLLERS[index])
+    yield
+    cluster.start_node(CONTROLLERS[index])
+
+
+@contextlib.contextmanager
+def freeze_controller(cluster, index):
+    cluster.pause_nodes(CONTROLLERS[index])
+    yield
+    cluster.resume_nodes(CONTROLLERS[index])
+
+
+@pytest.mark.parametrize("use_default_timeouts, stall_limit", [(False, 5), (True, 10)], ids=["recommended", "default"])
+def test_controller_failures_cause_no_errors_and_bounded_stalls(cluster, guest, use_default_timeouts, stall_limit):
+    names = ["block-0", "block-1", "ext4"]
+    create_granted_volumes(cluster, *names)
+    assert {cluster.list_volumes()[name]["owner"] for name in names[:2]} == set(CONTROLLERS)
+    guest.connect_paths(use_default_timeouts)
+    *block_devices, ext4_device = map(guest.wait_for_device, names)
+    faults = [
+        ("kill", 0, kill_controller(cluster, 0)),
+        ("freeze", 1, freeze_controller(cluster, 1)),
+        ("silent link", 0, guest.hold_link(0)),
+    ]
+    stalls = {}
+    with run_ext4_workload(guest, ext4_device), run_block_workload(guest, block_devices) as measure_stall:
+        stalls["no fault"] = measure_stall()
+        for name, controller, fault in faults:
+            with fault:
+                guest.wait_for_path_state(controller, is_live=False)
+                stalls[name] = measure_stall()
+            guest.wait_for_path_state(controller, is_live=True)
+            cluster.wait_until_healthy()
+            wait_until(lambda: len({volume["owner"] for volume in cluster.list_volumes().values()}) == 2, "failback")
+            for volume_name in names:
+                guest.wait_until_owner_is_optimized(volume_name)
+            stalls[f"return after {name}"] = measure_stall()
+    print("longest stalls in seconds:", {name: round(seconds, 2) for name, seconds in stalls.items()})
+    guest.assert_no_io_errors()
+    assert max(stalls.values()) < stall_limit, stalls
