@@ -22,3 +22,5 @@ endforeach()
 if(VDARRAY_SANITIZERS MATCHES "fuzzer")
   add_subdirectory(fuzz)
 endif()
+
+add_subdirectory(simulation)

@@ -80,6 +80,12 @@ void NetworkFabric::set_host_powered(const std::string& host, bool is_powered) {
     }
 }
 
+bool NetworkFabric::has_unread_bytes(const std::string& source, const std::string& destination) {
+    return std::ranges::any_of(get_sockets(), [&](const auto& socket) {
+        return socket->get_host() == destination && socket->get_peer_host() == source && socket->has_unread_bytes();
+    });
+}
+
 SimulatedNetwork::SimulatedNetwork(NetworkFabric& fabric, SimulatedExecutor& executor, std::string host)
     : fabric_(fabric), executor_(executor), host_(std::move(host)) {
     executor_.set_output_handler([this] { return send_output(); });

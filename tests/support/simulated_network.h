@@ -24,6 +24,7 @@ public:
     void reset_connections(const std::string& first, const std::string& second, double probability = 1);
     // A host without power answers nothing, not even with a reset.
     void set_host_powered(const std::string& host, bool is_powered);
+    bool has_unread_bytes(const std::string& source, const std::string& destination);
 
     NetworkOptions options;
 

@@ -1,0 +1,14 @@
+file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER simulator_sources EXCLUDE REGEX "/(main|[a-z_]+_test)\\.cpp$")
+add_library(simulator STATIC ${simulator_sources})
+target_link_libraries(simulator PUBLIC test_support)
+
+add_executable(vdarray_simulator main.cpp)
+target_link_libraries(vdarray_simulator PRIVATE simulator)
+
+file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
+add_executable(simulation_test ${test_sources})
+target_link_libraries(simulation_test PRIVATE simulator GTest::gmock_main)
+target_compile_definitions(simulation_test PRIVATE VDARRAY_SIMULATOR_PATH="$<TARGET_FILE:vdarray_simulator>")
+add_dependencies(simulation_test vdarray_simulator)
+add_test(NAME simulation COMMAND simulation_test)

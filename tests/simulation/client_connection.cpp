@@ -1,0 +1,82 @@
+#include "simulation/client_connection.h"
+
+#include <spdlog/spdlog.h>
+
+namespace vdarray {
+
+constexpr std::array kOperationNames = {"read", "write", "zero"};
+
+VolumeRecord::VolumeRecord(RunContext& run_context, StallMonitor& monitor, Volume catalog_entry)
+    : context(run_context),
+      stall_monitor(monitor),
+      volume(std::move(catalog_entry)),
+      history(context.client.executor, volume.id) {}
+
+ClientConnection::ClientConnection(VolumeRecord& record, ControllerIndex controller,
+                                   std::unique_ptr<BlockClient> client)
+    : record_(record), controller_(controller), open_time_(record.context.get_time()), client_(std::move(client)) {}
+
+Future<BlockResult> ClientConnection::submit(BlockRequest request) {
+    const Submission submission{.id = record_.history.begin_operation(request),
+                                .operation = request.operation,
+                                .start_time = record_.context.get_time(),
+                                .is_after_fence = fence_time_.has_value()};
+    spdlog::debug("{} operation {}: {} offset={} length={} on controller {}", record_.volume.name, submission.id,
+                  kOperationNames[static_cast<size_t>(request.operation)], request.offset, request.length, controller_);
+    if (request.operation != BlockOperation::kRead && submission.is_after_fence) {
+        record_.history.expire_operation(submission.id);
+    } else if (request.operation != BlockOperation::kRead) {
+        unanswered_writes_.insert(submission.id);
+    }
+    const Promise<BlockResult> promise;
+    client_->submit(std::move(request), [this, submission, promise](BlockResult result) {
+        record_result(submission, result);
+        promise.set_value(std::move(result));
+    });
+    return promise.get_future();
+}
+
+void ClientConnection::record_result(const Submission& submission, const BlockResult& result) {
+    spdlog::debug("{} operation {}: {}", record_.volume.name, submission.id,
+                  result.ok() ? "ok" : get_message(result.status()));
+    if (!result.ok()) {
+        const bool is_expected =
+            absl::IsUnavailable(result.status()) || record_.is_being_deleted ||
+            (absl::IsResourceExhausted(result.status()) && submission.operation == BlockOperation::kWrite);
+        if (is_expected) return;
+        record_.context.report_violation("I/O error", fmt::format("{} operation {}: {}", record_.volume.name,
+                                                                  submission.id, get_message(result.status())));
+        return;
+    }
+    record_.history.complete_operation(submission.id, result->get_span());
+    if (submission.operation == BlockOperation::kRead) {
+        record_.last_read_start_time = std::max(record_.last_read_start_time, submission.start_time);
+    } else {
+        record_acknowledgment(submission);
+    }
+}
+
+void ClientConnection::record_acknowledgment(const Submission& submission) {
+    unanswered_writes_.erase(submission.id);
+    if (submission.operation == BlockOperation::kWrite) {
+        record_.last_write_start_time = std::max(record_.last_write_start_time, submission.start_time);
+    }
+    record_.stall_monitor.check_acknowledgment(record_.volume.shard, submission.start_time);
+    if (submission.is_after_fence || are_acknowledgments_forbidden_) {
+        record_.context.report_violation(
+            "fencing", fmt::format("controller {} acknowledged {} operation {}, although at {} ms {}", controller_,
+                                   record_.volume.name, submission.id, *fence_time_ / 1ms, fence_reason_));
+    }
+}
+
+void ClientConnection::mark_fenced(std::string_view reason) {
+    if (fence_time_) return;
+    fence_time_ = record_.context.get_time();
+    fence_reason_ = reason;
+}
+
+void ClientConnection::expire_writes() {
+    for (const History::OperationId id : std::exchange(unanswered_writes_, {})) record_.history.expire_operation(id);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,41 @@
+#include "simulation/drive_observer.h"
+
+namespace vdarray {
+
+constexpr Duration kReplyTimeout = 20ms;
+
+DriveObserver::DriveObserver(RunContext& context) : context_(context) {
+    for (const DriveNodeConfig& drive : context.config.drives) {
+        const ChannelOptions options{
+            .address = {drive.host, drive.log_port}, .server_name = drive.name, .secret = context.config.array.secret};
+        clients_.push_back(make_channel_client(context.client, options, handler_));
+    }
+}
+
+template <typename Request>
+Task<std::optional<typename Request::Reply>> DriveObserver::call_drive(size_t drive, Request request) {
+    Channel* channel = clients_[drive]->get_channel();
+    if (channel == nullptr) co_return std::nullopt;
+    auto response = co_await await_with_timeout(channel->call(request), kReplyTimeout);
+    if (!response || !response->ok()) co_return std::nullopt;
+    co_return std::move((*response)->body);
+}
+
+Task<std::optional<Member>> DriveObserver::query_member(size_t drive) {
+    const auto reply = co_await call_drive(drive, DriveHeartbeat{});
+    co_return reply ? std::optional(reply->member) : std::nullopt;
+}
+
+Task<std::vector<QueryShard::Reply>> DriveObserver::query_shard(ShardId shard) {
+    std::vector<Task<std::optional<QueryShard::Reply>>> calls;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        calls.push_back(call_drive(context_.get_group(shard) * kGroupSize + slot, QueryShard{shard}));
+    }
+    std::vector<QueryShard::Reply> replies;
+    for (auto& reply : co_await await_all(std::move(calls))) {
+        if (reply) replies.push_back(*std::move(reply));
+    }
+    co_return replies;
+}
+
+}  // namespace vdarray

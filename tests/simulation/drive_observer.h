@@ -1,0 +1,29 @@
+#pragma once
+
+#include "format/log_messages.h"
+#include "rpc/channel.h"
+#include "simulation/run_context.h"
+
+namespace vdarray {
+
+// Reads the state of the drives over links that no fault affects, so that checks need not trust a controller's status.
+// Runs on the client thread.
+class DriveObserver {
+public:
+    explicit DriveObserver(RunContext& context);
+
+    // Gives nullopt if the drive does not answer promptly.
+    Task<std::optional<Member>> query_member(size_t drive);
+    // Returns the replies of those drives of the shard's group that answer promptly.
+    Task<std::vector<QueryShard::Reply>> query_shard(ShardId shard);
+
+private:
+    template <typename Request>
+    Task<std::optional<typename Request::Reply>> call_drive(size_t drive, Request request);
+
+    RunContext& context_;
+    ChannelHandler handler_;
+    std::vector<std::unique_ptr<ChannelClient>> clients_;
+};
+
+}  // namespace vdarray

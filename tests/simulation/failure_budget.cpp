@@ -1,0 +1,135 @@
+#include "simulation/failure_budget.h"
+
+#include <spdlog/spdlog.h>
+
+namespace vdarray {
+namespace {
+
+constexpr ptrdiff_t kMaxFailedDriveCount = 2;
+constexpr Duration kRecoveryPollInterval = 200ms;
+
+constexpr auto has_lost_log = [](const auto& drive) { return drive.log_loss != LogLoss::kNone; };
+
+}  // namespace
+
+FailureBudget::FailureBudget(RunContext& context, DriveObserver& observer)
+    : context_(context), observer_(observer), drives_(context.config.drives.size()), tasks_(context.client.executor) {
+    for (size_t group = 0; group < context.config.get_group_count(); ++group) tasks_.spawn(track_recovery(group));
+}
+
+std::span<const FailureBudget::DriveState> FailureBudget::get_group(size_t group) const {
+    return std::span(drives_).subspan(group * kGroupSize, kGroupSize);
+}
+
+bool FailureBudget::can_fail_controller(ControllerIndex controller) const {
+    return context_.tunables.fault_scope != FaultScope::kWithinBudget || controller_fault_counts_[1 - controller] == 0;
+}
+
+bool FailureBudget::can_fail_drive(size_t drive) const {
+    if (context_.tunables.fault_scope != FaultScope::kWithinBudget) return true;
+    const auto failed_count = std::ranges::count(get_group(drive / kGroupSize), true, &DriveState::is_failed);
+    return failed_count + (drives_[drive].is_failed ? 0 : 1) <= kMaxFailedDriveCount;
+}
+
+bool FailureBudget::can_lose_log(size_t drive, LogLoss loss) const {
+    const auto group = get_group(drive / kGroupSize);
+    const auto lost_count = std::ranges::count_if(group, has_lost_log) + (has_lost_log(drives_[drive]) ? 0 : 1);
+    if (loss == LogLoss::kNone || lost_count <= kMaxFailedDriveCount) return true;
+    // With a third lost log, no protocol can tell an old device from a current one.
+    return context_.tunables.fault_scope == FaultScope::kDataLoss && loss == LogLoss::kDetectable &&
+           std::ranges::count(group, LogLoss::kUndetectable, &DriveState::log_loss) == 0;
+}
+
+void FailureBudget::begin_drive_fault(size_t drive) {
+    DriveState& state = drives_[drive];
+    state.is_failed = true;
+    ++state.fault_count;
+    ++state.fault_serial;
+    state.admission_sequences.clear();
+}
+
+bool FailureBudget::is_progress_required() const {
+    if (std::ranges::count(controller_fault_counts_, 0) == 0 || is_data_loss_possible()) return false;
+    for (size_t group = 0; group < context_.config.get_group_count(); ++group) {
+        const auto failed_count = std::ranges::count(get_group(group), true, &DriveState::is_failed);
+        const bool are_all_present = std::ranges::count(get_group(group), 0, &DriveState::fault_count) == kGroupSize;
+        if (failed_count > kMaxFailedDriveCount && !are_all_present) return false;
+    }
+    return true;
+}
+
+bool FailureBudget::is_data_loss_possible() const {
+    for (size_t group = 0; group < context_.config.get_group_count(); ++group) {
+        if (std::ranges::count_if(get_group(group), has_lost_log) > kMaxFailedDriveCount) return true;
+    }
+    return false;
+}
+
+std::vector<size_t> FailureBudget::list_failed_drives() const {
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < drives_.size(); ++index) {
+        if (drives_[index].is_failed) indexes.push_back(index);
+    }
+    return indexes;
+}
+
+Task<> FailureBudget::track_recovery(size_t group) {
+    while (true) {
+        co_await sleep_for(kRecoveryPollInterval);
+        co_await update_recovery(group);
+    }
+}
+
+Task<> FailureBudget::update_recovery(size_t group) {
+    struct Candidate {
+        size_t drive;
+        uint64_t fault_serial;
+        Member member;
+        bool has_recovered = true;
+    };
+    std::vector<Candidate> candidates;
+    for (size_t drive = group * kGroupSize; drive < (group + 1) * kGroupSize; ++drive) {
+        if (!drives_[drive].is_failed || drives_[drive].fault_count > 0) continue;
+        const uint64_t fault_serial = drives_[drive].fault_serial;
+        if (const auto member = co_await observer_.query_member(drive))
+            candidates.push_back({drive, fault_serial, *member});
+    }
+    if (candidates.empty()) co_return;
+
+    for (uint32_t index = 0; index <= context_.config.array.shard_count; ++index) {
+        const ShardId shard = index == context_.config.array.shard_count ? kCatalogShard : index;
+        if (context_.get_group(shard) != group) continue;
+        const std::vector<QueryShard::Reply> replies = co_await observer_.query_shard(shard);
+        for (Candidate& candidate : candidates) {
+            DriveState& state = drives_[candidate.drive];
+            candidate.has_recovered &=
+                state.fault_serial == candidate.fault_serial &&
+                has_recovered(state, candidate.drive % kGroupSize, candidate.member, shard, replies);
+        }
+    }
+    for (const Candidate& candidate : candidates) {
+        if (!candidate.has_recovered) continue;
+        spdlog::info("{} no longer counts as failed", context_.config.drives[candidate.drive].name);
+        drives_[candidate.drive].is_failed = false;
+        drives_[candidate.drive].log_loss = LogLoss::kNone;
+    }
+}
+
+bool FailureBudget::has_recovered(DriveState& drive, size_t slot, Member member, ShardId shard,
+                                  const std::vector<QueryShard::Reply>& replies) {
+    const Root* newest_root = nullptr;
+    for (const QueryShard::Reply& reply : replies) {
+        if (reply.root && (newest_root == nullptr || reply.root->get_version() > newest_root->get_version())) {
+            newest_root = &*reply.root;
+        }
+    }
+    if (newest_root == nullptr || newest_root->members[slot] != member) return false;
+    const auto holder_count = std::ranges::count_if(replies, [&](const QueryShard::Reply& reply) {
+        return reply.root && reply.root->get_version() == newest_root->get_version();
+    });
+    if (holder_count < static_cast<ptrdiff_t>(kFenceQuorum)) return false;
+    const auto admission = drive.admission_sequences.emplace(shard, newest_root->commit_sequence).first;
+    return newest_root->checkpoint.flushed_sequence >= admission->second;
+}
+
+}  // namespace vdarray

@@ -1,0 +1,84 @@
+#pragma once
+
+#include "simulation/deposition_monitor.h"
+#include "simulation/failure_budget.h"
+#include "simulation/simulated_array.h"
+
+namespace vdarray {
+
+enum class LogDamage { kNone, kBlank, kOld, kFlippedBit };
+enum class LinkDirection { kBoth, kOutbound, kInbound };
+
+LogLoss get_log_loss(LogDamage damage);
+
+// Applies faults, and keeps the budget and the monitors informed of them. It does not enforce the budget.
+class FaultInjector {
+public:
+    using FaultId = uint64_t;
+
+    FaultInjector(RunContext& context, SimulatedArray& array, FailureBudget& budget, StallMonitor& stall_monitor,
+                  DepositionMonitor& deposition_monitor);
+
+    // Faults of a controller. Healing a crash restarts the node.
+    FaultId crash_controller(ControllerIndex index, CrashMode mode);
+    FaultId pause_controller(ControllerIndex index, ClockMode clock_mode);
+    FaultId pause_controller_thread(ControllerIndex index, size_t thread);
+    // Healing a partition delivers the held data, or resets the connections.
+    FaultId partition_controller(ControllerIndex index, std::vector<std::string> hosts, LinkDirection direction);
+
+    // Faults of a drive. `damage` happens while the drive is down. kOld returns to the last save_log_device.
+    FaultId crash_drive(size_t index, CrashMode mode, LogDamage damage = LogDamage::kNone);
+    FaultId pause_drive(size_t index, ClockMode clock_mode);
+    FaultId pause_drive_thread(size_t index, size_t thread);
+    FaultId partition_drive(size_t index, std::vector<std::string> hosts, LinkDirection direction);
+    // These two act on a running drive, and healing restarts it.
+    FaultId fail_log_writes(size_t index);
+    FaultId corrupt_log_device(size_t index);
+    void save_log_device(size_t index) { saved_logs_[index] = array_.drives[index].device.contents; }
+
+    // A fault that uses none of the budget, but can delay I/O while it lasts. The caller has applied it.
+    FaultId add_transient_fault(std::string description, Callback<> undo);
+    FaultId partition_clients(ControllerIndex index, LinkDirection direction);
+    FaultId drain_controller(ControllerIndex index);
+
+    // Ignores a fault that has been healed.
+    void heal(FaultId id);
+    void heal_after(FaultId id, Duration delay);
+    void heal_transient_faults();
+    void heal_all();
+    std::vector<FaultId> list_faults() const;
+
+private:
+    struct Fault {
+        std::string description;
+        bool is_transient = false;
+        std::vector<Callback<>> undo_steps;
+    };
+
+    Fault& add_fault(std::string description);
+    Fault& add_controller_fault(ControllerIndex index, std::string_view description);
+    Fault& add_drive_fault(size_t index, std::string_view description);
+    void watch_deposition(Fault& fault, ControllerIndex index, bool is_suspended);
+    void record_controller_pause(Fault& fault);
+    void record_drive_outage(Fault& fault, size_t index);
+    void keep_down(Fault& fault, SimulatedNode& node, CrashMode mode);
+    // Returns false if the node is down or already paused.
+    bool pause_process(Fault& fault, SimulatedNode& node, ClockMode clock_mode);
+    void restart(SimulatedNode& node);
+    void block_links(Fault& fault, const std::string& host, const std::vector<std::string>& others,
+                     LinkDirection direction);
+    void damage_log(size_t index, LogDamage damage);
+
+    RunContext& context_;
+    SimulatedArray& array_;
+    FailureBudget& budget_;
+    StallMonitor& stall_monitor_;
+    DepositionMonitor& deposition_monitor_;
+    std::vector<SimulatedDevice::Contents> saved_logs_;
+    std::map<std::string, int> crash_counts_;   // By host. A node restarts when its last crash is healed.
+    std::map<std::string, FaultId> pause_ids_;  // By host: the latest pause of the whole process.
+    std::map<FaultId, Fault> faults_;
+    FaultId last_id_ = 0;
+};
+
+}  // namespace vdarray

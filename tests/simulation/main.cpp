@@ -1,0 +1,33 @@
+// Replays one seed, or runs a campaign of seeds.
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "common/mutation.h"
+#include "simulation/campaign.h"
+
+int main(int argument_count, char** arguments) {
+    using namespace vdarray;
+    CLI::App app("Runs the whole array in a deterministic simulation with random faults.");
+    CampaignOptions campaign{.job_count = std::thread::hardware_concurrency()};
+    RunOptions options;
+    std::string log_level = "off";
+    app.add_option("--seed", campaign.first_seed, "The seed to replay, or the first seed of a campaign");
+    const CLI::Option* count = app.add_option("--count", campaign.seed_count, "Run a campaign of this many seeds");
+    app.add_option("--jobs", campaign.job_count, "Processes of a campaign")->check(CLI::PositiveNumber);
+    app.add_option("--max-failures", campaign.max_failure_count, "End a campaign after this many failures")
+        ->check(CLI::PositiveNumber);
+    app.add_option("--log", log_level, "warn: faults; info: node events; debug: client requests; trace: objects")
+        ->check(CLI::IsMember({"off", "warn", "info", "debug", "trace"}));
+#ifdef VDARRAY_RULE_MUTATIONS
+    app.add_option("--disable-rule", disabled_rule, "The number of a Rule in src/common/mutation.h");
+#endif
+    CLI11_PARSE(app, argument_count, arguments);
+    options.log_level = spdlog::level::from_str(log_level);
+    if (!count->empty()) return run_campaign(campaign, options) ? EXIT_SUCCESS : EXIT_FAILURE;
+
+    const RunResult result = run_seed(campaign.first_seed, options);
+    fmt::print("seed {}: {}; trace hash {:016x}, {} requests, {} events, {} simulated ms\n", campaign.first_seed,
+               result.violation.value_or("passed"), result.trace_hash, result.request_count, result.event_count,
+               result.simulated_time / 1ms);
+    return result.violation ? EXIT_FAILURE : EXIT_SUCCESS;
+}

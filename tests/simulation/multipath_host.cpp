@@ -1,0 +1,84 @@
+#include "simulation/multipath_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include "bench/nbd_client.h"
+
+namespace vdarray {
+
+constexpr Duration kConnectTimeout = 1500ms;
+constexpr Duration kMaxReconnectDelay = 200ms;
+
+MultipathHost::MultipathHost(VolumeRecord& record, ControllerIndex controller, std::optional<std::string> client_id)
+    : record_(record),
+      controller_(controller),
+      client_id_(std::move(client_id)),
+      connect_task_(record.context.client.executor) {}
+
+Task<BlockResult> MultipathHost::execute(BlockRequest request) {
+    while (true) {
+        while (current_connection_ == nullptr) {
+            if (connect_task_.get_task_count() == 0) connect_task_.spawn(connect());
+            co_await connected_.wait();
+        }
+        ClientConnection& connection = *current_connection_;
+        std::optional<BlockResult> result =
+            co_await await_with_timeout(connection.submit(request), record_.context.tunables.workload.request_timeout);
+        if (result && !absl::IsUnavailable(result->status())) {
+            if (result->ok() && request.operation != BlockOperation::kRead) fence_older_generations(connection);
+            co_return *std::move(result);
+        }
+        if (current_connection_ == &connection) switch_controller();
+    }
+}
+
+Task<> MultipathHost::connect() {
+    RunContext& context = record_.context;
+    while (true) {
+        const ControllerNodeConfig& node = context.config.controllers[controller_];
+        std::string export_name = record_.volume.name;
+        if (client_id_) export_name = make_fencing_export_name(export_name, *client_id_, ++generation_);
+        std::optional<BlockClientResult> client = co_await await_with_timeout(
+            connect_nbd(context.client.network, {node.host, node.nbd_port}, export_name), kConnectTimeout);
+        spdlog::debug("opening {} on controller {}: {}", export_name, controller_,
+                      client ? client->status().ToString() : "timeout");
+        if (client && client->ok()) {
+            current_connection_ = &connections_.emplace_back(record_, controller_, **std::move(client));
+            connected_.notify_all();
+            co_return;
+        }
+        controller_ = 1 - controller_;
+        co_await sleep_for(context.random.generate_duration(0ns, kMaxReconnectDelay));
+    }
+}
+
+void MultipathHost::fence_older_generations(const ClientConnection& connection) {
+    if (!client_id_) return;
+    for (ClientConnection& older : connections_) {
+        if (&older == &connection) return;
+        older.mark_fenced("a write of a later generation was acknowledged");
+        older.expire_writes();
+    }
+}
+
+void MultipathHost::submit_on_abandoned_connection(BlockRequest request) {
+    if (abandoned_connection_ != nullptr && abandoned_connection_->is_connected()) {
+        std::ignore = abandoned_connection_->submit(std::move(request));
+    }
+}
+
+void MultipathHost::switch_controller() {
+    if (current_connection_ == nullptr) return;
+    if (abandoned_connection_ != nullptr) abandoned_connection_->disconnect();
+    abandoned_connection_ = std::exchange(current_connection_, nullptr);
+    if (record_.context.random.generate_bool(0.3)) abandoned_connection_->disconnect();
+    controller_ = 1 - controller_;
+}
+
+void MultipathHost::disconnect() {
+    connect_task_.cancel_all();
+    for (ClientConnection& connection : connections_) connection.disconnect();
+    current_connection_ = nullptr;
+}
+
+}  // namespace vdarray

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "simulation/client_connection.h"
+
+namespace vdarray {
+
+// A client that uses one controller at a time, and resends on the other after a timeout or a disconnection. It leaves
+// some abandoned connections open, so that their late replies and late effects are checked.
+class MultipathHost {
+public:
+    // With a `client_id`, each connection has a higher generation than the one before.
+    MultipathHost(VolumeRecord& record, ControllerIndex controller, std::optional<std::string> client_id);
+
+    // Returns the first reply of a controller.
+    Task<BlockResult> execute(BlockRequest request);
+    // Sends `request` on the previous connection, if that is still open, and does not wait for the reply.
+    void submit_on_abandoned_connection(BlockRequest request);
+    // Abandons the current connection, with any requests in flight.
+    void switch_controller();
+    void disconnect();
+    // Every connection so far, in order of opening.
+    std::deque<ClientConnection>& get_connections() { return connections_; }
+
+private:
+    Task<> connect();
+    void fence_older_generations(const ClientConnection& connection);
+
+    VolumeRecord& record_;
+    ControllerIndex controller_;
+    std::optional<std::string> client_id_;
+    uint64_t generation_ = 0;
+    std::deque<ClientConnection> connections_;
+    ClientConnection* current_connection_ = nullptr;
+    ClientConnection* abandoned_connection_ = nullptr;
+    Condition connected_;
+    TaskScope connect_task_;
+};
+
+}  // namespace vdarray

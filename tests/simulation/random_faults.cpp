@@ -1,0 +1,222 @@
+#include "simulation/random_faults.h"
+
+#include <spdlog/spdlog.h>
+
+namespace vdarray {
+
+constexpr Duration kMaxFaultDuration = 4s;
+constexpr Duration kMaxExtraDelay = 200ms;
+
+RandomFaults::RandomFaults(Scenario& scenario)
+    : context_(scenario.context),
+      random_(context_.random),
+      array_(scenario.array),
+      budget_(scenario.budget),
+      injector_(scenario.injector) {
+    const std::initializer_list<std::pair<Generator, size_t>> weights = {
+        {&RandomFaults::crash_controller, 4},     {&RandomFaults::pause_controller, 4},
+        {&RandomFaults::partition_controller, 4}, {&RandomFaults::drain_controller, 1},
+        {&RandomFaults::crash_drive, 5},          {&RandomFaults::pause_drive, 2},
+        {&RandomFaults::partition_drive, 2},      {&RandomFaults::break_log_device, 1},
+        {&RandomFaults::fail_many_drives, 2},     {&RandomFaults::cut_power, 2},
+        {&RandomFaults::reset_connections, 2},    {&RandomFaults::delay_link, 2},
+        {&RandomFaults::partition_clients, 1},    {&RandomFaults::slow_down_thread, 1},
+        {&RandomFaults::break_local_disk, 1},     {&RandomFaults::break_object_store, 2}};
+    while (generators_.empty()) {
+        for (const auto& [generator, weight] : weights) {
+            if (random_.generate_bool(0.5)) generators_.insert(generators_.end(), weight, generator);
+        }
+    }
+}
+
+void RandomFaults::inject_fault() {
+    if (random_.generate_bool(0.3)) injector_.save_log_device(random_.generate_below(array_.drives.size()));
+    const FaultIds ids = (this->*generators_[random_.generate_below(generators_.size())])();
+    if (random_.generate_bool(0.5)) return;
+    const Duration duration = random_.generate_bool(0.5) ? random_.generate_log_duration(100us, kMaxFaultDuration)
+                                                         : random_.generate_duration(0ns, kMaxFaultDuration / 2);
+    for (const FaultId id : ids) injector_.heal_after(id, random_.generate_duration(duration / 2, duration));
+}
+
+RandomFaults::FaultIds RandomFaults::crash_controller() {
+    const auto index = choose_controller();
+    if (!index) return {};
+    return {injector_.crash_controller(*index, choose_crash_mode())};
+}
+
+RandomFaults::FaultIds RandomFaults::pause_controller() {
+    const auto index = choose_controller();
+    if (!index) return {};
+    if (random_.generate_bool(0.7)) return {injector_.pause_controller(*index, choose_clock_mode())};
+    return {injector_.pause_controller_thread(*index,
+                                              random_.generate_between(0, context_.config.controller.worker_count))};
+}
+
+RandomFaults::FaultIds RandomFaults::partition_controller() {
+    const auto index = choose_controller();
+    if (!index) return {};
+    std::vector<std::string> hosts;
+    const double drive_probability = random_.choose_from({0.0, 0.0, 0.3, 0.6, 1.0});
+    for (const SimulatedDrive& drive : array_.drives) {
+        if (random_.generate_bool(drive_probability)) hosts.push_back(drive.get_host());
+    }
+    if (hosts.empty() || random_.generate_bool(0.5)) hosts.push_back(array_.controllers[1 - *index].get_host());
+    return {injector_.partition_controller(*index, hosts, choose_direction())};
+}
+
+RandomFaults::FaultIds RandomFaults::drain_controller() {
+    return {injector_.drain_controller(random_.generate_below(kControllerCount))};
+}
+
+RandomFaults::FaultIds RandomFaults::crash_drive() {
+    const auto index = choose_drive();
+    if (!index) return {};
+    return {injector_.crash_drive(*index, choose_crash_mode(), choose_log_damage(*index))};
+}
+
+RandomFaults::FaultIds RandomFaults::pause_drive() {
+    const auto index = choose_drive();
+    if (!index) return {};
+    if (random_.generate_bool(0.7)) return {injector_.pause_drive(*index, choose_clock_mode())};
+    return {injector_.pause_drive_thread(*index, random_.generate_below(2))};
+}
+
+RandomFaults::FaultIds RandomFaults::partition_drive() {
+    const auto index = choose_drive();
+    if (!index) return {};
+    std::vector<std::string> hosts = {array_.controllers[0].get_host(), array_.controllers[1].get_host()};
+    if (random_.generate_bool(0.5)) hosts.erase(hosts.begin() + random_.choose_from({0, 1}));
+    return {injector_.partition_drive(*index, hosts, choose_direction())};
+}
+
+RandomFaults::FaultIds RandomFaults::break_log_device() {
+    const auto index = choose_drive();
+    if (!index) return {};
+    if (random_.generate_bool(0.5) && budget_.can_lose_log(*index, LogLoss::kUndetectable)) {
+        return {injector_.corrupt_log_device(*index)};
+    }
+    return {injector_.fail_log_writes(*index)};
+}
+
+RandomFaults::FaultIds RandomFaults::fail_many_drives() {
+    FaultIds ids;
+    const Generator generator = random_.choose_from({&RandomFaults::crash_drive, &RandomFaults::pause_drive});
+    for (size_t count = random_.generate_between(2, array_.drives.size()); count > 0; --count) {
+        for (const FaultId id : (this->*generator)()) ids.push_back(id);
+    }
+    return ids;
+}
+
+RandomFaults::FaultIds RandomFaults::cut_power() {
+    FaultIds ids;
+    for (size_t index = 0; index < array_.drives.size(); ++index) {
+        const LogDamage damage = random_.generate_bool(0.4) ? choose_log_damage(index) : LogDamage::kNone;
+        ids.push_back(injector_.crash_drive(index, CrashMode::kPowerLoss, damage));
+        if (random_.generate_bool(0.2)) array_.drives[index].directory.damage_files(random_.choose_from({0.1, 1.0}));
+    }
+    for (ControllerIndex index = 0; index < kControllerCount; ++index) {
+        ids.push_back(injector_.crash_controller(index, CrashMode::kPowerLoss));
+    }
+    return ids;
+}
+
+RandomFaults::FaultIds RandomFaults::reset_connections() {
+    for (int count = random_.choose_from({1, 1, 8}); count > 0; --count) {
+        const auto [first, second] = choose_link();
+        spdlog::warn("resetting connections between {} and {}", first, second);
+        context_.network.reset_connections(first, second, random_.choose_from({0.4, 1.0}));
+    }
+    return {};
+}
+
+RandomFaults::FaultIds RandomFaults::delay_link() {
+    FaultIds ids;
+    for (int count = random_.choose_from({1, 4}); count > 0; --count) {
+        auto link = choose_link();
+        if (random_.generate_bool(0.5)) std::swap(link.first, link.second);
+        const Duration delay = random_.generate_log_duration(1ms, kMaxExtraDelay);
+        context_.network.set_extra_delay(link.first, link.second, delay);
+        ids.push_back(injector_.add_transient_fault(
+            fmt::format("delay of {} ms from {} to {}", delay / 1ms, link.first, link.second),
+            [&network = context_.network, link] { network.set_extra_delay(link.first, link.second, 0ns); }));
+    }
+    return ids;
+}
+
+RandomFaults::FaultIds RandomFaults::partition_clients() {
+    return {injector_.partition_clients(random_.generate_below(kControllerCount), choose_direction())};
+}
+
+RandomFaults::FaultIds RandomFaults::slow_down_thread() {
+    SimulatedProcess& process = array_.controllers[random_.generate_below(kControllerCount)].get_process();
+    const size_t thread =
+        random_.generate_between(1 + context_.config.controller.worker_count, process.get_thread_count() - 1);
+    SimulatedExecutor& executor = process.get_thread(thread).executor;
+    executor.pause();
+    return {injector_.add_transient_fault("pause of background thread " + executor.get_name(),
+                                          [&executor] { executor.resume(); })};
+}
+
+RandomFaults::FaultIds RandomFaults::break_local_disk() {
+    FaultIds ids;
+    const int kind = random_.choose_from({0, 1, 2});
+    for (int count = random_.choose_from({1, 4}); count > 0; --count) {
+        SimulatedDrive& drive = array_.drives[random_.generate_below(array_.drives.size())];
+        if (kind == 0) drive.directory.damage_files(random_.choose_from({0.2, 1.0}));
+        if (kind == 1) drive.directory.capacity = 0;
+        if (kind == 2) drive.directory.error = absl::InternalError("injected local disk error");
+        const std::string description =
+            fmt::format("{}: local disk {}", drive.get_host(), std::array{"damaged", "full", "failing"}[kind]);
+        ids.push_back(injector_.add_transient_fault(description, [&directory = drive.directory] {
+            directory.capacity = UINT64_MAX;
+            directory.error = {};
+        }));
+    }
+    return ids;
+}
+
+RandomFaults::FaultIds RandomFaults::break_object_store() {
+    SimulatedBucket::Faults& faults = context_.simulation.get_bucket().faults;
+    faults = {.error_probability = random_.choose_from({0.0, 0.2, 1.0}),
+              .lost_reply_probability = random_.choose_from({0.0, 0.1}),
+              .late_effect_probability = random_.choose_from({0.0, 0.2}),
+              .is_unreachable = random_.generate_bool(0.3)};
+    const std::string description = fmt::format(
+        "object store: errors {}, lost replies {}, late effects {}, unreachable {}", faults.error_probability,
+        faults.lost_reply_probability, faults.late_effect_probability, faults.is_unreachable);
+    return {injector_.add_transient_fault(description, [&faults] { faults = {}; })};
+}
+
+std::optional<ControllerIndex> RandomFaults::choose_controller() {
+    const ControllerIndex index = random_.generate_below(kControllerCount);
+    return budget_.can_fail_controller(index) ? std::optional(index) : std::nullopt;
+}
+
+std::optional<size_t> RandomFaults::choose_drive() {
+    const size_t index = random_.generate_below(array_.drives.size());
+    return budget_.can_fail_drive(index) ? std::optional(index) : std::nullopt;
+}
+
+LogDamage RandomFaults::choose_log_damage(size_t drive) {
+    using enum LogDamage;
+    if (context_.tunables.fault_scope == FaultScope::kDataLoss) {
+        return random_.generate_bool(0.7) && budget_.can_lose_log(drive, LogLoss::kDetectable) ? kBlank : kNone;
+    }
+    const LogDamage damage = random_.choose_from({kNone, kNone, kBlank, kBlank, kOld, kOld, kFlippedBit});
+    return budget_.can_lose_log(drive, get_log_loss(damage)) ? damage : kNone;
+}
+
+std::pair<std::string, std::string> RandomFaults::choose_link() {
+    const ControllerIndex controller = random_.generate_below(kControllerCount);
+    const std::string& drive = array_.drives[random_.generate_below(array_.drives.size())].get_host();
+    return {
+        array_.controllers[controller].get_host(),
+        random_.choose_from<std::string>({array_.controllers[1 - controller].get_host(), kClientHost, drive, drive})};
+}
+
+LinkDirection RandomFaults::choose_direction() {
+    using enum LinkDirection;
+    return random_.choose_from({kBoth, kBoth, kOutbound, kInbound});
+}
+
+}  // namespace vdarray

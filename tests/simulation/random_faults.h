@@ -1,0 +1,54 @@
+#pragma once
+
+#include "simulation/scenario.h"
+
+namespace vdarray {
+
+// Draws faults within Tunables::fault_scope. Each seed uses its own subset of the kinds, so that rare combinations
+// occur repeatedly in some runs.
+class RandomFaults {
+public:
+    explicit RandomFaults(Scenario& scenario);
+
+    void inject_fault();
+
+private:
+    using FaultId = FaultInjector::FaultId;
+    using FaultIds = std::vector<FaultId>;  // Empty if the fault has no duration, or the budget has no room for it.
+    using Generator = FaultIds (RandomFaults::*)();
+
+    FaultIds crash_controller();
+    FaultIds pause_controller();
+    FaultIds partition_controller();
+    FaultIds drain_controller();
+    FaultIds crash_drive();
+    FaultIds pause_drive();
+    FaultIds partition_drive();
+    FaultIds break_log_device();
+    FaultIds fail_many_drives();
+    FaultIds cut_power();
+    FaultIds reset_connections();
+    FaultIds delay_link();
+    FaultIds partition_clients();
+    FaultIds slow_down_thread();
+    FaultIds break_local_disk();
+    FaultIds break_object_store();
+
+    std::optional<ControllerIndex> choose_controller();
+    std::optional<size_t> choose_drive();
+    LogDamage choose_log_damage(size_t drive);
+    // Returns a controller, and any other host.
+    std::pair<std::string, std::string> choose_link();
+    CrashMode choose_crash_mode() { return random_.choose_from({CrashMode::kKill, CrashMode::kPowerLoss}); }
+    ClockMode choose_clock_mode() { return random_.choose_from({ClockMode::kRunning, ClockMode::kFrozen}); }
+    LinkDirection choose_direction();
+
+    RunContext& context_;
+    SimulationRandom& random_;
+    SimulatedArray& array_;
+    FailureBudget& budget_;
+    FaultInjector& injector_;
+    std::vector<Generator> generators_;  // Repeated by weight.
+};
+
+}  // namespace vdarray

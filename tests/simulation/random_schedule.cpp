@@ -1,0 +1,78 @@
+#include "simulation/random_schedule.h"
+
+#include "simulation/random_faults.h"
+#include "simulation/storage_checks.h"
+
+namespace vdarray {
+namespace {
+
+// Longer than the time that StallMonitor allows for the detection of silent drives.
+constexpr Duration kMaxOutageDuration = 3s;
+
+void wait_for_fault_time(Scenario& scenario) {
+    RunContext& context = scenario.context;
+    // The takeover after a silent failure starts at about failure_timeout.
+    const Duration failure_timeout = context.config.array.failure_timeout;
+    context.wait_for(context.random.choose_from(
+        {Duration(0), Duration(0), context.random.generate_log_duration(100us, failure_timeout),
+         context.random.generate_duration(failure_timeout - 100ms, failure_timeout + 200ms)}));
+    if (context.random.generate_bool(0.6)) scenario.start_burst();
+    scenario.wait_for_events(context.random.generate_below(context.random.choose_from({30, 300, 2000})));
+}
+
+void run_round(Scenario& scenario, RandomFaults& faults) {
+    RunContext& context = scenario.context;
+    SimulationRandom& random = context.random;
+    for (uint64_t count = random.generate_between(1, 5); count > 0; --count) {
+        wait_for_fault_time(scenario);
+        faults.inject_fault();
+    }
+    wait_for_fault_time(scenario);
+    scenario.injector.heal_transient_faults();
+    if (scenario.budget.is_progress_required()) {
+        scenario.expect_progress();
+    } else {
+        context.wait_for(random.generate_duration(0ns, kMaxOutageDuration));
+    }
+    const double heal_probability = random.choose_from({0.5, 1.0, 1.0});
+    for (const FaultInjector::FaultId id : scenario.injector.list_faults()) {
+        if (random.generate_bool(heal_probability))
+            scenario.injector.heal_after(id, random.generate_log_duration(10us, 200ms));
+    }
+    if (random.generate_bool(0.5)) context.wait_for(random.generate_duration(0ns, 1s));
+}
+
+void run_final_checks(Scenario& scenario) {
+    RunContext& context = scenario.context;
+    scenario.expect_progress();
+    scenario.expect_recovery();
+    if (context.random.generate_bool(0.1)) {
+        wait_for_fault_time(scenario);
+        scenario.stop_load();
+        return expect_restore(scenario, /*is_flushed=*/false);
+    }
+    scenario.read_back_volumes();
+    if (context.random.generate_bool(0.7)) return;
+    expect_clean_storage(scenario);
+    if (context.random.generate_bool(0.5)) return expect_space_after_deletion(scenario);
+    context.wait_for(context.config.store.flush_age + 2s);
+    expect_restore(scenario, /*is_flushed=*/true);
+}
+
+}  // namespace
+
+void run_random_schedule(Scenario& scenario) {
+    RunContext& context = scenario.context;
+    RandomFaults faults(scenario);
+    for (uint64_t count = context.random.generate_between(1, 5); count > 0; --count) run_round(scenario, faults);
+    scenario.injector.heal_all();
+    if (!scenario.budget.is_data_loss_possible()) return run_final_checks(scenario);
+
+    // Whatever the array still serves has to be right.
+    scenario.start_burst();
+    context.wait_for(2 * kMaxOutageDuration);
+    scenario.stop_load();
+    expect_restore(scenario, /*is_flushed=*/false);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <spdlog/common.h>
+
+#include "simulation/random_schedule.h"
+
+namespace vdarray {
+
+struct RunOptions {
+    std::function<void(Scenario&)> schedule = run_random_schedule;
+    RunContext::TunablesEditor edit_tunables;
+    // Messages of the nodes and the simulator go to standard output, tagged with simulated time and thread.
+    spdlog::level::level_enum log_level = spdlog::level::off;
+};
+
+struct RunResult {
+    std::optional<std::string> violation;  // "CHECK: DETAIL"
+    uint64_t trace_hash = 0;
+    uint64_t event_count = 0;
+    uint64_t request_count = 0;
+    Duration simulated_time{};
+};
+
+// Starts a Scenario, runs the schedule on it, and checks every history.
+RunResult run_seed(uint64_t seed, const RunOptions& options = {});
+
+}  // namespace vdarray

@@ -1,0 +1,143 @@
+#include "simulation/scenario.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/health.h"
+#include "bench/history_checker.h"
+#include "common/checksum.h"
+#include "controller/array_format.h"
+#include "format/object_keys.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kProgressTimeout = 10s;
+constexpr Duration kRecoveryTimeout = 30s;
+constexpr Duration kPollInterval = 200ms;
+
+}  // namespace
+
+Scenario::Scenario(RunContext& run_context) : context(run_context) {
+    context.simulation.get_bucket().on_change = [this](const std::string& key, const Buffer* data) {
+        check_object_change(key, data);
+    };
+}
+
+void Scenario::check_object_change(const std::string& key, const Buffer* data) {
+    spdlog::trace("{} {}", data != nullptr ? "PUT" : "DELETE", key);
+    if (data == nullptr || !parse_object_key(key)) return;
+    const uint32_t checksum = compute_crc32c(data->get_span());
+    if (strip_checksums_.emplace(key, checksum).first->second != checksum) {
+        context.report_violation("immutable strips", fmt::format("{} was written with two contents", key));
+    }
+}
+
+void Scenario::start() {
+    for (SimulatedDrive& drive : array.drives) drive.start();
+    const auto array_id = context.try_run_task(create_array(context.client, context.config), kProgressTimeout);
+    if (!array_id || !array_id->ok()) context.abort_run("create", array_id ? array_id->status().ToString() : "timeout");
+    for (SimulatedController& controller : array.controllers) controller.start();
+    for (size_t index = 0; index < array.drives.size(); ++index) injector.save_log_device(index);
+    while (workloads.size() < context.config.array.shard_count) {
+        const auto workload = context.try_run_task(admin.create_volume(), kProgressTimeout);
+        if (!workload) context.abort_run("progress", "cannot create a volume");
+        permanent_workloads_.push_back(*workload);
+        (*workload)->start();
+    }
+    if (context.tunables.has_volume_churn) churn_task_.spawn(run_volume_churn());
+}
+
+Task<> Scenario::run_volume_churn() {
+    while (!is_load_stopping_) co_await admin.run_volume_life_cycle();
+}
+
+void Scenario::start_burst() {
+    for (VolumeWorkload& workload : workloads) workload.start_burst(context.tunables.workload.burst_size);
+}
+
+void Scenario::wait_for_events(uint64_t event_count) {
+    const Scheduler& scheduler = context.simulation.get_scheduler();
+    const uint64_t final_count = scheduler.get_event_count() + event_count;
+    context.wait_until([&] { return scheduler.get_event_count() >= final_count; }, kProgressTimeout);
+}
+
+void Scenario::expect_progress() {
+    const Duration start_time = context.get_time();
+    for (VolumeWorkload* workload : permanent_workloads_) {
+        const Duration timeout = start_time + kProgressTimeout - context.get_time();
+        if (context.wait_until([&] { return workload->has_progress_since(start_time); }, timeout)) continue;
+        context.abort_run(
+            "progress", fmt::format("shard {} has not served both a read and a write since {} ms; {}",
+                                    workload->get_record().volume.shard, start_time / 1ms, describe_health_problem()));
+    }
+    spdlog::info("every volume made progress within {} ms", (context.get_time() - start_time) / 1ms);
+}
+
+void Scenario::expect_recovery() {
+    expect_within("recovery", kRecoveryTimeout, [&] {
+        const std::vector<size_t> drives = budget.list_failed_drives();
+        return drives.empty() ? describe_health_problem() : fmt::format("drive {} is not readmitted", drives.front());
+    });
+}
+
+void Scenario::expect_within(std::string_view check, Duration timeout,
+                             absl::FunctionRef<std::string()> describe_obstacle) {
+    const Duration start_time = context.get_time();
+    while (true) {
+        const std::string obstacle = describe_obstacle();
+        if (obstacle.empty()) return;
+        if (context.get_time() > start_time + timeout) {
+            context.abort_run(check, fmt::format("{}, {} s after {} ms", obstacle, timeout / 1s, start_time / 1ms));
+        }
+        context.wait_for(kPollInterval);
+    }
+}
+
+std::optional<ArrayStatus> Scenario::get_status(ControllerIndex controller) {
+    const auto request_status = [](ControllerNode& node) { return node.get_status(); };
+    return *context.try_run_task(array.controllers[controller].call(request_status), kProgressTimeout);
+}
+
+std::string Scenario::describe_health_problem() {
+    std::string description;
+    for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
+        const std::optional<ArrayStatus> status = get_status(controller);
+        if (!status) {
+            description += fmt::format("[controller {} gives no status]", controller);
+        } else if (const HealthReport report = assess_health(context.config, *status);
+                   report.health != Health::kHealthy) {
+            description += fmt::format("[controller {} reports: {}]", controller, report.problems.front().description);
+        }
+    }
+    return description;
+}
+
+void Scenario::read_back_volumes() {
+    is_load_stopping_ = true;
+    if (!context.wait_until([&] { return churn_task_.get_task_count() == 0; }, kRecoveryTimeout)) {
+        context.abort_run("progress", "a volume cannot be created, grown or deleted");
+    }
+    stop_load();
+    for (VolumeWorkload* workload : permanent_workloads_) {
+        for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
+            if (context.try_run_task(workload->read_active_range(controller), kProgressTimeout)) continue;
+            context.abort_run("progress", fmt::format("cannot read back {}", workload->get_record().volume.name));
+        }
+    }
+}
+
+void Scenario::stop_load() {
+    churn_task_.cancel_all();
+    for (VolumeWorkload& workload : workloads) workload.stop();
+}
+
+void Scenario::check_histories() {
+    for (VolumeWorkload& workload : workloads) {
+        const VolumeRecord& record = workload.get_record();
+        if (const Status status = check_history(record.history); !status.ok()) {
+            context.report_violation("linearizability", fmt::format("{}: {}", record.volume.name, get_message(status)));
+        }
+    }
+}
+
+}  // namespace vdarray

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "simulation/fault_injector.h"
+#include "simulation/volume_admin.h"
+
+namespace vdarray {
+
+// An array under checked load. A fault schedule drives it from outside the simulation, with RunContext::wait_until.
+// Every method that waits throws ViolationReported once a check has failed.
+class Scenario {
+public:
+    explicit Scenario(RunContext& run_context);
+
+    // Creates the array and one volume per shard, and starts the load.
+    void start();
+    // Makes the clients send requests back to back, so that the next fault finds writes in flight.
+    void start_burst();
+    // Returns after `event_count` further events, so most often in a period of high activity.
+    void wait_for_events(uint64_t event_count);
+    // Requires a successful read and write on every volume within the failover time that the array promises.
+    void expect_progress();
+    // Requires full health and balance. No fault may be active.
+    void expect_recovery();
+    // Stops the load, and reads every volume through both controllers.
+    void read_back_volumes();
+    void stop_load();
+    // Reports a history that is not linearizable. Does not wait or throw.
+    void check_histories();
+
+    std::optional<ArrayStatus> get_status(ControllerIndex controller);
+    // Polls `describe_obstacle` until it returns an empty string, and otherwise reports its last result.
+    void expect_within(std::string_view check, Duration timeout, absl::FunctionRef<std::string()> describe_obstacle);
+    // The volumes that start() created.
+    const std::vector<VolumeWorkload*>& get_permanent_workloads() const { return permanent_workloads_; }
+
+    RunContext& context;
+    SimulatedArray array{context};
+    DriveObserver observer{context};
+    FailureBudget budget{context, observer};
+    StallMonitor stall_monitor{context};
+    std::deque<VolumeWorkload> workloads;
+    VolumeAdmin admin{context, array, stall_monitor, workloads};
+    DepositionMonitor deposition_monitor{context, observer, workloads};
+    FaultInjector injector{context, array, budget, stall_monitor, deposition_monitor};
+
+private:
+    Task<> run_volume_churn();
+    void check_object_change(const std::string& key, const Buffer* data);
+    std::string describe_health_problem();
+
+    std::vector<VolumeWorkload*> permanent_workloads_;
+    std::map<std::string, uint32_t> strip_checksums_;
+    bool is_load_stopping_ = false;
+    TaskScope churn_task_{context.client.executor};
+};
+
+}  // namespace vdarray

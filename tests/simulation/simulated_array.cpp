@@ -1,0 +1,102 @@
+#include "simulation/simulated_array.h"
+
+#include <spdlog/spdlog.h>
+
+#include "frontend/nbd/nbd_frontend.h"
+
+namespace vdarray {
+
+void SimulatedNode::start() {
+    ASSERT_INVARIANT(!is_running_, "{} is already running", host_);
+    spdlog::info("starting {}", host_);
+    process_ = &context_.simulation.add_process(host_, thread_count_);
+    is_running_ = true;
+    create_objects();
+}
+
+void SimulatedNode::crash(CrashMode mode) {
+    if (!std::exchange(is_running_, false)) return;
+    process_->crash(mode);
+    destroy_objects();
+}
+
+SimulatedController::SimulatedController(RunContext& context, ControllerIndex index)
+    : SimulatedNode(context, context.config.controllers[index].host,
+                    1 + context.config.controller.worker_count + context.config.controller.background_thread_count),
+      index_(index) {}
+
+void SimulatedController::post(Callback<ControllerNode&> callback) {
+    get_process().get_runtime().executor.post([this, callback = std::move(callback)]() mutable { callback(*node_); });
+}
+
+void SimulatedController::create_objects() {
+    SimulatedProcess& process = get_process();
+    const auto report_error = [this](const Status& error) {
+        context_.report_violation("fatal error", fmt::format("{}: {}", get_host(), get_message(error)));
+    };
+    ControllerOptions options{.config = context_.config,
+                              .index = index_,
+                              .control = process.get_runtime(0),
+                              .frontends = {make_nbd_frontend},
+                              .on_fatal_error = report_error};
+    for (size_t thread = 1; thread < process.get_thread_count(); ++thread) {
+        const bool is_worker = thread <= context_.config.controller.worker_count;
+        (is_worker ? options.workers : options.background_threads).push_back(process.get_runtime(thread));
+    }
+    scopes_.emplace_back(process.get_runtime(0).executor);
+    Result<std::unique_ptr<ControllerNode>> node = make_controller_node(std::move(options));
+    ASSERT_INVARIANT(node.ok(), "cannot start {}: {}", get_host(), get_message(node.status()));
+    node_ = *std::move(node);
+}
+
+void SimulatedController::destroy_objects() {
+    scopes_.back().cancel_all();
+    node_.reset();
+}
+
+SimulatedDrive::SimulatedDrive(RunContext& context, size_t index)
+    : SimulatedNode(context, context.config.drives[index].host, 2),
+      device(context.simulation.add_device(context.config.log.device_size)),
+      directory(context.simulation.add_directory()),
+      index_(index) {
+    device.latency = directory.latency = context.tunables.disk_latency;
+}
+
+void SimulatedDrive::create_objects() {
+    SimulatedProcess& process = get_process();
+    disk_ = device.open(process.get_thread(0).executor);
+    file_stores_ = {directory.open(process.get_thread(0).executor), directory.open(process.get_thread(1).executor)};
+    node_ = make_drive_node({.config = context_.config,
+                             .index = index_,
+                             .foreground = process.get_runtime(0),
+                             .log_device = *disk_,
+                             .foreground_files = *file_stores_[0],
+                             .background = process.get_runtime(1),
+                             .background_files = *file_stores_[1],
+                             .on_fatal_error = [this](const Status& error) { handle_fatal_error(error); }});
+}
+
+void SimulatedDrive::destroy_objects() { node_.reset(); }
+
+void SimulatedDrive::handle_fatal_error(const Status& error) {
+    if (device.write_error.ok() && device.read_error.ok()) {
+        context_.report_violation("fatal error", fmt::format("{}: {}", get_host(), get_message(error)));
+    }
+    // A real process keeps running for a moment while it exits.
+    context_.simulation.get_scheduler().schedule(context_.random.generate_log_duration(1us, 10ms),
+                                                 [this, process = &get_process()] {
+                                                     if (process == &get_process()) crash(CrashMode::kKill);
+                                                 });
+}
+
+SimulatedArray::SimulatedArray(RunContext& context) {
+    for (ControllerIndex index = 0; index < kControllerCount; ++index) controllers.emplace_back(context, index);
+    for (size_t index = 0; index < context.config.drives.size(); ++index) drives.emplace_back(context, index);
+}
+
+void SimulatedArray::crash_all(CrashMode mode) {
+    for (SimulatedNode& node : controllers) node.crash(mode);
+    for (SimulatedNode& node : drives) node.crash(mode);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,92 @@
+// The production nodes, each in a simulated process.
+#pragma once
+
+#include "controller/controller_node.h"
+#include "drive/drive_node.h"
+#include "simulation/run_context.h"
+
+namespace vdarray {
+
+class SimulatedNode {
+public:
+    SimulatedNode(RunContext& context, std::string host, size_t thread_count)
+        : context_(context), host_(std::move(host)), thread_count_(thread_count) {}
+    virtual ~SimulatedNode() = default;
+
+    void start();
+    // Does nothing unless the node is running.
+    void crash(CrashMode mode);
+    bool is_running() const { return is_running_; }
+    const std::string& get_host() const { return host_; }
+    // The running process, or the last one.
+    SimulatedProcess& get_process() const { return *process_; }
+
+protected:
+    virtual void create_objects() = 0;
+    virtual void destroy_objects() = 0;
+
+    RunContext& context_;
+
+private:
+    std::string host_;
+    size_t thread_count_;
+    SimulatedProcess* process_ = nullptr;
+    bool is_running_ = false;
+};
+
+// Thread 0 is the control thread. The workers follow, then the background threads.
+class SimulatedController final : public SimulatedNode {
+public:
+    SimulatedController(RunContext& context, ControllerIndex index);
+
+    // Runs the task that `function(ControllerNode&)` returns on the control thread. Gives nullopt if the controller is
+    // down, or does not answer within `timeout`.
+    template <typename Function, typename Value = AwaitedValue<std::invoke_result_t<Function, ControllerNode&>>>
+    Task<std::optional<Value>> call(Function function, Duration timeout = 1s) {
+        if (!is_running()) co_return std::nullopt;
+        auto task = run_task_on(scopes_.back(), [this, function] { return function(*node_); });
+        co_return co_await await_with_timeout(std::move(task), timeout);
+    }
+    // Does nothing if the controller is down.
+    void post(Callback<ControllerNode&> callback);
+
+private:
+    void create_objects() override;
+    void destroy_objects() override;
+
+    ControllerIndex index_;
+    std::unique_ptr<ControllerNode> node_;
+    std::deque<TaskScope> scopes_;  // One per process, because callers can outlive a process.
+};
+
+// Thread 0 is the foreground thread, and thread 1 the background thread.
+class SimulatedDrive final : public SimulatedNode {
+public:
+    SimulatedDrive(RunContext& context, size_t index);
+
+    SimulatedDevice& device;
+    SimulatedDirectory& directory;
+
+private:
+    void create_objects() override;
+    void destroy_objects() override;
+    void handle_fatal_error(const Status& error);
+
+    size_t index_;
+    std::unique_ptr<Disk> disk_;
+    std::array<std::unique_ptr<FileStore>, 2> file_stores_;
+    std::unique_ptr<DriveNode> node_;
+};
+
+struct SimulatedArray {
+    // No node is running yet.
+    explicit SimulatedArray(RunContext& context);
+    ~SimulatedArray() { crash_all(CrashMode::kKill); }
+
+    void crash_all(CrashMode mode);
+
+    std::deque<SimulatedController> controllers;
+    std::deque<SimulatedDrive> drives;
+};
+
+}  // namespace vdarray

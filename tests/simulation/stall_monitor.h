@@ -1,0 +1,33 @@
+#pragma once
+
+#include "simulation/run_context.h"
+
+namespace vdarray {
+
+// Checks that no write is acknowledged while three or more drives of its group are down or paused.
+class StallMonitor {
+public:
+    explicit StallMonitor(RunContext& context) : context_(context), outages_(context.config.drives.size()) {}
+
+    // Calls nest.
+    void begin_drive_outage(size_t drive);
+    void end_drive_outage(size_t drive) { --outages_[drive].count; }
+    // A paused controller cannot detect an outage.
+    void begin_controller_pause() { ++controller_pause_count_; }
+    void end_controller_pause();
+
+    void check_acknowledgment(ShardId shard, Duration write_start_time);
+
+private:
+    struct Outage {
+        int count = 0;
+        Duration start_time{};
+    };
+
+    RunContext& context_;
+    std::vector<Outage> outages_;
+    int controller_pause_count_ = 0;
+    Duration last_resume_time_{};
+};
+
+}  // namespace vdarray

@@ -1,0 +1,19 @@
+// Checks of what the array keeps in its bucket and on its local disks. The load must have stopped.
+#pragma once
+
+#include "simulation/scenario.h"
+
+namespace vdarray {
+
+// Requires that every write is flushed, that orphaned objects are deleted, and that each local disk holds the strips of
+// its prefix.
+void expect_clean_storage(Scenario& scenario);
+
+// Deletes every volume, and requires that the space is freed.
+void expect_space_after_deletion(Scenario& scenario);
+
+// Destroys every node, log device and local disk, and restores the array from its bucket. Each volume must then hold a
+// prefix of its writes. With `is_flushed`, that prefix must include every acknowledged write.
+void expect_restore(Scenario& scenario, bool is_flushed);
+
+}  // namespace vdarray

@@ -1,0 +1,91 @@
+#include "simulation/tunables.h"
+
+#include "drive/log_layout.h"
+
+namespace vdarray {
+namespace {
+
+void add_nodes(Config& config, size_t group_count) {
+    for (size_t index = 0; index < kControllerCount; ++index) {
+        ControllerNodeConfig& node = config.controllers.emplace_back();
+        node.name = node.host = fmt::format("controller-{}", index);
+    }
+    for (size_t index = 0; index < group_count * kGroupSize; ++index) {
+        DriveNodeConfig& node = config.drives.emplace_back();
+        node.name = node.host = fmt::format("drive-{:02}", index);
+    }
+}
+
+Config generate_config(SimulationRandom& random) {
+    Config config;
+    const size_t group_count = random.choose_from({1, 1, 1, 2});
+    add_nodes(config, group_count);
+    config.array.secret = "simulated secret";
+    config.array.shard_count = group_count == 2 ? 4 : random.choose_from({1, 2, 2, 3, 4});
+    config.controller.worker_count = random.choose_from({1, 1, 2});
+    config.controller.background_thread_count = random.choose_from({1, 1, 2});
+    config.controller.write_buffer_size = random.choose_from({256 * kKiB, kMiB, 8 * kMiB});
+    config.controller.map_cache_size = random.choose_from({16 * kKiB, kMiB});
+    config.log.device_size = kLogRingOffset + random.choose_from({512 * kKiB, kMiB, 8 * kMiB});
+    config.log.batch_interval = random.choose_from<Duration>({0us, 60us, 500us});
+    config.drive.data_capacity = random.choose_from({2 * kMiB, 4 * kMiB, kGiB});
+    config.drive.scrub_interval = 10s;
+    config.store.strip_size = random.choose_from({16 * kKiB, 32 * kKiB, 128 * kKiB});
+    config.store.flush_age = random.choose_from<Duration>({200ms, 1s, 3s});
+    return config;
+}
+
+WorkloadOptions generate_workload_options(SimulationRandom& random) {
+    return {.active_size = random.choose_from({128 * kKiB, 256 * kKiB, 512 * kKiB}),
+            .hot_size = random.choose_from({4 * kKiB, 16 * kKiB, 64 * kKiB}),
+            .host_count = random.generate_between(2, 3),
+            .queue_depth = random.generate_between(1, 4),
+            .burst_size = random.choose_from<size_t>({8, 16, 48}),
+            .think_time = random.choose_from<Duration>({40ms, 100ms}),
+            .request_timeout = random.choose_from<Duration>({300ms, 1500ms, 3s}),
+            .read_probability = random.choose_from({0.3, 0.5}),
+            .zero_probability = random.choose_from({0.0, 0.05, 0.2}),
+            .large_probability = random.choose_from({0.01, 0.05, 0.2}),
+            .generation_probability = random.choose_from({0.0, 0.5, 1.0})};
+}
+
+}  // namespace
+
+Tunables generate_tunables(SimulationRandom& random) {
+    using enum FaultScope;
+    return {.config = generate_config(random),
+            .network = {.latency = {.minimum = 5us,
+                                    .maximum = random.choose_from<Duration>({20us, 200us, 2ms}),
+                                    .spike_probability = random.choose_from({0.0, 0.001, 0.02}),
+                                    .spike_maximum = 50ms},
+                        .split_probability = random.choose_from({0.0, 0.05, 0.3}),
+                        .window_size = random.choose_from({32 * kKiB, kMiB})},
+            .disk_latency = {.minimum = 10us,
+                             .maximum = random.choose_from<Duration>({50us, 500us, 5ms}),
+                             .spike_probability = random.choose_from({0.0, 0.02}),
+                             .spike_maximum = 50ms},
+            .bucket_latency = {.minimum = 200us,
+                               .maximum = random.choose_from<Duration>({1ms, 10ms, 40ms}),
+                               .spike_probability = random.choose_from({0.0, 0.01}),
+                               .spike_maximum = 300ms},
+            .listing_page_size = random.choose_from<size_t>({3, 10, 1000}),
+            .workload = generate_workload_options(random),
+            .has_volume_churn = random.generate_bool(0.4),
+            .fault_scope = random.choose_from({kWithinBudget, kWithinBudget, kWithinBudget, kWithinBudget,
+                                               kTransientExcess, kTransientExcess, kTransientExcess, kDataLoss})};
+}
+
+std::string describe_tunables(const Tunables& tunables) {
+    const Config& config = tunables.config;
+    return fmt::format(
+        "fault_scope={} drives={} shards={} workers={} write_buffer={}KiB log={}KiB capacity={}KiB strip={}KiB "
+        "flush_age={}ms active_size={}KiB request_timeout={}ms network={}us disk={}us bucket={}ms",
+        static_cast<int>(tunables.fault_scope), config.drives.size(), config.array.shard_count,
+        config.controller.worker_count, config.controller.write_buffer_size / kKiB, (config.log.device_size - kLogRingOffset) / kKiB,
+        config.drive.data_capacity / kKiB, config.store.strip_size / kKiB, config.store.flush_age / 1ms,
+        tunables.workload.active_size / kKiB, tunables.workload.request_timeout / 1ms,
+        tunables.network.latency.maximum / 1us, tunables.disk_latency.maximum / 1us,
+        tunables.bucket_latency.maximum / 1ms);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,42 @@
+// The parameters that differ from seed to seed.
+#pragma once
+
+#include "support/simulation.h"
+
+namespace vdarray {
+
+enum class FaultScope {
+    kWithinBudget,     // One controller and two drives per group, and power cuts.
+    kTransientExcess,  // Any number of nodes fail, but at most two per group lose log data.
+    kDataLoss,         // Any number of log devices come back blank, so shards may stay offline.
+};
+
+struct WorkloadOptions {
+    uint64_t active_size = 0;  // Requests go to this many bytes at the end of a volume.
+    uint64_t hot_size = 0;     // Half of them go to this many bytes.
+    size_t host_count = 0;     // Per volume.
+    size_t queue_depth = 0;    // Per host.
+    size_t burst_size = 0;     // Requests per volume that are sent back to back around a fault.
+    Duration think_time{};     // The mean time between the other requests of one volume.
+    Duration request_timeout{};
+    double read_probability = 0;
+    double zero_probability = 0;
+    double large_probability = 0;
+    double generation_probability = 0;  // That a host identifies itself with a client id and generation.
+};
+
+struct Tunables {
+    Config config;
+    NetworkOptions network;
+    LatencyModel disk_latency;
+    LatencyModel bucket_latency;
+    size_t listing_page_size = 0;
+    WorkloadOptions workload;
+    bool has_volume_churn = false;
+    FaultScope fault_scope = FaultScope::kWithinBudget;
+};
+
+Tunables generate_tunables(SimulationRandom& random);
+std::string describe_tunables(const Tunables& tunables);
+
+}  // namespace vdarray
