@@ -113,7 +113,7 @@ void LogService::handle_append(Channel& channel, const Message& message) {
     if (const Status status = select_fragments(*request, message.attachment, reply.rejections); !status.ok()) {
         return close_with_warning(channel, status);
     }
-    if (!has_space_for_selected(message.attachment.size(), request->repair_epoch.has_value())) {
+    if (!has_space_for_selected(message.attachment.size(), request->repair_epoch || request->may_use_reserve)) {
         metrics_.full_refusals.Increment();
         device_.request_flush();
         reply.is_log_full = true;

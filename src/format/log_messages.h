@@ -80,8 +80,10 @@ struct Append {
     // Set by takeover, which copies an earlier owner's records: this epoch is checked against the promise in place of
     // each record's own, and reserved log space may be used.
     std::optional<Epoch> repair_epoch;
+    // Set by an owner for records that it sent before the log filled. They pin log space until they commit.
+    bool may_use_reserve = false;
 
-    VDARRAY_FIELDS(repair_epoch)
+    VDARRAY_FIELDS(repair_epoch, may_use_reserve)
 };
 
 // An owner keeps the fragments of a shard's uncommitted records below this size, per drive. It bounds tail repair.

@@ -15,6 +15,9 @@ constexpr size_t kMaxTrackedRequestCount = 4096;
 constexpr Duration kLatencySlack = 100us;
 constexpr Duration kMaxResendCheckInterval = 20ms;
 
+// A drive that refused an append as full gets no new records until it reports less than this.
+constexpr double kResumeLogFill = 0.9;
+
 constexpr Duration kResendCostPerByte = 30ns;  // 33 MB/s of fragments.
 constexpr Duration kResendBurst = 50ms;
 
@@ -152,7 +155,8 @@ void AppendBatcher::send_requests(size_t slot, Buffer fragments) {
         drives_.get_channel(slot)->send(check_message_, track_request(target, target.next_check));
     }
     if (!fragments.empty()) {
-        drives_.get_channel(slot)->send(Append{}, track_request(target, target.next_append), std::move(fragments));
+        drives_.get_channel(slot)->send(Append{.may_use_reserve = has_slot(full_slots_, slot)},
+                                        track_request(target, target.next_append), std::move(fragments));
     }
 }
 
@@ -209,7 +213,8 @@ void AppendBatcher::complete_request(size_t slot, const Request& request, bool i
 }
 
 void AppendBatcher::on_report(size_t slot) {
-    full_slots_ &= ~get_slot_bit(slot);
+    const DriveHeartbeat::Reply& report = drives_.get_report(slot);
+    if (report.log_used_bytes < kResumeLogFill * report.log_capacity_bytes) full_slots_ &= ~get_slot_bit(slot);
     // A drive that is skipped for being slow gets no new samples, so let it be tried again.
     if (executor_.get_time() - targets_[slot].progress_time > kMaxResendCheckInterval) {
         targets_[slot].mean_latency -= targets_[slot].mean_latency / 4;

@@ -32,6 +32,7 @@ public:
     Duration get_resend_delay() const { return resend_delay_; }
     // Returns up to `count` of `candidates`, the most responsive first. Omits drives that are too far behind.
     SlotMask choose_slots(SlotMask candidates, size_t count) const;
+    // What is sent to these drives may use their reserved log space.
     SlotMask get_full_slots() const { return full_slots_; }
     // Limits the rate of resends, so that they cannot feed an overload.
     bool take_resend_budget(size_t size);

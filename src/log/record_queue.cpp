@@ -80,7 +80,9 @@ void RecordQueue::plan_resends(SlotMask candidates) {
         const SlotMask unused_slots = candidates & ~pending.sent_slots;
         const size_t sent_count = count_slots(pending.sent_slots);
         SlotMask slots = 0;
-        if (sent_count < AppendBatcher::kSendCount) {
+        if (count_slots(pending.sent_slots | candidates) < kWriteQuorum) {
+            slots = batcher_.choose_slots(voters_ & ~pending.sent_slots, AppendBatcher::kSendCount - sent_count);
+        } else if (sent_count < AppendBatcher::kSendCount) {
             slots = batcher_.choose_slots(unused_slots, AppendBatcher::kSendCount - sent_count);
         } else if (is_overdue) {
             slots = batcher_.choose_slots(unused_slots, kGroupSize);
@@ -93,6 +95,8 @@ void RecordQueue::plan_resends(SlotMask candidates) {
 }
 
 void RecordQueue::plan_new_records(SlotMask candidates) {
+    // Otherwise they would need the reserve, which must stay bounded by one window.
+    if (count_slots(candidates) < kWriteQuorum) return;
     const SlotMask slots = batcher_.choose_slots(candidates, AppendBatcher::kSendCount);
     for (size_t payload_size = 0; sent_count_ < records_.size(); ++sent_count_) {
         if (payload_size >= kMaxPayloadPerBatch) {
@@ -126,7 +130,6 @@ void RecordQueue::on_append_result(size_t slot, Sequence first_sequence, size_t 
         } else {
             pending.sent_slots &= ~get_slot_bit(slot);
             has_lost_sends_ = true;
-            batcher_.schedule_batch();
         }
     }
     commit_durable_records();
