@@ -17,5 +17,5 @@ endif()
 target_link_libraries(vdarray_dependencies INTERFACE
   PkgConfig::system_libraries Threads::Threads http_parser prometheus-cpp-core
   absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::inlined_vector
-  absl::status absl::statusor absl::strings absl::time
+  absl::status absl::statusor absl::strings absl::time absl::failure_signal_handler absl::symbolize
   fmt::fmt spdlog::spdlog CLI11::CLI11 tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json)

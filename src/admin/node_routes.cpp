@@ -1,10 +1,14 @@
 #include "admin/node_routes.h"
 
+#include <absl/debugging/failure_signal_handler.h>
+#include <absl/debugging/symbolize.h>
 #include <prometheus/text_serializer.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+
+#include <csignal>
 
 namespace vdarray {
 namespace {
@@ -19,6 +23,12 @@ std::string format_metrics(const Metrics& metrics) {
     return prometheus::TextSerializer().Serialize(metrics.get_registry().Collect());
 }
 
+void log_stack_trace_on_crash() {
+    absl::InitializeSymbolizer(nullptr);
+    absl::InstallFailureSignalHandler({});
+    std::signal(SIGTERM, SIG_DFL);  // The normal way to stop a node.
+}
+
 }  // namespace
 
 void start_node_log(const std::string& node_name) {
@@ -26,6 +36,7 @@ void start_node_log(const std::string& node_name) {
     spdlog::set_default_logger(std::make_shared<spdlog::logger>(node_name, sinks));
     spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
     spdlog::cfg::load_env_levels();
+    log_stack_trace_on_crash();
     spdlog::info("starting vdarray {}", VDARRAY_VERSION);
 }
 
