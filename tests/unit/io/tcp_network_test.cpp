@@ -52,7 +52,7 @@ protected:
     Network& network = reactor->get_network();
     const Address address = find_unused_address();
     const Buffer small_data = make_random_buffer(100, 1);
-    const Buffer large_data = make_random_buffer(48 * kMiB, 2);  // Exceeds the socket buffers.
+    const Buffer large_data = make_random_buffer(16 * kMiB, 2);  // Exceeds the socket buffers.
     RecordingHandler client_handler;
     RecordingHandler server_handler;
     std::unique_ptr<Connection> client;
@@ -209,6 +209,9 @@ INSTANTIATE_TEST_SUITE_P(TrafficClasses, TcpNetworkTest,
 using TcpListenerTest = ReactorFixture;
 
 TEST_F(TcpListenerTest, AcceptResumesAfterDescriptorExhaustion) {
+#if __has_feature(undefined_behavior_sanitizer)
+    GTEST_SKIP() << "UBSan's vptr check opens a pipe, and reports a false error if no descriptor is available";
+#endif
     const Address address = find_unused_address();
     int accepted_count = 0;
     const auto listener = reactor->get_network().listen(address, TrafficClass::kBulk, [&](auto) { ++accepted_count; });

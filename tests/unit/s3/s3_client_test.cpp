@@ -76,6 +76,7 @@ TEST_F(S3ClientTest, ListingIsPagedAndLimitedToThePrefix) {
 
 TEST_F(S3ClientTest, RequestsBeyondTheConnectionLimitAreQueued) {
     std::vector<Future<Status>> puts;
+    puts.reserve(300);
     for (size_t index = 0; index < 300; ++index) {
         puts.push_back(client->put_object(std::to_string(index), data.get_slice(index, 1000)));
     }
