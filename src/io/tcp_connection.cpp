@@ -190,7 +190,8 @@ void TcpConnection::handle_state_change() {
     if (close_reason_.ok()) return;
     is_closed_ = true;
     cancel_receive();
-    handler_->on_close(close_reason_);
+    // A copy, because the handler may destroy this connection.
+    handler_->on_close(Status(close_reason_));
 }
 
 void TcpConnection::finish_detachment() {
