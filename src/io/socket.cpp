@@ -56,7 +56,7 @@ Result<SocketAddress> resolve_address(const Address& address, NameLookup lookup)
 }
 
 void set_tcp_options(int socket) {
-    // BBR's pacing delays small messages (journal/reactor.md). An unprivileged process may be limited to reno.
+    // BBR costs more CPU in bulk transfers (journal/reactor.md). An unprivileged process may be limited to reno.
     for (const std::string_view name : {"cubic", "reno"}) {
         if (::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) break;
     }
