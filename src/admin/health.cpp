@@ -13,7 +13,7 @@ constexpr size_t kMinServingMemberCount = kGroupSize - 2;
 // Writes that wait for a shorter time than this are backpressure under load, and not a stall.
 constexpr Duration kStallAge = 5s;
 constexpr Duration kLagWarningMargin = 30s;
-constexpr double kCapacityWarningFraction = 0.8;
+constexpr double kCapacityWarningFraction = 0.75;
 constexpr double kFullLogFraction = 0.95;
 
 class HealthAssessor {
@@ -124,9 +124,14 @@ private:
                     "Discard or delete data, or enlarge the local disks and raise drive.data_capacity.");
     }
 
-    static std::string get_outage_reason(const ShardStatus& shard) {
+    // A planned move leaves a shard without an owner for some milliseconds, which is not a stall.
+    bool is_moving_shards() const {
+        return !status_.is_balanced && std::ranges::all_of(status_.controllers, is_serving, &ControllerStatus::state);
+    }
+
+    std::string get_outage_reason(const ShardStatus& shard) const {
         if (!shard.problem.empty()) return shard.problem;
-        if (!shard.owner) return "takeover has not finished";
+        if (!shard.owner) return is_moving_shards() ? "" : "takeover has not finished";
         if (std::bitset<kGroupSize>(shard.live_member_mask).count() < kMinServingMemberCount) {
             return "more than 2 drives of the group have failed";
         }
@@ -148,7 +153,7 @@ private:
         if (!shards_by_reason.empty()) return;
         if (status_.shards.empty()) {
             add_problem(Health::kStalled, "the catalog has not been read", "Wait for start-up to finish.");
-        } else if (!status_.is_balanced && report_.tolerable_controller_failures > 0) {
+        } else if (is_moving_shards()) {
             add_problem(Health::kDegraded, "shards are moving between the controllers", "Wait.");
         }
     }

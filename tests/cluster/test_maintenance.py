@@ -1,64 +1,15 @@
 """Status during failures, planned maintenance, and recovery from the bucket."""
 
-import concurrent.futures
-import contextlib
-import itertools
 import json
 import os
 import shutil
-import threading
 import time
 from pathlib import Path
 
-import nbd
+from checked_load import run_checked_load
+from harness import CONTROLLERS, DRIVES, MIB, OBJECT_STORE, run_vdarray
 
-from harness import CONTROLLERS, DRIVES, KIB, MIB, OBJECT_STORE, run_vdarray
-
-BLOCK_SIZE = 4 * KIB
 VOLUMES = [f"volume-{shard}" for shard in range(8)]
-
-
-def write_until_stopped(cluster, volume, stop_event):
-    """Writes and reads back like a multipath host. Returns the final blocks by offset, and the longest stall."""
-    blocks, longest_stall, last_reply_time = {}, 0, time.monotonic()
-    offsets = itertools.cycle(range(0, MIB, BLOCK_SIZE))
-    offset, data = next(offsets), os.urandom(BLOCK_SIZE)
-    for controller in itertools.cycle([0, 1]):
-        handle = nbd.NBD()
-        try:
-            handle.connect_uri(cluster.get_nbd_uri(volume, controller))
-            while True:
-                handle.pwrite(data, offset)
-                assert handle.pread(BLOCK_SIZE, offset) == data
-                blocks[offset] = data
-                longest_stall = max(longest_stall, time.monotonic() - last_reply_time)
-                last_reply_time = time.monotonic()
-                if stop_event.wait(0.005):
-                    return blocks, longest_stall
-                offset, data = next(offsets), os.urandom(BLOCK_SIZE)
-        except nbd.Error as error:
-            assert not handle.aio_is_ready(), f"I/O error on a live connection: {error}"
-            assert time.monotonic() - last_reply_time < 30, f"no controller serves {volume}: {error}"
-            time.sleep(0.005)
-
-
-@contextlib.contextmanager
-def run_load(cluster, max_stall_seconds):
-    """Keeps every shard under load, then checks the stalls and the data."""
-    cluster.create_volumes(*VOLUMES)
-    stop_event = threading.Event()
-    with concurrent.futures.ThreadPoolExecutor(len(VOLUMES)) as pool:
-        futures = {volume: pool.submit(write_until_stopped, cluster, volume, stop_event) for volume in VOLUMES}
-        try:
-            yield
-        finally:
-            stop_event.set()
-    for volume, future in futures.items():
-        blocks, longest_stall = future.result()
-        print(f"{volume}: longest stall {longest_stall:.3f} s")
-        assert longest_stall < max_stall_seconds
-        content = cluster.read_volume(volume, MIB)
-        assert all(content[offset:offset + BLOCK_SIZE] == data for offset, data in blocks.items())
 
 
 def fill_volumes(cluster):
@@ -76,7 +27,7 @@ def verify_volumes(cluster, contents):
 
 
 def test_rolling_restart_under_load(cluster):
-    with run_load(cluster, max_stall_seconds=1):
+    with run_checked_load(cluster, max_stall_seconds=1):
         for name in DRIVES + CONTROLLERS:
             cluster.run_cli(*(["drive", "can-stop"] if name in DRIVES else ["controller", "drain"]), name)
             cluster.allow_exit(name)

@@ -27,7 +27,8 @@ protected:
     void fail_drive(size_t index) {
         status.drives[index].is_responding = false;
         for (ShardStatus& shard : status.shards) {
-            if (get_shard_group(shard.shard, 2) == index / kGroupSize) shard.live_member_mask &= ~(1 << index % kGroupSize);
+            if (get_shard_group(shard.shard, 2) == index / kGroupSize)
+                shard.live_member_mask &= ~(1 << index % kGroupSize);
         }
     }
     HealthReport assess() const { return assess_health(config, status); }
@@ -68,6 +69,7 @@ TEST_F(HealthTest, EachUnfinishedRecoveryStepIsDegraded) {
         {[&] { status.drives[9].report.local_disk.refill_remaining_bytes = 1; }, "to refill"},
         {[&] { status.controllers[1].state = ControllerState::kDrained; }, "controller-1 is drained"},
         {[&] { status.is_balanced = false; }, "moving"},
+        {[&] { status.is_balanced = false, status.shards[3] = {.shard = 3}; }, "moving"},
     };
     for (const auto& [change_status, expected_description] : cases) {
         status = healthy_status;
