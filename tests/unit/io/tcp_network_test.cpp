@@ -18,7 +18,11 @@ struct RecordingHandler : ConnectionHandler {
         received += get_text(bytes);
         after_receive();
     }
-    void on_close(const Status&) override { EXPECT_FALSE(std::exchange(is_closed, true)); }
+    void on_close(const Status& reason) override {
+        EXPECT_FALSE(std::exchange(is_closed, true));
+        before_close();
+        close_message = get_message(reason);
+    }
     void on_drain() override { ++drain_count; }
     Buffer get_receive_buffer() override {
         return destination.empty() ? Buffer()
@@ -28,6 +32,8 @@ struct RecordingHandler : ConnectionHandler {
     std::string received;
     Buffer destination;
     std::function<void()> after_receive = [] {};
+    std::function<void()> before_close = [] {};
+    std::string close_message;
     bool is_zero_copy = true;
     bool is_closed = false;
     int drain_count = 0;
@@ -133,6 +139,13 @@ TEST_P(TcpNetworkTest, HandlerMayDestroyItsConnection) {
     client->send_buffer(large_data);
     reactor->run_until([&] { return client_handler.is_closed; });
     EXPECT_FALSE(server_handler.is_closed);
+}
+
+TEST_P(TcpNetworkTest, CloseReasonOutlivesAConnectionThatItsHandlerDestroys) {
+    server_handler.before_close = [&] { server.reset(); };
+    client.reset();
+    reactor->run_until([&] { return server_handler.is_closed; });
+    EXPECT_EQ(server_handler.close_message, "the peer closed the connection");
 }
 
 TEST_P(TcpNetworkTest, ClosedGateHoldsOnlyGatedOutput) {
