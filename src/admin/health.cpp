@@ -159,6 +159,10 @@ private:
     }
 
     void check_flush() {
+        if (std::ranges::any_of(status_.shards, &ShardStatus::has_inherited_records)) {
+            add_problem(Health::kDegraded, "the log that was inherited at takeover is being flushed",
+                        "Wait. Check the object store if this lasts.");
+        }
         const auto is_blocked = [](const ShardStatus& shard) {
             return shard.backpressure >= 1 && shard.oldest_unflushed_age > kStallAge;
         };

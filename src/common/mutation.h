@@ -15,6 +15,7 @@ enum class Rule {
     kStallBeyondFailureBudget,
     kTakeoverNeverCreatesShard,
     kFenceQuorum,
+    kTakeoverOnFenceQuorumOfSlots,
     kRepairTail,
     kRestartedMembersNeedAllSlots,
     // Drive.

@@ -218,7 +218,8 @@ ShardStatus ShardOwner::get_status() const {
             .replay_remaining_bytes = store.replay_remaining_bytes,
             .oldest_unflushed_age = store.oldest_unflushed_age,
             .backpressure = std::max(log_.get_backpressure(), store_->get_backpressure()),
-            .is_full = store.is_full};
+            .is_full = store.is_full,
+            .has_inherited_records = log_.has_inherited_records()};
 }
 
 }  // namespace vdarray

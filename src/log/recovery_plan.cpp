@@ -31,6 +31,10 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
             restarted |= get_slot_bit(slot);
         }
     }
+    if (count_slots(replied) < kFenceQuorum && is_rule_enabled(Rule::kFenceQuorum) &&
+        is_rule_enabled(Rule::kTakeoverOnFenceQuorumOfSlots)) {
+        return make_error(StatusCode::kUnavailable, "takeover needs {} of {} drives", kFenceQuorum, kGroupSize);
+    }
     const size_t needed_count =
         is_rule_enabled(Rule::kFenceQuorum) ? kFenceQuorum - std::min<size_t>(vacant_count, 1) : 2;
     if (count_slots(plan.replied_members) >= needed_count) return {};

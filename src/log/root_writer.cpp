@@ -50,12 +50,16 @@ Task<> RootWriter::run_updates() {
 }
 
 bool RootWriter::has_quorum() const {
+    size_t stored_count = 0;
     size_t vote_count = 0;
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         const Replica& replica = replicas_[slot];
-        vote_count += replica.stored_revision == latest_.root.revision &&
-                      replica.member == latest_.root.members[slot] && replica.member == committed_.members[slot];
+        if (replica.stored_revision != latest_.root.revision) continue;
+        ++stored_count;
+        vote_count += replica.member == latest_.root.members[slot] && replica.member == committed_.members[slot];
     }
+    if (committed_revision_ == 0 && stored_count < kFenceQuorum && is_rule_enabled(Rule::kTakeoverOnFenceQuorumOfSlots))
+        return false;
     return vote_count >= (is_rule_enabled(Rule::kRootCommittedOnQuorum) ? kWriteQuorum : 1);
 }
 

@@ -34,6 +34,10 @@ public:
     const Root& get_root() const { return roots_.get_root(); }
     SlotMask get_live_members() const { return queue_.get_voters(); }
 
+    bool has_inherited_records() const {
+        return get_root().checkpoint.flushed_sequence < reader_.get_holders().get_last_sequence();
+    }
+
     // Commits a root, whether or not the result is awaited.
     Future<> commit_checkpoint(Checkpoint checkpoint, std::array<AppliedPieces, kControllerCount> applied_pieces);
     // Returns once a checkpoint covers every record committed so far.

@@ -63,7 +63,7 @@ private:
         if (is_rule_enabled(Rule::kRepairTail)) co_await repair_tail(plan);
         const Instant repair_time = executor_.get_time();
 
-        obstacle_ = make_error(StatusCode::kUnavailable, "fewer than {} members stored the new root", kWriteQuorum);
+        obstacle_ = make_error(StatusCode::kUnavailable, "too few drives stored the new root");
         RootWriter writer(executor_, drives_, make_successor_root(plan, promise_), make_rejection_handler());
         co_await writer.wait_until_first_root_is_committed();
         spdlog::info("shard {}: acquired with epoch {} and {} unflushed records; fence {} us, repair {} us, root {} us",
