@@ -2,6 +2,7 @@
 INSTALL_PACKAGES ?= scripts/install_packages.sh
 JOBS ?= $(shell scripts/count_jobs.sh 1 1200)
 ARRAY_JOBS ?= $(shell scripts/count_jobs.sh 4 6000)
+FUZZ_SECONDS ?= 600
 DEMO_DIRECTORY ?= build/demo
 
 # Debian's interpreter, which sees Debian's Python packages.
@@ -15,7 +16,7 @@ build_preset = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --bui
 
 .NOTPARALLEL:
 .PHONY: build run bench package test test-packages test-release test-mutations test-sanitizers test-cluster lint \
-	format docs clean ledger-test
+	test-fuzz fuzz format docs clean ledger-test
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -33,7 +34,7 @@ package: build
 	@$(INSTALL_PACKAGES) package
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
-test: test-release test-cluster test-mutations test-sanitizers
+test: test-release test-cluster test-mutations test-sanitizers test-fuzz
 
 test-packages:
 	@$(INSTALL_PACKAGES) build run package test
@@ -56,11 +57,18 @@ test-sanitizers: test-packages
 	$(call build_preset,asan,unit_tests)
 	$(CTEST) build/asan --label-regex unit
 
+test-fuzz: test-packages
+	$(call build_preset,fuzz,fuzzers)
+	$(CTEST) build/fuzz --label-regex fuzz
+
+fuzz: test-fuzz
+	printf '%s\n' build/fuzz/*_fuzzer | xargs -P $(JOBS) -I PROGRAM tests/fuzz/run_fuzzer.sh PROGRAM $(FUZZ_SECONDS)
+
 lint:
 	@$(INSTALL_PACKAGES) build test lint
 	@clang-format-19 --dry-run --Werror $(CXX_SOURCES)
 	$(PYTHON) -m flake8
-	$(PYTHON) -m mypy $(wildcard scripts/*.py benchmarks/*.py)
+	$(PYTHON) -m mypy $(wildcard scripts/*.py benchmarks/*.py model/*.py)
 	$(PYTHON) scripts/check_include_order.py
 	cmake --preset release >/dev/null
 	run-clang-tidy-19 -quiet -j $(JOBS) -p build/release >build/clang-tidy.log 2>&1 || \

@@ -24,3 +24,5 @@ if(VDARRAY_SANITIZERS MATCHES "fuzzer")
 endif()
 
 add_subdirectory(simulation)
+
+add_test(NAME model COMMAND ${PROJECT_SOURCE_DIR}/model/check.py)
