@@ -119,9 +119,10 @@ HttpServer::HttpServer(std::unique_ptr<httplib::Server> server, std::string toke
     server_->set_write_timeout(kIoTimeout);
     server_->set_payload_max_length(kMaxBodySize);
     server_->set_tcp_nodelay(true);
-    server_->set_default_headers({{"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"},
-                                  {"X-Content-Type-Options", "nosniff"},
-                                  {"Cache-Control", "no-store"}});
+    server_->set_default_headers(
+        {{"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
+         {"X-Content-Type-Options", "nosniff"},
+         {"Cache-Control", "no-store"}});
     server_->set_error_handler(httplib::Server::Handler(describe_protocol_error));
     server_->set_pre_routing_handler([this, credentials = "Bearer " + token](const auto& request, auto& response) {
         if ((request.method == "GET" && std::ranges::count(public_paths_, request.path) > 0) ||
