@@ -45,4 +45,4 @@ files were not built.
 | Write a new 1 MiB file and unlink an old one, tmpfs | 0.67, 0.74, 0.69 core-s/GB |
 | Rename the old file and overwrite it | 0.19, 0.19, 0.23 core-s/GB |
 
-So a local disk keeps up to 256 MiB of removed files for reuse.
+So a local disk keeps up to 1 GiB of removed files for reuse.

@@ -13,7 +13,7 @@
 namespace vdarray {
 namespace {
 
-constexpr uint64_t kSpareCapacity = 256 * kMiB;
+constexpr uint64_t kSpareCapacity = kGiB;  // Garbage collection removes files in bursts.
 constexpr size_t kMaxCachedFileCount = 512;
 // Bounds how long a cached descriptor hides a replacement, or holds the space of a file that another thread removed.
 constexpr Duration kCachedFileLifetime = 500ms;

@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <filesystem>
 #include <utility>
 
@@ -12,7 +11,7 @@ namespace vdarray {
 namespace {
 
 constexpr std::string_view kTemporaryPrefix = ".temporary-";
-constexpr uint64_t kMinSpareSize = 128 * kKiB;  // Also bounds the number of spares.
+constexpr uint64_t kMinSpareSize = 128 * kKiB;
 
 }  // namespace
 
@@ -27,10 +26,11 @@ int SpareFiles::retire_file(const std::string& path, Buffer mapping) {
     struct stat status{};
     if (::stat(path.c_str(), &status) != 0) return errno;
     const uint64_t size = status.st_size;
-    if (const std::scoped_lock lock(mutex_); size >= kMinSpareSize && total_size_ + size <= capacity_) {
+    if (const std::scoped_lock lock(mutex_);
+        size >= kMinSpareSize && total_size_ + size <= capacity_ && spares_.size() < kMaxCount) {
         std::string spare_path = make_temporary_path();
         if (::rename(path.c_str(), spare_path.c_str()) != 0) return errno;
-        spares_.push_back({std::move(spare_path), size, std::move(mapping)});
+        spares_.emplace(size, File{std::move(spare_path), size, std::move(mapping)});
         total_size_ += size;
         return 0;
     }
@@ -41,11 +41,8 @@ SpareFiles::File SpareFiles::take_file(uint64_t size) {
     const std::scoped_lock lock(mutex_);
     if (size < kMinSpareSize || spares_.empty()) return {make_temporary_path()};
     is_in_demand_ = true;
-    const auto closest = std::ranges::min_element(
-        spares_, {}, [size](const File& spare) { return std::max(spare.size, size) - std::min(spare.size, size); });
-    std::swap(*closest, spares_.back());
-    File spare = std::move(spares_.back());
-    spares_.pop_back();
+    const auto sufficient = spares_.lower_bound(size);
+    File spare = std::move(spares_.extract(sufficient != spares_.end() ? sufficient : std::prev(sufficient)).mapped());
     total_size_ -= spare.size;
     return spare;
 }
@@ -57,13 +54,13 @@ bool SpareFiles::release_if_idle() {
 }
 
 void SpareFiles::release_all() {
-    std::vector<File> spares;
+    std::multimap<uint64_t, File> spares;
     {
         const std::scoped_lock lock(mutex_);
         spares.swap(spares_);
         total_size_ = 0;
     }
-    for (const File& spare : spares) ::unlink(spare.path.c_str());
+    for (const auto& [size, spare] : spares) ::unlink(spare.path.c_str());
 }
 
 std::string SpareFiles::make_temporary_path() {

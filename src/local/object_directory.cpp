@@ -13,9 +13,9 @@
 namespace vdarray {
 namespace {
 
-constexpr uint64_t kSpareCapacity = 2 * kGiB;
-constexpr uint64_t kMappingUnit = 2 * kMiB;       // Lets a reused file grow without a new mapping.
-constexpr size_t kMaxMappedObjectCount = 45'000;  // With the spares, below the default vm.max_map_count of 65,530.
+constexpr uint64_t kSpareCapacity = 16 * kGiB;
+constexpr uint64_t kMappingUnit = 2 * kMiB;  // Lets a reused file grow without a new mapping.
+constexpr size_t kMaxMappedObjectCount = 60'000 - SpareFiles::kMaxCount;  // The default vm.max_map_count is 65,530.
 
 Result<Buffer> map_file(const FileDescriptor& file, uint64_t size) {
     const size_t mapping_size = round_up(size + 1, kMappingUnit);
