@@ -1,0 +1,93 @@
+#include "controller/shard_router.h"
+
+#include <gtest/gtest.h>
+
+#include "support/simulation.h"
+#include "support/test_data.h"
+
+namespace vdarray {
+namespace {
+
+class ShardRouterTest : public testing::Test, ShardRouter::Listener {
+protected:
+    void send_piece(Piece piece) override { pieces.push_back(std::move(piece)); }
+    void on_request_complete(const IoRequest& /*request*/, Duration /*latency*/) override {}
+
+    void submit(IoRequest request) {
+        router.submit(std::move(request), [this](IoResult result) { results.push_back(std::move(result)); });
+    }
+    static IoRequest make_write(VolumeId volume, uint64_t offset, uint64_t length) {
+        return {IoOperation::kWrite, 0, volume, offset, length, {}, make_random_buffer(length, offset)};
+    }
+
+    Simulation simulation;
+    std::vector<Piece> pieces;
+    std::vector<IoResult> results;
+    ShardRouter router{simulation.get_runtime(), 0, *this};
+};
+
+TEST_F(ShardRouterTest, KeepsAnUnalignedWriteOfTheAtomicSizeInOnePiece) {
+    router.set_owner(Epoch{1});
+    submit(make_write(1, kSectorSize, kMaxRecordPayload));
+    EXPECT_EQ(pieces.size(), 1);
+}
+
+TEST_F(ShardRouterTest, SplitsALargeWriteAtAlignedOffsets) {
+    router.set_owner(Epoch{1});
+    const IoRequest write = make_write(1, 60 * kKiB, 72 * kKiB);
+    submit(write);
+    ASSERT_EQ(pieces.size(), 3);
+    EXPECT_EQ(pieces[1].request.offset, 64 * kKiB);
+    EXPECT_EQ(pieces[2].request.length, 4 * kKiB);
+    EXPECT_EQ(pieces[2].request.data.data(), write.data.data() + 68 * kKiB);
+}
+
+TEST_F(ShardRouterTest, ResendsOpenPiecesToANewOwnerAndIgnoresTheOldOwnersResults) {
+    submit(make_write(1, 0, kBlockSize));
+    submit(make_write(1, kBlockSize, kBlockSize));
+    router.set_owner(Epoch{1});
+    ASSERT_EQ(pieces.size(), 2);
+    EXPECT_FALSE(pieces[1].is_retry);
+    router.complete_piece(pieces[0].id, {});
+
+    router.set_owner(Epoch{2});
+    router.set_owner(Epoch{2});
+    ASSERT_EQ(pieces.size(), 3);
+    EXPECT_TRUE(pieces[2].is_retry);
+    EXPECT_EQ(pieces[2].id.number, pieces[1].id.number);
+    router.complete_piece(pieces[1].id, {.status = IoStatus::kNoSpace});
+    router.complete_piece(pieces[2].id, {});
+    ASSERT_EQ(results.size(), 2);
+    EXPECT_EQ(results[1].status, IoStatus::kOk);
+}
+
+TEST_F(ShardRouterTest, SendsASmallWriteAndAReadPastABulkWrite) {
+    router.set_owner(Epoch{1});
+    submit(make_write(1, 0, 8 * kMiB));
+    const size_t bulk_piece_count = pieces.size();
+    EXPECT_LT(bulk_piece_count, 8 * kMiB / kMaxRecordPayload);
+    submit(make_write(2, 0, kBlockSize));
+    submit({.operation = IoOperation::kRead, .volume = 1, .length = kBlockSize});
+    EXPECT_EQ(pieces.size(), bulk_piece_count + 2);
+}
+
+TEST_F(ShardRouterTest, DoesNotRepeatAppliedPiecesAfterAProof) {
+    router.set_owner(Epoch{1});
+    IoRequest write = make_write(1, 0, 3 * kMaxRecordPayload);
+    submit(write);
+    router.complete_piece(pieces[0].id, {});
+    router.complete_piece(pieces[1].id, {.status = IoStatus::kNeedsProof, .proof_token = 7});
+    router.complete_piece(pieces[2].id, {});
+    ASSERT_EQ(results.at(0).status, IoStatus::kNeedsProof);
+
+    write.writer.proof_token = results[0].proof_token;
+    submit(write);
+    ASSERT_EQ(pieces.size(), 4);
+    EXPECT_EQ(pieces[3].request.offset, kMaxRecordPayload);
+    EXPECT_EQ(pieces[3].request.writer.proof_token, 7);
+    router.complete_piece(pieces[3].id, {});
+    EXPECT_EQ(results.at(1).status, IoStatus::kOk);
+}
+
+}  // namespace
+}  // namespace vdarray

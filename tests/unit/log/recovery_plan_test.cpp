@@ -1,0 +1,94 @@
+#include "log/recovery_plan.h"
+
+#include <gtest/gtest.h>
+
+namespace vdarray {
+namespace {
+
+constexpr Epoch kOldEpoch = Epoch::make(1, 0, 0);
+constexpr Epoch kOpenEpoch = Epoch::make(2, 0, 0);
+
+class RecoveryPlanTest : public testing::Test {
+protected:
+    RecoveryPlanTest() {
+        for (size_t slot = 0; slot < kGroupSize; ++slot) root.members[slot] = {slot + 1, 1};
+    }
+
+    void add_replies(std::initializer_list<size_t> slots) {
+        for (const size_t slot : slots) reports[slot] = FenceReport{{slot + 1, 1}, {.root = root}};
+    }
+    void restart_drives(std::initializer_list<size_t> slots) {
+        for (const size_t slot : slots) reports[slot]->member.boot_id = 2;
+    }
+    void add_record(Sequence sequence, std::initializer_list<size_t> slots, Sequence commit_sequence = 0,
+                    Epoch epoch = kOpenEpoch) {
+        HeldRecords held{{epoch, sequence}, commit_sequence};
+        held.records.insert(sequence);
+        for (const size_t slot : slots) reports[slot]->reply.held.push_back(held);
+    }
+
+    Root root{.epoch = kOpenEpoch, .revision = 1, .ranges = {{kOpenEpoch, 1}}};
+    FenceReports reports;
+};
+
+TEST_F(RecoveryPlanTest, NeedsFiveMembers) {
+    add_replies({0, 1, 2, 3});
+    EXPECT_FALSE(plan_recovery(reports, false).ok());
+    add_replies({6});
+    EXPECT_EQ(plan_recovery(reports, false)->replied_members, 0b1001111);
+}
+
+TEST_F(RecoveryPlanTest, CountsAVacantSlotAsAMemberButStillNeedsFiveDrives) {
+    root.members[6] = {};
+    add_replies({0, 1, 2, 3});
+    EXPECT_FALSE(plan_recovery(reports, false).ok());
+    add_replies({6});
+    EXPECT_TRUE(plan_recovery(reports, false).ok());
+}
+
+TEST_F(RecoveryPlanTest, FindsNoShardOnBlankDrives) {
+    for (size_t slot = 0; slot < kGroupSize; ++slot) reports[slot] = FenceReport{{100 + slot, 1}};
+    EXPECT_EQ(plan_recovery(reports, true).status().code(), StatusCode::kNotFound);
+}
+
+TEST_F(RecoveryPlanTest, SubstitutesRestartedDrivesOnlyWhenAllSlotsAnswerOrWhenForced) {
+    add_replies({0, 1, 2, 3, 4, 5});
+    restart_drives({0, 1, 2});
+    EXPECT_FALSE(plan_recovery(reports, false).ok());
+    EXPECT_TRUE(plan_recovery(reports, true).ok());
+    reports[6] = FenceReport{{99, 1}};
+    const Result<RecoveryPlan> plan = plan_recovery(reports, false);
+    EXPECT_EQ(plan->root.members[0], (Member{1, 2}));
+    EXPECT_EQ(plan->root.members[6], root.members[6]);
+}
+
+TEST_F(RecoveryPlanTest, EndsTheLogBeforeTheFirstRecordWithOneFragment) {
+    add_replies({0, 1, 2, 3, 4});
+    add_record(1, {0, 1, 2, 3});
+    add_record(2, {3, 4}, 1);
+    add_record(3, {0}, 1);
+    add_record(4, {0, 1, 2}, 1);
+    const Result<RecoveryPlan> plan = plan_recovery(reports, false);
+    EXPECT_EQ(plan->holders.get_last_sequence(), 2);
+    EXPECT_EQ(plan->commit_sequence, 1);
+}
+
+TEST_F(RecoveryPlanTest, WaitsForMoreDrivesWhenACommittedRecordIsMissing) {
+    add_replies({0, 1, 2, 3, 4});
+    add_record(1, {0});
+    add_record(2, {0, 1}, 1);
+    EXPECT_EQ(plan_recovery(reports, false).status().code(), StatusCode::kDataLoss);
+    add_replies({5});
+    add_record(1, {5});
+    EXPECT_EQ(plan_recovery(reports, false)->holders.get_last_sequence(), 2);
+}
+
+TEST_F(RecoveryPlanTest, IgnoresRecordsThatTheRootDoesNotAssign) {
+    add_replies({0, 1, 2, 3, 4});
+    add_record(1, {0, 1, 2, 3}, 0, kOldEpoch);
+    add_record(9, {0, 1, 2, 3}, 8, kOldEpoch);
+    EXPECT_EQ(plan_recovery(reports, false)->holders.get_last_sequence(), 0);
+}
+
+}  // namespace
+}  // namespace vdarray
