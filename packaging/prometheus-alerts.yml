@@ -40,7 +40,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The refill of {{ $labels.node }} makes no progress."}
       - alert: VdarrayCapacityLow
-        expr: max by (job) (vdarray_array_used_bytes / vdarray_array_capacity_bytes) > 0.75
+        expr: max by (job) (vdarray_array_live_bytes / vdarray_array_capacity_bytes) > 0.75
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The array is {{ $value | humanizePercentage }} full."}

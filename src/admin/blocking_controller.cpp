@@ -3,6 +3,19 @@
 #include <future>
 
 namespace vdarray {
+namespace {
+
+constexpr Duration kCatalogTimeout = 200ms;
+// A takeover normally ends within this many samples, and its outcome is what the operator needs to know.
+constexpr int kMaxResampleCount = 4;
+constexpr Duration kResampleInterval = 50ms;
+
+bool is_takeover_running(const ArrayStatus& status) {
+    const auto is_awaiting_owner = [](const ShardStatus& shard) { return !shard.owner && shard.problem.empty(); };
+    return is_awaiting_owner(status.catalog_shard) || std::ranges::any_of(status.shards, is_awaiting_owner);
+}
+
+}  // namespace
 
 template <typename Function>
 AwaitedValue<std::invoke_result_t<Function>> BlockingController::run_and_wait(Function start_awaitable) {
@@ -17,11 +30,14 @@ AwaitedValue<std::invoke_result_t<Function>> BlockingController::run_and_wait(Fu
 }
 
 Task<BlockingController::View> BlockingController::fetch_view() {
-    constexpr Duration kCatalogTimeout = 200ms;
     const std::optional<Result<CatalogSnapshot>> catalog =
         co_await await_with_timeout(node_.read_catalog(), kCatalogTimeout);
     if (catalog && catalog->ok()) last_catalog_ = **catalog;
     ArrayStatus status = co_await node_.get_status();
+    for (int attempt = 0; attempt < kMaxResampleCount && is_takeover_running(status); ++attempt) {
+        co_await sleep_for(kResampleInterval);
+        status = co_await node_.get_status();
+    }
     co_return View{std::move(status), last_catalog_};
 }
 

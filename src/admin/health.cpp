@@ -148,7 +148,7 @@ private:
         for (const auto& [reason, shards] : shards_by_reason) {
             add_problem(Health::kStalled,
                         fmt::format("shards {} accept no writes: {}", fmt::join(shards, ", "), reason),
-                        "Start the nodes that are down, with their log devices. Service then resumes unaided.");
+                        "Start any nodes that are down, and do not wipe their log devices. Service resumes unaided.");
         }
         if (!shards_by_reason.empty()) return;
         if (status_.shards.empty()) {

@@ -14,8 +14,8 @@ constexpr StatusGauge kArrayGauges[] = {
     {"tolerable_controller_failures", "/tolerable_failures/controllers", "Further controllers that can fail."},
     {"tolerable_drive_failures", "/tolerable_failures/drives", "Further drives that can fail in the weakest group."},
     {"capacity_bytes", "/capacity/total_bytes", "Capacity for data, without parity."},
-    {"used_bytes", "/capacity/used_bytes", "Live data after compression."},
-    {"stored_bytes", "/capacity/stored_bytes", "Live data and garbage that has not been collected."},
+    {"used_bytes", "/capacity/used_bytes", "Flushed data after compression, with garbage that awaits collection."},
+    {"live_bytes", "/capacity/live_bytes", "The part of the used bytes that garbage collection last found live."},
     {"provisioned_bytes", "/capacity/provisioned_bytes", "Sum of the volume sizes."},
     {"object_store_lag_seconds", "/object_store/lag_seconds", "Age of the oldest write that is not in the bucket."},
 };

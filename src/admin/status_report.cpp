@@ -97,8 +97,8 @@ Json describe_capacity(const Config& config, const ArrayStatus& status, const Ca
         provisioned_bytes += volume.size_bytes;
     }
     return {{"total_bytes", get_group_capacity(config) * config.get_group_count()},
-            {"used_bytes", usage.live_bytes},
-            {"stored_bytes", usage.stored_bytes},
+            {"used_bytes", usage.stored_bytes},
+            {"live_bytes", usage.live_bytes},
             {"provisioned_bytes", provisioned_bytes},
             {"volume_count", volume_count}};
 }

@@ -33,10 +33,12 @@ void print_summary(const Json& status) {
         {"Health", status.at("health")},
         {"Can still lose", fmt::format("{} controller(s) and any {} drive(s)", format_cell(tolerable.at("controllers")),
                                        format_cell(tolerable.at("drives")))},
-        {"Capacity",
-         fmt::format("{} used ({}); {} provisioned in {} volume(s)", format_size_cell(capacity.at("used_bytes")),
-                     format_fill(capacity.at("used_bytes"), capacity.at("total_bytes")),
-                     format_size_cell(capacity.at("provisioned_bytes")), format_cell(capacity.at("volume_count")))},
+        {"Capacity", fmt::format("{} used ({}), of which {} was live at the last collection",
+                                 format_size_cell(capacity.at("used_bytes")),
+                                 format_fill(capacity.at("used_bytes"), capacity.at("total_bytes")),
+                                 format_size_cell(capacity.at("live_bytes")))},
+        {"Provisioned", fmt::format("{} in {} volume(s)", format_size_cell(capacity.at("provisioned_bytes")),
+                                    format_cell(capacity.at("volume_count")))},
         {"Object store", format_lag(status.at("object_store"))},
         {"Writes", format_traffic(status.at("traffic"), "write")},
         {"Reads", format_traffic(status.at("traffic"), "read")},
@@ -84,16 +86,18 @@ Result<Json> wait_until_healthy(const AdminClient& client, Duration timeout) {
         return status.ok() ? status->at("health") == "healthy" : !absl::IsUnavailable(status.status());
     };
     if (wait_until(has_finished, timeout, 100ms) || !status.ok()) return status;
-    return make_error(StatusCode::kDeadlineExceeded, "the array is still {} after {}: {}", format_cell(status->at("health")),
-                      format_duration(timeout), format_cell(status->at("problems").at(0).at("description")));
+    return make_error(StatusCode::kDeadlineExceeded, "the array is still {} after {}: {}",
+                      format_cell(status->at("health")), format_duration(timeout),
+                      format_cell(status->at("problems").at(0).at("description")));
 }
 
 }  // namespace
 
 void add_status_command(CLI::App& app) {
     CLI::App& command = *app.add_subcommand("status", "Show health, capacity, traffic and the next action");
-    const auto timeout = add_value<std::optional<uint64_t>>(
-        command, "--wait-until-healthy", "TIMEOUT", "Fail unless the array becomes healthy within this time, such as 10m");
+    const auto timeout =
+        add_value<std::optional<uint64_t>>(command, "--wait-until-healthy", "TIMEOUT",
+                                           "Fail unless the array becomes healthy within this time, such as 10m");
     command.get_option("--wait-until-healthy")->transform(make_duration_parser());
     const auto request = [timeout](const AdminClient& client) {
         return *timeout ? wait_until_healthy(client, Duration(**timeout)) : client.get_status();

@@ -32,7 +32,7 @@ Profile make_saltmarsh_profile() {
                     "controller.worker_count=4",
                     "controller.background_thread_count=4",
                     "controller.write_buffer_size=2GiB",
-                    "controller.map_cache_size=512MiB",
+                    "controller.map_cache_size=4GiB",
                     "log.device_size=2GiB",
                     "drive.data_capacity=1.5GiB",
                     "store.strip_size=1MiB",

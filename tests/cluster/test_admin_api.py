@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import socket
 import tarfile
 import urllib.error
 import urllib.request
@@ -90,6 +91,23 @@ def test_an_endpoint_needs_the_token(shared_cluster):
     run_vdarray(*arguments, "--token-file", shared_cluster.directory / "admin.token")
     run_vdarray(*arguments, env={**os.environ, "VDARRAY_TOKEN": shared_cluster.get_token()})
     assert send_request(shared_cluster, "GET", "/v1/log", node="drive-00", token="wrong")[0] == 401
+
+
+def test_silent_connections_are_closed_and_do_not_block_the_api(shared_cluster):
+    address = ("127.0.0.1", shared_cluster.get_node(0)["admin_port"])
+    connections = [socket.create_connection(address, timeout=30) for _ in range(12)]
+    assert send_request(shared_cluster, "GET", "/v1/volumes")[0] == 200
+    for connection in connections:
+        with connection:
+            assert connection.recv(1) == b""
+
+
+def test_a_node_that_cannot_start_names_the_cause(shared_cluster):
+    def get_error(role, name):
+        return run_vdarray(role, "--config", shared_cluster.config_path, "--name", name, check=False).stderr
+
+    assert 'no controller named "drive-00"' in get_error("controller", "drive-00")
+    assert f"127.0.0.1:{shared_cluster.get_node('drive-00')['admin_port']}: Address" in get_error("drive", "drive-00")
 
 
 def test_listeners_bind_to_loopback(shared_cluster):

@@ -49,7 +49,7 @@ def test_drain_moves_the_shards_and_needs_the_peer(cluster):
 def test_replace_refills_a_drive_within_the_failure_budget_only(make_cluster):
     cluster = make_cluster().start({"store.flush_age": "200ms"})
     contents = fill_volumes(cluster)
-    cluster.wait_until_flushed()
+    assert cluster.wait_until_flushed()["capacity"]["used_bytes"] >= sum(map(len, contents.values()))
     cluster.kill_nodes("drive-01", "drive-02")
     cluster.wait_for_status(lambda status: status["tolerable_failures"]["drives"] == 0, "both failures are seen")
     old_pid = cluster.get_node("drive-00")["pid"]

@@ -225,8 +225,8 @@ components:
           description: Without parity.
           properties:
             total_bytes: {type: integer}
-            used_bytes: {type: integer, description: An estimate of the flushed live data after compression.}
-            stored_bytes: {type: integer, description: Includes garbage that has not been collected.}
+            used_bytes: {type: integer, description: "Flushed data after compression, including garbage."}
+            live_bytes: {type: integer, description: The part that garbage collection last found live.}
             provisioned_bytes: {type: integer}
             volume_count: {type: integer}
         object_store:
