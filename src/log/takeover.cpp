@@ -157,12 +157,15 @@ private:
 
     Status describe_obstacle() const {
         SlotMask silent_slots = 0;
+        SlotMask blank_slots = 0;
         for (size_t slot = 0; slot < kGroupSize; ++slot) {
             if (!reports_[slot]) silent_slots |= get_slot_bit(slot);
+            if (reports_[slot] && !reports_[slot]->reply.root) blank_slots |= get_slot_bit(slot);
         }
-        if (silent_slots == 0) return obstacle_;
-        return make_error(obstacle_.code(), "{}; waiting for {}", get_message(obstacle_),
-                          drives_.get_drive_names(silent_slots));
+        std::string message(get_message(obstacle_));
+        if (blank_slots != 0) message += "; blank: " + drives_.get_drive_names(blank_slots);
+        if (silent_slots != 0) message += "; waiting for " + drives_.get_drive_names(silent_slots);
+        return {obstacle_.code(), message};
     }
 
     Executor& executor_;
