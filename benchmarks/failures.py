@@ -75,23 +75,18 @@ def measure_failback(environment: Environment) -> Json:
         return {**bench.wait_for_report(), "events": array.events, "figures": figures}
 
 
-def define_drive_pause(description: str, pause_seconds: float, run_seconds: float, pause_count: int) -> Scenario:
-    def measure_drive_pause(environment: Environment) -> Json:
-        with environment.create_array() as array:
-            bench = array.start_bench(environment.make_options())
-            bench.wait_for_load()
-            time.sleep(UNDISTURBED_SECONDS)
-            array.record_event("drive-03 pauses")
-            for _ in range(pause_count):
-                array.signal_nodes(signal.SIGSTOP, "drive-03")
-                time.sleep(pause_seconds)
-                array.signal_nodes(signal.SIGCONT, "drive-03")
-                time.sleep(run_seconds)
-            array.record_event("drive-03 runs")
-            return {**bench.wait_for_report(), "events": array.events}
-
-    measure_drive_pause.__doc__ = description
-    return measure_drive_pause
+def measure_drive_pause(environment: Environment) -> Json:
+    """drive-03 pauses for 20 s"""
+    with environment.create_array() as array:
+        bench = array.start_bench(environment.make_options())
+        bench.wait_for_load()
+        time.sleep(UNDISTURBED_SECONDS)
+        array.signal_nodes(signal.SIGSTOP, "drive-03")
+        array.record_event("drive-03 pauses")
+        time.sleep(20)
+        array.signal_nodes(signal.SIGCONT, "drive-03")
+        array.record_event("drive-03 resumes")
+        return {**bench.wait_for_report(), "events": array.events}
 
 
 def measure_refill(environment: Environment) -> Json:
@@ -127,8 +122,7 @@ SCENARIOS = {
         "controller-killed with 10% reads; the object store stays paused", signal.SIGKILL, is_store_paused=True
     ),
     "failback": measure_failback,
-    "drive-paused": define_drive_pause("one drive pauses for 20 s", 20, 0, 1),
-    "drive-intermittent": define_drive_pause("one drive pauses for 200 ms in each of 20 seconds", 0.2, 0.8, 20),
+    "drive-paused": measure_drive_pause,
     "drive-refill": measure_refill,
 }
 

@@ -56,6 +56,8 @@ def measure_overload(environment: Environment) -> Json:
     overloaded, recovering = report["phases"]
     figures = {
         "share_of_peak": round(overloaded["achieved_rate"] / peak_rate, 3),
+        # The second phase starts when the backlog of the first has been answered.
+        "drain_seconds": round(recovering["start_unix_time"] - overloaded["start_unix_time"] - environment.duration, 2),
         "recovery_p99_us_by_second": ",".join(str(second["p99_us"]) for second in recovering["timeline"]),
     }
     return {**report, "phases": peak["phases"] + report["phases"], "figures": figures}

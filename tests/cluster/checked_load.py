@@ -9,7 +9,7 @@ import subprocess
 from harness import BINARY, wait_until
 
 # The promised limit on the time without I/O after a controller fails.
-MAX_STALL_SECONDS = 10
+MAX_LATENCY_SECONDS = 10
 LOAD_RATE = 1000
 
 
@@ -44,14 +44,17 @@ class CheckedLoad:
         assert self._process.returncode == 0, f"the load failed:\n{self._progress_path.read_text()[-4000:]}"
         self.report = json.loads(output)["phases"][0]
 
+    def get_max_latency_seconds(self):
+        return max(self.report[name]["max"] for name in ("write_latency_us", "read_latency_us")) / 1e6
+
     def kill(self):
         self._process.kill()
         self._process.communicate()
 
 
 @contextlib.contextmanager
-def run_checked_load(cluster, *options, max_stall_seconds=MAX_STALL_SECONDS):
-    """Runs the load during the block. max_stall_seconds is None for faults beyond the failure budget."""
+def run_checked_load(cluster, *options, max_latency_seconds=MAX_LATENCY_SECONDS):
+    """Runs the load during the block. max_latency_seconds is None for faults beyond the failure budget."""
     load = CheckedLoad(cluster, options)
     try:
         load.wait_for_seconds(1)
@@ -61,7 +64,7 @@ def run_checked_load(cluster, *options, max_stall_seconds=MAX_STALL_SECONDS):
     finally:
         if load.report is None:
             load.kill()
-    assert max_stall_seconds is None or load.report["longest_stall_seconds"] < max_stall_seconds
+    assert max_latency_seconds is None or load.get_max_latency_seconds() < max_latency_seconds
 
 
 def wait_until_sole_owner(cluster, controller):

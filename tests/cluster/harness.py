@@ -162,6 +162,7 @@ class Cluster:
         """Returns the first status that satisfies predicate. Tolerates controllers that do not respond."""
 
         def get_matching_status():
+            self.check_no_node_crashed()
             result = self.run_cli("status", "--json", check=False)
             status = json.loads(result.stdout) if result.returncode == 0 else None
             return status if status and predicate(status) else None

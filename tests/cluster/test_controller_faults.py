@@ -109,7 +109,7 @@ def test_takeover_does_not_wait_for_the_object_store(cluster):
 
 def test_every_process_is_killed_and_every_local_disk_is_deleted(make_cluster):
     cluster = make_cluster().start(FREQUENT_FLUSH)
-    with run_checked_load(cluster, max_stall_seconds=None) as load:
+    with run_checked_load(cluster, max_latency_seconds=None) as load:
         for _ in range(2):
             load.wait_for_seconds(2)
             cluster.kill_nodes(*cluster.get_nodes())
@@ -121,7 +121,7 @@ def test_every_process_is_killed_and_every_local_disk_is_deleted(make_cluster):
 
 def test_crashes_during_takeover_are_harmless(make_cluster):
     cluster = make_cluster().start(FREQUENT_FLUSH)
-    with run_checked_load(cluster, max_stall_seconds=None):
+    with run_checked_load(cluster, max_latency_seconds=None):
         # A takeover lasts a few milliseconds, so these delays end it at different steps.
         for index, delay in enumerate([0, 0.001, 0.002, 0.004, 0.008, 0.016]):
             first_pid, second_pid = (cluster.get_node((index + offset) % 2)["pid"] for offset in (0, 1))
@@ -137,14 +137,14 @@ def test_crashes_during_takeover_are_harmless(make_cluster):
 
 @pytest.mark.parametrize("dead_drives", [DRIVES[:3], DRIVES[7:10]], ids=["catalog_group", "other_group"])
 def test_load_stalls_with_three_dead_drives_and_resumes_unaided(cluster, dead_drives):
-    with run_checked_load(cluster, max_stall_seconds=None) as load:
+    with run_checked_load(cluster, max_latency_seconds=None) as load:
         cluster.kill_nodes(*dead_drives)
         cluster.wait_for_health("stalled")
         load.wait_for_seconds(3)
         for name in dead_drives:
             cluster.start_node(name)
         wait_until_balanced(cluster)
-    assert load.report["longest_stall_seconds"] > 2
+    assert load.get_max_latency_seconds() > 2
 
 
 def test_no_write_is_acknowledged_with_three_dead_drives(cluster):

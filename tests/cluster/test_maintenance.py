@@ -27,7 +27,7 @@ def verify_volumes(cluster, contents):
 
 
 def test_rolling_restart_under_load(cluster):
-    with run_checked_load(cluster, max_stall_seconds=1):
+    with run_checked_load(cluster, max_latency_seconds=1):
         for name in DRIVES + CONTROLLERS:
             cluster.run_cli(*(["drive", "can-stop"] if name in DRIVES else ["controller", "drain"]), name)
             cluster.allow_exit(name)
