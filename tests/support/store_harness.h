@@ -1,0 +1,126 @@
+// Runs the stores of one shard's successive owners on fakes of the log and of segment storage.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "store/store.h"
+#include "support/simulation.h"
+
+namespace vdarray {
+
+// Segments in memory. Reads and writes take a random simulated time.
+class FakeSegmentStorage final : public SegmentStorage {
+public:
+    explicit FakeSegmentStorage(SimulationRandom& random) : random_(random) {}
+
+    Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) override;
+    Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) override;
+    Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> ids) override;
+    Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard) override;
+
+    uint64_t get_stored_bytes() const;
+    // Flips a bit in every copy of `pattern`, and returns their number.
+    size_t corrupt_bytes(ByteSpan pattern);
+
+    std::map<SegmentId, std::array<Bytes, kDataStripCount>> segments;
+    LatencyModel object_latency{10ms, 100ms, 0.02, 1s};
+    LatencyModel read_latency{50us, 500us, 0.01, 500ms};
+    bool is_object_store_paused = false;  // Holds writes, deletions and listings.
+    bool are_reads_paused = false;
+    bool is_listing_failing = false;
+    size_t read_count = 0;
+
+private:
+    Task<> wait_for_object_store();
+
+    SimulationRandom& random_;
+    std::set<SegmentId> written_ids_;
+};
+
+// What the log devices and the bucket hold of one shard.
+struct DurableShardState {
+    Sequence get_last_sequence() const { return checkpoint.flushed_sequence + unflushed_records.size(); }
+
+    Epoch epoch;
+    Checkpoint checkpoint;
+    Checkpoint copied_checkpoint;
+    std::deque<Record> unflushed_records;
+    bool is_copy_paused = false;
+};
+
+class FakeStoreLog final : public StoreLog {
+public:
+    FakeStoreLog(SimulationRandom& random, DurableShardState& state);
+
+    Task<std::vector<RecordHeader>> read_next_headers() override;
+    Task<std::vector<Record>> read_records(std::vector<Sequence> sequences) override;
+    Task<> commit_checkpoint(Checkpoint checkpoint) override;
+    Task<> wait_until_checkpoint_is_copied() override;
+    Task<> confirm_epoch() override;
+
+private:
+    SimulationRandom& random_;
+    DurableShardState& state_;
+    const Epoch epoch_;
+    const Sequence last_recovered_sequence_;
+    Sequence next_header_sequence_;
+};
+
+struct StoreSettings {
+    uint64_t strip_size = 32 * kKiB;
+    Duration flush_age = 30s;
+    uint64_t write_buffer_size = 4 * kMiB;
+    uint64_t map_cache_size = 16 * kMiB;
+    ShardId shard = 0;
+};
+
+class StoreHarness {
+public:
+    StoreHarness(Simulation& simulation, SegmentStorage& storage, StoreSettings settings, Checkpoint checkpoint = {});
+
+    // Commits and applies a record. `payload` is empty unless `operation` is kWrite.
+    void apply_record(Operation operation, VolumeId volume, uint64_t offset, uint64_t length, Buffer payload = {});
+    void write(VolumeId volume, uint64_t offset, const Buffer& payload) {
+        apply_record(Operation::kWrite, volume, offset, payload.size(), payload);
+    }
+    Result<Buffer> read(VolumeId volume, uint64_t offset, uint32_t length);
+    void flush_records();
+
+    // Starts a new owner, and leaves the previous one running without access to the log.
+    void depose_owner();
+    // Starts a new owner, and destroys all previous ones.
+    void crash_owners();
+    // Starts a new owner from the checkpoint in the bucket, as after the loss of every log device.
+    void restore_from_bucket();
+
+    Store& get_store() { return *owners_.back().store; }
+    Executor& get_executor() { return process_.get_runtime().executor; }
+    DurableShardState& get_durable_state() { return state_; }
+    double get_counter(const std::string& name, const Metrics::Labels& labels = {});
+
+    // Without this, each owner is told every heartbeat interval that it is alone in a group of `group_capacity`.
+    std::optional<GroupSpace> group_space;
+    uint64_t group_capacity = 1024 * kGiB;
+
+private:
+    struct Owner {
+        std::unique_ptr<FakeStoreLog> log;
+        std::unique_ptr<Store> store;
+    };
+
+    Task<> report_group_space();
+
+    Simulation& simulation_;
+    SimulatedProcess& process_;
+    SegmentStorage& storage_;
+    const StoreSettings settings_;
+    Config config_;
+    DurableShardState state_;
+    std::deque<TaskScope> background_scopes_;
+    std::vector<BackgroundThread> background_threads_;
+    std::vector<Owner> owners_;
+    TaskScope scope_;
+};
+
+}  // namespace vdarray

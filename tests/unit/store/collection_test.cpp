@@ -1,0 +1,146 @@
+// Garbage collection, deletion and space limits.
+#include "store_fixture.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint64_t kBlockCount = 3000;
+constexpr uint64_t kDataSize = kBlockCount * kBlockSize;
+
+class Collection : public StoreFixture {
+protected:
+    void SetUp() override {
+        start_store();
+        storage.object_latency = {10ms, 50ms};
+        storage.read_latency = {50us, 500us};
+        write_blocks(0, kBlockCount);
+        harness->flush_records();
+        simulation.run_for(5s);
+    }
+    void discard_even_blocks() {
+        for (uint64_t index = 0; index < kBlockCount; index += 2) discard_blocks(index, index + 1);
+    }
+    bool wait_until_stored_at_most(uint64_t size, Duration timeout = 10s) {
+        return simulation.run_until([&] { return storage.get_stored_bytes() <= size; }, timeout);
+    }
+};
+
+TEST_F(Collection, StaysWithinCapacityAtThreeQuartersFill) {
+    harness->group_capacity = kDataSize / 0.75;
+    for (int round = 0; round < 200; ++round) {
+        overwrite_blocks(kBlockCount, 50);
+        simulation.run_for(100ms);
+        ASSERT_FALSE(get_store().is_full());
+        ASSERT_LE(storage.get_stored_bytes(), 1.05 * harness->group_capacity);
+    }
+    expect_blocks(0, kBlockCount);
+}
+
+TEST_F(Collection, BoundsGarbageWhenCapacityIsHuge) {
+    overwrite_blocks(kBlockCount, 10 * kBlockCount);
+    EXPECT_LT(storage.get_stored_bytes(), 3.5 * kDataSize);
+}
+
+TEST_F(Collection, FreesAScatteredDiscardAndThenStops) {
+    discard_even_blocks();
+    EXPECT_TRUE(wait_until_stored_at_most(0.55 * kDataSize));
+    simulation.run_for(10s);
+    const double pass_count = harness->get_counter("store_collection_passes_total");
+    simulation.run_for(2min);
+    EXPECT_EQ(harness->get_counter("store_collection_passes_total"), pass_count);
+    EXPECT_EQ(get_usage().stored_bytes, storage.get_stored_bytes());
+    expect_blocks(0, kBlockCount);
+}
+
+TEST_F(Collection, FreesADroppedVolumeWhileAnotherIsBusy) {
+    harness->apply_record(Operation::kDropVolume, kVolume, 0, 0);
+    for (int count = 0; count < 50; ++count) {
+        harness->write(kVolume + 1, 0, make_random_buffer(kBlockSize, count));
+        simulation.run_for(100ms);
+    }
+    EXPECT_LT(storage.get_stored_bytes(), kDataSize / 100);
+}
+
+TEST_F(Collection, IsFullOnlyWhileLiveDataFillsTheGroup) {
+    harness->group_capacity = kDataSize;
+    simulation.run_for(5s);
+    EXPECT_TRUE(get_store().is_full());
+    write_blocks(kBlockCount, kBlockCount + 100);
+    harness->flush_records();
+    harness->crash_owners();
+    simulation.run_for(5s);
+    EXPECT_TRUE(get_store().is_full());
+    EXPECT_EQ(get_store().get_backpressure(), 0);
+    discard_even_blocks();
+    EXPECT_TRUE(
+        simulation.run_until([this] { return !get_store().is_full() && get_store().get_backpressure() == 0; }, 10s));
+    expect_blocks(0, kBlockCount + 100);
+}
+
+TEST_F(Collection, DeletesNothingUntilTheCheckpointIsCopied) {
+    harness->group_capacity = kDataSize / 0.6;
+    harness->get_durable_state().is_copy_paused = true;
+    const auto segments = storage.segments;
+    write_blocks(0, kBlockCount);
+    simulation.run_for(30s);
+    for (const auto& [id, strips] : segments) EXPECT_TRUE(storage.segments.contains(id));
+    EXPECT_EQ(get_store().get_backpressure(), 1);
+    EXPECT_FALSE(get_store().is_full());
+    harness->get_durable_state().is_copy_paused = false;
+    EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 0; }, 10s));
+}
+
+TEST_F(Collection, RelocatesAroundAnUnreadableBlock) {
+    ASSERT_EQ(storage.corrupt_bytes(get_expected_block(1)), 1U);
+    discard_even_blocks();
+    EXPECT_TRUE(wait_until_stored_at_most(0.56 * kDataSize));
+    EXPECT_EQ(read_block(1).status().code(), StatusCode::kDataLoss);
+    expect_blocks(2, kBlockCount);
+}
+
+TEST_F(Collection, FlushesAboveAnUnreadableRun) {
+    write_block(0);
+    harness->flush_records();
+    // The run's page follows the only block of its segment, in the next strip.
+    storage.segments.rbegin()->second[1].front() ^= 1;
+    harness->crash_owners();
+    EXPECT_EQ(read_block(0).status().code(), StatusCode::kDataLoss);
+    overwrite_blocks(kBlockCount, 400 * segment_block_count);
+    write_block(0);
+    harness->flush_records();
+    expect_blocks(0, kBlockCount);
+}
+
+TEST_F(Collection, RetriesAReadWhoseSegmentWasDeleted) {
+    storage.read_latency = {20s, 20s};
+    TaskScope scope(harness->get_executor());
+    auto read = start_task(scope, get_store().read(kVolume, kBlockSize, kBlockSize));
+    storage.read_latency = {50us, 500us};
+    discard_even_blocks();
+    ASSERT_TRUE(wait_until_stored_at_most(0.55 * kDataSize));
+    EXPECT_TRUE(std::ranges::equal(simulation.run_task(harness->get_executor(), std::move(read)).value(),
+                                   get_expected_block(1)));
+}
+
+TEST_F(Collection, NeverAnswersADeposedReadWhoseSegmentWasDeleted) {
+    Store& deposed_store = get_store();
+    harness->depose_owner();
+    discard_even_blocks();
+    ASSERT_TRUE(wait_until_stored_at_most(0.52 * kDataSize, 1min));
+    EXPECT_FALSE(simulation.try_run_task(harness->get_executor(), deposed_store.read(kVolume, 0, kBlockSize), 1min));
+}
+
+TEST_F(Collection, SweepsTheOrphansOfADeposedOwnerAfterACompleteListing) {
+    storage.is_listing_failing = true;
+    write_blocks(0, 10 * segment_block_count);
+    harness->depose_owner();
+    simulation.run_for(30s);
+    EXPECT_GT(storage.get_stored_bytes(), get_usage().stored_bytes);
+    storage.is_listing_failing = false;
+    simulation.run_for(10s);
+    EXPECT_EQ(storage.get_stored_bytes(), get_usage().stored_bytes);
+    expect_blocks(0, kBlockCount);
+}
+
+}  // namespace
+}  // namespace vdarray
