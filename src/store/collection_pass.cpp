@@ -106,7 +106,7 @@ private:
         uint64_t reclaimed_bytes = 0;
         uint64_t relocated_bytes = 0;
         for (const uint32_t index : rank_segments(segments)) {
-            if (reclaimed_bytes >= bytes_to_reclaim || relocated_bytes >= plan.max_relocated_bytes ||
+            if (reclaimed_bytes >= bytes_to_reclaim || relocated_bytes > plan.max_relocated_bytes ||
                 segments[index].get_live_fraction() > plan.max_victim_live_fraction) {
                 break;
             }

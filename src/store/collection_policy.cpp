@@ -6,22 +6,24 @@ namespace vdarray {
 namespace {
 
 // Fractions of a group's capacity. The space above kTargetStoredFraction absorbs bursts and segments in flight.
-constexpr double kIdleRelocationFraction = 0.002;  // Lets a small shard finish in one pass.
 constexpr double kGrowthTrackingStoredFraction = 0.6;
+constexpr double kLendingStoredFraction = 0.82;
 constexpr double kFullLiveFraction = 0.85;
-constexpr double kTargetStoredFraction = 0.90;
+constexpr double kTargetStoredFraction = 0.92;
 constexpr double kBackpressureStoredFraction = 0.95;
 
-// At 1, every shard has a fixed share of the spare space. Above 1, busy shards borrow what idle ones leave unused.
-constexpr double kSpaceFeedbackGain = 3;
+// Busy shards borrow the spare space that idle ones leave unused, which shows as a low stored fraction.
+constexpr double kLendingGain = 3;
+constexpr double kStoredBytesWeight = 1.0 / 8;  // Gives a share to a shard whose live bytes are not known yet.
 // A pass reduces the garbage to this fraction of the allowance, so that passes are few and write full segments.
-constexpr double kGarbageFractionAfterPass = 2.0 / 3;
+constexpr double kGarbageFractionAfterPass = 0.82;
+constexpr double kAllowanceJitter = 0.1;
 constexpr double kMaxGarbagePerLiveByte = 1.5;  // However much space there is.
 
 // Fractions of a shard. A pass rewrites the whole map, so it needs the prospect of a gain that outweighs this.
 constexpr double kMinUrgentGain = 0.01;
 constexpr double kMinOptionalGain = 1.0 / 16;
-constexpr double kMaxRelocatedFraction = 0.1;  // Survivors are stored twice until the pass ends.
+constexpr double kMinRelocationBudget = 0.01;
 constexpr double kMaxCandidateFraction = 1.0 / 64;
 constexpr uint64_t kMinCandidateBlockCount = 512 * 1024;  // Below this, every segment is a candidate.
 
@@ -33,13 +35,23 @@ double get_stored_fraction(const GroupSpace& group) {
     return group.capacity_bytes == 0 ? 0 : static_cast<double>(group.usage.stored_bytes) / group.capacity_bytes;
 }
 
-// Gives every shard of the group the same fraction of garbage, and steers the group toward kTargetStoredFraction.
-uint64_t get_garbage_allowance(const ShardSummary& shard, const GroupSpace& group) {
-    if (group.capacity_bytes == 0) return std::numeric_limits<uint64_t>::max();
-    const double group_stored = std::max({group.usage.stored_bytes, shard.stored_bytes, uint64_t{1}});
-    const double headroom = kTargetStoredFraction * group.capacity_bytes - group_stored;
-    const double group_allowance = group_stored - group.usage.live_bytes + kSpaceFeedbackGain * headroom;
-    return std::max(0.0, group_allowance * shard.stored_bytes / group_stored);
+// Divides the group's spare space in proportion to live data. In steady state the result must not follow the group's
+// stored bytes, which jump during passes: that would make all the shards start their passes at the same time.
+uint64_t get_garbage_allowance(const ShardSummary& shard, const GroupSpace& group, double jitter) {
+    const double weight = shard.live_bytes + kStoredBytesWeight * shard.stored_bytes;
+    const double group_weight = group.usage.live_bytes + kStoredBytesWeight * group.usage.stored_bytes;
+    const double lent_fraction = kLendingGain * std::max(0.0, kLendingStoredFraction - get_stored_fraction(group));
+    const double spare_bytes = (kTargetStoredFraction + lent_fraction) * group.capacity_bytes - group.usage.live_bytes;
+    const double scale = (1 - kAllowanceJitter * jitter) * (1 - get_space_backpressure(group));
+    return std::max(0.0, scale * spare_bytes * weight / std::max(weight, group_weight));
+}
+
+// Survivors are stored twice until their victims are deleted, and several shards relocate at the same time.
+uint64_t get_relocation_budget(const ShardSummary& shard, const GroupSpace& group) {
+    constexpr double kMinShare = 0.25;
+    const double group_stored_bytes = std::max(group.usage.stored_bytes, shard.stored_bytes);
+    const double share = std::max(kMinShare, shard.stored_bytes / group_stored_bytes);
+    return std::max(share * (group.capacity_bytes - group_stored_bytes) / 2, kMinRelocationBudget * shard.stored_bytes);
 }
 
 uint64_t get_garbage_limit(uint64_t allowance, uint64_t live_bytes) {
@@ -76,14 +88,14 @@ uint64_t CollectionPlan::get_bytes_to_reclaim(uint64_t garbage_bytes, uint64_t l
 }
 
 std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
-    const auto& [shard, history, group, segment_block_capacity, is_idle, is_rested] = input;
-    if (shard.stored_bytes == 0) return std::nullopt;
+    const auto& [shard, history, group, segment_block_capacity, is_idle, is_rested, jitter] = input;
+    if (shard.stored_bytes == 0 || group.capacity_bytes == 0) return std::nullopt;
     const auto is_gain = [&](uint64_t bytes, double fraction) { return bytes >= fraction * shard.stored_bytes; };
     const uint64_t segment_size = segment_block_capacity * kBlockSize;
     const uint64_t entry_count = shard.bottom_entry_count + shard.upper_entry_count;
     CollectionPlan plan{
-        .garbage_allowance = get_garbage_allowance(shard, group),
-        .max_relocated_bytes = std::max<uint64_t>(kMaxRelocatedFraction * shard.stored_bytes, segment_size),
+        .garbage_allowance = get_garbage_allowance(shard, group, jitter),
+        .max_relocated_bytes = get_relocation_budget(shard, group),
         .max_candidate_block_count = std::max<uint64_t>(kMaxCandidateFraction * entry_count, kMinCandidateBlockCount)};
 
     // Until a pass has merged them, upper runs are assumed to consist of overwrites.
@@ -97,8 +109,6 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
         (has_discards || is_gain(shard.upper_stored_bytes + history.idle_reclaimable_bytes, kMinOptionalGain))) {
         plan.garbage_allowance = 0;
         plan.max_victim_live_fraction = kMaxIdleVictimLiveFraction;
-        plan.max_relocated_bytes =
-            std::max<uint64_t>(plan.max_relocated_bytes, kIdleRelocationFraction * group.capacity_bytes);
         return plan;
     }
     const bool has_excess_garbage = history.reclaimable_bytes > kMaxGarbagePerLiveByte * shard.live_bytes;

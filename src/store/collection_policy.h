@@ -40,6 +40,7 @@ struct CollectionInput {
     size_t segment_block_capacity = 0;
     bool is_idle = false;    // No record has arrived for a while.
     bool is_rested = false;  // Enough time has passed since the last pass to start one that is not urgent.
+    double jitter = 0;       // Between 0 and 1, and drawn again after each pass, to keep shards out of phase.
 };
 
 struct CollectionPlan {

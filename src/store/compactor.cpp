@@ -16,7 +16,8 @@ constexpr Duration kFailedPassRetryDelay = 1min;
 }  // namespace
 
 Compactor::Compactor(const StoreOptions& options, JobRunner& jobs, Manifest& manifest, SegmentDeleter& deleter)
-    : jobs_(jobs),
+    : random_(options.runtime.random),
+      jobs_(jobs),
       manifest_(manifest),
       deleter_(deleter),
       shard_(options.address.shard),
@@ -51,13 +52,14 @@ Task<> Compactor::schedule_merges() {
 
 std::optional<CollectionPlan> Compactor::plan_next_pass() const {
     const Instant now = get_time();
-    if (newest_collected_run_ || now < retry_time_) return std::nullopt;
+    if (newest_collected_run_ || deleter_.get_pending_bytes() > 0 || now < retry_time_) return std::nullopt;
     return plan_collection({.shard = ShardSummary::make(*manifest_.get_runs()),
                             .history = history_,
                             .group = group_,
                             .segment_block_capacity = segment_block_capacity_,
                             .is_idle = now - last_activity_time_ >= kIdleDelay,
-                            .is_rested = now >= rested_time_});
+                            .is_rested = now >= rested_time_,
+                            .jitter = jitter_});
 }
 
 // Returns the longest series of adjacent runs of one tier.
@@ -104,6 +106,7 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
         co_return co_await report_unreadable_run(output.status());
     }
     history_ = output->history;
+    jitter_ = random_.generate_fraction();
     unreadable_segments_ = std::move(output->unreadable_segments);
     jobs_.get_metrics().collection_passes.Increment();
     install_output(input.runs, std::move(output->merge));

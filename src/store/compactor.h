@@ -26,6 +26,7 @@ private:
     Task<> report_unreadable_run(Status error);
     Instant get_time() const { return scope_.get_executor().get_time(); }
 
+    Random& random_;
     JobRunner& jobs_;
     Manifest& manifest_;
     SegmentDeleter& deleter_;
@@ -37,6 +38,7 @@ private:
     Instant rested_time_;  // Passes that are not urgent wait until then.
     Instant retry_time_;   // All passes wait until then.
     CollectionHistory history_;
+    double jitter_ = random_.generate_fraction();
     std::set<SegmentId> unreadable_segments_;
     // Tier merges use only the runs that are newer than both of these.
     RunPointer newest_collected_run_;  // Null unless a pass is running.

@@ -31,7 +31,7 @@ TEST_F(Collection, StaysWithinCapacityAtThreeQuartersFill) {
         overwrite_blocks(kBlockCount, 50);
         simulation.run_for(100ms);
         ASSERT_FALSE(get_store().is_full());
-        ASSERT_LE(storage.get_stored_bytes(), 1.05 * harness->group_capacity);
+        ASSERT_LE(storage.get_stored_bytes(), harness->group_capacity);
     }
     expect_blocks(0, kBlockCount);
 }

@@ -1,0 +1,188 @@
+// Builds the block map of one shard at 75% fill, opens a store on it, then overwrites and reads it at random.
+// Everything but the block payloads is real. Time in the object store and on drives is simulated.
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+
+#include "payload_free_storage.h"
+#include "store/manifest.h"
+#include "store/run_writer.h"
+#include "support/store_harness.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint64_t kStripSize = 8 * kMiB;
+constexpr uint64_t kVolumeCount = 12;
+constexpr uint32_t kBlockChunkSize = kBlockSize + kChunkTrailerSize;
+// Greedy collection at 75% fill leaves segments that are between 55% and 95% live.
+constexpr double kMinLiveFraction = 0.55;
+constexpr double kMaxLiveFraction = 0.95;
+constexpr size_t kWritesPerMillisecond = 60;
+constexpr size_t kConcurrentReadCount = 64;
+
+class Stopwatch {
+public:
+    double get_seconds() const { return std::chrono::duration<double>(Clock::now() - start_time_).count(); }
+
+private:
+    using Clock = std::chrono::steady_clock;
+    Clock::time_point start_time_ = Clock::now();
+};
+
+class BlockMapBenchmark {
+public:
+    explicit BlockMapBenchmark(uint64_t entry_count) : blocks_per_volume_(entry_count / kVolumeCount) {}
+
+    void run_benchmark(double update_fraction, size_t read_count) {
+        fmt::print("entries: {}\n", get_entry_count());
+        const Stopwatch stopwatch;
+        const Checkpoint checkpoint = simulation_.run_task(build_base_run(), 24h);
+        fmt::print("build: {:.1f} s, {:.2f} bytes per entry\n", stopwatch.get_seconds(),
+                   static_cast<double>(storage_.get_written_map_bytes()) / get_entry_count());
+        harness_.emplace(
+            simulation_, storage_,
+            StoreSettings{.strip_size = kStripSize, .write_buffer_size = 256 * kMiB, .map_cache_size = 256 * kMiB},
+            checkpoint);
+        harness_->group_capacity = decode<ManifestState>(checkpoint.state)->stored_bytes / 0.9;
+        measure_updates(std::max<uint64_t>(update_fraction * get_entry_count(), kMinUpdateCount));
+        measure_reads(read_count);
+        measure_open();
+        rusage usage{};
+        getrusage(RUSAGE_SELF, &usage);
+        fmt::print("peak memory, with write buffer and segments in flight: {} MiB\n", usage.ru_maxrss / kKiB);
+    }
+
+private:
+    static constexpr uint64_t kMinUpdateCount = 2'000'000;
+
+    uint64_t get_entry_count() const { return blocks_per_volume_ * kVolumeCount; }
+    VolumeId generate_volume() { return 1 + random_.generate_below(kVolumeCount); }
+    uint64_t generate_offset() { return random_.generate_below(blocks_per_volume_) * kBlockSize; }
+
+    ChunkLocation generate_location(size_t segment_count) {
+        for (;;) {
+            const uint32_t index = random_.generate_below(segment_count);
+            const double live_fraction = std::lerp(kMinLiveFraction, kMaxLiveFraction, 1.0 * index / segment_count);
+            if (random_.generate_fraction() * kMaxLiveFraction > live_fraction) continue;
+            return {index,
+                    static_cast<uint32_t>(random_.generate_below(kStripSize / kBlockChunkSize) * kBlockChunkSize),
+                    kBlockSize, static_cast<uint8_t>(random_.generate_below(kDataStripCount))};
+        }
+    }
+
+    Task<Checkpoint> build_base_run() {
+        const size_t segment_count = get_entry_count() / (0.75 * get_segment_block_capacity(kStripSize));
+        std::vector<SegmentUsage> segments(segment_count);
+        for (size_t number = 0; number < segment_count; ++number) {
+            segments[number] = {{.number = number}, kDataStripCount * kStripSize};
+        }
+        const JobContext context{.executor = simulation_.get_executor(),
+                                 .reader = {storage_, {.array_id = 1}},
+                                 .next_segment_number = std::make_shared<std::atomic<uint64_t>>(segment_count),
+                                 .strip_size = kStripSize,
+                                 .metrics = StoreMetrics(simulation_.get_runtime().metrics)};
+        RunWriter writer(context, context.metrics.map, {kBottomTier, true, std::move(segments)});
+        for (uint64_t index = 0; index < get_entry_count(); ++index) {
+            const BlockKey key =
+                make_block_key(1 + index / blocks_per_volume_, index % blocks_per_volume_ * kBlockSize);
+            writer.add_entry({{key, key + 1}, generate_location(segment_count)});
+            if (index % kMiB == 0) co_await writer.yield_thread();
+        }
+        std::vector<SegmentUsage> released_segments;
+        const RunPointer run = writer.finish_run(released_segments);
+        co_await writer.wait_until_written();
+        co_return Checkpoint{.state = encode(ManifestState{.stored_bytes = run->usage.stored_bytes,
+                                                           .live_bytes = run->usage.live_bytes,
+                                                           .runs = {run->reference}})};
+    }
+
+    void write_random_blocks(size_t count) {
+        for (; count > 0; --count) harness_->write(generate_volume(), generate_offset(), storage_.get_block());
+    }
+
+    void measure_updates(uint64_t update_count) {
+        const Stopwatch stopwatch;
+        const uint64_t initial_map_bytes = storage_.get_written_map_bytes();
+        const auto get_pass_count = [this] { return harness_->get_counter("store_collection_passes_total"); };
+        uint64_t write_count = 0;
+        // Ends with a pass, so that the writes since the last one do not lower the average.
+        for (double pass_count = 0; write_count < update_count || get_pass_count() == pass_count;) {
+            pass_count = get_pass_count();
+            if (harness_->get_store().get_backpressure() == 0) {
+                write_random_blocks(kWritesPerMillisecond);
+                write_count += kWritesPerMillisecond;
+            }
+            simulation_.run_for(1ms);
+        }
+        const double map_bytes = storage_.get_written_map_bytes() - initial_map_bytes;
+        const double user_bytes = write_count * kBlockSize;
+        const double relocated_bytes = harness_->get_counter("store_segment_bytes_total", {{"cause", "collection"}});
+        fmt::print("updates: {} in {:.1f} s, {} passes, relocated bytes {:.2f} of user bytes\n", write_count,
+                   stopwatch.get_seconds(), get_pass_count(), relocated_bytes / user_bytes);
+        fmt::print("map writes: {:.1f}% of user bytes, {:.1f}% of flushed and relocated bytes\n",
+                   100 * map_bytes / user_bytes, 100 * map_bytes / (user_bytes + relocated_bytes));
+    }
+
+    Task<> read_random_blocks(size_t count) {
+        for (; count > 0; --count) {
+            const Result<Buffer> block =
+                co_await harness_->get_store().read(generate_volume(), generate_offset(), kBlockSize);
+            ASSERT_INVARIANT(block.ok() && block->data()[0] == storage_.get_block().data()[0], "wrong block");
+        }
+    }
+
+    double count_map_reads(size_t read_count) {
+        const double initial_count = harness_->get_counter("store_map_reads_total");
+        std::vector<Task<>> readers;
+        while (readers.size() < kConcurrentReadCount)
+            readers.push_back(read_random_blocks(read_count / kConcurrentReadCount));
+        simulation_.run_task(harness_->get_executor(), await_all(std::move(readers)), 24h);
+        return harness_->get_counter("store_map_reads_total") - initial_count;
+    }
+
+    // Measures with the upper runs that accumulate between two passes, and with further passes held back by space.
+    void measure_reads(size_t read_count) {
+        harness_->group_capacity *= 2;
+        for (uint64_t count = 0; count < get_entry_count() / 100; count += kWritesPerMillisecond) {
+            write_random_blocks(kWritesPerMillisecond);
+            simulation_.run_for(1ms);
+        }
+        harness_->flush_records();
+        const double cold_count = count_map_reads(read_count);
+        const double warm_count = count_map_reads(read_count);
+        const size_t run_count = decode<ManifestState>(harness_->get_durable_state().checkpoint.state)->runs.size();
+        fmt::print("map reads per look-up in {} runs: {:.2f} while warming, {:.2f} warm\n", run_count,
+                   cold_count / read_count, warm_count / read_count);
+    }
+
+    void measure_open() {
+        harness_->crash_owners();
+        const Stopwatch stopwatch;
+        const Duration start_time = simulation_.get_elapsed_time();
+        simulation_.run_task(harness_->get_executor(), read_random_blocks(1));
+        fmt::print("open and first read: {:.1f} ms of CPU and {:.1f} ms of simulated I/O\n",
+                   1e3 * stopwatch.get_seconds(), (simulation_.get_elapsed_time() - start_time) / 1.0ms);
+    }
+
+    const uint64_t blocks_per_volume_;
+    SeededRandom random_{1};
+    Simulation simulation_;
+    PayloadFreeStorage storage_{simulation_.get_random()};
+    std::optional<StoreHarness> harness_;
+};
+
+}  // namespace
+}  // namespace vdarray
+
+int main(int argc, char** argv) {
+    uint64_t entry_count = 9'000'000;
+    double update_fraction = 0.03;
+    size_t read_count = 2'000'000;
+    CLI::App app("Measures the block map of one shard. The map is kept in memory files: 20 bytes per entry.");
+    app.add_option("--entries", entry_count, "Blocks in the shard")->check(CLI::Range(1e5, 4e9))->capture_default_str();
+    app.add_option("--update-fraction", update_fraction, "Share of the blocks to overwrite")->capture_default_str();
+    app.add_option("--reads", read_count, "Look-ups to warm the cache, and again to measure")->capture_default_str();
+    CLI11_PARSE(app, argc, argv);
+    vdarray::BlockMapBenchmark(entry_count).run_benchmark(update_fraction, read_count);
+}

@@ -1,0 +1,156 @@
+// Overwrites the shards of one group at random, in simulated time, and reports what collection costs.
+#include <CLI/CLI.hpp>
+
+#include "payload_free_storage.h"
+#include "support/store_harness.h"
+
+namespace vdarray {
+namespace {
+
+// One group of the reference configuration.
+constexpr size_t kShardCount = 16;
+constexpr uint64_t kStripSize = 1 * kMiB;
+constexpr uint64_t kCapacity = 3 * kGiB / 2 * kDataStripCount;
+constexpr double kShardSizeExponent = -0.6;  // The largest shard is 5 times the smallest.
+constexpr Duration kTick = 1ms;
+constexpr size_t kTicksPerHeartbeat = 100;
+
+struct Options {
+    double fill = 0.53;
+    double hot_traffic_fraction = 0.5;  // Goes to the first 1 - hot_traffic_fraction of each shard.
+    uint64_t rate = 125'000;
+    double overwrite_count = 4;
+};
+
+class WriteAmplificationBenchmark {
+public:
+    explicit WriteAmplificationBenchmark(const Options& options) : options_(options) {
+        double weight_sum = 0;
+        for (size_t index = 0; index < kShardCount; ++index) weight_sum += std::pow(index + 1, kShardSizeExponent);
+        for (ShardId index = 0; index < kShardCount; ++index) {
+            const double share = std::pow(index + 1, kShardSizeExponent) / weight_sum;
+            const StoreSettings settings{.strip_size = kStripSize,
+                                         .write_buffer_size = 128 * kMiB,
+                                         .map_cache_size = 128 * kMiB,
+                                         .shard = index};
+            shards_.push_back({std::make_unique<StoreHarness>(simulation_, storage_, settings), share,
+                               static_cast<uint64_t>(share * options.fill * kCapacity / kBlockSize)});
+        }
+    }
+
+    void run_benchmark() {
+        const uint64_t block_count = options_.fill * kCapacity / kBlockSize;
+        run_load((1 + options_.overwrite_count) * block_count);
+        const Totals before = get_totals();
+        const Samples samples = run_load(options_.overwrite_count * block_count);
+        const Totals after = get_totals();
+        const auto get_increase = [&](double Totals::* member) { return after.*member - before.*member; };
+        const double user_bytes = get_increase(&Totals::user_bytes);
+        const double stored_bytes = get_increase(&Totals::flush_bytes) + get_increase(&Totals::collection_bytes) +
+                                    get_increase(&Totals::map_bytes);
+        fmt::print("write amplification {:.2f} (flush {:.2f}, collection {:.2f}, map {:.3f}), {:.0f} PUTs per GB, ",
+                   stored_bytes / user_bytes, get_increase(&Totals::flush_bytes) / user_bytes,
+                   get_increase(&Totals::collection_bytes) / user_bytes, get_increase(&Totals::map_bytes) / user_bytes,
+                   kGroupSize * get_increase(&Totals::segment_count) * 1e9 / user_bytes);
+        fmt::print("disk use mean {:.1f}% peak {:.1f}%, backpressure in {:.2f}% of the time\n",
+                   100 * samples.stored_sum / samples.tick_count / kCapacity, 100.0 * samples.peak_stored / kCapacity,
+                   100.0 * samples.backpressure_count / samples.tick_count / kShardCount);
+    }
+
+private:
+    struct Shard {
+        std::unique_ptr<StoreHarness> harness;
+        double share = 0;
+        uint64_t block_count = 0;
+        uint64_t write_count = 0;
+        double due_write_count = 0;
+    };
+    struct Totals {
+        double user_bytes = 0;
+        double flush_bytes = 0;
+        double collection_bytes = 0;
+        double map_bytes = 0;
+        double segment_count = 0;
+    };
+    struct Samples {
+        uint64_t tick_count = 0;
+        uint64_t backpressure_count = 0;
+        double stored_sum = 0;
+        uint64_t peak_stored = 0;
+    };
+
+    Totals get_totals() {
+        Totals totals;
+        for (const Shard& shard : shards_) {
+            totals.user_bytes += shard.harness->get_counter("store_user_bytes_total");
+            for (const auto& [cause, bytes] :
+                 {std::pair("flush", &totals.flush_bytes), std::pair("collection", &totals.collection_bytes),
+                  std::pair("map", &totals.map_bytes)}) {
+                *bytes += shard.harness->get_counter("store_segment_bytes_total", {{"cause", cause}});
+                totals.segment_count += shard.harness->get_counter("store_segments_total", {{"cause", cause}});
+            }
+        }
+        return totals;
+    }
+
+    // Writes every block once, then follows the skew.
+    uint64_t generate_block_index(Shard& shard) {
+        if (shard.write_count < shard.block_count) return shard.write_count;
+        const uint64_t hot_count = (1 - options_.hot_traffic_fraction) * shard.block_count;
+        if (random_.generate_fraction() < options_.hot_traffic_fraction) return random_.generate_below(hot_count);
+        return hot_count + random_.generate_below(shard.block_count - hot_count);
+    }
+
+    void exchange_group_space() {
+        GroupSpace space{.capacity_bytes = kCapacity};
+        for (const Shard& shard : shards_) {
+            const SpaceUsage usage = shard.harness->get_store().get_status().usage;
+            space.usage.stored_bytes += usage.stored_bytes;
+            space.usage.live_bytes += usage.live_bytes;
+        }
+        for (const Shard& shard : shards_) shard.harness->group_space = space;
+    }
+
+    Samples run_load(uint64_t total_write_count) {
+        Samples samples;
+        for (uint64_t write_count = 0; write_count < total_write_count; simulation_.run_for(kTick)) {
+            if (samples.tick_count++ % kTicksPerHeartbeat == 0) exchange_group_space();
+            samples.stored_sum += storage_.get_stored_bytes();
+            samples.peak_stored = std::max(samples.peak_stored, storage_.get_stored_bytes());
+            for (Shard& shard : shards_) {
+                const double backpressure = shard.harness->get_store().get_backpressure();
+                samples.backpressure_count += backpressure > 0;
+                shard.due_write_count += (1 - backpressure) * shard.share * options_.rate * (kTick / 1.0s);
+                for (; shard.write_count < shard.due_write_count; ++shard.write_count, ++write_count) {
+                    shard.harness->write(1, generate_block_index(shard) * kBlockSize, storage_.get_block());
+                }
+            }
+        }
+        return samples;
+    }
+
+    const Options options_;
+    SeededRandom random_{1};
+    Simulation simulation_;
+    PayloadFreeStorage storage_{simulation_.get_random()};
+    std::vector<Shard> shards_;
+};
+
+}  // namespace
+}  // namespace vdarray
+
+int main(int argc, char** argv) {
+    vdarray::Options options;
+    CLI::App app("Measures write amplification in one group of the reference configuration.");
+    app.option_defaults()->always_capture_default();
+    app.add_option("--fill", options.fill, "Live data as a share of capacity")->check(CLI::Range(0.05, 0.84));
+    app.add_option("--hot-traffic", options.hot_traffic_fraction,
+                   "0.5 is uniform; 0.9 sends 90% of the writes to 10% of the blocks")
+        ->check(CLI::Range(0.5, 0.99));
+    app.add_option("--rate", options.rate, "Writes per simulated second")->check(CLI::PositiveNumber);
+    app.add_option("--overwrites", options.overwrite_count,
+                   "Multiples of the live data to write as warm-up, and again to measure")
+        ->check(CLI::PositiveNumber);
+    CLI11_PARSE(app, argc, argv);
+    vdarray::WriteAmplificationBenchmark(options).run_benchmark();
+}
