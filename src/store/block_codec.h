@@ -11,6 +11,8 @@
 
 namespace vdarray {
 
+constexpr size_t kMaxEncodedBlockSize = kBlockSize + 1;
+
 struct EncodedBlock {
     ByteSpan bytes;
     uint32_t checksum = 0;  // CRC32C of `bytes`.
@@ -22,7 +24,7 @@ public:
     EncodedBlock encode_block(const BlockImage& image);
 
 private:
-    std::array<uint8_t, kBlockSize + 1> scratch_;
+    std::array<uint8_t, kMaxEncodedBlockSize> scratch_;
 };
 
 // Fills the missing sectors of `image` that `encoded` holds.

@@ -96,14 +96,16 @@ Task<Result<Buffer>> BlockMap::get_page(const RunPointer& run, size_t partition_
                                         size_t page_index) {
     if (const Buffer* page = partition.find_cached_page(page_index)) co_return *page;
     metrics_.map_reads.Increment();
-    Result<Buffer> page =
-        co_await reader_.read_map_chunk(run->footer.get_address(partition.pages[page_index].location));
+    const IndexEntry entry = partition.pages[page_index];
+    const Result<std::vector<Chunk>> chunks = co_await load_pages(reader_, *run, {&entry, 1});
+    CO_RETURN_IF_ERROR(chunks.status());
+    // A copy, because the chunk may be a slice of a much larger buffer.
+    const Buffer page = Buffer::copy_from(chunks->front().bytes);
     Partition* cached = run->cached_partitions[partition_index].get();
-    if (page.ok() && cached != nullptr && cached->find_cached_page(page_index) == nullptr) {
-        // A copy, because `page` may be a slice of a much larger buffer.
-        cached->cached_pages.push_back({page_index, Buffer::copy_from(*page)});
+    if (cached != nullptr && cached->find_cached_page(page_index) == nullptr) {
+        cached->cached_pages.push_back({page_index, page});
         pages_.push_item({run, static_cast<uint32_t>(partition_index), static_cast<uint32_t>(page_index),
-                          page->size() + kItemOverhead});
+                          page.size() + kItemOverhead});
         has_cache_grown_ = true;
     }
     co_return page;

@@ -20,6 +20,11 @@ struct StripBatch {
     std::span<const uint32_t> indexes;  // Into `identities`: chunks of one strip, in ascending order of offset.
 };
 
+bool is_address_valid(const ChunkAddress& address) {
+    return address.strip_index < kDataStripCount && address.length > 0 && address.length <= kMaxChunkLength &&
+           address.get_end_offset() > address.offset;
+}
+
 // Records each chunk's checksum in `batch.results`.
 bool verify_chunks(const StripBatch& batch, ByteSpan bytes) {
     for (const uint32_t index : batch.indexes) {
@@ -75,6 +80,9 @@ uint32_t compute_identity_checksum(ShardAddress shard, const ChunkIdentity& iden
 }
 
 Task<Result<std::vector<Chunk>>> ChunkReader::read_chunks(std::vector<ChunkIdentity> identities) const {
+    if (!std::ranges::all_of(identities, is_address_valid, &ChunkIdentity::address)) {
+        co_return make_error(StatusCode::kDataLoss, "shard {} refers to a chunk outside any strip", shard.shard);
+    }
     const auto get_address = [&](uint32_t index) -> const ChunkAddress& { return identities[index].address; };
     std::vector<uint32_t> order(identities.size());
     std::iota(order.begin(), order.end(), 0);
@@ -97,12 +105,6 @@ Task<Result<std::vector<Chunk>>> ChunkReader::read_chunks(std::vector<ChunkIdent
         for (const Status& status : co_await await_all(std::move(reads))) CO_RETURN_IF_ERROR(status);
     }
     co_return chunks;
-}
-
-Task<Result<Buffer>> ChunkReader::read_map_chunk(ChunkAddress address) const {
-    Result<std::vector<Chunk>> chunks = co_await read_chunks({{.address = address}});
-    CO_RETURN_IF_ERROR(chunks.status());
-    co_return std::move(chunks->front().bytes);
 }
 
 }  // namespace vdarray

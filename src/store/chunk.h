@@ -10,6 +10,7 @@ namespace vdarray {
 
 constexpr uint8_t kStoreFormatVersion = 1;
 constexpr uint32_t kChunkTrailerSize = sizeof(uint32_t);
+constexpr uint32_t kMaxChunkLength = 128 * kKiB;
 constexpr BlockKey kMapChunkKey = 0;  // The key of every chunk that is not a block. No volume has id 0.
 
 struct ChunkAddress {
@@ -45,7 +46,6 @@ struct ChunkReader {
     // Returns verified chunks in the order of `identities`. Strips are read concurrently, and adjacent chunks as one
     // range. Fails with the error of SegmentStorage::read_strip if any chunk is unreadable.
     Task<Result<std::vector<Chunk>>> read_chunks(std::vector<ChunkIdentity> identities) const;
-    Task<Result<Buffer>> read_map_chunk(ChunkAddress address) const;
 };
 
 }  // namespace vdarray

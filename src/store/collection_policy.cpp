@@ -10,7 +10,8 @@ constexpr double kGrowthTrackingStoredFraction = 0.6;
 constexpr double kLendingStoredFraction = 0.82;
 constexpr double kFullLiveFraction = 0.85;
 constexpr double kTargetStoredFraction = 0.92;
-constexpr double kBackpressureStoredFraction = 0.95;
+constexpr double kBackpressureStoredFraction = 0.955;
+constexpr double kStallStoredFraction = 0.985;
 
 // Busy shards borrow the spare space that idle ones leave unused, which shows as a low stored fraction.
 constexpr double kLendingGain = 3;
@@ -23,7 +24,7 @@ constexpr double kMaxGarbagePerLiveByte = 1.5;  // However much space there is.
 // Fractions of a shard. A pass rewrites the whole map, so it needs the prospect of a gain that outweighs this.
 constexpr double kMinUrgentGain = 0.01;
 constexpr double kMinOptionalGain = 1.0 / 16;
-constexpr double kMinRelocationBudget = 0.01;
+constexpr double kMinRelocationBudget = 0.02;
 constexpr double kMaxCandidateFraction = 1.0 / 64;
 constexpr uint64_t kMinCandidateBlockCount = 512 * 1024;  // Below this, every segment is a candidate.
 
@@ -42,7 +43,7 @@ uint64_t get_garbage_allowance(const ShardSummary& shard, const GroupSpace& grou
     const double group_weight = group.usage.live_bytes + kStoredBytesWeight * group.usage.stored_bytes;
     const double lent_fraction = kLendingGain * std::max(0.0, kLendingStoredFraction - get_stored_fraction(group));
     const double spare_bytes = (kTargetStoredFraction + lent_fraction) * group.capacity_bytes - group.usage.live_bytes;
-    const double scale = (1 - kAllowanceJitter * jitter) * (1 - get_space_backpressure(group));
+    const double scale = (1 - kAllowanceJitter * jitter) * (1 - get_space_backpressure(group) / 2);
     return std::max(0.0, scale * spare_bytes * weight / std::max(weight, group_weight));
 }
 
@@ -135,7 +136,7 @@ double get_space_backpressure(const GroupSpace& group) {
     // Waiting frees nothing in a full group: writes are refused, and discards must get through.
     if (is_group_full(group)) return 0;
     const double excess = get_stored_fraction(group) - kBackpressureStoredFraction;
-    return std::clamp(excess / (1 - kBackpressureStoredFraction), 0.0, 1.0);
+    return std::clamp(excess / (kStallStoredFraction - kBackpressureStoredFraction), 0.0, 1.0);
 }
 
 }  // namespace vdarray

@@ -4,6 +4,8 @@
 #include <bit>
 #include <cstring>
 
+#include "store/block_codec.h"
+
 namespace vdarray {
 namespace {
 
@@ -37,6 +39,12 @@ MapPage::Header make_header(std::span<const MapEntry> entries) {
     return header;
 }
 
+size_t get_page_size(const MapPage::Header& header) {
+    size_t bit_count = 0;
+    for (const uint8_t width : header.bit_widths) bit_count += width * header.entry_count;
+    return sizeof(header) + divide_rounding_up(bit_count, 8) + kPaddingSize;
+}
+
 // Writes values at increasing bit positions, without reading back what it has written.
 class BitWriter {
 public:
@@ -62,9 +70,7 @@ private:
 
 Buffer encode_map_page(std::span<const MapEntry> entries) {
     const MapPage::Header header = make_header(entries);
-    size_t bit_count = 0;
-    for (const uint8_t width : header.bit_widths) bit_count += width * entries.size();
-    Buffer page = Buffer::allocate_zeroed(sizeof(header) + divide_rounding_up(bit_count, 8) + kPaddingSize);
+    Buffer page = Buffer::allocate_zeroed(get_page_size(header));
     std::memcpy(page.data(), &header, sizeof(header));
     BitWriter writer(page.data() + sizeof(header));
 #pragma unroll
@@ -97,6 +103,27 @@ inline uint64_t MapPage::get_value(Column column, size_t row) const {
 inline ChunkLocation MapPage::get_location(size_t row) const {
     return {static_cast<uint32_t>(get_value(kSegmentIndex, row)), static_cast<uint32_t>(get_value(kOffset, row)),
             static_cast<uint32_t>(get_value(kLength, row)), static_cast<uint8_t>(get_value(kStripIndex, row))};
+}
+
+bool MapPage::is_well_formed(ByteSpan bytes, size_t segment_count) {
+    if (bytes.size() < sizeof(Header)) return false;
+    const MapPage page(bytes);
+    const Header& header = page.header_;
+    if (bytes.size() != get_page_size(header) || std::ranges::max(header.bit_widths) > 64 ||
+        header.entry_count > kMaxPageEntryCount) {
+        return false;
+    }
+    BlockKey next_key = 0;
+    for (size_t row = 0; row < header.entry_count; ++row) {
+        const BlockKey key = page.get_value(kKey, row);
+        const uint64_t length = page.get_value(kLength, row);
+        if (key < next_key || key == kAllKeys.end || length == 0 || length > kMaxEncodedBlockSize ||
+            page.get_value(kSegmentIndex, row) >= segment_count) {
+            return false;
+        }
+        next_key = key + 1;
+    }
+    return header.entry_count > 0;
 }
 
 std::optional<ChunkLocation> MapPage::find_block(BlockKey key) const {

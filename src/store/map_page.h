@@ -12,9 +12,12 @@ constexpr size_t kMaxPageEntryCount = 256;
 // `entries` holds 1 to kMaxPageEntryCount entries, none of them a tombstone.
 Buffer encode_map_page(std::span<const MapEntry> entries);
 
-// A view of a page whose chunk checksum has been verified.
+// A view of a well-formed page.
 class MapPage {
 public:
+    // Accepts any input. True if it is a page of ascending keys whose segment indexes are below `segment_count`.
+    static bool is_well_formed(ByteSpan bytes, size_t segment_count);
+
     explicit MapPage(ByteSpan bytes);
 
     std::optional<ChunkLocation> find_block(BlockKey key) const;

@@ -3,9 +3,30 @@
 #include <algorithm>
 
 #include "common/codec.h"
+#include "store/map_page.h"
 
 namespace vdarray {
 namespace {
+
+constexpr size_t kMaxFooterDepth = 3;
+
+bool is_index_well_formed(std::span<const IndexEntry> index, const RunFooter& footer) {
+    return std::ranges::adjacent_find(index, std::greater_equal(), &IndexEntry::first_key) == index.end() &&
+           std::ranges::all_of(index,
+                               [&](auto& entry) { return entry.location.segment_index < footer.segments.size(); });
+}
+
+bool are_ranges_ascending(std::span<const KeyRange> ranges) {
+    BlockKey previous_end = 0;
+    return std::ranges::all_of(ranges, [&](const KeyRange& range) {
+        return std::exchange(previous_end, range.end) <= range.begin && range.begin < range.end;
+    });
+}
+
+Status make_structure_error(std::string_view part, const RunReference& reference) {
+    return make_error(StatusCode::kDataLoss, "the run in segment epoch={:x} number={} has a malformed {}",
+                      reference.address.segment.epoch.value, reference.address.segment.number, part);
+}
 
 Task<Result<Bytes>> read_concatenated_chunks(const ChunkReader& reader, std::span<const ChunkAddress> addresses) {
     std::vector<ChunkIdentity> identities;
@@ -65,6 +86,7 @@ Run::Run(RunReference reference, RunFooter stored_footer, std::span<const ChunkA
 }
 
 Task<Result<RunPointer>> load_run(const ChunkReader& reader, RunReference reference) {
+    if (reference.depth > kMaxFooterDepth) co_return make_structure_error("reference", reference);
     std::vector<ChunkAddress> footer_chunks{reference.address};
     Result<Bytes> bytes = co_await read_concatenated_chunks(reader, footer_chunks);
     for (size_t level = 0; level < reference.depth && bytes.ok(); ++level) {
@@ -76,16 +98,35 @@ Task<Result<RunPointer>> load_run(const ChunkReader& reader, RunReference refere
     CO_RETURN_IF_ERROR(bytes.status());
     Result<RunFooter> footer = decode<RunFooter>(*bytes);
     CO_RETURN_IF_ERROR(footer.status());
+    if (footer->partitions.empty() || !is_index_well_formed(footer->partitions, *footer)) {
+        co_return make_structure_error("footer", reference);
+    }
     co_return std::make_shared<const Run>(reference, *std::move(footer), footer_chunks);
 }
 
 Task<Result<std::shared_ptr<Partition>>> load_partition(const ChunkReader& reader, const Run& run, size_t index) {
     const ChunkAddress address = run.footer.get_address(run.footer.partitions[index].location);
-    const Result<Buffer> bytes = co_await reader.read_map_chunk(address);
+    const Result<Bytes> bytes = co_await read_concatenated_chunks(reader, {&address, 1});
     CO_RETURN_IF_ERROR(bytes.status());
     Result<Partition> partition = decode<Partition>(*bytes);
     CO_RETURN_IF_ERROR(partition.status());
+    if (!is_index_well_formed(partition->pages, run.footer) || !are_ranges_ascending(partition->tombstones)) {
+        co_return make_structure_error("partition", run.reference);
+    }
     co_return std::make_shared<Partition>(*std::move(partition));
+}
+
+Task<Result<std::vector<Chunk>>> load_pages(const ChunkReader& reader, const Run& run,
+                                            std::span<const IndexEntry> pages) {
+    std::vector<ChunkIdentity> identities;
+    for (const IndexEntry& page : pages) identities.push_back({run.footer.get_address(page.location)});
+    Result<std::vector<Chunk>> chunks = co_await reader.read_chunks(std::move(identities));
+    CO_RETURN_IF_ERROR(chunks.status());
+    for (const Chunk& chunk : *chunks) {
+        if (!MapPage::is_well_formed(chunk.bytes, run.footer.segments.size()))
+            co_return make_structure_error("page", run.reference);
+    }
+    co_return chunks;
 }
 
 }  // namespace vdarray

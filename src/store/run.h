@@ -105,8 +105,10 @@ struct Run {
 using RunPointer = std::shared_ptr<const Run>;
 using RunList = std::vector<RunPointer>;  // From newest to oldest.
 
-// Reads only the footer.
+// These check the structure of what they read, so that no other code has to. load_run reads only the footer.
 Task<Result<RunPointer>> load_run(const ChunkReader& reader, RunReference reference);
 Task<Result<std::shared_ptr<Partition>>> load_partition(const ChunkReader& reader, const Run& run, size_t index);
+Task<Result<std::vector<Chunk>>> load_pages(const ChunkReader& reader, const Run& run,
+                                            std::span<const IndexEntry> pages);
 
 }  // namespace vdarray

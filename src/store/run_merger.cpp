@@ -6,6 +6,8 @@
 namespace vdarray {
 namespace {
 
+constexpr uint32_t kReleasedSegmentIndex = std::numeric_limits<uint32_t>::max();
+
 // Bypasses the cache, which belongs to the worker, unless `run` is resident.
 Task<Result<std::shared_ptr<Partition>>> load_partition_with_pages(const ChunkReader& reader, const Run& run,
                                                                    size_t index) {
@@ -13,9 +15,7 @@ Task<Result<std::shared_ptr<Partition>>> load_partition_with_pages(const ChunkRe
     const Result<std::shared_ptr<Partition>> loaded = co_await load_partition(reader, run, index);
     CO_RETURN_IF_ERROR(loaded.status());
     Partition& partition = **loaded;
-    std::vector<ChunkIdentity> identities;
-    for (const IndexEntry& page : partition.pages) identities.push_back({run.footer.get_address(page.location)});
-    Result<std::vector<Chunk>> pages = co_await reader.read_chunks(std::move(identities));
+    Result<std::vector<Chunk>> pages = co_await load_pages(reader, run, partition.pages);
     CO_RETURN_IF_ERROR(pages.status());
     for (Chunk& page : *pages) partition.cached_pages.push_back({partition.cached_pages.size(), std::move(page.bytes)});
     co_return loaded;
@@ -27,7 +27,7 @@ RunMerger::RunMerger(const ChunkReader& reader, const RunList& runs) : reader_(r
     for (const RunPointer& run : runs) {
         Cursor& cursor = cursors_.emplace_back(Cursor{.run = run.get()});
         for (const SegmentUsage& segment : run->footer.segments) {
-            cursor.segment_indexes.push_back(segments_.size());
+            cursor.segment_indexes.push_back(segment.is_released() ? kReleasedSegmentIndex : segments_.size());
             if (!segment.is_released()) segments_.push_back(segment);
         }
     }
@@ -70,7 +70,12 @@ Task<Result<EntryList>> RunMerger::read_next_entries() {
     lists.reserve(cursors_.size());
     for (const Cursor& cursor : cursors_) lists.push_back(clip_entries(cursor.entries, window));
     position_ = window.end;
-    co_return overlay_entries(std::move(lists));
+    EntryList entries = overlay_entries(std::move(lists));
+    for (const MapEntry& entry : entries) {
+        if (entry.location.segment_index != kReleasedSegmentIndex) continue;
+        co_return make_error(StatusCode::kDataLoss, "block key={} is in a released segment", entry.keys.begin);
+    }
+    co_return entries;
 }
 
 Task<Result<MergeOutput>> merge_runs(const JobContext& context, const RunList& runs) {

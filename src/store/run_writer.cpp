@@ -89,9 +89,7 @@ RunReference RunWriter::write_footer(std::vector<ChunkAddress>& footer_chunks) {
     for (uint8_t depth = 0;; ++depth) {
         std::vector<ChunkAddress> addresses;
         for (ByteSpan remaining = bytes; !remaining.empty();) {
-            constexpr size_t kMaxFooterChunkLength = 128 * kKiB;
-            const ByteSpan part =
-                remaining.first(std::min({remaining.size(), packer_.get_max_chunk_length(), kMaxFooterChunkLength}));
+            const ByteSpan part = remaining.first(std::min(remaining.size(), packer_.get_max_chunk_length()));
             addresses.push_back(packer_.append_chunk(kMapChunkKey, part, compute_crc32c(part)));
             remaining = remaining.subspan(part.size());
         }

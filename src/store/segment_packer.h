@@ -17,7 +17,9 @@ public:
 
     // `checksum` is the CRC32C of `bytes`, which must not exceed get_max_chunk_length().
     ChunkAddress append_chunk(BlockKey key, ByteSpan bytes, uint32_t checksum);
-    size_t get_max_chunk_length() const { return context_.strip_size - kChunkTrailerSize; }
+    size_t get_max_chunk_length() const {
+        return std::min<size_t>(context_.strip_size - kChunkTrailerSize, kMaxChunkLength);
+    }
     // Lets the thread's other tasks run, and waits while too many segments are in flight.
     Task<> yield_thread();
     // Starts to write the segment being filled, if there is one.

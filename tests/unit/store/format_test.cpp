@@ -21,12 +21,13 @@ RC_GTEST_PROP(MapPage, FindsExactlyItsEntries, (uint64_t seed)) {
     for (size_t count = 1 + random.generate_below(kMaxPageEntryCount); count > 0; --count) {
         expected[generate_value(key_width)] = {
             static_cast<uint32_t>(generate_value(value_width)), static_cast<uint32_t>(generate_value(value_width)),
-            static_cast<uint32_t>(1 + generate_value(value_width)), static_cast<uint8_t>(generate_value(3))};
+            static_cast<uint32_t>(1 + generate_value(12)), static_cast<uint8_t>(generate_value(3))};
     }
     EntryList entries;
     for (const auto& [key, location] : expected) entries.push_back({{key, key + 1}, location});
 
     const Buffer bytes = encode_map_page(entries);
+    RC_ASSERT(MapPage::is_well_formed(bytes, size_t{1} << value_width));
     const MapPage page(bytes);
     EntryList decoded;
     page.append_entries(decoded);
@@ -36,6 +37,15 @@ RC_GTEST_PROP(MapPage, FindsExactlyItsEntries, (uint64_t seed)) {
         RC_ASSERT(page.find_block(entry.keys.begin) == entry.location);
         RC_ASSERT(page.find_block(entry.keys.begin - 1).has_value() == expected.contains(entry.keys.begin - 1));
     }
+}
+
+TEST(MapPage, RejectsMalformedInput) {
+    const EntryList entries{{{1, 2}, {0, 0, kBlockSize}}, {{5, 6}, {3, 4100, 10}}};
+    const Buffer page = encode_map_page(entries);
+    EXPECT_TRUE(MapPage::is_well_formed(page, 4));
+    EXPECT_FALSE(MapPage::is_well_formed(page, 3));
+    for (size_t size = 0; size < page.size(); ++size) EXPECT_FALSE(MapPage::is_well_formed(page.get_slice(0, size), 4));
+    EXPECT_FALSE(MapPage::is_well_formed(encode_map_page(EntryList{entries[1], entries[0]}), 4));
 }
 
 RC_GTEST_PROP(MapEntries, NewestListWinsForEachKey, (uint64_t seed)) {
