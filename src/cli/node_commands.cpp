@@ -23,7 +23,9 @@ namespace {
 [[noreturn]] void run_controller(const Config& config, ControllerIndex index) {
     NodeProcess process(config, config.controllers[index]);
     std::vector<Runtime> background_threads;
+    background_threads.reserve(config.controller.background_thread_count);
     std::vector<Runtime> workers;
+    workers.reserve(config.controller.worker_count);
     for (uint32_t thread_index = 0; thread_index < config.controller.background_thread_count; ++thread_index) {
         background_threads.push_back(process.add_background_thread(fmt::format("background-{}", thread_index)).runtime);
     }

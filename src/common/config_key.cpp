@@ -13,8 +13,8 @@ namespace {
 template <typename T>
 ConfigKey bind_value(std::string name, T& value, std::string description, auto parse, auto format, bool is_quoted) {
     const auto parse_value = [&value, parse](std::string_view text) {
-        Result<T> parsed = parse(text);
-        if (parsed.ok()) value = *std::move(parsed);
+        const Result<T> parsed = parse(text);
+        if (parsed.ok()) value = *parsed;
         return parsed.status();
     };
     return {std::move(name), std::move(description), parse_value, [&value, format] { return format(value); },

@@ -119,8 +119,8 @@ def test_listeners_bind_to_loopback(shared_cluster):
 def test_tls_protects_the_admin_port(make_cluster):
     cluster = make_cluster()
     certificate, key = cluster.scratch_directory / "admin.crt", cluster.scratch_directory / "admin.key"
-    subject = ["-subj", "/CN=vdarray", "-addext", "subjectAltName=IP:127.0.0.1"]
-    run_command("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-keyout", key, "-out", certificate, *subject)
+    names = ["-subj", "/CN=vdarray", "-addext", "subjectAltName=IP:127.0.0.1"]
+    run_command("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-keyout", key, "-out", certificate, *names)
     cluster.start({"admin.tls_certificate_file": certificate, "admin.tls_key_file": key})
     cluster.create_volumes("secure")
 

@@ -17,6 +17,7 @@ protected:
     const Volume& get(const std::string& name) const { return **get_volume(catalog, name); }
     std::vector<ShardId> list_shards() const {
         std::vector<ShardId> shards;
+        shards.reserve(catalog.volumes.size());
         for (const auto& [id, volume] : catalog.volumes) shards.push_back(volume.shard);
         return shards;
     }
@@ -43,8 +44,8 @@ TEST_F(CatalogEditsTest, RoundsSizesUpToSectorsOnly) {
 }
 
 TEST_F(CatalogEditsTest, RejectsInvalidAndDuplicateNames) {
-    for (const std::string& name : std::vector<std::string>{"", "a b", "a/b", "a?b", "-a", "..", "<b>", "a\n",
-                                                            std::string(64, 'a')}) {
+    for (const std::string& name :
+         std::vector<std::string>{"", "a b", "a/b", "a?b", "-a", "..", "<b>", "a\n", std::string(64, 'a')}) {
         EXPECT_EQ(create({name}), StatusCode::kInvalidArgument) << name;
     }
     EXPECT_EQ(create({"a", "a"}), StatusCode::kAlreadyExists);
