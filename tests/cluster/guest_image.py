@@ -2,6 +2,7 @@
 
 import dataclasses
 import fcntl
+import lzma
 import pathlib
 import re
 import shutil
@@ -10,7 +11,8 @@ import tempfile
 from harness import REPOSITORY, run_command
 
 CACHE_DIRECTORY = REPOSITORY / "build/guest"
-MODULES = ["virtio_pci", "virtio_net", "9pnet_virtio", "9p", "crc32c_generic", "nvme-tcp", "ext4"]
+LINUX_6_1, LINUX_6_12 = "linux-image-amd64", "linux-image-6.12-amd64"
+MODULES = ["virtio_pci", "virtio_net", "9pnet_virtio", "9p", "crc32c_generic", "nvme_tcp", "ext4"]
 # The guest takes all other programs and libraries from the host's /usr.
 NVME_PACKAGES = ["nvme-cli", "libnvme1", "libjson-c5", "libdbus-1-3"]
 
@@ -38,36 +40,37 @@ def unpack_packages(packages):
     return directory
 
 
-def find_kernel_package():
-    dependencies = run_command("apt-cache", "depends", "linux-image-amd64").stdout
-    return re.search(r"linux-image-\d\S+", dependencies).group()
+def find_kernel_package(metapackage):
+    dependencies = run_command("apt-cache", "depends", metapackage).stdout
+    return re.search(r"Depends: (linux-image-\S+)", dependencies).group(1)
 
 
-def sort_modules(kernel_directory):
-    """Returns the paths of MODULES and their dependencies, each after its dependencies."""
-    paths = {path.stem.replace("-", "_"): path for path in kernel_directory.rglob("*.ko")}
-    ordered_paths = []
+def read_modules(kernel_directory):
+    """Returns the contents of MODULES and their dependencies by name, each after its dependencies."""
+    paths = {path.name.partition(".")[0].replace("-", "_"): path for path in kernel_directory.rglob("*.ko*")}
+    modules = {}
 
     def visit_module(name):
-        path = paths[name.replace("-", "_")]
-        if path in ordered_paths:
+        if name in modules or name not in paths:  # A module without a file is built into the kernel.
             return
-        dependencies = re.search(rb"\0depends=([^\0]*)", path.read_bytes()).group(1).decode()
-        for dependency in filter(None, dependencies.split(",")):
-            visit_module(dependency)
-        ordered_paths.append(path)
+        contents = paths[name].read_bytes()
+        if paths[name].suffix == ".xz":
+            contents = lzma.decompress(contents)
+        for dependency in re.search(rb"\0depends=([^\0]*)", contents).group(1).decode().split(","):
+            visit_module(dependency.replace("-", "_"))
+        modules[name] = contents
 
     for name in MODULES:
         visit_module(name)
-    return ordered_paths
+    return modules
 
 
-def build_guest_image(output_directory, extra_packages=()):
-    kernel_directory = unpack_packages([find_kernel_package(), "busybox-static"])
+def build_guest_image(output_directory, kernel=LINUX_6_1, extra_packages=()):
+    kernel_directory = unpack_packages([find_kernel_package(kernel), "busybox-static"])
     root = output_directory / "initramfs"
     (root / "modules").mkdir(parents=True)
-    for index, path in enumerate(sort_modules(kernel_directory)):
-        shutil.copy(path, root / "modules" / f"{index:02}-{path.name}")
+    for index, (name, contents) in enumerate(read_modules(kernel_directory).items()):
+        (root / "modules" / f"{index:02}-{name}.ko").write_bytes(contents)
     shutil.copy(kernel_directory / "bin/busybox", root)
     shutil.copy(pathlib.Path(__file__).with_name("guest_init.sh"), root / "init")
     (root / "init").chmod(0o755)

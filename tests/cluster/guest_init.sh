@@ -26,4 +26,4 @@ export LD_LIBRARY_PATH=/opt/usr/lib/x86_64-linux-gnu:/opt/lib/x86_64-linux-gnu
 exec </dev/ttyS1 >/dev/ttyS1 2>&1
 /busybox stty raw -echo
 echo ready
-exec sh /dev/ttyS1
+exec /usr/bin/dash /dev/ttyS1

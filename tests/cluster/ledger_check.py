@@ -66,7 +66,7 @@ class Database:
 
 def start_server(guest, database):
     options = f"-p {database.port} {SERVER_SETTINGS}"
-    guest.run_command(f"{AS_POSTGRES} pg_ctl start -D /mnt/data -l /tmp/server.log -t 240 -o '{options}'")
+    guest.run_command(f"{AS_POSTGRES} pg_ctl start -D /mnt/data -l /tmp/server.log -o '{options}'")
     guest.forward_port(database.port)
     assert database.run_query("SELECT current_setting('fsync'), current_setting('synchronous_commit')") == ["on|on"]
 
@@ -99,15 +99,20 @@ def check_ledger(database, confirmed_commits):
     database.run_program("pg_amcheck", "--install-missing", "--heapallindexed")
 
 
+@pytest.fixture(scope="module")
+def image(tmp_path_factory):
+    """Module scope makes the download precede isolated_network."""
+    return build_guest_image(tmp_path_factory.mktemp("guest"), extra_packages=POSTGRESQL_PACKAGES)
+
+
 @pytest.mark.usefixtures("isolated_network")
-def test_confirmed_commits_survive_the_loss_of_a_controller_and_two_drives(make_cluster):
+def test_confirmed_commits_survive_the_loss_of_a_controller_and_two_drives(image, make_cluster):
     cluster = make_cluster().start({"store.flush_age": "5s"})
     register_guest(cluster)
     create_granted_volumes(cluster, "ledger", size="4GiB")
     volume = cluster.list_volumes()["ledger"]
     log_group = volume["shard"] // len(CONTROLLERS) % 2
     lost_drives = [name for name in DRIVES if cluster.get_node(name)["group"] == log_group][:2]
-    image = build_guest_image(cluster.scratch_directory, POSTGRESQL_PACKAGES)
     database = Database(image, cluster.base_port + 99)
 
     with AttachedGuest(image, cluster) as guest:

@@ -8,7 +8,7 @@ import socket
 import subprocess
 
 CLONE_NEWNET = 0x40000000
-COMMAND_TIMEOUT_SECONDS = 300
+COMMAND_TIMEOUT_SECONDS = 120
 END_MARKER = "guest-command-exit-status"
 
 

@@ -1,23 +1,33 @@
-"""Debian's kernel as an NVMe/TCP host with native multipath. Run with `-s` to see the measured stalls."""
+"""Debian's kernel as an NVMe/TCP host with native multipath. Run with `-s` to see the measured stalls.
+
+VDARRAY_GUEST_KERNEL  a kernel metapackage that replaces the one that each test names
+"""
 
 import contextlib
 import json
+import os
 import pathlib
 
 import pytest
 
 from attached_guest import HOST_NAME, HOST_NQN, AttachedGuest, create_granted_volumes, register_guest
-from guest_image import build_guest_image
+from guest_image import LINUX_6_1, LINUX_6_12, build_guest_image
 from harness import CONTROLLERS, GIB, KIB, wait_until
 from linux_guest import get_gateway_address
 
 pytestmark = pytest.mark.usefixtures("isolated_network")
 
 
+@pytest.fixture(scope="module")
+def image(request, tmp_path_factory):
+    """Module scope makes the download precede isolated_network."""
+    return build_guest_image(tmp_path_factory.mktemp("guest"), os.environ.get("VDARRAY_GUEST_KERNEL", request.param))
+
+
 @pytest.fixture
-def guest(cluster):
+def guest(image, cluster):
     register_guest(cluster)
-    with AttachedGuest(build_guest_image(cluster.scratch_directory), cluster) as attached_guest:
+    with AttachedGuest(image, cluster) as attached_guest:
         yield attached_guest
 
 
@@ -44,6 +54,7 @@ def check_identification(guest, cluster, device):
     assert sorted(states) == ["non-optimized", "optimized"]
 
 
+@pytest.mark.parametrize("image", [LINUX_6_1], indirect=True)
 def test_identification_verified_io_and_catalog_changes(cluster, guest):
     create_granted_volumes(cluster, "data")
     cluster.create_volumes("later")
@@ -106,7 +117,13 @@ def freeze_controller(cluster, index):
     cluster.resume_nodes(CONTROLLERS[index])
 
 
-@pytest.mark.parametrize("use_default_timeouts, stall_limit", [(False, 5), (True, 10)], ids=["recommended", "default"])
+# With its default timeouts, Linux 6.1 itself holds I/O for 10 to 13 s; see journal/host-failover-timeouts.md.
+@pytest.mark.parametrize(
+    "image, use_default_timeouts, stall_limit",
+    [pytest.param(LINUX_6_1, False, 5, id="recommended"), pytest.param(LINUX_6_12, True, 10, id="default")],
+    indirect=["image"],
+    scope="module",
+)
 def test_controller_failures_cause_no_errors_and_bounded_stalls(cluster, guest, use_default_timeouts, stall_limit):
     names = ["block-0", "block-1", "ext4"]
     create_granted_volumes(cluster, *names)

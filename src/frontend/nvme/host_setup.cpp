@@ -14,7 +14,7 @@ std::vector<std::string> make_connect_commands(const Config& config, std::string
     commands.reserve(config.controllers.size());
     for (const ControllerNodeConfig& controller : config.controllers) {
         commands.push_back(
-            fmt::format("nvme connect --transport=tcp --traddr={} --trsvcid={} --nqn={}{} --keep-alive-tmo=2 "
+            fmt::format("nvme connect --transport=tcp --traddr={} --trsvcid={} --nqn={}{} --keep-alive-tmo=1 "
                         "--reconnect-delay=1 --ctrl-loss-tmo=-1",
                         controller.host, controller.nvme_port, get_subsystem_nqn(config.array.name), host_option));
     }
