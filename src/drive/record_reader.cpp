@@ -12,6 +12,7 @@ constexpr size_t kBitmapWordsPerStep = 16;
 // A step issues its device reads together. A read spans a gap when that is cheaper than another operation.
 constexpr size_t kMaxReadsPerStep = 16;
 constexpr size_t kMaxBytesPerStep = 128 * kKiB;
+constexpr size_t kMaxStepsInFlight = 4;
 constexpr size_t kMaxSpannedGap = 4 * kKiB;
 
 using FragmentList = std::span<const IndexedFragment>;
@@ -21,6 +22,11 @@ struct Extent {
     LogPosition begin = 0;
     LogPosition end = 0;
     FragmentList fragments;
+};
+
+struct Step {
+    std::vector<Extent> extents;
+    Future<std::vector<Buffer>> buffers;  // One per extent.
 };
 
 // Calls `visitor` with each indexed fragment of `records`, and stops if it returns false.
@@ -59,6 +65,14 @@ std::vector<Extent> plan_step(FragmentList& fragments, uint64_t ring_size) {
     return extents;
 }
 
+Step start_step(TaskScope& scope, LogRing& ring, FragmentList& fragments) {
+    std::vector<Extent> extents = plan_step(fragments, ring.get_size());
+    std::vector<Task<Buffer>> reads;
+    reads.reserve(extents.size());
+    for (const Extent& extent : extents) reads.push_back(ring.read(extent.begin, extent.end - extent.begin));
+    return {std::move(extents), start_task(scope, await_all(std::move(reads)))};
+}
+
 // Copies the intact fragments of `extent` from `bytes` to `output`, and returns the end of the copy.
 uint8_t* copy_intact_fragments(LogDevice& device, const Extent& extent, ByteSpan bytes, uint8_t* output) {
     for (const IndexedFragment& expected : extent.fragments) {
@@ -81,17 +95,17 @@ Task<Buffer> read_fragments(LogDevice& device, FragmentList fragments, size_t to
     if (std::ranges::any_of(fragments, is_in_flight)) co_await device.get_writer().wait_until_durable();
     const Buffer result = Buffer::allocate(total_size);
     uint8_t* output = result.data();
-    while (!fragments.empty()) {
-        const std::vector<Extent> extents = plan_step(fragments, device.get_ring().get_size());
-        std::vector<Task<Buffer>> reads;
-        reads.reserve(extents.size());
-        for (const Extent& extent : extents)
-            reads.push_back(device.get_ring().read(extent.begin, extent.end - extent.begin));
-        const std::vector<Buffer> buffers = co_await await_all(std::move(reads));
-        for (size_t index = 0; index < extents.size(); ++index) {
-            output = copy_intact_fragments(device, extents[index], buffers[index], output);
-        }
+    TaskScope scope(co_await GetExecutor{});
+    std::deque<Step> steps;
+    while (!fragments.empty() || !steps.empty()) {
+        if (!fragments.empty()) steps.push_back(start_step(scope, device.get_ring(), fragments));
         co_await sleep_for(0ns);
+        if (!fragments.empty() && steps.size() < kMaxStepsInFlight && !steps.front().buffers.is_ready()) continue;
+        const std::vector<Buffer> buffers = co_await steps.front().buffers;
+        for (size_t index = 0; index < buffers.size(); ++index) {
+            output = copy_intact_fragments(device, steps.front().extents[index], buffers[index], output);
+        }
+        steps.pop_front();
     }
     co_return result.get_slice(0, output - result.data());
 }

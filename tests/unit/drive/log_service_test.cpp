@@ -162,11 +162,11 @@ TEST_F(LogServiceTest, StoresRootsUpToTheSizeLimit) {
 }
 
 TEST_F(LogServiceTest, RelaysAPresenceUntilItsConnectionCloses) {
-    call(DriveHeartbeat{1, ControllerPresence{.is_leader = true}});
+    call(DriveHeartbeat{1, ControllerPresence{.is_active = true}});
     simulation.run_for(300ms);
     const DriveHeartbeat::Reply reply = send_heartbeat();
     EXPECT_FALSE(reply.controllers[0]);
-    EXPECT_TRUE(reply.controllers[1]->presence.is_leader);
+    EXPECT_TRUE(reply.controllers[1]->presence.is_active);
     EXPECT_GE(reply.controllers[1]->age, 300ms);
     get_channel().close(absl::CancelledError());
     ASSERT_TRUE(simulation.run_until([&] { return is_connected(); }));
