@@ -1,0 +1,161 @@
+"""Space is reclaimed after discards and overwrites, and a full array stays usable."""
+
+import errno
+import os
+import random
+import re
+
+import nbd
+import pytest
+
+from checked_load import run_checked_load, wait_until_balanced, wait_until_sole_owner
+from harness import CONTROLLERS, DRIVES, KIB, MIB, OBJECT_STORE, wait_until
+
+DRIVE_CAPACITY = 32 * MIB
+GROUP_CAPACITY = 5 * DRIVE_CAPACITY
+SMALL_ARRAY = {"drive.data_capacity": DRIVE_CAPACITY, "store.strip_size": "128KiB", "store.flush_age": "200ms"}
+PARITY_FACTOR = 7 / 5
+
+
+def measure_directory(path):
+    size = 0
+    for parent, _, names in os.walk(path):
+        for name in names:
+            try:
+                size += os.stat(os.path.join(parent, name)).st_size
+            except FileNotFoundError:
+                continue
+    return size
+
+
+def measure_space(cluster):
+    """Returns the bytes on all local disks, and in the bucket."""
+    nodes = cluster.get_nodes()
+    local_size = sum(measure_directory(nodes[name]["data_directory"]) for name in DRIVES)
+    return local_size, measure_directory(nodes[OBJECT_STORE]["data_directory"])
+
+
+def wait_until_space_at_most(cluster, data_size):
+    limit = data_size * PARITY_FACTOR + 2 * MIB
+    wait_until(lambda: max(measure_space(cluster)) <= limit, f"local disks and bucket hold at most {limit:.0f} bytes")
+
+
+def write_and_flush(cluster, volume, data):
+    cluster.write_volume(volume, data)
+    cluster.wait_until_flushed()
+    assert min(measure_space(cluster)) >= len(data) * PARITY_FACTOR
+
+
+def has_problem(status, pattern):
+    return any(re.search(pattern, problem["description"]) for problem in status["problems"])
+
+
+def test_discard_zeroing_and_deletion_free_space(make_cluster):
+    cluster = make_cluster().start({"store.flush_age": "200ms"})
+    cluster.create_volumes("data")
+    expected = bytearray(os.urandom(64 * MIB))
+    write_and_flush(cluster, "data", expected)
+
+    # Every segment stays half live, so only relocation can free this space.
+    with cluster.open_volume("data") as handle:
+        for offset in range(0, len(expected), 128 * KIB):
+            handle.trim(64 * KIB, offset)
+            expected[offset:offset + 64 * KIB] = bytes(64 * KIB)
+    wait_until_space_at_most(cluster, 36 * MIB)
+
+    with cluster.open_volume("data", controller=1) as handle:
+        handle.zero(48 * MIB, 512)
+        expected[512:512 + 48 * MIB] = bytes(48 * MIB)
+    wait_until_space_at_most(cluster, 10 * MIB)
+    assert cluster.read_volume("data", len(expected)) == expected
+
+    cluster.run_cli("volume", "delete", "data", "--force")
+    wait_until_space_at_most(cluster, 0)
+
+
+def test_discard_of_ten_terabytes_leaves_other_volumes_alone(make_cluster):
+    cluster = make_cluster().start({"store.flush_age": "200ms"})
+    cluster.create_volumes("huge", "neighbor", size="10TB", group="one-shard")
+    data = os.urandom(MIB)
+    offsets = range(0, 10**13 - MIB, 2**39)
+    cluster.write_volume("neighbor", data)
+    for offset in offsets:
+        cluster.write_volume("huge", data, offset)
+    cluster.wait_until_flushed()
+
+    with run_checked_load(cluster), cluster.open_volume("huge") as handle:
+        for offset in range(0, 10**13, 2**31):
+            handle.trim(min(2**31, 10**13 - offset), offset)
+        assert all(handle.pread(MIB, offset) == bytes(MIB) for offset in offsets)
+    assert cluster.read_volume("neighbor", MIB) == data
+
+
+def test_overwrites_run_at_three_quarters_fill(make_cluster):
+    cluster = make_cluster().start(SMALL_ARRAY)
+    cluster.create_volumes("data")
+    expected = bytearray(os.urandom(GROUP_CAPACITY * 3 // 4))
+    write_and_flush(cluster, "data", expected)
+
+    generator = random.Random(1)
+    with cluster.open_volume("data") as handle:
+        for _ in range(GROUP_CAPACITY // (64 * KIB)):
+            offset = generator.randrange(len(expected) // (64 * KIB)) * 64 * KIB
+            expected[offset:offset + 64 * KIB] = data = generator.randbytes(64 * KIB)
+            handle.pwrite(data, offset)
+    wait_until_space_at_most(cluster, GROUP_CAPACITY)
+    assert cluster.read_volume("data", len(expected), controller=1) == expected
+    cluster.wait_until_healthy()
+
+
+def fill_volume(cluster, volume, data):
+    """Appends data repeatedly until it is refused. Returns the bytes written, and whether status warned first."""
+    has_warned = False
+    with cluster.open_volume(volume) as handle:
+        for offset in range(0, 2 * GROUP_CAPACITY, len(data)):
+            try:
+                handle.pwrite(data, offset)
+            except nbd.Error as error:
+                assert error.errnum == errno.ENOSPC
+                return offset, has_warned
+            if offset >= 0.7 * GROUP_CAPACITY:
+                has_warned |= has_problem(cluster.wait_until_flushed(), r"is \d+% full")
+    pytest.fail(f"{2 * GROUP_CAPACITY} bytes were accepted")
+
+
+def is_write_accepted(cluster, volume):
+    try:
+        cluster.write_volume(volume, bytes(4 * KIB))
+    except nbd.Error as error:
+        assert error.errnum == errno.ENOSPC
+        return False
+    return True
+
+
+@pytest.mark.parametrize("remedy", ["discard", "delete"])
+def test_full_array_refuses_writes_until_space_is_freed(make_cluster, remedy):
+    cluster = make_cluster().start(SMALL_ARRAY)
+    cluster.create_volumes("filler", "probe", group="one-shard")
+    data = os.urandom(4 * MIB)
+    size, has_warned = fill_volume(cluster, "filler", data)
+    assert has_warned
+    assert 0.8 * GROUP_CAPACITY <= size <= GROUP_CAPACITY
+    assert has_problem(cluster.wait_until_flushed(), "is full")
+
+    owner = cluster.list_volumes()["filler"]["owner"]
+    survivor = next(name for name in CONTROLLERS if name != owner)
+    cluster.kill_nodes(owner)
+    wait_until_sole_owner(cluster, survivor)
+    assert cluster.read_volume("filler", len(data), controller=survivor) == data
+    cluster.stop()
+    cluster.start()
+    cluster.wait_for_status(lambda status: has_problem(status, "is full"), "the restarted array is full")
+    assert not is_write_accepted(cluster, "probe")
+    assert cluster.read_volume("filler", size) == data * (size // len(data))
+
+    if remedy == "discard":
+        with cluster.open_volume("filler") as handle:
+            handle.trim(size // 2, 0)
+    else:
+        cluster.run_cli("volume", "delete", "filler", "--force")
+    wait_until(lambda: is_write_accepted(cluster, "probe"), "writes resume")
+    wait_until_balanced(cluster)
