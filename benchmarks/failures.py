@@ -104,7 +104,6 @@ def measure_refill(environment: Environment) -> Json:
         time.sleep(UNDISTURBED_SECONDS)
         array.run_cli("cluster", "start-node", "drive-03", "--wipe")
         start_time = array.record_event("drive-03 replaced")
-        time.sleep(0.5)
         array.signal_nodes(signal.SIGKILL, "drive-04")
         array.record_event("drive-04 lost")
         array.wait_for_status(is_refilled)

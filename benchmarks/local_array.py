@@ -108,16 +108,25 @@ class LocalArray:
         return event_time
 
 
+def set_termination_handler(handler: Any) -> None:
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, handler)
+
+
 @contextlib.contextmanager
 def create_array(parent_directory: Path, up_arguments: list[str]) -> Iterator[LocalArray]:
     """Stops and removes the array on exit, also after SIGINT, SIGTERM or SIGHUP."""
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, signal.default_int_handler)
     with contextlib.ExitStack() as cleanup:
+        cleanup.callback(set_termination_handler, signal.default_int_handler)
+        set_termination_handler(signal.default_int_handler)
         directory = Path(tempfile.mkdtemp(prefix="vdarray-bench-", dir=parent_directory))
         cleanup.callback(shutil.rmtree, directory)
         down_command = [BINARY, "cluster", "down", f"--directory={directory}"]
         cleanup.callback(lambda: subprocess.run(down_command, capture_output=True))
         array = LocalArray(directory, cleanup)
-        array.run_cli("cluster", "up", *up_arguments)
-        yield array
+        try:
+            array.run_cli("cluster", "up", *up_arguments)
+            yield array
+        finally:
+            # An interrupted removal would leave tens of gigabytes in memory.
+            set_termination_handler(signal.SIG_IGN)

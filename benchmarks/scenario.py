@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import json
+import sys
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -11,6 +12,11 @@ from local_array import BenchOptions, Json, LocalArray, create_array
 
 GIB = 2**30
 REFERENCE_RATE = 250_000
+REFERENCE_MEMORY = 80 * GIB
+
+
+def read_available_memory() -> int:
+    return int(Path("/proc/meminfo").read_text().partition("MemAvailable:")[2].split()[0]) * 1024
 
 
 @dataclass
@@ -26,6 +32,8 @@ class Environment:
     base_port: int | None
 
     def create_array(self, *settings: str) -> contextlib.AbstractContextManager[LocalArray]:
+        if self.profile == "saltmarsh" and (available := read_available_memory()) < REFERENCE_MEMORY:
+            print(f"warning: only {available // GIB} GiB of memory is available", file=sys.stderr)
         arguments = [f"--profile={self.profile}", *(f"--set={setting}" for setting in [*settings, *self.settings])]
         if self.base_port is not None:
             arguments.append(f"--base-port={self.base_port}")
