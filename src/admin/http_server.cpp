@@ -176,7 +176,7 @@ void HttpServer::add_public_document(const std::string& path, const std::string&
 
 Status HttpServer::run() {
     server_->listen_after_bind();
-    return make_errno_error("the admin port stopped accepting connections");
+    return make_system_error(errno, "the admin port stopped accepting connections");
 }
 
 }  // namespace vdarray

@@ -59,7 +59,7 @@ BundleFiles collect_local_files(const fs::path& directory) {
 
 Status write_archive(const BundleFiles& files, const fs::path& output_path) {
     std::string staging_path = fs::temp_directory_path() / "vdarray-XXXXXX";
-    if (mkdtemp(staging_path.data()) == nullptr) return make_errno_error("cannot create " + staging_path);
+    if (mkdtemp(staging_path.data()) == nullptr) return make_system_error(errno, "cannot create {}", staging_path);
     const absl::Cleanup remover = [&] { fs::remove_all(staging_path); };
     const fs::path content_directory = fs::path(staging_path) / "vdarray-support";
     fs::create_directory(content_directory);

@@ -9,8 +9,6 @@
 
 namespace vdarray {
 
-Status make_errno_error(std::string_view context) { return absl::ErrnoToStatus(errno, std::string(context)); }
-
 Status create_private_directory(const std::filesystem::path& directory) {
     std::error_code error;
     if (std::filesystem::create_directories(directory, error)) {
@@ -21,12 +19,12 @@ Status create_private_directory(const std::filesystem::path& directory) {
 
 Result<std::string> read_whole_file(const std::filesystem::path& path) {
     const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-    if (descriptor < 0) return make_errno_error("cannot open " + path.string());
+    if (descriptor < 0) return make_system_error(errno, "cannot open {}", path.string());
     const absl::Cleanup closer = [descriptor] { close(descriptor); };
     std::string content;
     std::array<char, 16384> chunk{};
     while (const ssize_t size = read(descriptor, chunk.data(), chunk.size())) {
-        if (size < 0) return make_errno_error("cannot read " + path.string());
+        if (size < 0) return make_system_error(errno, "cannot read {}", path.string());
         content.append(chunk.data(), size);
     }
     return content;
@@ -35,15 +33,15 @@ Result<std::string> read_whole_file(const std::filesystem::path& path) {
 Status write_whole_file(const std::filesystem::path& path, std::string_view content) {
     const std::string temporary_path = path.string() + ".tmp";
     const int descriptor = open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
-    if (descriptor < 0) return make_errno_error("cannot create " + path.string());
+    if (descriptor < 0) return make_system_error(errno, "cannot create {}", path.string());
     const absl::Cleanup closer = [descriptor] { close(descriptor); };
     while (!content.empty()) {
         const ssize_t size = write(descriptor, content.data(), content.size());
-        if (size < 0) return make_errno_error("cannot write " + path.string());
+        if (size < 0) return make_system_error(errno, "cannot write {}", path.string());
         content.remove_prefix(size);
     }
     if (fsync(descriptor) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0) {
-        return make_errno_error("cannot write " + path.string());
+        return make_system_error(errno, "cannot write {}", path.string());
     }
     return {};
 }

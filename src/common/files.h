@@ -8,9 +8,6 @@
 
 namespace vdarray {
 
-// Returns an error that ends with the description of the current errno.
-Status make_errno_error(std::string_view context);
-
 // Creates `directory` with mode 0700, and its parents, if it is missing.
 Status create_private_directory(const std::filesystem::path& directory);
 

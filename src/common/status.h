@@ -19,6 +19,12 @@ Status make_error(StatusCode code, fmt::format_string<Arguments...> format, Argu
     return {code, fmt::format(format, std::forward<Arguments>(arguments)...)};
 }
 
+// Returns "`format`: description of `error_number`", with the status code that corresponds to `error_number`.
+template <typename... Arguments>
+Status make_system_error(int error_number, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    return absl::ErrnoToStatus(error_number, fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
 inline std::string_view get_message(const Status& status) { return {status.message().data(), status.message().size()}; }
 
 }  // namespace vdarray

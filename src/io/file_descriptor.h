@@ -30,10 +30,4 @@ private:
     int value_ = -1;
 };
 
-// Returns "`format`: description of `error_number`", with the status code that corresponds to `error_number`.
-template <typename... Arguments>
-Status make_system_error(int error_number, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    return absl::ErrnoToStatus(error_number, fmt::format(format, std::forward<Arguments>(arguments)...));
-}
-
 }  // namespace vdarray

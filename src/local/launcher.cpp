@@ -26,7 +26,7 @@ Result<FileDescriptor> lock_directory(const fs::path& directory) {
     FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (!lock.is_valid() && errno == ENOENT) RETURN_IF_ERROR(read_cluster_file(directory).status());
     if (!lock.is_valid() || flock(lock.get(), LOCK_EX) != 0)
-        return make_errno_error("cannot lock " + directory.string());
+        return make_system_error(errno, "cannot lock {}", directory.string());
     return lock;
 }
 
