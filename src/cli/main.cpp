@@ -1,6 +1,9 @@
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "cli/command.h"
@@ -16,6 +19,13 @@ void raise_open_file_limit() {
     setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Once a process has threads, each doubling of its descriptor table blocks the caller for an RCU grace period, which
+// takes tens of milliseconds. The table never shrinks.
+void preallocate_descriptor_table() {
+    constexpr long kDescriptorCount = 16384;
+    close(fcntl(STDERR_FILENO, F_DUPFD, std::min(kDescriptorCount, sysconf(_SC_OPEN_MAX)) - 1));
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -23,6 +33,7 @@ int main(int argc, char** argv) {
     std::signal(SIGPIPE, SIG_IGN);
     umask(S_IRWXG | S_IRWXO);
     raise_open_file_limit();
+    preallocate_descriptor_table();
     retain_freed_memory();
 
     CLI::App app("A block storage array of two controllers, groups of seven drives and an object store.", "vdarray");

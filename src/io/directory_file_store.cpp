@@ -1,7 +1,7 @@
 #include "io/directory_file_store.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -26,7 +26,6 @@ public:
           directory_(directory),
           is_inline_(is_memory_backed(directory)),
           spares_(std::move(spares)),
-          cache_timer_(reactor),
           spare_timer_(reactor),
           operations_(reactor) {}
 
@@ -49,6 +48,14 @@ public:
     Future<Result<std::vector<FileEntry>>> list_files() override { return start_task(operations_, read_directory()); }
 
 private:
+    // Each expires on its own, because closing hundreds of descriptors in one step would delay a foreground thread.
+    struct CachedFile {
+        CachedFile(AsyncFile file, Executor& executor) : file(std::move(file)), expiry_timer(executor) {}
+
+        AsyncFile file;
+        Timer expiry_timer;
+    };
+
     std::string get_path(const std::string& name) const { return directory_ + '/' + name; }
 
     void schedule_spare_release() {
@@ -82,12 +89,14 @@ private:
     }
 
     Result<AsyncFile> open_for_reading(const std::string& name) {
-        if (const auto cached = cached_files_.find(name); cached != cached_files_.end()) return cached->second;
+        if (const auto cached = cached_files_.find(name); cached != cached_files_.end()) return cached->second.file;
         FileDescriptor descriptor(::open(get_path(name).c_str(), O_RDONLY | O_CLOEXEC));
         if (!descriptor.is_valid()) return make_system_error(errno, "cannot open {}", get_path(name));
         AsyncFile file(reactor_, std::move(descriptor), is_inline_);
-        if (cached_files_.size() < kMaxCachedFileCount) cached_files_.emplace(name, file);
-        if (!cache_timer_.is_pending()) cache_timer_.start(kCachedFileLifetime, [this] { cached_files_.clear(); });
+        if (cached_files_.size() < kMaxCachedFileCount) {
+            CachedFile& cached = cached_files_.try_emplace(name, file, reactor_).first->second;
+            cached.expiry_timer.start(kCachedFileLifetime, [this, name] { cached_files_.erase(name); });
+        }
         return file;
     }
 
@@ -130,8 +139,7 @@ private:
     const std::string directory_;
     const bool is_inline_;
     const std::shared_ptr<SpareFiles> spares_;
-    absl::flat_hash_map<std::string, AsyncFile> cached_files_;
-    Timer cache_timer_;
+    absl::node_hash_map<std::string, CachedFile> cached_files_;
     Timer spare_timer_;
     TaskScope operations_;
 };

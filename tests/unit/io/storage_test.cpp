@@ -85,6 +85,17 @@ TEST_P(StorageTest, FileStoreReadsSeeItsOwnReplacementAndRemoval) {
     EXPECT_EQ(wait_for_result(store->remove_file("a")), Status());
 }
 
+TEST_P(StorageTest, CachedDescriptorExpiresSoThatAReplacementByAnotherStoreIsSeen) {
+    const auto stores = open_file_stores({reactor.get(), reactor.get()}, path).value();
+    for (const Buffer& content : {data, make_random_buffer(100, 2)}) {
+        ASSERT_EQ(wait_for_result(stores[0]->write_file("a", content)), Status());
+        while (get_text(wait_for_result(stores[1]->read_file("a", {{0, 100}})).value()) !=
+               get_text(content).substr(0, 100)) {
+            run_iterations(1);
+        }
+    }
+}
+
 TEST_P(StorageTest, FileStoreReusesRemovedFilesWithoutListingThem) {
     const auto store = open_store();
     ASSERT_EQ(wait_for_result(store->write_file("a", data)), Status());
