@@ -69,7 +69,8 @@ void RepairScheduler::handle_failure(const StripKey& key, const Status& error) {
     concurrency_limit_ = std::max<size_t>(concurrency_limit_ / 2, 1);
     const Instant now = clock_.get_time();
     if (now >= resume_time_) resume_time_ = now + backoff_.get_next_delay();
-    if (now < next_warning_time_) return;
+    // Single failures are normal for an object store.
+    if (concurrency_limit_ > 1 || now < next_warning_time_) return;
     next_warning_time_ = now + kWarningInterval;
     spdlog::warn("Retrying refill or verification of strip {}: {}", format_object_key(key), get_message(error));
 }

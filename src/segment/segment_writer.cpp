@@ -13,6 +13,7 @@ namespace {
 // A drive that was overdue is bypassed for this long, so that a permanently slow one delays few segments.
 constexpr Duration kBypassDuration = 500ms;
 constexpr Duration kWarningInterval = 10s;
+constexpr int kFailureCountForWarning = 3;  // Single failures are normal for an object store.
 // Parity and checksums are computed chunk by chunk, so that each byte is loaded from memory once.
 constexpr size_t kChunkSize = 32 * kKiB;
 
@@ -149,13 +150,15 @@ Task<bool> SegmentWriter::delegate(size_t drive, Request request, Buffer attachm
 Task<> SegmentWriter::change_object(StripKey key, Buffer strip) {
     const std::string name = format_object_key(key);
     ObjectStore& object_store = runtime_.object_store;
+    int failure_count = 0;
     for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
         Future<Status> attempt =
             strip.empty() ? object_store.delete_object(name) : object_store.put_object(name, strip);
         const Status status = co_await attempt;
         if (status.ok()) co_return;
         retry_count_.Increment();
-        if (const Instant now = runtime_.executor.get_time(); now >= next_warning_time_) {
+        const Instant now = runtime_.executor.get_time();
+        if (++failure_count >= kFailureCountForWarning && now >= next_warning_time_) {
             next_warning_time_ = now + kWarningInterval;
             spdlog::warn("Retrying {} of object {}: {}", strip.empty() ? "deletion" : "upload", name,
                          get_message(status));
