@@ -8,6 +8,7 @@ from local_array import BenchOptions, Json
 from scenario import Environment, Scenario, run_scenarios
 
 UNFLUSHED_BYTES = 8 * 10**9
+TAKEOVER_SIZES_MIB = {"controller.write_buffer_size": 16384, "log.device_size": 2560, "drive.data_capacity": 1536}
 OBJECT_STORE = "object-store"
 UNDISTURBED_SECONDS = 5
 
@@ -27,8 +28,7 @@ def define_takeover(
     """The object store is paused during the prefill, so that all of it is unflushed when controller-0 fails."""
 
     def measure_takeover(environment: Environment) -> Json:
-        sizes = {"controller.write_buffer_size": 16 * 2**30, "log.device_size": 3 * 2**30}
-        settings = [f"{key}={round(size * environment.scale / 2**20)}MiB" for key, size in sizes.items()]
+        settings = [f"{key}={round(size * environment.scale)}MiB" for key, size in TAKEOVER_SIZES_MIB.items()]
         overrides: BenchOptions = {
             "owned-by": "controller-0",
             "working-set": UNFLUSHED_BYTES,
@@ -39,7 +39,7 @@ def define_takeover(
             "path": "owner",
             "repeat-share": 0,
         }
-        with environment.create_array(*settings, "drive.data_capacity=3GiB") as array:
+        with environment.create_array(*settings) as array:
             array.run_cli("volume", "create", *(f"vol{index:03}" for index in range(400)), "--size=300GB")
             array.signal_nodes(signal.SIGSTOP, OBJECT_STORE)
             bench = array.start_bench(environment.make_options(overrides))

@@ -30,7 +30,8 @@ def define_scenario(description: str, overrides: BenchOptions, lost_nodes: tuple
 
 def measure_bulk_neighbors(environment: Environment) -> Json:
     """4 KiB writes beside 200 MiB/s of 1 MiB reads and 100 MiB/s of 256 KiB writes"""
-    shared: BenchOptions = {"volumes": 4, "working-set": GIB // 2, "sequential": True, "duration": "24h", "cpus": "none"}
+    shared: BenchOptions = {"volumes": 4, "working-set": GIB // 2, "sequential": True, "duration": "24h"}
+    shared["cpus"] = "none"  # The polling CPUs belong to the measured load.
     bulk_workloads: list[BenchOptions] = [
         {**shared, "prefix": "backup", "size": MIB, "read-share": 1, "rate": 200},
         {**shared, "prefix": "checkpoint", "size": MIB // 4, "rate": 400},

@@ -18,8 +18,8 @@ constexpr Duration kResultPollInterval = 20ms;
 constexpr Duration kPhaseStartDelay = 10ms;  // Lets all threads start a phase at the same instant.
 constexpr Duration kPollDuration = 1s;
 
-const Status& get_status(const Status& status) { return status; }
-const Status& get_status(const Result<PhaseStatistics>& result) { return result.status(); }
+Status get_status(const Status& status) { return status; }
+Status get_status(const Result<PhaseStatistics>& result) { return result.status(); }
 
 // Replaces the previous line on a terminal.
 class ProgressLine {
@@ -153,6 +153,7 @@ private:
         const Instant start = SteadyClock::now();
         progress_.show_text(name);
         std::vector<std::future<Status>> futures;
+        futures.reserve(threads_.size());
         for (LoadThread& thread : threads_) futures.push_back(thread.start_generator_task(sweep));
         const auto show_progress = [&](size_t /*second*/) {
             poll_array();
