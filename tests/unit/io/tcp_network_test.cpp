@@ -83,6 +83,33 @@ TEST_P(TcpNetworkTest, DeliversCopiesAndBuffersInOrder) {
     expect_server_input(large_data);
 }
 
+// One iteration then exceeds the submission queue, the completion queue and the pool of receive buffers.
+TEST_P(TcpNetworkTest, ManyConnectionsSendAtOnce) {
+    constexpr size_t kEndpointCount = 1200;
+    constexpr size_t kSize = 50 * kKiB;
+    rlimit limit{};
+    ::getrlimit(RLIMIT_NOFILE, &limit);
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+
+    server.reset();
+    std::vector<RecordingHandler> handlers(kEndpointCount);
+    std::vector<std::unique_ptr<Connection>> endpoints;
+    while (endpoints.size() < kEndpointCount) {
+        endpoints.push_back(wait_for_result(network.connect(address, GetParam())).value());
+        reactor->run_until([&] { return server != nullptr; });
+        endpoints.push_back(std::exchange(server, nullptr));
+    }
+    for (size_t index = 0; index < kEndpointCount; ++index) {
+        endpoints[index]->start(handlers[index]);
+        endpoints[index]->send_buffer(large_data.get_slice(index / 2, kSize));
+    }
+    for (size_t index = 0; index < kEndpointCount; ++index) {
+        reactor->run_until([&] { return handlers[index].received.size() >= kSize; });
+        ASSERT_TRUE(handlers[index].received == get_text(large_data).substr(index / 2, kSize)) << index;
+    }
+}
+
 TEST_P(TcpNetworkTest, BulkConnectionsReceiveIntoTheBufferOfTheHandler) {
     server_handler.destination = Buffer::allocate(large_data.size());
     client->send_buffer(large_data);
