@@ -187,8 +187,8 @@ private:
         SecondStatistics second;
         for (LoadThread& thread : threads_) {
             if (is_interrupted_) thread.call_generator(&LoadGenerator::end_phase);
-            const auto get_second = [=](LoadGenerator& generator) { return generator.get_second(second_index); };
-            second.merge(thread.call_generator(get_second).get());
+            const auto take_progress = [=](LoadGenerator& generator) { return generator.take_progress(second_index); };
+            second.merge(thread.call_generator(take_progress).get());
         }
         const std::optional<uint64_t> unflushed_bytes = poll_array();
         if (unflushed_bytes) result.unflushed_bytes[second_index] = *unflushed_bytes;

@@ -52,6 +52,7 @@ Task<Status> LoadGenerator::sweep_slots(BlockOperation operation) {
 
 Task<Result<PhaseStatistics>> LoadGenerator::run_phase(LoadPhase phase, Instant start) {
     statistics_ = {};
+    recent_latency_ = {};
     phase_start_ = start;
     phase_end_ = start + phase.duration;
     co_await sleep_for(start - executor_.get_time());
@@ -194,6 +195,7 @@ void LoadGenerator::record_reply(const Request& request) {
     if (!is_measuring_) return;
     statistics_.longest_stall = std::max(statistics_.longest_stall, stall);
     record_latency(volume, request.attempt.request.operation, request.scheduled_time, now);
+    recent_latency_.record(now - request.scheduled_time);
     if (now >= phase_end_) return;
     ++statistics_.reply_count;
     ++statistics_.get_second((now - phase_start_) / 1s).reply_count;

@@ -38,8 +38,10 @@ public:
 
     // Makes the running phase end now.
     void end_phase() { phase_end_ = std::min(phase_end_, executor_.get_time()); }
-    // For a progress display.
-    SecondStatistics get_second(size_t index) { return statistics_.get_second(index); }
+    // For a progress display: the reply count of that second, and the latencies of the replies since the last call.
+    SecondStatistics take_progress(size_t second_index) {
+        return {statistics_.get_second(second_index).reply_count, std::exchange(recent_latency_, {})};
+    }
     uint64_t get_swept_slot_count() const { return swept_slot_count_; }
 
     static constexpr Duration kSendGrace = 1s;
@@ -96,6 +98,7 @@ private:
     Instant phase_start_;
     Instant phase_end_;
     PhaseStatistics statistics_;
+    LatencyHistogram recent_latency_;
     Status error_;
     Condition changed_;
     TaskScope scope_;
