@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "payload_free_storage.h"
+#include "store/block_map.h"
 #include "store/manifest.h"
 #include "store/run_writer.h"
 #include "support/store_harness.h"
@@ -13,6 +14,7 @@ namespace vdarray {
 namespace {
 
 constexpr uint64_t kStripSize = 8 * kMiB;
+constexpr uint64_t kMapCacheSize = 256 * kMiB;  // The default controller.map_cache_size, over 32 shards.
 constexpr uint64_t kVolumeCount = 12;
 constexpr uint32_t kBlockChunkSize = kBlockSize + kChunkTrailerSize;
 // Greedy collection at 75% fill leaves segments that are between 55% and 95% live.
@@ -30,6 +32,12 @@ private:
     Clock::time_point start_time_ = Clock::now();
 };
 
+long get_peak_resident_kib() {
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    return usage.ru_maxrss;
+}
+
 class BlockMapBenchmark {
 public:
     explicit BlockMapBenchmark(uint64_t entry_count) : blocks_per_volume_(entry_count / kVolumeCount) {}
@@ -42,15 +50,15 @@ public:
                    static_cast<double>(storage_.get_written_map_bytes()) / get_entry_count());
         harness_.emplace(
             simulation_, storage_,
-            StoreSettings{.strip_size = kStripSize, .write_buffer_size = 256 * kMiB, .map_cache_size = 256 * kMiB},
+            StoreSettings{.strip_size = kStripSize, .write_buffer_size = 256 * kMiB, .map_cache_size = kMapCacheSize},
             checkpoint);
         harness_->group_capacity = decode<ManifestState>(checkpoint.state)->stored_bytes / 0.9;
         measure_updates(std::max<uint64_t>(update_fraction * get_entry_count(), kMinUpdateCount));
         measure_reads(read_count);
+        const long peak_kib = get_peak_resident_kib();
         measure_open();
-        rusage usage{};
-        getrusage(RUSAGE_SELF, &usage);
-        fmt::print("peak memory, with write buffer and segments in flight: {} MiB\n", usage.ru_maxrss / kKiB);
+        simulation_.run_task(measure_cached_lookups());
+        fmt::print("peak memory, with write buffer and segments in flight: {} MiB\n", peak_kib / kKiB);
     }
 
 private:
@@ -157,12 +165,32 @@ private:
     }
 
     void measure_open() {
-        harness_->crash_owners();
+        harness_->depose_owner();
         const Stopwatch stopwatch;
         const Duration start_time = simulation_.get_elapsed_time();
         simulation_.run_task(harness_->get_executor(), read_random_blocks(1));
         fmt::print("open and first read: {:.1f} ms of CPU and {:.1f} ms of simulated I/O\n",
                    1e3 * stopwatch.get_seconds(), (simulation_.get_elapsed_time() - start_time) / 1.0ms);
+    }
+
+    Task<> measure_cached_lookups() {
+        constexpr size_t kKeyCount = 2000;
+        constexpr size_t kRoundCount = 200;
+        const ChunkReader reader{storage_, {.array_id = 1}};
+        const Result<ManifestState> state = decode<ManifestState>(harness_->get_durable_state().checkpoint.state);
+        RunList runs;
+        for (const RunReference& reference : state->runs) runs.push_back(*co_await load_run(reader, reference));
+        const StoreMetrics metrics(simulation_.get_runtime().metrics);
+        BlockMap map(reader, kMapCacheSize, metrics);
+        std::vector<BlockKey> keys;
+        while (keys.size() < kKeyCount) keys.push_back(make_block_key(generate_volume(), generate_offset()));
+        Stopwatch stopwatch;
+        for (size_t round = 0; round <= kRoundCount; ++round) {
+            for (const BlockKey key : keys)
+                ASSERT_INVARIANT(*co_await map.find_block(runs, key), "key={} is absent", key);
+            if (round == 0) stopwatch = {};
+        }
+        fmt::print("cached look-up: {:.0f} ns\n", 1e9 * stopwatch.get_seconds() / (kKeyCount * kRoundCount));
     }
 
     const uint64_t blocks_per_volume_;

@@ -51,14 +51,17 @@ private:
         return segment.live_block_count > 0 && !output_.unreadable_segments.contains(segment.id);
     }
 
-    // Returns the indexes of the collectable `segments`, from the emptiest to the fullest.
+    // Returns the indexes of the collectable `segments`, with the best victim first.
     std::vector<uint32_t> rank_segments(std::span<const SegmentUsage> segments) const {
         std::vector<uint32_t> indexes;
         for (uint32_t index = 0; index < segments.size(); ++index) {
             if (is_collectable(segments[index])) indexes.push_back(index);
         }
-        std::ranges::sort(indexes, {},
-                          [&](uint32_t index) { return std::pair(segments[index].get_live_fraction(), index); });
+        std::ranges::sort(indexes, std::greater(), [&](uint32_t index) { return segments[index].id; });
+        std::vector<double> scores(segments.size());
+        for (size_t age = 0; age < indexes.size(); ++age)
+            scores[indexes[age]] = score_victim(segments[indexes[age]], age);
+        std::ranges::sort(indexes, std::greater(), [&](uint32_t index) { return std::pair(scores[index], index); });
         return indexes;
     }
 
@@ -106,11 +109,9 @@ private:
         uint64_t reclaimed_bytes = 0;
         uint64_t relocated_bytes = 0;
         for (const uint32_t index : rank_segments(segments)) {
-            if (reclaimed_bytes >= bytes_to_reclaim || relocated_bytes > plan.max_relocated_bytes ||
-                segments[index].get_live_fraction() > plan.max_victim_live_fraction) {
-                break;
-            }
-            if (candidate_blocks_[index].empty()) continue;
+            if (reclaimed_bytes >= bytes_to_reclaim || relocated_bytes > plan.max_relocated_bytes) break;
+            if (candidate_blocks_[index].empty() || segments[index].get_live_fraction() > plan.max_victim_live_fraction)
+                continue;
             victims.push_back(index);
             reclaimed_bytes += segments[index].get_garbage_bytes();
             relocated_bytes += segments[index].live_bytes;

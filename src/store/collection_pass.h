@@ -20,7 +20,7 @@ struct PassOutput {
 };
 
 // One mark-and-sweep pass. Merges all the runs into a base run, which counts the live bytes of every segment and finds
-// the live blocks of the candidates. Then copies those of the emptiest candidates, the victims, to new segments.
+// the live blocks of the candidates. Then copies those of the best candidates, the victims, to new segments.
 // Fails only if a run is unreadable.
 Task<Result<PassOutput>> run_collection_pass(const JobContext& context, const PassInput& input);
 

@@ -56,6 +56,9 @@ struct CollectionPlan {
 // Returns nullopt if no pass is due.
 std::optional<CollectionPlan> plan_collection(const CollectionInput& input);
 
+// A higher score makes a better victim. `age` is the number of newer segments in the shard.
+double score_victim(const SegmentUsage& segment, size_t age);
+
 // True if discarding `block_count` blocks could free enough of a shard of `stored_bytes` to justify a pass.
 bool is_discard_significant(uint64_t block_count, uint64_t stored_bytes);
 

@@ -107,6 +107,11 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
     }
     history_ = output->history;
     jitter_ = random_.generate_fraction();
+    newest_unmergeable_run_ = nullptr;
+    if (output->unreadable_segments.size() > unreadable_segments_.size()) {
+        spdlog::error("shard {}: collection skips {} segments with unreadable blocks", shard_,
+                      output->unreadable_segments.size());
+    }
     unreadable_segments_ = std::move(output->unreadable_segments);
     jobs_.get_metrics().collection_passes.Increment();
     install_output(input.runs, std::move(output->merge));

@@ -18,31 +18,54 @@ BlockImage get_block(const FlushInput& input, BlockKey key) {
     return image;
 }
 
+void prefetch_block(const BlockImage& image) {
+    constexpr size_t kCacheLineSize = 64;
+    for (size_t offset = 0; offset < image.data.size(); offset += kCacheLineSize) {
+        __builtin_prefetch(image.data.data() + offset, /*rw=*/0, /*locality=*/2);
+    }
+}
+
+struct CompressionTotals {
+    uint64_t input_bytes = 0;
+    uint64_t output_bytes = 0;
+};
+
+// Payloads have left the CPU caches by now, so each block is fetched while the one before it is packed.
+void write_entries(const FlushInput& input, std::span<MapEntry> entries, RunWriter& writer, CompressionTotals& totals) {
+    std::vector<BlockImage> images(entries.size() + 1);
+    for (size_t index = 0; index < entries.size(); ++index) {
+        if (!entries[index].is_tombstone()) images[index] = get_block(input, entries[index].keys.begin);
+    }
+    BlockEncoder encoder;
+    for (size_t index = 0; index < entries.size(); ++index) {
+        MapEntry& entry = entries[index];
+        prefetch_block(images[index + 1]);
+        if (!entry.is_tombstone()) {
+            const EncodedBlock block = encoder.encode_block(images[index]);
+            entry.location = writer.write_block(entry.keys.begin, block.bytes, block.checksum);
+            totals.input_bytes += kBlockSize;
+            totals.output_bytes += block.bytes.size();
+        }
+        writer.add_entry(entry);
+    }
+}
+
 }  // namespace
 
 Task<FlushOutput> write_memtable(const JobContext& context, const FlushInput& input) {
     KeyRange keys = kAllKeys;
     EntryList entries = input.memtable->collect_entries(keys, std::numeric_limits<size_t>::max());
     RunWriter writer(context, context.metrics.flush, {});
-    BlockEncoder encoder;
-    uint64_t input_bytes = 0;
-    uint64_t output_bytes = 0;
-    for (size_t index = 0; index < entries.size(); ++index) {
-        MapEntry& entry = entries[index];
-        if (!entry.is_tombstone()) {
-            const BlockImage image = get_block(input, entry.keys.begin);
-            const EncodedBlock block = encoder.encode_block(image);
-            entry.location = writer.write_block(entry.keys.begin, block.bytes, block.checksum);
-            input_bytes += kBlockSize;
-            output_bytes += block.bytes.size();
-        }
-        writer.add_entry(entry);
-        if ((index + 1) % kEntriesPerStep == 0) co_await writer.yield_thread();
+    CompressionTotals totals;
+    for (size_t first = 0; first < entries.size(); first += kEntriesPerStep) {
+        if (first > 0) co_await writer.yield_thread();
+        write_entries(input, std::span(entries).subspan(first, std::min(kEntriesPerStep, entries.size() - first)),
+                      writer, totals);
     }
     std::vector<SegmentUsage> released_segments;
     FlushOutput output{.run = writer.finish_run(released_segments)};
-    if (input_bytes >= kMinCompressionSampleSize) {
-        output.compression_ratio = static_cast<double>(input_bytes) / output_bytes;
+    if (totals.input_bytes >= kMinCompressionSampleSize) {
+        output.compression_ratio = static_cast<double>(totals.input_bytes) / totals.output_bytes;
     }
     const uint64_t payload_bytes = input.memtable->get_payload_bytes();
     const uint64_t absorbed_bytes = payload_bytes - input.memtable->count_surviving_payload_bytes();
@@ -50,8 +73,8 @@ Task<FlushOutput> write_memtable(const JobContext& context, const FlushInput& in
 
     context.metrics.user_bytes.Increment(payload_bytes);
     context.metrics.absorbed_bytes.Increment(absorbed_bytes);
-    context.metrics.compression_input_bytes.Increment(input_bytes);
-    context.metrics.compression_output_bytes.Increment(output_bytes);
+    context.metrics.compression_input_bytes.Increment(totals.input_bytes);
+    context.metrics.compression_output_bytes.Increment(totals.output_bytes);
     co_return output;
 }
 

@@ -19,7 +19,7 @@ size_t get_segment_block_capacity(size_t strip_size) {
 
 size_t get_segment_pipeline_depth(size_t strip_size) {
     constexpr size_t kPipelineBytes = 100 * kMiB;  // 500 MB/s at an upload latency of 200 ms.
-    return std::clamp<size_t>(kPipelineBytes / (kDataStripCount * strip_size), 4, 20);
+    return std::clamp<size_t>(kPipelineBytes / (kDataStripCount * strip_size), 3, 20);
 }
 
 SegmentPacker::SegmentPacker(const JobContext& context, const SegmentCounters& counters)
