@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -26,6 +27,16 @@ void preallocate_descriptor_table() {
     close(fcntl(STDERR_FILENO, F_DUPFD, std::min(kDescriptorCount, sysconf(_SC_OPEN_MAX)) - 1));
 }
 
+std::string describe_usage_error(const CLI::App* app, const CLI::Error& error) {
+    const CLI::App* command = app;
+    while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+    if (command->get_require_subcommand_min() == 0) return "error: " + CLI::FailureMessage::simple(app, error);
+    const std::vector<std::string> unknown_words = app->remaining(true);
+    const std::string cause = unknown_words.empty() ? "a subcommand is required"
+                                                    : fmt::format("{:?} is not a subcommand", unknown_words.front());
+    return fmt::format("error: {}\n\n{}", cause, app->help());
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -39,6 +50,7 @@ int main(int argc, char** argv) {
     CLI::App app("A block storage array of two controllers, groups of seven drives and an object store.", "vdarray");
     app.set_version_flag("--version", "vdarray " VDARRAY_VERSION);
     app.require_subcommand(1);
+    app.failure_message(describe_usage_error);
     add_status_command(app);
     add_volume_command(app);
     add_host_command(app);

@@ -94,6 +94,11 @@ def test_the_example_configuration_serves_only_granted_hosts(make_cluster, start
     assert run_command(*enter, "nbdinfo", "nbd://10.0.0.11/ledger", check=False).returncode != 0
 
 
+def test_an_unknown_subcommand_is_named_beside_the_known_ones():
+    error = run_vdarray("volume", "lst", check=False).stderr
+    assert '"lst" is not a subcommand' in error and "resize" in error
+
+
 def test_the_manual_lists_the_current_configuration_keys():
     key_tables = run_vdarray("config", "keys").stdout.strip()
     assert key_tables in (REPOSITORY / "docs/configuration.md").read_text(), "run `make docs`"
