@@ -13,7 +13,8 @@ public:
     explicit RunningDrive(DriveOptions options)
         : options_(std::move(options)),
           metrics_(options_.foreground.metrics),
-          disk_(options_.log_device, [this](Status error) { leave_service(std::move(error)); }),
+          disk_(options_.foreground.executor, options_.log_device,
+                [this](Status error) { leave_service(std::move(error)); }),
           device_(options_.foreground.executor, disk_, metrics_),
           strips_(make_strip_service(options_)),
           transition_timer_(options_.foreground.executor),

@@ -1,9 +1,19 @@
 #include "drive/fail_stop_disk.h"
 
+#include "io/async.h"
+
 namespace vdarray {
 
+FailStopDisk::FailStopDisk(Executor& executor, Disk& disk, Callback<Status> on_failure)
+    : disk_(disk), on_failure_(std::move(on_failure)), scope_(executor) {
+    scope_.spawn(detect_hung_writes());
+}
+
 Task<> FailStopDisk::write_and_sync(uint64_t offset, Buffer data) {
+    size_t& pending_count = pending_write_counts_[current_period_];
+    ++pending_count;
     if (!has_failed()) check_result(co_await disk_.write_and_sync(offset, std::move(data)), "write", offset);
+    --pending_count;
     if (has_failed()) co_await std::suspend_always{};
 }
 
@@ -15,10 +25,25 @@ Task<Buffer> FailStopDisk::read(uint64_t offset, size_t length) {
 }
 
 void FailStopDisk::check_result(const Status& status, const char* operation, uint64_t offset) {
-    if (status.ok() || has_failed()) return;
-    std::exchange(on_failure_,
-                  nullptr)(make_error(status.code(), "log device {} at offset {} failed: {}; replace the device",
-                                      operation, offset, get_message(status)));
+    if (status.ok()) return;
+    report_failure(make_error(status.code(), "log device {} at offset {} failed: {}; replace the device", operation,
+                              offset, get_message(status)));
+}
+
+void FailStopDisk::report_failure(Status error) {
+    if (!has_failed()) std::exchange(on_failure_, nullptr)(std::move(error));
+}
+
+// A period is counted in several sleeps, so that a pause of the process uses up only one of them.
+Task<> FailStopDisk::detect_hung_writes() {
+    constexpr int kSleepCount = 10;
+    do {
+        current_period_ = 1 - current_period_;
+        for (int count = 0; count < kSleepCount; ++count) co_await sleep_for(kWriteTimeout / kSleepCount);
+    } while (pending_write_counts_[1 - current_period_] == 0);
+    report_failure(make_error(StatusCode::kDeadlineExceeded,
+                              "a log device write has taken more than {} s; check or replace the device",
+                              kWriteTimeout / 1s));
 }
 
 }  // namespace vdarray

@@ -1,14 +1,20 @@
 #pragma once
 
+#include <array>
+
 #include "io/disk.h"
 
 namespace vdarray {
 
 // A Disk whose first I/O error is final: it is reported once, and no operation completes after it. A failed sync can
-// lose the data of other writes, so their success is not trusted either.
+// lose the data of other writes, so their success is not trusted either. A write that hangs is such an error, because
+// the drive would otherwise answer heartbeats and count toward the failure budget while it stores nothing.
 class FailStopDisk {
 public:
-    FailStopDisk(Disk& disk, Callback<Status> on_failure) : disk_(disk), on_failure_(std::move(on_failure)) {}
+    // A write fails after between one and two times this long.
+    static constexpr Duration kWriteTimeout = 30s;
+
+    FailStopDisk(Executor& executor, Disk& disk, Callback<Status> on_failure);
 
     uint64_t get_size() const { return disk_.get_size(); }
     Task<> write_and_sync(uint64_t offset, Buffer data);
@@ -17,9 +23,15 @@ public:
 private:
     bool has_failed() const { return !on_failure_; }
     void check_result(const Status& status, const char* operation, uint64_t offset);
+    void report_failure(Status error);
+    Task<> detect_hung_writes();
 
     Disk& disk_;
     Callback<Status> on_failure_;
+    // The incomplete writes that were issued in the current period of kWriteTimeout, and in the other one before it.
+    std::array<size_t, 2> pending_write_counts_{};
+    size_t current_period_ = 0;
+    TaskScope scope_;
 };
 
 }  // namespace vdarray

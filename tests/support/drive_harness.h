@@ -23,6 +23,7 @@ public:
     void crash_drive();
     bool restart_drive();
 
+    SimulatedProcess& get_process() const { return *process_; }
     Channel& get_channel() const { return *client_->get_channel(); }
     bool is_connected() const { return client_->get_channel() != nullptr; }
     ChannelOptions get_bulk_options() const;

@@ -197,5 +197,25 @@ TEST_F(LogServiceTest, AFailedWriteEndsServiceWithoutARetry) {
     EXPECT_EQ(device.get_write_count(), write_count + 1);
 }
 
+TEST_F(LogServiceTest, AHungWriteEndsService) {
+    set_device_latency(1h);
+    get_channel().send(Append{}, 1, make_test_fragment(0, kFirstEpoch, 1));
+    simulation.run_for(29s);
+    EXPECT_TRUE(is_connected());
+    simulation.run_for(32s);
+    EXPECT_FALSE(is_connected());
+    EXPECT_TRUE(absl::IsDeadlineExceeded(fatal_error));
+}
+
+TEST_F(LogServiceTest, APauseDuringAWriteDoesNotEndService) {
+    start_slow_append(1);
+    get_process().pause();
+    simulation.run_for(10min);
+    get_process().resume();
+    simulation.run_for(2min);
+    EXPECT_TRUE(fatal_error.ok());
+    EXPECT_THAT(get_held_sequences(), ElementsAre(1));
+}
+
 }  // namespace
 }  // namespace vdarray

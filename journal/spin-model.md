@@ -1,0 +1,48 @@
+# The Spin model, and a hole in the restarted-members rule
+
+The design's earlier randomized model did not cover old log devices. docs/model.md describes this one.
+
+## Two owners at once, within the failure budget
+
+We found this schedule by reading the takeover code while writing the model. Spin then reproduced it at 4 slots. The
+members are a, b, c, d, e, x and y.
+
+1. d restarts with its device intact. Takeover 2 fences a, b, c, e and the new d: only 4 members, so it waits.
+2. Takeover 3 fences a, b, c, x and y, commits its root there, and acknowledges a write.
+3. x and y restart with old devices, which have the right `log_id` and no promise for epoch 3. They answer takeover 2.
+4. All 7 slots have now answered, so takeover 2 lets the three restarted drives stand for members. It commits its root on
+   d, e, x and y, and serves.
+
+A fence quorum of 5 and a root quorum of 4 share 2 drives, and both may forget. Waiting for all 7 slots does not help,
+because the answers of a, b and c are older than takeover 3.
+
+| Option | Verdict |
+|---|---|
+| Fence a second time once all 7 identities are known | Fails, by reasoning: takeover 3 can collect x and y first, and a, b and c after both rounds |
+| Store the first root on 5 only after a substitution | Fails, by reasoning: the next attempt inherits the substituted members from the uncommitted root |
+| Every takeover needs 5 slots, of any identity, for its fence and for its first root | Chosen. Two such sets share 3 slots. 5 slots are always there within the budget |
+
+## Keeping the search small
+
+| Change | Effect |
+|---|---|
+| A request, its effect and its reply are one step, with no channels | From the start |
+| Slots restart for the first time in ascending order | From the start |
+| The last epoch only takes over, and steps that change nothing are disabled | Less than hoped: with 3 epochs and 2 restarts, from 8.0 to 6.9 million states and from 37 to 24 s |
+
+The obvious small geometry (4 slots, quorums of 3) cannot show the schedule above, because its quorums share 2 drives
+and only 1 may be lost. That is why there is a second one with a write quorum of 2.
+
+## Results
+
+No violation in any of these. Each of the 12 removed rules gives one.
+
+| Geometry | Epochs | Sequences | Root updates | Restarts | States |
+|---|---|---|---|---|---|
+| Production | 2 | 1 | 0 | 2 | 36,451,877 |
+| Coded | 3 | 1 | 0 | 2 | 13,117,913 |
+| Coded | 2 | 2 | 3 | 1 | 29,412,754 |
+| Coded | 2 | 1 | 4 | 2 | 8,744,560 |
+| Copied | 3 | 1 | 0 | 2 | 6,884,726 |
+| Copied | 2 | 1 | 4 | 2 | 37,155,789 |
+| Coded | 3 | 1 | 1 | 1 | 42,189,054 |
