@@ -81,7 +81,7 @@ def replace_drive(array: LocalArray) -> None:
     array.wait_for_status(lambda status: bool(status["drives"][0]["state"] == "down"))
     config_path = array.directory / "vdarray.toml"
     text = config_path.read_text()
-    config_path.write_text(re.sub(r"(?m)^data_capacity = .*$", 'data_capacity = "1TiB"', text))
+    config_path.write_text(re.sub(r"(?m)^drive.data_capacity = .*$", 'drive.data_capacity = "1TiB"', text))
     array.run_cli("cluster", "start-node", DRIVE, "--wipe")
     config_path.write_text(text)
 
@@ -157,7 +157,7 @@ SCENARIOS = {
     "pause-60s-reads": define_scenario("the same with 70% reads", define_pauses(60, 10), 70, read_share=0.7),
     "slow": define_scenario("a drive runs for 2 ms in every 20 ms", define_pauses(0.018, 0.002)),
     "two-drives-down": define_scenario("two drives of a group die", kill_two_drives),
-    "refill": define_scenario("a wiped drive is refilled with its share and 10 GB of cold strips", refill_drive, 15),
+    "refill": define_scenario("a wiped drive is refilled with its share and 10 GB of cold strips", refill_drive, 20),
     "refill-idle": measure_idle_refill,
 }
 
