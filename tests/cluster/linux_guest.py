@@ -35,7 +35,8 @@ def get_gateway_address(link_index):
 
 
 def make_qemu_arguments(image, console_path, shell_socket, monitor_socket):
-    arguments = ["qemu-system-x86_64", "-accel", "tcg", "-m", "1G", "-smp", "2", "-nodefaults", "-no-reboot"]
+    arguments = ["setpriv", "--pdeathsig=KILL"]  # QEMU must not outlive a test process that is killed.
+    arguments += ["qemu-system-x86_64", "-accel", "tcg", "-m", "1G", "-smp", "2", "-nodefaults", "-no-reboot"]
     arguments += ["-display", "none", "-kernel", image.kernel_path, "-initrd", image.initramfs_path]
     arguments += ["-append", "console=ttyS0 panic=-1 mitigations=off cryptomgr.notests"]
     arguments += ["-serial", f"file:{console_path}"]
