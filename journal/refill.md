@@ -1,0 +1,42 @@
+# Refill, repair and scrub
+
+## One procedure
+
+A missing strip, a reported one, one selected by scrub and one that a listing omits all go through
+`StripRepair::repair_strip`, under a lock per key that writes and deletions also take. Separate procedures would each need
+their own answer to a concurrent deletion. The cost is a GET for every scrubbed strip, which object scrub needs anyway.
+
+"Drop what the listing omits" was the starting design. It turns one lost object into two lost copies, so the drive first
+probes two other objects of the segment, and uploads its copy again if either exists. That costs 3 requests per stale strip.
+An empty listing drops nothing, but this does not protect against a bucket that is emptied while writes continue.
+
+## Learning what was missed
+
+Listing 8 TB takes 950 requests, so controllers announce missed keys. A drive must still notice that a controller died with
+keys unannounced. Listing whenever a connection closes was rejected: a silent death closes nothing, and controllers close
+their connections to a paused drive. Each controller thread sends a heartbeat instead, and the drive counts its own
+periodic checks since the last one, so its own pause expires nobody.
+
+## Measurements
+
+Other jobs held the load average between 70 and 140 on 32 cores, so the rates are lower bounds. Strips were 1 MiB, and the
+object store took 20 ms + 10 ms per request at 100 MB/s per connection.
+
+| Run | Result |
+|---|---|
+| 3 GB on the `dev` profile, twice | 3.2 s each, including start-up and the ramp from the minimum rate: 940 MB/s |
+| 10 GB on the `saltmarsh` profile, whose background threads have fewer CPUs, once | 15.0 s: 666 MB/s |
+| CPU of the drive in the 3 GB runs | 0.97 core-seconds per GB, 85% of it in the kernel |
+| Heap of a simulated drive with 950,000 strips | 47 MB |
+
+Refill runs on one thread, so that CPU cost limits it to about 1 GB/s on tmpfs. The profile is mostly the allocation of new
+tmpfs pages; CRC32C is 5% and the copy out of libcurl 5%. More speed needs file writes on a second thread.
+
+## Wrong guesses
+
+- The first memory test used `mallinfo2`, which reports 0 under mimalloc, so it could not fail. It now walks mimalloc's
+  heap, and also asserts a lower bound.
+- A quarter of the seeds of the random fault test failed at first. The test paused drives twice and resumed them once. With
+  that fixed, 1,500 seeds passed.
+- The scrub test on real processes expected one repair per damaged copy, and counted one too few: a damaged strip had been
+  deleted first. It now stops the controllers before it damages anything.
