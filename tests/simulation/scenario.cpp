@@ -15,6 +15,19 @@ constexpr Duration kProgressTimeout = 10s;
 constexpr Duration kRecoveryTimeout = 30s;
 constexpr Duration kPollInterval = 200ms;
 
+void log_status(ControllerIndex controller, const ArrayStatus& status) {
+    for (const ShardStatus& shard : status.shards) {
+        spdlog::debug("controller {}: shard {} epoch={} members={:07b} backpressure={:.2f} unflushed={} stored={} live={}",
+                     controller, shard.shard, shard.epoch.get_counter(), shard.live_member_mask, shard.backpressure,
+                     shard.usage.unflushed_bytes, shard.usage.stored_bytes, shard.usage.live_bytes);
+    }
+    for (size_t index = 0; index < status.drives.size(); ++index) {
+        const DriveHeartbeat::Reply& report = status.drives[index].report;
+        spdlog::debug("controller {}: drive {} log_used={} log_capacity={} shards_to_flush=[{}]", controller, index,
+                     report.log_used_bytes, report.log_capacity_bytes, fmt::join(report.shards_to_flush, ","));
+    }
+}
+
 }  // namespace
 
 Scenario::Scenario(RunContext& run_context) : context(run_context) {
@@ -95,7 +108,9 @@ void Scenario::expect_within(std::string_view check, Duration timeout,
 
 std::optional<ArrayStatus> Scenario::get_status(ControllerIndex controller) {
     const auto request_status = [](ControllerNode& node) { return node.get_status(); };
-    return *context.try_run_task(array.controllers[controller].call(request_status), kProgressTimeout);
+    auto status = *context.try_run_task(array.controllers[controller].call(request_status), kProgressTimeout);
+    if (status) log_status(controller, *status);
+    return status;
 }
 
 std::string Scenario::describe_health_problem() {
