@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "drive/log_layout.h"
 #include "frontend/nbd/nbd_frontend.h"
 
 namespace vdarray {
@@ -56,7 +57,8 @@ void SimulatedController::destroy_objects() {
 
 SimulatedDrive::SimulatedDrive(RunContext& context, size_t index)
     : SimulatedNode(context, context.config.drives[index].host, 2),
-      device(context.simulation.add_device(context.config.log.device_size)),
+      // The fixed metadata regions would dwarf a small log, from whose size the controllers derive their limits.
+      device(context.simulation.add_device(kLogRingOffset + context.config.log.device_size)),
       directory(context.simulation.add_directory()),
       index_(index) {
     device.latency = directory.latency = context.tunables.disk_latency;

@@ -1,7 +1,5 @@
 #include "simulation/tunables.h"
 
-#include "drive/log_layout.h"
-
 namespace vdarray {
 namespace {
 
@@ -26,7 +24,9 @@ Config generate_config(SimulationRandom& random) {
     config.controller.background_thread_count = random.choose_from({1, 1, 2});
     config.controller.write_buffer_size = random.choose_from({256 * kKiB, kMiB, 8 * kMiB});
     config.controller.map_cache_size = random.choose_from({16 * kKiB, kMiB});
-    config.log.device_size = kLogRingOffset + random.choose_from({512 * kKiB, kMiB, 8 * kMiB});
+    // The reserve, a quarter of the smallest log, has room for the largest record of every shard.
+    const uint64_t min_log_size = 256 * kKiB * std::max<uint64_t>(2, config.array.shard_count / group_count);
+    config.log.device_size = random.choose_from({min_log_size, min_log_size, 2 * kMiB, 8 * kMiB});
     config.log.batch_interval = random.choose_from<Duration>({0us, 60us, 500us});
     config.drive.data_capacity = random.choose_from({2 * kMiB, 4 * kMiB, kGiB});
     config.drive.scrub_interval = 10s;
@@ -81,7 +81,7 @@ std::string describe_tunables(const Tunables& tunables) {
         "fault_scope={} drives={} shards={} workers={} write_buffer={}KiB log={}KiB capacity={}KiB strip={}KiB "
         "flush_age={}ms active_size={}KiB request_timeout={}ms network={}us disk={}us bucket={}ms",
         static_cast<int>(tunables.fault_scope), config.drives.size(), config.array.shard_count,
-        config.controller.worker_count, config.controller.write_buffer_size / kKiB, (config.log.device_size - kLogRingOffset) / kKiB,
+        config.controller.worker_count, config.controller.write_buffer_size / kKiB, config.log.device_size / kKiB,
         config.drive.data_capacity / kKiB, config.store.strip_size / kKiB, config.store.flush_age / 1ms,
         tunables.workload.active_size / kKiB, tunables.workload.request_timeout / 1ms,
         tunables.network.latency.maximum / 1us, tunables.disk_latency.maximum / 1us,
