@@ -195,18 +195,32 @@ Task<> Coordinator::announce_catalog_versions() {
 
 Task<> Coordinator::run_health_checks() {
     int unfit_check_count = 0;
+    Instant ineligible_until;
     while (true) {
         co_await sleep_for(config_.array.heartbeat_interval);
-        change_state([this](PeerState& state) {
-            state.is_eligible = drives_.get_min_responding_count() >= kFenceQuorum && collector_.are_workers_running();
+        const Instant now = runtime_.executor.get_time();
+        // Standing by ends the stall on this side, so the peer needs time to take over before this controller competes.
+        if (is_stalled_by_partition()) ineligible_until = now + 2 * config_.array.failure_timeout;
+        change_state([&](PeerState& state) {
+            state.is_eligible = drives_.get_min_responding_count() >= kFenceQuorum &&
+                                collector_.are_workers_running() && now >= ineligible_until;
         });
         if (state_.view != Epoch{} && drives_.get_last_survey().catalog_epoch > state_.view) end_role();
 
-        const bool is_isolated = !drives_.is_any_responding() && !peer_state_;
+        const bool is_isolated = drives_.get_responding_count() == 0 && !peer_state_;
         unfit_check_count = view_ != Epoch{} && (is_isolated || should_yield_to_peer()) ? unfit_check_count + 1 : 0;
         if (unfit_check_count * config_.array.heartbeat_interval > config_.array.failure_timeout)
             on_view_superseded(view_);
     }
+}
+
+// A fence quorum of responding drives is not enough if some of them are blank or have restarted.
+bool Coordinator::is_stalled_by_partition() const {
+    const ShardLog* log = catalog_.get_log();
+    const bool is_catalog_stalled = log != nullptr ? !log->describe_stall().empty() : !catalog_problem_.empty();
+    if (!is_catalog_stalled && !collector_.has_stalled_shard()) return false;
+    const std::optional<ControllerPresence> peer = drives_.get_last_survey().peer;
+    return peer && peer->is_eligible && peer->responding_drive_count > drives_.get_responding_count();
 }
 
 bool Coordinator::should_yield_to_peer() const {

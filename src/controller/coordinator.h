@@ -53,6 +53,7 @@ private:
     void force_local_takeovers();
 
     Task<> run_health_checks();
+    bool is_stalled_by_partition() const;
     bool should_yield_to_peer() const;
     void change_state(const std::function<void(PeerState&)>& edit);
     void update_leadership();

@@ -5,8 +5,7 @@ namespace vdarray {
 DriveWatcher::DriveWatcher(const Runtime& runtime, const Config& config, ControllerIndex controller)
     : config_(config), controller_(controller) {
     for (size_t index = 0; index < config.get_group_count(); ++index) {
-        groups_.push_back(std::make_unique<DriveGroup>(runtime, config, index,
-                                                       [this] { return DriveHeartbeat{controller_, presence_}; }));
+        groups_.push_back(std::make_unique<DriveGroup>(runtime, config, index, [this] { return make_heartbeat(); }));
     }
 }
 
@@ -21,8 +20,16 @@ size_t DriveWatcher::get_min_responding_count() const {
     return count;
 }
 
-bool DriveWatcher::is_any_responding() const {
-    return std::ranges::any_of(groups_, [](const auto& group) { return group->get_responding_slots() != 0; });
+uint32_t DriveWatcher::get_responding_count() const {
+    uint32_t count = 0;
+    for (const auto& group : groups_) count += count_slots(group->get_responding_slots());
+    return count;
+}
+
+DriveHeartbeat DriveWatcher::make_heartbeat() const {
+    DriveHeartbeat heartbeat{controller_, presence_};
+    heartbeat.presence->responding_drive_count = get_responding_count();
+    return heartbeat;
 }
 
 DriveSurvey DriveWatcher::get_last_survey() const {
@@ -42,13 +49,12 @@ Task<DriveSurvey> DriveWatcher::take_survey() {
     TaskScope requests(co_await GetExecutor{});
     size_t open_count = kGroupSize;
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        requests.spawn(forward_result(get_catalog_group().call(slot, DriveHeartbeat{controller_, presence_}),
-                                      [&, slot](auto response) {
-                                          if (response.ok()) reports[slot] = std::move(response->body);
-                                          reply_count += response.ok();
-                                          if (--open_count == 0) completion.set_value();
-                                          if (open_count == 0 || reply_count == kFenceQuorum) quorum.set_value();
-                                      }));
+        requests.spawn(forward_result(get_catalog_group().call(slot, make_heartbeat()), [&, slot](auto response) {
+            if (response.ok()) reports[slot] = std::move(response->body);
+            reply_count += response.ok();
+            if (--open_count == 0) completion.set_value();
+            if (open_count == 0 || reply_count == kFenceQuorum) quorum.set_value();
+        }));
     }
     co_await await_with_timeout(quorum.get_future(), config_.array.failure_timeout);
     co_await await_with_timeout(completion.get_future(), config_.array.heartbeat_interval / 10);

@@ -20,11 +20,12 @@ public:
 
     DriveGroup& get_group(size_t index) const { return *groups_[index]; }
     DriveGroup& get_catalog_group() const { return get_group(get_shard_group(kCatalogShard, groups_.size())); }
+    // ControllerPresence::responding_drive_count is filled in when a heartbeat is sent.
     void set_presence(ControllerPresence presence);
 
     // The number of responding drives in the group that has the fewest.
     size_t get_min_responding_count() const;
-    bool is_any_responding() const;
+    uint32_t get_responding_count() const;
     // From the last heartbeats, which are old if this thread was paused.
     DriveSurvey get_last_survey() const;
     // From replies to requests sent after the call. Waits only briefly for drives beyond a fence quorum.
@@ -34,6 +35,7 @@ public:
 private:
     using Reports = std::array<std::optional<DriveHeartbeat::Reply>, kGroupSize>;
 
+    DriveHeartbeat make_heartbeat() const;
     DriveSurvey summarize(const Reports& reports) const;
 
     const Config& config_;

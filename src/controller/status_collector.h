@@ -18,6 +18,11 @@ public:
     bool are_workers_running() const {
         return missed_report_count_ * config_.array.heartbeat_interval < config_.array.failure_timeout;
     }
+    // True if a shard that is assigned to this controller is offline or refuses to commit.
+    bool has_stalled_shard() const {
+        return std::ranges::any_of(local_report_.shards,
+                                   [](const ShardStatus& shard) { return !shard.problem.empty(); });
+    }
     bool are_workers_linked_to_peer() const { return are_workers_linked_to_peer_; }
 
 private:

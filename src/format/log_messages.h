@@ -19,8 +19,9 @@ struct ShardPromise {
 struct ControllerPresence {
     bool is_eligible = false;  // It reaches a fence quorum in every group, and its workers run.
     bool is_active = false;    // It serves clients, or is acquiring the catalog in order to.
+    uint32_t responding_drive_count = 0;
 
-    VDARRAY_FIELDS(is_eligible, is_active)
+    VDARRAY_FIELDS(is_eligible, is_active, responding_drive_count)
 };
 
 struct ObservedPresence {
