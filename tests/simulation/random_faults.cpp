@@ -4,7 +4,6 @@
 
 namespace vdarray {
 
-constexpr Duration kMaxFaultDuration = 4s;
 constexpr Duration kMaxExtraDelay = 200ms;
 
 RandomFaults::RandomFaults(Scenario& scenario)
@@ -21,7 +20,8 @@ RandomFaults::RandomFaults(Scenario& scenario)
         {&RandomFaults::fail_many_drives, 2},     {&RandomFaults::cut_power, 2},
         {&RandomFaults::reset_connections, 2},    {&RandomFaults::delay_link, 2},
         {&RandomFaults::partition_clients, 1},    {&RandomFaults::slow_down_thread, 1},
-        {&RandomFaults::break_local_disk, 1},     {&RandomFaults::break_object_store, 2}};
+        {&RandomFaults::break_local_disk, 1},     {&RandomFaults::break_object_store, 2},
+        {&RandomFaults::slow_down_log_devices, 2}};
     while (generators_.empty()) {
         for (const auto& [generator, weight] : weights) {
             if (random_.generate_bool(0.5)) generators_.insert(generators_.end(), weight, generator);
@@ -29,12 +29,12 @@ RandomFaults::RandomFaults(Scenario& scenario)
     }
 }
 
-void RandomFaults::inject_fault() {
+void RandomFaults::inject_fault(Duration max_duration, bool must_heal) {
     if (random_.generate_bool(0.3)) injector_.save_log_device(random_.generate_below(array_.drives.size()));
     const FaultIds ids = (this->*generators_[random_.generate_below(generators_.size())])();
-    if (random_.generate_bool(0.5)) return;
-    const Duration duration = random_.generate_bool(0.5) ? random_.generate_log_duration(100us, kMaxFaultDuration)
-                                                         : random_.generate_duration(0ns, kMaxFaultDuration / 2);
+    if (!must_heal && random_.generate_bool(0.5)) return;
+    const Duration duration = random_.generate_bool(0.5) ? random_.generate_log_duration(100us, max_duration)
+                                                         : random_.generate_duration(0ns, max_duration / 2);
     for (const FaultId id : ids) injector_.heal_after(id, random_.generate_duration(duration / 2, duration));
 }
 
@@ -96,6 +96,20 @@ RandomFaults::FaultIds RandomFaults::break_log_device() {
         return {injector_.corrupt_log_device(*index)};
     }
     return {injector_.fail_log_writes(*index)};
+}
+
+RandomFaults::FaultIds RandomFaults::slow_down_log_devices() {
+    FaultIds ids;
+    const double probability = random_.choose_from({0.2, 0.5, 1.0});
+    for (SimulatedDrive& drive : array_.drives) {
+        if (!random_.generate_bool(probability)) continue;
+        drive.device.latency.spike_probability = random_.choose_from({0.3, 1.0});
+        drive.device.latency.spike_maximum = kMaxExtraDelay;
+        ids.push_back(injector_.add_transient_fault(
+            drive.get_host() + ": slow log device",
+            [&drive, latency = context_.tunables.disk_latency] { drive.device.latency = latency; }));
+    }
+    return ids;
 }
 
 RandomFaults::FaultIds RandomFaults::fail_many_drives() {

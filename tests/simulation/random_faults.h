@@ -10,7 +10,8 @@ class RandomFaults {
 public:
     explicit RandomFaults(Scenario& scenario);
 
-    void inject_fault();
+    // The fault may heal by itself within `max_duration`, and does so if `must_heal`.
+    void inject_fault(Duration max_duration, bool must_heal);
 
 private:
     using FaultId = FaultInjector::FaultId;
@@ -25,6 +26,7 @@ private:
     FaultIds pause_drive();
     FaultIds partition_drive();
     FaultIds break_log_device();
+    FaultIds slow_down_log_devices();
     FaultIds fail_many_drives();
     FaultIds cut_power();
     FaultIds reset_connections();

@@ -20,13 +20,29 @@ void wait_for_fault_time(Scenario& scenario) {
     scenario.wait_for_events(context.random.generate_below(context.random.choose_from({30, 300, 2000})));
 }
 
+// Faults last long enough to be detected by timeout.
+void inject_slow_faults(Scenario& scenario, RandomFaults& faults) {
+    for (uint64_t count = scenario.context.random.generate_between(1, 5); count > 0; --count) {
+        wait_for_fault_time(scenario);
+        faults.inject_fault(kMaxOutageDuration + 1s, /*must_heal=*/false);
+    }
+}
+
+// Short faults interrupt the recovery from earlier ones, so that records and roots reach arbitrary subsets of drives.
+void inject_rapid_faults(Scenario& scenario, RandomFaults& faults) {
+    SimulationRandom& random = scenario.context.random;
+    const Duration max_duration = random.choose_from<Duration>({50ms, 400ms, 1500ms});
+    for (uint64_t count = random.generate_between(5, 30); count > 0; --count) {
+        if (random.generate_bool(0.3)) scenario.start_burst();
+        scenario.wait_for_events(random.generate_below(random.choose_from({10, 100, 500, 1500})));
+        faults.inject_fault(max_duration, /*must_heal=*/true);
+    }
+}
+
 void run_round(Scenario& scenario, RandomFaults& faults) {
     RunContext& context = scenario.context;
     SimulationRandom& random = context.random;
-    for (uint64_t count = random.generate_between(1, 5); count > 0; --count) {
-        wait_for_fault_time(scenario);
-        faults.inject_fault();
-    }
+    (random.generate_bool(0.5) ? inject_slow_faults : inject_rapid_faults)(scenario, faults);
     wait_for_fault_time(scenario);
     scenario.injector.heal_transient_faults();
     if (scenario.budget.is_progress_required()) {

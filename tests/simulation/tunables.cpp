@@ -31,7 +31,7 @@ Config generate_config(SimulationRandom& random) {
     config.drive.data_capacity = random.choose_from({2 * kMiB, 4 * kMiB, kGiB});
     config.drive.scrub_interval = 10s;
     config.store.strip_size = random.choose_from({16 * kKiB, 32 * kKiB, 128 * kKiB});
-    config.store.flush_age = random.choose_from<Duration>({200ms, 1s, 3s});
+    config.store.flush_age = random.choose_from<Duration>({200ms, 1s, 3s, 10s});
     return config;
 }
 
