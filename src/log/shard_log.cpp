@@ -57,10 +57,9 @@ Task<> ShardLog::run_drive_monitor() {
     while (true) {
         backpressure_ = compute_backpressure();
         co_await drives_.get_updated().wait();
-        SlotMask former_members = get_candidate_slots();
+        const SlotMask former_members = get_candidate_slots() | get_vacant_slots();
         bool is_flush_requested = false;
         for (size_t slot = 0; slot < kGroupSize; ++slot) {
-            if (get_root().members[slot].is_vacant()) former_members |= get_slot_bit(slot);
             is_flush_requested |= has_slot(drives_.get_responding_slots(), slot) &&
                                   std::ranges::count(drives_.get_report(slot).shards_to_flush, get_root().shard) > 0;
         }
@@ -90,26 +89,30 @@ std::string ShardLog::describe_stall() const {
                        drives_.get_drive_names(kAllSlots & ~voters));
 }
 
+SlotMask ShardLog::get_vacant_slots() const {
+    SlotMask slots = 0;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (get_root().members[slot].is_vacant()) slots |= get_slot_bit(slot);
+    }
+    return slots;
+}
+
 SlotMask ShardLog::get_candidate_slots() const {
     return drives_.get_slots_of_array(get_root().array_id) & ~drives_.get_live_members(get_root().members);
 }
 
-// Consecutive roots differ in one slot, which is vacant in one of them, and no root has two vacant slots.
+// Consecutive roots differ in one slot, which is vacant in one of them. A slot whose drive goes away again
+// stays vacant, so that it counts toward a fence quorum.
 Task<> ShardLog::run_member_replacement() {
     co_await sleep_for(0ns);  // The listener may still be under construction.
     while (true) {
         while (const SlotMask candidates = get_candidate_slots()) {
-            const auto& members = get_root().members;
-            const size_t vacant_slot = std::ranges::find_if(members, &Member::is_vacant) - members.begin();
-            if (vacant_slot < kGroupSize) {
-                // If that slot's drive is away, a member that does not exist takes it, so that others can be replaced.
-                const Member absent_member{runtime_.random.generate_id(), runtime_.random.generate_id()};
-                co_await commit_member(vacant_slot, has_slot(candidates, vacant_slot)
-                                                        ? drives_.get_report(vacant_slot).member
-                                                        : absent_member);
+            const SlotMask vacant_candidates = candidates & get_vacant_slots();
+            const size_t slot = std::countr_zero(vacant_candidates != 0 ? vacant_candidates : candidates);
+            if (vacant_candidates != 0) {
+                co_await commit_member(slot, drives_.get_report(slot).member);
                 continue;
             }
-            const size_t slot = std::countr_zero(candidates);
             queue_.set_member(slot, {});
             if (is_rule_enabled(Rule::kFlushBeforeReplacingMember)) co_await flush();
             co_await commit_member(slot, {});

@@ -56,6 +56,7 @@ private:
 
     Task<> run_drive_monitor();
     double compute_backpressure() const;
+    SlotMask get_vacant_slots() const;
     // The slots whose drive responds but is not the member.
     SlotMask get_candidate_slots() const;
     Task<> run_member_replacement();
