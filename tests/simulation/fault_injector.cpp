@@ -232,7 +232,8 @@ void FaultInjector::restart(SimulatedNode& node) {
 void FaultInjector::block_links(Fault& fault, const std::string& host, const std::vector<std::string>& others,
                                 LinkDirection direction) {
     NetworkFabric& network = context_.network;
-    const bool resets_on_heal = context_.random.generate_bool(0.3);
+    const bool resets_on_heal = context_.random.generate_bool(0.5);
+    fault.undo_steps.emplace_back([this] { stall_monitor_.restart_detection(); });
     for (const std::string& other : others) {
         if (direction != LinkDirection::kInbound) network.block_link(host, other);
         if (direction != LinkDirection::kOutbound) network.block_link(other, host);

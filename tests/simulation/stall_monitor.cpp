@@ -11,12 +11,12 @@ void StallMonitor::begin_drive_outage(size_t drive) {
 
 void StallMonitor::end_controller_pause() {
     --controller_pause_count_;
-    last_resume_time_ = context_.get_time();
+    restart_detection();
 }
 
 void StallMonitor::check_acknowledgment(ShardId shard, Duration write_start_time) {
     const Duration detection_time = context_.config.array.failure_timeout + kDetectionMargin;
-    const bool can_detect = controller_pause_count_ == 0 && last_resume_time_ + detection_time < write_start_time;
+    const bool can_detect = controller_pause_count_ == 0 && detection_start_time_ + detection_time < write_start_time;
     size_t down_count = 0;
     size_t detected_count = 0;
     for (const Outage& outage : std::span(outages_).subspan(context_.get_group(shard) * kGroupSize, kGroupSize)) {

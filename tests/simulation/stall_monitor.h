@@ -15,6 +15,8 @@ public:
     // A paused controller cannot detect an outage.
     void begin_controller_pause() { ++controller_pause_count_; }
     void end_controller_pause();
+    // What a drive sent before its outage can arrive now, and make it look alive.
+    void restart_detection() { detection_start_time_ = context_.get_time(); }
 
     void check_acknowledgment(ShardId shard, Duration write_start_time);
 
@@ -27,7 +29,7 @@ private:
     RunContext& context_;
     std::vector<Outage> outages_;
     int controller_pause_count_ = 0;
-    Duration last_resume_time_{};
+    Duration detection_start_time_{};
 };
 
 }  // namespace vdarray
