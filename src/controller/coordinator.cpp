@@ -199,18 +199,19 @@ Task<> Coordinator::run_health_checks() {
     while (true) {
         co_await sleep_for(config_.array.heartbeat_interval);
         const Instant now = runtime_.executor.get_time();
-        // Standing by ends the stall on this side, so the peer needs time to take over before this controller competes.
-        if (is_stalled_by_partition()) ineligible_until = now + 2 * config_.array.failure_timeout;
         change_state([&](PeerState& state) {
             state.is_eligible = drives_.get_min_responding_count() >= kFenceQuorum &&
-                                collector_.are_workers_running() && now >= ineligible_until;
+                                collector_.are_workers_running() && !is_stalled_by_partition() &&
+                                now >= ineligible_until;
         });
         if (state_.view != Epoch{} && drives_.get_last_survey().catalog_epoch > state_.view) end_role();
 
         const bool is_isolated = drives_.get_responding_count() == 0 && !peer_state_;
         unfit_check_count = view_ != Epoch{} && (is_isolated || should_yield_to_peer()) ? unfit_check_count + 1 : 0;
-        if (unfit_check_count * config_.array.heartbeat_interval > config_.array.failure_timeout)
-            on_view_superseded(view_);
+        if (unfit_check_count * config_.array.heartbeat_interval <= config_.array.failure_timeout) continue;
+        // Standing by hides the stall, so the peer needs time to take over before this controller competes again.
+        if (is_stalled_by_partition()) ineligible_until = now + 2 * config_.array.failure_timeout;
+        on_view_superseded(view_);
     }
 }
 
