@@ -4,6 +4,8 @@ JOBS ?= $(shell scripts/count_jobs.sh 1 1200)
 ARRAY_JOBS ?= $(shell scripts/count_jobs.sh 4 6000)
 FUZZ_SECONDS ?= 600
 DEMO_DIRECTORY ?= build/demo
+SEED ?= 1
+SEED_COUNT ?= 100000
 
 # Debian's interpreter, which sees Debian's Python packages.
 PYTHON = /usr/bin/python3
@@ -15,7 +17,7 @@ CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --test-dir
 build_preset = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --build build/$(1) --parallel $(JOBS) --target $(2)
 
 .NOTPARALLEL:
-.PHONY: build run bench package test test-packages test-release test-mutations test-sanitizers test-cluster lint \
+.PHONY: build run bench simulate package test test-packages test-release test-mutations test-sanitizers test-cluster lint \
 	test-fuzz fuzz format docs clean ledger-test
 
 build:
@@ -48,6 +50,10 @@ test-cluster: test-packages build
 
 ledger-test: test-packages build
 	$(PYTHON) -m pytest --capture=no tests/cluster/ledger_check.py
+
+simulate: test-packages
+	$(call build_preset,release,vdarray_simulator)
+	build/release/vdarray_simulator --seed $(SEED) --count $(SEED_COUNT) --jobs $(JOBS)
 
 test-mutations: test-packages
 	$(call build_preset,mutations,mutation_tests)

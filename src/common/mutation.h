@@ -34,6 +34,7 @@ enum class Rule {
     kUploadAllStripsBeforeRoot,
     kDeleteOnlyBelowSegmentFloor,
     kRelocationBelowNewerWrites,
+    kCount,
 };
 
 #ifdef VDARRAY_RULE_MUTATIONS

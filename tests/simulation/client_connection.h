@@ -32,6 +32,7 @@ public:
     void disconnect() { client_->disconnect(); }
     bool is_connected() const { return client_->is_connected(); }
     ControllerIndex get_controller() const { return controller_; }
+    const Volume& get_volume() const { return record_.volume; }
     Duration get_open_time() const { return open_time_; }
 
     // Writes that are submitted from now on must neither take effect nor be acknowledged. `reason` is a literal.

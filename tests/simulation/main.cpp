@@ -2,8 +2,8 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
-#include "common/mutation.h"
 #include "simulation/campaign.h"
+#include "simulation/rule_schedules.h"
 
 int main(int argument_count, char** arguments) {
     using namespace vdarray;
@@ -18,8 +18,17 @@ int main(int argument_count, char** arguments) {
         ->check(CLI::PositiveNumber);
     app.add_option("--log", log_level, "warn: faults; info: node events; debug: client requests; trace: objects")
         ->check(CLI::IsMember({"off", "warn", "info", "debug", "trace"}));
+    std::map<std::string, RuleSchedule> schedules;
+    for (const RuleSchedule& schedule : list_rule_schedules()) schedules.emplace(schedule.name, schedule);
+    app.add_option_function<std::string>(
+           "--schedule", [&](const std::string& name) { options = schedules.at(name).options; },
+           "Use the schedule of this rule's mutation test")
+        ->check(CLI::IsMember(schedules));
 #ifdef VDARRAY_RULE_MUTATIONS
-    app.add_option("--disable-rule", disabled_rule, "The number of a Rule in src/common/mutation.h");
+    app.add_option_function<std::string>(
+           "--disable-rule", [&](const std::string& name) { disabled_rule = schedules.at(name).rule; },
+           "Remove this safety rule")
+        ->check(CLI::IsMember(schedules));
 #endif
     CLI11_PARSE(app, argument_count, arguments);
     options.log_level = spdlog::level::from_str(log_level);

@@ -15,13 +15,17 @@ MultipathHost::MultipathHost(VolumeRecord& record, ControllerIndex controller, s
       client_id_(std::move(client_id)),
       connect_task_(record.context.client.executor) {}
 
+Task<ClientConnection*> MultipathHost::acquire_connection() {
+    while (current_connection_ == nullptr) {
+        if (connect_task_.get_task_count() == 0) connect_task_.spawn(connect());
+        co_await connected_.wait();
+    }
+    co_return current_connection_;
+}
+
 Task<BlockResult> MultipathHost::execute(BlockRequest request) {
     while (true) {
-        while (current_connection_ == nullptr) {
-            if (connect_task_.get_task_count() == 0) connect_task_.spawn(connect());
-            co_await connected_.wait();
-        }
-        ClientConnection& connection = *current_connection_;
+        ClientConnection& connection = *co_await acquire_connection();
         std::optional<BlockResult> result =
             co_await await_with_timeout(connection.submit(request), record_.context.tunables.workload.request_timeout);
         if (result && !absl::IsUnavailable(result->status())) {

@@ -11,6 +11,8 @@ public:
     // With a `client_id`, each connection has a higher generation than the one before.
     MultipathHost(VolumeRecord& record, ControllerIndex controller, std::optional<std::string> client_id);
 
+    // Returns the current connection, which it opens if there is none.
+    Task<ClientConnection*> acquire_connection();
     // Returns the first reply of a controller.
     Task<BlockResult> execute(BlockRequest request);
     // Sends `request` on the previous connection, if that is still open, and does not wait for the reply.

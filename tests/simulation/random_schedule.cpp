@@ -8,6 +8,7 @@ namespace {
 
 // Longer than the time that StallMonitor allows for the detection of silent drives.
 constexpr Duration kMaxOutageDuration = 3s;
+constexpr Duration kRootBackupTimeout = 3s;
 
 void wait_for_fault_time(Scenario& scenario) {
     RunContext& context = scenario.context;
@@ -69,9 +70,10 @@ void run_final_checks(Scenario& scenario) {
     }
     scenario.read_back_volumes();
     if (context.random.generate_bool(0.7)) return;
+    scenario.expect_stable_ownership();
     expect_clean_storage(scenario);
     if (context.random.generate_bool(0.5)) return expect_space_after_deletion(scenario);
-    context.wait_for(context.config.store.flush_age + 2s);
+    context.wait_for(kRootBackupTimeout);
     expect_restore(scenario, /*is_flushed=*/true);
 }
 
@@ -79,6 +81,7 @@ void run_final_checks(Scenario& scenario) {
 
 void run_random_schedule(Scenario& scenario) {
     RunContext& context = scenario.context;
+    scenario.start_load();
     RandomFaults faults(scenario);
     for (uint64_t count = context.random.generate_between(1, 5); count > 0; --count) run_round(scenario, faults);
     scenario.injector.heal_all();

@@ -4,7 +4,7 @@
 
 namespace vdarray {
 
-// Injects rounds of random faults into a started scenario, heals them, and runs the final checks.
+// Starts the load, injects rounds of random faults, heals them, and runs the final checks.
 void run_random_schedule(Scenario& scenario);
 
 }  // namespace vdarray

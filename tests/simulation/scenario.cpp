@@ -17,14 +17,15 @@ constexpr Duration kPollInterval = 200ms;
 
 void log_status(ControllerIndex controller, const ArrayStatus& status) {
     for (const ShardStatus& shard : status.shards) {
-        spdlog::debug("controller {}: shard {} epoch={} members={:07b} backpressure={:.2f} unflushed={} stored={} live={}",
-                     controller, shard.shard, shard.epoch.get_counter(), shard.live_member_mask, shard.backpressure,
-                     shard.usage.unflushed_bytes, shard.usage.stored_bytes, shard.usage.live_bytes);
+        spdlog::debug(
+            "controller {}: shard {} epoch={} members={:07b} backpressure={:.2f} unflushed={} stored={} live={}",
+            controller, shard.shard, shard.epoch.get_counter(), shard.live_member_mask, shard.backpressure,
+            shard.usage.unflushed_bytes, shard.usage.stored_bytes, shard.usage.live_bytes);
     }
     for (size_t index = 0; index < status.drives.size(); ++index) {
         const DriveHeartbeat::Reply& report = status.drives[index].report;
         spdlog::debug("controller {}: drive {} log_used={} log_capacity={} shards_to_flush=[{}]", controller, index,
-                     report.log_used_bytes, report.log_capacity_bytes, fmt::join(report.shards_to_flush, ","));
+                      report.log_used_bytes, report.log_capacity_bytes, fmt::join(report.shards_to_flush, ","));
     }
 }
 
@@ -55,8 +56,11 @@ void Scenario::start() {
         const auto workload = context.try_run_task(admin.create_volume(), kProgressTimeout);
         if (!workload) context.abort_run("progress", "cannot create a volume");
         permanent_workloads_.push_back(*workload);
-        (*workload)->start();
     }
+}
+
+void Scenario::start_load() {
+    for (VolumeWorkload* workload : permanent_workloads_) workload->start();
     if (context.tunables.has_volume_churn) churn_task_.spawn(run_volume_churn());
 }
 
@@ -91,6 +95,21 @@ void Scenario::expect_recovery() {
         const std::vector<size_t> drives = budget.list_failed_drives();
         return drives.empty() ? describe_health_problem() : fmt::format("drive {} is not readmitted", drives.front());
     });
+}
+
+void Scenario::expect_stable_ownership() {
+    const auto get_epochs = [this] {
+        const ArrayStatus status = get_status(0).value_or(ArrayStatus{});
+        std::vector<Epoch> epochs = {status.catalog_shard.epoch};
+        for (const ShardStatus& shard : status.shards) epochs.push_back(shard.epoch);
+        return epochs;
+    };
+    // Data and resets that a healed partition held are still being retransmitted.
+    context.wait_for(context.config.array.failure_timeout / 2);
+    expect_recovery();
+    const std::vector<Epoch> epochs = get_epochs();
+    context.wait_for(2 * context.config.array.failure_timeout);
+    if (get_epochs() != epochs) context.abort_run("stability", "a takeover happened without a fault");
 }
 
 void Scenario::expect_within(std::string_view check, Duration timeout,

@@ -11,8 +11,9 @@ class Scenario {
 public:
     explicit Scenario(RunContext& run_context);
 
-    // Creates the array and one volume per shard, and starts the load.
+    // Creates the array and one volume per shard.
     void start();
+    void start_load();
     // Makes the clients send requests back to back, so that the next fault finds writes in flight.
     void start_burst();
     // Returns after `event_count` further events, so most often in a period of high activity.
@@ -21,6 +22,8 @@ public:
     void expect_progress();
     // Requires full health and balance. No fault may be active.
     void expect_recovery();
+    // Requires that no shard changes its epoch once the last fault is well past.
+    void expect_stable_ownership();
     // Stops the load, and reads every volume through both controllers.
     void read_back_volumes();
     void stop_load();

@@ -3,22 +3,9 @@
 namespace vdarray {
 namespace {
 
-void add_nodes(Config& config, size_t group_count) {
-    for (size_t index = 0; index < kControllerCount; ++index) {
-        ControllerNodeConfig& node = config.controllers.emplace_back();
-        node.name = node.host = fmt::format("controller-{}", index);
-    }
-    for (size_t index = 0; index < group_count * kGroupSize; ++index) {
-        DriveNodeConfig& node = config.drives.emplace_back();
-        node.name = node.host = fmt::format("drive-{:02}", index);
-    }
-}
-
 Config generate_config(SimulationRandom& random) {
-    Config config;
     const size_t group_count = random.choose_from({1, 1, 1, 2});
-    add_nodes(config, group_count);
-    config.array.secret = "simulated secret";
+    Config config = make_base_config(group_count);
     config.array.shard_count = group_count == 2 ? 4 : random.choose_from({1, 2, 2, 3, 4});
     config.controller.worker_count = random.choose_from({1, 1, 2});
     config.controller.background_thread_count = random.choose_from({1, 1, 2});
@@ -29,7 +16,6 @@ Config generate_config(SimulationRandom& random) {
     config.log.device_size = random.choose_from({min_log_size, min_log_size, 2 * kMiB, 8 * kMiB});
     config.log.batch_interval = random.choose_from<Duration>({0us, 60us, 500us});
     config.drive.data_capacity = random.choose_from({2 * kMiB, 4 * kMiB, kGiB});
-    config.drive.scrub_interval = 10s;
     config.store.strip_size = random.choose_from({16 * kKiB, 32 * kKiB, 128 * kKiB});
     config.store.flush_age = random.choose_from<Duration>({200ms, 1s, 3s, 10s});
     return config;
@@ -50,6 +36,24 @@ WorkloadOptions generate_workload_options(SimulationRandom& random) {
 }
 
 }  // namespace
+
+Config make_base_config(size_t group_count) {
+    Config config;
+    for (size_t index = 0; index < kControllerCount; ++index) {
+        ControllerNodeConfig& node = config.controllers.emplace_back();
+        node.name = node.host = fmt::format("controller-{}", index);
+    }
+    for (size_t index = 0; index < group_count * kGroupSize; ++index) {
+        DriveNodeConfig& node = config.drives.emplace_back();
+        node.name = node.host = fmt::format("drive-{:02}", index);
+    }
+    config.array.secret = "simulated secret";
+    config.controller.worker_count = config.controller.background_thread_count = 1;
+    config.log.device_size = 8 * kMiB;
+    config.drive.scrub_interval = 10s;
+    config.store.strip_size = 128 * kKiB;
+    return config;
+}
 
 Tunables generate_tunables(SimulationRandom& random) {
     using enum FaultScope;

@@ -36,6 +36,8 @@ struct Tunables {
     FaultScope fault_scope = FaultScope::kWithinBudget;
 };
 
+// Two controllers with one worker each, and sizes that are small but cause no backpressure.
+Config make_base_config(size_t group_count);
 Tunables generate_tunables(SimulationRandom& random);
 std::string describe_tunables(const Tunables& tunables);
 

@@ -154,11 +154,12 @@ void SimulatedSocket::receive_end(Status reason) {
 
 void SimulatedSocket::receive_reset() {
     if (is_closed_ || !end_reason_.ok()) return;
-    for (size_t count = link_.random.generate_below(packets_.size() + 1); count > 0; --count) {
-        const size_t lost_size = count > 1 ? packets_.back().size : link_.random.generate_below(packets_.back().size);
-        input_.resize(input_.size() - lost_size);
-        if ((packets_.back().size -= lost_size) == 0) packets_.pop_back();
-    }
+    collect_arrived_packets();
+    const size_t in_flight_size = get_unread_size() - arrived_size_;
+    const size_t kept_size = link_.block_count > 0 ? 0 : link_.random.generate_between(0, in_flight_size);
+    input_.resize(input_.size() - (in_flight_size - kept_size));
+    packets_.clear();
+    if (kept_size > 0) receive_packet(kept_size);
     receive_end(make_error(StatusCode::kUnavailable, "connection reset"));
 }
 

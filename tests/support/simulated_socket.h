@@ -56,7 +56,8 @@ public:
     void send_output();
     // The peer receives what was already transmitted, then the end of the stream.
     void close();
-    // Each end loses a random suffix of the bytes in flight, then reports a reset to its handler.
+    // Each end loses a random suffix of the bytes in flight, or all that a partition holds, then reports a reset to its
+    // handler.
     void reset_both_ends();
     // Closes without a notification. The peer gets a reset once its data reaches the restarted host.
     void lose_power();

@@ -114,16 +114,16 @@ TEST_F(SimulatedNetworkTest, OneWayPartitionHoldsDataUntilItHeals) {
     EXPECT_EQ(server_handler.received, sent);
 }
 
-TEST_F(SimulatedNetworkTest, ResetClosesBothEndsAfterAPrefixOfTheData) {
+TEST_F(SimulatedNetworkTest, ResetDiscardsHeldDataAndClosesBothEnds) {
     fabric.partition_hosts("test", "server");
-    const Bytes sent = send_random_bytes(1000);
+    send_random_bytes(1000);
     fabric.reset_connections("test", "server");
     simulation.run_for(1s);
     EXPECT_FALSE(client_handler.is_closed || server_handler.is_closed);
     fabric.reconnect_hosts("test", "server");
     simulation.run_for(1s);
     EXPECT_TRUE(client_handler.is_closed && server_handler.is_closed);
-    EXPECT_TRUE(std::equal(server_handler.received.begin(), server_handler.received.end(), sent.begin()));
+    EXPECT_EQ(server_handler.receive_count, 0);
 }
 
 TEST_F(SimulatedNetworkTest, KilledProcessClosesConnectionsAndRefusesNewOnes) {

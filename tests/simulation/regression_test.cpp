@@ -1,0 +1,53 @@
+// Directed schedules for the defects in journal/simulator-findings.md.
+#include <gtest/gtest.h>
+
+#include "simulation/script.h"
+
+namespace vdarray {
+namespace {
+
+void expect_no_violation(const DirectedSchedule& schedule) {
+    for (uint64_t seed = 1; seed <= 5; ++seed) {
+        EXPECT_EQ(run_seed(seed, make_run_options(schedule)).violation, std::nullopt) << "seed " << seed;
+    }
+}
+
+TEST(RegressionTest, LeaderYieldsIfOnlyItsPeerReachesEnoughMembers) {
+    expect_no_violation({[](Script& script) {
+        script.write(script.connect(0));
+        script.partition_controllers();
+        script.partition(0, {5, 6});
+        script.wait_for(1500ms);
+        script.restart_drives({0, 1}, LogDamage::kBlank);
+        script.injector.heal(script.crash_controller(0));
+        script.scenario.read_back_volumes();
+    }});
+}
+
+TEST(RegressionTest, FollowerYieldsAShardThatOnlyItsPeerCanRecover) {
+    expect_no_violation({.steps =
+                             [](Script& script) {
+                                 script.write(script.connect(1, 1));
+                                 script.partition(1, {5, 6});
+                                 script.restart_drives({0, 1}, LogDamage::kBlank);
+                                 script.scenario.read_back_volumes();
+                             },
+                         .shard_count = 2});
+}
+
+TEST(RegressionTest, SlotWhoseReplacementWentAwayStillCountsAsVacant) {
+    expect_no_violation({[](Script& script) {
+        script.write(script.connect(0));
+        script.set_bucket_reachable(false);
+        script.restart_drives({3});
+        script.wait_for(500ms);
+        script.restart_drives({4});
+        script.injector.crash_drive(3, CrashMode::kKill);
+        script.set_bucket_reachable(true);
+        script.wait_for(5s);
+        script.cut_power({{0, LogDamage::kBlank}, {1, LogDamage::kBlank}});
+    }});
+}
+
+}  // namespace
+}  // namespace vdarray

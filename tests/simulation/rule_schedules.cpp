@@ -1,0 +1,295 @@
+#include "simulation/rule_schedules.h"
+
+#include "drive/log_layout.h"
+#include "format/object_keys.h"
+
+namespace vdarray {
+namespace {
+
+using enum LogDamage;
+using enum LinkDirection;
+
+constexpr uint64_t kDirectedSeedCount = 20;
+constexpr uint64_t kRandomSeedCount = 1000;
+constexpr Duration kStalledWriteLatency = 100s;
+
+void lose_the_only_two_holders(Script& script) {
+    ClientConnection* connection = script.connect(0);
+    script.partition(0, {2, 3, 4, 5, 6}, kOutbound);
+    script.start_write(connection);
+    script.crash_controller(0);
+    script.restart_drives({0, 1}, kBlank);
+    script.read(script.connect(1));
+}
+
+void cut_power_during_a_write(Script& script) {
+    ClientConnection* connection = script.connect(0);
+    script.set_log_latency(kStalledWriteLatency);
+    script.start_write(connection);
+    script.cut_power();
+}
+
+void cut_power_after_a_write_overtakes_another(Script& script, ShardId second_shard) {
+    ClientConnection* first_connection = script.connect(0);
+    ClientConnection* second_connection = script.connect(0, second_shard);
+    // Both records must go to the same drives.
+    for (const size_t drive : {5, 6}) script.injector.crash_drive(drive, CrashMode::kKill);
+    script.set_log_latency(kStalledWriteLatency);
+    script.start_write(first_connection, 0);
+    script.set_log_latency(50us);
+    script.start_write(second_connection, 1);
+    script.cut_power();
+}
+
+// Drives 5 and 6 keep a record that the first takeover discards.
+void take_over_twice_with_a_discarded_record(Script& script) {
+    ClientConnection* connection = script.connect(0);
+    script.partition(0, {0, 1, 2, 3, 4}, kOutbound);
+    script.start_write(connection);
+    script.crash_controller(0);
+    const Script::FaultId partition = script.partition(1, {5, 6});
+    script.read(script.connect(1));
+    const Script::FaultId crash = script.crash_controller(1);
+    for (const size_t drive : {0, 1}) script.injector.crash_drive(drive, CrashMode::kKill);
+    script.injector.heal(partition);
+    script.injector.heal(crash);
+    script.scenario.read_back_volumes();
+}
+
+// Returns a connection to controller 0, which has been deposed by drives 0 to 4 and is still paused.
+ClientConnection* depose_frozen_controller(Script& script, Script::FaultId& pause) {
+    ClientConnection* connection = script.connect(0);
+    script.write(connection);
+    script.partition_controllers();
+    script.partition(1, {5, 6});
+    pause = script.injector.pause_controller(0, ClockMode::kFrozen);
+    script.write(script.connect(1));
+    script.crash_controller(1);
+    return connection;
+}
+
+void read_from_a_deposed_controller(Script& script) {
+    Script::FaultId pause = 0;
+    ClientConnection* connection = depose_frozen_controller(script, pause);
+    script.start_read(connection);
+    script.injector.heal(pause);
+    script.wait_for(1s);
+}
+
+void read_from_a_deposed_controller_with_blank_drives(Script& script) {
+    Script::FaultId pause = 0;
+    ClientConnection* connection = depose_frozen_controller(script, pause);
+    script.partition(0, {0, 1, 2});
+    script.restart_drives({3, 4}, kBlank);
+    script.injector.heal(pause);
+    script.wait_for(400ms);
+    script.read(connection);
+}
+
+void lose_the_only_holder_of_a_catalog_update(Script& script) {
+    SimulatedArray& array = script.scenario.array;
+    const CatalogUpdate update = [&script](Catalog& catalog) {
+        script.partition(0, {1, 2, 3, 4, 5, 6}, kOutbound);
+        ++catalog.next_volume_id;
+        return Status();
+    };
+    const auto call = [&](ControllerIndex controller, auto function) {
+        const auto catalog =
+            *script.context.try_run_task(array.controllers[controller].call(function), Script::kStepTimeout);
+        return catalog && catalog->ok() ? (**catalog)->version : 0;
+    };
+    const uint64_t updated_version = call(0, [update](ControllerNode& node) { return node.update_catalog(update); });
+    script.crash_controller(0);
+    script.restart_drives({0}, kBlank);
+    script.read(script.connect(1));
+    if (call(1, [](ControllerNode& node) { return node.read_catalog(); }) < updated_version) {
+        script.context.abort_run("catalog", fmt::format("version {} was lost", updated_version));
+    }
+}
+
+void replace_two_holders_then_miss_the_others(Script& script) {
+    script.write_only_to({0, 1, 2, 3});
+    script.set_bucket_reachable(false);
+    script.restart_drives({0, 1}, kBlank);
+    script.wait_for(1s);
+    script.crash_controller(0);
+    script.partition(1, {2, 3});
+    script.wait_for(2s);
+    script.read(script.connect(1));
+}
+
+void write_with_three_drives_down(Script& script) {
+    ClientConnection* connection = script.connect(0);
+    for (const size_t drive : {0, 1, 2}) script.injector.crash_drive(drive, CrashMode::kKill);
+    script.wait_for(2s);
+    script.write(connection);
+}
+
+void lose_every_log_of_the_second_group(Script& script) {
+    script.write(script.connect(0, 2));
+    std::map<size_t, LogDamage> damage;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) damage[kGroupSize + slot] = kBlank;
+    script.cut_power(damage);
+    script.injector.heal_all();
+    script.read(script.connect(0, 2));
+}
+
+void lose_the_holders_of_a_recovered_record(Script& script) {
+    ClientConnection* connection = script.connect(0);
+    script.partition(0, {2, 3, 4, 5, 6}, kOutbound);
+    script.start_write(connection);
+    script.set_bucket_reachable(false);
+    script.crash_controller(0);
+    script.partition(1, {5, 6});
+    script.read(script.connect(1));
+    const Script::FaultId crash = script.crash_controller(1);
+    script.restart_drives({0, 1}, kBlank);
+    script.injector.heal(crash);
+}
+
+void restart_five_drives_of_which_one_is_old(Script& script) {
+    script.injector.save_log_device(0);
+    script.write_only_to({0, 1, 2, 3});
+    std::vector<Script::FaultId> faults = script.cut_power({{0, kOld}});
+    faults.erase(faults.begin() + 1, faults.begin() + 3);
+    for (const Script::FaultId fault : faults) script.injector.heal(fault);
+    script.read(script.connect(0));
+}
+
+// Controller 0 fences drives 0 to 4, of which drive 3 is not a member. Controller 1 then takes over on drives 0, 1, 2,
+// 5 and 6, and the last two forget that before they answer controller 0.
+void complete_a_superseded_takeover_on_old_devices(Script& script) {
+    FaultInjector& injector = script.injector;
+    script.write(script.connect(0));
+    script.set_bucket_reachable(false);
+    script.restart_drives({3});
+    script.wait_for(500ms);
+    const Script::FaultId second_crash = script.crash_controller(1);
+    const Script::FaultId first_crash = script.crash_controller(0);
+    const Script::FaultId partition = script.partition(0, {5, 6});
+    injector.heal(first_crash);
+    ClientConnection* connection = script.connect(0);
+    script.wait_for(20ms);
+    const Script::FaultId pause = injector.pause_controller(0, ClockMode::kFrozen);
+
+    for (const size_t drive : {5, 6}) injector.save_log_device(drive);
+    script.partition_controllers();
+    script.partition(1, {3, 4});
+    injector.heal(second_crash);
+    script.write(script.connect(1), 1);
+    script.crash_controller(1);
+
+    script.restart_drives({5, 6}, kOld);
+    script.partition(0, {0, 1, 2});
+    injector.heal(partition);
+    injector.heal(pause);
+    script.read(connection, 1);
+}
+
+// Only drives 0 and 1 receive a checkpoint, and the next owner does not see it.
+void lose_two_holders_after_an_uncommitted_checkpoint(Script& script) {
+    script.write_only_to({0, 1, 2, 3});
+    // This record shows that the first one committed, so that takeover does not repair it.
+    script.write(script.connect(0), 1);
+    const auto& objects = script.context.simulation.get_bucket().objects;
+    const auto is_strip = [](const auto& object) { return parse_object_key(object.first).has_value(); };
+    script.context.wait_until([&] { return std::ranges::count_if(objects, is_strip) == kGroupSize; },
+                              Script::kStepTimeout);
+    script.partition(0, {2, 3, 4, 5, 6}, kOutbound);
+    script.wait_for(100ms);
+    script.crash_controller(0);
+    script.set_bucket_reachable(false);
+    const Script::FaultId partition = script.partition(1, {0, 1});
+    script.read(script.connect(1), 1);
+    script.injector.heal(partition);
+    script.wait_for(1s);
+    const Script::FaultId crash = script.crash_controller(1);
+    script.restart_drives({2, 3}, kBlank);
+    script.injector.heal(crash);
+}
+
+void corrupt_the_last_record_on_three_holders(Script& script) {
+    script.write_only_to({0, 1, 2, 3});
+    script.wait_for(2s);
+    script.cut_power();
+    for (const size_t drive : {0, 1, 2}) {
+        script.scenario.array.drives[drive].device.flip_bit(kLogRingOffset + kKiB);
+        script.scenario.budget.record_log_loss(drive, LogLoss::kDetectable);
+    }
+    script.injector.heal_all();
+    script.read(script.connect(0));
+}
+
+void resume_with_a_committed_write_to_acknowledge(Script& script) {
+    ClientConnection* connection = script.connect(0);
+    script.set_log_latency(300ms);
+    script.start_write(connection);
+    script.set_log_latency(50us);
+    const Script::FaultId pause = script.injector.pause_controller(0, ClockMode::kRunning);
+    script.wait_for(2s);
+    script.injector.heal(pause);
+    script.wait_for(1s);
+}
+
+void retry_a_forwarded_write_that_was_overwritten(Script& script) {
+    ClientConnection* owner_connection = script.connect(0);
+    ClientConnection* forwarder_connection = script.connect(1);
+    script.partition_controllers(kOutbound);
+    script.start_write(forwarder_connection);
+    script.read(owner_connection);
+    script.write(owner_connection);
+    script.read(owner_connection);
+    script.crash_controller(0);
+    script.wait_for(2s);
+}
+
+RuleSchedule make_directed(Rule rule, std::string name, std::string check, DirectedSchedule schedule) {
+    return {rule, std::move(name), std::move(check), make_run_options(std::move(schedule)), kDirectedSeedCount};
+}
+
+RuleSchedule make_random(Rule rule, std::string name, std::string check) {
+    return {rule, std::move(name), std::move(check), {}, kRandomSeedCount};
+}
+
+}  // namespace
+
+#define RULE(name) Rule::k##name, #name
+
+std::vector<RuleSchedule> list_rule_schedules() {
+    const std::string linearizability = "linearizability";
+    return {
+        make_directed(RULE(DurableOnWriteQuorum), linearizability, {lose_the_only_two_holders}),
+        make_directed(RULE(CommitInOrder), linearizability,
+                      {[](Script& script) { cut_power_after_a_write_overtakes_another(script, 0); }}),
+        make_directed(RULE(RecordAssignedByRoot), "progress", {take_over_twice_with_a_discarded_record}),
+        make_directed(RULE(OnlyMembersVote), linearizability, {read_from_a_deposed_controller_with_blank_drives}),
+        make_directed(RULE(RootCommittedOnQuorum), "catalog", {lose_the_only_holder_of_a_catalog_update}),
+        make_directed(RULE(FlushBeforeReplacingMember), linearizability, {replace_two_holders_then_miss_the_others}),
+        make_directed(RULE(StallBeyondFailureBudget), "stall beyond the budget", {write_with_three_drives_down}),
+        make_directed(RULE(TakeoverNeverCreatesShard), linearizability,
+                      {.steps = lose_every_log_of_the_second_group, .shard_count = 4, .group_count = 2}),
+        make_random(RULE(FenceQuorum), linearizability),
+        make_directed(RULE(TakeoverOnFenceQuorumOfSlots), linearizability,
+                      {complete_a_superseded_takeover_on_old_devices}),
+        make_directed(RULE(RepairTail), "progress", {lose_the_holders_of_a_recovered_record}),
+        make_directed(RULE(RestartedMembersNeedAllSlots), linearizability, {restart_five_drives_of_which_one_is_old}),
+        make_directed(RULE(SyncLogWrites), linearizability, {cut_power_during_a_write}),
+        make_directed(RULE(RejectStaleEpoch), linearizability, {read_from_a_deposed_controller}),
+        make_directed(RULE(TrimOnlyOnCommittedRoot), "progress",
+                      {.steps = lose_two_holders_after_an_uncommitted_checkpoint, .flush_age = 1s}),
+        make_directed(
+            RULE(ScanPastUnfinishedWrite), linearizability,
+            {.steps = [](Script& script) { cut_power_after_a_write_overtakes_another(script, 2); }, .shard_count = 3}),
+        make_directed(RULE(CorruptDeviceIsBlank), linearizability, {corrupt_the_last_record_on_three_holders}),
+        make_directed(RULE(ConfirmEpochBeforeRead), linearizability, {read_from_a_deposed_controller}),
+        make_directed(RULE(ConfirmAfterSuspension), "fencing", {resume_with_a_committed_write_to_acknowledge}),
+        make_random(RULE(ResetClientsWhenDeposed), "fencing"),
+        make_directed(RULE(ApplyWriteOnce), linearizability, {retry_a_forwarded_write_that_was_overwritten}),
+        make_random(RULE(HoldAbandonedWrite), "fencing"),
+        make_random(RULE(UploadAllStripsBeforeRoot), "I/O error"),
+        make_random(RULE(DeleteOnlyBelowSegmentFloor), "I/O error"),
+        make_random(RULE(RelocationBelowNewerWrites), linearizability),
+    };
+}
+
+}  // namespace vdarray

@@ -1,0 +1,120 @@
+#include "simulation/script.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint64_t kVolumeRangeCount = 2;
+// Long enough for a request to be resent to every drive, and far below array.failure_timeout.
+constexpr Duration kSettleTime = 100ms;
+constexpr Duration kReconnectTime = 500ms;
+
+void configure(Tunables& tunables, const DirectedSchedule& schedule) {
+    const LatencyModel latency{.minimum = 20us, .maximum = 50us};
+    tunables = {.config = make_base_config(schedule.group_count),
+                .network = {.latency = latency},
+                .disk_latency = latency,
+                .bucket_latency = {.minimum = 2ms, .maximum = 3ms},
+                .listing_page_size = 1000,
+                .workload = {.active_size = kVolumeRangeCount * kMaxRecordPayload, .request_timeout = 2s},
+                .fault_scope = FaultScope::kDataLoss};
+    tunables.config.array.shard_count = schedule.shard_count;
+    tunables.config.store.flush_age = schedule.flush_age;
+}
+
+}  // namespace
+
+Script::Script(Scenario& started_scenario) : scenario(started_scenario) { scenario.expect_recovery(); }
+
+ClientConnection* Script::connect(ControllerIndex controller, ShardId shard) {
+    MultipathHost& host = scenario.get_permanent_workloads().at(shard)->add_host(controller, /*has_client_id=*/false);
+    return context.try_run_task(host.acquire_connection(), kStepTimeout).value_or(nullptr);
+}
+
+void Script::send_request(ClientConnection* connection, BlockOperation operation, size_t range_index,
+                          Duration timeout) {
+    if (connection == nullptr) return;
+    const uint64_t offset = connection->get_volume().size_bytes - (kVolumeRangeCount - range_index) * kMaxRecordPayload;
+    const Future<BlockResult> reply = connection->submit({operation, offset, kMaxRecordPayload});
+    context.wait_until([&] { return reply.is_ready(); }, timeout);
+}
+
+void Script::start_write(ClientConnection* connection, size_t range_index) {
+    send_request(connection, BlockOperation::kWrite, range_index, kSettleTime);
+}
+
+void Script::start_read(ClientConnection* connection, size_t range_index) {
+    send_request(connection, BlockOperation::kRead, range_index, kSettleTime);
+}
+
+void Script::write(ClientConnection* connection, size_t range_index) {
+    send_request(connection, BlockOperation::kWrite, range_index, kStepTimeout);
+}
+
+void Script::read(ClientConnection* connection, size_t range_index) {
+    send_request(connection, BlockOperation::kRead, range_index, kStepTimeout);
+}
+
+void Script::write_only_to(const Drives& drives) {
+    ClientConnection* connection = connect(0);
+    Drives others;
+    for (size_t index = 0; index < kGroupSize; ++index) {
+        if (std::ranges::count(drives, index) == 0) others.push_back(index);
+    }
+    const FaultId fault = partition(0, others, LinkDirection::kOutbound);
+    start_write(connection);
+    for (const size_t index : others) {
+        context.network.reset_connections(context.config.controllers[0].host, context.config.drives[index].host);
+    }
+    injector.heal(fault);
+    wait_for(kReconnectTime);
+}
+
+Script::FaultId Script::partition(ControllerIndex controller, const Drives& drives, LinkDirection direction) {
+    std::vector<std::string> hosts;
+    for (const size_t index : drives) hosts.push_back(scenario.array.drives[index].get_host());
+    return injector.partition_controller(controller, hosts, direction);
+}
+
+Script::FaultId Script::partition_controllers(LinkDirection direction) {
+    return injector.partition_controller(0, {scenario.array.controllers[1].get_host()}, direction);
+}
+
+Script::FaultId Script::crash_controller(ControllerIndex controller) {
+    return injector.crash_controller(controller, CrashMode::kPowerLoss);
+}
+
+void Script::restart_drives(const Drives& drives, LogDamage damage) {
+    for (const size_t index : drives) injector.heal(injector.crash_drive(index, CrashMode::kKill, damage));
+}
+
+std::vector<Script::FaultId> Script::cut_power(const std::map<size_t, LogDamage>& damage) {
+    std::vector<FaultId> faults;
+    for (size_t index = 0; index < scenario.array.drives.size(); ++index) {
+        faults.push_back(injector.crash_drive(index, CrashMode::kPowerLoss,
+                                              damage.contains(index) ? damage.at(index) : LogDamage::kNone));
+    }
+    for (ControllerIndex index = 0; index < kControllerCount; ++index) faults.push_back(crash_controller(index));
+    set_log_latency(context.tunables.disk_latency.maximum);
+    return faults;
+}
+
+void Script::set_log_latency(Duration latency) {
+    for (SimulatedDrive& drive : scenario.array.drives) drive.device.latency = {.minimum = latency, .maximum = latency};
+}
+
+void Script::set_bucket_reachable(bool is_reachable) {
+    context.simulation.get_bucket().faults.is_unreachable = !is_reachable;
+}
+
+RunOptions make_run_options(DirectedSchedule schedule) {
+    const auto run_steps = [schedule](Scenario& scenario) {
+        Script script(scenario);
+        schedule.steps(script);
+        script.set_bucket_reachable(true);
+        scenario.injector.heal_all();
+        if (!scenario.budget.is_data_loss_possible()) scenario.read_back_volumes();
+    };
+    return {.schedule = run_steps, .edit_tunables = [schedule](Tunables& tunables) { configure(tunables, schedule); }};
+}
+
+}  // namespace vdarray
