@@ -39,10 +39,12 @@ Status validate_node(const Config& /*config*/, const DriveNodeConfig& node) {
 Status validate_drive_paths(const Config& config) {
     std::map<std::pair<std::string, std::filesystem::path>, std::string> path_owners;
     for (const DriveNodeConfig& node : config.drives) {
-        for (const auto& [key, path] : {std::pair(".log_path", node.log_path), {".data_directory", node.data_directory}}) {
+        for (const auto& [key, path] :
+             {std::pair(".log_path", node.log_path), {".data_directory", node.data_directory}}) {
             const auto normal_path = (std::filesystem::path(path) / "").lexically_normal();
             const auto [owner, is_new] = path_owners.emplace(std::pair(node.host, normal_path), node.name + key);
-            RETURN_IF_ERROR(require(is_new, "{} and {}{} are both {} on {}; change one", owner->second, node.name, key, path, node.host));
+            RETURN_IF_ERROR(require(is_new, "{} and {}{} are both {} on {}; change one", owner->second, node.name, key,
+                                    path, node.host));
         }
     }
     return {};

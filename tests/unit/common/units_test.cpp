@@ -11,9 +11,9 @@ using testing::HasSubstr;
 
 TEST(UnitsTest, ParsesSizesInAnyLetterCase) {
     const std::pair<const char*, uint64_t> cases[] = {
-        {"4096", 4096},          {"300GB", 300'000'000'000}, {"300gb", 300'000'000'000}, {"300G", 300 * kGiB},
-        {"300g", 300 * kGiB},    {"1.5TiB", 1536 * kGiB},    {"1.5tib", 1536 * kGiB},    {" 2 MiB ", 2 * kMiB},
-        {"0.1GB", 100'000'000},  {"10Gi", 10 * kGiB},        {"1.1KiB", 1126},           {"512b", 512},
+        {"4096", 4096},         {"300GB", 300'000'000'000}, {"300gb", 300'000'000'000}, {"300G", 300 * kGiB},
+        {"300g", 300 * kGiB},   {"1.5TiB", 1536 * kGiB},    {"1.5tib", 1536 * kGiB},    {" 2 MiB ", 2 * kMiB},
+        {"0.1GB", 100'000'000}, {"10Gi", 10 * kGiB},        {"1.1KiB", 1126},           {"512b", 512},
     };
     for (const auto& [text, expected] : cases) EXPECT_EQ(parse_size(text).value_or(0), expected) << text;
 }
