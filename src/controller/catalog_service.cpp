@@ -1,12 +1,11 @@
 #include "controller/catalog_service.h"
 
-#include <absl/cleanup/cleanup.h>
-
 namespace vdarray {
 namespace {
 
 constexpr size_t kMaxCatalogSize = kMaxCatalogRootSize - 4 * kKiB;
 constexpr int kMaxConflictCount = 64;
+constexpr size_t kMaxBatchSize = 32;  // Each edit copies the catalog, and heartbeats share this thread.
 
 Status make_role_error() { return make_error(StatusCode::kUnavailable, "the catalog is changing owner; try again"); }
 
@@ -20,7 +19,8 @@ CatalogService::CatalogService(const Runtime& runtime, const Config& config, Dri
       peer_(peer),
       workers_(workers),
       batcher_(runtime.executor, drives, config.log.batch_interval),
-      commits_(runtime.executor) {}
+      commits_(runtime.executor),
+      updates_(runtime.executor) {}
 
 Status CatalogService::lead(RecoveredShard shard) {
     Result<Catalog> catalog = decode<Catalog>(shard.root.checkpoint.state);
@@ -81,27 +81,51 @@ Task<Status> CatalogService::confirm_leadership(Epoch view) {
 }
 
 Task<Result<CatalogSnapshot>> CatalogService::update(CatalogUpdate edit) {
-    // Taking turns leaves only the other controller's updates to conflict with.
     const Instant deadline = runtime_.executor.get_time() + 5 * config_.array.failure_timeout;
-    while (is_updating_) co_await update_finished_.wait();
-    if (runtime_.executor.get_time() > deadline) co_return make_role_error();
-    is_updating_ = true;
-    const absl::Cleanup finish_update = [this] {
-        is_updating_ = false;
-        update_finished_.notify_all();
-    };
+    pending_updates_.push_back({std::move(edit), deadline});
+    Future<Result<CatalogSnapshot>> result = pending_updates_.back().result.get_future();
+    if (updates_.get_task_count() == 0) updates_.spawn(run_pending_updates());
+    co_return co_await result;
+}
+
+// One commit at a time leaves only the other controller's updates to conflict with. Batches matter after a failover,
+// when every NBD client records a new generation.
+Task<> CatalogService::run_pending_updates() {
+    while (!pending_updates_.empty()) {
+        std::vector<PendingUpdate> batch;
+        for (; !pending_updates_.empty() && batch.size() < kMaxBatchSize; pending_updates_.pop_front()) {
+            PendingUpdate& update = pending_updates_.front();
+            if (runtime_.executor.get_time() > update.deadline) {
+                update.result.set_value(make_role_error());
+            } else {
+                batch.push_back(std::move(update));
+            }
+        }
+        const Status commit_status = co_await commit_updates(batch);
+        for (const PendingUpdate& update : batch) {
+            const Status& status = commit_status.ok() ? update.edit_status : commit_status;
+            update.result.set_value(status.ok() ? Result<CatalogSnapshot>(snapshot_) : status);
+        }
+    }
+}
+
+Task<Status> CatalogService::commit_updates(std::span<PendingUpdate> updates) {
     for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
         const Result<CatalogSnapshot> current = co_await read();
         CO_RETURN_IF_ERROR(current.status());
         ReplaceCatalog request{view_, **current};
-        CO_RETURN_IF_ERROR(edit(request.catalog));
-        if (encode(request.catalog) == encode(**current)) co_return current;
+        for (PendingUpdate& update : updates) {
+            if (update.result.is_abandoned()) continue;
+            Catalog edited = request.catalog;
+            update.edit_status = update.edit(edited);
+            if (update.edit_status.ok()) request.catalog = std::move(edited);
+        }
+        if (encode(request.catalog) == encode(**current)) co_return Status();
         ++request.catalog.version;
         const auto reply = co_await limit_duration(log_ ? replace_as_leader(request) : peer_.call(request));
         if (absl::IsAborted(reply.status())) continue;
-        CO_RETURN_IF_ERROR(reply.status());
-        publish(std::move(request.catalog));
-        co_return snapshot_;
+        if (reply.ok()) publish(std::move(request.catalog));
+        co_return reply.status();
     }
     co_return make_error(StatusCode::kUnavailable, "the catalog changed {} times during the update; try again",
                          kMaxConflictCount);

@@ -1,6 +1,8 @@
 // Reads and updates the catalog: from its shard on the leader, and through the leader on the follower.
 #pragma once
 
+#include <deque>
+
 #include "controller/worker_pool.h"
 
 namespace vdarray {
@@ -30,12 +32,21 @@ public:
     const ShardLog* get_log() const { return log_.get(); }
 
 private:
+    struct PendingUpdate {
+        CatalogUpdate edit;
+        Instant deadline;
+        Promise<Result<CatalogSnapshot>> result;
+        Status edit_status;
+    };
+
     void on_commit(Record /*record*/) override {}
     void on_flush_request() override {}
 
     template <typename T>
     Task<Result<T>> limit_duration(Task<Result<T>> task) const;
     Task<Result<CatalogSnapshot>> read_without_timeout();
+    Task<> run_pending_updates();
+    Task<Status> commit_updates(std::span<PendingUpdate> updates);
     Task<Status> confirm_leadership(Epoch view);
     Task<Result<EmptyReply>> replace_as_leader(ReplaceCatalog request);
     Task<> commit(Catalog catalog, Bytes state);
@@ -49,11 +60,11 @@ private:
     AppendBatcher batcher_;
     Epoch view_;  // Zero without a role.
     CatalogSnapshot snapshot_;
-    bool is_updating_ = false;
-    Condition update_finished_;
+    std::deque<PendingUpdate> pending_updates_;
     Condition changed_;
     std::unique_ptr<ShardLog> log_;
     TaskScope commits_;  // At most one task.
+    TaskScope updates_;  // At most one task.
 };
 
 }  // namespace vdarray
