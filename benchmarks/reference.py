@@ -18,7 +18,7 @@ def main() -> None:
         report = array.start_bench(environment.make_options()).wait_for_report()
     if arguments.output:
         arguments.output.write_text(json.dumps(report))
-    print(f"profile: {' '.join([environment.profile, *environment.settings])}")
+    print(f"profile: {' '.join([environment.profile, environment.protocol, *environment.settings])}")
     print(f"verified_bytes: {report['verified_bytes']}")
     for phase in report["phases"]:
         for name, value in get_phase_figures(phase).items():

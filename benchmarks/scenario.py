@@ -27,6 +27,7 @@ class Environment:
     duration: int
     settings: list[str]
     profile: str
+    protocol: str
     scale: float
     parent_directory: Path
     base_port: int | None
@@ -48,6 +49,7 @@ class Environment:
             "working-set": 8 * GIB,
             "skew": 0.8,
             "size": 4096,
+            "protocol": self.protocol,
             "rate": None if overrides and "queue-depth" in overrides else self.rate,
             "duration": f"{self.duration}s",
             **(overrides or {}),
@@ -67,6 +69,7 @@ def add_environment_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--duration", type=int, default=60, help="seconds of each phase")
     parser.add_argument("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--profile", default="saltmarsh")
+    parser.add_argument("--protocol", choices=["nbd", "nvme"], default="nbd")
     parser.add_argument("--scale", type=float, default=1, help="factor for rates and working sets, to try a script")
     parser.add_argument("--parent-directory", type=Path, default=Path("/dev/shm"), help="where the array is created")
     parser.add_argument("--base-port", type=int)

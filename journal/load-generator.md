@@ -53,7 +53,7 @@ threads during a 60 s run at 500,000 writes/s.
 
 - The fault tests first bounded the longest silence of a volume. With three drives dead it was 0.3 s, although writes
   were stalled for over 2 s, because reads continued. They now bound the latency of every request.
-- Failover of 400 volumes over NBD stalled for 189 ms, and over NVMe/TCP for 65 ms (dev profile, busy machine, one run
-  each). Each NBD generation is a separate catalog update.
+- The progress line first showed the latency of the requests scheduled in the last second, which cannot exceed 1 s. It now
+  shows that of the replies received.
 - A signal that arrived while a script removed its array left the array's files on tmpfs, and the next run exhausted
   memory. Clean-up now ignores signals.
