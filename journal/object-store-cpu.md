@@ -27,6 +27,15 @@ this VM the first touch of free memory costs 3.5 s per GB ([buffer allocation](b
 therefore absorb only 0.5 to 1 GB/s of growth, against 4 GB/s once deletions supply the files. The collapsed run above
 (763 PUT/s) showed the same cost per PUT. A benchmark must let the bucket reach its steady size before it measures.
 
+Pages that are returned to the kernel become expensive again in the same way, and collection deletes in bursts. The
+limits on reusable files were therefore raised from 256 MiB to 1 GiB per drive and from 2 to 16 GiB in the stand-in. The
+gain of that change was not measured.
+
+## Remaining headroom
+
+`sendfile` from the drive's local copy would remove both of the client's copies and its page allocations. It needs an
+HTTP client of our own and does not apply to HTTPS, which a deployed array uses, so it was not built.
+
 ## Signing
 
 The first client used libcurl's `CURLOPT_AWS_SIGV4`. A test that records the request showed two defects in 7.88. It

@@ -46,3 +46,18 @@ files were not built.
 | Rename the old file and overwrite it | 0.19, 0.19, 0.23 core-s/GB |
 
 So a local disk keeps up to 1 GiB of removed files for reuse.
+
+## Stalls found by inspection
+
+- In a process with threads, growing the descriptor table waits for an RCU grace period. A test program blocked for 21,
+  32 and 28 ms at descriptors 256, 512 and 1,024 on a loaded machine. A worker would do so just when clients fail over
+  to it. `main` now grows the table before any thread starts, and the same program then had no call over 0.2 ms.
+- The read cache closed all its descriptors with one timer, on a drive's log thread. Each now has its own.
+
+## Suspects that were cleared
+
+In a profile of the array at 80,000 writes/s, separate ACK packets cost workers and log threads 0.004 cores of 2.5, as
+replies carry the acknowledgments. Two pollers that share a CPU and yield when idle gave a median round trip of 45 and
+49 us in the loop above, against 47 us on two CPUs; their tail could not be measured on the loaded machine.
+
+The unit tests of the reactor and the S3 client also pass on Debian's Linux 6.1 under QEMU, with ext4 for `O_DIRECT`.
