@@ -7,6 +7,8 @@
 
 #include <map>
 
+#include "frontend/wire.h"
+
 namespace vdarray {
 namespace {
 
@@ -15,8 +17,7 @@ std::pair<std::string, std::string> split_once(absl::string_view text, char deli
 }
 
 ObjectResponse make_xml_response(int status_code, const std::string& document) {
-    return {status_code, "Content-Type: application/xml\r\n",
-            Buffer::copy_from({reinterpret_cast<const uint8_t*>(document.data()), document.size()})};
+    return {status_code, "Content-Type: application/xml\r\n", Buffer::copy_from(get_text_bytes(document))};
 }
 
 ObjectResponse make_range_response(const Buffer& object, const std::string& range) {

@@ -2,14 +2,13 @@
 
 #include <absl/strings/match.h>
 
+#include "frontend/wire.h"
 #include "local/latency_model.h"
 
 namespace vdarray {
 namespace {
 
 constexpr uint64_t kMaxObjectSize = kGiB;
-
-ByteSpan get_bytes(std::string_view text) { return {reinterpret_cast<const uint8_t*>(text.data()), text.size()}; }
 
 }  // namespace
 
@@ -45,7 +44,7 @@ const http_parser_settings& ObjectSession::get_parser_settings() {
             },
         .on_body =
             [](http_parser* parser, const char* text, size_t size) {
-                get_session(parser).append_body(get_bytes({text, size}));
+                get_session(parser).append_body(get_text_bytes({text, size}));
                 return 0;
             },
         .on_message_complete =
@@ -81,7 +80,8 @@ void ObjectSession::start_body() {
     is_in_header_name_ = false;
     for (const auto& [name, value] : std::exchange(headers_, {})) {
         if (absl::EqualsIgnoreCase(name, "range")) request_.range = value;
-        if (absl::EqualsIgnoreCase(name, "expect")) connection_->send_copy(get_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
+        if (absl::EqualsIgnoreCase(name, "expect"))
+            connection_->send_copy(get_text_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
     }
     if (parser_.method != HTTP_PUT || (parser_.flags & F_CONTENTLENGTH) == 0) return;
     if (parser_.content_length > kMaxObjectSize) {
@@ -128,9 +128,9 @@ ObjectResponse ObjectSession::execute_or_fail(const ObjectRequest& request) {
 
 void ObjectSession::send_response(const ObjectResponse& response) {
     const Buffer& body = response.body;
-    connection_->send_copy(get_bytes(fmt::format("HTTP/1.1 {} {}\r\nContent-Length: {}\r\n{}\r\n", response.status_code,
-                                                 http_status_str(static_cast<http_status>(response.status_code)),
-                                                 body.size(), response.headers)));
+    connection_->send_copy(get_text_bytes(
+        fmt::format("HTTP/1.1 {} {}\r\nContent-Length: {}\r\n{}\r\n", response.status_code,
+                    http_status_str(static_cast<http_status>(response.status_code)), body.size(), response.headers)));
     const bool is_truncated = !body.empty() && sample_event(context_.injection.object_truncation_probability);
     connection_->send_buffer(is_truncated ? body.get_slice(0, body.size() / 2) : body);
     if (is_truncated || http_should_keep_alive(&parser_) == 0) return connection_->close_after_send();
