@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
+#include <ctime>
 
 #include "payload_free_storage.h"
 #include "store/block_map.h"
@@ -23,13 +24,13 @@ constexpr double kMaxLiveFraction = 0.95;
 constexpr size_t kWritesPerMillisecond = 60;
 constexpr size_t kConcurrentReadCount = 64;
 
+// Measures CPU time, which other load on the machine distorts less than elapsed time.
 class Stopwatch {
 public:
-    double get_seconds() const { return std::chrono::duration<double>(Clock::now() - start_time_).count(); }
+    double get_seconds() const { return static_cast<double>(std::clock() - start_time_) / CLOCKS_PER_SEC; }
 
 private:
-    using Clock = std::chrono::steady_clock;
-    Clock::time_point start_time_ = Clock::now();
+    std::clock_t start_time_ = std::clock();
 };
 
 long get_peak_resident_kib() {
@@ -149,7 +150,7 @@ private:
         return harness_->get_counter("store_map_reads_total") - initial_count;
     }
 
-    // Measures with the upper runs that accumulate between two passes, and with further passes held back by space.
+    // Doubles the capacity so that no pass starts, and adds the upper runs that accumulate between two passes.
     void measure_reads(size_t read_count) {
         harness_->group_capacity *= 2;
         for (uint64_t count = 0; count < get_entry_count() / 100; count += kWritesPerMillisecond) {

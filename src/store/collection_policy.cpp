@@ -127,7 +127,7 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
 // Bytes gained per byte read and written. A young segment is still losing blocks quickly, so waiting pays more.
 double score_victim(const SegmentUsage& segment, size_t age) {
     const double live_fraction = segment.get_live_fraction();
-    return (1 - live_fraction) / (1 + live_fraction) * std::sqrt(age + 1);
+    return (1 - live_fraction) / (1 + live_fraction) * (age + 1);
 }
 
 bool is_discard_significant(uint64_t block_count, uint64_t stored_bytes) {
