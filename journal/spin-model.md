@@ -46,3 +46,6 @@ No violation in any of these. Each of the 12 removed rules gives one.
 | Copied | 3 | 1 | 0 | 2 | 6,884,726 |
 | Copied | 2 | 1 | 4 | 2 | 37,155,789 |
 | Coded | 3 | 1 | 1 | 1 | 42,189,054 |
+
+Two larger searches were stopped unfinished after 10 minutes, with no violation so far, and are not in `check.py`:
+Production with 1 update and 1 restart, and Copied with 3 epochs, 2 updates and 1 restart.

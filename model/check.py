@@ -62,12 +62,10 @@ QUICK_SEARCHES = [
 
 FULL_SEARCHES = [
     Search(PRODUCTION, restarts=2),
-    Search(PRODUCTION, updates=1, restarts=1),
     Search(CODED, epochs=3, restarts=2),
     Search(CODED, epochs=3, updates=1, restarts=1),
     Search(CODED, sequences=2, updates=3, restarts=1),
     Search(CODED, updates=4, restarts=2),
-    Search(COPIED, epochs=3, updates=2, restarts=1),
     Search(COPIED, updates=4, restarts=2),
 ]
 
@@ -103,7 +101,7 @@ def check_search(search: Search, hash_bits: int) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--full", action="store_true", help="run the large searches, of up to 16 GiB each")
+    parser.add_argument("--full", action="store_true", help="run the large searches, of a few GiB each")
     parser.add_argument("--jobs", type=int, default=min(8, len(os.sched_getaffinity(0))))
     arguments = parser.parse_args()
     searches, hash_bits = (FULL_SEARCHES, 27) if arguments.full else (QUICK_SEARCHES, 23)
