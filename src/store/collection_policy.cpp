@@ -124,7 +124,7 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     return std::nullopt;
 }
 
-// Bytes gained per byte read and written. A young segment is still losing blocks quickly, so waiting pays more.
+// Bytes gained per byte read and written, times age: a young segment still loses blocks quickly, so waiting pays.
 double score_victim(const SegmentUsage& segment, size_t age) {
     const double live_fraction = segment.get_live_fraction();
     return (1 - live_fraction) / (1 + live_fraction) * (age + 1);

@@ -61,6 +61,7 @@ Task<Result<std::vector<SegmentId>>> FakeSegmentStorage::list_segments(ShardAddr
     co_await wait_for_object_store();
     if (is_listing_failing) co_return make_error(StatusCode::kUnavailable, "injected listing failure");
     std::vector<SegmentId> ids;
+    ids.reserve(segments.size());
     for (const auto& [id, strips] : segments) ids.push_back(id);
     co_await wait_for_object_store();
     co_return ids;
