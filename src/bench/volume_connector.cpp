@@ -7,6 +7,12 @@ namespace {
 
 constexpr Duration kOpenTimeout = 10s;
 
+Status make_open_error(const VolumeDescription& volume, ControllerIndex controller, const Status& cause) {
+    constexpr std::string_view kGrantHint = "; give this host access with `vdarray host add` and `vdarray host grant`";
+    return make_error(cause.code(), "cannot open volume {} on controller {}: {}{}", volume.name, controller,
+                      get_message(cause), absl::IsNotFound(cause) ? kGrantHint : "");
+}
+
 }  // namespace
 
 VolumeConnector::VolumeConnector(Executor& executor, Network& network, ConnectionOptions options, ArrayPorts ports,
@@ -32,8 +38,8 @@ Task<Result<std::vector<std::unique_ptr<BlockClient>>>> VolumeConnector::open_cl
         }
         auto client = co_await await_with_timeout(open_path(volume, index, controller), kOpenTimeout);
         if (!client || !client->ok()) {
-            co_return make_error(StatusCode::kUnavailable, "cannot open volume {} on controller {}: {}", volume.name,
-                                 controller, client ? get_message(client->status()) : "timed out");
+            co_return make_open_error(volume, controller,
+                                      client ? client->status() : absl::DeadlineExceededError("timed out"));
         }
         clients.push_back(std::move(**client));
     }
