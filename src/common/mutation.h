@@ -20,6 +20,7 @@ enum class Rule {
     kRestartedMembersNeedAllSlots,
     // Drive.
     kSyncLogWrites,
+    kStopAfterFailedLogWrite,
     kRejectStaleEpoch,
     kTrimOnlyOnCommittedRoot,
     kScanPastUnfinishedWrite,
@@ -28,11 +29,13 @@ enum class Rule {
     kConfirmEpochBeforeRead,
     kConfirmAfterSuspension,
     kResetClientsWhenDeposed,
+    kRejectEndedSession,
     kApplyWriteOnce,
     kHoldAbandonedWrite,
     // Store.
     kUploadAllStripsBeforeRoot,
     kDeleteOnlyBelowSegmentFloor,
+    kCopyRootBeforeDelete,
     kRelocationBelowNewerWrites,
     kCount,
 };

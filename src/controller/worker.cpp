@@ -1,6 +1,7 @@
 #include "controller/worker.h"
 
 #include "common/checksum.h"
+#include "common/mutation.h"
 
 namespace vdarray {
 namespace {
@@ -82,7 +83,8 @@ void Worker::on_piece_result(const PieceId& id, IoResult result) {
 template <typename Body>
 std::optional<Body> Worker::parse_session_message(Channel& channel, const Message& message) {
     std::optional<Body> body = channel.parse_body<Body>(message);
-    if (body && (session_view_ == Epoch{} || body->view != session_view_)) return std::nullopt;
+    const bool has_session_ended = body && (session_view_ == Epoch{} || body->view != session_view_);
+    if (has_session_ended && is_rule_enabled(Rule::kRejectEndedSession)) return std::nullopt;
     return body;
 }
 

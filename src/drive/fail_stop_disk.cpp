@@ -1,5 +1,6 @@
 #include "drive/fail_stop_disk.h"
 
+#include "common/mutation.h"
 #include "io/async.h"
 
 namespace vdarray {
@@ -25,7 +26,7 @@ Task<Buffer> FailStopDisk::read(uint64_t offset, size_t length) {
 }
 
 void FailStopDisk::check_result(const Status& status, const char* operation, uint64_t offset) {
-    if (status.ok()) return;
+    if (status.ok() || !is_rule_enabled(Rule::kStopAfterFailedLogWrite)) return;
     report_failure(make_error(status.code(), "log device {} at offset {} failed: {}; replace the device", operation,
                               offset, get_message(status)));
 }

@@ -56,7 +56,7 @@ Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunLi
                manifest_.get_committed_segment_floor() <= highest_id) {
             co_await manifest_.wait_for_commit();
         }
-        co_await log_.wait_until_checkpoint_is_copied();
+        if (is_rule_enabled(Rule::kCopyRootBeforeDelete)) co_await log_.wait_until_checkpoint_is_copied();
         co_await jobs_.run_job([ids = std::move(ids)](const JobContext& context) {
             return context.reader.storage.delete_segments(context.reader.shard, ids);
         });

@@ -10,24 +10,23 @@ VolumeRecord::VolumeRecord(RunContext& run_context, StallMonitor& monitor, Volum
     : context(run_context),
       stall_monitor(monitor),
       volume(std::move(catalog_entry)),
-      history(context.client.executor, volume.id) {}
+      history(context.simulation.get_scheduler(), volume.id),
+      fenced_history(context.simulation.get_scheduler(), ~uint64_t{volume.id}) {}
 
 ClientConnection::ClientConnection(VolumeRecord& record, ControllerIndex controller,
                                    std::unique_ptr<BlockClient> client)
     : record_(record), controller_(controller), open_time_(record.context.get_time()), client_(std::move(client)) {}
 
 Future<BlockResult> ClientConnection::submit(BlockRequest request) {
-    const Submission submission{.id = record_.history.begin_operation(request),
+    const bool is_write = request.operation != BlockOperation::kRead;
+    History& history = is_write && fence_time_ ? record_.fenced_history : record_.history;
+    const Submission submission{.id = history.begin_operation(request),
                                 .operation = request.operation,
                                 .start_time = record_.context.get_time(),
-                                .is_after_fence = fence_time_.has_value()};
-    spdlog::debug("{} operation {}: {} offset={} length={} on controller {}", record_.volume.name, submission.id,
+                                .is_fenced_write = is_write && fence_time_};
+    spdlog::debug("{}: {} offset={} length={} on controller {}", describe(submission),
                   kOperationNames[static_cast<size_t>(request.operation)], request.offset, request.length, controller_);
-    if (request.operation != BlockOperation::kRead && submission.is_after_fence) {
-        record_.history.expire_operation(submission.id);
-    } else if (request.operation != BlockOperation::kRead) {
-        unanswered_writes_.insert(submission.id);
-    }
+    if (is_write && !fence_time_) unanswered_writes_.insert(submission.id);
     const Promise<BlockResult> promise;
     client_->submit(std::move(request), [this, submission, promise](BlockResult result) {
         record_result(submission, result);
@@ -37,18 +36,17 @@ Future<BlockResult> ClientConnection::submit(BlockRequest request) {
 }
 
 void ClientConnection::record_result(const Submission& submission, const BlockResult& result) {
-    spdlog::debug("{} operation {}: {}", record_.volume.name, submission.id,
-                  result.ok() ? "ok" : get_message(result.status()));
+    spdlog::debug("{}: {}", describe(submission), result.ok() ? "ok" : get_message(result.status()));
     if (!result.ok()) {
         const bool is_expected =
             absl::IsUnavailable(result.status()) || record_.is_being_deleted ||
             (absl::IsResourceExhausted(result.status()) && submission.operation == BlockOperation::kWrite);
         if (is_expected) return;
-        record_.context.report_violation("I/O error", fmt::format("{} operation {}: {}", record_.volume.name,
-                                                                  submission.id, get_message(result.status())));
+        record_.context.report_violation("I/O error",
+                                         fmt::format("{}: {}", describe(submission), get_message(result.status())));
         return;
     }
-    record_.history.complete_operation(submission.id, result->get_span());
+    if (!submission.is_fenced_write) record_.history.complete_operation(submission.id, result->get_span());
     if (submission.operation == BlockOperation::kRead) {
         record_.last_read_start_time = std::max(record_.last_read_start_time, submission.start_time);
     } else {
@@ -62,11 +60,16 @@ void ClientConnection::record_acknowledgment(const Submission& submission) {
         record_.last_write_start_time = std::max(record_.last_write_start_time, submission.start_time);
     }
     record_.stall_monitor.check_acknowledgment(record_.volume.shard, submission.start_time);
-    if (submission.is_after_fence || are_acknowledgments_forbidden_) {
-        record_.context.report_violation(
-            "fencing", fmt::format("controller {} acknowledged {} operation {}, although at {} ms {}", controller_,
-                                   record_.volume.name, submission.id, *fence_time_ / 1ms, fence_reason_));
+    if (submission.is_fenced_write || are_acknowledgments_forbidden_) {
+        record_.context.report_violation("fencing",
+                                         fmt::format("controller {} acknowledged {}, although at {} ms {}", controller_,
+                                                     describe(submission), *fence_time_ / 1ms, fence_reason_));
     }
+}
+
+std::string ClientConnection::describe(const Submission& submission) const {
+    return fmt::format("{} {}operation {}", record_.volume.name, submission.is_fenced_write ? "fenced " : "",
+                       submission.id);
 }
 
 void ClientConnection::mark_fenced(std::string_view reason) {

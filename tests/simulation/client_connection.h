@@ -16,6 +16,8 @@ struct VolumeRecord {
     StallMonitor& stall_monitor;
     Volume volume;
     History history;
+    // Writes on fenced connections. They must have no effect, so `history` does not know them or their data.
+    History fenced_history;
     // The latest start of a request that succeeded.
     Duration last_read_start_time{};
     Duration last_write_start_time{};
@@ -47,11 +49,12 @@ private:
         History::OperationId id;
         BlockOperation operation;
         Duration start_time;
-        bool is_after_fence;
+        bool is_fenced_write;
     };
 
     void record_result(const Submission& submission, const BlockResult& result);
     void record_acknowledgment(const Submission& submission);
+    std::string describe(const Submission& submission) const;
 
     VolumeRecord& record_;
     ControllerIndex controller_;

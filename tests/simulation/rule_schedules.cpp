@@ -2,6 +2,7 @@
 
 #include "drive/log_layout.h"
 #include "format/object_keys.h"
+#include "simulation/storage_checks.h"
 
 namespace vdarray {
 namespace {
@@ -12,6 +13,8 @@ using enum LinkDirection;
 constexpr uint64_t kDirectedSeedCount = 20;
 constexpr uint64_t kRandomSeedCount = 1000;
 constexpr Duration kStalledWriteLatency = 100s;
+
+bool is_strip(const std::pair<const std::string, Buffer>& object) { return parse_object_key(object.first).has_value(); }
 
 void lose_the_only_two_holders(Script& script) {
     ClientConnection* connection = script.connect(0);
@@ -25,6 +28,13 @@ void lose_the_only_two_holders(Script& script) {
 void cut_power_during_a_write(Script& script) {
     ClientConnection* connection = script.connect(0);
     script.set_log_latency(kStalledWriteLatency);
+    script.start_write(connection);
+    script.cut_power();
+}
+
+void cut_power_after_failed_writes(Script& script) {
+    ClientConnection* connection = script.connect(0);
+    for (size_t drive = 0; drive < kGroupSize; ++drive) script.injector.fail_log_writes(drive);
     script.start_write(connection);
     script.cut_power();
 }
@@ -192,7 +202,6 @@ void lose_two_holders_after_an_uncommitted_checkpoint(Script& script) {
     // This record shows that the first one committed, so that takeover does not repair it.
     script.write(script.connect(0), 1);
     const auto& objects = script.context.simulation.get_bucket().objects;
-    const auto is_strip = [](const auto& object) { return parse_object_key(object.first).has_value(); };
     script.context.wait_until([&] { return std::ranges::count_if(objects, is_strip) == kGroupSize; },
                               Script::kStepTimeout);
     script.partition(0, {2, 3, 4, 5, 6}, kOutbound);
@@ -229,6 +238,30 @@ void resume_with_a_committed_write_to_acknowledge(Script& script) {
     script.wait_for(2s);
     script.injector.heal(pause);
     script.wait_for(1s);
+}
+
+// The worker of controller 1 keeps forwarding, because its control thread cannot tell it that the session has ended.
+void forward_a_write_after_the_session_ended(Script& script) {
+    ClientConnection* forwarder_connection = script.connect(1);
+    script.injector.pause_controller_thread(1, 0);
+    script.wait_for(2s);
+    ClientConnection* owner_connection = script.connect(0);
+    script.write(owner_connection);
+    forwarder_connection->mark_fenced("its session ended");
+    script.start_write(forwarder_connection);
+    script.read(owner_connection);
+}
+
+void restore_right_after_a_deletion(Script& script) {
+    const auto& objects = script.context.simulation.get_bucket().objects;
+    ClientConnection* connection = script.connect(0);
+    script.write(connection);
+    script.wait_for(2500ms);
+    const std::string strip = std::ranges::find_if(objects, is_strip)->first;
+    script.write(connection);
+    script.context.wait_until([&] { return !objects.contains(strip); }, 60s);
+    script.wait_for(20ms);
+    expect_restore(script.scenario, /*is_flushed=*/false);
 }
 
 void retry_a_forwarded_write_that_was_overwritten(Script& script) {
@@ -274,6 +307,7 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(RepairTail), "progress", {lose_the_holders_of_a_recovered_record}),
         make_directed(RULE(RestartedMembersNeedAllSlots), linearizability, {restart_five_drives_of_which_one_is_old}),
         make_directed(RULE(SyncLogWrites), linearizability, {cut_power_during_a_write}),
+        make_directed(RULE(StopAfterFailedLogWrite), linearizability, {cut_power_after_failed_writes}),
         make_directed(RULE(RejectStaleEpoch), linearizability, {read_from_a_deposed_controller}),
         make_directed(RULE(TrimOnlyOnCommittedRoot), "progress",
                       {.steps = lose_two_holders_after_an_uncommitted_checkpoint, .flush_age = 1s}),
@@ -284,10 +318,13 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(ConfirmEpochBeforeRead), linearizability, {read_from_a_deposed_controller}),
         make_directed(RULE(ConfirmAfterSuspension), "fencing", {resume_with_a_committed_write_to_acknowledge}),
         make_random(RULE(ResetClientsWhenDeposed), "fencing"),
+        make_directed(RULE(RejectEndedSession), linearizability, {forward_a_write_after_the_session_ended}),
         make_directed(RULE(ApplyWriteOnce), linearizability, {retry_a_forwarded_write_that_was_overwritten}),
         make_random(RULE(HoldAbandonedWrite), "fencing"),
         make_random(RULE(UploadAllStripsBeforeRoot), "I/O error"),
         make_random(RULE(DeleteOnlyBelowSegmentFloor), "I/O error"),
+        make_directed(RULE(CopyRootBeforeDelete), "restore",
+                      {.steps = restore_right_after_a_deletion, .flush_age = 100ms}),
         make_random(RULE(RelocationBelowNewerWrites), linearizability),
     };
 }

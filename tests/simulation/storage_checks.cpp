@@ -4,7 +4,7 @@
 
 #include "bench/nbd_client.h"
 #include "controller/array_format.h"
-#include "format/object_keys.h"
+#include "format/strip.h"
 
 namespace vdarray {
 namespace {
@@ -14,7 +14,7 @@ constexpr Duration kRestoreTimeout = 30s;
 
 struct SegmentSummary {
     size_t strip_count = 0;
-    uint64_t size = 0;
+    uint64_t data_size = 0;
 };
 using SegmentSummaries = std::map<std::pair<ShardId, SegmentId>, SegmentSummary>;
 
@@ -25,7 +25,7 @@ SegmentSummaries summarize_segments(Scenario& scenario) {
         if (!key) continue;
         SegmentSummary& segment = segments[{key->shard, key->segment}];
         ++segment.strip_count;
-        segment.size += data.size();
+        segment.data_size = (data.size() - kStripTrailerSize) * kDataStripCount;
     }
     return segments;
 }
@@ -36,10 +36,17 @@ std::string describe_unflushed_or_orphaned_data(Scenario& scenario) {
     for (const ShardStatus& shard : status->shards) {
         if (shard.usage.unflushed_bytes > 0) return fmt::format("shard {} has unflushed data", shard.shard);
     }
+    std::vector<uint64_t> bucket_sizes(status->shards.size());
     for (const auto& [id, segment] : summarize_segments(scenario)) {
+        bucket_sizes.at(id.first) += segment.data_size;
         if (segment.strip_count == kGroupSize) continue;
         return fmt::format("segment {}-{} of shard {} has {} strips", id.second.epoch.get_counter(), id.second.number,
                            id.first, segment.strip_count);
+    }
+    for (const ShardStatus& shard : status->shards) {
+        if (bucket_sizes[shard.shard] == shard.usage.stored_bytes) continue;
+        return fmt::format("shard {} refers to {} bytes, and has {} in the bucket", shard.shard,
+                           shard.usage.stored_bytes, bucket_sizes[shard.shard]);
     }
     return "";
 }
@@ -139,7 +146,9 @@ void restore_from_bucket(Scenario& scenario) {
     RunContext& context = scenario.context;
     spdlog::warn("destroying every node, log device and local disk");
     scenario.array.crash_all(CrashMode::kKill);
-    for (SimulatedDrive& drive : scenario.array.drives) {
+    for (size_t index = 0; index < scenario.array.drives.size(); ++index) {
+        SimulatedDrive& drive = scenario.array.drives[index];
+        scenario.budget.record_log_loss(index, LogLoss::kDetectable);
         drive.device.contents.clear();
         drive.directory.files.clear();
         drive.start();

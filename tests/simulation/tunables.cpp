@@ -3,7 +3,7 @@
 namespace vdarray {
 namespace {
 
-Config generate_config(SimulationRandom& random) {
+Config generate_config(SimulationRandom& random, const WorkloadOptions& workload) {
     const size_t group_count = random.choose_from({1, 1, 1, 2});
     Config config = make_base_config(group_count);
     config.array.shard_count = group_count == 2 ? 4 : random.choose_from({1, 2, 2, 3, 4});
@@ -15,8 +15,12 @@ Config generate_config(SimulationRandom& random) {
     const uint64_t min_log_size = 256 * kKiB * std::max<uint64_t>(2, config.array.shard_count / group_count);
     config.log.device_size = random.choose_from({min_log_size, min_log_size, 2 * kMiB, 8 * kMiB});
     config.log.batch_interval = random.choose_from<Duration>({0us, 60us, 500us});
-    config.drive.data_capacity = random.choose_from({2 * kMiB, 4 * kMiB, kGiB});
     config.store.strip_size = random.choose_from({16 * kKiB, 32 * kKiB, 128 * kKiB});
+    // At the smallest capacity, the volumes fill half of a group, apart from a few segments in flight per shard.
+    const uint64_t volume_count = config.array.shard_count / group_count + 1;
+    const uint64_t min_capacity =
+        volume_count * (2 * workload.active_size / kDataStripCount + 2 * config.store.strip_size);
+    config.drive.data_capacity = min_capacity * random.choose_from({1, 1, 3, 1000});
     config.store.flush_age = random.choose_from<Duration>({200ms, 1s, 3s, 10s});
     return config;
 }
@@ -57,7 +61,8 @@ Config make_base_config(size_t group_count) {
 
 Tunables generate_tunables(SimulationRandom& random) {
     using enum FaultScope;
-    return {.config = generate_config(random),
+    const WorkloadOptions workload = generate_workload_options(random);
+    return {.config = generate_config(random, workload),
             .network = {.latency = {.minimum = 5us,
                                     .maximum = random.choose_from<Duration>({20us, 200us, 2ms}),
                                     .spike_probability = random.choose_from({0.0, 0.001, 0.02}),
@@ -73,7 +78,7 @@ Tunables generate_tunables(SimulationRandom& random) {
                                .spike_probability = random.choose_from({0.0, 0.01}),
                                .spike_maximum = 300ms},
             .listing_page_size = random.choose_from<size_t>({3, 10, 1000}),
-            .workload = generate_workload_options(random),
+            .workload = workload,
             .has_volume_churn = random.generate_bool(0.4),
             .fault_scope = random.choose_from({kWithinBudget, kWithinBudget, kWithinBudget, kWithinBudget,
                                                kTransientExcess, kTransientExcess, kTransientExcess, kDataLoss})};

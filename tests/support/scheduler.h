@@ -48,7 +48,7 @@ struct LatencyModel {
 };
 
 // Events run in order of time, then in order of scheduling.
-class Scheduler {
+class Scheduler final : public Clock {
 public:
     using EventId = uint64_t;  // Never 0.
 
@@ -57,6 +57,7 @@ public:
 
     // The time since the start of the simulation. Each process has its own clock.
     Duration get_elapsed_time() const { return elapsed_time_; }
+    Instant get_time() const override { return Instant(elapsed_time_); }
     SimulationRandom& get_random() { return random_; }
     // Null outside the callbacks of a simulated thread.
     SimulatedExecutor* get_current_executor() const { return current_executor_; }

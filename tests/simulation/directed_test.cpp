@@ -1,0 +1,55 @@
+// Promises that random schedules do not check.
+#include <gtest/gtest.h>
+
+#include "simulation/script.h"
+
+namespace vdarray {
+namespace {
+
+TEST(DirectedTest, TakeoverAndUnflushedReadsDoNotNeedTheObjectStore) {
+    const auto steps = [](Script& script) {
+        script.set_bucket_reachable(false);
+        script.write(script.connect(0));
+        script.crash_controller(0);
+        for (const size_t drive : {0, 1}) script.injector.crash_drive(drive, CrashMode::kPowerLoss, LogDamage::kBlank);
+        const Duration failure_time = script.context.get_time();
+        ClientConnection* connection = script.connect(1);
+        script.read(connection);
+        script.write(connection);
+        EXPECT_TRUE(script.scenario.workloads.front().has_progress_since(failure_time));
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({steps})).violation, std::nullopt);
+}
+
+uint64_t count_log_writes(const SimulatedArray& array) {
+    uint64_t count = 0;
+    for (const SimulatedDrive& drive : array.drives) count += drive.device.get_write_count();
+    return count;
+}
+
+// Each run cuts the power one log device write later, until the takeover has answered the write that was in flight.
+TEST(DirectedTest, PowerCutAtEveryStepOfTakeoverIsHarmless) {
+    bool has_finished = false;
+    uint64_t step_count = 0;
+    const auto steps = [&](Script& script) {
+        script.write(script.connect(0), 1);
+        ClientConnection* connection = script.connect(1);
+        script.partition(0, {2, 3, 4, 5, 6}, LinkDirection::kOutbound);
+        script.start_write(connection);
+        script.injector.crash_controller(0, CrashMode::kKill);
+        const uint64_t final_count = count_log_writes(script.scenario.array) + step_count;
+        const History::Operation& write =
+            script.scenario.workloads.front().get_record().history.get_operations().back();
+        EXPECT_TRUE(script.context.wait_until(
+            [&] { return write.is_completed || count_log_writes(script.scenario.array) >= final_count; }, 10s));
+        has_finished = write.is_completed;
+        script.cut_power();
+    };
+    for (; !has_finished && !HasFailure(); ++step_count) {
+        EXPECT_EQ(run_seed(1, make_run_options({steps})).violation, std::nullopt) << "step_count " << step_count;
+    }
+    EXPECT_GT(step_count, 4 * kGroupSize);
+}
+
+}  // namespace
+}  // namespace vdarray
