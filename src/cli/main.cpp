@@ -8,7 +8,7 @@
 #include <csignal>
 
 #include "cli/command.h"
-#include "common/buffer.h"
+#include "io/heap.h"
 
 namespace {
 

@@ -8,6 +8,7 @@
 #include "common/config_file.h"
 #include "common/units.h"
 #include "drive/drive_node.h"
+#include "format/strip.h"
 #include "frontend/nbd/nbd_frontend.h"
 #include "frontend/nvme/nvme_frontend.h"
 #include "io/directory_file_store.h"
@@ -20,8 +21,12 @@
 namespace vdarray {
 namespace {
 
+FilePreallocation plan_strip_files(const Config& config, uint64_t total_size) {
+    return {total_size, config.store.strip_size + kStripTrailerSize};
+}
+
 [[noreturn]] void run_controller(const Config& config, ControllerIndex index) {
-    NodeProcess process(config, config.controllers[index]);
+    NodeProcess process(config, config.controllers[index], config.preallocation.controller_memory);
     std::vector<Runtime> background_threads;
     background_threads.reserve(config.controller.background_thread_count);
     std::vector<Runtime> workers;
@@ -47,7 +52,7 @@ namespace {
 
 [[noreturn]] void run_drive(const Config& config, size_t index) {
     const DriveNodeConfig& drive = config.drives[index];
-    NodeProcess process(config, drive);
+    NodeProcess process(config, drive, config.preallocation.drive_memory);
     const NodeThread& background = process.add_background_thread("strips");
     const NodeThread& foreground = process.add_foreground_thread("log", 0);
     Reactor& log_reactor = foreground.thread->get_reactor();
@@ -56,7 +61,8 @@ namespace {
         inject_disk_latency(get_value_or_exit(open_file_disk(log_reactor, drive.log_path, log_size)), log_reactor,
                             foreground.runtime.random, config.injection, drive.name);
     const auto file_stores =
-        get_value_or_exit(open_file_stores({&log_reactor, &background.thread->get_reactor()}, drive.data_directory));
+        get_value_or_exit(open_file_stores({&log_reactor, &background.thread->get_reactor()}, drive.data_directory,
+                                           plan_strip_files(config, config.preallocation.local_disk)));
     const auto node = make_drive_node({.config = config,
                                        .index = index,
                                        .foreground = foreground.runtime,
@@ -113,6 +119,7 @@ void add_object_store_command(CLI::App& app) {
         options->server.cpus = *cpus;
         options->server.bucket = config->object_store.bucket;
         options->server.injection = config->injection;
+        options->server.preallocation = plan_strip_files(*config, config->preallocation.bucket);
         start_node_log("object-store");
         return run_object_store(options->server);
     });

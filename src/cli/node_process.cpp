@@ -5,6 +5,7 @@
 
 #include "admin/node_routes.h"
 #include "common/units.h"
+#include "io/heap.h"
 #include "io/object_store_proxy.h"
 #include "s3/s3_client.h"
 
@@ -26,9 +27,11 @@ void exit_with_error(const Status& error) {
     _exit(1);
 }
 
-NodeProcess::NodeProcess(const Config& config, const NodeConfig& node) : config_(config), node_(node) {
+NodeProcess::NodeProcess(const Config& config, const NodeConfig& node, uint64_t preallocated_memory)
+    : config_(config), node_(node) {
     start_node_log(node.name);
     confine_to_cpus(node.background_cpus);
+    if (const Status status = preallocate_heap(preallocated_memory); !status.ok()) exit_with_error(status);
     if (const Status status = check_bucket_access(config.object_store); !status.ok()) exit_with_error(status);
     admin_server_ = get_value_or_exit(HttpServer::create(config.admin, {node.host, node.admin_port}));
 }
@@ -41,9 +44,9 @@ const NodeThread& NodeProcess::add_background_thread(const std::string& name) {
 const NodeThread& NodeProcess::add_control_thread() { return add_thread({.name = "control"}, &threads_.front()); }
 
 const NodeThread& NodeProcess::add_foreground_thread(const std::string& name, size_t index) {
-    ReactorThreadOptions options{
-        .name = name,
-        .reactor = {.poll_duration = config_.io.poll_duration, .yield_when_idle = config_.io.yield_when_idle}};
+    ReactorThreadOptions options{.name = name,
+                                 .reactor = {.poll_duration = config_.io.poll_duration,
+                                             .yield_when_idle = config_.io.yield_when_idle && name == "log"}};
     if (!node_.foreground_cpus.empty()) options.cpus = {node_.foreground_cpus.at(index)};
     return add_thread(std::move(options), &threads_.at(index % background_thread_count_));
 }

@@ -7,10 +7,6 @@
 
 #include "common/assert.h"
 
-#ifdef VDARRAY_MIMALLOC
-#include <mimalloc.h>
-#endif
-
 namespace vdarray {
 namespace {
 
@@ -25,12 +21,6 @@ void* allocate_aligned_blocks(size_t size) {
 }
 
 }  // namespace
-
-void retain_freed_memory() {
-#ifdef VDARRAY_MIMALLOC
-    mi_option_disable(mi_option_allow_decommit);
-#endif
-}
 
 Buffer Buffer::allocate(size_t size) {
     Buffer buffer;

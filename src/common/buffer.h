@@ -62,8 +62,4 @@ private:
     size_t size_ = 0;
 };
 
-// Makes the allocator keep freed memory instead of returning it to the kernel, so that allocation causes no page faults
-// in steady state. The resident size then stays at its peak. See journal/buffer-allocation.md.
-void retain_freed_memory();
-
 }  // namespace vdarray

@@ -94,6 +94,14 @@ struct Config {
         bool yield_when_idle = false;  // For polling threads that share a CPU.
     } io;
 
+    // Claimed at start-up, so that the data path takes no page faults. See journal/preallocation.md.
+    struct Preallocation {
+        uint64_t controller_memory = 0;
+        uint64_t drive_memory = 0;
+        uint64_t local_disk = 0;
+        uint64_t bucket = 0;  // For the object store stand-in.
+    } preallocation;
+
     // Device models and faults, for benchmarks and tests. Zero disables each.
     struct Injection {
         Duration log_latency = 0us;

@@ -54,7 +54,7 @@ std::vector<ConfigKey> bind_keys(Config& config) {
         bind_size("controller.map_cache_size", config.controller.map_cache_size, kMiB, kTiB,
                   "Memory for block map pages, per controller."),
 
-        bind_size("log.device_size", config.log.device_size, 24 * kMiB, kTiB, "Size of each drive's log device."),
+        bind_size("log.device_size", config.log.device_size, 32 * kMiB, kTiB, "Size of each drive's log device."),
         bind_duration("log.batch_interval", config.log.batch_interval, 0us, 10ms,
                       "Minimum time between two sends from a worker to a drive."),
 
@@ -91,6 +91,15 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                       "Time for which a foreground thread polls after its last event before it sleeps."),
         bind_flag("io.yield_when_idle", config.io.yield_when_idle,
                   "Whether a polling thread yields when it finds no work. For threads that share a CPU."),
+
+        bind_size("preallocation.controller_memory", config.preallocation.controller_memory, 0, kTiB,
+                  "Heap that a controller claims at start-up, on huge pages. About twice the write buffer avoids page "
+                  "faults."),
+        bind_size("preallocation.drive_memory", config.preallocation.drive_memory, 0, kTiB, "The same for a drive."),
+        bind_size("preallocation.local_disk", config.preallocation.local_disk, 0, kTiB,
+                  "Space that a drive allocates at start-up and never returns. For a local disk on tmpfs."),
+        bind_size("preallocation.bucket", config.preallocation.bucket, 0, kTiB,
+                  "The same for the object store stand-in."),
 
         bind_duration("injection.log_latency", config.injection.log_latency, 0us, 1min,
                       "Minimum duration of a log write. Injection is for benchmarks and tests; 0 disables each key."),

@@ -19,6 +19,13 @@ constexpr size_t kMaxCachedFileCount = 512;
 constexpr Duration kCachedFileLifetime = 500ms;
 constexpr size_t kEntriesPerListingStep = 256;
 
+Status write_zeros(SpareFiles::File& file, uint64_t size) {
+    const FileDescriptor descriptor(::open(file.path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    const Buffer zeros = Buffer::allocate_zeroed(size);
+    if (::write(descriptor.get(), zeros.data(), size) == static_cast<ssize_t>(size)) return {};
+    return make_system_error(errno, "cannot allocate {} for preallocation.local_disk", file.path);
+}
+
 class DirectoryFileStore final : public FileStore {
 public:
     DirectoryFileStore(Reactor& reactor, const std::string& directory, std::shared_ptr<SpareFiles> spares)
@@ -147,10 +154,12 @@ private:
 }  // namespace
 
 Result<std::vector<std::unique_ptr<FileStore>>> open_file_stores(const std::vector<Reactor*>& reactors,
-                                                                 const std::string& directory) {
+                                                                 const std::string& directory,
+                                                                 FilePreallocation preallocation) {
     RETURN_IF_ERROR(create_private_directory(directory));
     const auto spares = std::make_shared<SpareFiles>(directory, kSpareCapacity);
     spares->remove_leftovers();
+    RETURN_IF_ERROR(spares->preallocate(preallocation, write_zeros));
     std::vector<std::unique_ptr<FileStore>> stores;
     stores.reserve(reactors.size());
     for (Reactor* reactor : reactors)

@@ -7,6 +7,8 @@
 #include <filesystem>
 #include <utility>
 
+#include "io/heap.h"
+
 namespace vdarray {
 namespace {
 
@@ -20,6 +22,28 @@ void SpareFiles::remove_leftovers() const {
     for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end; entry.increment(error)) {
         if (entry->path().filename().native().starts_with(kTemporaryPrefix)) ::unlink(entry->path().c_str());
     }
+}
+
+Status SpareFiles::preallocate(FilePreallocation preallocation,
+                               const std::function<Status(File&, uint64_t size)>& allocate) {
+    auto [total_size, file_size] = preallocation;
+    if (total_size == 0) return {};
+    capacity_ = std::max(capacity_, total_size);
+    is_preallocated_ = true;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end; entry.increment(error)) {
+        total_size -= std::min<uint64_t>(total_size, entry->file_size(error));
+    }
+    std::vector<File> files(std::min<uint64_t>(total_size / file_size, kMaxCount));
+    for (File& file : files) file.path = make_temporary_path();
+    RETURN_IF_ERROR(
+        allocate_in_parallel(files.size(), [&](size_t index) { return allocate(files[index], file_size); }));
+    for (File& file : files) {
+        file.size = file_size;
+        total_size_ += file_size;
+        spares_.emplace(file_size, std::move(file));
+    }
+    return {};
 }
 
 int SpareFiles::retire_file(const std::string& path, Buffer mapping) {
@@ -48,6 +72,7 @@ SpareFiles::File SpareFiles::take_file(uint64_t size) {
 }
 
 bool SpareFiles::release_if_idle() {
+    if (is_preallocated_) return false;
     if (const std::scoped_lock lock(mutex_); std::exchange(is_in_demand_, false)) return !spares_.empty();
     release_all();
     return false;

@@ -1,12 +1,19 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <string>
 
 #include "common/buffer.h"
+#include "common/status.h"
 
 namespace vdarray {
+
+struct FilePreallocation {
+    uint64_t total_size = 0;
+    uint64_t file_size = 0;
+};
 
 // The removed files of a directory that await reuse. Overwriting a file avoids freeing and allocating its pages, which
 // on tmpfs costs several times the copy. Spare and temporary files have names that start with a dot. Thread-safe.
@@ -18,13 +25,17 @@ public:
         Buffer mapping;  // Optional. Reusing it also avoids the page faults of a new one.
     };
 
-    static constexpr size_t kMaxCount = 16'000;
+    static constexpr size_t kMaxCount = 28'000;
     static constexpr Duration kIdleTimeout = 5s;  // The interval between calls of release_if_idle.
 
     SpareFiles(std::string directory, uint64_t capacity) : directory_(std::move(directory)), capacity_(capacity) {}
 
     // Removes the temporary files of an earlier process.
     void remove_leftovers() const;
+    // Creates spares of `file_size` with `allocate` until the directory holds `total_size` bytes, and from then on
+    // keeps
+    // up to that many, also when idle. Call it before the other methods.
+    Status preallocate(FilePreallocation preallocation, const std::function<Status(File&, uint64_t size)>& allocate);
     // Makes the file at `path` a spare, or deletes it if the spares would exceed `capacity` bytes or kMaxCount. Returns
     // an errno.
     int retire_file(const std::string& path, Buffer mapping = {});
@@ -38,7 +49,8 @@ private:
     std::string make_temporary_path();
 
     const std::string directory_;
-    const uint64_t capacity_;
+    uint64_t capacity_;
+    bool is_preallocated_ = false;
     std::mutex mutex_;
     std::multimap<uint64_t, File> spares_;  // By size.
     uint64_t total_size_ = 0;

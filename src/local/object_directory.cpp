@@ -52,7 +52,8 @@ ObjectDirectory::Upload::~Upload() {
 ObjectDirectory::ObjectDirectory(const std::string& directory)
     : directory_(directory), spares_(directory, kSpareCapacity) {}
 
-Result<std::unique_ptr<ObjectDirectory>> ObjectDirectory::open(const std::string& directory) {
+Result<std::unique_ptr<ObjectDirectory>> ObjectDirectory::open(const std::string& directory,
+                                                               FilePreallocation preallocation) {
     RETURN_IF_ERROR(create_private_directory(directory));
     std::unique_ptr<ObjectDirectory> opened(new ObjectDirectory(directory));
     opened->lock_file_ = FileDescriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -60,6 +61,7 @@ Result<std::unique_ptr<ObjectDirectory>> ObjectDirectory::open(const std::string
         return make_system_error(errno, "cannot lock {}, which another object store may be using", directory);
     }
     opened->spares_.remove_leftovers();
+    RETURN_IF_ERROR(opened->spares_.preallocate(preallocation, resize_mapped_file));
     std::error_code error;
     for (std::filesystem::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
         const std::string key = absl::StrReplaceAll(entry->path().filename().native(), {{"+", "/"}});

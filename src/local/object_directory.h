@@ -31,7 +31,8 @@ public:
         const uint64_t size_;
     };
 
-    static Result<std::unique_ptr<ObjectDirectory>> open(const std::string& directory);
+    static Result<std::unique_ptr<ObjectDirectory>> open(const std::string& directory,
+                                                         FilePreallocation preallocation = {});
     static bool is_valid_key(std::string_view key);
 
     Result<std::unique_ptr<Upload>> start_upload(uint64_t size);

@@ -91,7 +91,8 @@ private:
 }  // namespace
 
 Result<std::unique_ptr<ObjectServer>> start_object_server(const ObjectServerOptions& options) {
-    Result<std::unique_ptr<ObjectDirectory>> directory = ObjectDirectory::open(options.directory);
+    Result<std::unique_ptr<ObjectDirectory>> directory =
+        ObjectDirectory::open(options.directory, options.preallocation);
     RETURN_IF_ERROR(directory.status());
     auto server = std::make_unique<ThreadedObjectServer>(options, std::move(*directory));
     RETURN_IF_ERROR(server->start());

@@ -5,6 +5,7 @@
 
 #include "common/config.h"
 #include "common/status.h"
+#include "io/spare_files.h"
 
 namespace vdarray {
 
@@ -15,6 +16,7 @@ struct ObjectServerOptions {
     uint32_t thread_count = 1;
     std::vector<int> cpus;  // Shared by the threads. Empty: not pinned.
     Config::Injection injection;
+    FilePreallocation preallocation;
 };
 
 // Destruction stops the server.

@@ -1,0 +1,22 @@
+// Keeps page faults off the data path. Sanitizer builds use their own allocator, which these functions leave as it is.
+#pragma once
+
+#include <functional>
+
+#include "common/status.h"
+#include "common/types.h"
+
+namespace vdarray {
+
+// Makes the allocator keep freed memory instead of returning it to the kernel, so that allocation causes no page faults
+// in steady state. The resident size then stays at its peak. See journal/buffer-allocation.md.
+void retain_freed_memory();
+
+// Gives the allocator `size` bytes of resident huge pages, which it uses first. See journal/preallocation.md.
+Status preallocate_heap(uint64_t size);
+
+// Calls `allocate` with each index below `count`, on several threads, because page faults bound the rate of one.
+// Returns the first error.
+Status allocate_in_parallel(size_t count, const std::function<Status(size_t index)>& allocate);
+
+}  // namespace vdarray
