@@ -19,10 +19,10 @@ const Root* find_highest_root(const FenceReports& reports) {
 Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPlan& plan) {
     SlotMask replied = 0;
     SlotMask restarted = 0;
-    size_t vacant_count = 0;
+    SlotMask vacant = 0;
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         const Member& member = plan.root.members[slot];
-        vacant_count += member.is_vacant();
+        if (member.is_vacant()) vacant |= get_slot_bit(slot);
         if (!reports[slot]) continue;
         replied |= get_slot_bit(slot);
         if (reports[slot]->member == member) {
@@ -35,10 +35,14 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
         is_rule_enabled(Rule::kTakeoverOnFenceQuorumOfSlots)) {
         return make_error(StatusCode::kUnavailable, "takeover needs {} of {} drives", kFenceQuorum, kGroupSize);
     }
-    const size_t needed_count =
-        is_rule_enabled(Rule::kFenceQuorum) ? kFenceQuorum - std::min<size_t>(vacant_count, 1) : 2;
+    const size_t needed_count = is_rule_enabled(Rule::kFenceQuorum) ? kFenceQuorum - (vacant != 0 ? 1 : 0) : 2;
     if (count_slots(plan.replied_members) >= needed_count) return {};
 
+    // Two lost logs and two vacant slots leave too few members to commit a root. No record depends on a vacant slot, so
+    // its drive can join as if it had restarted.
+    const SlotMask intact = plan.replied_members | restarted;
+    if (count_slots(intact) < needed_count && count_slots(intact | vacant) >= kFenceQuorum)
+        restarted |= vacant & replied;
     const size_t intact_count = count_slots(plan.replied_members | restarted);
     if (intact_count < needed_count) {
         return make_error(StatusCode::kUnavailable, "only {} of the {} required log devices are present and intact",

@@ -49,5 +49,37 @@ TEST(RegressionTest, SlotWhoseReplacementWentAwayStillCountsAsVacant) {
     }});
 }
 
+TEST(RegressionTest, TwoVacantSlotsAndTwoLostLogsAreRecoverable) {
+    expect_no_violation({[](Script& script) {
+        for (const size_t drive : {3, 4}) {
+            script.write(script.connect(0));
+            script.set_bucket_reachable(false);
+            script.restart_drives({drive});
+            script.wait_for(500ms);
+            script.injector.crash_drive(drive, CrashMode::kKill);
+            script.set_bucket_reachable(true);
+            script.wait_for(5s);
+        }
+        script.write(script.connect(0), 1);
+        script.cut_power({{0, LogDamage::kBlank}, {1, LogDamage::kBlank}});
+    }});
+}
+
+TEST(RegressionTest, LeaderKeepsItsViewAfterAStallAtStartUp) {
+    expect_no_violation({[](Script& script) {
+        const std::vector<Script::FaultId> faults = script.cut_power();
+        // Controller 1 reaches more drives, and neither can take over until drive 6 is back.
+        const Script::FaultId partition = script.partition(0, {4, 5});
+        for (const Script::FaultId fault : faults) {
+            if (fault != faults[6]) script.injector.heal(fault);
+        }
+        script.wait_for(500ms);
+        script.injector.heal(partition);
+        script.wait_for(400ms);
+        script.injector.heal_all();
+        script.scenario.expect_stable_ownership();
+    }});
+}
+
 }  // namespace
 }  // namespace vdarray

@@ -46,6 +46,17 @@ TEST_F(RecoveryPlanTest, CountsAVacantSlotAsAMemberButStillNeedsFiveDrives) {
     EXPECT_TRUE(plan_recovery(reports, false).ok());
 }
 
+TEST_F(RecoveryPlanTest, FillsVacantSlotsOnlyIfAllSlotsAnswerAndAtMostTwoLogsAreLost) {
+    root.members[5] = root.members[6] = {};
+    add_replies({0, 1, 2, 5, 6});
+    reports[3] = FenceReport{{99, 1}};
+    EXPECT_FALSE(plan_recovery(reports, false).ok());
+    reports[4] = FenceReport{{98, 1}};
+    EXPECT_EQ(plan_recovery(reports, false)->root.members[6], (Member{7, 1}));
+    reports[2] = FenceReport{{97, 1}};
+    EXPECT_FALSE(plan_recovery(reports, true).ok());
+}
+
 TEST_F(RecoveryPlanTest, FindsNoShardOnBlankDrives) {
     for (size_t slot = 0; slot < kGroupSize; ++slot) reports[slot] = FenceReport{{100 + slot, 1}};
     EXPECT_EQ(plan_recovery(reports, true).status().code(), StatusCode::kNotFound);
