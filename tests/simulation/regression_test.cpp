@@ -19,7 +19,6 @@ TEST(RegressionTest, LeaderYieldsIfOnlyItsPeerReachesEnoughMembers) {
         script.partition(0, {5, 6});
         script.wait_for(1500ms);
         script.restart_drives({0, 1}, LogDamage::kBlank);
-        script.injector.heal(script.crash_controller(0));
         script.scenario.read_back_volumes();
     }});
 }
@@ -68,14 +67,14 @@ TEST(RegressionTest, TwoVacantSlotsAndTwoLostLogsAreRecoverable) {
 TEST(RegressionTest, LeaderKeepsItsViewAfterAStallAtStartUp) {
     expect_no_violation({[](Script& script) {
         const std::vector<Script::FaultId> faults = script.cut_power();
-        // Controller 1 reaches more drives, and neither can take over until drive 6 is back.
-        const Script::FaultId partition = script.partition(0, {4, 5});
-        for (const Script::FaultId fault : faults) {
-            if (fault != faults[6]) script.injector.heal(fault);
-        }
+        // Controller 0 starts first, and its takeover waits for drive 6.
+        script.injector.heal(faults[kGroupSize]);
+        script.partition(0, {6});
+        script.wait_for(300ms);
+        for (size_t drive = 0; drive < kGroupSize; ++drive) script.injector.heal(faults[drive]);
         script.wait_for(500ms);
-        script.injector.heal(partition);
-        script.wait_for(400ms);
+        script.injector.heal(faults[kGroupSize + 1]);
+        script.wait_for(500ms);
         script.injector.heal_all();
         script.scenario.expect_stable_ownership();
     }});
