@@ -28,6 +28,7 @@ Task<std::optional<Member>> DriveObserver::query_member(size_t drive) {
 
 Task<std::vector<QueryShard::Reply>> DriveObserver::query_shard(ShardId shard) {
     std::vector<Task<std::optional<QueryShard::Reply>>> calls;
+    calls.reserve(kGroupSize);
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         calls.push_back(call_drive(context_.get_group(shard) * kGroupSize + slot, QueryShard{shard}));
     }

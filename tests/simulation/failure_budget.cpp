@@ -8,7 +8,7 @@ namespace {
 constexpr ptrdiff_t kMaxFailedDriveCount = 2;
 constexpr Duration kRecoveryPollInterval = 200ms;
 
-constexpr auto has_lost_log = [](const auto& drive) { return drive.log_loss != LogLoss::kNone; };
+const auto has_lost_log = [](const auto& drive) { return drive.log_loss != LogLoss::kNone; };
 
 }  // namespace
 

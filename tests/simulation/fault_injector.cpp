@@ -165,6 +165,7 @@ void FaultInjector::heal_all() {
 
 std::vector<FaultInjector::FaultId> FaultInjector::list_faults() const {
     std::vector<FaultId> ids;
+    ids.reserve(faults_.size());
     for (const auto& [id, fault] : faults_) ids.push_back(id);
     return ids;
 }

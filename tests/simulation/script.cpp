@@ -89,6 +89,7 @@ void Script::restart_drives(const Drives& drives, LogDamage damage) {
 
 std::vector<Script::FaultId> Script::cut_power(const std::map<size_t, LogDamage>& damage) {
     std::vector<FaultId> faults;
+    faults.reserve(scenario.array.drives.size() + kControllerCount);
     for (size_t index = 0; index < scenario.array.drives.size(); ++index) {
         faults.push_back(injector.crash_drive(index, CrashMode::kPowerLoss,
                                               damage.contains(index) ? damage.at(index) : LogDamage::kNone));

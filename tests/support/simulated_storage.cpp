@@ -24,7 +24,7 @@ Result<Buffer> read_ranges(const std::map<std::string, Buffer>& entries, const s
         }
         total_size += range.length;
     }
-    const Buffer result = Buffer::allocate(total_size);
+    Buffer result = Buffer::allocate(total_size);
     uint8_t* output = result.data();
     for (const ByteRange& range : ranges)
         output = std::copy_n(entry->second.data() + range.offset, range.length, output);
@@ -160,6 +160,7 @@ public:
     Future<Result<std::vector<FileEntry>>> list_files() override {
         return run_operation<Result<std::vector<FileEntry>>>([](SimulatedDirectory& directory) {
             std::vector<FileEntry> entries;
+            entries.reserve(directory.files.size());
             for (const auto& [name, file] : directory.files) entries.push_back({name, file.size()});
             std::ranges::reverse(entries);  // The interface promises no order.
             return entries;
