@@ -62,7 +62,7 @@ struct Config {
 
     struct Log {
         uint64_t device_size = 16 * kGiB;
-        Duration batch_interval = 60us;
+        Duration batch_interval = 120us;
     } log;
 
     struct Drive {

@@ -158,8 +158,7 @@ Result<std::vector<std::unique_ptr<FileStore>>> open_file_stores(const std::vect
                                                                  FilePreallocation preallocation) {
     RETURN_IF_ERROR(create_private_directory(directory));
     const auto spares = std::make_shared<SpareFiles>(directory, kSpareCapacity);
-    spares->remove_leftovers();
-    RETURN_IF_ERROR(spares->preallocate(preallocation, write_zeros));
+    RETURN_IF_ERROR(spares->initialize(preallocation, write_zeros));
     std::vector<std::unique_ptr<FileStore>> stores;
     stores.reserve(reactors.size());
     for (Reactor* reactor : reactors)

@@ -17,25 +17,26 @@ constexpr uint64_t kMinSpareSize = 128 * kKiB;
 
 }  // namespace
 
-void SpareFiles::remove_leftovers() const {
+Status SpareFiles::initialize(FilePreallocation preallocation,
+                              const std::function<Status(File&, uint64_t size)>& allocate) {
+    const uint64_t file_size = preallocation.file_size;
+    uint64_t missing_size = preallocation.total_size;
+    capacity_ = std::max(capacity_, missing_size);
+    is_preallocated_ = missing_size > 0;
+    std::vector<File> files;
     std::error_code error;
     for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end; entry.increment(error)) {
-        if (entry->path().filename().native().starts_with(kTemporaryPrefix)) ::unlink(entry->path().c_str());
+        const std::string name = entry->path().filename();
+        if (!name.starts_with(kTemporaryPrefix)) {
+            missing_size -= std::min<uint64_t>(missing_size, entry->file_size(error));
+            continue;
+        }
+        files.push_back({entry->path()});
+        next_number_ = std::max<uint64_t>(next_number_, std::strtoull(&name[kTemporaryPrefix.size()], nullptr, 10) + 1);
     }
-}
-
-Status SpareFiles::preallocate(FilePreallocation preallocation,
-                               const std::function<Status(File&, uint64_t size)>& allocate) {
-    auto [total_size, file_size] = preallocation;
-    if (total_size == 0) return {};
-    capacity_ = std::max(capacity_, total_size);
-    is_preallocated_ = true;
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end; entry.increment(error)) {
-        total_size -= std::min<uint64_t>(total_size, entry->file_size(error));
-    }
-    std::vector<File> files(std::min<uint64_t>(total_size / file_size, kMaxCount));
-    for (File& file : files) file.path = make_temporary_path();
+    const size_t count = missing_size == 0 ? 0 : std::min<uint64_t>(missing_size / file_size, kMaxCount);
+    for (; files.size() > count; files.pop_back()) ::unlink(files.back().path.c_str());
+    while (files.size() < count) files.push_back({make_temporary_path()});
     RETURN_IF_ERROR(
         allocate_in_parallel(files.size(), [&](size_t index) { return allocate(files[index], file_size); }));
     for (File& file : files) {

@@ -30,12 +30,10 @@ public:
 
     SpareFiles(std::string directory, uint64_t capacity) : directory_(std::move(directory)), capacity_(capacity) {}
 
-    // Removes the temporary files of an earlier process.
-    void remove_leftovers() const;
-    // Creates spares of `file_size` with `allocate` until the directory holds `total_size` bytes, and from then on
-    // keeps
-    // up to that many, also when idle. Call it before the other methods.
-    Status preallocate(FilePreallocation preallocation, const std::function<Status(File&, uint64_t size)>& allocate);
+    // Creates spares with `allocate` until the directory holds `preallocation.total_size` bytes; those are kept even
+    // when idle. The temporary files of an earlier process are reused for that, or removed. Call it before the other
+    // methods.
+    Status initialize(FilePreallocation preallocation, const std::function<Status(File&, uint64_t size)>& allocate);
     // Makes the file at `path` a spare, or deletes it if the spares would exceed `capacity` bytes or kMaxCount. Returns
     // an errno.
     int retire_file(const std::string& path, Buffer mapping = {});

@@ -60,8 +60,7 @@ Result<std::unique_ptr<ObjectDirectory>> ObjectDirectory::open(const std::string
     if (::flock(opened->lock_file_.get(), LOCK_EX | LOCK_NB) != 0) {
         return make_system_error(errno, "cannot lock {}, which another object store may be using", directory);
     }
-    opened->spares_.remove_leftovers();
-    RETURN_IF_ERROR(opened->spares_.preallocate(preallocation, resize_mapped_file));
+    RETURN_IF_ERROR(opened->spares_.initialize(preallocation, resize_mapped_file));
     std::error_code error;
     for (std::filesystem::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
         const std::string key = absl::StrReplaceAll(entry->path().filename().native(), {{"+", "/"}});
