@@ -44,9 +44,9 @@ const NodeThread& NodeProcess::add_background_thread(const std::string& name) {
 const NodeThread& NodeProcess::add_control_thread() { return add_thread({.name = "control"}, &threads_.front()); }
 
 const NodeThread& NodeProcess::add_foreground_thread(const std::string& name, size_t index) {
-    ReactorThreadOptions options{.name = name,
-                                 .reactor = {.poll_duration = config_.io.poll_duration,
-                                             .yield_when_idle = config_.io.yield_when_idle && name == "log"}};
+    ReactorThreadOptions options{
+        .name = name,
+        .reactor = {.poll_duration = config_.io.poll_duration, .yield_when_idle = config_.io.yield_when_idle}};
     if (!node_.foreground_cpus.empty()) options.cpus = {node_.foreground_cpus.at(index)};
     return add_thread(std::move(options), &threads_.at(index % background_thread_count_));
 }

@@ -55,6 +55,9 @@ struct Config {
 
     struct Controller {
         uint32_t worker_count = 8;
+        // Halves the capacity while both controllers are up, and keeps it when one fails. See
+        // journal/write-path-speed.md.
+        bool reserve_failover_workers = false;
         uint32_t background_thread_count = 8;
         uint64_t write_buffer_size = 2 * kGiB;  // Per controller, for its own half of the shards.
         uint64_t map_cache_size = 8 * kGiB;     // Per controller, divided among all shards.

@@ -49,6 +49,9 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                     "Foreground threads per controller."),
         bind_number("controller.background_thread_count", config.controller.background_thread_count, 1, 64,
                     "Threads per controller for flush and garbage collection."),
+        bind_flag("controller.reserve_failover_workers", config.controller.reserve_failover_workers,
+                  "Whether half of the workers are kept for the other controller's shards, so that a failover does not "
+                  "change latency."),
         bind_size("controller.write_buffer_size", config.controller.write_buffer_size, kMiB, kTiB,
                   "Memory for unflushed writes, per controller for its own half of the shards."),
         bind_size("controller.map_cache_size", config.controller.map_cache_size, kMiB, kTiB,

@@ -42,9 +42,14 @@ struct WorkerContext {
     std::vector<BackgroundThread> background_threads;
     std::vector<Frontend*> frontends;
 
-    // The same on both controllers. With an even worker count, a worker's shards are all in one of two groups, which
-    // halves its messages.
-    size_t get_home_worker(ShardId shard) const { return shard / kControllerCount % workers.size(); }
+    // The same on both controllers. With an even number of workers in a set, a worker's shards are all in one of two
+    // groups, which halves its messages.
+    size_t get_home_worker(ShardId shard) const {
+        const size_t set_count =
+            config.controller.reserve_failover_workers && workers.size() > 1 ? kControllerCount : 1;
+        const size_t set_size = workers.size() / set_count;
+        return shard % set_count * set_size + shard / kControllerCount % set_size;
+    }
 };
 
 class Worker final : public VolumeService, PeerLink::Listener, ShardHost::Listener, ShardRouter::Listener {

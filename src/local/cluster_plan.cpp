@@ -90,10 +90,13 @@ Status apply_settings(Config& config, const std::vector<std::string>& settings) 
 }
 
 Status configure_nodes(ClusterPlan& plan, const std::vector<std::string>& settings, bool is_running) {
-    const uint32_t old_worker_count = plan.config.controller.worker_count;
+    const Config::Controller old_settings = plan.config.controller;
     RETURN_IF_ERROR(apply_settings(plan.config, settings));
-    const bool has_worker_count_changed = plan.config.controller.worker_count != old_worker_count;
-    if (is_running && has_worker_count_changed) return make_running_error("controller.worker_count");
+    const bool has_worker_count_changed =
+        plan.config.controller.worker_count != old_settings.worker_count ||
+        plan.config.controller.reserve_failover_workers != old_settings.reserve_failover_workers;
+    if (is_running && has_worker_count_changed)
+        return make_running_error("controller.worker_count or controller.reserve_failover_workers");
 
     const Result<Profile> profile = find_profile(plan.cluster.profile);
     RETURN_IF_ERROR(profile.status());

@@ -29,8 +29,9 @@ Profile make_saltmarsh_profile() {
     return {.name = "saltmarsh",
             .settings =
                 {
-                    "controller.worker_count=4",
-                    "controller.background_thread_count=4",
+                    "controller.worker_count=8",
+                    "controller.reserve_failover_workers=true",
+                    "controller.background_thread_count=6",
                     "controller.write_buffer_size=2GiB",
                     "controller.map_cache_size=4GiB",
                     "log.device_size=2GiB",
@@ -90,8 +91,10 @@ std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus) {
     constexpr size_t kClientCpuCount = 4;
     constexpr size_t kMinBackgroundCpuCount = 4;
     const size_t worker_count = config.controller.worker_count;
-    const bool is_pinned =
-        cpus.size() >= kControllerCount * worker_count + kDriveCpuCount + kClientCpuCount + kMinBackgroundCpuCount;
+    // Reserved workers sleep while the other controller is up, so they can have the CPUs of its busy workers.
+    const bool shares_worker_cpus = config.controller.reserve_failover_workers;
+    const bool is_pinned = cpus.size() >= (shares_worker_cpus ? 1 : kControllerCount) * worker_count + kDriveCpuCount +
+                                              kClientCpuCount + kMinBackgroundCpuCount;
 
     // Foreground threads take the highest CPUs, as the kernel's own work tends to run on the lowest.
     std::vector<int> background_cpus = is_pinned ? cpus : std::vector<int>();
@@ -101,14 +104,16 @@ std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus) {
         background_cpus.erase(first, background_cpus.end());
         return taken;
     };
-    for (NodeConfig& controller : config.controllers) controller.foreground_cpus = take_cpus(worker_count);
+    config.controllers[0].foreground_cpus = take_cpus(worker_count);
+    config.controllers[1].foreground_cpus =
+        shares_worker_cpus ? config.controllers[0].foreground_cpus : take_cpus(worker_count);
     for (size_t index = 0; index < config.drives.size(); ++index) {
         config.drives[index].foreground_cpus =
             index < kDriveCpuCount ? take_cpus(1) : config.drives[index % kDriveCpuCount].foreground_cpus;
     }
     std::vector<int> client_cpus = take_cpus(kClientCpuCount);
     visit_nodes(config, [&](NodeConfig& node) { node.background_cpus = background_cpus; });
-    config.io.poll_duration = is_pinned ? 20ms : 0ms;
+    config.io.poll_duration = is_pinned ? 1ms : 0ms;
     config.io.yield_when_idle = is_pinned;
     return client_cpus;
 }

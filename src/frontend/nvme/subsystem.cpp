@@ -1,5 +1,7 @@
 #include "frontend/nvme/subsystem.h"
 
+#include <set>
+
 #include "frontend/nvme/handshake.h"
 #include "frontend/nvme/host_setup.h"
 #include "frontend/nvme/nvme_frontend.h"
@@ -33,7 +35,16 @@ AdminQueue* Subsystem::find_admin_queue(uint16_t controller_id) const {
     return entry == admin_queues_.end() ? nullptr : entry->second;
 }
 
-ConnectionPool& Subsystem::choose_io_pool() { return get_pool(io_queue_count_++ % get_worker_count()); }
+// Takes turns between the workers that own shards, because the others may be asleep.
+ConnectionPool& Subsystem::choose_io_pool() {
+    const VolumeService& service = get_pool(kListeningWorker).get_service();
+    std::set<size_t> workers;
+    for (size_t shard = 0; shard < service.get_cached_catalog()->shard_count; ++shard) {
+        if (service.is_shard_local(shard)) workers.insert(service.get_home_worker(shard));
+    }
+    const size_t turn = io_queue_count_++;
+    return get_pool(workers.empty() ? turn % get_worker_count() : *std::next(workers.begin(), turn % workers.size()));
+}
 
 std::unique_ptr<ClientConnection> Subsystem::make_handshake(ConnectionContext context) {
     return nvme::make_handshake(std::move(context), *this);
