@@ -39,10 +39,15 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
     if (count_slots(plan.replied_members) >= needed_count) return {};
 
     // Two lost logs and two vacant slots leave too few members to commit a root. No record depends on a vacant slot, so
-    // its drive can join as if it had restarted.
+    // its drive can join as if it had restarted. Only as many join as are needed, so that every quorum of the new root
+    // contains every intact member.
     const SlotMask intact = plan.replied_members | restarted;
-    if (count_slots(intact) < needed_count && count_slots(intact | vacant) >= kFenceQuorum)
-        restarted |= vacant & replied;
+    if (count_slots(intact | vacant) >= kFenceQuorum) {
+        for (SlotMask slots = vacant & replied; slots != 0 && count_slots(intact | restarted) < needed_count;
+             slots &= slots - 1) {
+            restarted |= get_slot_bit(std::countr_zero(slots));
+        }
+    }
     const size_t intact_count = count_slots(plan.replied_members | restarted);
     if (intact_count < needed_count) {
         return make_error(StatusCode::kUnavailable, "only {} of the {} required log devices are present and intact",
@@ -57,6 +62,7 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
         if (has_slot(restarted, slot)) plan.root.members[slot] = reports[slot]->member;
     }
     plan.replied_members |= restarted;
+    plan.relies_on_all_slots = replied == kAllSlots;
     return {};
 }
 

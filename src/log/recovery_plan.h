@@ -21,6 +21,7 @@ struct RecoveryPlan {
     // The records up to this one were committed. The later ones may be on fewer than kWriteQuorum members.
     Sequence commit_sequence = 0;
     SlotMask replied_members = 0;
+    bool relies_on_all_slots = false;  // Restarted drives stand for members because every slot has replied.
 };
 
 // Fails, with the reason, if `reports` are not enough to block the old owner and to find every committed record.

@@ -73,7 +73,21 @@ private:
         co_return RecoveredShard{writer.get_root(), std::move(plan.holders)};
     }
 
+    // A reply can come from a drive that has since been lost and replaced, and then says nothing about its slot. If the
+    // same drives answer twice, all of them were running at one moment after the first round.
     Task<RecoveryPlan> fence_drives() {
+        std::array<Member, kGroupSize> previous_drives;
+        while (true) {
+            RecoveryPlan plan = co_await run_fence_round();
+            if (!plan.relies_on_all_slots) co_return plan;
+            std::array<Member, kGroupSize> drives;
+            std::ranges::transform(reports_, drives.begin(), [](const auto& report) { return report->member; });
+            if (std::exchange(previous_drives, drives) == drives) co_return plan;
+            reports_ = {};
+        }
+    }
+
+    Task<RecoveryPlan> run_fence_round() {
         for (size_t slot = 0; slot < kGroupSize; ++slot) tasks_.spawn(fence_drive(slot));
         while (true) {
             if (!is_rule_enabled(Rule::kTakeoverNeverCreatesShard)) invent_missing_root();
@@ -102,7 +116,7 @@ private:
             takeover_.highest_peer_epoch_ = std::max(takeover_.highest_peer_epoch_, reply.root->epoch);
         }
         if (has_slot(excluded_slots_, slot)) {
-            reports_[slot] = FenceReport{{.log_id = ~member.log_id}, {.root = std::move(reply.root)}};
+            reports_[slot] = FenceReport{{~member.log_id, member.boot_id}, {.root = std::move(reply.root)}};
         } else {
             reports_[slot] = FenceReport{member, std::move(reply)};
         }

@@ -52,7 +52,8 @@ TEST_F(RecoveryPlanTest, FillsVacantSlotsOnlyIfAllSlotsAnswerAndAtMostTwoLogsAre
     reports[3] = FenceReport{{99, 1}};
     EXPECT_FALSE(plan_recovery(reports, false).ok());
     reports[4] = FenceReport{{98, 1}};
-    EXPECT_EQ(plan_recovery(reports, false)->root.members[6], (Member{7, 1}));
+    EXPECT_EQ(plan_recovery(reports, false)->root.members[5], (Member{6, 1}));
+    EXPECT_TRUE(plan_recovery(reports, false)->root.members[6].is_vacant());
     reports[2] = FenceReport{{97, 1}};
     EXPECT_FALSE(plan_recovery(reports, true).ok());
 }
