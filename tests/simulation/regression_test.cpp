@@ -1,4 +1,4 @@
-// Directed schedules for the defects in journal/simulator-findings.md.
+// Directed schedules for the defects in journal/simulator-findings.md and journal/spin-model.md.
 #include <gtest/gtest.h>
 
 #include "simulation/script.h"
@@ -61,6 +61,41 @@ TEST(RegressionTest, TwoVacantSlotsAndTwoLostLogsAreRecoverable) {
         }
         script.write(script.connect(0), 1);
         script.cut_power({{0, LogDamage::kBlank}, {1, LogDamage::kBlank}});
+    }});
+}
+
+// Controller 1 acquires the catalog, and is paused when its fence of shard 0 has reached only drive 0. Controller 0
+// still serves the shard, because its control thread is paused.
+std::vector<Script::FaultId> pause_takeover_after_first_fence(Script& script) {
+    FaultInjector& injector = script.injector;
+    const SimulatedDevice& device = script.scenario.array.drives[0].device;
+    const uint64_t write_count = device.get_write_count();
+    injector.pause_controller_thread(0, 0);
+    EXPECT_TRUE(script.context.wait_until([&] { return device.get_write_count() > write_count; }, 10s));
+    const Script::FaultId worker_pause = injector.pause_controller_thread(1, 1);
+    script.wait_for(20ms);
+    const Script::FaultId partition = script.partition(1, {1, 2, 3, 4, 5, 6});
+    injector.heal(worker_pause);
+    script.wait_for(20ms);
+    return {partition, injector.pause_controller(1, ClockMode::kFrozen)};
+}
+
+TEST(RegressionTest, FenceReplyOfAReplacedDriveDoesNotCountTowardAllSlots) {
+    expect_no_violation({[](Script& script) {
+        ClientConnection* connection = script.connect(0);
+        script.wait_for(3s);
+        const std::vector<Script::FaultId> faults = pause_takeover_after_first_fence(script);
+        script.restart_drives({0}, LogDamage::kBlank);
+        script.wait_for(1s);
+
+        for (const size_t drive : {1, 2}) script.injector.save_log_device(drive);
+        script.write_only_to(connection, {0, 1, 2, 3});
+        EXPECT_TRUE(script.scenario.workloads.front().get_record().history.get_operations().back().is_completed);
+        script.crash_controller(0);
+        script.restart_drives({1, 2}, LogDamage::kOld);
+        script.wait_for(1s);
+        for (const Script::FaultId fault : faults) script.injector.heal(fault);
+        script.read(script.connect(1));
     }});
 }
 

@@ -54,8 +54,7 @@ void Script::read(ClientConnection* connection, size_t range_index) {
     send_request(connection, BlockOperation::kRead, range_index, kStepTimeout);
 }
 
-void Script::write_only_to(const Drives& drives) {
-    ClientConnection* connection = connect(0);
+void Script::write_only_to(ClientConnection* connection, const Drives& drives) {
     Drives others;
     for (size_t index = 0; index < kGroupSize; ++index) {
         if (std::ranges::count(drives, index) == 0) others.push_back(index);

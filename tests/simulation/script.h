@@ -27,7 +27,8 @@ public:
     void write(ClientConnection* connection, size_t range_index = 0);
     void read(ClientConnection* connection, size_t range_index = 0);
     // Writes through controller 0 so that no drive but `drives` receives the record.
-    void write_only_to(const Drives& drives);
+    void write_only_to(const Drives& drives) { write_only_to(connect(0), drives); }
+    void write_only_to(ClientConnection* connection, const Drives& drives);
 
     FaultId partition(ControllerIndex controller, const Drives& drives, LinkDirection direction = LinkDirection::kBoth);
     FaultId partition_controllers(LinkDirection direction = LinkDirection::kBoth);
