@@ -53,6 +53,7 @@ and acknowledges a write. Then x and y restart with old devices and answer takeo
 substitutes the three restarted drives, and commits its root on d e x y without meeting takeover 2. A second round of
 fences does not help, because takeover 2 can collect x and y first. Requiring the fence and the first root on 5 slots of
 any identity does: two such sets share 3 slots, of which at most 2 forget. It costs nothing within the budget.
+A second round of fences was added later, against [a different schedule](spin-model.md).
 
 **The catalog's epoch is the session.** "A controller whose peer ended its session resets its clients" needs the peer's
 decision to be visible even to a controller that owned no shard, and a timeout cannot show that. Declaring the peer failed

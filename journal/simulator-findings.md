@@ -16,7 +16,7 @@ a commit, so each defect has a directed test in `tests/simulation/regression_tes
 
 ### Why several vacant slots are safe
 
-The Spin model has at most one vacant slot, so this is an argument, checked only by simulation. With `v` vacant slots a
+The [Spin model](spin-model.md) checks this argument, and led to filling only as many slots as needed. With `v` vacant slots a
 quorum is 4 of `7 - v` members. Any 4 of them that answer a fence leave at most 2 unfenced and share at least 2 with
 every quorum, as with one vacant slot. Vacant slots are filled only when all 7 drives are fenced and at most 2 members
 have lost their logs, so the newest root and 2 fragments of each record are visible. A later takeover sees the new root,

@@ -1,6 +1,6 @@
-# The Spin model, and a hole in the restarted-members rule
+# The Spin model, and three defects in the restarted-members rule
 
-The design's earlier randomized model did not cover old log devices. docs/model.md describes this one.
+The takeover rules were first checked with a randomized model that had no old log devices. docs/model.md describes this one.
 
 ## Two owners at once, within the failure budget
 
@@ -22,12 +22,36 @@ because the answers of a, b and c are older than takeover 3.
 | Store the first root on 5 only after a substitution | Fails, by reasoning: the next attempt inherits the substituted members from the uncommitted root |
 | Every takeover needs 5 slots, of any identity, for its fence and for its first root | Chosen. Two such sets share 3 slots. 5 slots are always there within the budget |
 
+## A lost write, with never more than two drives lost
+
+The first model counted every lost device against the budget for ever, so it could not show this schedule. We found it by
+asking what a fence reply is worth once its drive has been replaced. The members are a, b, c, d, x, y and z.
+
+1. A takeover fences x, and is paused.
+2. x is lost. The old owner admits its replacement, so the array is healthy, and acknowledges a write on the new x, y, z and a.
+3. y and z restart with old devices.
+4. The takeover resumes and fences the other six. With the reply of the old x it has all 7 slots, lets y and z stand for
+   members, sees one fragment of the write, and drops it.
+
+Only the attempt's timeout prevented this, and a VM's clock can stop with it. Now the same 7 drives must answer twice,
+which costs one round trip after a power cut. Spin finds the schedule without that rule, and so does
+`FenceReplyOfAReplacedDriveDoesNotCountTowardAllSlots` on the real code. The second fence does not replace the five-slot
+rule above.
+
+## Filling every vacant slot
+
+Takeover first filled all vacant slots when it lacked members. With 3 of them, two takeovers can each commit on the new
+drives and on different old members, if the new drives are wiped in between. That takes 4 lost devices, so it is beyond the
+budget, but blank devices had never been able to cause a wrong answer before. Spin found it in the Copied geometry. Now
+takeover fills just enough slots to have 4 members, so every quorum contains every intact member.
+
 ## Keeping the search small
 
 | Change | Effect |
 |---|---|
 | A request, its effect and its reply are one step, with no channels | From the start |
 | Slots restart for the first time in ascending order | From the start |
+| A search can start with vacant slots | Reaching 2 of them otherwise takes 2 restarts and 2 root updates before the faults of interest |
 | The last epoch only takes over, and steps that change nothing are disabled | Less than hoped: with 3 epochs and 2 restarts, from 8.0 to 6.9 million states and from 37 to 24 s |
 
 The obvious small geometry (4 slots, quorums of 3) cannot show the schedule above, because its quorums share 2 drives

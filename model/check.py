@@ -28,20 +28,20 @@ class Search:
     sequences: int = 1
     updates: int = 0
     restarts: int = 0
+    vacancies: int = 0
     removed_rule: str = ""
 
     def get_definitions(self) -> list[str]:
         values = dict(zip(("SLOTS", "DATA_FRAGMENTS", "WRITE_QUORUM", "FENCE_QUORUM"), self.geometry))
         values.update(EPOCHS=self.epochs, SEQUENCES=self.sequences)
-        values.update(MAX_UPDATES=self.updates, MAX_RESTARTS=self.restarts)
+        values.update(MAX_UPDATES=self.updates, MAX_RESTARTS=self.restarts, INITIAL_VACANCIES=self.vacancies)
         if self.removed_rule:
             values[f"WITHOUT_{self.removed_rule}"] = 1
         return [f"-D{name}={value}" for name, value in values.items()]
 
 
-# The bounds of each search without a rule lie within those of a search with every rule.
+# The bounds of each search without a rule lie within those of a search with every rule, in one of the lists.
 QUICK_SEARCHES = [
-    Search(COPIED, epochs=3, restarts=2),
     Search(COPIED, epochs=3, restarts=2, removed_rule="TakeoverOnFenceQuorumOfSlots"),
     Search(CODED, epochs=3, restarts=1),
     Search(CODED, epochs=3, restarts=1, removed_rule="RecordAssignedByRoot"),
@@ -54,6 +54,11 @@ QUICK_SEARCHES = [
     Search(CODED, updates=3, restarts=1, removed_rule="FlushBeforeReplacingMember"),
     Search(CODED, restarts=1, removed_rule="OnlyMembersVote"),
     Search(CODED, restarts=1, removed_rule="RestartedMembersNeedAllSlots"),
+    Search(CODED, updates=2, restarts=2),
+    Search(CODED, updates=2, restarts=2, removed_rule="SubstitutionNeedsSecondFence"),
+    Search(COPIED, epochs=3, restarts=2, vacancies=2),
+    Search(COPIED, epochs=3, restarts=2, vacancies=2, removed_rule="FillOnlyNeededSlots"),
+    Search(COPIED, restarts=2, vacancies=2, removed_rule="FillNeedsIntactLogs"),
     Search(CODED, sequences=2, updates=1),
     Search(CODED, sequences=2, removed_rule="CommitInOrder"),
     Search(CODED, updates=1, removed_rule="RootCommittedOnQuorum"),
@@ -62,11 +67,15 @@ QUICK_SEARCHES = [
 
 FULL_SEARCHES = [
     Search(PRODUCTION, restarts=2),
+    Search(PRODUCTION, restarts=2, vacancies=2),
+    Search(PRODUCTION, restarts=2, vacancies=3),
     Search(CODED, epochs=3, restarts=2),
     Search(CODED, epochs=3, updates=1, restarts=1),
     Search(CODED, sequences=2, updates=3, restarts=1),
     Search(CODED, updates=4, restarts=2),
+    Search(COPIED, epochs=3, restarts=2),
     Search(COPIED, updates=4, restarts=2),
+    Search(COPIED, updates=2, restarts=3),
 ]
 
 

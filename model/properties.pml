@@ -11,7 +11,7 @@ inline check_visible_record_is_kept() {
 inline check_visible_record_is_durable() {
     slots = 0;
     FOR_SLOTS { slots = slots | HAS(drives[slot_index].records, RECORD(visible_epochs[sequence_index], sequence_index)) << slot_index }
-    assert(sequence_index <= highest.flushed_sequence || COUNT(slots) + lost_device_count >= WRITE_QUORUM)
+    assert(sequence_index <= highest.flushed_sequence || COUNT(slots) + COUNT(lost_slots) >= WRITE_QUORUM)
 }
 
 /* P2: once a newer owner serves, an older one cannot confirm its epoch for a read. */

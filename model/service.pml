@@ -56,7 +56,14 @@ inline commit_root() {
     latest.is_committed = true;
     highest_committed_root = (owner.latest_root > highest_committed_root -> owner.latest_root : highest_committed_root);
     for (sequence_index : 1 .. latest.commit_sequence) { make_visible(sequence_index, latest.assigned_epochs[sequence_index]) }
-    FOR_SLOTS { owner.retired_slots = (latest.members[slot_index] == VACANT -> 0 : owner.retired_slots) }
+    FOR_SLOTS {
+        if
+        :: latest.members[slot_index] == VACANT -> owner.retired_slots = owner.retired_slots & ~BIT(slot_index)
+        :: latest.members[slot_index] == drives[slot_index].member && committed.members[slot_index] == VACANT ->
+            lost_slots = lost_slots & ~BIT(slot_index)
+        :: else
+        fi
+    }
     owner.retirement_sequence = (owner.retired_slots == 0 -> 0 : owner.retirement_sequence);
     owner.phase = SERVING;
     owner.committed_root = owner.latest_root;
@@ -102,12 +109,11 @@ inline start_checkpoint() {
 #define IS_RETIREMENT_FLUSHED (committed.flushed_sequence >= owner.retirement_sequence)
 #endif
 
-/* One step for a slot whose drive is not the member: retire the member, vacate the slot, or admit the drive. */
+/* One step for a slot whose drive is not the member: retire the member, vacate the slot, or admit the drive. A
+ * vacant slot whose drive does not answer stays vacant while the owner replaces other members. */
 inline advance_replacement() {
-    slots = 0;
-    FOR_SLOTS { slots = slots | (committed.members[slot_index] == VACANT) << slot_index }
     if
-    :: slots == 0 && owner.retired_slots == 0 ->
+    :: owner.retired_slots == 0 && committed.members[slot] != VACANT ->
         owner.retired_slots = BIT(slot);
         owner.retirement_sequence = owner.commit_sequence;
         for (record_index : 0 .. RECORD_COUNT - 1) { owner.holders[record_index] = owner.holders[record_index] & ~BIT(slot) }
@@ -115,7 +121,7 @@ inline advance_replacement() {
     :: HAS(owner.retired_slots, slot) && IS_RETIREMENT_FLUSHED ->
         start_root_update();
         latest.members[slot] = VACANT
-    :: HAS(slots, slot) ->
+    :: owner.retired_slots == 0 && committed.members[slot] == VACANT ->
         start_root_update();
         latest.members[slot] = drive.member
     :: else

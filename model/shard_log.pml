@@ -8,8 +8,10 @@
  */
 
 /* SLOTS, DATA_FRAGMENTS, WRITE_QUORUM, FENCE_QUORUM: the geometry.
- * EPOCHS, SEQUENCES, MAX_UPDATES, MAX_RESTARTS: the bounds of the search. */
+ * EPOCHS, SEQUENCES, MAX_UPDATES, MAX_RESTARTS: the bounds of the search.
+ * INITIAL_VACANCIES: the number of slots, the last ones, that are vacant in the first root. */
 #define FAILURE_BUDGET (SLOTS - FENCE_QUORUM)
+#define INITIAL_MEMBER_COUNT (SLOTS - INITIAL_VACANCIES)
 
 #define BIT(index) (1 << (index))
 #define HAS(mask, index) ((((mask) >> (index)) & 1) == 1)
@@ -68,7 +70,8 @@ Root roots[ROOT_COUNT];
 Drive drives[SLOTS];
 Owner owners[EPOCHS + 1];
 byte header_commits[RECORD_COUNT];  /* The commit_sequence in each record's header, plus 1. 0: never sent. */
-byte update_count, restart_count, restarted_slot_count, lost_device_count;
+byte update_count, restart_count;
+byte lost_slots;                    /* The slots whose device was lost, until an owner admits their drive. */
 bool has_old_device;
 
 /* For the properties: what clients may have seen, and the highest committed root. */
@@ -127,21 +130,22 @@ end:
 
 inline restart_drive() {
     restart_count++;
-    drive.member++;
-    restarted_slot_count = (slot == restarted_slot_count -> slot + 1 : restarted_slot_count)
+    drive.member++
 }
 
 inline lose_device(initial_root) {
-    lost_device_count++;
+    lost_slots = lost_slots | BIT(slot);
     drive.promised_epoch = initial_root;
     drive.root = initial_root;
     drive.records = 0
 }
 
-/* Slots are symmetric, so they restart for the first time in ascending order. Blank devices may exceed the failure
- * budget, unless there is also an old one. An old device is a copy from when the array was created. */
-#define CAN_RESTART (restart_count < MAX_RESTARTS && slot <= restarted_slot_count)
-#define IS_WITHIN_BUDGET (lost_device_count < FAILURE_BUDGET)
+/* The initial members are symmetric, and so are the initial vacancies, so each kind restarts for the first time in
+ * ascending order. Blank devices may exceed the failure budget, unless there is also an old one. An old device is a
+ * copy from when the array was created. */
+#define CAN_RESTART (restart_count < MAX_RESTARTS && \
+                     (slot == 0 || slot == INITIAL_MEMBER_COUNT || drives[slot - 1].member != FIRST_MEMBER))
+#define IS_WITHIN_BUDGET (COUNT(lost_slots | BIT(slot)) <= FAILURE_BUDGET)
 
 proctype Faults(byte slot) {
 end:
@@ -169,7 +173,7 @@ init {
         roots[1].is_committed = true;
         highest_committed_root = 1;
         for (slot : 0 .. SLOTS - 1) {
-            roots[1].members[slot] = FIRST_MEMBER;
+            roots[1].members[slot] = (slot < INITIAL_MEMBER_COUNT -> FIRST_MEMBER : VACANT);
             drive.member = FIRST_MEMBER;
             drive.promised_epoch = 1;
             drive.root = 1;

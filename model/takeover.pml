@@ -20,7 +20,27 @@
 #define RESTART_SLOT_COUNT SLOTS
 #endif
 
-hidden byte replied_slots, member_slots, restarted_slots, needed_count;
+#if WITHOUT_FillNeedsIntactLogs
+#define FILL_SLOT_COUNT 0
+#else
+#define FILL_SLOT_COUNT FENCE_QUORUM
+#endif
+
+#if WITHOUT_FillOnlyNeededSlots
+#define CAN_FILL true
+#else
+#define CAN_FILL (COUNT(substitute_slots) < needed_count)
+#endif
+
+/* A second round of fences with the same identities proves that all of them ran at one instant. The model plans at
+ * that instant. */
+#if WITHOUT_SubstitutionNeedsSecondFence
+#define IS_REPLY_CURRENT(slot) (owner.reported_members[slot] != VACANT)
+#else
+#define IS_REPLY_CURRENT(slot) (owner.reported_members[slot] == drives[slot].member)
+#endif
+
+hidden byte replied_slots, current_slots, member_slots, substitute_slots, vacant_slots, needed_count;
 
 inline raise_promise() {
     drive.promised_epoch = (epoch > drive.promised_epoch -> epoch : drive.promised_epoch)
@@ -36,25 +56,33 @@ inline fence_drive() {
     skip
 }
 
-/* Sets member_slots, including the restarted drives that stand for members, and needed_count. */
+/* Sets needed_count, and member_slots, including the drives that stand for members or fill vacant slots. */
 inline find_fence_quorum() {
     replied_slots = 0;
+    current_slots = 0;
     member_slots = 0;
-    restarted_slots = 0;
-    needed_count = FENCE_MEMBER_COUNT;
+    substitute_slots = 0;
+    vacant_slots = 0;
     FOR_SLOTS {
         replied_slots = replied_slots | (owner.reported_members[slot_index] != VACANT) << slot_index;
+        current_slots = current_slots | IS_REPLY_CURRENT(slot_index) << slot_index;
         if
-        :: reported.members[slot_index] == VACANT -> needed_count = FENCE_MEMBER_COUNT - 1
-        :: owner.reported_members[slot_index] == reported.members[slot_index] -> member_slots = member_slots | BIT(slot_index)
-        :: LOG_ID(owner.reported_members[slot_index]) == LOG_ID(reported.members[slot_index]) ->
-            restarted_slots = restarted_slots | BIT(slot_index)
-        :: else
+        :: reported.members[slot_index] == VACANT -> vacant_slots = vacant_slots | BIT(slot_index)
+        :: else ->
+            member_slots = member_slots | (owner.reported_members[slot_index] == reported.members[slot_index]) << slot_index;
+            substitute_slots = substitute_slots |
+                               (LOG_ID(owner.reported_members[slot_index]) == LOG_ID(reported.members[slot_index])) << slot_index
         fi
     }
+    needed_count = FENCE_MEMBER_COUNT - (vacant_slots != 0);
     if
-    :: COUNT(member_slots) < needed_count && COUNT(replied_slots) >= RESTART_SLOT_COUNT ->
-        member_slots = member_slots | restarted_slots
+    :: COUNT(substitute_slots) < needed_count && COUNT(substitute_slots | vacant_slots) >= FILL_SLOT_COUNT ->
+        FOR_SLOTS { substitute_slots = substitute_slots | (HAS(vacant_slots & replied_slots, slot_index) && CAN_FILL) << slot_index }
+        skip
+    :: else
+    fi;
+    if
+    :: COUNT(member_slots) < needed_count && COUNT(current_slots) >= RESTART_SLOT_COUNT -> member_slots = substitute_slots
     :: else
     fi
 }

@@ -102,7 +102,7 @@ SlotMask ShardLog::get_candidate_slots() const {
 }
 
 // Consecutive roots differ in one slot, which is vacant in one of them. A slot whose drive goes away again
-// stays vacant, so that it counts toward a fence quorum.
+// stays vacant, so several can be. Any vacancy lowers the members that a fence needs by one.
 Task<> ShardLog::run_member_replacement() {
     co_await sleep_for(0ns);  // The listener may still be under construction.
     while (true) {
