@@ -1,0 +1,64 @@
+"""Arrays that released versions wrote stay readable. make_array_image.py describes the archives."""
+
+import json
+import os
+import shutil
+
+import pytest
+
+from harness import CONTROLLERS, DRIVES, KIB, OBJECT_STORE, run_command, run_vdarray
+from make_array_image import IMAGE_DIRECTORY
+
+
+@pytest.fixture(params=sorted(IMAGE_DIRECTORY.glob("array-*.tar.xz")), ids=lambda path: path.name)
+def image_cluster(request, make_cluster):
+    """A stopped array, extracted from an image."""
+    cluster = make_cluster()
+    run_command("tar", "--extract", "--no-same-owner", "--file", request.param, cwd=cluster.scratch_directory)
+    return cluster
+
+
+def select_keys(actual, expected):
+    """Returns the entries of actual whose keys expected has, because later versions may report more."""
+    return {key: actual[key] for key in expected}
+
+
+def verify_array(cluster, image_cluster, suffix):
+    """Compares cluster with the image's catalog and its VOLUME.suffix files, then writes to each volume."""
+    expected_directory = image_cluster.scratch_directory / "expected"
+    catalog = json.loads((expected_directory / "catalog.json").read_text())
+    assert cluster.wait_until_healthy()["array_id"] == catalog["array_id"]
+    for host, expected_host in zip(cluster.run_json("host", "list"), catalog["hosts"], strict=True):
+        assert select_keys(host, expected_host) == expected_host
+    volumes = cluster.list_volumes()
+    assert volumes.keys() == catalog["volumes"].keys()
+    for name, expected_volume in catalog["volumes"].items():
+        assert select_keys(volumes[name], expected_volume) == expected_volume
+        content = (expected_directory / f"{name}.{suffix}").read_bytes()
+        for controller in CONTROLLERS:
+            assert cluster.read_volume(name, len(content), controller=controller) == content, (name, controller)
+        data = os.urandom(5 * KIB)
+        cluster.write_volume(name, data)
+        assert cluster.read_volume(name, len(content), controller=1) == data + content[len(data):], name
+
+
+def test_image_opens(image_cluster):
+    verify_array(image_cluster.start(), image_cluster, "acknowledged")
+
+
+def test_image_opens_without_local_disks(image_cluster):
+    for name in DRIVES:
+        shutil.rmtree(image_cluster.directory / name / "data")
+    verify_array(image_cluster.start(), image_cluster, "acknowledged")
+
+
+def test_image_is_restored_from_its_bucket(image_cluster, make_cluster):
+    cluster = make_cluster().start()
+    cluster.stop()
+    for name in [OBJECT_STORE, *DRIVES]:
+        shutil.rmtree(cluster.directory / name)
+    shutil.copytree(image_cluster.directory / OBJECT_STORE, cluster.directory / OBJECT_STORE)
+    for name in [OBJECT_STORE, *DRIVES]:
+        cluster.start_node(name)
+    run_vdarray("array", "restore", "--config", cluster.config_path)
+    verify_array(cluster.start(), image_cluster, "flushed")
