@@ -39,11 +39,6 @@ def define_pauses(pause_seconds: float, run_seconds: float) -> Fault:
     return pause_drive
 
 
-def kill_two_drives(array: LocalArray, _seconds: float) -> Json:
-    array.signal_nodes(signal.SIGKILL, DRIVE, SECOND_DRIVE)
-    return {}
-
-
 def compute_crc32c(data: bytes) -> int:
     checksum = 0xFFFFFFFF
     for byte in data:
@@ -76,7 +71,7 @@ def upload_cold_strips(array: LocalArray, size: float) -> None:
 
 
 def replace_drive(array: LocalArray) -> None:
-    """Only the new process gets room for the cold strips, so the controllers collect garbage as before."""
+    """Only the new process gets capacity for the cold strips, so the controllers collect garbage as before."""
     array.signal_nodes(signal.SIGKILL, DRIVE)
     array.wait_for_status(lambda status: bool(status["drives"][0]["state"] == "down"))
     config_path = array.directory / "vdarray.toml"
@@ -86,9 +81,8 @@ def replace_drive(array: LocalArray) -> None:
     config_path.write_text(text)
 
 
-def refill_drive(array: LocalArray, _seconds: float = 0) -> Json:
+def measure_refill(array: LocalArray) -> Json:
     """The time includes the drive's admission and its listing. The bytes exclude strips that were deleted meanwhile."""
-    replace_drive(array)
     start_time = array.record_event(f"{DRIVE} replaced")
     array.wait_for_status(lambda status: bool(status["drives"][0]["activity"] == "refilling"))
     array.wait_for_status(lambda status: bool(status["drives"][0]["refill_remaining_bytes"] == 0))
@@ -96,6 +90,18 @@ def refill_drive(array: LocalArray, _seconds: float = 0) -> Json:
     size = array.get_status()["drives"][0]["disk_used_bytes"]
     rate = round(size / seconds / 1e6)
     return {"refill_bytes": size, "refill_seconds": round(seconds, 1), "refill_mb_per_second": rate}
+
+
+def refill_drive(array: LocalArray, _seconds: float = 0) -> Json:
+    replace_drive(array)
+    return measure_refill(array)
+
+
+def refill_degraded_group(array: LocalArray, _seconds: float) -> Json:
+    replace_drive(array)
+    array.signal_nodes(signal.SIGKILL, SECOND_DRIVE)
+    array.record_event(f"{SECOND_DRIVE} lost")
+    return measure_refill(array)
 
 
 def get_controller_memory(array: LocalArray) -> int:
@@ -118,7 +124,7 @@ def define_scenario(description: str, fault: Fault, fixed_seconds: float = 0, re
     def measure_fault(environment: Environment) -> Json:
         seconds = fixed_seconds or environment.duration
         with environment.create_array() as array:
-            if fault is refill_drive:
+            if fault in (refill_drive, refill_degraded_group):
                 upload_cold_strips(array, COLD_BYTES * environment.scale)
             options: BenchOptions = {
                 "rate": ",".join([environment.rate] * 3),
@@ -153,11 +159,12 @@ SCENARIOS = {
     "pause-200ms": define_scenario("a drive pauses for 200 ms in every second", define_pauses(0.2, 0.8)),
     "pause-200ms-reads": define_scenario("the same with 70% reads", define_pauses(0.2, 0.8), read_share=0.7),
     "pause-5s": define_scenario("a drive pauses for 5 s, and catches up", define_pauses(5, 5), 10),
+    "drive-paused": define_scenario("a drive pauses for 20 s, and catches up", define_pauses(20, 10), 30),
     "pause-60s": define_scenario("a drive pauses for 60 s, and catches up", define_pauses(60, 10), 70),
     "pause-60s-reads": define_scenario("the same with 70% reads", define_pauses(60, 10), 70, read_share=0.7),
     "slow": define_scenario("a drive runs for 2 ms in every 20 ms", define_pauses(0.018, 0.002)),
-    "two-drives-down": define_scenario("two drives of a group die", kill_two_drives),
     "refill": define_scenario("a wiped drive is refilled with its share and 10 GB of cold strips", refill_drive, 20),
+    "drive-refill": define_scenario("the same, and a second drive dies meanwhile", refill_degraded_group, 20),
     "refill-idle": measure_idle_refill,
 }
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures latency and recovery time across failures, under verified load."""
+"""Measures latency and recovery time across controller failures, under verified load."""
 
 import signal
 import time
@@ -75,42 +75,6 @@ def measure_failback(environment: Environment) -> Json:
         return {**bench.wait_for_report(), "events": array.events, "figures": figures}
 
 
-def measure_drive_pause(environment: Environment) -> Json:
-    """drive-03 pauses for 20 s"""
-    with environment.create_array() as array:
-        bench = array.start_bench(environment.make_options())
-        bench.wait_for_load()
-        time.sleep(UNDISTURBED_SECONDS)
-        array.signal_nodes(signal.SIGSTOP, "drive-03")
-        array.record_event("drive-03 pauses")
-        time.sleep(20)
-        array.signal_nodes(signal.SIGCONT, "drive-03")
-        array.record_event("drive-03 resumes")
-        return {**bench.wait_for_report(), "events": array.events}
-
-
-def measure_refill(environment: Environment) -> Json:
-    """drive-03 is lost and replaced, and drive-04 is lost during the refill"""
-
-    def is_refilled(status: Json) -> bool:
-        return bool(status["drives"][3]["state"] == "up" and status["drives"][3]["activity"] == "none")
-
-    with environment.create_array() as array:
-        bench = array.start_bench(environment.make_options())
-        bench.wait_for_load()
-        time.sleep(UNDISTURBED_SECONDS)
-        array.signal_nodes(signal.SIGKILL, "drive-03")
-        array.record_event("drive-03 lost")
-        time.sleep(UNDISTURBED_SECONDS)
-        array.run_cli("cluster", "start-node", "drive-03", "--wipe")
-        start_time = array.record_event("drive-03 replaced")
-        array.signal_nodes(signal.SIGKILL, "drive-04")
-        array.record_event("drive-04 lost")
-        array.wait_for_status(is_refilled)
-        figures = {"refill_seconds": round(array.record_event("drive-03 refilled") - start_time, 2)}
-        return {**bench.wait_for_report(), "events": array.events, "figures": figures}
-
-
 SCENARIOS = {
     "controller-killed": define_takeover("SIGKILL with 8 GB unflushed", signal.SIGKILL),
     "controller-paused": define_takeover("SIGSTOP with 8 GB unflushed", signal.SIGSTOP),
@@ -121,8 +85,6 @@ SCENARIOS = {
         "controller-killed with 10% reads; the object store stays paused", signal.SIGKILL, is_store_paused=True
     ),
     "failback": measure_failback,
-    "drive-paused": measure_drive_pause,
-    "drive-refill": measure_refill,
 }
 
 if __name__ == "__main__":

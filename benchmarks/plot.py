@@ -36,11 +36,11 @@ def draw_curve(reports: dict[str, Json]) -> Any:
 
 
 def draw_timelines(reports: dict[str, Json]) -> Any:
-    """Draws the first phase of each report in a row of its own."""
+    """Draws the last phase of each report in a row of its own."""
     figure = Figure(figsize=(11, 3 * len(reports)), layout="constrained")
     rows = figure.subplots(len(reports), 2, squeeze=False, width_ratios=(2, 1))
     for (name, report), (latency_axes, rate_axes) in zip(reports.items(), rows):
-        phase = report["phases"][0]
+        phase = report["phases"][-1]
         timeline = phase["timeline"]
         for key, label in (("p99_us", "p99"), ("max_us", "maximum")):
             latency_axes.stairs([second[key] / 1000 for second in timeline], baseline=None, label=label)
