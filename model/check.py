@@ -75,7 +75,6 @@ FULL_SEARCHES = [
     Search(CODED, updates=4, restarts=2),
     Search(COPIED, epochs=3, restarts=2),
     Search(COPIED, updates=4, restarts=2),
-    Search(COPIED, updates=2, restarts=3),
 ]
 
 
