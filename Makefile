@@ -18,7 +18,7 @@ build_preset = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --bui
 
 .NOTPARALLEL:
 .PHONY: build run bench simulate package test test-packages test-release test-mutations test-sanitizers test-cluster lint \
-	test-fuzz fuzz format docs clean ledger-test
+	test-fuzz fuzz format docs clean ledger-test check-promises
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -50,6 +50,11 @@ test-cluster: test-packages build
 
 ledger-test: test-packages build
 	$(PYTHON) -m pytest --capture=no tests/cluster/ledger_check.py
+
+# DURATION is in seconds. A failed run leaves its record and the nodes' logs in build/promises.
+check-promises: build
+	rm -rf build/promises
+	$(PYTHON) tests/promises/run_random_faults.py --output-directory build/promises $(DURATION:%=--duration %) $(RATE:%=--rate %)
 
 simulate: test-packages
 	$(call build_preset,release,vdarray_simulator)

@@ -1,0 +1,114 @@
+"""A local array on which faults are injected and recorded."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from records import Fault, get_time
+
+# Frequent flushes and small disks, so that faults also hit flushing and garbage collection.
+SETTINGS = ["store.flush_age=3s", "drive.data_capacity=512MiB"]
+RECOVERY_TIMEOUT = "120s"
+
+
+def get_thread_states(pid):
+    """Returns the set of the state letters in /proc of the threads of pid that have not exited."""
+    try:
+        paths = list(Path(f"/proc/{pid}/task").glob("*/stat"))
+        return {path.read_text().rpartition(")")[2].split()[0] for path in paths} - {"Z", "X"}
+    except (FileNotFoundError, ProcessLookupError):
+        return get_thread_states(pid) if Path(f"/proc/{pid}").exists() else set()
+
+
+class FaultyArray:
+    def __init__(self, binary, directory, random_source):
+        self.directory = directory
+        self.scenario = None  # The name under which faults are recorded.
+        self.faults = []
+        self._binary = binary
+        self._random = random_source
+        self._active_faults = {}
+
+    def run_cli(self, *arguments):
+        result = subprocess.run([self._binary, *arguments, "--directory", self.directory], capture_output=True,
+                                text=True)
+        if result.returncode != 0:
+            raise RuntimeError(f"{arguments} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
+
+    def start(self, base_port, settings):
+        port_options = ["--base-port", str(base_port)] if base_port else []
+        self.run_cli("cluster", "up", *port_options, *(f"--set={setting}" for setting in SETTINGS + settings))
+
+    def stop(self):
+        for fault in self._active_faults.values():
+            fault.end_time = get_time()
+        self.run_cli("cluster", "down")
+
+    def wait_until_healthy(self):
+        self.run_cli("status", "--wait-until-healthy", RECOVERY_TIMEOUT)
+        for name, node in self._get_nodes().items():
+            self._check_running(name, node["pid"])
+
+    def inject_faults(self, kinds):
+        """kinds maps node names to "pause", "kill", or the kind of damage to the storage of a killed drive."""
+        nodes = self._get_nodes()
+        for name, kind in kinds.items():
+            self._check_running(name, nodes[name]["pid"])
+            os.kill(nodes[name]["pid"], signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
+        for name, kind in kinds.items():
+            while get_thread_states(nodes[name]["pid"]) - {"T"}:
+                time.sleep(0.001)
+            self._active_faults[name] = Fault(self.scenario, kind, name, get_time())
+            self.faults.append(self._active_faults[name])
+
+    def recover_nodes(self, names=None):
+        """Resumes or restarts names, or every failed node, in random order."""
+        names = list(names or self._active_faults)
+        for name in self._random.sample(names, len(names)):
+            node, fault = self._get_nodes()[name], self._active_faults.pop(name)
+            self._damage_storage(node, fault.kind)
+            fault.end_time = get_time()
+            if fault.kind == "pause":
+                os.kill(node["pid"], signal.SIGCONT)
+            else:
+                self.run_cli("cluster", "start-node", name, *(["--wipe"] if fault.kind == "wipe" else []))
+
+    def _damage_storage(self, node, kind):
+        if kind == "kill" and node["role"] == "drive":
+            shutil.copyfile(node["log_path"], self._get_snapshot_path(node))
+        elif kind == "old_log":
+            shutil.copyfile(self._get_snapshot_path(node), node["log_path"])
+        elif kind == "wipe_local_disk":
+            shutil.rmtree(node["data_directory"])
+            os.mkdir(node["data_directory"])
+        elif kind == "corrupt":
+            strip_paths = sorted(path for path in Path(node["data_directory"]).rglob("*") if path.is_file())
+            for path in [Path(node["log_path"]), *strip_paths]:
+                self._corrupt_file(path)
+
+    def save_log_snapshots(self):
+        """Gives every drive an old log device. A snapshot is also taken whenever a killed drive restarts intact."""
+        for node in self._get_nodes().values():
+            if node["role"] == "drive":
+                self._damage_storage(node, "kill")
+
+    def _get_snapshot_path(self, node):
+        return self.directory.parent / f"{node['name']}.old-log"
+
+    def _corrupt_file(self, path):
+        size = path.stat().st_size
+        with open(path, "r+b") as file:
+            for _ in range(1 + size // 2**20 if size else 0):
+                file.seek(self._random.randrange(size))
+                file.write(self._random.randbytes(1))
+
+    def _get_nodes(self):
+        return {node["name"]: node for node in json.loads((self.directory / "cluster.json").read_text())["nodes"]}
+
+    def _check_running(self, name, pid):
+        if not get_thread_states(pid):
+            raise RuntimeError(f"{name} exited without an injected fault; see {self.directory}/logs/{name}.log")

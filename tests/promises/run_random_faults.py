@@ -1,0 +1,89 @@
+#!/usr/bin/env python3
+"""Records a workload on a new local array under random faults, and checks the record."""
+
+import argparse
+import contextlib
+import itertools
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from check_record import check_record
+from fault_scenarios import SCENARIOS
+from faulty_array import FaultyArray
+from records import FAULTS_FILE, VOLUMES_FILE, get_time, write_record
+
+
+@contextlib.contextmanager
+def record_workload(arguments, array, record_directory):
+    workload = subprocess.Popen([sys.executable, Path(__file__).with_name("record_workload.py"), "--duration=inf",
+                                 f"--binary={arguments.binary}", f"--rate={arguments.rate}",
+                                 f"--output-directory={record_directory}", f"--directory={array.directory}"])
+    try:
+        while workload.poll() is None and not (record_directory / VOLUMES_FILE).exists():
+            time.sleep(0.1)
+        time.sleep(1)
+        yield
+    finally:
+        workload.terminate()
+        workload.wait()
+    if workload.returncode != 0:
+        raise RuntimeError(f"the workload exited with {workload.returncode}")
+
+
+def run_scenarios(array, random_source, duration):
+    end_time = get_time() + duration
+    scenarios = itertools.chain(SCENARIOS, iter(lambda: random_source.choice(SCENARIOS), None))
+    for index, scenario in enumerate(itertools.takewhile(lambda _: get_time() < end_time, scenarios)):
+        array.scenario = scenario.__name__
+        print(f"{get_time():.3f} scenario {index + 1}: {array.scenario}", flush=True)
+        scenario(array, random_source)
+        array.recover_nodes()
+        array.wait_until_healthy()
+        time.sleep(random_source.uniform(0.5, 2))
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", default="build/release/vdarray")
+    parser.add_argument("--output-directory", type=Path, required=True,
+                        help="a new directory for the array and the record; removed if the run passes")
+    parser.add_argument("--duration", type=float, default=1800, help="seconds")
+    parser.add_argument("--rate", type=float, default=4000, help="requests per second")
+    parser.add_argument("--seed", type=int, default=random.randrange(2**32), help="selects the faults")
+    parser.add_argument("--base-port", type=int)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to `cluster up`")
+    return parser.parse_args()
+
+
+def main():
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    print(f"seed: {arguments.seed}", flush=True)
+    arguments.output_directory.mkdir(parents=True)
+    record_directory = arguments.output_directory / "record"
+    record_directory.mkdir()
+    random_source = random.Random(arguments.seed)
+    array = FaultyArray(arguments.binary, arguments.output_directory / "array", random_source)
+    try:
+        array.start(arguments.base_port, arguments.set)
+        array.save_log_snapshots()
+        with record_workload(arguments, array, record_directory):
+            run_scenarios(array, random_source, arguments.duration)
+    finally:
+        array.stop()
+        with open(record_directory / FAULTS_FILE, "w") as file:
+            for fault in array.faults:
+                write_record(file, fault)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)  # The check ends its worker processes with SIGTERM.
+    if check_record(record_directory) > 0:
+        return f"the record and the nodes' logs are in {arguments.output_directory}"
+    shutil.rmtree(arguments.output_directory)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
