@@ -22,6 +22,8 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context,
       role_tasks_(runtime.executor),
       peer_requests_(runtime.executor),
       tasks_(runtime.executor) {
+    state_.worker_count = config_.controller.worker_count;
+    state_.reserves_failover_workers = config_.controller.reserve_failover_workers;
     tasks_.spawn(run_roles());
     tasks_.spawn(run_health_checks());
     tasks_.spawn(announce_catalog_versions());

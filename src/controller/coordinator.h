@@ -32,6 +32,7 @@ private:
     void on_peer_connect() override { peer_.send(state_); }
     void on_peer_disconnect() override;
     void on_peer_message(Channel& channel, const Message& message) override;
+    void receive_peer_state(Channel& channel, const Message& message);
     template <typename Request>
     void serve_request(Channel& channel, const Message& message);
     Task<Result<ControllerReport>> serve(GetReport request);
@@ -77,6 +78,7 @@ private:
     bool is_role_ending_ = false;
     bool must_stand_by_ = false;
     bool are_ports_open_ = false;
+    bool has_reported_worker_mismatch_ = false;
     std::string catalog_problem_;
     Condition changed_;
 

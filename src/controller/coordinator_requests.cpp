@@ -1,4 +1,6 @@
 // The coordinator's answers to the other controller and to the administrator.
+#include <spdlog/spdlog.h>
+
 #include "controller/coordinator.h"
 
 namespace vdarray {
@@ -6,9 +8,7 @@ namespace vdarray {
 void Coordinator::on_peer_message(Channel& channel, const Message& message) {
     switch (message.type) {
         case MessageType::kPeerState:
-            peer_state_ = channel.parse_body<PeerState>(message);
-            update_leadership();
-            return changed_.notify_all();
+            return receive_peer_state(channel, message);
         case MessageType::kGetReport:
             return serve_request<GetReport>(channel, message);
         case MessageType::kReadCatalog:
@@ -24,6 +24,24 @@ void Coordinator::on_peer_message(Channel& channel, const Message& message) {
         default:
             channel.close(make_error(StatusCode::kInvalidArgument, "unexpected message from the other controller"));
     }
+}
+
+// With different workers there is no session. The controller that serves continues, and the other stays in standby.
+void Coordinator::receive_peer_state(Channel& channel, const Message& message) {
+    peer_state_ = channel.parse_body<PeerState>(message);
+    if (peer_state_ && (peer_state_->worker_count != state_.worker_count ||
+                        peer_state_->reserves_failover_workers != state_.reserves_failover_workers)) {
+        if (!std::exchange(has_reported_worker_mismatch_, true)) {
+            spdlog::error(
+                "controller.worker_count and controller.reserve_failover_workers are {} and {} here, but {} and {} on "
+                "{}; restart both controllers with the same values",
+                state_.worker_count, state_.reserves_failover_workers, peer_state_->worker_count,
+                peer_state_->reserves_failover_workers, config_.controllers[1 - index_].name);
+        }
+        peer_state_.reset();
+    }
+    update_leadership();
+    changed_.notify_all();
 }
 
 template <typename Request>

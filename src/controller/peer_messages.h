@@ -29,8 +29,13 @@ struct PeerState {
     Epoch view;                    // The view that the sender leads or follows, or zero.
     uint64_t catalog_version = 0;  // Every worker of the sender has this version or a later one.
 
+    // Both controllers must give each shard the same home worker.
+    uint32_t worker_count = 0;
+    bool reserves_failover_workers = false;
+
     bool operator==(const PeerState&) const = default;
-    VDARRAY_FIELDS(is_eligible, is_active, is_leader, is_draining, view, catalog_version)
+    VDARRAY_FIELDS(is_eligible, is_active, is_leader, is_draining, view, catalog_version, worker_count,
+                   reserves_failover_workers)
 };
 
 struct ControllerReport {

@@ -158,12 +158,10 @@ Task<> ShardOwner::serve_read(Piece piece) {
     IoResult result;
     if (request.operation == IoOperation::kRead) {
         Result<Buffer> data = co_await store_->read(request.volume, request.offset, request.length);
-        if (data.ok()) result.data = *std::move(data);
-        if (!data.ok()) result.status = IoStatus::kDataLoss;
+        result = data.ok() ? IoResult{.data = *std::move(data)} : IoResult{IoStatus::kDataLoss};
     } else {
         auto extents = co_await store_->get_allocation(request.volume, request.offset, request.length);
-        if (extents.ok()) result.extents = *std::move(extents);
-        if (!extents.ok()) result.status = IoStatus::kDataLoss;
+        result = extents.ok() ? IoResult{.extents = *std::move(extents)} : IoResult{IoStatus::kDataLoss};
     }
     if (is_rule_enabled(Rule::kConfirmEpochBeforeRead)) {
         co_await confirmation;
@@ -202,6 +200,8 @@ Task<std::vector<Record>> ShardOwner::read_records(std::vector<Sequence> sequenc
 
 Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
     ASSERT_INVARIANT(!is_replaying_headers_, "checkpoint before header sequence={} was read", next_header_sequence_);
+    ASSERT_INVARIANT(checkpoint.state.size() <= kMaxCheckpointStateSize, "checkpoint state size={}",
+                     checkpoint.state.size());
     co_await log_.commit_checkpoint(std::move(checkpoint), applied_pieces_.get_entries());
 }
 

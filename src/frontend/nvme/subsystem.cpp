@@ -35,12 +35,13 @@ AdminQueue* Subsystem::find_admin_queue(uint16_t controller_id) const {
     return entry == admin_queues_.end() ? nullptr : entry->second;
 }
 
-// Takes turns between the workers that own shards, because the others may be asleep.
+// Takes turns between the workers, but leaves those that are reserved for failover asleep.
 ConnectionPool& Subsystem::choose_io_pool() {
     const VolumeService& service = get_pool(kListeningWorker).get_service();
     std::set<size_t> workers;
     for (size_t shard = 0; shard < service.get_cached_catalog()->shard_count; ++shard) {
-        if (service.is_shard_local(shard)) workers.insert(service.get_home_worker(shard));
+        if (config_.controller.reserve_failover_workers && service.is_shard_local(shard))
+            workers.insert(service.get_home_worker(shard));
     }
     const size_t turn = io_queue_count_++;
     return get_pool(workers.empty() ? turn % get_worker_count() : *std::next(workers.begin(), turn % workers.size()));
