@@ -64,27 +64,13 @@ TEST(RegressionTest, TwoVacantSlotsAndTwoLostLogsAreRecoverable) {
     }});
 }
 
-// Controller 1 acquires the catalog, and is paused when its fence of shard 0 has reached only drive 0. Controller 0
-// still serves the shard, because its control thread is paused.
-std::vector<Script::FaultId> pause_takeover_after_first_fence(Script& script) {
-    FaultInjector& injector = script.injector;
-    const SimulatedDevice& device = script.scenario.array.drives[0].device;
-    const uint64_t write_count = device.get_write_count();
-    injector.pause_controller_thread(0, 0);
-    EXPECT_TRUE(script.context.wait_until([&] { return device.get_write_count() > write_count; }, 10s));
-    const Script::FaultId worker_pause = injector.pause_controller_thread(1, 1);
-    script.wait_for(20ms);
-    const Script::FaultId partition = script.partition(1, {1, 2, 3, 4, 5, 6});
-    injector.heal(worker_pause);
-    script.wait_for(20ms);
-    return {partition, injector.pause_controller(1, ClockMode::kFrozen)};
-}
-
 TEST(RegressionTest, FenceReplyOfAReplacedDriveDoesNotCountTowardAllSlots) {
     expect_no_violation({[](Script& script) {
         ClientConnection* connection = script.connect(0);
         script.wait_for(3s);
-        const std::vector<Script::FaultId> faults = pause_takeover_after_first_fence(script);
+        // Controller 0 keeps serving the shard while its control thread is paused.
+        script.injector.pause_controller_thread(0, 0);
+        const std::vector<Script::FaultId> faults = script.pause_next_takeover({1, 2, 3, 4, 5, 6});
         script.restart_drives({0}, LogDamage::kBlank);
         script.wait_for(1s);
 

@@ -166,8 +166,9 @@ void restart_five_drives_of_which_one_is_old(Script& script) {
     script.read(script.connect(0));
 }
 
-// Controller 0 fences drives 0 to 4, of which drive 3 is not a member. Controller 1 then takes over on drives 0, 1, 2,
-// 5 and 6, and the last two forget that before they answer controller 0.
+// Controller 0 fences drives 0 to 4, of which drive 3 is not a member. Controller 1 fences drives 5 and 6, which
+// forget that before they answer controller 0. Controller 0 fences all drives again and stores its root on drives 3 to
+// 6. Controller 1 then completes its fence on drives 0 to 2.
 void complete_a_superseded_takeover_on_old_devices(Script& script) {
     FaultInjector& injector = script.injector;
     script.write(script.connect(0));
@@ -182,18 +183,29 @@ void complete_a_superseded_takeover_on_old_devices(Script& script) {
     script.wait_for(20ms);
     const Script::FaultId pause = injector.pause_controller(0, ClockMode::kFrozen);
 
+    script.wait_for(2s);
     for (const size_t drive : {5, 6}) injector.save_log_device(drive);
     script.partition_controllers();
-    script.partition(1, {3, 4});
     injector.heal(second_crash);
-    script.write(script.connect(1), 1);
-    script.crash_controller(1);
-
+    const std::vector<Script::FaultId> rival_faults = script.pause_next_takeover({0, 1, 2, 3, 4});
     script.restart_drives({5, 6}, kOld);
-    script.partition(0, {0, 1, 2});
+
+    // Drive 4 delays the end of the second fence until the partition has begun.
+    const Script::FaultId drive_pause = injector.pause_drive(4, ClockMode::kFrozen);
     injector.heal(partition);
     injector.heal(pause);
-    script.read(connection, 1);
+    injector.pause_controller_thread(0, 0);
+    script.wait_for(500ms);
+    script.partition(0, {0, 1, 2}, kOutbound);
+    injector.heal(drive_pause);
+    script.start_write(connection, 1);
+    script.crash_controller(0);
+
+    const Script::FaultId rival_partition = script.partition(1, {3, 4});
+    for (const Script::FaultId fault : rival_faults) injector.heal(fault);
+    script.wait_for(500ms);
+    injector.heal(rival_partition);
+    script.read(script.connect(1), 1);
 }
 
 // Only drives 0 and 1 receive a checkpoint, and the next owner does not see it.

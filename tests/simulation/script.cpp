@@ -82,6 +82,18 @@ Script::FaultId Script::crash_controller(ControllerIndex controller) {
     return injector.crash_controller(controller, CrashMode::kPowerLoss);
 }
 
+std::vector<Script::FaultId> Script::pause_next_takeover(const Drives& unfenced_drives) {
+    const SimulatedDevice& device = scenario.array.drives[0].device;
+    const uint64_t write_count = device.get_write_count();
+    context.wait_until([&] { return device.get_write_count() > write_count; }, 10s);
+    const FaultId worker_pause = injector.pause_controller_thread(1, 1);
+    wait_for(20ms);
+    const FaultId drive_partition = partition(1, unfenced_drives);
+    injector.heal(worker_pause);
+    wait_for(20ms);
+    return {drive_partition, injector.pause_controller(1, ClockMode::kFrozen)};
+}
+
 void Script::restart_drives(const Drives& drives, LogDamage damage) {
     for (const size_t index : drives) injector.heal(injector.crash_drive(index, CrashMode::kKill, damage));
 }
