@@ -59,17 +59,21 @@ and only 1 may be lost. That is why there is a second one with a write quorum of
 
 ## Results
 
-No violation in any of these. Each of the 12 removed rules gives one.
+No violation in any of these. Each of the 15 removed rules gives one.
 
-| Geometry | Epochs | Sequences | Root updates | Restarts | States |
-|---|---|---|---|---|---|
-| Production | 2 | 1 | 0 | 2 | 36,451,877 |
-| Coded | 3 | 1 | 0 | 2 | 13,117,913 |
-| Coded | 2 | 2 | 3 | 1 | 29,412,754 |
-| Coded | 2 | 1 | 4 | 2 | 8,744,560 |
-| Copied | 3 | 1 | 0 | 2 | 6,884,726 |
-| Copied | 2 | 1 | 4 | 2 | 37,155,789 |
-| Coded | 3 | 1 | 1 | 1 | 42,189,054 |
+| Geometry | Epochs | Sequences | Root updates | Restarts | Initial vacancies | States |
+|---|---|---|---|---|---|---|
+| Production | 2 | 1 | 0 | 2 | 0 | 35,668,103 |
+| Production | 2 | 1 | 0 | 2 | 2 | 9,040,785 |
+| Production | 2 | 1 | 0 | 2 | 3 | 1,477,332 |
+| Coded | 3 | 1 | 0 | 2 | 0 | 14,478,681 |
+| Coded | 3 | 1 | 1 | 1 | 0 | 42,012,997 |
+| Coded | 2 | 2 | 3 | 1 | 0 | 29,419,499 |
+| Coded | 2 | 1 | 4 | 2 | 0 | 11,354,440 |
+| Copied | 3 | 1 | 0 | 2 | 0 | 7,624,257 |
+| Copied | 3 | 1 | 0 | 2 | 2 | 2,193,357 |
+| Copied | 2 | 1 | 4 | 2 | 0 | 61,492,870 |
 
-Two larger searches were stopped unfinished after 10 minutes, with no violation so far, and are not in `check.py`:
-Production with 1 update and 1 restart, and Copied with 3 epochs, 2 updates and 1 restart.
+Three larger searches were stopped unfinished, with no violation so far, and are not in `check.py`: Copied with 2 updates
+and 3 restarts (49 million states), and, on the first model, Production with 1 update and 1 restart, and Copied with 3
+epochs, 2 updates and 1 restart.

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from checked_load import run_checked_load
-from harness import CONTROLLERS, DRIVES, MIB, OBJECT_STORE, run_vdarray
+from harness import CONTROLLERS, DRIVES, MIB, OBJECT_STORE, run_vdarray, wait_until
 
 VOLUMES = [f"volume-{shard}" for shard in range(8)]
 
@@ -44,6 +44,24 @@ def test_drain_moves_the_shards_and_needs_the_peer(cluster):
     assert "controller-0" in cluster.get_cli_error("controller", "drain", "controller-1")
     cluster.run_cli("controller", "resume", "controller-0")
     assert [node["shard_count"] for node in cluster.wait_until_healthy()["controllers"]] == [4, 4]
+
+
+def test_controller_with_other_workers_stays_in_standby(cluster):
+    contents = fill_volumes(cluster)
+    original_config = cluster.config_path.read_text()
+    cluster.kill_nodes("controller-1")
+    cluster.config_path.write_text("controller.reserve_failover_workers = true\n" + original_config)
+    cluster.start_node("controller-1")
+    wait_until(lambda: "same values" in cluster.read_log("controller-1"), "the mismatch is logged")
+    cluster.wait_for_status(
+        lambda status: [node["state"] for node in status["controllers"]] == ["up", "standby"], "controller-1 stands by"
+    )
+    verify_volumes(cluster, contents)
+
+    cluster.kill_nodes("controller-1")
+    cluster.config_path.write_text(original_config)
+    cluster.start_node("controller-1")
+    cluster.wait_until_healthy()
 
 
 def test_replace_refills_a_drive_within_the_failure_budget_only(make_cluster):
