@@ -8,7 +8,12 @@ from local_array import BenchOptions, Json
 from scenario import Environment, Scenario, run_scenarios
 
 UNFLUSHED_BYTES = 8 * 10**9
-TAKEOVER_SIZES_MIB = {"controller.write_buffer_size": 16384, "log.device_size": 3072, "drive.data_capacity": 1536}
+TAKEOVER_SIZES_MIB = {
+    "controller.write_buffer_size": 16384,
+    "preallocation.controller_memory": 10240,
+    "log.device_size": 3072,
+    "drive.data_capacity": 1536,
+}
 OBJECT_STORE = "object-store"
 UNDISTURBED_SECONDS = 5
 

@@ -72,11 +72,13 @@ std::string format_latency(std::string_view label, const Json& latency) {
 std::string format_server_usage(const Json& server) {
     return fmt::format(
         "  server CPU      {} us per request (controllers {}, drives {}, object store {})\n"
-        "  flush           write amplification {}, {}% absorbed as overwrites, {} object requests per GB\n",
+        "  flush           write amplification {}, {}% absorbed as overwrites, {} object requests per GB\n"
+        "  hypervisor      withheld {} CPUs from this machine\n",
         format_figure(server.at("cpu_us_per_request")), format_figure(server.at("controller_cpu_us_per_request")),
         format_figure(server.at("drive_cpu_us_per_request")),
         format_figure(server.at("object_store_cpu_us_per_request")), format_figure(server.at("write_amplification")),
-        format_figure(server.at("overwrite_share"), 100), format_figure(server.at("object_requests_per_gb")));
+        format_figure(server.at("overwrite_share"), 100), format_figure(server.at("object_requests_per_gb")),
+        format_figure(server.at("stolen_cpus")));
 }
 
 std::string format_phase(const Json& phase) {

@@ -23,6 +23,13 @@ std::optional<ProcessUsage> read_process_usage(const ClusterNode& node) {
                         std::stoull(fields[kResidentPages]) * sysconf(_SC_PAGESIZE)};
 }
 
+double read_stolen_cpu_seconds() {
+    constexpr size_t kStealTime = 8;  // Index into the first line of proc_stat(5).
+    const std::vector<std::string> fields =
+        absl::StrSplit(read_whole_file("/proc/stat").value_or(""), ' ', absl::SkipEmpty());
+    return fields.size() > kStealTime ? std::stod(fields[kStealTime]) / sysconf(_SC_CLK_TCK) : 0;
+}
+
 std::map<std::string, double> parse_metrics(const std::string& text) {
     std::map<std::string, double> metrics;
     for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
@@ -54,7 +61,7 @@ Json compute_ratio(double numerator, double denominator) {
 }  // namespace
 
 ServerSample sample_servers(const AdminClient& admin, const std::string& directory) {
-    ServerSample sample;
+    ServerSample sample{.stolen_cpu_seconds = read_stolen_cpu_seconds(), .time = std::chrono::steady_clock::now()};
     if (const Result<ClusterFile> cluster = read_cluster_file(directory); !directory.empty() && cluster.ok()) {
         for (const ClusterNode& node : cluster->nodes) {
             if (const auto usage = read_process_usage(node)) sample.processes[node.process.pid] = *usage;
@@ -90,6 +97,8 @@ Json describe_server_usage(const ServerSample& before, const ServerSample& after
         {"controller_cpu_us_per_request", compute_ratio(cpu_us[NodeRole::kController], divisor)},
         {"drive_cpu_us_per_request", compute_ratio(cpu_us[NodeRole::kDrive], divisor)},
         {"object_store_cpu_us_per_request", compute_ratio(cpu_us[NodeRole::kObjectStore], divisor)},
+        {"stolen_cpus",
+         compute_ratio(after.stolen_cpu_seconds - before.stolen_cpu_seconds, (after.time - before.time) / 1.0s)},
         {"resident_bytes", after.processes.empty() ? Json() : Json(resident_bytes)},
         {"write_amplification", compute_ratio(get_increase("store_segment_bytes_total"), written_bytes)},
         {"overwrite_share", compute_ratio(get_increase("store_absorbed_bytes_total"), written_bytes)},

@@ -18,6 +18,8 @@ struct ProcessUsage {
 struct ServerSample {
     std::map<int, ProcessUsage> processes;                       // By pid. Empty for a remote array.
     std::map<std::string, std::map<std::string, double>> nodes;  // Metrics by node and name, summed over labels.
+    double stolen_cpu_seconds = 0;                               // Withheld from this machine by its hypervisor.
+    Instant time;
 };
 
 // `directory` is that of a local array, or empty.

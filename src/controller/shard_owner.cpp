@@ -65,6 +65,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
          .last_recovered_sequence = root.commit_sequence,
          .write_buffer_size = limits.write_buffer_size / divide_rounding_up(catalog_->shard_count, kControllerCount),
          .map_cache_size = limits.map_cache_size / catalog_->shard_count});
+    tasks_.spawn(deliver_early_results());
 }
 
 void ShardOwner::submit(Piece piece) {
@@ -101,7 +102,8 @@ bool ShardOwner::try_to_admit(Piece& piece) {
         }
         result = {.status = IoStatus::kNeedsProof, .proof_token = token};
     }
-    tasks_.spawn(send_result_later(piece.id, *std::move(result)));
+    early_results_.emplace_back(piece.id, *std::move(result));
+    early_result_added_.notify_all();
     return true;
 }
 
@@ -172,9 +174,13 @@ Task<> ShardOwner::serve_read(Piece piece) {
     listener_.on_piece_result(piece.id, std::move(result));
 }
 
-Task<> ShardOwner::send_result_later(PieceId id, IoResult result) {
-    co_await sleep_for(0ns);
-    listener_.on_piece_result(id, std::move(result));
+// Runs within the executor's iteration. After a failover a host's whole backlog needs a proof, and one window of
+// refusals per iteration would hold up its first admitted write for over a second.
+Task<> ShardOwner::deliver_early_results() {
+    while (true) {
+        while (early_results_.empty()) co_await early_result_added_.wait();
+        for (auto& [id, result] : std::exchange(early_results_, {})) listener_.on_piece_result(id, std::move(result));
+    }
 }
 
 Task<std::vector<RecordHeader>> ShardOwner::read_next_headers() {

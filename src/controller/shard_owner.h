@@ -62,7 +62,7 @@ private:
     bool take_write_budget(const RecordHeader& header);
     bool is_volume_deleted(VolumeId volume) const;
     Task<> serve_read(Piece piece);
-    Task<> send_result_later(PieceId id, IoResult result);
+    Task<> deliver_early_results();
 
     Executor& executor_;
     const CatalogSnapshot& catalog_;
@@ -77,6 +77,8 @@ private:
     std::vector<Piece> deferred_retries_;
 
     std::deque<Piece> waiting_pieces_;
+    std::vector<std::pair<PieceId, IoResult>> early_results_;  // Of pieces that need no record.
+    Condition early_result_added_;
     Instant next_admission_time_;
     Timer admission_timer_;
 

@@ -66,8 +66,14 @@ void Reactor::run_until(absl::FunctionRef<bool()> is_done) {
     }
 }
 
+// Heartbeats alone must not start polling, or an idle thread would take time from one that shares its CPU.
+bool Reactor::is_polling() const {
+    constexpr uint64_t kMinBusyIterationCount = 16;
+    return busy_iteration_count_ >= kMinBusyIterationCount;
+}
+
 void Reactor::wait_for_events() {
-    if (has_recent_event_ || !deferred_.empty()) return ring_->submit();
+    if (is_polling() || !deferred_.empty()) return ring_->submit();
 
     std::optional<Duration> timeout;
     if (const std::optional<Instant> deadline = timers_.get_next_deadline()) timeout = *deadline - get_time();
@@ -95,9 +101,12 @@ void Reactor::dispatch_events() {
     }
     run_deferred();
 
-    if (has_event) last_event_time_ = now;
-    has_recent_event_ = now - last_event_time_ < options_.poll_duration;
-    if (!has_event && has_recent_event_ && options_.yield_when_idle) ::sched_yield();
+    if (now - last_event_time_ >= options_.poll_duration) busy_iteration_count_ = 0;
+    if (has_event) {
+        last_event_time_ = now;
+        ++busy_iteration_count_;
+    }
+    if (!has_event && is_polling() && options_.yield_when_idle) ::sched_yield();
 }
 
 void Reactor::run_deferred() {

@@ -59,6 +59,7 @@ public:
 private:
     Reactor(const ReactorOptions& options, std::unique_ptr<Ring> ring);
 
+    bool is_polling() const;
     void wait_for_events();
     void dispatch_events();
     void run_deferred();
@@ -72,7 +73,8 @@ private:
     std::unique_ptr<DescriptorPoller> poller_;
     std::unique_ptr<TcpNetwork> network_;
     Instant last_event_time_;
-    bool has_recent_event_ = false;  // The last event is within poll_duration.
+    uint64_t busy_iteration_count_ =
+        0;  // Since the last gap of poll_duration between events.  // The last event is within poll_duration.
     bool is_stopped_ = false;
 };
 
