@@ -22,6 +22,13 @@ every quorum, as with one vacant slot. Vacant slots are filled only when all 7 d
 have lost their logs, so the newest root and 2 fragments of each record are visible. A later takeover sees the new root,
 because it is stored on 5 slots and 5 slots must answer. A filled slot is then like any newly admitted member.
 
+## An acknowledgment after a short pause
+
+Seed 873 paused a controller for 530 ms, during which a connection reset let its peer depose it at once. On resuming it
+acknowledged a write, which the successor had kept. The suspension gate had ignored gaps under 550 ms, on the wrong
+reasoning that deposition needs `array.failure_timeout` of silence. It now holds replies after any gap of over two
+heartbeat intervals, which is the least that an idle worker can tell from its own sleep.
+
 ## Failures of the test itself
 
 - **A log deadlock that was a configuration error.** Ten of the first 4,000 seeds stalled with uncommitted records

@@ -19,8 +19,9 @@ SuspensionGate::SuspensionGate(const Runtime& runtime, const Config::Array& timi
 
 bool SuspensionGate::check_is_open() {
     const Instant now = executor_.get_time();
-    // The peer needs failure_timeout of silence, so a shorter gap cannot have deposed this controller.
-    if (now - std::exchange(last_running_time_, now) > (timing_.heartbeat_interval + timing_.failure_timeout) / 2) {
+    // A connection reset deposes a controller at once, so every gap that can be told from the clock's own period
+    // counts.
+    if (now - std::exchange(last_running_time_, now) > 2 * timing_.heartbeat_interval) {
         ++suspension_count_;
         suspended_.notify_all();
     }

@@ -85,6 +85,25 @@ TEST(RegressionTest, FenceReplyOfAReplacedDriveDoesNotCountTowardAllSlots) {
     }});
 }
 
+TEST(RegressionTest, ControllerDeposedByAResetDuringAShortPauseAcknowledgesNothing) {
+    expect_no_violation({.steps =
+                             [](Script& script) {
+                                 ClientConnection* connection = script.connect(1, 1);
+                                 script.set_log_latency(100ms);
+                                 script.start_write(connection);
+                                 script.set_log_latency(50us);
+                                 const Script::FaultId pause = script.injector.pause_controller(1, ClockMode::kRunning);
+                                 const auto& controllers = script.context.config.controllers;
+                                 script.context.network.reset_connections(controllers[0].host, controllers[1].host);
+                                 script.wait_for(400ms);
+                                 connection->mark_fenced("it was deposed");
+                                 connection->forbid_acknowledgments();
+                                 script.injector.heal(pause);
+                                 script.wait_for(1s);
+                             },
+                         .shard_count = 2});
+}
+
 TEST(RegressionTest, LeaderKeepsItsViewAfterAStallAtStartUp) {
     expect_no_violation({[](Script& script) {
         const std::vector<Script::FaultId> faults = script.cut_power();
