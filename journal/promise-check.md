@@ -27,9 +27,10 @@ The options were compared by reasoning; only the chosen ones were built.
   same build lost acknowledged writes, and the check reported 346 intervals.
 - **Removing `RWF_DSYNC` alone proves nothing** on the VMs that we used, where direct writes survive a power loss. For the
   same reason, these runs cannot show that the flag is needed. The simulator's `SyncLogWrites` mutation covers that.
-- **The check did not find the one known safety defect.** Commit `cd89e2d` could drop a record if a drive was lost and
-  replaced within one takeover (fixed in `6e7c220`). It passed 3.2 million operations and 728 node faults. A takeover
-  lasts a few milliseconds, and real processes rarely restart within one.
+- **The check found neither of the two safety defects that were fixed while it ran.** One needed a drive to be lost and
+  replaced within one takeover (`6e7c220`), which lasts a few milliseconds. The other needed a connection reset during a
+  pause of about 0.5 s (`c20b799`), and the P3 check only examines pauses of over 3 s. Real processes test the I/O layer
+  and the protocols; narrow interleavings need the model and the simulator.
 
 ## Earlier runs
 
@@ -39,6 +40,7 @@ The options were compared by reasoning; only the chosen ones were built.
 | `cd89e2d` | 18 | 9.5 min | 951,830 | 96 | 0 |
 | `6e7c220` | 1, overloaded on 4 cores | 15 min | 3,240,290 | 554 | 0 |
 | `6e7c220` | 18 | 10 min | 953,808 | 106 | 0 |
+| `6e7c220` | 1, with small logs and disks, and injected latency | 6 min | 937,295 | 338 | 0 |
 
 They showed some behaviour that breaks no promise:
 
@@ -47,3 +49,23 @@ They showed some behaviour that breaks no promise:
 - After every node lost power, single volumes stalled again for 2 to 6 s, a few seconds after service had resumed. All
   drives were refilling then, on the disk that also held their logs. We did not establish the cause.
 - Under heavy load without a fault, `status` briefly reports `degraded`, with a few strips to refill.
+
+## Speed on separate machines
+
+`vdarray bench` without faults on the 18 VMs: 4 KiB writes to 32 volumes, 4-core controllers with 2 workers, and 1-core
+drives. Each cell is the range of 3 runs of 5 s. The two commits ran 50 minutes apart, partly on different VMs, so the
+columns do not compare them.
+
+| Load | `6e7c220`: p50, p99 in ms | `c20b799`: p50, p99 in ms |
+|---|---|---|
+| 1,000/s | 6-7, 14-22 | 11-13, 28-38 |
+| 5,000/s | 7-8, 20-30 | 12-14, 39-83 |
+| 10,000/s | 9-10, 36-52 | 11-14, 50-64 |
+| 20,000/s | 14-17, 66-485 | 14-22, 89-117 |
+| Queue depth 1 | 7-9, 16-19 at 106-122/s | 8, 15-20 at 113-119/s |
+| Queue depth 1,024 | 18-24, 129-158 at 28,000-30,000/s | 25-38, 112-147 at 22,000-30,000/s |
+
+These figures describe the VMs more than the array. Their network is tunnelled in user space, with a round trip of at
+least 2 ms, and a write needs two. Near the peak, the tunnel processes used more CPU than `vdarray` on the sampled controller
+and drives, and those drives spent 65% of their time waiting for a loop device that held both log and strips. In the
+`c20b799` runs the load generator itself was 3 to 11 ms late at p99, against under 1 ms before.
