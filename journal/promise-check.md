@@ -69,3 +69,4 @@ These figures describe the VMs more than the array. Their network is tunnelled i
 least 2 ms, and a write needs two. Near the peak, the tunnel processes used more CPU than `vdarray` on the sampled controller
 and drives, and those drives spent 65% of their time waiting for a loop device that held both log and strips. In the
 `c20b799` runs the load generator itself was 3 to 11 ms late at p99, against under 1 ms before.
+Alternating the old (`cd89e2d`) and new generators on one VM, 3 times each, showed no such difference.
