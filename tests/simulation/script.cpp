@@ -85,7 +85,9 @@ Script::FaultId Script::crash_controller(ControllerIndex controller) {
 std::vector<Script::FaultId> Script::pause_next_takeover(const Drives& unfenced_drives) {
     const SimulatedDevice& device = scenario.array.drives[0].device;
     const uint64_t write_count = device.get_write_count();
-    context.wait_until([&] { return device.get_write_count() > write_count; }, 10s);
+    if (!context.wait_until([&] { return device.get_write_count() > write_count; }, 10s)) {
+        context.report_violation("schedule", "no takeover began within 10 s");
+    }
     const FaultId worker_pause = injector.pause_controller_thread(1, 1);
     wait_for(20ms);
     const FaultId drive_partition = partition(1, unfenced_drives);
