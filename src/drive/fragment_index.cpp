@@ -62,11 +62,10 @@ std::vector<HeldRecords> FragmentIndex::get_held_records() const {
         const auto [epoch, first_sequence] = key;
         if (held.empty() || held.back().records.epoch != epoch ||
             first_sequence - previous_sequence > kMaxReportedGap) {
-            held.push_back({.records = {.epoch = epoch, .first_sequence = first_sequence}});
+            held.push_back({.records = {epoch, {first_sequence}}});
         }
         HeldRecords& entry = held.back();
-        entry.records.bitmap.resize((first_sequence - entry.records.first_sequence) / kGroupLength);
-        entry.records.bitmap.push_back(group.mask);
+        entry.records.sequences.insert_word(first_sequence, group.mask);
         entry.highest_commit_sequence = std::max(entry.highest_commit_sequence, group.highest_commit_sequence);
         previous_sequence = first_sequence;
     }

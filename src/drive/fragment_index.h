@@ -31,7 +31,7 @@ public:
     LogPosition get_oldest_position() const { return oldest_position_; }
 
 private:
-    static constexpr Sequence kGroupLength = 64;
+    static constexpr Sequence kGroupLength = OffsetBitmap::kWordBitCount;
     using GroupKey = std::pair<Epoch, Sequence>;  // The sequence is a multiple of kGroupLength.
 
     struct Group {

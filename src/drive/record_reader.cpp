@@ -32,15 +32,15 @@ struct Step {
 // Calls `visitor` with each indexed fragment of `records`, and stops if it returns false.
 Task<bool> visit_fragments(const FragmentIndex& index, const RecordSet& records,
                            absl::FunctionRef<bool(const IndexedFragment&)> visitor) {
-    for (size_t word_index = 0; word_index < records.bitmap.size(); ++word_index) {
+    bool is_stopped = false;
+    for (size_t word_index = 0; word_index < records.sequences.words.size() && !is_stopped; ++word_index) {
         if ((word_index + 1) % kBitmapWordsPerStep == 0) co_await sleep_for(0ns);
-        for (uint64_t word = records.bitmap[word_index]; word != 0; word &= word - 1) {
-            const Sequence sequence = records.first_sequence + word_index * 64 + std::countr_zero(word);
+        records.sequences.visit_word(word_index, [&](Sequence sequence) {
             const IndexedFragment* fragment = index.find_fragment(records.epoch, sequence);
-            if (fragment != nullptr && !visitor(*fragment)) co_return false;
-        }
+            is_stopped = is_stopped || (fragment != nullptr && !visitor(*fragment));
+        });
     }
-    co_return true;
+    co_return !is_stopped;
 }
 
 // Consumes the fragments of one step from the front of `fragments`.
@@ -115,8 +115,7 @@ Status make_size_error() {
 }
 
 Task<Result<Buffer>> read_headers(const FragmentIndex& index, const RecordSet& records) {
-    size_t requested_count = 0;
-    for (const uint64_t word : records.bitmap) requested_count += std::popcount(word);
+    const size_t requested_count = records.sequences.count_values();
     if (requested_count * sizeof(RecordHeader) > kMaxResultSize) co_return make_size_error();
     const Buffer result = Buffer::allocate(requested_count * sizeof(RecordHeader));
     uint8_t* output = result.data();

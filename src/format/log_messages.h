@@ -114,25 +114,9 @@ struct ConfirmEpochs {
 // A set of records of one epoch.
 struct RecordSet {
     Epoch epoch;
-    Sequence first_sequence = 0;
-    std::vector<uint64_t> bitmap;  // Bit `index % 64` of word `index / 64` stands for `first_sequence + index`.
+    OffsetBitmap sequences;
 
-    // `sequence` must be at least `first_sequence`.
-    void insert(Sequence sequence) {
-        const uint64_t index = sequence - first_sequence;
-        if (index / 64 >= bitmap.size()) bitmap.resize(index / 64 + 1);
-        bitmap[index / 64] |= uint64_t{1} << index % 64;
-    }
-    // Visits the sequences in ascending order.
-    void visit_sequences(auto&& visitor) const {
-        for (size_t word_index = 0; word_index < bitmap.size(); ++word_index) {
-            for (uint64_t word = bitmap[word_index]; word != 0; word &= word - 1) {
-                visitor(first_sequence + word_index * 64 + std::countr_zero(word));
-            }
-        }
-    }
-
-    VDARRAY_FIELDS(epoch, first_sequence, bitmap)
+    VDARRAY_FIELDS(epoch, sequences)
 };
 
 struct HeldRecords {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/codec.h"
+#include "common/offset_bitmap.h"
 #include "common/types.h"
 
 namespace vdarray {
@@ -35,10 +36,9 @@ struct EpochRange {
 // The committed writes of one controller's session that it might still retry.
 struct AppliedPieces {
     uint64_t session = 0;
-    uint64_t first_piece = 0;
-    std::vector<uint64_t> bitmap;  // Bit `index` stands for piece `first_piece + index`.
+    OffsetBitmap numbers;
 
-    VDARRAY_FIELDS(session, first_piece, bitmap)
+    VDARRAY_FIELDS(session, numbers)
 };
 
 // The state of a shard that does not depend on the log.

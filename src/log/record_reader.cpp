@@ -126,8 +126,8 @@ std::array<std::vector<RecordSet>, kGroupSize> RecordReader::plan_requests(const
         for (size_t step = 0, chosen_count = 0; step < kGroupSize && chosen_count < copy_count; ++step) {
             const size_t slot = (rotation_ + step) % kGroupSize;
             if (!has_slot(candidates, slot)) continue;
-            if (plan[slot].empty() || plan[slot].back().epoch != epoch) plan[slot].push_back({epoch, sequence});
-            plan[slot].back().insert(sequence);
+            if (plan[slot].empty() || plan[slot].back().epoch != epoch) plan[slot].push_back({epoch, {sequence}});
+            plan[slot].back().sequences.insert(sequence);
             ++chosen_count;
         }
     }
@@ -146,7 +146,7 @@ Task<> RecordReader::fetch_from_drive(Fetch& fetch, size_t slot, RecordSet recor
         co_return;
     }
     fetch.add_reply(slot, *response);
-    records.visit_sequences([&](Sequence sequence) {
+    records.sequences.visit_values([&](Sequence sequence) {
         const SlotMask received_slots = fetch.entries[*fetch.find_index(sequence)].received_slots;
         damaged_slots_ |= get_slot_bit(slot) & holders_.get_slots(sequence) & ~received_slots;
     });

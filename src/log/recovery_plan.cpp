@@ -72,10 +72,10 @@ void find_record_holders(const FenceReports& reports, RecoveryPlan& plan) {
     RecordHolders& holders = plan.holders;
     holders.first_sequence = root.checkpoint.flushed_sequence + 1;
     plan.commit_sequence = root.commit_sequence;
-    size_t reported_bit_count = 0;  // No contiguous run is longer than this.
+    size_t reported_count = 0;  // No contiguous run is longer than this.
     for (const auto& report : reports) {
         if (!report) continue;
-        for (const HeldRecords& held : report->reply.held) reported_bit_count += held.records.bitmap.size() * 64;
+        for (const HeldRecords& held : report->reply.held) reported_count += held.records.sequences.count_values();
     }
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         if (!reports[slot]) continue;
@@ -85,9 +85,9 @@ void find_record_holders(const FenceReports& reports, RecoveryPlan& plan) {
             if (!root.ranges.empty() && epoch == root.ranges.back().epoch) {
                 plan.commit_sequence = std::max(plan.commit_sequence, held.highest_commit_sequence);
             }
-            held.records.visit_sequences([&](Sequence sequence) {
+            held.records.sequences.visit_values([&](Sequence sequence) {
                 const uint64_t index = sequence - holders.first_sequence;
-                if (sequence < holders.first_sequence || index >= reported_bit_count) return;
+                if (sequence < holders.first_sequence || index >= reported_count) return;
                 if (root.get_assigned_epoch(sequence) != epoch && is_rule_enabled(Rule::kRecordAssignedByRoot)) return;
                 if (index >= holders.slots.size()) holders.slots.resize(index + 1);
                 holders.slots[index] |= get_slot_bit(slot);

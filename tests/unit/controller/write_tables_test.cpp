@@ -23,7 +23,7 @@ TEST(AppliedPieceTableTest, HoldsExactlyTheCommittedPiecesOfTheLastSession) {
 TEST(AppliedPieceTableTest, DropsAnsweredPieces) {
     AppliedPieceTable table({});
     for (uint64_t piece = 100; piece < 100000; ++piece) table.add_record(make_header(1, piece, 100));
-    EXPECT_LE(table.get_entries()[0].bitmap.size(), 3);
+    EXPECT_LE(table.get_entries()[0].numbers.words.size(), 3);
     EXPECT_TRUE(table.contains({.session = 1, .number = 99899}));
 }
 

@@ -20,8 +20,8 @@ inline Root make_root(ShardId shard, Epoch epoch, uint64_t revision, Sequence fl
 }
 
 inline RecordSet make_record_set(Epoch epoch, Sequence first, Sequence last) {
-    RecordSet records{epoch, first};
-    for (Sequence sequence = first; sequence <= last; ++sequence) records.insert(sequence);
+    RecordSet records{epoch, {first}};
+    for (Sequence sequence = first; sequence <= last; ++sequence) records.sequences.insert(sequence);
     return records;
 }
 
@@ -37,7 +37,7 @@ inline std::vector<Sequence> get_sequences(const Fence::Reply& reply, Epoch epoc
     std::vector<Sequence> sequences;
     for (const HeldRecords& held : reply.held) {
         if (held.records.epoch == epoch)
-            held.records.visit_sequences([&](Sequence value) { sequences.push_back(value); });
+            held.records.sequences.visit_values([&](Sequence value) { sequences.push_back(value); });
     }
     return sequences;
 }

@@ -22,8 +22,8 @@ protected:
     }
     void add_record(Sequence sequence, std::initializer_list<size_t> slots, Sequence commit_sequence = 0,
                     Epoch epoch = kOpenEpoch) {
-        HeldRecords held{{epoch, sequence}, commit_sequence};
-        held.records.insert(sequence);
+        HeldRecords held{{epoch, {sequence}}, commit_sequence};
+        held.records.sequences.insert(sequence);
         for (const size_t slot : slots) reports[slot]->reply.held.push_back(held);
     }
 
