@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/failure_timer.h"
 #include "common/mutation.h"
 #include "controller/election.h"
 
@@ -196,7 +197,7 @@ Task<> Coordinator::announce_catalog_versions() {
 }
 
 Task<> Coordinator::run_health_checks() {
-    int unfit_check_count = 0;
+    FailureTimer unfit_timer(config_.array);
     Instant ineligible_until;
     while (true) {
         co_await sleep_for(config_.array.heartbeat_interval);
@@ -209,8 +210,10 @@ Task<> Coordinator::run_health_checks() {
         if (state_.view != Epoch{} && drives_.get_last_survey().catalog_epoch > state_.view) end_role();
 
         const bool is_isolated = drives_.get_responding_count() == 0 && !peer_state_;
-        unfit_check_count = view_ != Epoch{} && (is_isolated || should_yield_to_peer()) ? unfit_check_count + 1 : 0;
-        if (unfit_check_count * config_.array.heartbeat_interval <= config_.array.failure_timeout) continue;
+        const bool is_unfit = view_ != Epoch{} && (is_isolated || should_yield_to_peer());
+        unfit_timer.count_interval();
+        if (!is_unfit) unfit_timer.restart();
+        if (!unfit_timer.has_expired()) continue;
         // Standing by hides the stall, so the peer needs time to take over before this controller competes again.
         if (is_stalled_by_partition()) ineligible_until = now + 2 * config_.array.failure_timeout;
         on_view_superseded(view_);

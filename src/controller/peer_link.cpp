@@ -30,12 +30,12 @@ void PeerLink::on_open(Channel& channel) {
         on_close(*channel_, reason);
     }
     channel_ = &channel;
-    silent_heartbeat_count_ = 0;
+    silence_.restart();
     listener_.on_peer_connect();
 }
 
 void PeerLink::on_message(Channel& channel, const Message& message) {
-    silent_heartbeat_count_ = 0;
+    silence_.restart();
     if (message.type != MessageType::kPeerHeartbeat) listener_.on_peer_message(channel, message);
 }
 
@@ -48,7 +48,8 @@ void PeerLink::on_close(Channel& channel, const Status& /*reason*/) {
 Task<> PeerLink::run_heartbeats() {
     while (true) {
         co_await sleep_for(config_.array.heartbeat_interval);
-        if (++silent_heartbeat_count_ * config_.array.heartbeat_interval > config_.array.failure_timeout) {
+        silence_.count_interval();
+        if (silence_.has_expired()) {
             close(make_error(StatusCode::kDeadlineExceeded, "no message within array.failure_timeout"));
         }
         send(PeerHeartbeat{});

@@ -1,12 +1,13 @@
 // One thread's connection to the same thread of the other controller. Controller 1 connects, and controller 0 accepts.
 #pragma once
 
+#include "common/failure_timer.h"
 #include "io/async.h"
 #include "rpc/channel.h"
 
 namespace vdarray {
 
-// Closes a connection that is silent for array.failure_timeout, counted in heartbeats of this thread.
+// Closes a connection that is silent for array.failure_timeout.
 class PeerLink final : ChannelHandler {
 public:
     class Listener {
@@ -19,7 +20,7 @@ public:
     };
 
     PeerLink(const Runtime& runtime, const Config& config, Listener& listener)
-        : runtime_(runtime), config_(config), listener_(listener), tasks_(runtime.executor) {}
+        : runtime_(runtime), config_(config), listener_(listener), silence_(config.array), tasks_(runtime.executor) {}
 
     // Uses the port `port_offset` above controller 0's peer_port.
     Status start(ControllerIndex controller, size_t port_offset);
@@ -51,7 +52,7 @@ private:
     const Config& config_;
     Listener& listener_;
     Channel* channel_ = nullptr;
-    int silent_heartbeat_count_ = 0;
+    FailureTimer silence_;
     std::unique_ptr<ChannelClient> client_;
     std::unique_ptr<ChannelServer> server_;
     TaskScope tasks_;

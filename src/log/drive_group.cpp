@@ -1,10 +1,13 @@
 #include "log/drive_group.h"
 
+#include "common/failure_timer.h"
+
 namespace vdarray {
 
 class DriveGroup::Link final : public ChannelHandler {
 public:
-    Link(const Runtime& runtime, DriveGroup& group, size_t slot) : group_(group), slot_(slot) {
+    Link(const Runtime& runtime, DriveGroup& group, size_t slot)
+        : group_(group), slot_(slot), silence_(group.config_.array) {
         const DriveNodeConfig& drive = group.config_.drives[group.first_drive_ + slot];
         client =
             make_channel_client(runtime, {{drive.host, drive.log_port}, drive.name, group.config_.array.secret}, *this);
@@ -16,19 +19,19 @@ public:
 
     void check_silence() {
         Channel* channel = client->get_channel();
-        const Config::Array& array = group_.config_.array;
-        if (channel == nullptr || ++silent_heartbeat_count_ * array.heartbeat_interval <= array.failure_timeout) return;
+        silence_.count_interval();
+        if (channel == nullptr || !silence_.has_expired()) return;
         channel->close(make_error(StatusCode::kDeadlineExceeded, "no reply within array.failure_timeout"));
     }
 
     void on_open(Channel& /*channel*/) override {
         ++connection_number;
-        silent_heartbeat_count_ = 0;
+        silence_.restart();
         send_heartbeat();
     }
 
     void on_message(Channel& channel, const Message& message) override {
-        silent_heartbeat_count_ = 0;
+        silence_.restart();
         if (message.type != MessageType::kReply) {
             channel.close(make_error(StatusCode::kUnavailable, "the drive refused a log request"));
         } else if (message.request_id != 0) {
@@ -56,7 +59,7 @@ public:
 private:
     DriveGroup& group_;
     size_t slot_;
-    int silent_heartbeat_count_ = 0;
+    FailureTimer silence_;
 };
 
 DriveGroup::DriveGroup(const Runtime& runtime, const Config& config, size_t group_index,

@@ -17,8 +17,7 @@ constexpr bool has_slot(SlotMask mask, size_t slot) { return (mask >> slot & 1) 
 constexpr size_t count_slots(SlotMask mask) { return std::popcount(mask); }
 
 // A drive responds from its first heartbeat reply on a connection until that connection closes. A connection that is
-// silent for array.failure_timeout is closed. Silence is counted in heartbeats, so a pause of this thread is not
-// silence.
+// silent for array.failure_timeout is closed.
 class DriveGroup {
 public:
     // Called synchronously, before any task sees the change.
