@@ -13,7 +13,7 @@ enum class Rule {
     kRootCommittedOnQuorum,
     kFlushBeforeReplacingMember,
     kStallBeyondFailureBudget,
-    kTakeoverNeverCreatesShard,
+    kTakeoverNeverCreatesShard,  // Takeover has no such code to enable, so the test schedule creates the shard.
     kFenceQuorum,
     kTakeoverOnFenceQuorumOfSlots,
     kRepairTail,

@@ -90,7 +90,6 @@ private:
     Task<RecoveryPlan> run_fence_round() {
         for (size_t slot = 0; slot < kGroupSize; ++slot) tasks_.spawn(fence_drive(slot));
         while (true) {
-            if (!is_rule_enabled(Rule::kTakeoverNeverCreatesShard)) invent_missing_root();
             Result<RecoveryPlan> plan = plan_recovery(reports_, executor_.get_time() < takeover_.force_deadline_);
             if (plan.ok()) co_return *std::move(plan);
             obstacle_ = plan.status();
@@ -120,13 +119,6 @@ private:
         } else {
             reports_[slot] = FenceReport{member, std::move(reply)};
         }
-    }
-
-    // Exists only to show that the checkers detect a shard that comes up empty.
-    void invent_missing_root() {
-        if (!std::ranges::all_of(reports_, [](const auto& report) { return report && !report->reply.root; })) return;
-        Root& root = reports_[0]->reply.root.emplace(Root{array_id_, promise_.shard});
-        for (size_t slot = 0; slot < kGroupSize; ++slot) root.members[slot] = reports_[slot]->member;
     }
 
     // Copies the records that were in flight until kWriteQuorum members hold each. They keep their epoch, so a drive

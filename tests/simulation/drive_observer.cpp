@@ -39,4 +39,14 @@ Task<std::vector<QueryShard::Reply>> DriveObserver::query_shard(ShardId shard) {
     co_return replies;
 }
 
+Task<> DriveObserver::create_empty_shard(ShardId shard) {
+    const std::vector<QueryShard::Reply> catalog_replies = co_await query_shard(kCatalogShard);
+    Root root{.array_id = catalog_replies.at(0).root.value().array_id, .shard = shard, .revision = 1};
+    const size_t first_drive = context_.get_group(shard) * kGroupSize;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        root.members[slot] = (co_await query_member(first_drive + slot)).value();
+    }
+    for (size_t slot = 0; slot < kGroupSize; ++slot) co_await call_drive(first_drive + slot, StoreRoot{root});
+}
+
 }  // namespace vdarray

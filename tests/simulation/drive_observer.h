@@ -16,6 +16,8 @@ public:
     Task<std::optional<Member>> query_member(size_t drive);
     // Returns the replies of those drives of the shard's group that answer promptly.
     Task<std::vector<QueryShard::Reply>> query_shard(ShardId shard);
+    // Does for one shard what `array create` does. Every drive of its group must be blank and running.
+    Task<> create_empty_shard(ShardId shard);
 
 private:
     template <typename Request>

@@ -139,7 +139,13 @@ void lose_every_log_of_the_second_group(Script& script) {
     script.write(script.connect(0, 2));
     std::map<size_t, LogDamage> damage;
     for (size_t slot = 0; slot < kGroupSize; ++slot) damage[kGroupSize + slot] = kBlank;
-    script.cut_power(damage);
+    std::vector<Script::FaultId> faults = script.cut_power(damage);
+    faults.resize(script.scenario.array.drives.size());
+    for (const Script::FaultId fault : faults) script.injector.heal(fault);
+    script.wait_for(1s);
+    if (!is_rule_enabled(Rule::kTakeoverNeverCreatesShard)) {
+        script.context.try_run_task(script.scenario.observer.create_empty_shard(2), Script::kStepTimeout);
+    }
     script.injector.heal_all();
     script.read(script.connect(0, 2));
 }
