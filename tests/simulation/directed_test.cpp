@@ -21,6 +21,30 @@ TEST(DirectedTest, TakeoverAndUnflushedReadsDoNotNeedTheObjectStore) {
     EXPECT_EQ(run_seed(1, make_run_options({steps})).violation, std::nullopt);
 }
 
+// The owner learns of a full log by a refused append. That record may be on some drives, where it pins log space until
+// it commits, so it must not wait for a flush.
+TEST(DirectedTest, RecordThatFindsTheLogsFullCommitsInTheReserve) {
+    const auto steps = [](Script& script) {
+        ClientConnection* connection = script.connect(0);
+        const History& history = script.scenario.workloads.front().get_record().history;
+        script.set_bucket_reachable(false);
+        do {
+            script.write(connection);
+        } while (history.get_operations().back().is_completed);
+        size_t overfull_count = 0;
+        for (size_t drive = 0; drive < kGroupSize; ++drive) {
+            const auto report = script.context.try_run_task(script.scenario.observer.query_report(drive), 1s)->value();
+            overfull_count += report.log_used_bytes > report.log_capacity_bytes;
+        }
+        EXPECT_GT(overfull_count, 0);
+
+        script.crash_controller(0);
+        script.read(script.connect(1), 1);
+        EXPECT_TRUE(history.get_operations().back().is_completed);
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .log_size = kMiB})).violation, std::nullopt);
+}
+
 uint64_t count_log_writes(const SimulatedArray& array) {
     uint64_t count = 0;
     for (const SimulatedDrive& drive : array.drives) count += drive.device.get_write_count();

@@ -21,8 +21,12 @@ Task<std::optional<typename Request::Reply>> DriveObserver::call_drive(size_t dr
     co_return std::move((*response)->body);
 }
 
+Task<std::optional<DriveHeartbeat::Reply>> DriveObserver::query_report(size_t drive) {
+    return call_drive(drive, DriveHeartbeat{});
+}
+
 Task<std::optional<Member>> DriveObserver::query_member(size_t drive) {
-    const auto reply = co_await call_drive(drive, DriveHeartbeat{});
+    const auto reply = co_await query_report(drive);
     co_return reply ? std::optional(reply->member) : std::nullopt;
 }
 

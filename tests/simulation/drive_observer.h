@@ -12,7 +12,8 @@ class DriveObserver {
 public:
     explicit DriveObserver(RunContext& context);
 
-    // Gives nullopt if the drive does not answer promptly.
+    // Both give nullopt if the drive does not answer promptly.
+    Task<std::optional<DriveHeartbeat::Reply>> query_report(size_t drive);
     Task<std::optional<Member>> query_member(size_t drive);
     // Returns the replies of those drives of the shard's group that answer promptly.
     Task<std::vector<QueryShard::Reply>> query_shard(ShardId shard);

@@ -19,6 +19,7 @@ void configure(Tunables& tunables, const DirectedSchedule& schedule) {
                 .fault_scope = FaultScope::kDataLoss};
     tunables.config.array.shard_count = schedule.shard_count;
     tunables.config.store.flush_age = schedule.flush_age;
+    if (schedule.log_size) tunables.config.log.device_size = *schedule.log_size;
 }
 
 }  // namespace

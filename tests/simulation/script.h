@@ -56,6 +56,7 @@ struct DirectedSchedule {
     uint32_t shard_count = 1;
     size_t group_count = 1;
     Duration flush_age = 1h;
+    std::optional<uint64_t> log_size;
 };
 
 // After the steps, the run heals every fault and, unless too many logs were lost, reads back every volume.
