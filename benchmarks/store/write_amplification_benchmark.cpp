@@ -107,6 +107,7 @@ private:
             const SpaceUsage usage = shard.harness->get_store().get_status().usage;
             space.usage.stored_bytes += usage.stored_bytes;
             space.usage.live_bytes += usage.live_bytes;
+            space.usage.unflushed_bytes += usage.unflushed_bytes;
         }
         for (const Shard& shard : shards_) shard.harness->group_space = space;
     }

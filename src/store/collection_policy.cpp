@@ -5,26 +5,37 @@
 namespace vdarray {
 namespace {
 
-// Fractions of a group's capacity. The space above kTargetStoredFraction absorbs bursts and segments in flight.
+// Fractions of a group's capacity.
 constexpr double kGrowthTrackingStoredFraction = 0.6;
 constexpr double kLendingStoredFraction = 0.82;
 constexpr double kFullLiveFraction = 0.85;
-constexpr double kTargetStoredFraction = 0.92;
-constexpr double kBackpressureStoredFraction = 0.955;
-constexpr double kStallStoredFraction = 0.985;
+constexpr double kTargetStoredFraction = 0.96;  // On average, with the pipeline reserve.
+constexpr double kFlushLimitStoredFraction = 0.99;
+constexpr double kBackpressureStoredFraction = 1.02;
+constexpr double kStallStoredFraction = 1.06;
+
+// The pipeline reserve holds the segments that are being relocated or deleted. They are proportional to the write rate
+// and the storage latency, and by Little's law so are the unflushed bytes.
+constexpr double kReserveBytesPerUnflushedByte = 4;
+constexpr double kMaxReserveFraction = 0.25;  // Of the spare space. A reserve raises write amplification.
+
+// The reported free space is up to 3 heartbeat intervals old, so one interval may use a third of it.
+constexpr double kFlushCreditGain = 1.0 / 3;
+constexpr uint64_t kMaxHeartbeatsPerFlush = 10;
 
 // Busy shards borrow the spare space that idle ones leave unused, which shows as a low stored fraction.
 constexpr double kLendingGain = 3;
 constexpr double kStoredBytesWeight = 1.0 / 8;  // Gives a share to a shard whose live bytes are not known yet.
-// A pass reduces the garbage to this fraction of the allowance, so that passes are few and write full segments.
-constexpr double kGarbageFractionAfterPass = 0.82;
-constexpr double kAllowanceJitter = 0.1;
-constexpr double kMaxGarbagePerLiveByte = 1.5;  // However much space there is.
+// The garbage that accumulates between passes, as a mean fraction of the allowance. Each pass merges the whole map.
+constexpr double kPassGarbageFraction = 0.18;
+// A shard with a larger share of its group makes smaller passes, because the other shards cannot average them out.
+constexpr double kMaxPassShare = 0.25;
+constexpr double kMaxGarbagePerLiveByte = 1.25;  // However much space there is.
 
 // Fractions of a shard. A pass rewrites the whole map, so it needs the prospect of a gain that outweighs this.
 constexpr double kMinUrgentGain = 0.01;
 constexpr double kMinOptionalGain = 1.0 / 16;
-constexpr double kMinRelocationBudget = 0.02;
+constexpr double kMinRelocationBudget = 0.05;
 constexpr double kMaxCandidateFraction = 1.0 / 64;
 constexpr uint64_t kMinCandidateBlockCount = 512 * 1024;  // Below this, every segment is a candidate.
 
@@ -36,27 +47,28 @@ double get_stored_fraction(const GroupSpace& group) {
     return group.capacity_bytes == 0 ? 0 : static_cast<double>(group.usage.stored_bytes) / group.capacity_bytes;
 }
 
-// Divides the group's spare space in proportion to live data. In steady state the result must not follow the group's
-// stored bytes, which jump during passes: that would make all the shards start their passes at the same time.
-uint64_t get_garbage_allowance(const ShardSummary& shard, const GroupSpace& group, double jitter) {
+double get_shard_share(const ShardSummary& shard, const GroupSpace& group) {
     const double weight = shard.live_bytes + kStoredBytesWeight * shard.stored_bytes;
-    const double group_weight = group.usage.live_bytes + kStoredBytesWeight * group.usage.stored_bytes;
+    return weight / std::max(weight, group.usage.live_bytes + kStoredBytesWeight * group.usage.stored_bytes);
+}
+
+// Returns the garbage that the group may hold on average. In steady state the result must not follow the group's stored
+// bytes, which jump during passes: that would make all the shards start their passes at the same time.
+double get_group_garbage_allowance(const CollectionInput& input) {
+    const GroupSpace& group = input.group;
     const double lent_fraction = kLendingGain * std::max(0.0, kLendingStoredFraction - get_stored_fraction(group));
-    const double spare_bytes = (kTargetStoredFraction + lent_fraction) * group.capacity_bytes - group.usage.live_bytes;
-    const double scale = (1 - kAllowanceJitter * jitter) * (1 - get_space_backpressure(group) / 2);
-    return std::max(0.0, scale * spare_bytes * weight / std::max(weight, group_weight));
+    const double spare_bytes =
+        std::max(0.0, (kTargetStoredFraction + lent_fraction) * group.capacity_bytes - group.usage.live_bytes);
+    return spare_bytes - std::min(kReserveBytesPerUnflushedByte * input.mean_group_unflushed_bytes,
+                                  kMaxReserveFraction * spare_bytes);
 }
 
-// Survivors are stored twice until their victims are deleted, and several shards relocate at the same time.
-uint64_t get_relocation_budget(const ShardSummary& shard, const GroupSpace& group) {
-    constexpr double kMinShare = 0.25;
-    const double group_stored_bytes = std::max(group.usage.stored_bytes, shard.stored_bytes);
-    const double share = std::max(kMinShare, shard.stored_bytes / group_stored_bytes);
-    return std::max(share * (group.capacity_bytes - group_stored_bytes) / 2, kMinRelocationBudget * shard.stored_bytes);
-}
-
-uint64_t get_garbage_limit(uint64_t allowance, uint64_t live_bytes) {
-    return std::min<uint64_t>(allowance, kMaxGarbagePerLiveByte * live_bytes);
+// Survivors are stored twice until their victims are deleted, and all the shards may relocate at the same time. The
+// minimum does not depend on the free space: a pass takes a fixed time, so it would reclaim least when space is scarce.
+uint64_t get_relocation_budget(const ShardSummary& shard, const GroupSpace& group, double pass_scale) {
+    const double free_bytes = (1 - get_stored_fraction(group)) * group.capacity_bytes;
+    return std::max(get_shard_share(shard, group) * free_bytes / 2,
+                    pass_scale * kMinRelocationBudget * shard.stored_bytes);
 }
 
 }  // namespace
@@ -84,24 +96,29 @@ ShardSummary ShardSummary::make(const RunList& runs) {
 }
 
 uint64_t CollectionPlan::get_bytes_to_reclaim(uint64_t garbage_bytes, uint64_t live_bytes) const {
-    const uint64_t remaining_bytes = kGarbageFractionAfterPass * get_garbage_limit(garbage_allowance, live_bytes);
+    const uint64_t remaining_bytes = std::min<uint64_t>(garbage_allowance, kMaxGarbagePerLiveByte * live_bytes);
     return garbage_bytes - std::min(garbage_bytes, remaining_bytes);
 }
 
 std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
-    const auto& [shard, history, group, segment_block_capacity, is_idle, is_rested, jitter] = input;
+    const auto& [shard, history, group, mean_group_unflushed_bytes, segment_block_capacity, is_idle, is_rested,
+                 jitter] = input;
     if (shard.stored_bytes == 0 || group.capacity_bytes == 0) return std::nullopt;
     const auto is_gain = [&](uint64_t bytes, double fraction) { return bytes >= fraction * shard.stored_bytes; };
     const uint64_t segment_size = segment_block_capacity * kBlockSize;
     const uint64_t entry_count = shard.bottom_entry_count + shard.upper_entry_count;
+    const double share = get_shard_share(shard, group);
+    const double pass_scale = std::min(1.0, kMaxPassShare / share);
+    const double mean_garbage_bytes = share * get_group_garbage_allowance(input);
+    const double pass_garbage_bytes = pass_scale * kPassGarbageFraction * mean_garbage_bytes;
     CollectionPlan plan{
-        .garbage_allowance = get_garbage_allowance(shard, group, jitter),
-        .max_relocated_bytes = get_relocation_budget(shard, group),
+        .garbage_allowance = static_cast<uint64_t>(mean_garbage_bytes - pass_garbage_bytes / 2),
+        .max_relocated_bytes = get_relocation_budget(shard, group, pass_scale),
         .max_candidate_block_count = std::max<uint64_t>(kMaxCandidateFraction * entry_count, kMinCandidateBlockCount)};
 
     // Until a pass has merged them, upper runs are assumed to consist of overwrites.
     const uint64_t garbage_bytes = shard.stored_bytes - shard.live_bytes;
-    if (garbage_bytes > plan.garbage_allowance &&
+    if (garbage_bytes > plan.garbage_allowance + (0.5 + jitter) * pass_garbage_bytes &&
         is_gain(shard.upper_stored_bytes + history.reclaimable_bytes, kMinUrgentGain)) {
         return plan;
     }
@@ -112,7 +129,8 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
         plan.max_victim_live_fraction = kMaxIdleVictimLiveFraction;
         return plan;
     }
-    const bool has_excess_garbage = history.reclaimable_bytes > kMaxGarbagePerLiveByte * shard.live_bytes;
+    const bool has_excess_garbage =
+        history.reclaimable_bytes > (1 + kPassGarbageFraction) * kMaxGarbagePerLiveByte * shard.live_bytes;
     const bool has_large_upper_runs = shard.upper_entry_count >= kMaxUpperEntryFraction * shard.bottom_entry_count &&
                                       (shard.upper_entry_count >= kMinUpperSegmentCount * segment_block_capacity ||
                                        shard.upper_stored_bytes >= kMinUpperSegmentCount * segment_size);
@@ -136,6 +154,15 @@ bool is_discard_significant(uint64_t block_count, uint64_t stored_bytes) {
 
 bool is_group_full(const GroupSpace& group) {
     return group.capacity_bytes > 0 && group.usage.live_bytes >= kFullLiveFraction * group.capacity_bytes;
+}
+
+uint64_t get_flush_credit(const GroupSpace& group, uint64_t unflushed_bytes, uint64_t segment_size) {
+    // Waiting frees nothing in a full group, and the discards in the write buffer must be flushed.
+    if (is_group_full(group)) return group.capacity_bytes;
+    const double free_bytes = (kFlushLimitStoredFraction - get_stored_fraction(group)) * group.capacity_bytes;
+    const double share = (unflushed_bytes + segment_size) /
+                         static_cast<double>(std::max(unflushed_bytes, group.usage.unflushed_bytes) + segment_size);
+    return std::max<double>(kFlushCreditGain * share * free_bytes, segment_size / kMaxHeartbeatsPerFlush);
 }
 
 double get_space_backpressure(const GroupSpace& group) {

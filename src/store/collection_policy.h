@@ -37,6 +37,7 @@ struct CollectionInput {
     ShardSummary shard;
     CollectionHistory history;
     GroupSpace group;
+    double mean_group_unflushed_bytes = 0;  // Over the last seconds.
     size_t segment_block_capacity = 0;
     bool is_idle = false;    // No record has arrived for a while.
     bool is_rested = false;  // Enough time has passed since the last pass to start one that is not urgent.
@@ -47,7 +48,7 @@ struct CollectionPlan {
     // Returns how much of `garbage_bytes` to reclaim from a shard with `live_bytes`.
     uint64_t get_bytes_to_reclaim(uint64_t garbage_bytes, uint64_t live_bytes) const;
 
-    uint64_t garbage_allowance = 0;  // The shard's share of the group's spare space.
+    uint64_t garbage_allowance = 0;  // The garbage that may remain after the pass.
     double max_victim_live_fraction = kMaxVictimLiveFraction;
     uint64_t max_relocated_bytes = 0;
     uint64_t max_candidate_block_count = 0;  // Bounds the memory of the pass.
@@ -63,7 +64,9 @@ double score_victim(const SegmentUsage& segment, size_t age);
 bool is_discard_significant(uint64_t block_count, uint64_t stored_bytes);
 
 bool is_group_full(const GroupSpace& group);
-// Returns the Store::get_backpressure() that lets collection catch up before the group's local disks overflow.
+// Returns how many bytes a shard with `unflushed_bytes` may flush in the next heartbeat interval. Always positive.
+uint64_t get_flush_credit(const GroupSpace& group, uint64_t unflushed_bytes, uint64_t segment_size);
+// Returns the Store::get_backpressure() for local disks that overflow although flush is at its minimum rate.
 double get_space_backpressure(const GroupSpace& group);
 
 }  // namespace vdarray

@@ -12,6 +12,7 @@ constexpr Duration kIdleDelay = 2s;
 constexpr Duration kMinRestDuration = 500ms;
 constexpr int kRestToPassDurationRatio = 3;
 constexpr Duration kFailedPassRetryDelay = 1min;
+constexpr double kUnflushedBytesSmoothing = 1.0 / 16;  // The weight of one heartbeat.
 
 }  // namespace
 
@@ -35,6 +36,7 @@ void Compactor::start_compacting() {
 
 void Compactor::update_conditions(const GroupSpace& group, Sequence applied_sequence) {
     group_ = group;
+    mean_unflushed_bytes_ += kUnflushedBytesSmoothing * (group.usage.unflushed_bytes - mean_unflushed_bytes_);
     if (std::exchange(applied_sequence_, applied_sequence) != applied_sequence) last_activity_time_ = get_time();
     manifest_.get_change_condition().notify_all();
 }
@@ -56,6 +58,7 @@ std::optional<CollectionPlan> Compactor::plan_next_pass() const {
     return plan_collection({.shard = ShardSummary::make(*manifest_.get_runs()),
                             .history = history_,
                             .group = group_,
+                            .mean_group_unflushed_bytes = mean_unflushed_bytes_,
                             .segment_block_capacity = segment_block_capacity_,
                             .is_idle = now - last_activity_time_ >= kIdleDelay,
                             .is_rested = now >= rested_time_,
@@ -81,8 +84,9 @@ RunList Compactor::select_tier() const {
 Task<> Compactor::merge_tier(RunList runs) {
     Result<MergeOutput> output;
     {
-        const Manifest::FloorPin pin(manifest_);
-        output = co_await jobs_.run_job([runs](const JobContext& context) { return merge_runs(context, runs); });
+        const Manifest::JobPin pin(manifest_);
+        output = co_await jobs_.run_job([runs](const JobContext& context) { return merge_runs(context, runs); },
+                                        pin.get_written_bytes());
     }
     if (output.ok()) co_return install_output(std::move(runs), *std::move(output));
     newest_unmergeable_run_ = runs.front();
@@ -95,9 +99,10 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
     newest_collected_run_ = input.runs.front();
     Result<PassOutput> output;
     {
-        const Manifest::FloorPin pin(manifest_);
+        const Manifest::JobPin pin(manifest_);
         output =
-            co_await jobs_.run_job([input](const JobContext& context) { return run_collection_pass(context, input); });
+            co_await jobs_.run_job([input](const JobContext& context) { return run_collection_pass(context, input); },
+                                   pin.get_written_bytes());
     }
     newest_collected_run_ = nullptr;
     rested_time_ = get_time() + std::max(kMinRestDuration, kRestToPassDurationRatio * (get_time() - start_time));

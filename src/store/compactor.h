@@ -33,6 +33,7 @@ private:
     const ShardId shard_;
     const size_t segment_block_capacity_;
     GroupSpace group_;
+    double mean_unflushed_bytes_ = 0;  // Of the group.
     Sequence applied_sequence_ = 0;
     Instant last_activity_time_;
     Instant rested_time_;  // Passes that are not urgent wait until then.

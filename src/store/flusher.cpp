@@ -19,6 +19,7 @@ Flusher::Flusher(const StoreOptions& options, JobRunner& jobs, WriteBuffer& buff
       reader_(reader),
       flush_age_(options.config.store.flush_age),
       max_flush_count_(get_segment_pipeline_depth(options.config.store.strip_size)),
+      segment_size_(kDataStripCount * options.config.store.strip_size),
       scope_(options.runtime.executor) {}
 
 void Flusher::start_flushing() {
@@ -31,12 +32,18 @@ void Flusher::request_flush(Sequence sequence) {
     buffer_.get_change_condition().notify_all();
 }
 
+void Flusher::set_group_space(const GroupSpace& group) {
+    space_credit_ = std::min<int64_t>(space_credit_, 0) + get_flush_credit(group, buffer_.get_size(), segment_size_);
+    buffer_.get_change_condition().notify_all();
+}
+
 Task<> Flusher::start_flushes() {
     const WriteBuffer::MemtableQueue& memtables = buffer_.get_memtables();
     Condition& changed = buffer_.get_change_condition();
     for (;;) {
         const size_t index = flushes_.size();
-        if (index >= std::min(max_flush_count_, memtables.size()) || !memtables[index]->has_all_payloads()) {
+        if (index >= std::min(max_flush_count_, memtables.size()) || !memtables[index]->has_all_payloads() ||
+            space_credit_ <= 0) {
             co_await changed.wait();
             continue;
         }
@@ -49,6 +56,7 @@ Task<> Flusher::start_flushes() {
             }
             buffer_.freeze_active_memtable();
         }
+        space_credit_ -= std::min(memtables[index]->get_size(), segment_size_);
         scope_.spawn(run_flush(flushes_.emplace_back(manifest_, memtables[index])));
     }
 }
@@ -63,7 +71,8 @@ Instant Flusher::get_flush_deadline(const Memtable& memtable) const {
 Task<> Flusher::run_flush(Flush& flush) {
     FlushInput input{flush.memtable, co_await merge_partial_blocks(*flush.memtable)};
     flush.output = co_await jobs_.run_job(
-        [input = std::move(input)](const JobContext& context) { return write_memtable(context, input); });
+        [input = std::move(input)](const JobContext& context) { return write_memtable(context, input); },
+        flush.pin->get_written_bytes());
     flush_finished_.notify_all();
 }
 
@@ -94,7 +103,7 @@ Task<> Flusher::commit_flushes() {
         for (; count < flushes_.size() && flushes_[count].output; ++count) {
             Flush& flush = flushes_[count];
             manifest_.add_flushed_run(flush.output->run, flush.memtable->get_last_sequence());
-            flush.floor_pin.reset();
+            flush.pin.reset();
             if (flush.output->compression_ratio) buffer_.set_compression_ratio(*flush.output->compression_ratio);
         }
         // Until then, reads see these memtables on top of their own runs, which gives the same contents.

@@ -14,13 +14,15 @@ public:
     void start_flushing();
     // Flushes the records up to `sequence` without waiting for a full memtable.
     void request_flush(Sequence sequence);
+    // Sets how much may be flushed until the next call.
+    void set_group_space(const GroupSpace& group);
 
 private:
     struct Flush {
         Flush(Manifest& manifest, std::shared_ptr<const Memtable> memtable)
-            : floor_pin(manifest), memtable(std::move(memtable)) {}
+            : pin(manifest), memtable(std::move(memtable)) {}
 
-        std::optional<Manifest::FloorPin> floor_pin;
+        std::optional<Manifest::JobPin> pin;
         std::shared_ptr<const Memtable> memtable;
         std::optional<FlushOutput> output;
     };
@@ -37,7 +39,10 @@ private:
     BlockReader& reader_;
     const Duration flush_age_;
     const size_t max_flush_count_;
+    const uint64_t segment_size_;
     Sequence requested_sequence_ = 0;
+    // A flush starts only while this is positive, and subtracts its size.
+    int64_t space_credit_ = std::numeric_limits<int64_t>::max();
     std::deque<Flush> flushes_;  // Element `index` is for memtable `index` of the write buffer.
     Condition flush_finished_;
     TaskScope scope_;

@@ -10,6 +10,9 @@
 
 namespace vdarray {
 
+// The bytes of the segments that a job has started to write.
+using WrittenByteCount = std::shared_ptr<std::atomic<uint64_t>>;
+
 // What a job may use besides its own inputs. A job can outlive its store, so nothing here refers to the store.
 struct JobContext {
     Executor& executor;
@@ -19,6 +22,7 @@ struct JobContext {
     size_t strip_size = 0;
     size_t max_resident_run_size = 0;
     StoreMetrics metrics;
+    WrittenByteCount written_bytes;  // May be null.
 
     SegmentId allocate_segment_id() const { return {epoch, next_segment_number->fetch_add(1)}; }
 };
@@ -29,10 +33,12 @@ public:
 
     // Runs the task that `job(const JobContext&)` returns. `job` must own its inputs, and outlives the task.
     template <typename Job>
-    auto run_job(Job job) {
+    auto run_job(Job job, WrittenByteCount written_bytes = nullptr) {
         const size_t index = select_thread();
+        JobContext context = contexts_[index];
+        context.written_bytes = std::move(written_bytes);
         return run_task_on(*threads_[index].tasks,
-                           [job = std::move(job), context = contexts_[index]] { return job(context); });
+                           [job = std::move(job), context = std::move(context)] { return job(context); });
     }
     // Destroys `value` on a background thread, where freeing much memory delays no request.
     template <typename T>

@@ -63,6 +63,12 @@ Task<> Manifest::wait_until_open() {
     while (!is_open()) co_await changed_.wait();
 }
 
+uint64_t Manifest::get_pinned_bytes() const {
+    uint64_t size = 0;
+    for (const auto& [first_segment, written_bytes] : pins_) size += *written_bytes;
+    return size;
+}
+
 void Manifest::set_runs(RunList runs) {
     std::erase(runs, nullptr);
     state_ = {};

@@ -1,7 +1,7 @@
 // The runs of a shard, and through them its segments, as they change from checkpoint to checkpoint.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "store/run_merger.h"
 
@@ -23,17 +23,22 @@ public:
     // Flush waits at this many runs, which keeps ManifestState well within StoreLog::kMaxCheckpointStateSize.
     static constexpr size_t kMaxRunCount = 200;
 
-    // Keeps the segment floor at or below the segments of a job, from before it starts until its runs are added.
-    class FloorPin {
+    // Covers the segments of a job, from before it starts until its runs are added: keeps the segment floor at or below
+    // them, and counts them as stored.
+    class JobPin {
     public:
-        explicit FloorPin(Manifest& manifest)
-            : pins_(manifest.pins_), position_(pins_.insert(manifest.jobs_.get_next_segment_id())) {}
-        FloorPin(const FloorPin&) = delete;
-        ~FloorPin() { pins_.erase(position_); }
+        explicit JobPin(Manifest& manifest)
+            : pins_(manifest.pins_),
+              position_(
+                  pins_.emplace(manifest.jobs_.get_next_segment_id(), std::make_shared<std::atomic<uint64_t>>(0))) {}
+        JobPin(const JobPin&) = delete;
+        ~JobPin() { pins_.erase(position_); }
+
+        const WrittenByteCount& get_written_bytes() const { return position_->second; }
 
     private:
-        std::multiset<SegmentId>& pins_;
-        std::multiset<SegmentId>::iterator position_;
+        std::multimap<SegmentId, WrittenByteCount>& pins_;
+        std::multimap<SegmentId, WrittenByteCount>::iterator position_;
     };
 
     // Starts to load the footers of the runs, and retries until it succeeds.
@@ -46,13 +51,15 @@ public:
     Condition& get_change_condition() { return changed_; }
     // Returns the size of the segments that the runs hold, and of the live chunks at the last collection pass.
     RunUsage get_usage() const { return {state_.stored_bytes, state_.live_bytes}; }
+    // Returns the size of the segments that running jobs have written.
+    uint64_t get_pinned_bytes() const;
 
     // The remaining methods require is_open().
     std::shared_ptr<const RunList> get_runs() const { return runs_; }
     // A segment that get_runs() refers to is not deleted for as long as this value stays the same.
     uint64_t get_merge_count() const { return merge_count_; }
     // No later checkpoint adds a segment below this.
-    SegmentId get_segment_floor() const { return pins_.empty() ? jobs_.get_next_segment_id() : *pins_.begin(); }
+    SegmentId get_segment_floor() const { return pins_.empty() ? jobs_.get_next_segment_id() : pins_.begin()->first; }
 
     // `run` may be null.
     void add_flushed_run(RunPointer run, Sequence flushed_sequence);
@@ -76,7 +83,7 @@ private:
     bool has_open_failed_ = false;
     Sequence flushed_sequence_;
     uint64_t merge_count_ = 0;
-    std::multiset<SegmentId> pins_;
+    std::multimap<SegmentId, WrittenByteCount> pins_;
     uint64_t requested_commit_number_ = 0;
     uint64_t completed_commit_number_ = 0;
     SegmentId committed_floor_;

@@ -60,6 +60,7 @@ void SegmentPacker::seal_segment() {
 Task<> SegmentPacker::write_segment(SegmentId id, SegmentData data) {
     const size_t size = kDataStripCount * std::ranges::max(data.sizes);
     ++in_flight_count_;
+    if (context_.written_bytes) *context_.written_bytes += size;
     co_await context_.reader.storage.write_segment(context_.reader.shard, id, std::move(data));
     --in_flight_count_;
     counters_.segments.Increment();

@@ -42,16 +42,18 @@ public:
     void set_group_space(const GroupSpace& space) override {
         is_full_ = is_group_full(space);
         space_backpressure_ = get_space_backpressure(space);
+        flusher_.set_group_space(space);
         compactor_.update_conditions(space, applied_sequence_);
     }
 
     StoreStatus get_status() const override {
         const RunUsage usage = manifest_.get_usage();
-        StoreStatus status{.usage = {.stored_bytes = usage.stored_bytes + deleter_.get_pending_bytes(),
-                                     .live_bytes = usage.live_bytes,
-                                     .unflushed_bytes = buffer_.get_size() + replay_.estimate_unindexed_bytes()},
-                           .replay_remaining_bytes = replay_.get_remaining_bytes(),
-                           .is_full = is_full_};
+        StoreStatus status{
+            .usage = {.stored_bytes = usage.stored_bytes + manifest_.get_pinned_bytes() + deleter_.get_pending_bytes(),
+                      .live_bytes = usage.live_bytes,
+                      .unflushed_bytes = buffer_.get_size() + replay_.estimate_unindexed_bytes()},
+            .replay_remaining_bytes = replay_.get_remaining_bytes(),
+            .is_full = is_full_};
         if (const auto& memtables = buffer_.get_memtables(); !memtables.empty()) {
             status.oldest_unflushed_age = scope_.get_executor().get_time() - memtables.front()->get_creation_time();
         }
