@@ -1,10 +1,13 @@
-// A whole benchmark: create volumes, prefill them, run the phases, and read everything back.
+// A whole benchmark: create volumes, prefill them, run phases, and read everything back.
 #pragma once
 
 #include <atomic>
+#include <deque>
 
 #include "bench/array_description.h"
-#include "bench/workload.h"
+#include "bench/load_thread.h"
+#include "bench/progress_line.h"
+#include "bench/report.h"
 
 namespace vdarray {
 
@@ -12,18 +15,45 @@ struct BenchmarkOptions {
     VolumeSet volume_set;
     std::optional<ControllerIndex> owner;  // Leaves out the volumes that this controller does not own at the start.
     Workload workload;
-    ConnectionOptions connection;
-    std::vector<LoadPhase> phases;
     bool should_check_history = false;
     Duration timeout = 30s;
-    size_t thread_count = 1;  // An upper limit: each thread needs a volume and, in a closed loop, a request.
+    size_t thread_count = 1;  // An upper limit: each thread needs a volume.
     std::vector<int> cpus;    // Threads are pinned to these and poll. Empty: they are not pinned, and sleep.
     std::string directory;    // Of a local array. Empty otherwise.
 };
 
-// Prints progress to stderr, and returns the report. Gives an error at the first I/O error, timeout or wrong data.
-// Once `is_interrupted`, it ends the running phase, skips the others, and still verifies the data.
-Result<Json> run_benchmark(const AdminClient& admin, const BenchmarkOptions& options,
+// Call prefill_volumes, then run_phase any number of times, then verify_volumes. Each prints progress to stderr, and
+// returns its part of the report or the first I/O error, timeout or wrong data, after which no call may follow.
+class Benchmark {
+public:
+    Benchmark(const AdminClient& admin, BenchmarkOptions options) : admin_(admin), options_(std::move(options)) {}
+
+    Result<Json> prefill_volumes(const ConnectionOptions& connection);
+    // Ends the phase within a second of `is_interrupted` becoming true.
+    Result<Json> run_phase(const LoadPhase& phase, const ConnectionOptions& connection,
                            const std::atomic<bool>& is_interrupted);
+    Result<Json> verify_volumes(const ConnectionOptions& connection);
+
+private:
+    using PhaseFutures = std::vector<std::future<Result<PhaseStatistics>>>;
+
+    Status select_volumes();
+    Status start_threads();
+    Status connect_volumes(const ConnectionOptions& connection);
+    // Returns the seconds that the sweep took.
+    Result<double> sweep_slots(std::string_view name, Task<Status> (LoadGenerator::*sweep)());
+    Result<PhaseFutures> start_phase(const LoadPhase& phase, Instant start);
+    void monitor_phase(size_t second_index, PhaseResult& result);
+    // Makes multipath clients follow ownership. Returns the array's unflushed bytes.
+    std::optional<uint64_t> poll_array();
+
+    const AdminClient& admin_;
+    const BenchmarkOptions options_;
+    ProgressLine progress_;
+    std::vector<VolumeDescription> volumes_;
+    uint64_t slot_count_ = 0;
+    bool is_multipath_ = false;
+    std::deque<LoadThread> threads_;
+};
 
 }  // namespace vdarray

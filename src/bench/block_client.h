@@ -2,7 +2,7 @@
 #pragma once
 
 #include <memory>
-#include <string>
+#include <vector>
 
 #include "common/buffer.h"
 #include "common/status.h"
@@ -44,5 +44,6 @@ public:
 };
 
 using BlockClientResult = Result<std::unique_ptr<BlockClient>>;
+using VolumeClients = std::vector<std::unique_ptr<BlockClient>>;  // Independent clients of one volume.
 
 }  // namespace vdarray

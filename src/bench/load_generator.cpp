@@ -17,16 +17,31 @@ constexpr Duration kTimeoutCheckInterval = 100ms;
 
 }  // namespace
 
-LoadGenerator::LoadGenerator(Executor& executor, const LoadGeneratorOptions& options, std::vector<LoadVolume> volumes)
-    : executor_(executor), options_(options), random_(options.seed), scope_(executor) {
+LoadGenerator::LoadGenerator(Executor& executor, const LoadGeneratorOptions& options, std::vector<LoadVolume> volumes,
+                             uint64_t seed)
+    : executor_(executor), options_(options), random_(seed), scope_(executor) {
     uint64_t slot_count = 0;
     for (LoadVolume& volume : volumes) {
         slot_count += volume.layout.get_slot_count();
         cumulative_slot_counts_.push_back(slot_count);
         volumes_.push_back({std::move(volume)});
     }
-    last_target_ = locate_slot(0);
     scope_.spawn(detect_timeouts());
+}
+
+void LoadGenerator::attach_clients(std::vector<VolumeClients> clients, bool should_resend) {
+    for (size_t index = 0; index < volumes_.size(); ++index) volumes_[index].clients = std::move(clients[index]);
+    should_resend_ = should_resend;
+}
+
+void LoadGenerator::detach_clients() {
+    for (VolumeState& volume : volumes_) volume.clients.clear();
+}
+
+bool LoadGenerator::is_connected() const {
+    return std::ranges::all_of(volumes_, [](const VolumeState& volume) {
+        return !volume.clients.empty() && std::ranges::all_of(volume.clients, &BlockClient::is_connected);
+    });
 }
 
 Task<Status> LoadGenerator::prefill_slots() { return sweep_slots(BlockOperation::kWrite); }
@@ -53,6 +68,10 @@ Task<Status> LoadGenerator::sweep_slots(BlockOperation operation) {
 Task<Result<PhaseStatistics>> LoadGenerator::run_phase(LoadPhase phase, Instant start) {
     statistics_ = {};
     recent_latency_ = {};
+    if (phase.active_volume_count == 0) co_return statistics_;
+    mix_ = phase.mix;
+    active_slot_count_ = cumulative_slot_counts_[std::min(phase.active_volume_count, volumes_.size()) - 1];
+    last_target_ = locate_slot(0);
     phase_start_ = start;
     phase_end_ = start + phase.duration;
     co_await sleep_for(start - executor_.get_time());
@@ -130,8 +149,8 @@ LoadGenerator::Target LoadGenerator::locate_slot(uint64_t index) {
 
 // A uniform choice among all slots gives each volume the same share of the traffic as of the working set.
 LoadGenerator::Target LoadGenerator::select_target() {
-    if (random_.generate_fraction() < options_.workload.repeat_share) return last_target_;
-    Target target = locate_slot(random_.generate_below(cumulative_slot_counts_.back()));
+    if (random_.generate_fraction() < mix_.repeat_share) return last_target_;
+    Target target = locate_slot(random_.generate_below(active_slot_count_));
     if (options_.workload.is_sequential) {
         target.slot = target.volume->next_slot++ % target.volume->layout.get_slot_count();
     }
@@ -140,8 +159,8 @@ LoadGenerator::Target LoadGenerator::select_target() {
 
 BlockOperation LoadGenerator::select_operation() {
     const double value = random_.generate_fraction();
-    if (value < options_.workload.read_share) return BlockOperation::kRead;
-    return 1 - value <= options_.workload.zero_share ? BlockOperation::kZero : BlockOperation::kWrite;
+    if (value < mix_.read_share) return BlockOperation::kRead;
+    return 1 - value <= mix_.zero_share ? BlockOperation::kZero : BlockOperation::kWrite;
 }
 
 uint64_t LoadGenerator::get_pending_limit(uint64_t max_count, uint64_t max_bytes) const {
@@ -167,7 +186,7 @@ void LoadGenerator::send_attempt(size_t id) {
 }
 
 void LoadGenerator::handle_reply(size_t id, BlockResult result) {
-    if (options_.should_resend && absl::IsUnavailable(result.status())) {
+    if (should_resend_ && absl::IsUnavailable(result.status())) {
         Request& failed = *pending_.find(id);
         failed.failed_attempts.push_back(failed.attempt);
         ++statistics_.resent_count;

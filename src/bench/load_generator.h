@@ -14,21 +14,25 @@ struct LoadVolume {
     std::string name;
     VolumeLayout layout;
     std::unique_ptr<DataVerifier> verifier;
-    std::vector<std::unique_ptr<BlockClient>> clients;  // Each request uses a random one.
 };
 
 struct LoadGeneratorOptions {
     Workload workload;
-    bool should_resend = false;  // Resends after kUnavailable. Needs clients that reconnect.
-    Duration timeout = 30s;      // A volume that gives no reply for this long is an error.
-    uint64_t seed = 0;
+    Duration timeout = 30s;  // A volume that gives no reply for this long is an error.
 };
 
 // Runs one task at a time. Each returns when no request is pending, or with the first I/O error, timeout or wrong data,
 // after which the generator must not be used.
 class LoadGenerator {
 public:
-    LoadGenerator(Executor& executor, const LoadGeneratorOptions& options, std::vector<LoadVolume> volumes);
+    LoadGenerator(Executor& executor, const LoadGeneratorOptions& options, std::vector<LoadVolume> volumes,
+                  uint64_t seed);
+
+    // Takes one element per volume, and must precede the first task. `should_resend` resends after kUnavailable, and
+    // needs clients that reconnect.
+    void attach_clients(std::vector<VolumeClients> clients, bool should_resend);
+    void detach_clients();
+    bool is_connected() const;
 
     Task<Status> prefill_slots();
     // An open loop sends each arrival as soon as memory allows, and drops those still unsent kSendGrace after the end.
@@ -50,6 +54,7 @@ public:
 
 private:
     struct VolumeState : LoadVolume {
+        VolumeClients clients;   // Each request uses a random one.
         uint64_t next_slot = 0;  // Of a sequential workload.
         uint64_t pending_count = 0;
         Instant last_progress_time;
@@ -91,6 +96,9 @@ private:
     SeededRandom random_;
     std::vector<VolumeState> volumes_;
     std::vector<uint64_t> cumulative_slot_counts_;
+    bool should_resend_ = false;
+    RequestMix mix_;
+    uint64_t active_slot_count_ = 0;
     Target last_target_;
     PendingTable<Request> pending_;
     uint64_t swept_slot_count_ = 0;

@@ -2,41 +2,50 @@
 
 namespace vdarray {
 
-// The wall clock supplies NBD generations that exceed those of earlier runs.
-LoadThread::LoadThread(std::unique_ptr<ReactorThread> thread, const ConnectionOptions& connection,
-                       const ArrayPorts& ports)
-    : thread_(std::move(thread)),
-      connector_(thread_->get_reactor(), thread_->get_network(), connection, ports,
-                 std::chrono::system_clock::now().time_since_epoch() / 1us),
-      scope_(thread_->get_reactor()) {
-    thread_->start();
-}
-
-std::future<Status> LoadThread::connect_volumes(std::vector<PlannedVolume> volumes, LoadGeneratorOptions options,
-                                                bool should_check_history) {
-    return start_task([=, this] { return create_generator(volumes, options, should_check_history); });
-}
-
-void LoadThread::update_owners(std::vector<VolumeDescription> volumes) {
-    thread_->get_reactor().post([this, volumes = std::move(volumes)] { connector_.update_owners(volumes); });
-}
-
-Task<Status> LoadThread::create_generator(std::vector<PlannedVolume> volumes, LoadGeneratorOptions options,
-                                          bool should_check_history) {
+LoadThread::LoadThread(std::unique_ptr<ReactorThread> thread, std::vector<PlannedVolume> volumes,
+                       const LoadGeneratorOptions& options, bool should_check_history)
+    : thread_(std::move(thread)), volumes_(std::move(volumes)), scope_(thread_->get_reactor()) {
     Reactor& reactor = thread_->get_reactor();
     Random& random = thread_->get_random();
     std::vector<LoadVolume> load_volumes;
-    for (const auto& [description, layout] : volumes) {
-        auto clients = co_await connector_.open_clients(description);
-        CO_RETURN_IF_ERROR(clients.status());
+    for (const PlannedVolume& volume : volumes_) {
         const uint64_t seed = random.generate_uint64();
-        load_volumes.push_back({description.name, layout,
+        load_volumes.push_back({volume.name, volume.layout,
                                 should_check_history ? make_history_verifier(reactor, seed)
-                                                     : make_version_verifier(layout.get_slot_count(), seed),
-                                std::move(*clients)});
+                                                     : make_version_verifier(volume.layout.get_slot_count(), seed)});
     }
-    options.seed = random.generate_uint64();
-    generator_.emplace(reactor, options, std::move(load_volumes));
+    generator_.emplace(reactor, options, std::move(load_volumes), random.generate_uint64());
+    thread_->start();
+}
+
+std::future<Status> LoadThread::connect_volumes(std::vector<VolumeDescription> descriptions, ConnectionOptions options,
+                                                ArrayPorts ports) {
+    return start_task([=, this] { return open_clients(descriptions, options, ports); });
+}
+
+void LoadThread::update_owners(std::vector<VolumeDescription> descriptions) {
+    thread_->get_reactor().post(
+        [this, descriptions = std::move(descriptions)] { connector_->update_owners(descriptions); });
+}
+
+Task<Status> LoadThread::open_clients(std::vector<VolumeDescription> descriptions, ConnectionOptions options,
+                                      ArrayPorts ports) {
+    if (generator_->is_connected() && options == connection_options_ && descriptions == connected_descriptions_) {
+        co_return Status();
+    }
+    generator_->detach_clients();
+    // The wall clock supplies NBD generations that exceed those of earlier connections.
+    connector_.emplace(thread_->get_reactor(), thread_->get_network(), options, std::move(ports),
+                       std::chrono::system_clock::now().time_since_epoch() / 1us);
+    std::vector<VolumeClients> clients;
+    for (const PlannedVolume& volume : volumes_) {
+        Result<VolumeClients> opened = co_await connector_->open_clients(descriptions[volume.index]);
+        CO_RETURN_IF_ERROR(opened.status());
+        clients.push_back(std::move(*opened));
+    }
+    generator_->attach_clients(std::move(clients), options.is_multipath);
+    connection_options_ = std::move(options);
+    connected_descriptions_ = std::move(descriptions);
     co_return Status();
 }
 

@@ -9,20 +9,26 @@
 namespace vdarray {
 
 struct PlannedVolume {
-    VolumeDescription description;
+    size_t index = 0;  // Into the benchmark's list of volumes.
+    std::string name;
     VolumeLayout layout;
 };
 
 // A LoadGenerator on a thread of its own. Methods are called from another thread, and do not block.
 class LoadThread {
 public:
-    LoadThread(std::unique_ptr<ReactorThread> thread, const ConnectionOptions& connection, const ArrayPorts& ports);
+    // `volumes` are in ascending order of index.
+    LoadThread(std::unique_ptr<ReactorThread> thread, std::vector<PlannedVolume> volumes,
+               const LoadGeneratorOptions& options, bool should_check_history);
     ~LoadThread() { thread_->stop(); }
 
-    // Must succeed before any other call.
-    std::future<Status> connect_volumes(std::vector<PlannedVolume> volumes, LoadGeneratorOptions options,
-                                        bool should_check_history);
-    void update_owners(std::vector<VolumeDescription> volumes);
+    const std::vector<PlannedVolume>& get_volumes() const { return volumes_; }
+
+    // Must succeed before the generator runs a task. Keeps the connections if they are open and the arguments are those
+    // of the previous call. `descriptions` is the benchmark's list of volumes.
+    std::future<Status> connect_volumes(std::vector<VolumeDescription> descriptions, ConnectionOptions options,
+                                        ArrayPorts ports);
+    void update_owners(std::vector<VolumeDescription> descriptions);
 
     // Runs the task that `make_task` returns for the generator.
     template <typename Function>
@@ -47,11 +53,13 @@ private:
         });
         return promise->get_future();
     }
-    Task<Status> create_generator(std::vector<PlannedVolume> volumes, LoadGeneratorOptions options,
-                                  bool should_check_history);
+    Task<Status> open_clients(std::vector<VolumeDescription> descriptions, ConnectionOptions options, ArrayPorts ports);
 
     const std::unique_ptr<ReactorThread> thread_;
-    VolumeConnector connector_;
+    const std::vector<PlannedVolume> volumes_;
+    std::vector<VolumeDescription> connected_descriptions_;
+    ConnectionOptions connection_options_;
+    std::optional<VolumeConnector> connector_;
     std::optional<LoadGenerator> generator_;
     TaskScope scope_;
 };

@@ -107,9 +107,6 @@ Json describe_workload(const Workload& workload) {
     return {{"request_size", workload.request_size},
             {"working_set_bytes", workload.working_set_size},
             {"skew", workload.skew},
-            {"read_share", workload.read_share},
-            {"zero_share", workload.zero_share},
-            {"repeat_share", workload.repeat_share},
             {"is_sequential", workload.is_sequential}};
 }
 
@@ -120,6 +117,9 @@ Json describe_phase(const PhaseResult& result, uint32_t request_size) {
     const bool is_open_loop = result.phase.rate > 0;
     return {{"offered_rate", is_open_loop ? Json(std::llround(result.phase.rate)) : Json()},
             {"queue_depth", is_open_loop ? Json() : Json(result.phase.queue_depth)},
+            {"read_share", result.phase.mix.read_share},
+            {"zero_share", result.phase.mix.zero_share},
+            {"repeat_share", result.phase.mix.repeat_share},
             {"start_unix_time", convert_to_seconds(result.start_time.time_since_epoch())},
             {"duration_seconds", duration},
             {"achieved_rate", std::llround(achieved_rate)},

@@ -23,8 +23,8 @@ VolumeConnector::VolumeConnector(Executor& executor, Network& network, Connectio
       ports_(std::move(ports)),
       next_generation_(first_generation) {}
 
-Task<Result<std::vector<std::unique_ptr<BlockClient>>>> VolumeConnector::open_clients(VolumeDescription volume) {
-    std::vector<std::unique_ptr<BlockClient>> clients;
+Task<Result<VolumeClients>> VolumeConnector::open_clients(VolumeDescription volume) {
+    VolumeClients clients;
     const size_t client_count = options_.path == PathPolicy::kBoth ? 2 : 1;
     for (size_t index = 0; index < client_count; ++index) {
         const ControllerIndex controller = select_controller(volume, index);

@@ -19,6 +19,8 @@ struct ConnectionOptions {
     Duration path_timeout = 1s;
     std::string host_nqn = "nqn.2027-01.org.vdarray:bench";  // The second client of kBoth appends "-peer".
     uint16_t nvme_queue_count = 4;
+
+    bool operator==(const ConnectionOptions&) const = default;
 };
 
 struct ArrayPorts {
@@ -33,6 +35,8 @@ struct VolumeDescription {
     ShardId shard = 0;
     uint64_t size_bytes = 0;
     std::optional<ControllerIndex> owner;
+
+    bool operator==(const VolumeDescription&) const = default;
 };
 
 class VolumeConnector {
@@ -42,7 +46,7 @@ public:
                     uint64_t first_generation);
 
     // This object must outlive the clients.
-    Task<Result<std::vector<std::unique_ptr<BlockClient>>>> open_clients(VolumeDescription volume);
+    Task<Result<VolumeClients>> open_clients(VolumeDescription volume);
     // Makes the multipath clients of these volumes follow their owners. The clients must still exist.
     void update_owners(const std::vector<VolumeDescription>& volumes);
 

@@ -51,4 +51,30 @@ std::vector<size_t> assign_threads(const std::vector<double>& shares, size_t thr
     return threads;
 }
 
+Result<std::vector<LoadPhase>> divide_phase(const LoadPhase& phase,
+                                            const std::vector<std::vector<uint64_t>>& slot_counts) {
+    double total_slot_count = 0;
+    uint32_t active_thread_count = 0;
+    for (const std::vector<uint64_t>& counts : slot_counts) {
+        total_slot_count += std::accumulate(counts.begin(), counts.end(), 0.0);
+        active_thread_count += counts.empty() ? 0 : 1;
+    }
+    if (phase.rate == 0 && phase.queue_depth < active_thread_count) {
+        return make_error(StatusCode::kInvalidArgument,
+                          "--queue-depth {} is less than one request for each of {} threads; lower --active-volumes",
+                          phase.queue_depth, active_thread_count);
+    }
+    const double shared_depth = phase.rate > 0 ? 0 : phase.queue_depth - active_thread_count;
+    std::vector<LoadPhase> parts;
+    double cumulative_share = 0;
+    for (const std::vector<uint64_t>& counts : slot_counts) {
+        const double share = std::accumulate(counts.begin(), counts.end(), 0.0) / total_slot_count;
+        const auto assigned_depth = std::lround(shared_depth * cumulative_share);
+        cumulative_share += share;
+        const uint32_t depth = 1 + std::lround(shared_depth * cumulative_share) - assigned_depth;
+        parts.push_back({phase.rate * share, depth, phase.duration, phase.mix, counts.size()});
+    }
+    return parts;
+}
+
 }  // namespace vdarray

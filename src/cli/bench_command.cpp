@@ -1,7 +1,7 @@
 #include <csignal>
+#include <iostream>
 
 #include "bench/benchmark.h"
-#include "bench/report.h"
 #include "cli/command.h"
 #include "common/units.h"
 #include "frontend/nvme/protocol.h"
@@ -13,24 +13,39 @@ namespace {
 constexpr double kDefaultRate = 2000;
 constexpr Duration kDefaultDuration = 10s;
 constexpr uint32_t kMaxQueueDepth = 65536;
+constexpr uint32_t kMaxVolumeCount = 8192;
+
+// The options that may differ between the lines of --interactive.
+struct PhaseArguments {
+    std::vector<double> rates;
+    std::vector<uint32_t> queue_depths;
+    std::vector<Duration::rep> durations;
+    RequestMix mix;
+    size_t active_volume_count = SIZE_MAX;
+    ConnectionOptions connection;
+};
 
 struct BenchArguments {
     ArrayTarget target;
     BenchmarkOptions options;
-    std::vector<double> rates;
-    std::vector<uint32_t> queue_depths;
-    std::vector<Duration::rep> durations;
+    PhaseArguments phases;
     std::optional<size_t> thread_count;
     std::optional<std::string> cpu_list;
     bool is_json = false;
+    bool is_interactive = false;
 };
 
 std::atomic<bool> is_interrupted;
 
-// The first SIGINT ends the load and starts verification. The second ends the process.
+// The first SIGINT ends the load. The second ends the process.
 void handle_interrupt(int signal_number) {
     is_interrupted = true;
     std::signal(signal_number, SIG_DFL);
+}
+
+void install_interrupt_handler() {
+    is_interrupted = false;
+    std::signal(SIGINT, handle_interrupt);
 }
 
 void add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& description) {
@@ -58,7 +73,7 @@ void add_choice_option(CLI::App& command, const std::string& name, Value& value,
         ->check(CLI::IsMember(choices));
 }
 
-void add_load_options(CLI::App& command, BenchArguments& arguments) {
+void add_load_options(CLI::App& command, PhaseArguments& arguments) {
     command.option_defaults()->group("Load");
     CLI::Option* rate =
         command.add_option("--rate", arguments.rates, "Open loop: requests per second. A list runs one phase each");
@@ -74,22 +89,36 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
         ->transform(make_duration_parser())
         ->type_name("DURATION")
         ->default_str(format_duration(kDefaultDuration));
+    const auto add_share = [&](const char* name, double& value, const char* description) {
+        command.add_option(name, value, description)->check(CLI::Range(0.0, 1.0));
+    };
+    add_share("--read-share", arguments.mix.read_share, "Share of reads");
+    add_share("--zero-share", arguments.mix.zero_share, "Share of requests that zero their range");
+    add_share("--repeat-share", arguments.mix.repeat_share,
+              "Share of requests for the previous range; 1 rewrites one block");
+    command
+        .add_option("--active-volumes", arguments.active_volume_count,
+                    "Send requests to the first N volumes only [all]")
+        ->check(CLI::Range(1U, kMaxVolumeCount));
+}
+
+void add_generator_options(CLI::App& command, BenchArguments& arguments) {
+    command.option_defaults()->group("Load generator");
     command.add_option("--threads", arguments.thread_count, "Load threads [one per CPU of --cpus, or 1]")
         ->check(CLI::Range(1, 256));
     command
         .add_option("--cpus", arguments.cpu_list,
                     "CPUs on which the threads poll, or none [client_cpus of a local array]")
         ->type_name("LIST");
+    add_duration_option(command, "--timeout", arguments.options.timeout,
+                        "Silence of a volume after which the run fails");
 }
 
 void add_workload_options(CLI::App& command, BenchmarkOptions& options) {
     command.option_defaults()->group("Workload");
     Workload& workload = options.workload;
-    const auto add_share = [&](const char* name, double& value, const char* description) {
-        command.add_option(name, value, description)->check(CLI::Range(0.0, 1.0));
-    };
     command.add_option("--volumes", options.volume_set.count, "Number of volumes")
-        ->check(CLI::Range(1, 8192))
+        ->check(CLI::Range(1U, kMaxVolumeCount))
         ->capture_default_str();
     command
         .add_option("--prefix", options.volume_set.name_prefix,
@@ -103,16 +132,11 @@ void add_workload_options(CLI::App& command, BenchmarkOptions& options) {
     command.add_option("--skew", workload.skew, "Volume i has a share proportional to i^-SKEW")
         ->check(CLI::Range(0.0, 4.0))
         ->capture_default_str();
-    add_share("--read-share", workload.read_share, "Share of reads");
-    add_share("--zero-share", workload.zero_share, "Share of requests that zero their range");
-    add_share("--repeat-share", workload.repeat_share,
-              "Share of requests for the previous range; 1 rewrites one block");
     command.add_flag("--sequential", workload.is_sequential, "Address each volume in ascending order");
 }
 
-void add_connection_options(CLI::App& command, BenchmarkOptions& options) {
+void add_connection_options(CLI::App& command, ConnectionOptions& connection) {
     command.option_defaults()->group("Connections");
-    ConnectionOptions& connection = options.connection;
     add_choice_option(command, "--protocol", connection.protocol,
                       {{"nbd", ClientProtocol::kNbd}, {"nvme", ClientProtocol::kNvme}}, "Client protocol [nbd]");
     add_choice_option(command, "--path", connection.path,
@@ -126,7 +150,6 @@ void add_connection_options(CLI::App& command, BenchmarkOptions& options) {
                      "Resend on the other controller after a reset or a timeout");
     add_duration_option(command, "--path-timeout", connection.path_timeout,
                         "Silence after which --multipath changes path");
-    add_duration_option(command, "--timeout", options.timeout, "Silence of a volume after which the run fails");
     command.add_option("--host-nqn", connection.host_nqn, "NVMe host name")->capture_default_str();
     command.add_option("--nvme-queues", connection.nvme_queue_count, "NVMe I/O queues per thread and controller")
         ->check(CLI::Range(1U, nvme::kMaxIoQueueCount))
@@ -134,25 +157,25 @@ void add_connection_options(CLI::App& command, BenchmarkOptions& options) {
 }
 
 // A history is informative if reads and writes of the same blocks overlap in time, through both controllers.
-void apply_history_defaults(const CLI::App& command, BenchmarkOptions& options) {
-    if (command.count("--path") == 0) options.connection.path = PathPolicy::kBoth;
-    if (command.count("--repeat-share") == 0) options.workload.repeat_share = 0.5;
+void apply_history_defaults(const CLI::App& command, PhaseArguments& arguments) {
+    if (command.count("--path") == 0) arguments.connection.path = PathPolicy::kBoth;
+    if (command.count("--repeat-share") == 0) arguments.mix.repeat_share = 0.5;
     if (command.count("--read-share") + command.count("--zero-share") == 0) {
-        options.workload.read_share = 0.4;
-        options.workload.zero_share = 0.05;
+        arguments.mix.read_share = 0.4;
+        arguments.mix.zero_share = 0.05;
     }
 }
 
-Status validate_workload(const BenchmarkOptions& options) {
-    const Workload& workload = options.workload;
-    const uint32_t limit = options.connection.protocol == ClientProtocol::kNvme ? nvme::kMaxDataSize : kMaxTransferSize;
+Status validate_arguments(const Workload& workload, const PhaseArguments& arguments) {
+    const uint32_t limit =
+        arguments.connection.protocol == ClientProtocol::kNvme ? nvme::kMaxDataSize : kMaxTransferSize;
     if (workload.request_size == 0 || workload.request_size % kSectorSize != 0 || workload.request_size > limit) {
         return make_error(StatusCode::kInvalidArgument, "--size {} must be a multiple of {} from {} to {}",
                           workload.request_size, kSectorSize, kSectorSize, format_size(limit));
     }
-    if (workload.read_share + workload.zero_share > 1) {
+    if (arguments.mix.read_share + arguments.mix.zero_share > 1) {
         return make_error(StatusCode::kInvalidArgument, "--read-share {} plus --zero-share {} exceeds 1",
-                          workload.read_share, workload.zero_share);
+                          arguments.mix.read_share, arguments.mix.zero_share);
     }
     if (workload.working_set_size / workload.request_size > kMaxSlotCount) {
         return make_error(StatusCode::kInvalidArgument, "--working-set {} exceeds {} times --size",
@@ -161,7 +184,8 @@ Status validate_workload(const BenchmarkOptions& options) {
     return {};
 }
 
-Result<std::vector<LoadPhase>> make_phases(const BenchArguments& arguments) {
+Result<std::vector<LoadPhase>> make_phases(const Workload& workload, const PhaseArguments& arguments) {
+    RETURN_IF_ERROR(validate_arguments(workload, arguments));
     std::vector<LoadPhase> phases;
     phases.reserve(arguments.rates.size() + arguments.queue_depths.size());
     for (const double rate : arguments.rates) phases.push_back({.rate = rate});
@@ -175,6 +199,8 @@ Result<std::vector<LoadPhase>> make_phases(const BenchArguments& arguments) {
     }
     for (size_t index = 0; index < phases.size(); ++index) {
         phases[index].duration = durations.empty() ? kDefaultDuration : Duration(durations[index % durations.size()]);
+        phases[index].mix = arguments.mix;
+        phases[index].active_volume_count = arguments.active_volume_count;
     }
     return phases;
 }
@@ -188,23 +214,83 @@ Result<std::vector<int>> select_cpus(const BenchArguments& arguments) {
     return cluster->client_cpus;
 }
 
-Status run_bench_command(const CLI::App& command, const BenchArguments& arguments) {
-    BenchmarkOptions options = arguments.options;
-    if (options.should_check_history) apply_history_defaults(command, options);
-    RETURN_IF_ERROR(validate_workload(options));
-    const Result<std::vector<LoadPhase>> phases = make_phases(arguments);
+// In a closed loop, each thread needs a request.
+size_t select_thread_count(const BenchArguments& arguments, size_t cpu_count) {
+    size_t count = arguments.thread_count.value_or(std::max<size_t>(cpu_count, 1));
+    for (const uint32_t depth : arguments.phases.queue_depths) count = std::min<size_t>(count, depth);
+    return count;
+}
+
+Result<Json> run_listed_phases(const AdminClient& admin, const BenchArguments& arguments) {
+    const Result<std::vector<LoadPhase>> phases = make_phases(arguments.options.workload, arguments.phases);
     RETURN_IF_ERROR(phases.status());
+    const ConnectionOptions& connection = arguments.phases.connection;
+    Benchmark benchmark(admin, arguments.options);
+    Result<Json> report = benchmark.prefill_volumes(connection);
+    RETURN_IF_ERROR(report.status());
+    (*report)["phases"] = Json::array();
+    for (const LoadPhase& phase : *phases) {
+        if (is_interrupted) break;
+        const Result<Json> result = benchmark.run_phase(phase, connection, is_interrupted);
+        RETURN_IF_ERROR(result.status());
+        (*report)["phases"].push_back(*result);
+    }
+    const Result<Json> verification = benchmark.verify_volumes(connection);
+    RETURN_IF_ERROR(verification.status());
+    report->update(*verification);
+    return report;
+}
+
+// `line` overrides the request mix and the connection options of `defaults`.
+Result<PhaseArguments> parse_phase_line(const std::string& line, const PhaseArguments& defaults) {
+    PhaseArguments arguments{.mix = defaults.mix, .connection = defaults.connection};
+    CLI::App parser;
+    add_load_options(parser, arguments);
+    add_connection_options(parser, arguments.connection);
+    try {
+        parser.parse(line);
+    } catch (const CLI::ParseError& error) {
+        return make_error(StatusCode::kInvalidArgument, "invalid phase {:?}: {}", line, error.what());
+    }
+    return arguments;
+}
+
+Status print_json_line(const Result<Json>& result) {
+    RETURN_IF_ERROR(result.status());
+    std::cout << *result << '\n' << std::flush;
+    return {};
+}
+
+Status run_interactive_phases(const AdminClient& admin, const BenchArguments& arguments) {
+    RETURN_IF_ERROR(validate_arguments(arguments.options.workload, arguments.phases));
+    Benchmark benchmark(admin, arguments.options);
+    RETURN_IF_ERROR(print_json_line(benchmark.prefill_volumes(arguments.phases.connection)));
+    for (std::string line; std::getline(std::cin, line);) {
+        const Result<PhaseArguments> parsed = parse_phase_line(line, arguments.phases);
+        RETURN_IF_ERROR(parsed.status());
+        const Result<std::vector<LoadPhase>> phases = make_phases(arguments.options.workload, *parsed);
+        RETURN_IF_ERROR(phases.status());
+        for (const LoadPhase& phase : *phases) {
+            install_interrupt_handler();
+            RETURN_IF_ERROR(print_json_line(benchmark.run_phase(phase, parsed->connection, is_interrupted)));
+        }
+    }
+    return print_json_line(benchmark.verify_volumes(arguments.phases.connection));
+}
+
+Status run_bench_command(const CLI::App& command, BenchArguments arguments) {
+    if (arguments.options.should_check_history) apply_history_defaults(command, arguments.phases);
     const Result<std::vector<int>> cpus = select_cpus(arguments);
     RETURN_IF_ERROR(cpus.status());
     const Result<AdminClient> admin = make_admin_client(arguments.target);
     RETURN_IF_ERROR(admin.status());
-    options.phases = *phases;
-    options.cpus = *cpus;
-    options.thread_count = arguments.thread_count.value_or(std::max<size_t>(cpus->size(), 1));
-    options.directory = arguments.target.directory;
+    arguments.options.cpus = *cpus;
+    arguments.options.thread_count = select_thread_count(arguments, cpus->size());
+    arguments.options.directory = arguments.target.directory;
 
-    std::signal(SIGINT, handle_interrupt);
-    const Result<Json> report = run_benchmark(*admin, options, is_interrupted);
+    install_interrupt_handler();
+    if (arguments.is_interactive) return run_interactive_phases(*admin, arguments);
+    const Result<Json> report = run_listed_phases(*admin, arguments);
     RETURN_IF_ERROR(report.status());
     fmt::print("{}", arguments.is_json ? format_json(*report) + "\n" : format_report(*report));
     return {};
@@ -216,12 +302,15 @@ void add_bench_command(CLI::App& app) {
     CLI::App& command = *app.add_subcommand("bench", "Measure latency under load, and verify the data");
     const auto arguments = std::make_shared<BenchArguments>();
     command.add_flag("--json", arguments->is_json, "Print the report as JSON");
+    command.add_flag("--interactive", arguments->is_interactive,
+                     "Read the options of each phase from a line of stdin, and print one line of JSON per stage");
     command.add_flag("--check-history", arguments->options.should_check_history,
                      "Mix reads, writes and zeroing through both controllers, and check linearizability");
     add_target_options(command, arguments->target);
-    add_load_options(command, *arguments);
+    add_load_options(command, arguments->phases);
     add_workload_options(command, arguments->options);
-    add_connection_options(command, arguments->options);
+    add_connection_options(command, arguments->phases.connection);
+    add_generator_options(command, *arguments);
     set_action(command, [&command, arguments] { return run_bench_command(command, *arguments); });
 }
 

@@ -57,8 +57,10 @@ protected:
         volumes[0].verifier = should_check_history ? make_history_verifier(executor, 1)
                                                    : make_version_verifier(volumes[0].layout.get_slot_count(), 1);
         volume = new SerialVolume(executor);
-        volumes[0].clients.emplace_back(volume);
-        generator.emplace(executor, options, std::move(volumes));
+        std::vector<VolumeClients> clients(1);
+        clients[0].emplace_back(volume);
+        generator.emplace(executor, options, std::move(volumes), 0);
+        generator->attach_clients(std::move(clients), false);
         ASSERT_EQ(simulation.run_task(generator->prefill_slots()), Status());
     }
     Result<PhaseStatistics> run_phase(const LoadPhase& phase) {
@@ -74,10 +76,10 @@ protected:
 };
 
 TEST_F(LoadGeneratorTest, OffersTheRateAndMixAndAcceptsCorrectData) {
-    options.workload = {.working_set_size = 256 * kKiB, .read_share = 0.7, .zero_share = 0.1, .repeat_share = 0.5};
+    const RequestMix mix{.read_share = 0.7, .zero_share = 0.1, .repeat_share = 0.5};
     for (const bool should_check_history : {false, true}) {
         start_generator(should_check_history);
-        const PhaseStatistics statistics = run_phase({.rate = 10000, .duration = 2s}).value();
+        const PhaseStatistics statistics = run_phase({.rate = 10000, .duration = 2s, .mix = mix}).value();
         EXPECT_NEAR(statistics.reply_count, 20000, 500);
         EXPECT_NEAR(statistics.read_latency.get_count(), 14000, 500);
         EXPECT_EQ(statistics.unsent_count, 0);
@@ -166,6 +168,19 @@ TEST(WorkloadTest, ThreadsGetEqualShares) {
     std::vector<double> totals(4);
     for (size_t index = 0; index < shares.size(); ++index) totals[threads[index]] += shares[index];
     EXPECT_THAT(totals, testing::Each(testing::DoubleNear(0.25, 0.001)));
+}
+
+TEST(WorkloadTest, PhaseIsDividedByActiveSlots) {
+    const std::vector<std::vector<uint64_t>> slot_counts = {{20, 10}, {}, {10}};
+    const std::vector<LoadPhase> open_loop = divide_phase({.rate = 1000}, slot_counts).value();
+    EXPECT_EQ(open_loop[0].rate, 750);
+    EXPECT_EQ(open_loop[0].active_volume_count, 2);
+    EXPECT_EQ(open_loop[1].active_volume_count, 0);
+    EXPECT_EQ(open_loop[2].rate, 250);
+    const std::vector<LoadPhase> closed_loop = divide_phase({.queue_depth = 102}, slot_counts).value();
+    EXPECT_EQ(closed_loop[0].queue_depth, 76);
+    EXPECT_EQ(closed_loop[2].queue_depth, 26);
+    EXPECT_FALSE(divide_phase({.queue_depth = 1}, slot_counts).ok());
 }
 
 TEST(LatencyHistogramTest, PercentilesAreUpperBoundsWithinOnePercent) {
