@@ -4,6 +4,7 @@ JOBS ?= $(shell scripts/count_jobs.sh 1 1200)
 ARRAY_JOBS ?= $(shell scripts/count_jobs.sh 4 6000)
 FUZZ_SECONDS ?= 600
 DEMO_DIRECTORY ?= build/demo
+SCENARIOS ?= reference
 SEED ?= 1
 SEED_COUNT ?= 100000
 
@@ -28,9 +29,9 @@ run: build
 	@$(INSTALL_PACKAGES) run
 	@scripts/run_demo.sh $(VDARRAY) $(DEMO_DIRECTORY)
 
-# For example: make bench RATE=100000,250000 DURATION=20 SET="log.batch_interval=40us controller.worker_count=6"
+# For example: make bench SCENARIOS="reference peak" RATE=400000 DURATION=20 SET="log.batch_interval=40us"
 bench: build
-	$(PYTHON) benchmarks/reference.py $(RATE:%=--rate %) $(DURATION:%=--duration %) $(SET:%=--set %)
+	$(PYTHON) benchmarks/run.py $(SCENARIOS) $(RATE:%=--rate %) $(DURATION:%=--duration %) $(SET:%=--set %)
 
 package: build
 	@$(INSTALL_PACKAGES) package

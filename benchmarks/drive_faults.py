@@ -1,79 +1,57 @@
-#!/usr/bin/python3
-"""Compares latency before and during a drive fault, under verified load, and measures the speed of refill."""
+"""Scenarios in which a drive is paused, slow or refilled. Each compares p99 with an undisturbed phase."""
 
-import contextlib
-import http.client
-import os
 import re
 import signal
-import struct
 import time
-import tomllib
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
+from collections.abc import Callable, Iterator
 
-from local_array import BenchOptions, Json, LocalArray
-from scenario import Environment, Scenario, run_scenarios
+from bench_session import BenchOptions, Json
+from bucket import Bucket
+from local_array import LocalArray, is_healthy
+from results import Result
+from scenario import EventLog, Request, Scenario
 
 DRIVE, SECOND_DRIVE = "drive-00", "drive-01"
-WARM_UP_SECONDS = 10
+LEAD_IN_SECONDS = 1
+CATCH_UP_SECONDS = 5
 COLD_BYTES = 10**10
-COLD_SHARD = 255  # No shard has this id, so garbage collection never touches the cold strips.
-COLD_PAYLOAD_SIZE = 2**20
+READ_MIX: BenchOptions = {"read-share": 0.7}
 
-# Runs a fault for a number of seconds, and returns its figures.
-Fault = Callable[[LocalArray, float], Json]
+# Returns its figures when the fault is over. The arguments are the array, the events and the requested duration.
+Fault = Callable[[LocalArray, EventLog, int], Json]
 
 
-def define_pauses(pause_seconds: float, run_seconds: float) -> Fault:
-    def pause_drive(array: LocalArray, seconds: float) -> Json:
-        end_time = time.monotonic() + seconds
-        while time.monotonic() < end_time:
-            array.signal_nodes(signal.SIGSTOP, DRIVE)
-            time.sleep(pause_seconds)
-            array.signal_nodes(signal.SIGCONT, DRIVE)
+def pause_drive(array: LocalArray, seconds: float) -> None:
+    array.signal_nodes(signal.SIGSTOP, DRIVE)
+    time.sleep(seconds)
+    array.signal_nodes(signal.SIGCONT, DRIVE)
+
+
+def define_single_pause(pause_seconds: float) -> Fault:
+    def pause_once(array: LocalArray, events: EventLog, _duration: int) -> Json:
+        events.record_event("paused")
+        pause_drive(array, pause_seconds)
+        events.record_event("resumed")
+        time.sleep(CATCH_UP_SECONDS)
+        return {}
+
+    return pause_once
+
+
+def define_repeated_pauses(pause_seconds: float, run_seconds: float) -> Fault:
+    def pause_repeatedly(array: LocalArray, events: EventLog, duration: int) -> Json:
+        end_time = events.record_event("pauses") + duration
+        while time.time() < end_time:
+            pause_drive(array, pause_seconds)
             time.sleep(run_seconds)
         return {}
 
-    return pause_drive
-
-
-def compute_crc32c(data: bytes) -> int:
-    checksum = 0xFFFFFFFF
-    for byte in data:
-        checksum ^= byte
-        for _ in range(8):
-            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
-    return checksum ^ 0xFFFFFFFF
-
-
-def upload_cold_strips(array: LocalArray, size: float) -> None:
-    """Adds valid strips to the prefix of DRIVE alone. Whole segments would take 7 times the memory."""
-    store = tomllib.loads((array.directory / "vdarray.toml").read_text())["object_store"]
-    array_id = int(array.get_status()["array_id"], 16)
-    payload = os.urandom(COLD_PAYLOAD_SIZE)
-    payload_checksum = compute_crc32c(payload)
-
-    def upload_strip(number: int) -> None:
-        key = struct.pack("<QQQHH", array_id, 1, number, 0, COLD_SHARD)
-        fields = struct.pack("<4sI", b"VDSP", 1) + key + struct.pack("<II", len(payload), payload_checksum)
-        path = f"/{store['bucket']}/{array_id:016x}/strips/0000/{COLD_SHARD:04x}/{1:016x}-{number:016x}"
-        for _ in range(10):
-            with contextlib.closing(http.client.HTTPConnection(store["endpoint"].removeprefix("http://"))) as client:
-                client.request("PUT", path, payload + fields + struct.pack("<I", compute_crc32c(fields)))
-                if client.getresponse().status == 200:
-                    return
-        raise SystemExit(f"cannot upload {path}")
-
-    with ThreadPoolExecutor(48) as executor:
-        list(executor.map(upload_strip, range(int(size / COLD_PAYLOAD_SIZE) + 1)))
+    return pause_repeatedly
 
 
 def replace_drive(array: LocalArray) -> None:
     """Only the new process gets capacity for the cold strips, so the controllers collect garbage as before."""
-    array.signal_nodes(signal.SIGKILL, DRIVE)
-    array.wait_for_status(lambda status: bool(status["drives"][0]["state"] == "down"))
+    array.kill_nodes(DRIVE)
     config_path = array.directory / "vdarray.toml"
     text = config_path.read_text()
     config_path.write_text(re.sub(r"(?m)^drive.data_capacity = .*$", 'drive.data_capacity = "1TiB"', text))
@@ -81,36 +59,26 @@ def replace_drive(array: LocalArray) -> None:
     config_path.write_text(text)
 
 
-def measure_refill(array: LocalArray) -> Json:
+def define_refill(*lost_drives: str) -> Fault:
     """The time includes the drive's admission and its listing. The bytes exclude strips that were deleted meanwhile."""
-    start_time = array.record_event(f"{DRIVE} replaced")
-    array.wait_for_status(lambda status: bool(status["drives"][0]["activity"] == "refilling"))
-    array.wait_for_status(lambda status: bool(status["drives"][0]["refill_remaining_bytes"] == 0))
-    seconds = array.record_event(f"{DRIVE} refilled") - start_time
-    size = array.get_status()["drives"][0]["disk_used_bytes"]
-    rate = round(size / seconds / 1e6)
-    return {"refill_bytes": size, "refill_seconds": round(seconds, 1), "refill_mb_per_second": rate}
 
+    def refill_drive(array: LocalArray, events: EventLog, _duration: int) -> Json:
+        replace_drive(array)
+        start_time = events.record_event("replaced")
+        array.wait_for_status(lambda status: bool(status["drives"][0]["activity"] == "refilling"))
+        for name in lost_drives:
+            array.signal_nodes(signal.SIGKILL, name)
+            events.record_event(f"{name}-killed")
+        array.wait_for_status(lambda status: bool(status["drives"][0]["refill_remaining_bytes"] == 0))
+        seconds = events.record_event("refilled") - start_time
+        size = array.get_status()["drives"][0]["disk_used_bytes"]
+        return {"refill_gb": round(size / 1e9, 1), "refill_mb_per_s": round(size / seconds / 1e6)}
 
-def refill_drive(array: LocalArray, _seconds: float = 0) -> Json:
-    replace_drive(array)
-    return measure_refill(array)
-
-
-def refill_degraded_group(array: LocalArray, _seconds: float) -> Json:
-    replace_drive(array)
-    array.signal_nodes(signal.SIGKILL, SECOND_DRIVE)
-    array.record_event(f"{SECOND_DRIVE} lost")
-    return measure_refill(array)
-
-
-def get_controller_memory(array: LocalArray) -> int:
-    pids = [node["pid"] for node in array.read_cluster_file()["nodes"] if node["role"] == "controller"]
-    return sum(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) for pid in pids) * os.sysconf("SC_PAGESIZE")
+    return refill_drive
 
 
 def compute_p99_ratios(undisturbed: Json, disturbed: Json) -> Json:
-    keys = {f"{kind}_p99_ratio": f"{kind}_latency_us" for kind in ("write", "read")}
+    keys = {"ratio": "write_latency_us", "read_ratio": "read_latency_us"}
     return {
         name: round(disturbed[key]["p99"] / undisturbed[key]["p99"], 2)
         for name, key in keys.items()
@@ -118,55 +86,58 @@ def compute_p99_ratios(undisturbed: Json, disturbed: Json) -> Json:
     }
 
 
-def define_scenario(description: str, fault: Fault, fixed_seconds: float = 0, read_share: float = 0) -> Scenario:
-    """The phases are a warm-up, an undisturbed phase and the fault, which starts about 0.5 s into its phase."""
-
-    def measure_fault(environment: Environment) -> Json:
-        seconds = fixed_seconds or environment.duration
-        with environment.create_array() as array:
-            if fault in (refill_drive, refill_degraded_group):
-                upload_cold_strips(array, COLD_BYTES * environment.scale)
-            options: BenchOptions = {
-                "rate": ",".join([environment.rate] * 3),
-                "duration": f"{WARM_UP_SECONDS}s,{environment.duration}s,{seconds + 1}s",
-                "read-share": read_share,
-            }
-            bench = array.start_bench(environment.make_options(options))
-            bench.wait_for_load()
-            time.sleep(WARM_UP_SECONDS + environment.duration - 0.5)
-            initial_memory = get_controller_memory(array)
-            start_time = array.record_event("the fault starts")
-            figures = fault(array, seconds)
-            time.sleep(max(0, start_time + seconds - time.time()))
-            figures["controller_memory_growth_mb"] = round((get_controller_memory(array) - initial_memory) / 1e6)
-            report = bench.wait_for_report()
-        # A negative value means that the array fell behind, and that the undisturbed phase saw the fault.
-        figures["fault_offset_seconds"] = round(start_time - report["phases"][2]["start_unix_time"], 1)
-        return {**report, "events": array.events, "figures": figures | compute_p99_ratios(*report["phases"][1:])}
-
-    measure_fault.__doc__ = description
-    return measure_fault
+def measure_fault(request: Request, fault: Fault, overrides: BenchOptions) -> Iterator[Result]:
+    """Scenarios with the same rate and request mix share one undisturbed phase."""
+    array, session = request.testbed.acquire_array()
+    options = request.make_options(overrides | {"duration": "24h"})
+    baselines, key = request.testbed.baselines, str(options)
+    if key not in baselines:
+        baselines[key] = session.run_phase(request.make_options(overrides))
+        yield Result("undisturbed", baselines[key])
+    events = EventLog()
+    session.start_phase(options)
+    time.sleep(LEAD_IN_SECONDS)
+    initial_memory_mb = array.measure_memory_mb()
+    figures = fault(array, events, request.duration)
+    figures["memory_growth_mb"] = array.measure_memory_mb() - initial_memory_mb
+    phase = session.end_phase()
+    yield Result(request.name, phase, compute_p99_ratios(baselines[key], phase) | figures | events.get_figures(phase))
 
 
-def measure_idle_refill(environment: Environment) -> Json:
-    """a wiped drive is refilled with 10 GB of cold strips, without load"""
-    with environment.create_array() as array:
-        upload_cold_strips(array, COLD_BYTES * environment.scale)
-        return {"figures": refill_drive(array), "events": array.events}
+def define_pause_scenario(description: str, fault: Fault, overrides: BenchOptions | None = None) -> Scenario:
+    def measure_pause(request: Request) -> Iterator[Result]:
+        yield from measure_fault(request, fault, overrides or {})
+        request.testbed.acquire_array()[0].wait_for_status(is_healthy)
+
+    return Scenario(description, measure_pause)
 
 
-SCENARIOS = {
-    "pause-200ms": define_scenario("a drive pauses for 200 ms in every second", define_pauses(0.2, 0.8)),
-    "pause-200ms-reads": define_scenario("the same with 70% reads", define_pauses(0.2, 0.8), read_share=0.7),
-    "pause-5s": define_scenario("a drive pauses for 5 s, and catches up", define_pauses(5, 5), 10),
-    "drive-paused": define_scenario("a drive pauses for 20 s, and catches up", define_pauses(20, 10), 30),
-    "pause-60s": define_scenario("a drive pauses for 60 s, and catches up", define_pauses(60, 10), 70),
-    "pause-60s-reads": define_scenario("the same with 70% reads", define_pauses(60, 10), 70, read_share=0.7),
-    "slow": define_scenario("a drive runs for 2 ms in every 20 ms", define_pauses(0.018, 0.002)),
-    "refill": define_scenario("a wiped drive is refilled with its share and 10 GB of cold strips", refill_drive, 20),
-    "drive-refill": define_scenario("the same, and a second drive dies meanwhile", refill_degraded_group, 20),
-    "refill-idle": measure_idle_refill,
+def define_refill_scenario(description: str, fault: Fault, has_load: bool = True) -> Scenario:
+    def measure_refill(request: Request) -> Iterator[Result]:
+        array, _ = request.testbed.acquire_array()
+        Bucket(array).upload_cold_strips(COLD_BYTES * request.testbed.scale)
+        if has_load:
+            yield from measure_fault(request, fault, {})
+        else:
+            yield Result(request.name, figures=fault(array, EventLog(), request.duration))
+        request.testbed.release_array()
+
+    return Scenario(description, measure_refill)
+
+
+PAUSES = {
+    "pause-200ms": ("a drive pauses for 200 ms in every second", define_repeated_pauses(0.2, 0.8)),
+    "pause-5s": ("a drive pauses for 5 s, and catches up", define_single_pause(5)),
+    "pause-60s": ("a drive pauses for 60 s, and catches up", define_single_pause(60)),
+    "slow-drive": ("a drive runs for 2 ms in every 20 ms", define_repeated_pauses(0.018, 0.002)),
 }
-
-if __name__ == "__main__":
-    run_scenarios(__doc__, SCENARIOS)
+SCENARIOS = {
+    **{name: define_pause_scenario(description, fault) for name, (description, fault) in PAUSES.items()},
+    **{
+        f"{name}-reads": define_pause_scenario(f"{name} with 70% reads", fault, READ_MIX)
+        for name, (_, fault) in PAUSES.items()
+    },
+    "refill": define_refill_scenario("a wiped drive gets its share and 10 GB of cold strips", define_refill()),
+    "refill-degraded": define_refill_scenario("refill, and a second drive dies meanwhile", define_refill(SECOND_DRIVE)),
+    "refill-idle": define_refill_scenario("refill without load", define_refill(), has_load=False),
+}

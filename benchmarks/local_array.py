@@ -1,74 +1,34 @@
-"""Starts a temporary local array, and runs `vdarray bench` against it."""
+"""Starts a temporary local array, observes it and injects faults."""
 
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
-import sys
 import tempfile
-import threading
 import time
+import tomllib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-Json = dict[str, Any]
-# Values of `vdarray bench` options by name. True stands for a flag, and None omits the option.
-BenchOptions = dict[str, object]
+from bench_session import BenchOptions, BenchSession, Json
 
 BINARY = os.environ.get("VDARRAY_BINARY", str(Path(__file__).resolve().parents[1] / "build/release/vdarray"))
+ALL_CPUS = os.sched_getaffinity(0)
+STATUS_POLL_SECONDS = 0.1
 
 
-class BenchProcess:
-    """A running `vdarray bench`. Its progress lines are copied to stderr."""
-
-    def __init__(self, directory: Path, options: BenchOptions) -> None:
-        given = {name: value for name, value in options.items() if value is not None}
-        arguments = [f"--{name}" if value is True else f"--{name}={value}" for name, value in given.items()]
-        self.command = ["bench", *arguments]
-        self._process = subprocess.Popen(
-            [BINARY, *self.command, "--json", f"--directory={directory}"],
-            stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,
-            text=True,
-        )
-        self._is_loading = threading.Event()
-        threading.Thread(target=self._copy_progress, daemon=True).start()
-
-    def _copy_progress(self) -> None:
-        for line in self._process.stderr or []:
-            sys.stderr.write(line)
-            if line.startswith("load"):
-                self._is_loading.set()
-        self._is_loading.set()
-
-    def wait_for_load(self) -> None:
-        """Returns one second after the prefill, or when the process has ended."""
-        self._is_loading.wait()
-
-    def is_running(self) -> bool:
-        return self._process.poll() is None
-
-    def end_load(self) -> None:
-        self._process.send_signal(signal.SIGINT)
-
-    def wait_for_report(self) -> Json:
-        output = "".join(self._process.stdout or [])
-        if self._process.wait() != 0:
-            raise SystemExit(f"vdarray {' '.join(self.command)} exited with {self._process.returncode}")
-        return {"command": " ".join(["vdarray", *self.command]), **json.loads(output)}
-
-    def kill(self) -> None:
-        self._process.kill()
-        self._process.wait()
+def is_healthy(status: Json) -> bool:
+    return bool(status["health"] == "healthy")
 
 
 class LocalArray:
     def __init__(self, directory: Path, cleanup: contextlib.ExitStack) -> None:
         self.directory = directory
-        self.events: list[Json] = []  # Faults and milestones, with their Unix times.
+        self.start_seconds = 0.0
         self._cleanup = cleanup
 
     def run_cli(self, *arguments: str) -> str:
@@ -77,35 +37,72 @@ class LocalArray:
             raise SystemExit(f"vdarray {' '.join(arguments)} exited with {result.returncode}: {result.stderr}")
         return result.stdout
 
-    def start_bench(self, options: BenchOptions) -> BenchProcess:
-        process = BenchProcess(self.directory, options)
-        self._cleanup.callback(process.kill)
-        return process
+    def start_nodes(self, *arguments: str) -> None:
+        """Afterwards this process and its children stay off the CPUs on which nodes and load threads poll."""
+        os.sched_setaffinity(0, ALL_CPUS)
+        start_time = time.monotonic()
+        self.run_cli("cluster", "up", *arguments)
+        self.start_seconds = time.monotonic() - start_time
+        if cpu_list := self.read_config()["controllers"][0].get("background_cpus"):
+            command = ["taskset", "--pid", "--cpu-list", cpu_list, str(os.getpid())]
+            subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
 
-    def read_cluster_file(self) -> Json:
-        return dict(json.loads((self.directory / "cluster.json").read_text()))
+    def start_bench(self, options: BenchOptions) -> BenchSession:
+        """Returns after the prefill."""
+        session = BenchSession([BINARY, "bench", f"--directory={self.directory}"], options)
+        self._cleanup.callback(session.kill)
+        session.wait_for_report()
+        return session
+
+    def read_config(self) -> Json:
+        return tomllib.loads((self.directory / "vdarray.toml").read_text())
+
+    def get_pids(self) -> dict[str, int]:
+        nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
+        return {node["name"]: node["pid"] for node in nodes}
 
     def signal_nodes(self, signal_number: int, *names: str) -> None:
-        for node in self.read_cluster_file()["nodes"]:
-            if node["name"] in names:
-                os.kill(node["pid"], signal_number)
+        pids = self.get_pids()
+        for name in names:
+            os.kill(pids[name], signal_number)
+
+    def measure_memory_mb(self) -> int:
+        """Returns the anonymous resident memory of the running nodes, which includes their preallocated heaps."""
+        paths = [Path(f"/proc/{pid}/status") for pid in self.get_pids().values()]
+        text = "".join(path.read_text() for path in paths if path.exists())
+        return round(sum(map(int, re.findall(r"RssAnon:\s*(\d+) kB", text))) * 1024 / 1e6)
 
     def get_status(self) -> Json:
         return dict(json.loads(self.run_cli("status", "--json")))
 
-    def wait_for_status(self, predicate: Callable[[Json], bool], timeout: float = 120) -> None:
+    def poll_status(self, predicate: Callable[[Json], bool], timeout: float) -> bool:
+        """Returns whether `predicate` became true within `timeout` seconds."""
         deadline = time.monotonic() + timeout
         while not predicate(self.get_status()):
             if time.monotonic() > deadline:
-                raise SystemExit(f"{predicate.__name__} is false after {timeout} s:\n{self.run_cli('status')}")
-            time.sleep(0.1)
+                return False
+            time.sleep(STATUS_POLL_SECONDS)
+        return True
 
-    def record_event(self, description: str) -> float:
-        """Returns the Unix time of the event."""
-        print(description, file=sys.stderr)
-        event_time = time.time()
-        self.events.append({"unix_time": event_time, "description": description})
-        return event_time
+    def wait_for_status(self, predicate: Callable[[Json], bool], timeout: float = 120) -> None:
+        if not self.poll_status(predicate, timeout):
+            raise SystemExit(f"{predicate.__name__} is false after {timeout} s: {self.get_status()['problems']}")
+
+    def kill_nodes(self, *names: str) -> None:
+        """Returns when the array serves I/O without the nodes."""
+
+        def is_serving_degraded(status: Json) -> bool:
+            down_names = {node["name"] for node in status["controllers"] + status["drives"] if node["state"] == "down"}
+            return status["health"] == "degraded" and down_names == set(names)
+
+        self.signal_nodes(signal.SIGKILL, *names)
+        self.wait_for_status(is_serving_degraded)
+
+    def restart_nodes(self, *names: str) -> None:
+        """Returns when the array is healthy."""
+        for name in names:
+            self.run_cli("cluster", "start-node", name)
+        self.wait_for_status(is_healthy)
 
 
 def set_termination_handler(handler: Any) -> None:
@@ -125,7 +122,7 @@ def create_array(parent_directory: Path, up_arguments: list[str]) -> Iterator[Lo
         cleanup.callback(lambda: subprocess.run(down_command, capture_output=True))
         array = LocalArray(directory, cleanup)
         try:
-            array.run_cli("cluster", "up", *up_arguments)
+            array.start_nodes(*up_arguments)
             yield array
         finally:
             # An interrupted removal would leave tens of gigabytes in memory.

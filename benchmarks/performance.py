@@ -1,125 +1,202 @@
-#!/usr/bin/python3
-"""Measures the rows of docs/performance.md. Each scenario changes the reference benchmark as its description says."""
+"""Scenarios that change the load of the reference benchmark."""
 
-import signal
+import subprocess
 import time
+from collections.abc import Iterator
 
-from local_array import BenchOptions, Json
-from scenario import GIB, Environment, Scenario, run_scenarios
+from bench_session import BenchOptions
+from local_array import LocalArray
+from results import Result
+from scenario import Request, Scenario
+from testbed import GIB, MIB, Setup
 
-MIB = 2**20
-CURVE_RATES = "50000,100000,150000,200000,250000,300000,350000,400000,450000,500000"
-PEAK_QUEUE_DEPTH = 2048
-
-
-def define_scenario(description: str, overrides: BenchOptions, lost_nodes: tuple[str, ...] = ()) -> Scenario:
-    def is_serving_degraded(status: Json) -> bool:
-        down_names = {node["name"] for node in status["controllers"] + status["drives"] if node["state"] == "down"}
-        return status["health"] == "degraded" and down_names == set(lost_nodes)
-
-    def measure_workload(environment: Environment) -> Json:
-        with environment.create_array() as array:
-            if lost_nodes:
-                array.signal_nodes(signal.SIGKILL, *lost_nodes)
-                array.wait_for_status(is_serving_degraded)
-            return array.start_bench(environment.make_options(overrides)).wait_for_report()
-
-    measure_workload.__doc__ = description
-    return measure_workload
+TARGET_P99_US = 1000
+RATE_STEP = 50_000
+PEAK_QUEUE_DEPTHS = (2048, 8192)
+RECOVERY_SECONDS = 8
+VOLUME_BYTES = 300 * 10**9
+# A load beside the shared working set. The polling CPUs belong to the measured load.
+NEIGHBOR: BenchOptions = {"volumes": 4, "working-set": GIB // 4, "sequential": True, "cpus": "none"}
+DEPTH_1: BenchOptions = {"queue-depth": 1, "active-volumes": 1}
 
 
-def measure_bulk_neighbors(environment: Environment) -> Json:
-    """4 KiB writes beside 200 MiB/s of 1 MiB reads and 100 MiB/s of 256 KiB writes"""
-    shared: BenchOptions = {"volumes": 4, "working-set": GIB // 2, "sequential": True, "duration": "24h"}
-    shared["cpus"] = "none"  # The polling CPUs belong to the measured load.
-    bulk_workloads: list[BenchOptions] = [
-        {**shared, "prefix": "backup", "size": MIB, "read-share": 1, "rate": 200},
-        {**shared, "prefix": "checkpoint", "size": MIB // 4, "rate": 400},
-    ]
-    with environment.create_array() as array:
-        neighbors = [array.start_bench(environment.make_options(workload)) for workload in bulk_workloads]
-        for neighbor in neighbors:
-            neighbor.wait_for_load()
-        report = array.start_bench(environment.make_options()).wait_for_report()
-        for neighbor in neighbors:
-            neighbor.end_load()
-        return {**report, "neighbors": [neighbor.wait_for_report() for neighbor in neighbors]}
+def define_phases(description: str, *phases: BenchOptions, setup: Setup = Setup()) -> Scenario:
+    def measure_phases(request: Request) -> Iterator[Result]:
+        for overrides in phases:
+            _, session = request.testbed.acquire_array(setup)
+            yield Result(request.name, session.run_phase(request.make_options(overrides)))
+
+    return Scenario(description, measure_phases)
 
 
-def measure_overload(environment: Environment) -> Json:
-    """the closed-loop peak, then twice that rate, then 10 s at --rate"""
-    with environment.create_array() as array:
-        peak = array.start_bench(environment.make_options({"queue-depth": PEAK_QUEUE_DEPTH})).wait_for_report()
-        peak_rate = peak["phases"][0]["achieved_rate"]
-        rates = f"{2 * peak_rate / environment.scale},{environment.rate}"
-        options = environment.make_options({"rate": rates, "duration": f"{environment.duration}s,10s"})
-        report = array.start_bench(options).wait_for_report()
-    overloaded, recovering = report["phases"]
+def define_degraded(description: str, *lost_nodes: str) -> Scenario:
+    def measure_degraded(request: Request) -> Iterator[Result]:
+        array, _ = request.testbed.acquire_array()
+        array.kill_nodes(*lost_nodes)
+        _, session = request.testbed.acquire_array()
+        yield Result(request.name, session.run_phase(request.make_options()))
+        array.restart_nodes(*lost_nodes)
+
+    return Scenario(description, measure_degraded)
+
+
+def measure_highest_rate(request: Request) -> Iterator[Result]:
+    """Steps up from the rate until the target is missed, or down until it is met, and then takes a half step back."""
+
+    def measure_rate(rate: int) -> tuple[Result, bool]:
+        _, session = request.testbed.acquire_array()
+        phase = session.run_phase(request.make_options({"rate": rate}))
+        return Result(request.name, phase), phase["write_latency_us"]["p99"] < TARGET_P99_US
+
+    rate = request.rate
+    result, is_first_met = measure_rate(rate)
+    yield result
+    step = RATE_STEP if is_first_met else -RATE_STEP
+    while (rate := rate + step) > 0:
+        result, is_met = measure_rate(rate)
+        yield result
+        if is_met != is_first_met:
+            yield measure_rate(rate - step // 2)[0]
+            return
+
+
+def delete_volumes(array: LocalArray, prefix: str, count: int) -> None:
+    for index in range(count):
+        array.run_cli("volume", "delete", f"{prefix}{index:03}", "--force")
+
+
+def measure_sector_writes(request: Request) -> Iterator[Result]:
+    array, _ = request.testbed.acquire_array()
+    workload: BenchOptions = {"prefix": "sector", "volumes": 1, "size": 512, "working-set": 64 * MIB, "cpus": "none"}
+    session = request.testbed.start_bench(array, workload)
+    yield Result(request.name, session.run_phase(request.make_options(DEPTH_1)))
+    request.testbed.verify_data(session)
+    delete_volumes(array, "sector", 1)
+
+
+def measure_bulk_neighbors(request: Request) -> Iterator[Result]:
+    array, _ = request.testbed.acquire_array()
+    backup = request.testbed.start_bench(array, NEIGHBOR | {"prefix": "backup", "size": MIB})
+    checkpoint = request.testbed.start_bench(array, NEIGHBOR | {"prefix": "checkpoint", "size": MIB // 4})
+    _, session = request.testbed.acquire_array()
+    backup.start_phase(request.make_options({"rate": 200, "read-share": 1}))
+    checkpoint.start_phase(request.make_options({"rate": 400}))
+    phase = session.run_phase(request.make_options())
     figures = {
-        "share_of_peak": round(overloaded["achieved_rate"] / peak_rate, 3),
-        # The second phase starts when the backlog of the first has been answered.
-        "drain_seconds": round(recovering["start_unix_time"] - overloaded["start_unix_time"] - environment.duration, 2),
-        "recovery_p99_us_by_second": ",".join(str(second["p99_us"]) for second in recovering["timeline"]),
+        "backup_p99": backup.wait_for_report()["read_latency_us"]["p99"],
+        "checkpoint_p99": checkpoint.wait_for_report()["write_latency_us"]["p99"],
     }
-    return {**report, "phases": peak["phases"] + report["phases"], "figures": figures}
+    yield Result(request.name, phase, figures)
+    for prefix, neighbor in (("backup", backup), ("checkpoint", checkpoint)):
+        request.testbed.verify_data(neighbor)
+        delete_volumes(array, prefix, NEIGHBOR["volumes"])
 
 
-def measure_administration(environment: Environment) -> Json:
-    """seconds to create the array, to create 400 volumes, and to restart after the prefill"""
+def measure_overload(request: Request) -> Iterator[Result]:
+    array, session = request.testbed.acquire_array()
+    peak = session.run_phase(request.make_options({"queue-depth": PEAK_QUEUE_DEPTHS[0]}))
+    yield Result(f"{request.name}/peak", peak)
+    initial_memory_mb = array.measure_memory_mb()
+    # Both phases are queued, so that the second starts as soon as the backlog of the first has been answered.
+    session.start_phase(request.make_options() | {"rate": 2 * peak["achieved_rate"]})
+    session.start_phase(request.make_options({"duration": f"{RECOVERY_SECONDS}s"}))
+    overloaded = session.wait_for_report()
+    figures = {
+        "share_of_peak": round(overloaded["achieved_rate"] / peak["achieved_rate"], 2),
+        "memory_growth_mb": array.measure_memory_mb() - initial_memory_mb,
+    }
+    yield Result(request.name, overloaded, figures)
+    recovering = session.wait_for_report()
+    figures = {
+        "drain_s": round(recovering["start_unix_time"] - overloaded["start_unix_time"] - request.duration, 1),
+        "p99_by_second": [second["p99_us"] for second in recovering["timeline"]],
+    }
+    yield Result(f"{request.name}/recovery", recovering, figures)
+
+
+def time_command(*command: str) -> float:
+    """Returns milliseconds."""
     start_time = time.monotonic()
-    with environment.create_array() as array:
-        figures = {"create_array_seconds": time.monotonic() - start_time}
-        start_time = time.monotonic()
-        array.run_cli("volume", "create", *(f"vol{index:03}" for index in range(400)), "--size=300GB")
-        figures["create_volumes_seconds"] = time.monotonic() - start_time
-        array.start_bench(environment.make_options({"duration": "1s"})).wait_for_report()
-        array.run_cli("cluster", "down")
-        start_time = time.monotonic()
-        array.run_cli("cluster", "up")
-        figures["restart_seconds"] = time.monotonic() - start_time
-    return {"figures": {name: round(seconds, 3) for name, seconds in figures.items()}}
+    subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+    return round((time.monotonic() - start_time) * 1000)
 
 
-def make_size_scenarios() -> dict[str, Scenario]:
-    scenarios = {}
-    for size in (512, 16 * 1024, 64 * 1024, 256 * 1024, MIB, 4 * MIB):
-        for operation, share in (("write", 0), ("read", 1)):
-            overrides: BenchOptions = {
-                "size": size,
-                "read-share": share,
-                "queue-depth": min(PEAK_QUEUE_DEPTH, 64 * MIB // size),
-                "working-set": min(8 * GIB, size * 2**21),
-            }
-            description = f"closed loop of {size}-byte {operation}s"
-            scenarios[f"{operation}-{size}"] = define_scenario(description, overrides)
-    return scenarios
+def measure_discard(request: Request) -> Iterator[Result]:
+    array, _ = request.testbed.acquire_array()
+    workload: BenchOptions = {"prefix": "sparse", "volumes": 1, "working-set": GIB // 4, "cpus": "none"}
+    request.testbed.verify_data(request.testbed.start_bench(array, workload))
+    _, session = request.testbed.acquire_array()
+    controller = array.get_status()["controllers"][0]
+    url = f"nbd://{controller['host']}:{controller['nbd_port']}/sparse000"
+    discards = [f"--cmd=discard {start} {min(GIB, VOLUME_BYTES - start)}" for start in range(0, VOLUME_BYTES, GIB)]
+    session.start_phase(request.make_options())
+    time.sleep(1)
+    figures = {
+        "block_status_ms": time_command("nbdinfo", "--map", url),
+        "discard_ms": time_command("qemu-io", "--format=raw", *discards, url),
+        "empty_block_status_ms": time_command("nbdinfo", "--map", url),
+    }
+    yield Result(request.name, session.wait_for_report(), figures)
+    delete_volumes(array, "sparse", 1)
 
 
-DEPTH_1: BenchOptions = {"queue-depth": 1, "volumes": 1, "working-set": GIB // 4}
-SEQUENTIAL: BenchOptions = {"queue-depth": 64, "size": MIB, "sequential": True, "volumes": 32, "skew": 0}
+def measure_zeroing(request: Request) -> Iterator[Result]:
+    _, session = request.testbed.acquire_array()
+    yield Result(request.name, session.run_phase(request.make_options({"zero-share": 0.5})))
+    request.testbed.release_array()  # It now has less live data than the reference benchmark.
+
+
+def measure_administration(request: Request) -> Iterator[Result]:
+    array, _ = request.testbed.acquire_array()
+    figures = {"start_s": round(array.start_seconds, 2)}
+    start_time = time.monotonic()
+    array.run_cli("volume", "create", *(f"empty{index:03}" for index in range(400)), f"--size={VOLUME_BYTES}")
+    figures["create_400_volumes_s"] = round(time.monotonic() - start_time, 2)
+    array.run_cli("cluster", "down")
+    array.start_nodes()
+    yield Result(request.name, figures=figures | {"restart_s": round(array.start_seconds, 2)})
+    request.testbed.release_array()
+
+
+def define_size(size: int, is_sequential: bool) -> Scenario:
+    setup = Setup({"size": size, "working-set": min(8 * GIB, size * 2**21), "sequential": is_sequential or None})
+    queue_depth = min(PEAK_QUEUE_DEPTHS[0], 128 * MIB // size)
+
+    def measure_size(request: Request) -> Iterator[Result]:
+        for operation, read_share in (("write", 0), ("read", 1)):
+            _, session = request.testbed.acquire_array(setup)
+            phase = session.run_phase(request.make_options({"queue-depth": queue_depth, "read-share": read_share}))
+            yield Result(f"{request.name}/{operation}", phase, {"mb_per_s": round(phase["bytes_per_second"] / 1e6)})
+
+    return Scenario(f"closed loops of {size}-byte writes, and then reads", measure_size)
+
+
+SIZES = {"512": 512, "4k": 4096, "16k": 16384, "64k": 65536, "256k": MIB // 4, "1m": MIB, "4m": 4 * MIB}
 SCENARIOS = {
-    "reference": define_scenario("unchanged", {}),
-    "curve": define_scenario("one phase at each of 50,000 to 500,000 writes/s", {"rate": CURVE_RATES}),
-    "one-controller": define_scenario("controller-1 is dead", {}, ("controller-1",)),
-    "two-drives-down": define_scenario("two drives of one group are dead", {}, ("drive-00", "drive-01")),
-    "nvme": define_scenario("over NVMe/TCP", {"protocol": "nvme"}),
-    "forwarded": define_scenario("through the controller that is not the owner", {"path": "peer"}),
-    "peak": define_scenario("closed loop; also gives CPU per write", {"queue-depth": PEAK_QUEUE_DEPTH}),
-    "depth-1": define_scenario("queue depth 1", DEPTH_1),
-    "depth-1-sector": define_scenario("queue depth 1, 512 bytes", {**DEPTH_1, "size": 512}),
-    "depth-1-rewrite": define_scenario("queue depth 1, one block", {**DEPTH_1, "repeat-share": 1}),
-    "one-volume": define_scenario(
-        "one volume at 30,000 to 100,000 writes/s", {"volumes": 1, "working-set": GIB, "rate": "30000,60000,100000"}
+    "reference": define_phases("the reference benchmark", {}),
+    "curve": define_phases(
+        "one phase at each of 50,000 to 500,000 writes/s", *({"rate": step * RATE_STEP} for step in range(1, 11))
     ),
-    "read-mix": define_scenario("70% reads", {"read-share": 0.7}),
-    "zeroing": define_scenario("half of the requests zero their block", {"zero-share": 0.5}),
-    "bulk-neighbors": measure_bulk_neighbors,
-    "overload": measure_overload,
-    "administration": measure_administration,
-    "sequential-write": define_scenario("closed loop of sequential 1 MiB writes", SEQUENTIAL),
-    "sequential-read": define_scenario("closed loop of sequential 1 MiB reads", {**SEQUENTIAL, "read-share": 1}),
-    **make_size_scenarios(),
+    "highest-rate": Scenario("searches from RATE for the highest rate with p99 under 1 ms", measure_highest_rate),
+    "one-controller": define_degraded("controller-1 is dead", "controller-1"),
+    "two-drives-down": define_degraded("two drives of one group are dead", "drive-00", "drive-01"),
+    "nvme": define_phases("over NVMe/TCP", {"protocol": "nvme"}),
+    "forwarded": define_phases("through the controller that is not the owner", {"path": "peer"}),
+    "peak": define_phases("closed loops", *({"queue-depth": depth} for depth in PEAK_QUEUE_DEPTHS)),
+    "nvme-peak": define_phases("a closed loop over NVMe/TCP", {"protocol": "nvme", "queue-depth": 2048}),
+    "depth-1": define_phases("queue depth 1", DEPTH_1),
+    "depth-1-sector": Scenario("queue depth 1, 512 bytes", measure_sector_writes),
+    "depth-1-rewrite": define_phases("queue depth 1, one block", DEPTH_1 | {"repeat-share": 1}),
+    "one-volume": define_phases(
+        "one volume at 30,000 to 100,000 writes/s",
+        *({"active-volumes": 1, "rate": rate} for rate in (30_000, 60_000, 100_000)),
+    ),
+    "read-mix": define_phases("70% reads", {"read-share": 0.7}),
+    "bulk-neighbors": Scenario("beside 200 MiB/s of 1 MiB reads, 100 MiB/s of 256 KiB writes", measure_bulk_neighbors),
+    "overload": Scenario("the closed-loop peak, then twice that rate, then RATE", measure_overload),
+    "discard": Scenario("beside block status and discard of a 300 GB volume with 65,536 extents", measure_discard),
+    "zeroing": Scenario("half of the requests zero their block", measure_zeroing),
+    "administration": Scenario("the time to start the array, create 400 volumes and restart", measure_administration),
+    **{f"random-{name}": define_size(size, False) for name, size in SIZES.items()},
+    **{f"sequential-{name}": define_size(size, True) for name, size in SIZES.items()},
 }
-
-if __name__ == "__main__":
-    run_scenarios(__doc__, SCENARIOS)

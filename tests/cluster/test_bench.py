@@ -1,5 +1,6 @@
 """`vdarray bench` and the benchmark scripts."""
 
+import json
 import subprocess
 import sys
 
@@ -50,11 +51,25 @@ def test_invalid_options_are_explained(shared_cluster, options, message):
     assert result.returncode == 1 and message in result.stderr
 
 
-def test_reference_script_prints_headlines_and_cleans_up(make_cluster):
+def test_interactive_phases_share_one_prefill(shared_cluster):
+    lines = ["--queue-depth=1 --active-volumes=1", "--rate=500 --protocol=nvme --read-share=1", "--rate=500"]
+    command = [BINARY, "bench", "--directory", shared_cluster.directory, "--interactive", "--working-set=4MiB"]
+    text = "".join(f"{line} --duration=300ms\n" for line in lines)
+    output = subprocess.run([*command, "--threads=2"], input=text, stdout=subprocess.PIPE, text=True, check=True).stdout
+    prefill, closed_loop, reads, writes, verification = map(json.loads, output.splitlines())
+    assert prefill["thread_count"] == 2 and closed_loop["worst_volume"]["name"] == "bench000"
+    assert reads["write_latency_us"]["count"] == 0 < reads["read_latency_us"]["count"]
+    assert writes["read_latency_us"]["count"] == 0 < writes["write_latency_us"]["count"]
+    assert verification["verified_bytes"] == pytest.approx(4 * MIB, rel=0.25)
+
+
+def test_script_prints_one_line_per_scenario_and_cleans_up(make_cluster):
     unstarted = make_cluster()
-    options = ["--profile=dev", "--scale=0.002", "--duration=1", f"--base-port={unstarted.base_port}"]
-    script = REPOSITORY / "benchmarks/reference.py"
-    result = run_command(sys.executable, script, *options, "--parent-directory", unstarted.scratch_directory)
-    figures = dict(line.split(": ") for line in result.stdout.splitlines())
-    assert figures["offered_rate"] == "500" and int(figures["p99_us"]) > 0
+    options = ["--profile=dev", "--scale=0.002", f"--base-port={unstarted.base_port}"]
+    command = [sys.executable, REPOSITORY / "benchmarks/run.py", "reference:1", "two-drives-down:1@100000", *options]
+    result = run_command(*command, "--parent-directory", unstarted.scratch_directory)
+    header, *lines, verification = (line.split() for line in result.stdout.splitlines())
+    rows = [dict(zip(header, line)) for line in lines]
+    assert [(row["scenario"], row["offered"]) for row in rows] == [("reference", "500"), ("two-drives-down", "200")]
+    assert all(int(row["p99"]) > 0 for row in rows) and verification[0].startswith("verified_bytes=")
     assert not list(unstarted.scratch_directory.iterdir())

@@ -1,0 +1,90 @@
+"""The printed results: one line per measurement, with a name, the values of COLUMNS, and then NAME=VALUE pairs."""
+
+from dataclasses import dataclass, field
+
+from bench_session import Json
+
+COLUMNS = "offered achieved p50 p99 p99.9 max second volume delay cpu wa absorbed trend stolen".split()
+HEADER = " ".join(["scenario", *COLUMNS])
+MISSING_VALUE = "-"
+
+
+@dataclass
+class Result:
+    name: str
+    phase: Json | None = None  # The report of a phase of `vdarray bench`.
+    figures: Json = field(default_factory=dict)  # Values are numbers, or lists that are printed with commas.
+
+
+def get_latency(phase: Json) -> Json:
+    """Returns the latency of the writes, or of the reads if there were no writes."""
+    return dict(phase["write_latency_us" if phase["write_latency_us"]["count"] else "read_latency_us"])
+
+
+def scale_value(value: float | None, factor: float, digit_count: int | None = None) -> float | None:
+    return None if value is None else round(value * factor, digit_count)
+
+
+def get_column_values(phase: Json) -> list[object]:
+    latency, server = get_latency(phase), phase["server"]
+    return [
+        phase["offered_rate"] or f"qd{phase['queue_depth']}",
+        phase["achieved_rate"],
+        *(latency[name] for name in ("p50", "p99", "p999", "max")),
+        phase["worst_second_p99_us"],
+        phase["worst_volume"]["p99_us"],
+        phase["send_delay_us"]["p99"] if phase["offered_rate"] else None,
+        scale_value(server["cpu_us_per_request"], 1),
+        scale_value(server["write_amplification"], 1, 2),
+        scale_value(server["overwrite_share"], 100),
+        scale_value(phase["unflushed_bytes_per_second"], 1e-6),
+        scale_value(server["stolen_cpus"], 1, 2),
+    ]
+
+
+def get_exceptional_figures(phase: Json) -> Json:
+    """Returns the figures that most phases lack."""
+    figures = {"unsent": phase["unsent_count"]} if phase["unsent_count"] else {}
+    if phase["write_latency_us"]["count"] and phase["read_latency_us"]["count"]:
+        figures |= {f"read_{name}": phase["read_latency_us"][name] for name in ("p50", "p99")}
+    return figures
+
+
+def get_timeline_figures(phase: Json) -> Json:
+    def convert_to_ms(microseconds: int) -> float:
+        return round(microseconds / 1000, 1 if microseconds < 10_000 else None)
+
+    seconds = phase["timeline"][: int(phase["duration_seconds"])]
+    return {
+        "p99_ms": [convert_to_ms(second["p99_us"]) for second in seconds],
+        "max_ms": [convert_to_ms(second["max_us"]) for second in seconds],
+        "replies_k": [round(second["reply_count"] / 1000) for second in seconds],
+    }
+
+
+def format_value(value: object) -> str:
+    if isinstance(value, list):
+        return ",".join(map(format_value, value))
+    return MISSING_VALUE if value is None else str(value)
+
+
+def format_result(result: Result, has_timeline: bool) -> str:
+    """`has_timeline` adds the figures of each second to a result that has events."""
+    values, figures = [], result.figures
+    if result.phase:
+        values, figures = get_column_values(result.phase), get_exceptional_figures(result.phase) | figures
+        if has_timeline and "events" in figures:
+            figures |= get_timeline_figures(result.phase)
+    pairs = [f"{name}={format_value(value)}" for name, value in figures.items()]
+    return " ".join([result.name, *map(format_value, values), *pairs])
+
+
+def parse_results(text: str) -> list[dict[str, str]]:
+    """Returns the columns and figures of each line that has columns, with its name under "scenario"."""
+    results = []
+    for line in text.splitlines():
+        values = [word for word in line.split() if "=" not in word]
+        if len(values) == len(HEADER.split()) and values[2].isdigit():
+            figures = dict(word.split("=", 1) for word in line.split() if "=" in word)
+            results.append(dict(zip(HEADER.split(), values)) | figures)
+    return results
