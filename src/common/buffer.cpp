@@ -1,6 +1,7 @@
 #include "common/buffer.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -28,7 +29,7 @@ Buffer Buffer::allocate(size_t size) {
     void* bytes = size >= kBlockSize ? allocate_aligned_blocks(round_up(size, kBlockSize)) : std::malloc(size);
     ASSERT_INVARIANT(bytes != nullptr, "cannot allocate size={}", size);
     buffer.data_ = static_cast<uint8_t*>(bytes);
-    buffer.storage_ = new Storage{.bytes = buffer.data_};
+    buffer.storage_ = new Storage{.bytes = buffer.data_, .size = size};
     buffer.size_ = size;
     return buffer;
 }
@@ -47,7 +48,7 @@ Buffer Buffer::copy_from(ByteSpan bytes) {
 
 Buffer Buffer::adopt_mapping(MutableByteSpan mapping) {
     Buffer buffer;
-    buffer.storage_ = new Storage{.bytes = mapping.data(), .mapping_size = mapping.size()};
+    buffer.storage_ = new Storage{.is_mapping = true, .bytes = mapping.data(), .size = mapping.size()};
     buffer.data_ = mapping.data();
     buffer.size_ = mapping.size();
     return buffer;
@@ -62,9 +63,12 @@ Buffer Buffer::get_slice(size_t offset, size_t length) const {
 }
 
 void Buffer::release_storage(Storage* storage) {
-    if (storage->mapping_size > 0) {
-        ::munmap(storage->bytes, storage->mapping_size);
+    if (storage->is_mapping) {
+        ::munmap(storage->bytes, storage->size);
     } else {
+        if (!storage->is_reusable && storage->size >= kBlockSize && ::sysconf(_SC_PAGESIZE) == kBlockSize) {
+            ::madvise(storage->bytes, storage->size, MADV_DONTNEED);
+        }
         std::free(storage->bytes);
     }
     delete storage;

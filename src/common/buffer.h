@@ -42,6 +42,13 @@ public:
     // Returns true if another buffer refers to the same allocation.
     bool is_shared() const { return storage_ != nullptr && storage_->reference_count.load() > 1; }
 
+    // Call this if the kernel may read the allocation's pages after its release. They are then replaced, not reused.
+    void forbid_reuse() const {
+        if (storage_ != nullptr) storage_->is_reusable = false;
+    }
+    // Returns true if nothing else can observe a change to the allocation.
+    bool is_reusable() const { return storage_ != nullptr && !is_shared() && storage_->is_reusable; }
+
     uint8_t* data() const { return data_; }
     size_t size() const { return size_; }
     bool empty() const { return size_ == 0; }
@@ -52,8 +59,10 @@ public:
 private:
     struct Storage {
         std::atomic<uint32_t> reference_count{1};
+        std::atomic<bool> is_reusable{true};
+        bool is_mapping = false;
         uint8_t* bytes = nullptr;
-        size_t mapping_size = 0;  // 0 for heap memory.
+        size_t size = 0;
     };
     static void release_storage(Storage* storage);
 

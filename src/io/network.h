@@ -44,6 +44,11 @@ public:
     // Output is queued without limit, and is sent with one operation at the end of the executor's iteration.
     virtual void send_copy(ByteSpan bytes) = 0;
     virtual void send_buffer(Buffer buffer) = 0;
+    // Sends the concatenation of `buffers`. The kernel may read them at any time until the peer has received them, so
+    // the caller holds a SentPages, or else the peer must tolerate arbitrary bytes.
+    virtual void send_pages(std::span<const Buffer> buffers) {
+        for (const Buffer& buffer : buffers) send_buffer(buffer);
+    }
     virtual size_t get_queued_bytes() const = 0;
     // No on_receive call is made while paused. The peer is eventually blocked by flow control.
     virtual void set_receive_paused(bool is_paused) = 0;
@@ -57,6 +62,25 @@ public:
 
     virtual Address get_local_address() const = 0;
     virtual Address get_peer_address() const = 0;
+};
+
+// Keeps the bytes of a buffer that was passed to Connection::send_pages unchanged, even after its own destruction.
+class SentPages {
+public:
+    SentPages() = default;
+    explicit SentPages(Buffer buffer) : buffer_(std::move(buffer)) {}
+    SentPages(SentPages&&) noexcept = default;
+    SentPages& operator=(SentPages&& other) noexcept {
+        std::swap(buffer_, other.buffer_);
+        return *this;
+    }
+    ~SentPages() { buffer_.forbid_reuse(); }
+
+    // Call this once the peer has answered. The memory can then be reused.
+    void confirm_receipt() { buffer_ = {}; }
+
+private:
+    Buffer buffer_;
 };
 
 // Destruction closes the port and resets the connections that were not yet accepted.

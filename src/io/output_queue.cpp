@@ -39,14 +39,22 @@ void OutputQueue::append_buffer(Buffer buffer) {
     segments_.push_back({std::move(buffer), bytes});
 }
 
-void OutputQueue::gather(std::vector<iovec>& vectors, size_t size_limit) const {
+void OutputQueue::append_pages(Buffer buffer) {
+    const MutableByteSpan bytes = buffer.get_span();
+    size_ += bytes.size();
+    if (!bytes.empty()) segments_.push_back({std::move(buffer), bytes, true});
+}
+
+bool OutputQueue::gather(std::vector<iovec>& vectors, size_t size_limit) const {
     vectors.clear();
     for (const Segment& segment : segments_) {
+        if (segment.is_pages != starts_with_pages()) return true;
         const size_t size = std::min(segment.bytes.size(), size_limit);
         vectors.push_back({segment.bytes.data(), size});
         size_limit -= size;
-        if (size_limit == 0 || vectors.size() == IOV_MAX) return;
+        if (size_limit == 0 || vectors.size() == IOV_MAX) break;
     }
+    return false;
 }
 
 void OutputQueue::consume(size_t size) {

@@ -15,16 +15,20 @@ class OutputQueue {
 public:
     void append_copy(ByteSpan bytes);
     void append_buffer(Buffer buffer);
+    void append_pages(Buffer buffer);
 
     size_t get_size() const { return size_; }
-    // Replaces `vectors` with the front of the queue, up to `size_limit` bytes.
-    void gather(std::vector<iovec>& vectors, size_t size_limit) const;
+    bool starts_with_pages() const { return segments_.front().is_pages; }
+    // Replaces `vectors` with the front of the queue, up to `size_limit` bytes: either all from append_pages, or none.
+    // Returns true if bytes of the other kind follow.
+    bool gather(std::vector<iovec>& vectors, size_t size_limit) const;
     void consume(size_t size);
 
 private:
     struct Segment {
         Buffer owner;
         MutableByteSpan bytes;
+        bool is_pages = false;
     };
 
     std::deque<Segment> segments_;

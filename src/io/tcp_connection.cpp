@@ -1,10 +1,14 @@
 #include "io/tcp_connection.h"
 
+#include <poll.h>
+
 #include "io/socket.h"
 #include "io/tcp_network.h"
 
 namespace vdarray {
 namespace {
+
+constexpr size_t kMinPageSendSize = 64 * kKiB;  // Fewer bytes cost less to copy than three more system calls.
 
 // The kernel copies the bytes during the reactor's system call, which delays all its other connections.
 size_t get_send_size_limit(TrafficClass traffic_class) {
@@ -64,6 +68,15 @@ void TcpConnection::send_buffer(Buffer buffer) {
     handle_new_output();
 }
 
+void TcpConnection::send_pages(std::span<const Buffer> buffers) {
+    size_t size = 0;
+    for (const Buffer& buffer : buffers) size += buffer.size();
+    if (size < kMinPageSendSize || !network_.get_page_sender().is_available()) return Connection::send_pages(buffers);
+    if (is_closed_ || is_closing_) return;
+    for (const Buffer& buffer : buffers) stream_.output.append_pages(buffer);
+    handle_new_output();
+}
+
 // The receive is cancelled only if input arrives during the pause, so a short pause costs nothing.
 void TcpConnection::set_receive_paused(bool is_paused) {
     if (std::exchange(is_paused_, is_paused) && !is_paused) defer_state_change();
@@ -100,18 +113,36 @@ void TcpConnection::start_operations(bool is_gate_open) {
 }
 
 void TcpConnection::start_send() {
+    if (stream_.output.starts_with_pages()) return start_page_send();
     std::vector<iovec>& vectors = shared_->send_vectors;
-    stream_.output.gather(vectors, get_send_size_limit(stream_.traffic_class));
+    const bool precedes_pages = stream_.output.gather(vectors, get_send_size_limit(stream_.traffic_class));
+    const int flags = MSG_NOSIGNAL | (precedes_pages ? MSG_MORE : 0);
     io_uring_sqe* entry = ring_.prepare([shared = shared_](const Ring::Completion& completion) {
         if (shared->connection != nullptr) shared->connection->complete_send(completion.result);
     });
     if (vectors.size() == 1) {
-        io_uring_prep_send(entry, stream_.socket.get(), vectors[0].iov_base, vectors[0].iov_len, MSG_NOSIGNAL);
+        io_uring_prep_send(entry, stream_.socket.get(), vectors[0].iov_base, vectors[0].iov_len, flags);
     } else {
         shared_->send_header = {.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-        io_uring_prep_sendmsg(entry, stream_.socket.get(), &shared_->send_header, MSG_NOSIGNAL);
+        io_uring_prep_sendmsg(entry, stream_.socket.get(), &shared_->send_header, flags);
     }
     send_id_ = entry->user_data;
+}
+
+// io_uring would hand a splice to a kernel thread, so it only waits for space in the socket.
+void TcpConnection::start_page_send() {
+    io_uring_sqe* entry = ring_.prepare([shared = shared_](const Ring::Completion& completion) {
+        TcpConnection* connection = shared->connection;
+        if (connection == nullptr) return;
+        connection->complete_send(completion.result < 0 ? completion.result : connection->send_queued_pages());
+    });
+    io_uring_prep_poll_add(entry, stream_.socket.get(), POLLOUT);
+    send_id_ = entry->user_data;
+}
+
+int TcpConnection::send_queued_pages() {
+    stream_.output.gather(shared_->send_vectors, get_send_size_limit(stream_.traffic_class));
+    return static_cast<int>(network_.get_page_sender().send_pages(stream_.socket.get(), shared_->send_vectors));
 }
 
 void TcpConnection::start_receive() {

@@ -33,6 +33,7 @@ public:
     void start(ConnectionHandler& handler) override;
     void send_copy(ByteSpan bytes) override;
     void send_buffer(Buffer buffer) override;
+    void send_pages(std::span<const Buffer> buffers) override;
     size_t get_queued_bytes() const override { return stream_.output.get_size(); }
     void set_receive_paused(bool is_paused) override;
     void enable_output_gate() override { is_gated_ = true; }
@@ -61,6 +62,8 @@ private:
     void schedule();
     void handle_new_output();
     void start_send();
+    void start_page_send();
+    int send_queued_pages();
     void start_receive();
     void cancel_receive();
     void complete_send(int result);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "io/page_sender.h"
 #include "io/reactor.h"
 
 namespace vdarray {
@@ -20,6 +21,7 @@ public:
     void set_output_gate(absl::AnyInvocable<bool()> is_open) override { is_gate_open_ = std::move(is_open); }
 
     Reactor& get_reactor() const { return reactor_; }
+    PageSender& get_page_sender() { return page_sender_ ? *page_sender_ : page_sender_.emplace(); }
     // Registers a connection for the next start_operations call. A connection is registered at most once.
     void schedule(TcpConnection& connection) { scheduled_.push_back(&connection); }
     void unschedule(TcpConnection& connection);
@@ -35,6 +37,7 @@ private:
     Reactor& reactor_;
     absl::AnyInvocable<bool()> is_gate_open_;
     std::vector<TcpConnection*> scheduled_;  // Null where a connection was unscheduled.
+    std::optional<PageSender> page_sender_;
     TaskScope attempts_;
 };
 

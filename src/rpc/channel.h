@@ -42,6 +42,8 @@ public:
     virtual void on_open(Channel& /*channel*/) {}
     // Receives requests, and the replies (kReply, kErrorReply) to requests that were sent with Channel::send.
     virtual void on_message(Channel& /*channel*/, const Message& /*message*/) {}
+    // Returns the destination of an attachment that arrives in several parts.
+    virtual Buffer allocate_attachment(MessageType /*type*/, size_t size) { return Buffer::allocate(size); }
     // Follows every on_open, unless the ChannelClient or ChannelServer is destroyed first.
     virtual void on_close(Channel& /*channel*/, const Status& /*reason*/) {}
 };
@@ -62,6 +64,10 @@ public:
     }
     void send_reply(uint64_t request_id, const auto& body, Buffer attachment = {}) {
         send_frame(MessageType::kReply, request_id, encode_body(body), std::move(attachment));
+    }
+    // The attachment is the concatenation of `pages`, under the conditions of Connection::send_pages.
+    void send_pages(MessageType type, const auto& body, uint64_t request_id, std::span<const Buffer> pages) {
+        send_page_frame(type, request_id, encode_body(body), pages);
     }
     virtual void send_error(uint64_t request_id, const Status& error) = 0;
 
@@ -89,6 +95,8 @@ public:
 
 protected:
     virtual void send_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) = 0;
+    virtual void send_page_frame(MessageType type, uint64_t request_id, ByteSpan body,
+                                 std::span<const Buffer> pages) = 0;
     virtual Future<Result<Response<Bytes>>> start_call(MessageType type, ByteSpan body, Buffer attachment) = 0;
 
 private:

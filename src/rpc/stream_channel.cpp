@@ -36,6 +36,7 @@ StreamChannel::StreamChannel(const Runtime& runtime, ChannelRole role, const Cha
       handler_(handler),
       on_finished_(std::move(on_finished)),
       connection_(std::move(connection)),
+      reader_(handler),
       handshake_(role, options, runtime.random),
       handshake_timer_(runtime.executor) {
     handshake_timer_.start(kHandshakeTimeout, [this] {
@@ -68,11 +69,24 @@ void StreamChannel::close(const Status& reason) {
     });
 }
 
-void StreamChannel::send_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) {
-    if (!connection_) return;
-    const FrameHeader header = make_frame_header(type, request_id, body, attachment.size());
+void StreamChannel::send_header_and_body(MessageType type, uint64_t request_id, ByteSpan body, size_t attachment_size) {
+    const FrameHeader header = make_frame_header(type, request_id, body, attachment_size);
     connection_->send_copy(get_object_bytes(header));
     if (!body.empty()) connection_->send_copy(body);
+}
+
+void StreamChannel::send_page_frame(MessageType type, uint64_t request_id, ByteSpan body,
+                                    std::span<const Buffer> pages) {
+    if (!connection_) return;
+    size_t size = 0;
+    for (const Buffer& buffer : pages) size += buffer.size();
+    send_header_and_body(type, request_id, body, size);
+    connection_->send_pages(pages);
+}
+
+void StreamChannel::send_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) {
+    if (!connection_) return;
+    send_header_and_body(type, request_id, body, attachment.size());
     if (attachment.size() > kMaxCopiedAttachmentSize) {
         connection_->send_buffer(std::move(attachment));
     } else if (!attachment.empty()) {

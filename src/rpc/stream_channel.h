@@ -30,11 +30,13 @@ private:
     using CallPromise = Promise<Result<Response<Bytes>>>;
 
     void send_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) override;
+    void send_page_frame(MessageType type, uint64_t request_id, ByteSpan body, std::span<const Buffer> pages) override;
     Future<Result<Response<Bytes>>> start_call(MessageType type, ByteSpan body, Buffer attachment) override;
     void on_receive(ByteSpan bytes) override;
     void on_close(const Status& reason) override { close(reason); }
     Buffer get_receive_buffer() override { return reader_.get_receive_buffer(); }
 
+    void send_header_and_body(MessageType type, uint64_t request_id, ByteSpan body, size_t attachment_size);
     void dispatch_message(const Message& message);
     void continue_handshake(const Message& message);
     void report_protocol_error(const Status& error);

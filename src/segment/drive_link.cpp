@@ -39,8 +39,9 @@ void DriveLink::report_strip(const StripKey& key) {
     if (get_state() != State::kUnavailable) client_->get_channel()->send(ReportStrip{key});
 }
 
-uint64_t DriveLink::add_call(DriveCall& call, uint64_t transfer_size) {
-    pending_calls_.emplace_hint(pending_calls_.end(), next_request_id_, PendingCall{&call, transfer_size});
+uint64_t DriveLink::add_call(DriveCall& call, uint64_t transfer_size, Buffer attachment) {
+    pending_calls_.emplace_hint(pending_calls_.end(), next_request_id_,
+                                PendingCall{&call, transfer_size, SentPages(std::move(attachment))});
     pending_bytes_ += transfer_size;
     return next_request_id_++;
 }
@@ -65,7 +66,7 @@ void DriveLink::close_if_silent() {
 void DriveLink::finish_call(uint64_t request_id, std::optional<Buffer> attachment) {
     const auto position = pending_calls_.find(request_id);
     if (position == pending_calls_.end()) return;
-    const PendingCall pending = position->second;
+    const PendingCall pending = std::move(position->second);
     pending_calls_.erase(position);
     pending_bytes_ -= pending.transfer_size;
     if (overdue_count_ > 0) silence_start_ = last_overdue_time_ = executor_.get_time();
@@ -76,6 +77,9 @@ void DriveLink::finish_call(uint64_t request_id, std::optional<Buffer> attachmen
 }
 
 void DriveLink::on_message(Channel& /*channel*/, const Message& message) {
+    if (const auto position = pending_calls_.find(message.request_id); position != pending_calls_.end()) {
+        position->second.attachment.confirm_receipt();
+    }
     const bool is_successful = message.type == MessageType::kReply;
     finish_call(message.request_id, is_successful ? std::optional(message.retain_attachment()) : std::nullopt);
 }

@@ -34,10 +34,11 @@ private:
     struct PendingCall {
         DriveCall* call = nullptr;  // Null once the caller has stopped waiting.
         uint64_t transfer_size = 0;
+        SentPages attachment;
         bool is_overdue = false;
     };
 
-    uint64_t add_call(DriveCall& call, uint64_t transfer_size);
+    uint64_t add_call(DriveCall& call, uint64_t transfer_size, Buffer attachment);
     void mark_overdue(uint64_t request_id);
     void finish_call(uint64_t request_id, std::optional<Buffer> attachment);
     void close_if_silent();
@@ -66,8 +67,8 @@ public:
     // The state of `link` must not be kUnavailable. `transfer_size` counts the attachments in both directions.
     template <typename Request>
     DriveCall(DriveLink& link, const Request& request, Buffer attachment, uint64_t transfer_size, Handler handler)
-        : link_(link), handler_(std::move(handler)), request_id_(link.add_call(*this, transfer_size)) {
-        link.client_->get_channel()->send(request, request_id_, std::move(attachment));
+        : link_(link), handler_(std::move(handler)), request_id_(link.add_call(*this, transfer_size, attachment)) {
+        link.client_->get_channel()->send_pages(Request::kType, request, request_id_, {&attachment, 1});
     }
     DriveCall(const DriveCall&) = delete;
     ~DriveCall() {

@@ -34,7 +34,8 @@ void send_to_server(const FuzzInput& chunks) {
 }
 
 void read_full_size_frames(const FuzzInput& chunks) {
-    FrameReader reader;
+    ChannelHandler allocator;
+    FrameReader reader(allocator);
     reader.allow_full_size_frames();
     for (ByteSpan input : chunks) {
         while (!input.empty()) {

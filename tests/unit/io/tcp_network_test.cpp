@@ -71,12 +71,36 @@ TEST_P(TcpNetworkTest, ReportsAddresses) {
     EXPECT_EQ(server->get_peer_address(), client->get_local_address());
 }
 
-TEST_P(TcpNetworkTest, DeliversCopiesAndBuffersInOrder) {
+TEST_P(TcpNetworkTest, DeliversPagesThatExceedTheSocketBuffers) {
+    client->send_pages({&large_data, 1});
+    expect_server_input(large_data);
+}
+
+TEST_P(TcpNetworkTest, UnconfirmedPagesArriveUnchangedAfterTheirMemoryIsReused) {
+    const Buffer expected = large_data.get_slice(0, 96 * kKiB);
+    {
+        const Buffer buffer = Buffer::copy_from(expected);
+        const SentPages pages(buffer);
+        client->send_pages({&buffer, 1});
+    }
+    server->set_receive_paused(true);
+    reactor->run_until([&] { return client->get_queued_bytes() == 0; });
+    std::vector<Buffer> replacements(64);
+    for (Buffer& replacement : replacements) replacement = Buffer::allocate_zeroed(expected.size());
+    server->set_receive_paused(false);
+    expect_server_input(expected);
+}
+
+TEST_P(TcpNetworkTest, DeliversCopiesBuffersAndPagesInOrder) {
     SeededRandom random(1);
     for (size_t offset = 0; offset < large_data.size();) {
         const size_t size = std::min(random.generate_below(1 << random.generate_below(19)), large_data.size() - offset);
         const Buffer slice = large_data.get_slice(offset, size);
-        random.generate_below(2) == 0 ? client->send_copy(slice) : client->send_buffer(slice);
+        const uint64_t method = random.generate_below(3);
+        if (method == 0) client->send_copy(slice);
+        if (method == 1) client->send_buffer(slice);
+        if (method == 2)
+            client->send_pages(std::array{slice.get_slice(0, size / 3), slice.get_slice(size / 3, size - size / 3)});
         if (random.generate_below(50) == 0) run_iterations(1);
         offset += size;
     }
