@@ -20,13 +20,14 @@ struct ShardStatus {
     SpaceUsage usage;
     uint64_t replay_remaining_bytes = 0;
     Duration oldest_unflushed_age{};
+    double write_buffer_fill = 0;
     double backpressure = 0;  // 0 to 1. At 1, writes wait.
     bool is_full = false;
     // Records of an earlier owner are unflushed. A drive that restarted with an old log device may lack them.
     bool has_inherited_records = false;
 
     VDARRAY_FIELDS(shard, owner, epoch, live_member_mask, problem, usage, replay_remaining_bytes, oldest_unflushed_age,
-                   backpressure, is_full, has_inherited_records)
+                   write_buffer_fill, backpressure, is_full, has_inherited_records)
 };
 
 // Requests that one controller received from clients during the last complete second.

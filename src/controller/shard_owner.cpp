@@ -10,11 +10,6 @@ namespace {
 constexpr Duration kRootBackupDelay = 2s;
 constexpr size_t kHeadersPerRead = 2048;
 
-// Under backpressure p, a shard admits kUnthrottledBytesPerSecond * (1 - p)^2.
-constexpr double kUnthrottledBytesPerSecond = 512e6;
-constexpr Duration kMaxAdmissionDelay = 20ms;
-constexpr Duration kAdmissionBurst = 1ms;
-
 // The tails of all of a group's shards must fit in the part of a log device that is reserved for repair.
 size_t compute_window_size(const Config& config, size_t shard_count) {
     const size_t shards_per_group = divide_rounding_up(shard_count, config.get_group_count());
@@ -46,7 +41,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
       writers_(options.runtime.random),
       is_replaying_headers_(!shard.holders.slots.empty()),
       next_header_sequence_(shard.holders.first_sequence),
-      admission_timer_(executor_),
+      admission_(executor_, *this),
       log_({options.runtime, options.batcher, options.takeover,
             compute_window_size(options.config, catalog_->shard_count), kRootBackupDelay},
            std::move(shard), *this),
@@ -73,27 +68,26 @@ void ShardOwner::submit(Piece piece) {
         tasks_.spawn(serve_read(std::move(piece)));
     } else if (piece.is_retry && is_replaying_headers_) {
         deferred_retries_.push_back(std::move(piece));
-    } else if (!waiting_pieces_.empty() || !try_to_admit(piece)) {
-        waiting_pieces_.push_back(std::move(piece));
+    } else {
+        admission_.submit(std::move(piece));
     }
 }
 
 void ShardOwner::discard_waiting_pieces(ControllerIndex controller) {
-    const auto is_discarded = [controller](const Piece& piece) { return piece.id.controller == controller; };
-    std::erase_if(waiting_pieces_, is_discarded);
-    std::erase_if(deferred_retries_, is_discarded);
-    admit_waiting_pieces();
+    std::erase_if(deferred_retries_, [controller](const Piece& piece) { return piece.id.controller == controller; });
+    admission_.discard_pieces(controller);
 }
 
-void ShardOwner::admit_waiting_pieces() {
-    while (!waiting_pieces_.empty() && try_to_admit(waiting_pieces_.front())) waiting_pieces_.pop_front();
+double ShardOwner::get_backpressure() const {
+    // On a full array, the operations that free space must get through.
+    return std::max(log_.get_backpressure(), store_->is_full() ? 0 : store_->get_backpressure());
 }
 
 bool ShardOwner::try_to_admit(Piece& piece) {
     std::optional<IoResult> result = find_early_result(piece);
     if (!result) {
         const RecordHeader header = make_header(piece);
-        if (!log_.get_queue().has_room_for(header) || !take_write_budget(header)) return false;
+        if (!log_.get_queue().has_room_for(header)) return false;
         // This check must be where the order of writes is decided.
         const uint64_t token = writers_.admit_write(piece.request.volume, piece.request.writer);
         if (token == 0 || !is_rule_enabled(Rule::kHoldAbandonedWrite)) {
@@ -118,24 +112,6 @@ std::optional<IoResult> ShardOwner::find_early_result(const Piece& piece) const 
     return std::nullopt;
 }
 
-bool ShardOwner::take_write_budget(const RecordHeader& header) {
-    // On a full array, the operations that free space must get through.
-    const double backpressure = std::max(log_.get_backpressure(), store_->is_full() ? 0 : store_->get_backpressure());
-    if (backpressure == 0) return true;
-    const Instant now = executor_.get_time();
-    if (backpressure >= 1 || now < next_admission_time_) {
-        const Instant retry_time = backpressure >= 1 ? now + kMaxAdmissionDelay / 4 : next_admission_time_;
-        admission_timer_.start(retry_time, [this] { admit_waiting_pieces(); });
-        return false;
-    }
-    const double bytes_per_second = kUnthrottledBytesPerSecond * (1 - backpressure) * (1 - backpressure);
-    const std::chrono::duration<double> cost(std::max<size_t>(header.get_payload_size(), kSectorSize) /
-                                             bytes_per_second);
-    next_admission_time_ = std::max(next_admission_time_, now - kAdmissionBurst) +
-                           std::chrono::duration_cast<Duration>(std::min<decltype(1.0s)>(cost, kMaxAdmissionDelay));
-    return true;
-}
-
 // The other controller can know a new volume before this worker does.
 bool ShardOwner::is_volume_deleted(VolumeId volume) const {
     return volume < catalog_->next_volume_id && catalog_->find_volume(volume) == nullptr;
@@ -149,7 +125,7 @@ void ShardOwner::on_commit(Record record) {
         applied_pieces_.add_record(header);
     }
     store_->apply(std::move(record));
-    if (!admission_timer_.is_pending()) admit_waiting_pieces();
+    admission_.resume_admission();
     listener_.on_piece_result(
         {header.origin_controller, header.origin_session, header.shard, header.epoch, true, header.origin_piece}, {});
 }
@@ -223,6 +199,7 @@ ShardStatus ShardOwner::get_status() const {
             .usage = store.usage,
             .replay_remaining_bytes = store.replay_remaining_bytes,
             .oldest_unflushed_age = store.oldest_unflushed_age,
+            .write_buffer_fill = store.write_buffer_fill,
             .backpressure = std::max(log_.get_backpressure(), store_->get_backpressure()),
             .is_full = store.is_full,
             .has_inherited_records = log_.has_inherited_records()};

@@ -1,8 +1,7 @@
 // Serves one shard under one epoch: orders its writes in the log, applies them to the store, and answers reads.
 #pragma once
 
-#include <deque>
-
+#include "controller/admission_queue.h"
 #include "controller/applied_piece_table.h"
 #include "controller/array_status.h"
 #include "controller/writer_table.h"
@@ -10,7 +9,7 @@
 
 namespace vdarray {
 
-class ShardOwner final : ShardLog::Listener, StoreLog {
+class ShardOwner final : ShardLog::Listener, StoreLog, AdmissionQueue::Listener {
 public:
     class Listener {
     public:
@@ -34,7 +33,7 @@ public:
     ShardOwner(const Options& options, RecoveredShard shard);
 
     Epoch get_epoch() const { return log_.get_root().epoch; }
-    // `piece.id.epoch` must be this owner's. Memory is bounded because each router limits its open pieces.
+    // `piece.id.epoch` must be this owner's.
     void submit(Piece piece);
     // Drops the mutations of `controller` that are not in the log yet.
     void discard_waiting_pieces(ControllerIndex controller);
@@ -54,12 +53,11 @@ private:
     Task<> wait_until_checkpoint_is_copied() override { return log_.get_backup().wait_until_copied(); }
     Task<> confirm_epoch() override;
 
+    double get_backpressure() const override;
+    bool try_to_admit(Piece& piece) override;
+
     void finish_header_replay();
-    void admit_waiting_pieces();
-    // Returns false if the piece has to wait.
-    bool try_to_admit(Piece& piece);
     std::optional<IoResult> find_early_result(const Piece& piece) const;
-    bool take_write_budget(const RecordHeader& header);
     bool is_volume_deleted(VolumeId volume) const;
     Task<> serve_read(Piece piece);
     Task<> deliver_early_results();
@@ -76,11 +74,9 @@ private:
     std::vector<RecordHeader> deferred_headers_;
     std::vector<Piece> deferred_retries_;
 
-    std::deque<Piece> waiting_pieces_;
+    AdmissionQueue admission_;
     std::vector<std::pair<PieceId, IoResult>> early_results_;  // Of pieces that need no record.
     Condition early_result_added_;
-    Instant next_admission_time_;
-    Timer admission_timer_;
 
     ShardLog log_;
     std::unique_ptr<Store> store_;

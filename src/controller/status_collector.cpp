@@ -84,7 +84,11 @@ void StatusCollector::record_usage(const std::vector<ShardStatus>& shards) {
 
 void StatusCollector::distribute_group_spaces() const {
     if (!are_workers_running()) return;
-    std::vector<GroupSpace> spaces(config_.get_group_count(), {config_.drive.data_capacity * kDataStripCount});
+    std::vector<double> write_buffer_fills;
+    for (const ShardStatus& shard : local_report_.shards) write_buffer_fills.push_back(shard.write_buffer_fill);
+    std::vector<GroupSpace> spaces(config_.get_group_count(),
+                                   {.capacity_bytes = config_.drive.data_capacity * kDataStripCount,
+                                    .write_buffer_scale = compute_write_buffer_scale(write_buffer_fills)});
     for (const auto& [shard, usage] : shard_usages_) {
         SpaceUsage& total = spaces[get_shard_group(shard, spaces.size())].usage;
         total.stored_bytes += usage.stored_bytes;

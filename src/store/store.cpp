@@ -42,6 +42,7 @@ public:
     void set_group_space(const GroupSpace& space) override {
         is_full_ = is_group_full(space);
         space_backpressure_ = get_space_backpressure(space);
+        buffer_.set_capacity_scale(space.write_buffer_scale);
         flusher_.set_group_space(space);
         compactor_.update_conditions(space, applied_sequence_);
     }
@@ -53,6 +54,7 @@ public:
                       .live_bytes = usage.live_bytes,
                       .unflushed_bytes = buffer_.get_size() + replay_.estimate_unindexed_bytes()},
             .replay_remaining_bytes = replay_.get_remaining_bytes(),
+            .write_buffer_fill = buffer_.get_fill(),
             .is_full = is_full_};
         if (const auto& memtables = buffer_.get_memtables(); !memtables.empty()) {
             status.oldest_unflushed_age = scope_.get_executor().get_time() - memtables.front()->get_creation_time();

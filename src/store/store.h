@@ -49,12 +49,15 @@ struct SpaceUsage {
 struct GroupSpace {
     uint64_t capacity_bytes = 0;  // drive.data_capacity * kDataStripCount.
     SpaceUsage usage;             // Sum over the group's shards on both controllers.
+    // The shard may use this multiple of StoreOptions::write_buffer_size. See compute_write_buffer_scale().
+    double write_buffer_scale = 1;
 };
 
 struct StoreStatus {
     SpaceUsage usage;
     uint64_t replay_remaining_bytes = 0;  // Recovered payloads that are neither in memory nor flushed.
     Duration oldest_unflushed_age{};
+    double write_buffer_fill = 0;  // In multiples of StoreOptions::write_buffer_size, without a recovered backlog.
     bool is_full = false;
 };
 
@@ -101,5 +104,9 @@ public:
 };
 
 std::unique_ptr<Store> make_store(StoreOptions options);
+
+// Lends the write buffer memory that the light shards of a controller do not use to the heavy ones. `fills` has each
+// shard's StoreStatus::write_buffer_fill. Returns the fill that any one of them may reach.
+double compute_write_buffer_scale(std::span<const double> fills);
 
 }  // namespace vdarray

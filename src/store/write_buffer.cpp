@@ -7,13 +7,34 @@
 namespace vdarray {
 namespace {
 
-constexpr double kBackpressureStart = 0.75;  // Of the capacity.
-constexpr size_t kMinMemtableCount = 3;      // One fills while two are flushed.
+constexpr double kBackpressureStart = 0.6;  // Of the capacity.
+constexpr size_t kMinMemtableCount = 3;     // One fills while two are flushed.
 // A memtable that overflows its segment causes a nearly empty second one, so the ratio is used with a margin.
 constexpr double kCompressionRatioMargin = 0.92;
 constexpr double kMaxCompressionRatio = 4;
 
+// Multiples of a shard's share. The maximum bounds the backlog that one takeover has to replay.
+constexpr double kMinCapacityScale = 0.25;
+constexpr double kMaxCapacityScale = 4;
+constexpr double kCapacityScaleStep = 1.0 / 16;
+// A falling limit raises a shard's fill to at most this fraction of it, which throttles its writes without a stall.
+constexpr double kMaxFillAfterShrinking = 0.85;
+
 }  // namespace
+
+// Every shard keeps room to double before the next heartbeat. A throttled shard is above half of the limit, so the
+// limit does not follow its size, and the loop through the heartbeats cannot oscillate.
+double compute_write_buffer_scale(std::span<const double> fills) {
+    double scale = kMaxCapacityScale;
+    for (; scale > kMinCapacityScale; scale -= kCapacityScaleStep) {
+        double total = 0;
+        for (const double fill : fills) {
+            total += std::max(fill / kMaxFillAfterShrinking, std::min(scale, 2 * fill + kMinCapacityScale));
+        }
+        if (total <= fills.size()) break;
+    }
+    return scale;
+}
 
 WriteBuffer::WriteBuffer(const StoreOptions& options, JobRunner& jobs)
     : clock_(options.runtime.executor),
@@ -30,6 +51,10 @@ void WriteBuffer::set_compression_ratio(double ratio) {
         segment_block_capacity_ * std::clamp(kCompressionRatioMargin * ratio, 1.0, kMaxCompressionRatio);
     // Overwrites add no blocks but still occupy memory and the log, so they too must lead to a flush.
     limits_.size = std::min(2 * limits_.block_count * kBlockSize, capacity_ / kMinMemtableCount);
+}
+
+void WriteBuffer::set_capacity_scale(double scale) {
+    capacity_scale_ = std::max(scale, std::min(capacity_scale_, get_fill() / kMaxFillAfterShrinking));
 }
 
 void WriteBuffer::add_record(Record record) {
@@ -109,8 +134,7 @@ void WriteBuffer::remove_oldest_memtable() {
 }
 
 double WriteBuffer::get_backpressure() const {
-    const double fill = static_cast<double>(size_ - backlog_allowance_) / capacity_;
-    return std::clamp((fill - kBackpressureStart) / (1 - kBackpressureStart), 0.0, 1.0);
+    return std::clamp((get_fill() / capacity_scale_ - kBackpressureStart) / (1 - kBackpressureStart), 0.0, 1.0);
 }
 
 }  // namespace vdarray

@@ -35,11 +35,13 @@ public:
     void remove_oldest_memtable();
     // Sizes the next memtables so that they fill a segment at this ratio of input to output bytes.
     void set_compression_ratio(double ratio);
+    void set_capacity_scale(double scale);
 
     // Notified when a memtable is created, frozen by its limits, given its last payload or given a discard.
     Condition& get_change_condition() { return changed_; }
     uint64_t get_size() const { return size_; }
     uint64_t get_missing_payload_bytes() const { return missing_payload_bytes_; }
+    double get_fill() const { return static_cast<double>(size_ - backlog_allowance_) / capacity_; }
     double get_backpressure() const;
 
 private:
@@ -50,6 +52,7 @@ private:
     const Clock& clock_;
     JobRunner& jobs_;
     const uint64_t capacity_;
+    double capacity_scale_ = 1;
     const size_t segment_block_capacity_;
     Memtable::Limits limits_;
     MemtableQueue memtables_;

@@ -1,4 +1,6 @@
 // The write buffer, flush, replay and reads.
+#include <numeric>
+
 #include "store_fixture.h"
 
 namespace vdarray {
@@ -67,6 +69,43 @@ TEST_F(Flush, StallsWritesWhileTheObjectStoreIsPaused) {
     EXPECT_EQ(get_store().get_backpressure(), 1);
     storage.is_object_store_paused = false;
     EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 0; }, 5s));
+}
+
+TEST(WriteBufferScale, LendsUnusedMemoryAndKeepsTheTotalBounded) {
+    std::vector<double> fills(16, 0.1);
+    fills[0] = 3;
+    EXPECT_EQ(compute_write_buffer_scale(fills), 4);
+    // Without flush, all the shards grow until they reach the limit.
+    for (int heartbeat = 0; heartbeat < 20; ++heartbeat) {
+        const double scale = compute_write_buffer_scale(fills);
+        for (double& fill : fills) fill = std::max(fill, std::min(scale, 1.5 * fill));
+        ASSERT_LE(std::reduce(fills.begin(), fills.end()), fills.size());
+    }
+    EXPECT_GT(fills[1], 0.7);
+    EXPECT_EQ(compute_write_buffer_scale(std::vector(16, 0.7)), 1);
+}
+
+TEST_F(Flush, BorrowsWriteBufferMemory) {
+    start_store({.strip_size = kMiB, .write_buffer_size = kMiB});
+    storage.is_object_store_paused = true;
+    write_blocks(0, 256);
+    EXPECT_EQ(get_store().get_backpressure(), 1);
+    get_store().set_group_space({.capacity_bytes = kGiB, .write_buffer_scale = 2});
+    EXPECT_EQ(get_store().get_backpressure(), 0);
+    get_store().set_group_space({.capacity_bytes = kGiB, .write_buffer_scale = 0.5});
+    EXPECT_GT(get_store().get_backpressure(), 0);
+    EXPECT_LT(get_store().get_backpressure(), 1);
+}
+
+TEST_F(Flush, SlowsDownButContinuesWhileTheGroupHasNoFreeSpace) {
+    start_store({.write_buffer_size = 16 * kMiB});
+    harness->group_space = {.capacity_bytes = kGiB, .usage = {.stored_bytes = kGiB, .live_bytes = kGiB / 2}};
+    simulation.run_for(1s);
+    write_blocks(0, 20 * segment_block_count);
+    simulation.run_for(5s);
+    EXPECT_LE(storage.segments.size(), 7U);
+    EXPECT_EQ(get_store().get_backpressure(), 0);
+    harness->flush_records();
 }
 
 TEST_F(Flush, KeepsTheNewSectorsOfAnUnreadableBlock) {
