@@ -47,7 +47,7 @@ They showed some behaviour that breaks no promise:
 - A controller whose link was limited to 5 Mbit/s was deposed, rejoined once it was idle, and was deposed again. That
   stalled writes for 3.9 s.
 - After every node lost power, single volumes stalled again for 2 to 6 s, a few seconds after service had resumed. All
-  drives were refilling then, on the disk that also held their logs. We did not establish the cause.
+  drives were refilling then, on the disk that also held their logs. [The simulator reproduces it](takeover-timing.md).
 - Under heavy load without a fault, `status` briefly reports `degraded`, with a few strips to refill.
 
 ## Speed on separate machines

@@ -27,3 +27,32 @@ and the first proven write waited behind all of them. Delivering refusals within
 run.
 
 The figures for all variants are in [performance](../docs/performance.md).
+
+## A second stall after a power cut
+
+On 18 VMs, single volumes stalled again for 2 to 6 s, a few seconds after service had resumed. The drives were refilling
+on the disks that also held their logs. We looked for the cause in the simulator: a power cut under load, 4 shards, nodes
+that return at random times, and then 20 s in which the longest gap between a volume's acknowledged writes is recorded.
+
+The first guesses were a slow flush of the inherited log, and a contested election. Neither holds: with 0.5 to 1 s per
+bucket request, or with restarts spread over 3 s, the longest gap in 16 seeds was 0.3 s. Slow log devices reproduce it:
+
+1. The leader acquires every shard, and service resumes. The follower joins, and half of the shards are flushed and moved
+   to it. That is why only some volumes stall, and why they do so some seconds later.
+2. The move is a takeover. Its fence and its root each write both copies of the shard's metadata, one after the other, so
+   it takes at least 4 device writes where a client's write takes 1.
+3. An attempt had 2 s in all. One that exceeded them was discarded, and the next repeated the steps that had succeeded. If
+   the devices stayed slow, the shard stayed offline, although its old owner had been serving it.
+
+The 2 s now apply to each step. The longest gap in seconds over 40 seeds, with restarts spread over 5 s:
+
+| Log and local disk latency after the first write | One timeout per attempt | One per step |
+|---|---|---|
+| 75 to 300 ms | 1.4 | 1.4 |
+| 150 to 600 ms | 5.9 | 2.8 |
+| 225 to 900 ms | Over 20 | 3.9 |
+| 300 to 1,200 ms | Over 20 | 5.5 |
+
+The VMs' device latency was not recorded, so this is a cause that matches the symptom, and not a trace of that run. A step
+still cannot finish if every write takes over `array.failure_timeout`. A timeout that doubles would cover that, but
+would also prolong an attempt that depends on a replaced drive, so we did not build it.

@@ -44,18 +44,24 @@ public:
           array_id_(array_id),
           promise_(promise),
           excluded_slots_(std::exchange(takeover.damaged_slots_, 0)),
+          step_timer_(executor),
           tasks_(executor) {}
 
     Task<Result<RecoveredShard>> run() {
         tasks_.spawn(forward_result(recover(), [this](RecoveredShard shard) { outcome_.set_value(std::move(shard)); }));
-        // Longer than it takes to notice a silent drive, so that the next attempt does not depend on it.
-        auto outcome = co_await await_with_timeout(outcome_.get_future(), 2 * takeover_.config_.array.failure_timeout);
-        if (outcome) co_return *std::move(outcome);
-        if (reader_) takeover_.damaged_slots_ = reader_->get_damaged_slots();
-        co_return describe_obstacle();
+        co_return co_await outcome_.get_future();
     }
 
 private:
+    // The timeout is longer than it takes to notice a silent drive, so that the next attempt does not depend on it.
+    // Each step has its own, because on slow log devices a new attempt would only repeat the steps that succeeded.
+    void start_step() {
+        step_timer_.start(2 * takeover_.config_.array.failure_timeout, [this] {
+            if (reader_) takeover_.damaged_slots_ = reader_->get_damaged_slots();
+            outcome_.set_value(describe_obstacle());
+        });
+    }
+
     Task<RecoveredShard> recover() {
         const Instant start_time = executor_.get_time();
         RecoveryPlan plan = co_await fence_drives();
@@ -63,6 +69,7 @@ private:
         if (is_rule_enabled(Rule::kRepairTail)) co_await repair_tail(plan);
         const Instant repair_time = executor_.get_time();
 
+        start_step();
         obstacle_ = make_error(StatusCode::kUnavailable, "too few drives stored the new root");
         RootWriter writer(executor_, drives_, make_successor_root(plan, promise_), make_rejection_handler());
         co_await writer.wait_until_first_root_is_committed();
@@ -88,6 +95,7 @@ private:
     }
 
     Task<RecoveryPlan> run_fence_round() {
+        start_step();
         for (size_t slot = 0; slot < kGroupSize; ++slot) tasks_.spawn(fence_drive(slot));
         while (true) {
             Result<RecoveryPlan> plan = plan_recovery(reports_, executor_.get_time() < takeover_.force_deadline_);
@@ -131,6 +139,7 @@ private:
             }
         }
         if (sequences.empty()) co_return;
+        start_step();
         obstacle_ = make_error(StatusCode::kUnavailable, "the last records of the log could not be read");
         reader_.emplace(drives_, promise_.epoch, plan.root, plan.holders, make_rejection_handler());
         const std::vector<Record> records = co_await reader_->read_records(std::move(sequences));
@@ -186,6 +195,7 @@ private:
     Status obstacle_;  // What the attempt is waiting for.
     Condition progress_;
     Promise<Result<RecoveredShard>> outcome_;
+    Timer step_timer_;
     TaskScope tasks_;
 };
 

@@ -1,4 +1,4 @@
-// Directed schedules for the defects in journal/simulator-findings.md and journal/spin-model.md.
+// Directed schedules for the defects in journal/: simulator-findings.md, spin-model.md and takeover-timing.md.
 #include <gtest/gtest.h>
 
 #include "simulation/script.h"
@@ -102,6 +102,16 @@ TEST(RegressionTest, ControllerDeposedByAResetDuringAShortPauseAcknowledgesNothi
                                  script.wait_for(1s);
                              },
                          .shard_count = 2});
+}
+
+// The fence and the root take two device writes each, which together exceed the timeout of one step.
+TEST(RegressionTest, TakeoverFinishesOnSlowLogDevices) {
+    expect_no_violation({[](Script& script) {
+        script.write(script.connect(0));
+        script.set_log_latency(700ms);
+        script.injector.crash_controller(0, CrashMode::kKill);
+        script.scenario.read_back_volumes();
+    }});
 }
 
 TEST(RegressionTest, LeaderKeepsItsViewAfterAStallAtStartUp) {
