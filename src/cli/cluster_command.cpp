@@ -4,6 +4,7 @@
 #include "cli/api_command.h"
 #include "cli/output.h"
 #include "local/launcher.h"
+#include "local/profiles.h"
 
 namespace vdarray {
 namespace {
@@ -34,9 +35,15 @@ void add_up_command(CLI::App& group) {
         .add_option("--profile", options->profile, "dev (the default; 2 cores, 4 GiB) or saltmarsh (32 cores, 96 GiB)")
         ->type_name("PROFILE");
     command
+        .add_option("--drive-count", options->drive_count,
+                    fmt::format("Drives of a new array [{}]", kDefaultDriveCount))
+        ->type_name("COUNT")
+        ->check(CLI::IsMember({7, 14, 21, 28}));
+    command
         .add_option("--base-port", options->base_port,
-                    fmt::format("First of {} consecutive ports. By default, a free block", kPortBlockSize))
-        ->check(CLI::Range(1, UINT16_MAX - kPortBlockSize));
+                    fmt::format("First of {} consecutive ports per {} drives. By default, a free range", kPortBlockSize,
+                                kDefaultDriveCount))
+        ->check(CLI::Range(1, UINT16_MAX));
     command
         .add_option("--set", options->settings,
                     "Store a setting; see `vdarray config keys`. A running node reads it when it restarts")

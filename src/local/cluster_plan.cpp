@@ -71,16 +71,20 @@ Status choose_ports(ClusterPlan& plan, std::optional<uint16_t> base_port, bool i
         if (is_running && *base_port != plan.config.controllers.front().nbd_port) {
             return make_running_error(fmt::format("the base port to {}", *base_port));
         }
+        if (*base_port + count_ports(plan.config) > UINT16_MAX) {
+            return make_error(StatusCode::kInvalidArgument, "the array needs {} ports; use a --base-port below {}",
+                              count_ports(plan.config), *base_port);
+        }
         plan.cluster.has_fixed_ports = true;
         if (!is_running) move_ports(plan, *base_port);
         return {};
     }
     if (is_running || plan.cluster.has_fixed_ports) return {};
     if (!plan.cluster.nodes.empty() && check_ports_are_free(list_stopped_node_ports(plan)).ok()) return {};
-    Result<PortBlock> block = find_free_port_block();
-    RETURN_IF_ERROR(block.status());
-    move_ports(plan, block->base_port);
-    plan.port_reservation = std::move(block->reservation);
+    Result<PortRange> range = find_free_ports(count_ports(plan.config));
+    RETURN_IF_ERROR(range.status());
+    move_ports(plan, range->base_port);
+    plan.port_reservations = std::move(range->reservations);
     return {};
 }
 
@@ -130,7 +134,9 @@ Result<ClusterPlan> make_initial_plan(const ClusterOptions& options) {
     const Result<bool> is_new = is_new_directory(options.directory);
     RETURN_IF_ERROR(is_new.status());
     if (!*is_new) return load_cluster_plan(options.directory);
-    return ClusterPlan{fs::canonical(options.directory), make_local_config(*profile), {.profile = profile->name}};
+    return ClusterPlan{fs::canonical(options.directory),
+                       make_local_config(*profile, options.drive_count.value_or(kDefaultDriveCount)),
+                       {.profile = profile->name}};
 }
 
 }  // namespace
@@ -168,6 +174,11 @@ Result<ClusterPlan> make_cluster_plan(const ClusterOptions& options) {
         return make_error(StatusCode::kFailedPrecondition,
                           "{} holds a {} array; omit --profile {}, or use another directory", plan->directory.string(),
                           plan->cluster.profile, *options.profile);
+    }
+    if (options.drive_count && *options.drive_count != plan->config.drives.size()) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "{} holds an array of {} drives; omit --drive-count {}, or use another directory",
+                          plan->directory.string(), plan->config.drives.size(), *options.drive_count);
     }
     const bool is_running = plan->list_stopped_nodes().size() < plan->cluster.nodes.size();
     RETURN_IF_ERROR(choose_ports(*plan, options.base_port, is_running));

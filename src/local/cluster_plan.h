@@ -11,6 +11,7 @@ namespace vdarray {
 struct ClusterOptions {
     std::filesystem::path directory;
     std::optional<std::string> profile;
+    std::optional<size_t> drive_count;
     std::optional<uint16_t> base_port;
     std::vector<std::string> settings;  // For apply_setting.
 };
@@ -19,7 +20,7 @@ struct ClusterPlan {
     std::filesystem::path directory;  // Absolute.
     Config config;
     ClusterFile cluster;
-    FileDescriptor port_reservation;
+    std::vector<FileDescriptor> port_reservations;
 
     std::filesystem::path get_config_path() const { return directory / kClusterConfigName; }
     std::vector<NodePort> list_node_ports(const ClusterNode& node) const;

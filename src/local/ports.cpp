@@ -46,6 +46,8 @@ bool is_block_free(uint16_t base_port) {
 
 }  // namespace
 
+uint16_t count_ports(const Config& config) { return divide_rounding_up(config.get_group_count(), 2) * kPortBlockSize; }
+
 uint16_t assign_ports(Config& config, uint16_t base_port) {
     uint16_t port = base_port;
     for (ControllerNodeConfig& node : config.controllers) node.nbd_port = port++;
@@ -56,19 +58,23 @@ uint16_t assign_ports(Config& config, uint16_t base_port) {
         node.bulk_port = port++;
     }
     const uint16_t s3_port = port++;
-    const uint16_t peer_port_count = (base_port + kPortBlockSize - port) / kControllerCount;
+    const uint16_t peer_port_count = (base_port + count_ports(config) - port) / kControllerCount;
     for (ControllerNodeConfig& node : config.controllers) node.peer_port = std::exchange(port, port + peer_port_count);
     return s3_port;
 }
 
-Result<PortBlock> find_free_port_block() {
+Result<PortRange> find_free_ports(uint16_t port_count) {
+    PortRange range{kDefaultBasePort};
     for (uint16_t port = kDefaultBasePort; port + kPortBlockSize <= kFirstEphemeralPort; port += kPortBlockSize) {
-        FileDescriptor reservation = reserve_block(port);
-        if (reservation.is_valid() && is_block_free(port)) return PortBlock{port, std::move(reservation)};
+        if (!range.reservations.emplace_back(reserve_block(port)).is_valid() || !is_block_free(port)) {
+            range = {static_cast<uint16_t>(port + kPortBlockSize)};
+        } else if (port + kPortBlockSize == range.base_port + port_count) {
+            return range;
+        }
     }
     return make_error(StatusCode::kResourceExhausted,
-                      "found no {} consecutive free ports from {} to {}; choose a block with --base-port",
-                      kPortBlockSize, kDefaultBasePort, kFirstEphemeralPort);
+                      "found no {} consecutive free ports from {} to {}; choose a block with --base-port", port_count,
+                      kDefaultBasePort, kFirstEphemeralPort);
 }
 
 Status check_ports_are_free(const std::vector<NodePort>& ports) {

@@ -1,4 +1,4 @@
-// The block of consecutive ports that a local array uses.
+// The consecutive ports that a local array uses.
 #pragma once
 
 #include "common/config_file.h"
@@ -6,19 +6,22 @@
 
 namespace vdarray {
 
-constexpr uint16_t kPortBlockSize = 100;  // Enough for 24 workers per controller.
+constexpr uint16_t kPortBlockSize = 100;  // Enough for two groups of drives, and 24 workers per controller.
 constexpr const char* kLoopbackHost = "127.0.0.1";
 
+// A multiple of kPortBlockSize.
+uint16_t count_ports(const Config& config);
 // Sets every node's ports. Returns the port of the object store stand-in.
 uint16_t assign_ports(Config& config, uint16_t base_port);
 
-struct PortBlock {
+struct PortRange {
     uint16_t base_port = 0;
-    FileDescriptor reservation;  // Keeps concurrent launchers from choosing the block before its nodes listen.
+    // One per block. They keep concurrent launchers from choosing it before its nodes listen.
+    std::vector<FileDescriptor> reservations;
 };
 
-// Prefers the block that starts at NBD's standard port.
-Result<PortBlock> find_free_port_block();
+// Prefers the range that starts at NBD's standard port.
+Result<PortRange> find_free_ports(uint16_t port_count);
 
 // Waits briefly for each port, as the kernel closes the sockets of a killed node asynchronously.
 Status check_ports_are_free(const std::vector<NodePort>& ports);

@@ -8,8 +8,6 @@
 namespace vdarray {
 namespace {
 
-constexpr size_t kLocalDriveCount = 2 * kGroupSize;
-
 Profile make_dev_profile() {
     return {.name = "dev",
             .settings = {
@@ -65,7 +63,7 @@ Result<Profile> find_profile(std::string_view name) {
     return make_error(StatusCode::kInvalidArgument, "unknown profile {:?}; use dev or saltmarsh", name);
 }
 
-Config make_local_config(const Profile& profile) {
+Config make_local_config(const Profile& profile, size_t drive_count) {
     Config config;
     config.array.secret_file = "array.secret";
     config.admin.token_file = "admin.token";
@@ -73,7 +71,7 @@ Config make_local_config(const Profile& profile) {
     for (size_t index = 0; index < kControllerCount; ++index) {
         config.controllers.emplace_back().name = fmt::format("controller-{}", index);
     }
-    for (size_t index = 0; index < kLocalDriveCount; ++index) {
+    for (size_t index = 0; index < drive_count; ++index) {
         DriveNodeConfig& drive = config.drives.emplace_back();
         drive.name = fmt::format("drive-{:02}", index);
         drive.log_path = drive.name + "/log";

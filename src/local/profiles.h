@@ -6,6 +6,8 @@
 
 namespace vdarray {
 
+constexpr size_t kDefaultDriveCount = 2 * kGroupSize;
+
 struct Profile {
     std::string name;
     std::vector<std::string> settings;
@@ -15,8 +17,8 @@ struct Profile {
 
 Result<Profile> find_profile(std::string_view name);
 
-// Returns 2 controllers and 14 drives with the profile's settings. Paths are relative to the array's directory.
-Config make_local_config(const Profile& profile);
+// Returns 2 controllers and the drives, with the profile's settings. Paths are relative to the array's directory.
+Config make_local_config(const Profile& profile, size_t drive_count = kDefaultDriveCount);
 
 // Divides `cpus` among the nodes, and returns those left for clients. With too few, nothing is pinned or polls.
 std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus);

@@ -56,6 +56,7 @@ def test_commands_that_conflict_with_the_array_change_nothing(cluster):
     assert "is running" in cluster.get_cli_error("cluster", "start-node", "drive-00", "--wipe")
     assert '"drive-14"' in cluster.get_cli_error("cluster", "start-node", "drive-14")
     assert "dev array" in cluster.get_cli_error("cluster", "up", "--profile", "saltmarsh")
+    assert "14 drives" in cluster.get_cli_error("cluster", "up", "--drive-count", "28")
     assert "cluster down" in cluster.get_cli_error("cluster", "up", "--set", "controller.worker_count=3")
     cluster.kill_nodes(OBJECT_STORE)
     assert "only copy" in cluster.get_cli_error("cluster", "start-node", OBJECT_STORE, "--wipe")
@@ -68,6 +69,7 @@ def test_commands_that_conflict_with_the_array_change_nothing(cluster):
         (["--set", "log.device_sise=1GiB"], ["log.device_sise", "log.device_size"]),
         (["--set", "log.device_size=big"], ['"big"', "such as"]),
         (["--set", "array.shard_count=0"], ["0 is out of range", "1 to 256"]),
+        (["--drive-count", "8"], ["8 not in", "7,14"]),
         (["--profile", "production"], ['"production"', "dev or saltmarsh"]),
     ],
 )
@@ -119,3 +121,15 @@ def test_concurrent_arrays_choose_distinct_free_ports(make_cluster):
     script = 'ip link set lo up; "$0" cluster up --directory "$1" & "$0" cluster up --directory "$2" && wait $!'
     run_command("unshare", "--net", "sh", "-ec", script, BINARY, *(cluster.directory for cluster in clusters))
     assert sorted(cluster.get_node(0)["nbd_port"] for cluster in clusters) == [10809, 10909]
+
+
+def test_an_array_of_four_groups_stores_data_in_each(isolated_network, make_cluster):
+    cluster = make_cluster()
+    with socket.create_server(("127.0.0.1", 10909)):
+        cluster.run_cli("cluster", "up", "--drive-count", "28")
+    assert cluster.get_node(0)["nbd_port"] == 11009
+    for volume in cluster.create_volumes(*(f"volume-{shard}" for shard in range(8))):
+        data = os.urandom(4096)
+        cluster.write_volume(volume["name"], data)
+        assert cluster.read_volume(volume["name"], len(data), controller=1) == data
+    assert sum(drive["log_used_bytes"] > 0 for drive in cluster.wait_until_healthy()["drives"]) >= 4 * 4
