@@ -90,12 +90,6 @@ private:
 
 }  // namespace
 
-SegmentData allocate_segment(size_t strip_capacity) {
-    SegmentData data;
-    for (Buffer& strip : data.strips) strip = Buffer::allocate(strip_capacity + kStripTrailerSize);
-    return data;
-}
-
 std::unique_ptr<SegmentStorage> make_segment_storage(const Runtime& runtime, const Config& config,
                                                      TrafficClass traffic_class) {
     return std::make_unique<StripedSegmentStorage>(runtime, config, traffic_class);

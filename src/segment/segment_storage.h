@@ -1,10 +1,9 @@
 // Immutable segments, each striped over one group of drives and the object store.
 #pragma once
 
-#include <array>
-
 #include "common/config.h"
 #include "io/runtime.h"
+#include "segment/segment_data.h"
 
 namespace vdarray {
 
@@ -12,16 +11,6 @@ struct ShardAddress {
     ArrayId array_id = 0;
     ShardId shard = 0;
 };
-
-// The data strips of a segment, filled in place by the store. Create it with allocate_segment.
-struct SegmentData {
-    // Each buffer extends past the requested capacity, to hold the strip's trailer without a copy.
-    std::array<Buffer, kDataStripCount> strips;
-    // Bytes used in each strip. The remainder may be uninitialized.
-    std::array<uint32_t, kDataStripCount> sizes{};
-};
-
-SegmentData allocate_segment(size_t strip_capacity);
 
 struct StripRead {
     SegmentId segment;

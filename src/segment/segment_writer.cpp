@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/checksum.h"
-#include "common/erasure_code.h"
 #include "common/mutation.h"
 #include "io/retry.h"
 
@@ -14,34 +12,6 @@ namespace {
 constexpr Duration kBypassDuration = 500ms;
 constexpr Duration kWarningInterval = 10s;
 constexpr int kFailureCountForWarning = 3;  // Single failures are normal for an object store.
-// Parity and checksums are computed chunk by chunk, so that each byte is loaded from memory once.
-constexpr size_t kChunkSize = 32 * kKiB;
-
-std::array<Buffer, kGroupSize> encode_strips(const SegmentKeys& keys, const SegmentData& data) {
-    const size_t payload_size = std::ranges::max(data.sizes);
-    std::array<Buffer, kGroupSize> strips;
-    for (size_t index = 0; index < kGroupSize; ++index) {
-        if (index < kDataStripCount) {
-            strips[index] = data.strips[index].get_slice(0, payload_size + kStripTrailerSize);
-            std::fill_n(strips[index].data() + data.sizes[index], payload_size - data.sizes[index], 0);
-        } else {
-            strips[index] = Buffer::allocate(payload_size + kStripTrailerSize);
-        }
-    }
-    std::array<uint32_t, kGroupSize> checksums{};
-    for (size_t offset = 0; offset < payload_size; offset += kChunkSize) {
-        const size_t length = std::min(kChunkSize, payload_size - offset);
-        std::array<ErasureCode::Piece, kGroupSize> pieces;
-        for (size_t index = 0; index < kGroupSize; ++index) pieces[index] = {index, strips[index].data() + offset};
-        const std::span<const ErasureCode::Piece> all_pieces(pieces);
-        get_strip_code().compute_pieces(all_pieces.first(kDataStripCount), all_pieces.subspan(kDataStripCount), length);
-        for (const auto& [index, chunk] : pieces) checksums[index] = compute_crc32c({chunk, length}, checksums[index]);
-    }
-    for (size_t index = 0; index < kGroupSize; ++index) {
-        write_strip_trailer(strips[index].get_span(), keys[index], checksums[index]);
-    }
-    return strips;
-}
 
 }  // namespace
 
@@ -88,7 +58,7 @@ SegmentWriter::SegmentWriter(const Runtime& runtime, const DriveLinks& links)
 }
 
 Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
-    std::array<Buffer, kGroupSize> strips = encode_strips(keys, std::exchange(data, {}));
+    std::array<Buffer, kGroupSize> strips = std::move(data).finish_strips(keys);
     written_bytes_.Increment(strips[0].size() * kGroupSize);
     GroupDeadline deadline(runtime_.executor);
     std::vector<Task<>> writes;

@@ -1,7 +1,8 @@
 #include "store/segment_packer.h"
 
 #include <algorithm>
-#include <cstring>
+
+#include "common/checksum.h"
 
 namespace vdarray {
 namespace {
@@ -29,26 +30,24 @@ ChunkAddress SegmentPacker::append_chunk(BlockKey key, ByteSpan bytes, uint32_t 
     ASSERT_INVARIANT(bytes.size() <= get_max_chunk_length(), "a chunk of {} bytes exceeds store.strip_size={}",
                      bytes.size(), context_.strip_size);
     select_strip(bytes.size() + kChunkTrailerSize);
-    uint32_t& strip_size = segment_->sizes[strip_index_];
-    const ChunkAddress address{segment_id_, strip_index_, strip_size, static_cast<uint32_t>(bytes.size())};
+    const ChunkAddress address{segment_id_, strip_index_, segment_->get_sizes()[strip_index_],
+                               static_cast<uint32_t>(bytes.size())};
     const uint32_t trailer = checksum ^ compute_identity_checksum(context_.reader.shard, {address, key});
-    uint8_t* destination = segment_->strips[strip_index_].data() + address.offset;
-    std::memcpy(destination, bytes.data(), bytes.size());
-    std::memcpy(destination + bytes.size(), &trailer, kChunkTrailerSize);
-    strip_size = address.get_end_offset();
+    segment_->append_bytes(strip_index_, bytes);
+    segment_->append_bytes(strip_index_, get_object_bytes(trailer));
     return address;
 }
 
 void SegmentPacker::select_strip(size_t size) {
     if (segment_) {
-        const auto& sizes = segment_->sizes;
+        const auto& sizes = segment_->get_sizes();
         const auto shortest = std::ranges::min_element(sizes);
         const size_t limit = std::min(context_.strip_size, *shortest + get_stripe_unit(context_.strip_size));
         if (sizes[strip_index_] + size > limit) strip_index_ = shortest - sizes.begin();
         if (sizes[strip_index_] + size <= context_.strip_size) return;
         seal_segment();
     }
-    segment_ = allocate_segment(context_.strip_size);
+    segment_.emplace(context_.strip_size);
     segment_id_ = context_.allocate_segment_id();
 }
 
@@ -58,7 +57,7 @@ void SegmentPacker::seal_segment() {
 }
 
 Task<> SegmentPacker::write_segment(SegmentId id, SegmentData data) {
-    const size_t size = kDataStripCount * std::ranges::max(data.sizes);
+    const size_t size = kDataStripCount * std::ranges::max(data.get_sizes());
     ++in_flight_count_;
     if (context_.written_bytes) *context_.written_bytes += size;
     co_await context_.reader.storage.write_segment(context_.reader.shard, id, std::move(data));

@@ -29,8 +29,8 @@ Task<> FakeSegmentStorage::write_segment(ShardAddress /*shard*/, SegmentId segme
     co_await wait_for_object_store();
     for (size_t index = 0; index < kDataStripCount; ++index) {
         Bytes& strip = segments[segment][index];
-        strip.assign(data.strips[index].data(), data.strips[index].data() + data.sizes[index]);
-        strip.resize(std::ranges::max(data.sizes));
+        strip.assign(data.get_strip(index).begin(), data.get_strip(index).end());
+        strip.resize(std::ranges::max(data.get_sizes()));
     }
     co_await wait_for_object_store();
 }

@@ -24,10 +24,9 @@ TEST_F(SegmentWrite, DrivesStoreAndUploadTheirOwnStrips) {
 }
 
 TEST_F(SegmentWrite, SmallSegmentMakesSmallStripsWithValidParity) {
-    SegmentData data = allocate_segment(kMiB);
-    for (Buffer& strip : data.strips) std::ranges::fill(strip, 0xee);
-    std::copy_n(get_payload(0, 0).data(), 100, data.strips[0].data());
-    data.sizes = {100, 7, 0, 0, 0};
+    SegmentData data(kMiB);
+    data.append_bytes(0, get_payload(0, 0).get_slice(0, 100));
+    data.append_bytes(1, get_payload(0, 1).get_slice(0, 7));
     simulation.run_task(get_executor(), bulk_storage->write_segment(kShard, get_segment_id(0), std::move(data)));
     for (const StripKey& key : get_keys(0)) EXPECT_EQ(get_object(key).size(), 100 + kStripTrailerSize);
     EXPECT_EQ(get_object(get_keys(0)[1]).data()[7], 0);

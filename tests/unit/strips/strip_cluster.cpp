@@ -85,11 +85,8 @@ void StripCluster::restart_controller() {
 }
 
 Task<> StripCluster::start_write(uint64_t number) {
-    SegmentData data = allocate_segment(kPayloadSize);
-    for (size_t index = 0; index < kDataStripCount; ++index) {
-        std::ranges::copy(get_payload(number, index), data.strips[index].data());
-        data.sizes[index] = kPayloadSize;
-    }
+    SegmentData data(kPayloadSize);
+    for (size_t index = 0; index < kDataStripCount; ++index) data.append_bytes(index, get_payload(number, index));
     return bulk_storage->write_segment(kShard, get_segment_id(number), std::move(data));
 }
 

@@ -1,0 +1,56 @@
+#include "segment/segment_data.h"
+
+#include <algorithm>
+
+#include "common/assert.h"
+#include "common/checksum.h"
+#include "common/erasure_code.h"
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kEncodingUnit = 16 * kKiB;  // Of each strip.
+
+}  // namespace
+
+SegmentData::SegmentData(size_t strip_capacity) {
+    for (Buffer& strip : strips_) strip = Buffer::allocate(strip_capacity + kStripTrailerSize);
+}
+
+void SegmentData::append_bytes(size_t strip_index, ByteSpan bytes) {
+    const Buffer& strip = strips_[strip_index];
+    uint32_t& size = sizes_[strip_index];
+    ASSERT_INVARIANT(size + bytes.size() + kStripTrailerSize <= strip.size(),
+                     "{} bytes at offset={} overflow the strip", bytes.size(), size);
+    std::ranges::copy(bytes, strip.data() + size);
+    size += bytes.size();
+    encode_up_to(std::ranges::min(sizes_) / kEncodingUnit * kEncodingUnit);
+}
+
+void SegmentData::encode_up_to(size_t end_offset) {
+    while (encoded_size_ < end_offset) {
+        const size_t length = std::min(kEncodingUnit, end_offset - encoded_size_);
+        std::array<ErasureCode::Piece, kGroupSize> pieces;
+        for (size_t index = 0; index < kGroupSize; ++index)
+            pieces[index] = {index, strips_[index].data() + encoded_size_};
+        const std::span<const ErasureCode::Piece> all_pieces(pieces);
+        get_strip_code().compute_pieces(all_pieces.first(kDataStripCount), all_pieces.subspan(kDataStripCount), length);
+        for (const auto& [index, data] : pieces) checksums_[index] = compute_crc32c({data, length}, checksums_[index]);
+        encoded_size_ += length;
+    }
+}
+
+std::array<Buffer, kGroupSize> SegmentData::finish_strips(const SegmentKeys& keys) && {
+    const size_t payload_size = std::ranges::max(sizes_);
+    for (size_t index = 0; index < kDataStripCount; ++index) {
+        std::fill_n(strips_[index].data() + sizes_[index], payload_size - sizes_[index], 0);
+    }
+    encode_up_to(payload_size);
+    for (size_t index = 0; index < kGroupSize; ++index) {
+        strips_[index] = strips_[index].get_slice(0, payload_size + kStripTrailerSize);
+        write_strip_trailer(strips_[index].get_span(), keys[index], checksums_[index]);
+    }
+    return std::move(strips_);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+
+#include "format/strip.h"
+
+namespace vdarray {
+
+// The strips of a segment that is being filled. Parity and checksums are computed as soon as every data strip has
+// reached an offset, so a caller that fills the strips evenly has each byte encoded while it is in the CPU's cache.
+class SegmentData {
+public:
+    using Sizes = std::array<uint32_t, kDataStripCount>;
+
+    explicit SegmentData(size_t strip_capacity);
+
+    // The data strip `strip_index` must have room for `bytes`.
+    void append_bytes(size_t strip_index, ByteSpan bytes);
+    const Sizes& get_sizes() const { return sizes_; }
+    ByteSpan get_strip(size_t strip_index) const { return {strips_[strip_index].data(), sizes_[strip_index]}; }
+    // Pads the data strips with zeros to a common size, and returns all the strips in their stored form.
+    std::array<Buffer, kGroupSize> finish_strips(const SegmentKeys& keys) &&;
+
+private:
+    void encode_up_to(size_t end_offset);
+
+    std::array<Buffer, kGroupSize> strips_;  // Each has room for its trailer.
+    Sizes sizes_{};
+    size_t encoded_size_ = 0;
+    std::array<uint32_t, kGroupSize> checksums_{};  // Of the first `encoded_size_` bytes.
+};
+
+}  // namespace vdarray
