@@ -74,6 +74,8 @@ Json describe_drive(const Config& config, size_t index, const DriveStatus& drive
 Json describe_shard(const Config& config, const ShardStatus& shard) {
     return {{"shard", shard.shard},
             {"owner", get_owner_name(config, shard)},
+            {"worker", shard.worker},
+            {"load", shard.load.value_or(ShardLoad{}).total},
             {"epoch", shard.epoch.get_counter()},
             {"live_member_count", std::popcount(shard.live_member_mask)},
             {"unflushed_bytes", shard.usage.unflushed_bytes},

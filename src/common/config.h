@@ -58,6 +58,7 @@ struct Config {
         // Halves the capacity while both controllers are up, and keeps it when one fails. See
         // journal/write-path-speed.md.
         bool reserve_failover_workers = false;
+        uint32_t balance_threshold = 10000;  // Requests per second on one worker. 0: shards never move for load.
         uint32_t background_thread_count = 8;
         uint64_t write_buffer_size = 2 * kGiB;  // Per controller, for its own half of the shards.
         uint64_t map_cache_size = 8 * kGiB;     // Per controller, divided among all shards.

@@ -52,6 +52,8 @@ std::vector<ConfigKey> bind_keys(Config& config) {
         bind_flag("controller.reserve_failover_workers", config.controller.reserve_failover_workers,
                   "Whether half of the workers are kept for the other controller's shards, so that a failover does not "
                   "change latency."),
+        bind_number("controller.balance_threshold", config.controller.balance_threshold, 0, 10000000,
+                    "Requests per second on a worker above which shards move to even out the load. 0: they never do."),
         bind_size("controller.write_buffer_size", config.controller.write_buffer_size, kMiB, kTiB,
                   "Memory for unflushed writes, per controller for its own half of the shards."),
         bind_size("controller.map_cache_size", config.controller.map_cache_size, kMiB, kTiB,

@@ -11,6 +11,14 @@ namespace vdarray {
 
 enum class ControllerState : uint8_t { kDown, kStandby, kUp, kDraining, kDrained };
 
+// In requests per second. A large request counts as several.
+struct ShardLoad {
+    uint64_t total = 0;
+    uint64_t multipath = 0;  // The part whose hosts would follow the shard to the other controller.
+
+    VDARRAY_FIELDS(total, multipath)
+};
+
 struct ShardStatus {
     ShardId shard = 0;
     std::optional<ControllerIndex> owner;  // Absent while no controller serves the shard.
@@ -25,9 +33,14 @@ struct ShardStatus {
     bool is_full = false;
     // Records of an earlier owner are unflushed. A drive that restarted with an old log device may lack them.
     bool has_inherited_records = false;
+    uint32_t worker = 0;            // Of the owner.
+    std::optional<ShardLoad> load;  // Absent until the owner has measured it.
+
+    // True if the shard's load is known and a takeover would be quick.
+    bool is_settled() const { return load && problem.empty() && !has_inherited_records; }
 
     VDARRAY_FIELDS(shard, owner, epoch, live_member_mask, problem, usage, replay_remaining_bytes, oldest_unflushed_age,
-                   write_buffer_fill, backpressure, is_full, has_inherited_records)
+                   write_buffer_fill, backpressure, is_full, has_inherited_records, worker, load)
 };
 
 // Requests that one controller received from clients during the last complete second.

@@ -15,6 +15,7 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context,
       index_(context.controller.index),
       on_fatal_error_(std::move(on_fatal_error)),
       workers_(context),
+      placement_(runtime.executor, context, workers_),
       drives_(runtime, config_, index_),
       peer_(runtime, config_, *this),
       catalog_takeover_(drives_.get_catalog_group(), config_, context.controller, kCatalogShard),
@@ -27,6 +28,7 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context,
     state_.reserves_failover_workers = config_.controller.reserve_failover_workers;
     tasks_.spawn(run_roles());
     tasks_.spawn(run_health_checks());
+    tasks_.spawn(run_balancing());
     tasks_.spawn(announce_catalog_versions());
 }
 
@@ -98,7 +100,8 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     spdlog::info("leading view {}", view_.get_counter());
     catalog_problem_.clear();
     is_role_ending_ = must_stand_by_ = false;
-    leadership_.emplace(runtime_.executor, index_, view_, catalog_, peer_, workers_);
+    leadership_.emplace(
+        Leadership::Options{runtime_.executor, config_, index_, view_, catalog_, peer_, workers_, placement_});
     change_state([this](PeerState& state) {
         state.is_active = state.is_leader = true;
         state.view = view_;
@@ -169,6 +172,7 @@ void Coordinator::enter_standby() {
     spdlog::warn("leaving view {}: closing all client connections", view_.get_counter());
     view_ = {};
     change_state([](PeerState& state) { state.is_active = false; });
+    placement_.clear_assignments();
     if (is_rule_enabled(Rule::kResetClientsWhenDeposed)) {
         are_ports_open_ = false;
         workers_.post_to_all([](Worker& worker) { worker.reset(); });
@@ -193,6 +197,19 @@ Task<> Coordinator::announce_catalog_versions() {
         const uint64_t version = catalog_.get_snapshot()->version;
         co_await workers_.synchronize();
         change_state([version](PeerState& state) { state.catalog_version = version; });
+    }
+}
+
+Task<> Coordinator::run_balancing() {
+    while (true) {
+        co_await sleep_for(2 * config_.array.heartbeat_interval);
+        if (state_.view == Epoch{}) continue;
+        placement_.balance_workers(collector_.get_local_shards());
+        const std::optional<ControllerReport>& peer_report = collector_.get_peer_report();
+        if (!leadership_ || !peer_report) continue;
+        std::vector<ShardStatus> shards = collector_.get_local_shards();
+        shards.insert(shards.end(), peer_report->shards.begin(), peer_report->shards.end());
+        leadership_->balance_controllers(shards);
     }
 }
 

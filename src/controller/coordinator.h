@@ -53,6 +53,7 @@ private:
     Task<> announce_catalog_versions();
     void force_local_takeovers();
 
+    Task<> run_balancing();
     Task<> run_health_checks();
     bool is_stalled_by_partition() const;
     bool should_yield_to_peer() const;
@@ -64,6 +65,7 @@ private:
     ControllerIndex index_;
     std::function<void(Status)> on_fatal_error_;
     WorkerPool workers_;
+    ShardPlacement placement_;
     DriveWatcher drives_;
     PeerLink peer_;
     Takeover catalog_takeover_;

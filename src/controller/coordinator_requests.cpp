@@ -59,13 +59,15 @@ Task<Result<EmptyReply>> Coordinator::serve(AcquireShard request) {
     if (!is_following(request.view) || request.shard >= catalog_.get_snapshot()->shard_count) {
         co_return make_error(StatusCode::kUnavailable, "the session has ended");
     }
-    workers_.acquire_shard(request.shard, request.view);
+    placement_.acquire_shard(request.shard, request.view);
     co_return EmptyReply{};
 }
 
 Task<Result<EmptyReply>> Coordinator::serve(ReleaseShard request) {
-    if (!is_following(request.view)) co_return make_error(StatusCode::kUnavailable, "the session has ended");
-    co_await workers_.release_shard(request.shard);
+    if (!is_following(request.view) || request.shard >= catalog_.get_snapshot()->shard_count) {
+        co_return make_error(StatusCode::kUnavailable, "the session has ended");
+    }
+    co_await placement_.release_shard(request.shard);
     co_return EmptyReply{};
 }
 

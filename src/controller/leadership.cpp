@@ -1,17 +1,35 @@
 #include "controller/leadership.h"
 
+#include <spdlog/spdlog.h>
+
 namespace vdarray {
 
-Leadership::Leadership(Executor& executor, ControllerIndex controller, Epoch view, CatalogService& catalog,
-                       PeerLink& peer, const WorkerPool& workers)
-    : controller_(controller),
-      view_(view),
-      catalog_(catalog),
-      peer_(peer),
-      workers_(workers),
-      placements_(catalog.get_snapshot()->shard_count, {controller}),
-      tasks_(executor) {
-    for (size_t shard = 0; shard < placements_.size(); ++shard) tasks_.spawn(run_placement(shard));
+namespace {
+
+// A shard moves to the other controller only if this much of its load follows. The rest would be forwarded.
+constexpr double kMinMultipathShare = 0.9;
+
+// Reserved workers serve a fixed half of the shards, so a move would wake them. 0 disables balancing.
+uint64_t get_min_controller_load(const Config::Controller& settings) {
+    return settings.reserve_failover_workers ? 0 : uint64_t{settings.balance_threshold} * settings.worker_count;
+}
+
+}  // namespace
+
+Leadership::Leadership(const Options& options)
+    : controller_(options.controller),
+      view_(options.view),
+      catalog_(options.catalog),
+      peer_(options.peer),
+      workers_(options.workers),
+      local_shards_(options.local_shards),
+      balancer_(kControllerCount, get_min_controller_load(options.config.controller)),
+      placements_(catalog_.get_snapshot()->shard_count),
+      tasks_(options.executor) {
+    for (size_t shard = 0; shard < placements_.size(); ++shard) {
+        placements_[shard] = {controller_, static_cast<ControllerIndex>(shard % kControllerCount)};
+        tasks_.spawn(run_placement(shard));
+    }
     tasks_.spawn(run_deletions());
 }
 
@@ -25,7 +43,7 @@ void Leadership::set_controller_states(bool is_draining, std::optional<PeerState
 ControllerIndex Leadership::choose_owner(ShardId shard) const {
     if (!follower_ || follower_->is_draining) return controller_;
     if (!follower_->is_eligible) return placements_[shard].owner;
-    return is_draining_ ? 1 - controller_ : shard % kControllerCount;
+    return is_draining_ ? 1 - controller_ : placements_[shard].preferred_owner;
 }
 
 bool Leadership::is_balanced() const {
@@ -36,12 +54,35 @@ bool Leadership::is_balanced() const {
     return true;
 }
 
+void Leadership::balance_controllers(const std::vector<ShardStatus>& statuses) {
+    if (!follower_ || follower_->is_draining || is_draining_ || !is_balanced()) return;
+    std::vector<LoadBalancer::Shard> loads;
+    std::bitset<kMaxShardCount> movable_shards;
+    for (const ShardStatus& status : statuses) {
+        // A report can predate a move.
+        if (status.shard >= placements_.size() || !status.is_settled() ||
+            status.owner != placements_[status.shard].owner)
+            return;
+        loads.push_back({status.shard, placements_[status.shard].owner, status.load->total});
+        movable_shards[status.shard] = status.load->multipath >= kMinMultipathShare * status.load->total;
+    }
+    if (loads.size() != placements_.size()) return;
+    const auto filter = [&](const LoadBalancer::Shard& shard, size_t, auto) -> bool {
+        return movable_shards[shard.id];
+    };
+    for (const auto& move : balancer_.plan_moves(std::move(loads), filter, tasks_.get_executor().get_time())) {
+        spdlog::info("shard {}: moving to controller index {} for balance", move.id, move.host);
+        placements_[move.id].preferred_owner = move.host;
+        states_changed_.notify_all();
+    }
+}
+
 // A request to the follower fails only when the session ends, and the next view starts from scratch.
 Task<> Leadership::run_placement(ShardId shard) {
     Placement& placement = placements_[shard];
     while (true) {
         if (placement.owner == controller_) {
-            workers_.acquire_shard(shard, view_);
+            local_shards_.acquire_shard(shard, view_);
         } else if (!(co_await peer_.call(AcquireShard{view_, shard})).ok()) {
             co_return;
         }
@@ -49,7 +90,7 @@ Task<> Leadership::run_placement(ShardId shard) {
         while (choose_owner(shard) == placement.owner) co_await states_changed_.wait();
         placement.is_moving = true;
         if (placement.owner == controller_) {
-            co_await workers_.release_shard(shard);
+            co_await local_shards_.release_shard(shard);
         } else if (!(co_await peer_.call(ReleaseShard{view_, shard})).ok()) {
             co_return;
         }

@@ -23,12 +23,16 @@ ShardHost::ShardHost(const Options& options)
       storage_(make_segment_storage(options.runtime, options.config, TrafficClass::kLowLatency)),
       groups_(options.config.get_group_count()) {}
 
-void ShardHost::acquire(ShardId id, Epoch view) {
+ShardHost::Shard& ShardHost::get_shard(ShardId id) {
     const size_t group_index = get_shard_group(id, groups_.size());
     if (!groups_[group_index]) groups_[group_index] = std::make_unique<Group>(options_, group_index);
     shards_.resize(std::max<size_t>(shards_.size(), id + 1));
     if (!shards_[id]) shards_[id] = std::make_unique<Shard>(options_, id, *groups_[group_index]);
-    Shard& shard = *shards_[id];
+    return *shards_[id];
+}
+
+void ShardHost::acquire(ShardId id, Epoch view) {
+    Shard& shard = get_shard(id);
     shard.view = view;
     shard.takeover.force_until(force_deadline_);
     if (shard.ownership.get_task_count() == 0) shard.ownership.spawn(run_ownership(shard));
@@ -73,10 +77,8 @@ void ShardHost::close(Shard& shard) {
     options_.listener.on_shard_close(shard.id);
 }
 
-Task<> ShardHost::release(ShardId id) {
-    if (id >= shards_.size() || !shards_[id]) co_return;
-    Shard& shard = *shards_[id];
-    const Epoch view = shard.view;
+Task<> ShardHost::flush(ShardId id) {
+    Shard& shard = get_shard(id);
     // The second flush covers what arrived during the first, which may have had a long backlog.
     for (int round = 0; round < 2 && shard.owner; ++round) {
         const Promise<> done;
@@ -85,16 +87,23 @@ Task<> ShardHost::release(ShardId id) {
         shard.flushes.spawn(forward_result(shard.owner->flush(), [done](Unit) { done.set_value(); }));
         co_await done.get_future();
     }
-    if (shard.view != view) co_return;
+}
+
+Task<> ShardHost::release(ShardId id) {
+    const Epoch view = get_shard(id).view;
+    co_await flush(id);
+    if (get_shard(id).view == view) release_without_flush(id);
+}
+
+void ShardHost::release_without_flush(ShardId id) {
+    Shard& shard = get_shard(id);
     shard.ownership.cancel_all();
     close(shard);
 }
 
 void ShardHost::release_all_without_flush() {
     for (const auto& shard : shards_) {
-        if (!shard) continue;
-        shard->ownership.cancel_all();
-        close(*shard);
+        if (shard) release_without_flush(shard->id);
     }
 }
 

@@ -29,8 +29,16 @@ public:
 
     // Starts to acquire `shard`. If it is already assigned here, only records `view` for later attempts.
     void acquire(ShardId shard, Epoch view);
-    // Flushes the shard, so that its next owner has little to replay, and closes it.
+    // These two make a later acquire() quicker.
+    void connect_drives(ShardId shard) { get_shard(shard); }
+    void record_epoch(ShardEpoch last_owner) {
+        get_shard(last_owner.shard).takeover.record_rejection({.epoch = last_owner.epoch});
+    }
+    // Leaves the next owner little to replay. Also returns if the shard closes.
+    Task<> flush(ShardId shard);
+    // Flushes the shard and closes it.
     Task<> release(ShardId shard);
+    void release_without_flush(ShardId shard);
     void release_all_without_flush();
     // See Takeover::force_until.
     void force_takeovers_until(Instant deadline);
@@ -63,6 +71,7 @@ private:
         TaskScope ownership;  // Has a task while the shard is assigned here.
     };
 
+    Shard& get_shard(ShardId id);
     Task<> run_ownership(Shard& shard);
     Task<> serve_until_lost(Shard& shard, RecoveredShard recovered);
     void close(Shard& shard);

@@ -39,6 +39,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
       listener_(options.listener),
       applied_pieces_(shard.root.applied_pieces),
       writers_(options.runtime.random),
+      load_(executor_, options.config.array.heartbeat_interval),
       is_replaying_headers_(!shard.holders.slots.empty()),
       next_header_sequence_(shard.holders.first_sequence),
       admission_(executor_, *this),
@@ -64,6 +65,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
 }
 
 void ShardOwner::submit(Piece piece) {
+    load_.record_piece(piece);
     if (!piece.id.is_mutation) {
         tasks_.spawn(serve_read(std::move(piece)));
     } else if (piece.is_retry && is_replaying_headers_) {
@@ -202,7 +204,8 @@ ShardStatus ShardOwner::get_status() const {
             .write_buffer_fill = store.write_buffer_fill,
             .backpressure = std::max(log_.get_backpressure(), store_->get_backpressure()),
             .is_full = store.is_full,
-            .has_inherited_records = log_.has_inherited_records()};
+            .has_inherited_records = log_.has_inherited_records(),
+            .load = load_.get_load()};
 }
 
 }  // namespace vdarray

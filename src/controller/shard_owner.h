@@ -3,7 +3,7 @@
 
 #include "controller/admission_queue.h"
 #include "controller/applied_piece_table.h"
-#include "controller/array_status.h"
+#include "controller/load_meter.h"
 #include "controller/writer_table.h"
 #include "log/shard_log.h"
 
@@ -67,6 +67,7 @@ private:
     Listener& listener_;
     AppliedPieceTable applied_pieces_;
     WriterTable writers_;
+    LoadMeter load_;
 
     // Until the recovered headers are in applied_pieces_, newer records and retried pieces wait.
     bool is_replaying_headers_;

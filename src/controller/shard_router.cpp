@@ -1,5 +1,7 @@
 #include "controller/shard_router.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "common/checksum.h"
 
 namespace vdarray {
@@ -19,13 +21,9 @@ uint64_t get_piece_size(const IoRequest& request) {
     return request.operation == IoOperation::kWrite ? kMaxRecordPayload : kMaxReadPieceSize;
 }
 
-bool has_data(const IoRequest& request) {
-    return request.operation == IoOperation::kWrite || request.operation == IoOperation::kRead;
-}
-
 uint32_t count_pieces(const IoRequest& request) {
     const uint64_t size = get_piece_size(request);
-    if (!has_data(request) || request.length <= size) return 1;
+    if (get_data_size(request) <= size) return 1;
     return divide_rounding_up(request.offset + request.length, size) - request.offset / size;
 }
 
@@ -39,9 +37,9 @@ uint64_t get_piece_start(const IoRequest& request, uint32_t piece_count, uint32_
 }  // namespace
 
 ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, Listener& listener)
-    : runtime_(runtime),
+    : executor_(&runtime.executor),
       controller_(controller),
-      listener_(listener),
+      listener_(&listener),
       session_(runtime.random.generate_id()),
       mutations_{.is_mutation = true, .window_size = kMutationWindowSize},
       reads_{.window_size = kReadWindowSize},
@@ -55,9 +53,23 @@ void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
     client_request.piece_count = count_pieces(request);
     client_request.request = std::move(request);
     client_request.on_complete = std::move(on_complete);
-    client_request.arrival_time = runtime_.executor.get_time();
+    client_request.arrival_time = executor_->get_time();
     if (lane.is_mutation && client_request.piece_count > 1) resume_partial_write(client_request);
     start_pieces(lane);
+}
+
+void ShardRouter::prepare_transfer(Executor& executor, Listener& listener, CallbackWrapper wrap_callback) {
+    executor_ = &executor;
+    listener_ = &listener;
+    absl::flat_hash_set<const ClientRequest*> wrapped_requests;
+    const auto wrap_once = [&](const std::shared_ptr<ClientRequest>& request) {
+        if (!request || !wrapped_requests.insert(request.get()).second) return;
+        request->on_complete = wrap_callback(std::move(request->on_complete));
+    };
+    for (const Lane* lane : {&mutations_, &reads_}) {
+        for (const OpenPiece& piece : lane->pieces) wrap_once(piece.parent);
+        for (const VolumeQueue* queue : lane->backlogged_volumes) std::ranges::for_each(queue->requests, wrap_once);
+    }
 }
 
 void ShardRouter::start_pieces(Lane& lane) {
@@ -86,9 +98,10 @@ void ShardRouter::start_next_piece(Lane& lane, VolumeQueue& queue) {
     skip_applied_pieces();
     const uint32_t index = parent.started_count++;
     skip_applied_pieces();
-    const uint32_t size = has_data(parent.request) ? get_piece_start(parent.request, parent.piece_count, index + 1) -
-                                                         get_piece_start(parent.request, parent.piece_count, index)
-                                                   : kBlockSize;
+    const uint32_t size = get_data_size(parent.request) > 0
+                              ? get_piece_start(parent.request, parent.piece_count, index + 1) -
+                                    get_piece_start(parent.request, parent.piece_count, index)
+                              : kBlockSize;
     lane.pieces.push_back({queue.requests.front(), &queue, index, size});
     lane.open_size += size;
     queue.open_size += size;
@@ -112,7 +125,7 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
         if (lane.is_mutation) request.data = request.data.get_slice(start, request.length);
     }
     piece.data_checksum = compute_crc32c(request.data);
-    listener_.send_piece(std::move(piece));
+    listener_->send_piece(std::move(piece));
 }
 
 void ShardRouter::set_owner(Epoch epoch) {
@@ -158,8 +171,7 @@ void ShardRouter::complete_request(ClientRequest& client_request) {
     if (client_request.result.status == IoStatus::kNeedsProof) {
         suspend_partial_write(client_request);
     } else {
-        listener_.on_request_complete(client_request.request,
-                                      runtime_.executor.get_time() - client_request.arrival_time);
+        listener_->on_request_complete(client_request.request, executor_->get_time() - client_request.arrival_time);
     }
     client_request.on_complete(std::move(client_request.result));
 }

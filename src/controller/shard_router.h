@@ -6,6 +6,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 
@@ -29,7 +30,13 @@ public:
     void submit(IoRequest request, Callback<IoResult> on_complete);
     // Ignored unless `epoch` is higher than the current owner's.
     void set_owner(Epoch epoch);
+    Epoch get_owner() const { return owner_epoch_; }
     void complete_piece(const PieceId& id, IoResult result);
+
+    // Afterwards only the thread of `executor` may use the router. Passes each open request's callback to
+    // `wrap_callback`.
+    using CallbackWrapper = absl::FunctionRef<Callback<IoResult>(Callback<IoResult>)>;
+    void prepare_transfer(Executor& executor, Listener& listener, CallbackWrapper wrap_callback);
 
 private:
     struct ClientRequest {
@@ -77,9 +84,9 @@ private:
     void suspend_partial_write(ClientRequest& client_request);
     void resume_partial_write(ClientRequest& client_request);
 
-    Runtime runtime_;
+    Executor* executor_;
     ControllerIndex controller_;
-    Listener& listener_;
+    Listener* listener_;
     uint64_t session_;
     Epoch owner_epoch_;  // Zero until an owner is known.
     Lane mutations_;

@@ -23,6 +23,8 @@ public:
         return std::ranges::any_of(local_report_.shards,
                                    [](const ShardStatus& shard) { return !shard.problem.empty(); });
     }
+    const std::vector<ShardStatus>& get_local_shards() const { return local_report_.shards; }
+    const std::optional<ControllerReport>& get_peer_report() const { return peer_report_; }
     bool are_workers_linked_to_peer() const { return are_workers_linked_to_peer_; }
 
 private:

@@ -27,7 +27,7 @@ double to_seconds(Duration duration) { return std::chrono::duration<double>(dura
 void TrafficMeter::record_request(const IoRequest& request, Duration latency) {
     Direction& direction = is_mutation(request.operation) ? writes_ : reads_;
     ++direction.request_count;
-    direction.byte_count += request.operation == IoOperation::kRead ? request.length : request.data.size();
+    direction.byte_count += get_data_size(request);
     direction.total_latency += latency;
     ++direction.buckets[std::min(get_bucket_index(latency), kBucketCount - 1)];
     ++volume_request_counts_[request.volume];

@@ -40,10 +40,9 @@ void VolumeLimiter::release_requests(LimitedVolume& volume) {
         }
         auto [request, on_complete] = std::move(volume.requests.front());
         volume.requests.pop_front();
-        const bool has_data = request.operation == IoOperation::kRead || request.operation == IoOperation::kWrite;
-        volume.next_release_time = std::max(volume.next_release_time, now - kBurstDuration) +
-                                   std::max(compute_cost(1, volume.iops_limit),
-                                            compute_cost(has_data ? request.length : 0, volume.bandwidth_limit));
+        volume.next_release_time =
+            std::max(volume.next_release_time, now - kBurstDuration) +
+            std::max(compute_cost(1, volume.iops_limit), compute_cost(get_data_size(request), volume.bandwidth_limit));
         sink_(std::move(request), std::move(on_complete));
     }
 }

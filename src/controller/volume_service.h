@@ -13,11 +13,12 @@ enum class IoOperation : uint8_t { kRead, kWrite, kZeroRange, kGetAllocation, kD
 
 // Keeps a write that a host abandoned on one path from landing after its later writes on another.
 struct WriterIdentity {
-    uint64_t host = 0;         // Hash of the host NQN or NBD client id. 0: anonymous, never held.
-    uint64_t association = 0;  // Unique per NVMe association or NBD client generation, across both controllers.
-    uint64_t proof_token = 0;  // See IoStatus::kNeedsProof.
+    uint64_t host = 0;          // Hash of the host NQN or NBD client id. 0: anonymous, never held.
+    uint64_t association = 0;   // Unique per NVMe association or NBD client generation, across both controllers.
+    uint64_t proof_token = 0;   // See IoStatus::kNeedsProof.
+    bool is_multipath = false;  // The host sends its requests to whichever controller owns the shard.
 
-    VDARRAY_FIELDS(host, association, proof_token)
+    VDARRAY_FIELDS(host, association, proof_token, is_multipath)
 };
 
 // The frontend has checked that the range is non-empty, sector-aligned and inside the volume, and that a read or write
@@ -33,6 +34,11 @@ struct IoRequest {
 
     VDARRAY_FIELDS(operation, shard, volume, offset, length, writer)
 };
+
+// Returns the number of bytes that the request or its result carries.
+inline uint64_t get_data_size(const IoRequest& request) {
+    return request.operation == IoOperation::kRead || request.operation == IoOperation::kWrite ? request.length : 0;
+}
 
 enum class IoStatus : uint8_t {
     kOk,
@@ -58,6 +64,9 @@ using CatalogSnapshot = std::shared_ptr<const Catalog>;
 // Edits a copy of the catalog. Called again on a newer copy if another update came first, possibly on another thread.
 using CatalogUpdate = std::function<Status(Catalog&)>;
 
+// Deletion of a volume is refused while it has one of these. Any thread may release it.
+using Attachment = std::shared_ptr<const void>;
+
 // One worker's entry point to the array.
 class VolumeService {
 public:
@@ -73,13 +82,11 @@ public:
     // The newest catalog that this worker has received. Not null while the ports are open.
     virtual const CatalogSnapshot& get_cached_catalog() const = 0;
 
-    // Requests submitted on this worker avoid a transfer between threads.
+    // Requests submitted on this worker avoid a transfer between threads. It changes when load is balanced.
     virtual size_t get_home_worker(ShardId shard) const = 0;
     // True if this controller owns the shard, so that requests are not forwarded.
     virtual bool is_shard_local(ShardId shard) const = 0;
-    // Counts the connections on this worker that have a volume open. Deletion is refused while there is one.
-    virtual void add_attachment(VolumeId volume) = 0;
-    virtual void remove_attachment(VolumeId volume) = 0;
+    virtual Attachment attach_volume(VolumeId volume) = 0;
 };
 
 // One protocol on all workers. Each method is called on every worker, with that worker's index. Client connections must

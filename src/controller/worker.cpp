@@ -17,39 +17,74 @@ bool is_valid_request(const IoRequest& request) {
 
 }  // namespace
 
+// Each worker has its own boot id, so that no two workers use the same epoch for a shard.
 Worker::Worker(const Runtime& runtime, const WorkerContext& context, size_t index)
     : runtime_(runtime),
       context_(context),
       index_(index),
       limiter_(runtime.executor,
                [this](IoRequest request, Callback<IoResult> on_complete) {
-                   ShardRouter& router = get_router(request.shard);
-                   router.submit(std::move(request), std::move(on_complete));
+                   const ShardId shard = request.shard;
+                   if (homes_[shard] != index_) return submit_to_home(std::move(request), std::move(on_complete));
+                   get_router(shard).submit(std::move(request), std::move(on_complete));
                }),
-      shards_({runtime, context.config, context.controller, context.background_threads, catalog_, *this}),
+      shards_({runtime,
+               context.config,
+               {context.controller.index, context.controller.boot_id + static_cast<uint32_t>(index)},
+               context.background_threads,
+               catalog_,
+               *this}),
       peer_(runtime, context.config, *this),
       gate_(runtime, context.config.array, [this] { return confirm_view(); }),
       topology_timer_(runtime.executor),
-      tasks_(runtime.executor) {}
-
-void Worker::submit(IoRequest request, Callback<IoResult> on_complete) {
-    Worker& home = *context_.workers[get_home_worker(request.shard)];
-    if (&home == this) return limiter_.submit(std::move(request), std::move(on_complete));
-    submit_to_other_worker(home, std::move(request), std::move(on_complete));
+      tasks_(runtime.executor) {
+    for (size_t shard = 0; shard < homes_.size(); ++shard) homes_[shard] = context.get_initial_home(shard);
 }
 
-// `on_complete` stays on this thread. A request or result that crosses a reset is dropped.
-void Worker::submit_to_other_worker(Worker& home, IoRequest request, Callback<IoResult> on_complete) {
-    const uint64_t id = next_remote_callback_id_++;
-    remote_callbacks_.emplace(id, std::move(on_complete));
-    home.runtime_.executor.post([this, &home, id, reset_count = reset_count_, request = std::move(request)]() mutable {
-        if (home.reset_count_ != reset_count) return;
-        home.limiter_.submit(std::move(request), [this, id](IoResult result) {
-            runtime_.executor.post([this, id, result = std::move(result)]() mutable {
-                if (auto entry = remote_callbacks_.extract(id)) entry.mapped()(std::move(result));
-            });
-        });
+template <typename Function>
+void Worker::run_on_home(ShardId shard, Function function) {
+    if (homes_[shard] == index_) return function(*this);
+    Worker& home = *context_.workers[homes_[shard]];
+    home.get_tasks().get_executor().post(
+        [&home, shard, function = std::move(function)]() mutable { home.run_on_home(shard, std::move(function)); });
+}
+
+void Worker::submit(IoRequest request, Callback<IoResult> on_complete) {
+    if (homes_[request.shard] != index_) return submit_to_home(std::move(request), std::move(on_complete));
+    limiter_.submit(std::move(request), std::move(on_complete));
+}
+
+// A request or result that crosses a reset is dropped.
+void Worker::submit_to_home(IoRequest request, Callback<IoResult> on_complete) {
+    const ShardId shard = request.shard;
+    run_on_home(shard, [reset_count = reset_count_, request = std::move(request),
+                        on_complete = make_remote_callback(std::move(on_complete))](Worker& home) mutable {
+        if (home.reset_count_ == reset_count) home.limiter_.submit(std::move(request), std::move(on_complete));
     });
+}
+
+Callback<IoResult> Worker::make_remote_callback(Callback<IoResult> callback) {
+    const uint64_t id = next_remote_callback_id_++;
+    remote_callbacks_.emplace(id, std::move(callback));
+    return [this, id](IoResult result) {
+        runtime_.executor.post([this, id, result = std::move(result)]() mutable {
+            if (auto entry = remote_callbacks_.extract(id)) entry.mapped()(std::move(result));
+        });
+    };
+}
+
+void Worker::transfer_shard(ShardId shard, Worker& target) {
+    shards_.release_without_flush(shard);
+    get_router(shard).prepare_transfer(target.runtime_.executor, target, [this](Callback<IoResult> callback) {
+        return make_remote_callback(std::move(callback));
+    });
+    homes_[shard] = target.index_;
+    target.runtime_.executor.post(
+        [&target, shard, reset_count = reset_count_, router = std::move(routers_[shard])]() mutable {
+            target.homes_[shard] = target.index_;
+            target.shards_.record_epoch({shard, router->get_owner()});
+            if (target.reset_count_ == reset_count) target.routers_[shard] = std::move(router);
+        });
 }
 
 ShardRouter& Worker::get_router(ShardId shard) {
@@ -80,47 +115,55 @@ void Worker::on_piece_result(const PieceId& id, IoResult result) {
     peer_.send(ForwardedResult{session_view_, id, checksum, std::move(result)}, std::move(data));
 }
 
-template <typename Body>
-std::optional<Body> Worker::parse_session_message(Channel& channel, const Message& message) {
-    std::optional<Body> body = channel.parse_body<Body>(message);
-    const bool has_session_ended = body && (session_view_ == Epoch{} || body->view != session_view_);
-    if (has_session_ended && is_rule_enabled(Rule::kRejectEndedSession)) return std::nullopt;
-    return body;
+bool Worker::is_in_session(Epoch view) const {
+    return (session_view_ != Epoch{} && view == session_view_) || !is_rule_enabled(Rule::kRejectEndedSession);
 }
 
+// The two controllers can give a shard different homes, so a message may arrive at any worker. Only the home checks its
+// session, because this worker may not have started the session yet.
 void Worker::on_peer_message(Channel& channel, const Message& message) {
     if (message.type == MessageType::kForwardedPiece) return receive_piece(channel, message);
     if (message.type == MessageType::kForwardedResult) return receive_result(channel, message);
-    if (message.type != MessageType::kShardAnnouncement) {
-        return channel.close(make_error(StatusCode::kInvalidArgument, "unexpected message from the other controller"));
-    }
-    const auto announcement = parse_session_message<ShardAnnouncement>(channel, message);
-    if (announcement && announcement->owner.shard < kMaxShardCount) {
-        get_router(announcement->owner.shard).set_owner(announcement->owner.epoch);
-    }
+    if (message.type == MessageType::kShardAnnouncement) return receive_announcement(channel, message);
+    channel.close(make_error(StatusCode::kInvalidArgument, "unexpected message from the other controller"));
+}
+
+void Worker::receive_announcement(Channel& channel, const Message& message) {
+    const std::optional<ShardAnnouncement> announcement = channel.parse_body<ShardAnnouncement>(message);
+    if (!announcement || announcement->owner.shard >= kMaxShardCount) return;
+    run_on_home(announcement->owner.shard, [view = announcement->view, owner = announcement->owner](Worker& home) {
+        if (home.is_in_session(view)) home.get_router(owner.shard).set_owner(owner.epoch);
+    });
 }
 
 void Worker::receive_piece(Channel& channel, const Message& message) {
-    std::optional<ForwardedPiece> forwarded = parse_session_message<ForwardedPiece>(channel, message);
+    std::optional<ForwardedPiece> forwarded = channel.parse_body<ForwardedPiece>(message);
     if (!forwarded) return;
     Piece& piece = forwarded->piece;
+    const ShardId shard = piece.id.shard;
     piece.request.data = Buffer::copy_from(message.attachment);
     if (compute_crc32c(piece.request.data) != piece.data_checksum || !is_valid_request(piece.request) ||
-        piece.id.controller != 1 - context_.controller.index ||
+        shard >= kMaxShardCount || piece.id.controller != 1 - context_.controller.index ||
         piece.id.is_mutation != is_mutation(piece.request.operation)) {
         return channel.close(make_error(StatusCode::kDataLoss, "a forwarded request is corrupt"));
     }
-    deliver_to_owner(std::move(piece));
+    run_on_home(shard, [forwarded = *std::move(forwarded)](Worker& home) mutable {
+        if (home.is_in_session(forwarded.view)) home.deliver_to_owner(std::move(forwarded.piece));
+    });
 }
 
 void Worker::receive_result(Channel& channel, const Message& message) {
-    std::optional<ForwardedResult> forwarded = parse_session_message<ForwardedResult>(channel, message);
+    std::optional<ForwardedResult> forwarded = channel.parse_body<ForwardedResult>(message);
     if (!forwarded) return;
+    const ShardId shard = forwarded->id.shard;
     forwarded->result.data = message.retain_attachment();
-    if (compute_crc32c(forwarded->result.data) != forwarded->data_checksum || forwarded->id.shard >= kMaxShardCount) {
+    if (compute_crc32c(forwarded->result.data) != forwarded->data_checksum || shard >= kMaxShardCount) {
         return channel.close(make_error(StatusCode::kDataLoss, "a forwarded result is corrupt"));
     }
-    get_router(forwarded->id.shard).complete_piece(forwarded->id, std::move(forwarded->result));
+    run_on_home(shard, [forwarded = *std::move(forwarded)](Worker& home) mutable {
+        if (!home.is_in_session(forwarded.view)) return;
+        home.get_router(forwarded.id.shard).complete_piece(forwarded.id, std::move(forwarded.result));
+    });
 }
 
 void Worker::set_session(Epoch view) {
@@ -210,8 +253,10 @@ Task<Result<CatalogSnapshot>> Worker::update_catalog(CatalogUpdate update) {
 // A reset is posted to this worker before its controller joins another view, so it arrives before that view's catalog.
 Task<bool> Worker::confirm_view() { co_return (co_await read_catalog()).ok(); }
 
-void Worker::remove_attachment(VolumeId volume) {
-    if (--attachment_counts_.at(volume) == 0) attachment_counts_.erase(volume);
+Attachment Worker::attach_volume(VolumeId volume) {
+    Attachment attachment = attachments_[volume].lock();
+    if (!attachment) attachments_[volume] = attachment = std::make_shared<Unit>();
+    return attachment;
 }
 
 void Worker::set_group_spaces(const std::vector<GroupSpace>& spaces) {
@@ -222,7 +267,9 @@ void Worker::set_group_spaces(const std::vector<GroupSpace>& spaces) {
 
 WorkerReport Worker::take_report() {
     WorkerReport report{shards_.get_statuses(), {}, std::exchange(traffic_, {}), peer_.get_channel() != nullptr};
-    for (const auto& [volume, count] : attachment_counts_) report.attached_volumes.push_back(volume);
+    for (ShardStatus& shard : report.shards) shard.worker = index_;
+    std::erase_if(attachments_, [](const auto& entry) { return entry.second.expired(); });
+    for (const auto& [volume, attachment] : attachments_) report.attached_volumes.push_back(volume);
     return report;
 }
 

@@ -42,13 +42,16 @@ struct WorkerContext {
     std::vector<BackgroundThread> background_threads;
     std::vector<Frontend*> frontends;
 
-    // The same on both controllers. With an even number of workers in a set, a worker's shards are all in one of two
-    // groups, which halves its messages.
-    size_t get_home_worker(ShardId shard) const {
-        const size_t set_count =
-            config.controller.reserve_failover_workers && workers.size() > 1 ? kControllerCount : 1;
-        const size_t set_size = workers.size() / set_count;
-        return shard % set_count * set_size + shard / kControllerCount % set_size;
+    // With reserved workers, each controller's preferred shards have their own set of workers.
+    size_t get_worker_set_count() const {
+        return config.controller.reserve_failover_workers && config.controller.worker_count > 1 ? kControllerCount : 1;
+    }
+    size_t get_worker_set_size() const { return config.controller.worker_count / get_worker_set_count(); }
+    size_t get_worker_set(size_t worker_index) const { return worker_index / get_worker_set_size(); }
+    // With an even number of workers in a set, a worker's shards are all in one of two groups.
+    size_t get_initial_home(ShardId shard) const {
+        return shard % get_worker_set_count() * get_worker_set_size() +
+               shard / kControllerCount % get_worker_set_size();
     }
 };
 
@@ -60,10 +63,9 @@ public:
     Task<Result<CatalogSnapshot>> read_catalog() override;
     Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override;
     const CatalogSnapshot& get_cached_catalog() const override { return catalog_; }
-    size_t get_home_worker(ShardId shard) const override { return context_.get_home_worker(shard); }
+    size_t get_home_worker(ShardId shard) const override { return homes_[shard]; }
     bool is_shard_local(ShardId shard) const override { return local_shards_[shard]; }
-    void add_attachment(VolumeId volume) override { ++attachment_counts_[volume]; }
-    void remove_attachment(VolumeId volume) override;
+    Attachment attach_volume(VolumeId volume) override;
 
     // The control thread calls the rest through this scope and its executor.
     TaskScope& get_tasks() { return tasks_; }
@@ -77,6 +79,9 @@ public:
     void set_session(Epoch view);
     void set_group_spaces(const std::vector<GroupSpace>& spaces);
     WorkerReport take_report();
+    // Closes the shard, and makes `target` its home. The router continues there, with its open requests.
+    void transfer_shard(ShardId shard, Worker& target);
+    void set_home(ShardId shard, size_t worker_index) { homes_[shard] = worker_index; }
 
 private:
     void on_peer_connect() override {}
@@ -91,12 +96,16 @@ private:
         traffic_.record_request(request, latency);
     }
 
-    void submit_to_other_worker(Worker& home, IoRequest request, Callback<IoResult> on_complete);
+    void submit_to_home(IoRequest request, Callback<IoResult> on_complete);
+    // Returns a callback for any thread, which runs `callback` on this one unless this worker has been reset.
+    Callback<IoResult> make_remote_callback(Callback<IoResult> callback);
+    // Calls `function` with the shard's home, on that worker's thread.
+    template <typename Function>
+    void run_on_home(ShardId shard, Function function);
+    bool is_in_session(Epoch view) const;
     ShardRouter& get_router(ShardId shard);
     void deliver_to_owner(Piece piece);
-    // Returns the body of a message that belongs to the current session.
-    template <typename Body>
-    std::optional<Body> parse_session_message(Channel& channel, const Message& message);
+    void receive_announcement(Channel& channel, const Message& message);
     void receive_piece(Channel& channel, const Message& message);
     void receive_result(Channel& channel, const Message& message);
     void broadcast_locality(ShardId shard, bool is_local);
@@ -109,7 +118,8 @@ private:
     size_t index_;
     CatalogSnapshot catalog_;
     std::bitset<kMaxShardCount> local_shards_;
-    std::map<VolumeId, size_t> attachment_counts_;
+    std::array<uint8_t, kMaxShardCount> homes_;  // May name an earlier home, which knows the next one.
+    std::map<VolumeId, Attachment::weak_type> attachments_;
     TrafficMeter traffic_;
     uint64_t reset_count_ = 0;  // Equal on all workers whenever the ports are open.
     Epoch session_view_;

@@ -32,18 +32,8 @@ public:
         co_await run_on_all([](Worker&) { return Unit{}; });
     }
 
-    void acquire_shard(ShardId shard, Epoch view) const {
-        Worker& worker = get_home(shard);
-        worker.get_tasks().get_executor().post([&worker, shard, view] { worker.get_shards().acquire(shard, view); });
-    }
-
-    Task<Unit> release_shard(ShardId shard) const {
-        Worker& worker = get_home(shard);
-        return run_task_on(worker.get_tasks(), [&worker, shard] { return worker.get_shards().release(shard); });
-    }
-
     Task<IoResult> submit(IoRequest request) const {
-        Worker& worker = get_home(request.shard);
+        Worker& worker = *context_.workers.front();
         return run_task_on(worker.get_tasks(), [&worker, request = std::move(request)] {
             const Promise<IoResult> promise;
             worker.submit(request, [promise](IoResult result) { promise.set_value(std::move(result)); });
@@ -52,8 +42,6 @@ public:
     }
 
 private:
-    Worker& get_home(ShardId shard) const { return *context_.workers[context_.get_home_worker(shard)]; }
-
     const WorkerContext& context_;
 };
 

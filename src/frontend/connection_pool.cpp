@@ -3,14 +3,6 @@
 #include <spdlog/spdlog.h>
 
 namespace vdarray {
-namespace {
-
-size_t get_submitted_charge(const IoRequest& request) {
-    const bool has_payload = request.operation == IoOperation::kRead || request.operation == IoOperation::kWrite;
-    return ConnectionPool::get_request_charge(has_payload ? request.length : 0);
-}
-
-}  // namespace
 
 ConnectionPool::ConnectionPool(const FrontendWorker& worker, std::string_view protocol)
     : worker_(worker),
@@ -54,7 +46,7 @@ void ConnectionPool::remove_connection(ClientConnection& connection) {
     for (size_t index = 0; connection.submitted_count_ > 0 && index < requests_.size(); ++index) {
         if (requests_[index].connection != &connection) continue;
         requests_[index].connection = nullptr;
-        charge_ += get_submitted_charge(requests_[index].request.io);
+        charge_ += get_request_charge(get_data_size(requests_[index].request.io));
         --connection.submitted_count_;
     }
     connection_gauge_.Decrement();
@@ -142,7 +134,7 @@ void ConnectionPool::complete_request(uint32_t index, IoResult result) {
     ClientRequest request = std::move(requests_[index].request);
     free_request_indexes_.push_back(index);
     if (connection != nullptr) return connection->handle_result(std::move(request), std::move(result));
-    charge_ -= get_submitted_charge(request.io);
+    charge_ -= get_request_charge(get_data_size(request.io));
     schedule_wake_up();
 }
 

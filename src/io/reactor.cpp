@@ -101,7 +101,9 @@ void Reactor::dispatch_events() {
     }
     run_deferred();
 
-    if (now - last_event_time_ >= options_.poll_duration) busy_iteration_count_ = 0;
+    // A polling thread that was descheduled has not been idle, and must not add a wake-up to the delay.
+    const bool was_idle = !has_event || !is_polling();
+    if (was_idle && now - last_event_time_ >= options_.poll_duration) busy_iteration_count_ = 0;
     if (has_event) {
         last_event_time_ = now;
         ++busy_iteration_count_;

@@ -73,8 +73,7 @@ private:
     std::unique_ptr<DescriptorPoller> poller_;
     std::unique_ptr<TcpNetwork> network_;
     Instant last_event_time_;
-    uint64_t busy_iteration_count_ =
-        0;  // Since the last gap of poll_duration between events.  // The last event is within poll_duration.
+    uint64_t busy_iteration_count_ = 0;  // Since the thread was last idle for poll_duration.
     bool is_stopped_ = false;
 };
 

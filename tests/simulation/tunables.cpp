@@ -7,7 +7,8 @@ Config generate_config(SimulationRandom& random, const WorkloadOptions& workload
     const size_t group_count = random.choose_from({1, 1, 1, 2});
     Config config = make_base_config(group_count);
     config.array.shard_count = group_count == 2 ? 4 : random.choose_from({1, 2, 2, 3, 4});
-    config.controller.worker_count = random.choose_from({1, 1, 2});
+    config.controller.worker_count = random.choose_from({1, 2, 2, 3});
+    config.controller.balance_threshold = random.choose_from({0, 1, 1});
     config.controller.background_thread_count = random.choose_from({1, 1, 2});
     config.controller.write_buffer_size = random.choose_from({256 * kKiB, kMiB, 8 * kMiB});
     config.controller.map_cache_size = random.choose_from({16 * kKiB, kMiB});

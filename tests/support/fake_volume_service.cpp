@@ -34,8 +34,9 @@ public:
     const CatalogSnapshot& get_cached_catalog() const override { return cached_catalog; }
     size_t get_home_worker(ShardId shard) const override { return shard % array_.runtimes_.size(); }
     bool is_shard_local(ShardId shard) const override { return (array_.local_shard_mask >> shard & 1) != 0; }
-    void add_attachment(VolumeId volume) override { ++array_.attachment_counts[volume]; }
-    void remove_attachment(VolumeId volume) override { --array_.attachment_counts[volume]; }
+    Attachment attach_volume(VolumeId volume) override {
+        return std::shared_ptr<int>(&++array_.attachment_counts[volume], [](int* count) { --*count; });
+    }
 
     CatalogSnapshot cached_catalog;
 

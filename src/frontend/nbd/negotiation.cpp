@@ -214,7 +214,9 @@ private:
 
     void start_transmission(const Export& target) {
         move_to(frontend_.get_pool(get_service().get_home_worker(target.shard)),
-                [target](ConnectionContext context) { return make_transmission(std::move(context), target); });
+                [&frontend = frontend_, target](ConnectionContext context) {
+                    return make_transmission(std::move(context), frontend, target);
+                });
     }
 
     void send_reply(OptionReply type, ByteSpan data = {}, std::string_view suffix = {}) {

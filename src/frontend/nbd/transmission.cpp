@@ -32,19 +32,26 @@ std::optional<CommandRules> find_command_rules(Command command) {
 
 class Transmission final : public ClientConnection {
 public:
-    Transmission(ConnectionContext context, Export target)
-        : ClientConnection(std::move(context)), export_(std::move(target)), writer_(make_writer_identity(export_)) {}
+    // `header` is a request that another worker has received but not started.
+    Transmission(ConnectionContext context, PooledFrontend& frontend, Export target, Attachment attachment,
+                 std::optional<Request> header)
+        : ClientConnection(std::move(context)),
+          frontend_(frontend),
+          export_(std::move(target)),
+          writer_(make_writer_identity(export_)),
+          attachment_(std::move(attachment)),
+          input_(header ? Input::kInheritedHeader : Input::kHeader),
+          header_(header.value_or(Request{})) {}
 
 private:
-    enum class Input { kHeader, kPayload };
+    enum class Input { kHeader, kInheritedHeader, kPayload };
 
     void on_start() override {
-        get_service().add_attachment(export_.volume);
-        expect_header();
+        input_ == Input::kHeader ? expect_header() : expect_input({});
         on_topology_change();
     }
 
-    void on_closed() override { get_service().remove_attachment(export_.volume); }
+    void on_closed() override { attachment_.reset(); }
 
     void on_topology_change() override {
         const Catalog& catalog = *get_service().get_cached_catalog();
@@ -74,10 +81,10 @@ private:
     void on_input() override {
         if (input_ == Input::kPayload) return execute_request();
         if (header_.magic != kRequestMagic) return close_with_reason("wrong request magic");
-        if (header_.command == Command::kDisconnect) {
+        if (header_.command == Command::kDisconnect || &get_home_pool() != &get_pool()) {
             pause_input();
-            is_disconnecting_ = true;
-            return close_if_finished();
+            is_leaving_ = true;
+            return leave_if_finished();
         }
         rules_ = find_command_rules(header_.command);
         error_ = validate_request();
@@ -149,17 +156,24 @@ private:
         } else {
             send_object(SimpleReply{.cookie = request.tag});
         }
-        finish_request(is_read || request.io.operation == IoOperation::kWrite ? request.io.length : 0);
+        finish_request(get_data_size(request.io));
     }
 
     void finish_request(size_t data_size) {
         release_reservation(data_size);
         --request_count_;
-        close_if_finished();
+        leave_if_finished();
     }
 
-    void close_if_finished() {
-        if (is_disconnecting_ && request_count_ == 0) close_after_send();
+    ConnectionPool& get_home_pool() const { return frontend_.get_pool(get_service().get_home_worker(export_.shard)); }
+
+    void leave_if_finished() {
+        if (!is_leaving_ || request_count_ > 0) return;
+        if (header_.command == Command::kDisconnect) return close_after_send();
+        move_to(get_home_pool(), [&frontend = frontend_, target = export_, attachment = attachment_,
+                                  header = header_](ConnectionContext context) {
+            return std::make_unique<Transmission>(std::move(context), frontend, target, attachment, header);
+        });
     }
 
     // With structured replies, a command that returns data must also report its error in a chunk.
@@ -193,13 +207,15 @@ private:
         send_object(fields);
     }
 
+    PooledFrontend& frontend_;
     Export export_;
     const WriterIdentity writer_;
+    Attachment attachment_;
     size_t request_count_ = 0;  // Started and not yet answered.
-    bool is_disconnecting_ = false;
+    bool is_leaving_ = false;   // The connection closes or moves once the started requests are answered.
 
     // The request being received.
-    Input input_ = Input::kHeader;
+    Input input_;
     Request header_;
     std::optional<CommandRules> rules_;
     Error error_ = Error::kNone;
@@ -208,8 +224,11 @@ private:
 
 }  // namespace
 
-std::unique_ptr<ClientConnection> make_transmission(ConnectionContext context, Export target) {
-    return std::make_unique<Transmission>(std::move(context), std::move(target));
+std::unique_ptr<ClientConnection> make_transmission(ConnectionContext context, PooledFrontend& frontend,
+                                                    Export target) {
+    Attachment attachment = context.pool.get_service().attach_volume(target.volume);
+    return std::make_unique<Transmission>(std::move(context), frontend, std::move(target), std::move(attachment),
+                                          std::nullopt);
 }
 
 }  // namespace vdarray::nbd

@@ -276,11 +276,11 @@ void AdminQueue::replace_namespaces(NamespaceMap namespaces) {
     };
     for (const auto& [id, volume] : namespaces) {
         const auto previous = namespaces_.extract(id);
-        if (previous.empty()) get_service().add_attachment(id);
+        if (previous.empty()) attachments_[id] = get_service().attach_volume(id);
         if (previous.empty() || previous.mapped()->size_bytes != volume->size_bytes) record_change(id);
     }
     for (const auto& [id, volume] : std::exchange(namespaces_, std::move(namespaces))) {
-        get_service().remove_attachment(id);
+        attachments_.erase(id);
         record_change(id);
     }
 }

@@ -70,7 +70,8 @@ private:
     std::map<uint16_t, IoQueueLocation> io_queues_;
 
     CatalogSnapshot catalog_;
-    NamespaceMap namespaces_;  // Each one counts as an attachment.
+    NamespaceMap namespaces_;
+    std::map<VolumeId, Attachment> attachments_;  // One per namespace.
     std::set<VolumeId> changed_namespaces_;
     std::vector<AnaState> ana_states_;
     uint64_t ana_change_count_ = 0;

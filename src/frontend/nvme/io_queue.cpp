@@ -63,7 +63,7 @@ public:
           subsystem_(subsystem),
           host_(options.host),
           key_(options.key),
-          writer_{hash_host_name(host_.nqn), key_.association},
+          writer_{.host = hash_host_name(host_.nqn), .association = key_.association, .is_multipath = true},
           catalog_(get_service().get_cached_catalog()) {}
 
 private:
