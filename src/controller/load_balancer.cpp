@@ -1,6 +1,7 @@
 #include "controller/load_balancer.h"
 
 #include <algorithm>
+#include <array>
 
 namespace vdarray {
 namespace {
@@ -19,7 +20,7 @@ std::optional<Move> find_best_move(std::span<const LoadBalancer::Shard> shards, 
     std::vector<uint64_t> loads(host_count);
     for (const LoadBalancer::Shard& shard : shards) loads[shard.host] += shard.load;
     std::optional<Move> best_move;
-    std::pair<uint64_t, uint64_t> best_rank;  // The load of the source, and the gain.
+    std::array<uint64_t, 3> best_rank{};  // The load of the source, the gain, and how much lighter the target is.
     for (size_t index = 0; index < shards.size(); ++index) {
         const LoadBalancer::Shard& shard = shards[index];
         const uint64_t source_load = loads[shard.host];
@@ -27,7 +28,7 @@ std::optional<Move> find_best_move(std::span<const LoadBalancer::Shard> shards, 
         for (size_t target = 0; target < host_count; ++target) {
             const uint64_t peak_load = std::max(source_load - shard.load, loads[target] + shard.load);
             if (peak_load > kMaxRemainingShare * source_load) continue;
-            const std::pair rank(source_load, source_load - peak_load);
+            const std::array rank{source_load, source_load - peak_load, source_load - loads[target]};
             if (rank <= best_rank || !can_move(shard, target, shards)) continue;
             best_rank = rank;
             best_move = {index, target};

@@ -32,7 +32,9 @@ public:
         co_return array_.catalog_;
     }
     const CatalogSnapshot& get_cached_catalog() const override { return cached_catalog; }
-    size_t get_home_worker(ShardId shard) const override { return shard % array_.runtimes_.size(); }
+    size_t get_home_worker(ShardId shard) const override {
+        return (shard + array_.home_worker_offset) % array_.runtimes_.size();
+    }
     bool is_shard_local(ShardId shard) const override { return (array_.local_shard_mask >> shard & 1) != 0; }
     Attachment attach_volume(VolumeId volume) override {
         return std::shared_ptr<int>(&++array_.attachment_counts[volume], [](int* count) { --*count; });

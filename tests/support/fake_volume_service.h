@@ -44,6 +44,7 @@ public:
     bool is_requiring_proofs = false;
     IoStatus injected_status = IoStatus::kOk;
     uint32_t local_shard_mask = 0b0101;
+    size_t home_worker_offset = 0;
     std::deque<Submission> paused_submissions;
     std::map<VolumeId, int> attachment_counts;
     std::vector<size_t> request_counts;  // By worker.

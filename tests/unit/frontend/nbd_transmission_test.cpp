@@ -84,6 +84,24 @@ TEST_F(NbdTransmissionTest, DisconnectWaitsForOutstandingRequests) {
     EXPECT_TRUE(client.stream.wait_for_close());
 }
 
+TEST_F(NbdTransmissionTest, ConnectionFollowsItsShardOnceItsRequestsAreAnswered) {
+    TestClient& client = open_client();
+    array.is_pausing_requests = true;
+    client.send_request(Command::kWrite, 0, kBlockSize, block);
+    EXPECT_FALSE(client.stream.wait_for_close());
+    array.home_worker_offset = 1;
+    client.send_request(Command::kWrite, kBlockSize, kBlockSize, block);
+    client.send_request(Command::kWrite, 2 * kBlockSize, kBlockSize, block);
+    EXPECT_FALSE(client.stream.wait_for_close());
+    array.resume_requests();
+    for (uint64_t index = 0; index < 3; ++index) {
+        EXPECT_EQ(uint64_t{client.stream.receive_object<SimpleReply>().cookie}, index + 1);
+        EXPECT_EQ(read_volume(index * kBlockSize, kBlockSize), block);
+    }
+    EXPECT_THAT(array.request_counts, testing::ElementsAre(2, 1));
+    EXPECT_EQ(array.attachment_counts[volume], 1);
+}
+
 TEST_F(NbdTransmissionTest, WrongMagicClosesOnlyItsConnection) {
     TestClient& other = open_client();
     TestClient& client = open_client();

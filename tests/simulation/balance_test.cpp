@@ -1,0 +1,64 @@
+// Shards move between workers under checked load, with and without faults.
+#include <gtest/gtest.h>
+
+#include "simulation/random_faults.h"
+#include "simulation/runner.h"
+
+namespace vdarray {
+namespace {
+
+// Shards 0, 2, 4 and 6 belong to controller 0, and shards 0 and 4 start on its worker 0.
+void configure_balancing(Tunables& tunables) {
+    Config config = make_base_config(1);
+    config.array.shard_count = 8;
+    config.controller.worker_count = 2;
+    config.controller.balance_threshold = 1;
+    tunables.config = config;
+    tunables.fault_scope = FaultScope::kWithinBudget;
+    tunables.has_volume_churn = false;
+    tunables.workload.think_time = 5ms;
+}
+
+// Loads shards 0 and 4 until they have different workers, or until `deadline`. Returns the time.
+Duration run_until_moved(Scenario& scenario, Duration deadline) {
+    scenario.expect_recovery();
+    for (const size_t shard : {0, 4}) scenario.get_permanent_workloads()[shard]->start();
+    while (scenario.context.get_time() < deadline) {
+        const std::vector<ShardStatus> shards = scenario.get_status(0).value().shards;
+        if (shards[0].owner && shards[4].owner && shards[0].worker != shards[4].worker) break;
+        scenario.context.wait_for(500us);
+    }
+    return scenario.context.get_time();
+}
+
+// The second run of a seed repeats the first until shortly before the move has completed.
+TEST(BalanceTest, BusyShardsSeparateAndFaultsDuringTheMoveAreHarmless) {
+    constexpr Duration kDeadline = 10s;
+    for (uint64_t seed = 1; seed <= 25; ++seed) {
+        Duration move_time{};
+        const auto run_without_fault = [&](Scenario& scenario) {
+            move_time = run_until_moved(scenario, kDeadline);
+            scenario.context.wait_for(200ms);
+            scenario.read_back_volumes();
+        };
+        ASSERT_EQ(run_seed(seed, {run_without_fault, configure_balancing}).violation, std::nullopt) << "seed " << seed;
+        ASSERT_LT(move_time, kDeadline) << "seed " << seed;
+
+        const auto run_with_faults = [&](Scenario& scenario) {
+            run_until_moved(scenario, move_time - seed % 8 * 1ms);
+            RandomFaults faults(scenario);
+            for (int count = 0; count < 3; ++count) {
+                faults.inject_fault(1500ms, /*must_heal=*/true);
+                scenario.wait_for_events(scenario.context.random.generate_below(200));
+            }
+            scenario.context.wait_for(1500ms);
+            scenario.injector.heal_all();
+            scenario.expect_recovery();
+            scenario.read_back_volumes();
+        };
+        EXPECT_EQ(run_seed(seed, {run_with_faults, configure_balancing}).violation, std::nullopt) << "seed " << seed;
+    }
+}
+
+}  // namespace
+}  // namespace vdarray
