@@ -4,10 +4,12 @@
 
 #include <array>
 
+#include "s3/http_exchange.h"
+
 namespace vdarray {
 namespace {
 
-constexpr long kMaxConnectionCount = 256;
+long to_milliseconds(Duration duration) { return std::chrono::ceil<std::chrono::milliseconds>(duration).count(); }
 
 StatusCode classify_transport_error(CURLcode code) {
     const bool is_permanent = code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_SSL_CACERT_BADFILE ||
@@ -17,15 +19,16 @@ StatusCode classify_transport_error(CURLcode code) {
 
 }  // namespace
 
-CurlDriver::CurlDriver(Reactor& reactor) : reactor_(reactor), timer_(reactor) {
+CurlDriver::CurlDriver(Reactor& reactor, const Config::ObjectStore& config)
+    : reactor_(reactor), config_(config), timer_(reactor) {
     curl_global_init(CURL_GLOBAL_DEFAULT);
     multi_ = curl_multi_init();
     curl_multi_setopt(multi_, CURLMOPT_SOCKETFUNCTION, update_socket);
     curl_multi_setopt(multi_, CURLMOPT_SOCKETDATA, this);
     curl_multi_setopt(multi_, CURLMOPT_TIMERFUNCTION, update_timer);
     curl_multi_setopt(multi_, CURLMOPT_TIMERDATA, this);
-    curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMaxConnectionCount);
-    curl_multi_setopt(multi_, CURLMOPT_MAX_TOTAL_CONNECTIONS, kMaxConnectionCount);
+    curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, long{kMaxConnectionCount});
+    curl_multi_setopt(multi_, CURLMOPT_MAX_TOTAL_CONNECTIONS, long{kMaxConnectionCount});
 }
 
 CurlDriver::~CurlDriver() {
@@ -34,7 +37,8 @@ CurlDriver::~CurlDriver() {
     curl_global_cleanup();
 }
 
-Task<Result<int>> CurlDriver::perform_transfer(Callback<CURL*> configure) {
+Task<Result<HttpResponse>> CurlDriver::send_request(HttpRequest request) {
+    HttpExchange exchange(std::move(request));
     Promise<CURLcode> finished;
     std::array<char, CURL_ERROR_SIZE> error_text{};
     CURL* handle = acquire_handle();
@@ -43,12 +47,10 @@ Task<Result<int>> CurlDriver::perform_transfer(Callback<CURL*> configure) {
         curl_easy_reset(handle);
         idle_handles_.push_back(handle);
     };
-    configure(handle);
+    exchange.configure_handle(handle);
+    configure_handle(handle);
     curl_easy_setopt(handle, CURLOPT_PRIVATE, &finished);
     curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text.data());
-    curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
-    // Otherwise a transfer that times out during name resolution blocks until the resolver thread ends.
-    curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);
     if (const CURLMcode code = curl_multi_add_handle(multi_, handle); code != CURLM_OK) {
         co_return absl::UnavailableError(curl_multi_strerror(code));
     }
@@ -58,7 +60,18 @@ Task<Result<int>> CurlDriver::perform_transfer(Callback<CURL*> configure) {
     }
     long status_code = 0;
     curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status_code);
-    co_return static_cast<int>(status_code);
+    co_return HttpResponse{static_cast<int>(status_code), exchange.get_response_body()};
+}
+
+void CurlDriver::configure_handle(CURL* handle) const {
+    curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+    // Otherwise a transfer that times out during name resolution blocks until the resolver thread ends.
+    curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);
+    curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, to_milliseconds(config_.request_timeout));
+    curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, to_milliseconds(kConnectTimeout));
+    // With a CA directory, libcurl parses the CA file again for every connection.
+    curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+    if (!config_.ca_file.empty()) curl_easy_setopt(handle, CURLOPT_CAINFO, config_.ca_file.c_str());
 }
 
 CURL* CurlDriver::acquire_handle() {

@@ -9,7 +9,6 @@ namespace {
 
 constexpr long kUploadBufferSize = 256 * kKiB;
 constexpr long kDownloadBufferSize = 256 * kKiB;
-constexpr size_t kMaxResponseSize = kGiB;
 
 int configure_socket(void*, curl_socket_t socket, curlsocktype) {
     set_tcp_options(socket);
@@ -58,22 +57,11 @@ int HttpExchange::seek_request_body(void* exchange, curl_off_t offset, int) {
 size_t HttpExchange::append_response_body(char* bytes, size_t item_size, size_t item_count, void* exchange) {
     auto& self = *static_cast<HttpExchange*>(exchange);
     const size_t size = item_size * item_count;
-    if (!self.reserve_response(self.response_size_ + size)) return CURL_WRITEFUNC_ERROR;
-    std::copy_n(reinterpret_cast<const uint8_t*>(bytes), size, self.response_.data() + self.response_size_);
-    self.response_size_ += size;
-    return size;
-}
-
-bool HttpExchange::reserve_response(size_t size) {
-    if (size <= response_.size()) return true;
     curl_off_t content_length = -1;
-    curl_easy_getinfo(handle_, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &content_length);
-    const size_t capacity = content_length >= 0 ? std::max<size_t>(content_length, size) : 2 * size;
-    if (capacity > kMaxResponseSize) return false;
-    Buffer larger = Buffer::allocate(capacity);
-    std::copy_n(response_.data(), response_size_, larger.data());
-    response_ = std::move(larger);
-    return true;
+    curl_easy_getinfo(self.handle_, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &content_length);
+    const bool is_stored = self.response_body_.reserve(std::max<curl_off_t>(content_length, 0)) &&
+                           self.response_body_.append({reinterpret_cast<const uint8_t*>(bytes), size});
+    return is_stored ? size : CURL_WRITEFUNC_ERROR;
 }
 
 }  // namespace vdarray

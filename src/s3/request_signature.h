@@ -5,7 +5,7 @@
 #include <ctime>
 
 #include "s3/credentials.h"
-#include "s3/http_exchange.h"
+#include "s3/http_client.h"
 
 namespace vdarray {
 

@@ -7,14 +7,13 @@
 
 #include "s3/credentials.h"
 #include "s3/curl_driver.h"
-#include "s3/http_exchange.h"
+#include "s3/plain_http_client.h"
 #include "s3/request_signature.h"
 #include "s3/s3_response.h"
 
 namespace vdarray {
 namespace {
 
-constexpr Duration kConnectTimeout = 3s;
 constexpr Duration kCredentialsReloadInterval = 10s;  // Temporary credentials are rotated by rewriting their file.
 constexpr Duration kStartUpCheckTimeout = 1s;
 
@@ -38,7 +37,19 @@ struct MethodMetrics {
 // '/' is the only character of a key that a query string must encode.
 std::string encode_query_value(const std::string& key) { return absl::StrReplaceAll(key, {{"/", "%2F"}}); }
 
-long to_milliseconds(Duration duration) { return std::chrono::ceil<std::chrono::milliseconds>(duration).count(); }
+// These are the variables that libcurl reads for an http:// URL. A proxy cannot reach this machine's loopback
+// interface.
+bool may_use_proxy(const std::string& endpoint) {
+    const auto is_set = [](const char* name) { return std::getenv(name) != nullptr; };
+    return !endpoint.starts_with("http://127.") &&
+           std::ranges::any_of(std::array{"http_proxy", "all_proxy", "ALL_PROXY"}, is_set);
+}
+
+std::unique_ptr<HttpClient> make_http_client(Reactor& reactor, const Config::ObjectStore& config) {
+    std::unique_ptr<HttpClient> client;
+    if (!may_use_proxy(config.endpoint)) client = make_plain_http_client(reactor.get_network(), config);
+    return client ? std::move(client) : std::make_unique<CurlDriver>(reactor, config);
+}
 
 class S3Client final : public ObjectStore {
 public:
@@ -52,7 +63,7 @@ public:
           get_metrics_(metrics, "GET"),
           delete_metrics_(metrics, "DELETE"),
           list_metrics_(metrics, "LIST"),
-          driver_(reactor),
+          http_client_(make_http_client(reactor, config_)),
           requests_(reactor) {}
 
     Future<Status> put_object(std::string key, Buffer data) override {
@@ -114,31 +125,16 @@ private:
             sign_request(request, credentials_, config_.region, std::time(nullptr));
         const std::string url = request.url;
         const size_t request_size = request.body.size();
-        HttpExchange exchange(std::move(request));
         metrics.requests.Increment();
-        const Result<int> status_code = co_await driver_.perform_transfer([&](CURL* handle) {
-            exchange.configure_handle(handle);
-            configure_handle(handle);
-        });
-
-        Buffer body = exchange.get_response_body();
-        if (status_code.ok() && *status_code / 100 == 2) {
-            metrics.bytes.Increment(static_cast<double>(request_size + body.size()));
-            co_return body;
+        Result<HttpResponse> response = co_await http_client_->send_request(std::move(request));
+        if (response.ok() && response->status_code / 100 == 2) {
+            metrics.bytes.Increment(static_cast<double>(request_size + response->body.size()));
+            co_return std::move(response->body);
         }
-        const Status error = status_code.ok() ? make_response_error(*status_code, body) : status_code.status();
+        const Status error =
+            response.ok() ? make_response_error(response->status_code, response->body) : response.status();
         if (!absl::IsNotFound(error)) metrics.errors.Increment();
         co_return make_error(error.code(), "{} {}: {}", metrics.method, url, get_message(error));
-    }
-
-    void configure_handle(CURL* handle) const {
-        curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, to_milliseconds(config_.request_timeout));
-        curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, to_milliseconds(kConnectTimeout));
-        // With a CA directory, libcurl parses the CA file again for every connection.
-        curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
-        if (!config_.ca_file.empty()) curl_easy_setopt(handle, CURLOPT_CAINFO, config_.ca_file.c_str());
-        // A proxy from the environment cannot reach this machine's loopback interface.
-        if (config_.endpoint.starts_with("http://127.")) curl_easy_setopt(handle, CURLOPT_PROXY, "");
     }
 
     void reload_credentials_if_due() {
@@ -158,7 +154,7 @@ private:
     MethodMetrics get_metrics_;
     MethodMetrics delete_metrics_;
     MethodMetrics list_metrics_;
-    CurlDriver driver_;
+    const std::unique_ptr<HttpClient> http_client_;
     TaskScope requests_;
 };
 

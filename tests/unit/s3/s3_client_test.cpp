@@ -111,7 +111,7 @@ TEST_F(S3ClientTest, EveryReadFaultIsRetryable) {
 
 TEST_F(S3ClientTest, PutWithALostReplyFailsButIsApplied) {
     restart_server({.object_lost_reply_probability = 1});
-    EXPECT_TRUE(absl::IsNotFound(get_object("a").status()));  // On a reused connection, libcurl resends the body.
+    EXPECT_TRUE(absl::IsNotFound(get_object("a").status()));  // On a reused connection, the client resends the body.
     EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->put_object("a", data))));
     expect_object("a", data);
 }
