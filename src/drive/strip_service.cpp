@@ -81,8 +81,31 @@ private:
             case MessageType::kAnnounceStrips:
                 return start_request<AnnounceStrips>(channel, message);
             default:
+                if (message.type == MessageType::kReadStrip && send_mapped_ranges(channel, message)) return;
                 return background_reads_.handle_message(channel, message);
         }
+    }
+
+    Buffer allocate_attachment(MessageType type, size_t size) override {
+        const bool is_strip = type == MessageType::kWriteStrip;
+        return is_strip ? options_.background_files.allocate_file_buffer(size) : Buffer::allocate(size);
+    }
+
+    // Answers a ReadStrip without a copy. Returns false, having done nothing, if the read needs I/O or would fail.
+    // The file can be reused before the controller has the bytes, but only after its deletion, and they are verified.
+    bool send_mapped_ranges(Channel& channel, const Message& message) {
+        const Result<ReadStrip> request = decode<ReadStrip>(message.body);
+        if (!request.ok() || channel.get_queued_bytes() + request->get_size() > ReadStrip::kMaxSize) return false;
+        const Buffer file = options_.background_files.map_file(format_file_name(request->key));
+        if (file.empty()) return false;
+        std::vector<Buffer> pages;
+        pages.reserve(request->ranges.size());
+        for (const ByteRange& range : request->ranges) {
+            if (!range.is_within(file.size())) return false;
+            pages.push_back(file.get_slice(range.offset, range.length));
+        }
+        channel.send_pages(MessageType::kReply, StripReply{}, message.request_id, pages);
+        return true;
     }
 
     template <typename Request>

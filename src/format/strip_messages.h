@@ -34,11 +34,7 @@ struct ReadStrip {
     StripKey key;
     std::vector<ByteRange> ranges;
 
-    uint64_t get_size() const {
-        uint64_t size = 0;
-        for (const ByteRange& range : ranges) size += range.length;
-        return size;
-    }
+    uint64_t get_size() const { return get_total_length(ranges); }
     VDARRAY_FIELDS(key, ranges)
 };
 

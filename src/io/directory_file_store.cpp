@@ -8,7 +8,7 @@
 
 #include "common/files.h"
 #include "io/async_file.h"
-#include "io/spare_files.h"
+#include "io/mapped_files.h"
 
 namespace vdarray {
 namespace {
@@ -26,30 +26,55 @@ Status write_zeros(SpareFiles::File& file, uint64_t size) {
     return make_system_error(errno, "cannot allocate {} for preallocation.local_disk", file.path);
 }
 
+Result<Buffer> copy_ranges(const Result<Buffer>& file, const std::vector<ByteRange>& ranges) {
+    RETURN_IF_ERROR(file.status());
+    Buffer data = Buffer::allocate(get_total_length(ranges));
+    uint8_t* output = data.data();
+    for (const ByteRange& range : ranges) {
+        if (!range.is_within(file->size())) {
+            return make_error(StatusCode::kOutOfRange, "offset={} length={} exceed the file size {}", range.offset,
+                              range.length, file->size());
+        }
+        output = std::copy_n(file->data() + range.offset, range.length, output);
+    }
+    return data;
+}
+
 class DirectoryFileStore final : public FileStore {
 public:
-    DirectoryFileStore(Reactor& reactor, const std::string& directory, std::shared_ptr<SpareFiles> spares)
+    DirectoryFileStore(Reactor& reactor, const std::string& directory, std::shared_ptr<MappedFiles> files)
         : reactor_(reactor),
           directory_(directory),
-          is_inline_(is_memory_backed(directory)),
-          spares_(std::move(spares)),
+          is_memory_backed_(is_memory_backed(directory)),
+          files_(std::move(files)),
           spare_timer_(reactor),
           operations_(reactor) {}
 
+    Buffer allocate_file_buffer(size_t size) override {
+        if (is_memory_backed_ && size >= SpareFiles::kMinSize) {
+            if (Result<Buffer> contents = files_->allocate_file(size); contents.ok()) return *std::move(contents);
+        }
+        return Buffer::allocate(size);
+    }
+
+    Buffer map_file(const std::string& name) override {
+        return is_memory_backed_ ? files_->map_file(name).value_or(Buffer()) : Buffer();
+    }
+
     Future<Status> write_file(std::string name, Buffer data) override {
+        if (files_->commit_file(name, data).ok()) return make_ready_future(Status());
         return start_task(operations_, write_or_release_spares(std::move(name), std::move(data)));
     }
 
     Future<Result<Buffer>> read_file(std::string name, std::vector<ByteRange> ranges) override {
+        if (is_memory_backed_) return make_ready_future(copy_ranges(files_->map_file(name), ranges));
         return start_task(operations_, read_ranges(std::move(name), std::move(ranges)));
     }
 
     Future<Status> remove_file(std::string name) override {
         cached_files_.erase(name);
-        const int error = spares_->retire_file(get_path(name));
         if (!spare_timer_.is_pending()) schedule_spare_release();
-        const bool is_removed = error == 0 || error == ENOENT;
-        return make_ready_future(is_removed ? Status() : make_system_error(error, "cannot remove {}", get_path(name)));
+        return make_ready_future(files_->remove_file(name));
     }
 
     Future<Result<std::vector<FileEntry>>> list_files() override { return start_task(operations_, read_directory()); }
@@ -67,39 +92,41 @@ private:
 
     void schedule_spare_release() {
         spare_timer_.start(SpareFiles::kIdleTimeout, [this] {
-            if (spares_->release_if_idle()) schedule_spare_release();
+            if (files_->release_idle_space()) schedule_spare_release();
         });
     }
 
     Task<Status> write_or_release_spares(std::string name, Buffer data) {
         const Status status = co_await replace_file(name, data);
         if (!absl::IsResourceExhausted(status) && !absl::IsNotFound(status)) co_return status;
-        spares_->release_all();
+        files_->get_spares().release_all();
         CO_RETURN_IF_ERROR(create_private_directory(directory_));
         co_return co_await replace_file(name, data);
     }
 
+    // On tmpfs, a large write runs in a kernel thread too. Refill then allocates the pages of several files in
+    // parallel.
     Task<Status> replace_file(const std::string& name, const Buffer& data) {
-        const std::string temporary_path = spares_->take_file(data.size()).path;
-        FileDescriptor descriptor(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-        if (!descriptor.is_valid()) co_return make_system_error(errno, "cannot create {}", temporary_path);
-        absl::Cleanup remove_temporary = [&] { ::unlink(temporary_path.c_str()); };
-        const AsyncFile file(reactor_, std::move(descriptor), is_inline_);
+        SpareFiles::File temporary = files_->get_spares().take_file(data.size());
+        FileDescriptor descriptor(::open(temporary.path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+        if (!descriptor.is_valid()) co_return make_system_error(errno, "cannot create {}", temporary.path);
+        absl::Cleanup remove_temporary = [&] { ::unlink(temporary.path.c_str()); };
+        const bool is_inline = is_memory_backed_ && data.size() < SpareFiles::kMinSize;
+        const AsyncFile file(reactor_, std::move(descriptor), is_inline);
         CO_RETURN_IF_ERROR(co_await file.write(0, data));
-        if (::ftruncate(file.get_descriptor(), data.size()) != 0 ||
-            ::rename(temporary_path.c_str(), get_path(name).c_str()) != 0) {
+        if (::ftruncate(file.get_descriptor(), data.size()) != 0) {
             co_return make_system_error(errno, "cannot write {}", get_path(name));
         }
         std::move(remove_temporary).Cancel();
         cached_files_.erase(name);
-        co_return Status();
+        co_return files_->install_file(name, std::move(temporary));
     }
 
     Result<AsyncFile> open_for_reading(const std::string& name) {
         if (const auto cached = cached_files_.find(name); cached != cached_files_.end()) return cached->second.file;
         FileDescriptor descriptor(::open(get_path(name).c_str(), O_RDONLY | O_CLOEXEC));
         if (!descriptor.is_valid()) return make_system_error(errno, "cannot open {}", get_path(name));
-        AsyncFile file(reactor_, std::move(descriptor), is_inline_);
+        AsyncFile file(reactor_, std::move(descriptor), /*is_inline=*/false);
         if (cached_files_.size() < kMaxCachedFileCount) {
             CachedFile& cached = cached_files_.try_emplace(name, file, reactor_).first->second;
             cached.expiry_timer.start(kCachedFileLifetime, [this, name] { cached_files_.erase(name); });
@@ -110,9 +137,7 @@ private:
     Task<Result<Buffer>> read_ranges(std::string name, std::vector<ByteRange> ranges) {
         const Result<AsyncFile> file = open_for_reading(name);
         CO_RETURN_IF_ERROR(file.status());
-        size_t size = 0;
-        for (const ByteRange& range : ranges) size += range.length;
-        Buffer data = Buffer::allocate(size);
+        Buffer data = Buffer::allocate(get_total_length(ranges));
         std::vector<Future<Status>> reads;
         size_t offset = 0;
         for (const ByteRange& range : ranges) {
@@ -144,8 +169,9 @@ private:
 
     Reactor& reactor_;
     const std::string directory_;
-    const bool is_inline_;
-    const std::shared_ptr<SpareFiles> spares_;
+    // Only such files are mapped: on a disk, a page fault would block the thread.
+    const bool is_memory_backed_;
+    const std::shared_ptr<MappedFiles> files_;
     absl::node_hash_map<std::string, CachedFile> cached_files_;
     Timer spare_timer_;
     TaskScope operations_;
@@ -157,12 +183,13 @@ Result<std::vector<std::unique_ptr<FileStore>>> open_file_stores(const std::vect
                                                                  const std::string& directory,
                                                                  FilePreallocation preallocation) {
     RETURN_IF_ERROR(create_private_directory(directory));
-    const auto spares = std::make_shared<SpareFiles>(directory, kSpareCapacity);
-    RETURN_IF_ERROR(spares->initialize(preallocation, write_zeros));
+    const auto files = std::make_shared<MappedFiles>(directory, kSpareCapacity);
+    RETURN_IF_ERROR(is_memory_backed(directory) ? files->initialize(preallocation)
+                                                : files->get_spares().initialize(preallocation, write_zeros));
     std::vector<std::unique_ptr<FileStore>> stores;
     stores.reserve(reactors.size());
     for (Reactor* reactor : reactors)
-        stores.push_back(std::make_unique<DirectoryFileStore>(*reactor, directory, spares));
+        stores.push_back(std::make_unique<DirectoryFileStore>(*reactor, directory, files));
     return stores;
 }
 

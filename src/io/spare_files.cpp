@@ -13,7 +13,6 @@ namespace vdarray {
 namespace {
 
 constexpr std::string_view kTemporaryPrefix = ".temporary-";
-constexpr uint64_t kMinSpareSize = 128 * kKiB;
 
 }  // namespace
 
@@ -47,15 +46,16 @@ Status SpareFiles::initialize(FilePreallocation preallocation,
     return {};
 }
 
-int SpareFiles::retire_file(const std::string& path, Buffer mapping) {
+int SpareFiles::retire_file(const std::string& path, Buffer mapping, ino_t inode) {
     struct stat status{};
     if (::stat(path.c_str(), &status) != 0) return errno;
     const uint64_t size = status.st_size;
+    if (status.st_ino != inode || mapping.size() < size) mapping = {};
     if (const std::scoped_lock lock(mutex_);
-        size >= kMinSpareSize && total_size_ + size <= capacity_ && spares_.size() < kMaxCount) {
+        size >= kMinSize && total_size_ + size <= capacity_ && spares_.size() < kMaxCount) {
         std::string spare_path = make_temporary_path();
         if (::rename(path.c_str(), spare_path.c_str()) != 0) return errno;
-        spares_.emplace(size, File{std::move(spare_path), size, std::move(mapping)});
+        spares_.emplace(size, File{std::move(spare_path), size, std::move(mapping), inode});
         total_size_ += size;
         return 0;
     }
@@ -64,7 +64,7 @@ int SpareFiles::retire_file(const std::string& path, Buffer mapping) {
 
 SpareFiles::File SpareFiles::take_file(uint64_t size) {
     const std::scoped_lock lock(mutex_);
-    if (size < kMinSpareSize || spares_.empty()) return {make_temporary_path()};
+    if (size < kMinSize || spares_.empty()) return {make_temporary_path()};
     is_in_demand_ = true;
     const auto sufficient = spares_.lower_bound(size);
     File spare = std::move(spares_.extract(sufficient != spares_.end() ? sufficient : std::prev(sufficient)).mapped());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <functional>
 #include <map>
 #include <mutex>
@@ -22,9 +24,11 @@ public:
     struct File {
         std::string path;
         uint64_t size = 0;
-        Buffer mapping;  // Optional. Reusing it also avoids the page faults of a new one.
+        Buffer mapping;   // Optional. Reusing it also avoids the page faults of a new one.
+        ino_t inode = 0;  // Of `mapping`.
     };
 
+    static constexpr uint64_t kMinSize = 128 * kKiB;  // Smaller files are not reused.
     static constexpr size_t kMaxCount = 28'000;
     static constexpr Duration kIdleTimeout = 5s;  // The interval between calls of release_if_idle.
 
@@ -34,9 +38,9 @@ public:
     // when idle. The temporary files of an earlier process are reused for that, or removed. Call it before the other
     // methods.
     Status initialize(FilePreallocation preallocation, const std::function<Status(File&, uint64_t size)>& allocate);
-    // Makes the file at `path` a spare, or deletes it if the spares would exceed `capacity` bytes or kMaxCount. Returns
-    // an errno.
-    int retire_file(const std::string& path, Buffer mapping = {});
+    // Makes the file at `path` a spare, or deletes it if the spares would exceed `capacity` bytes or kMaxCount.
+    // `mapping` is kept with it if the file is still `inode`. Returns an errno.
+    int retire_file(const std::string& path, Buffer mapping = {}, ino_t inode = 0);
     // Returns a spare file of about `size` bytes, or else an unused temporary path. The caller owns the file.
     File take_file(uint64_t size);
     // Deletes the spares if none was taken since the previous call. Returns true if spares remain.

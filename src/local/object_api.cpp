@@ -61,7 +61,7 @@ Result<ObjectResponse> ObjectApi::execute_object_request(const ObjectRequest& re
         return absl::InvalidArgumentError("a key must match [A-Za-z0-9/_-]{1,255}");
     if (request.method == "PUT") {
         RETURN_IF_ERROR(request.upload.status());
-        RETURN_IF_ERROR(directory_.commit_upload(key, **request.upload));
+        RETURN_IF_ERROR(directory_.commit_upload(key, *request.upload));
         return ObjectResponse{};
     }
     if (request.method == "DELETE") {

@@ -11,7 +11,7 @@ struct ObjectRequest {
     std::string target;  // The path and the query.
     std::string range;   // The value of the Range header.
     // The destination of the body of a PUT, or the reason why there is none.
-    Result<std::unique_ptr<ObjectDirectory::Upload>> upload = absl::InvalidArgumentError("Content-Length is missing");
+    Result<Buffer> upload = absl::InvalidArgumentError("Content-Length is missing");
 
     bool is_listing() const { return method == "GET" && target.find('?') != std::string::npos; }
 };

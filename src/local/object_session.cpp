@@ -76,6 +76,7 @@ void ObjectSession::append_header_value(std::string_view text) {
 }
 
 void ObjectSession::start_body() {
+    sent_body_.confirm_receipt();
     request_.method = http_method_str(static_cast<http_method>(parser_.method));
     is_in_header_name_ = false;
     for (const auto& [name, value] : std::exchange(headers_, {})) {
@@ -89,7 +90,7 @@ void ObjectSession::start_body() {
         return;
     }
     request_.upload = context_.api.get_directory().start_upload(parser_.content_length);
-    if (request_.upload.ok()) unfilled_body_ = (*request_.upload)->get_body();
+    if (request_.upload.ok()) unfilled_body_ = *request_.upload;
 }
 
 void ObjectSession::append_body(ByteSpan bytes) {
@@ -132,7 +133,8 @@ void ObjectSession::send_response(const ObjectResponse& response) {
         fmt::format("HTTP/1.1 {} {}\r\nContent-Length: {}\r\n{}\r\n", response.status_code,
                     http_status_str(static_cast<http_status>(response.status_code)), body.size(), response.headers)));
     const bool is_truncated = !body.empty() && sample_event(context_.injection.object_truncation_probability);
-    connection_->send_buffer(is_truncated ? body.get_slice(0, body.size() / 2) : body);
+    connection_->send_pages(std::array{is_truncated ? body.get_slice(0, body.size() / 2) : body});
+    sent_body_ = SentPages(body);
     if (is_truncated || http_should_keep_alive(&parser_) == 0) return connection_->close_after_send();
     is_response_pending_ = false;
 }

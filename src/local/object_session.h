@@ -47,6 +47,7 @@ private:
     bool is_in_header_name_ = false;
     Buffer unfilled_body_;
     uint64_t body_size_ = 0;
+    SentPages sent_body_;  // Until the next request.
     bool is_response_pending_ = false;
     Timer response_timer_;
 };

@@ -108,6 +108,42 @@ TEST_P(StorageTest, FileStoreReusesRemovedFilesWithoutListingThem) {
     EXPECT_THAT(wait_for_result(store->list_files()).value(), testing::ElementsAre(FieldsAre("b", kMiB / 2)));
 }
 
+TEST_P(StorageTest, FileStoreStoresItsOwnBufferEvenAfterAWipe) {
+    const auto store = open_store();
+    for (const bool is_wiped : {false, true}) {
+        const Buffer buffer = store->allocate_file_buffer(data.size());
+        std::ranges::copy(data, buffer.begin());
+        if (is_wiped) fs::remove_all(path);
+        ASSERT_EQ(wait_for_result(store->write_file("a", buffer)), Status());
+        EXPECT_TRUE(get_text(wait_for_result(store->read_file("a", {{0, kMiB}})).value()) == get_text(data));
+        EXPECT_EQ(std::distance(fs::directory_iterator(path), {}), 1);
+    }
+}
+
+TEST_P(StorageTest, FileStoreDoesNotOverwriteABufferThatIsStillInUse) {
+    const auto store = open_store();
+    const Buffer buffer = store->allocate_file_buffer(data.size());
+    std::ranges::copy(data, buffer.begin());
+    ASSERT_EQ(wait_for_result(store->write_file("a", buffer)), Status());
+    ASSERT_EQ(wait_for_result(store->remove_file("a")), Status());
+    ASSERT_EQ(wait_for_result(store->write_file("b", make_random_buffer(kMiB, 2))), Status());
+    EXPECT_TRUE(get_text(buffer) == get_text(data));
+}
+
+TEST_P(StorageTest, FileStoreReclaimsAbandonedBuffers) {
+    const auto store = open_store();
+    for (int index = 0; index < 10; ++index) EXPECT_EQ(store->allocate_file_buffer(kMiB).size(), kMiB);
+    EXPECT_LE(std::distance(fs::directory_iterator(path), {}), 1);
+}
+
+TEST_P(StorageTest, FileStoreReportsAFileThatWasTruncatedFromOutside) {
+    const auto store = open_store();
+    ASSERT_EQ(wait_for_result(store->write_file("a", data)), Status());
+    ASSERT_EQ(wait_for_result(store->read_file("a", {{kMiB / 2, 1}})).status(), Status());
+    fs::resize_file(path + "/a", 100);
+    EXPECT_TRUE(absl::IsOutOfRange(wait_for_result(store->read_file("a", {{kMiB / 2, 1}})).status()));
+}
+
 TEST_P(StorageTest, FileStoreRecreatesItsPrivateDirectory) {
     const auto store = open_store();
     fs::remove_all(path);

@@ -14,9 +14,9 @@ namespace {
 class ObjectDirectoryTest : public testing::Test {
 protected:
     void put_object(const std::string& key, const Buffer& body) {
-        const auto upload = objects->start_upload(body.size()).value();
-        std::ranges::copy(body, upload->get_body().begin());
-        ASSERT_EQ(objects->commit_upload(key, *upload), Status());
+        const Buffer upload = objects->start_upload(body.size()).value();
+        std::ranges::copy(body, upload.begin());
+        ASSERT_EQ(objects->commit_upload(key, upload), Status());
     }
     void reopen_directory() {
         objects.reset();
@@ -59,7 +59,7 @@ TEST_F(ObjectDirectoryTest, DeletionAndAbandonedUploadsFreeSpace) {
     EXPECT_TRUE(objects->start_upload(kMiB).ok());
     put_object("a", data);
     ASSERT_EQ(objects->delete_object("a"), Status());
-    objects->release_idle_space();
+    for (int interval = 0; interval < 2; ++interval) objects->release_idle_space();
     EXPECT_EQ(count_files(), 0);
 }
 
@@ -69,8 +69,8 @@ TEST_F(ObjectDirectoryTest, KilledProcessLeavesNoPartialObject) {
         put_object("kept", data);
         put_object("deleted", data);
         std::ignore = objects->delete_object("deleted");
-        const auto upload = objects->start_upload(kMiB).value();
-        std::fill_n(upload->get_body().begin(), kBlockSize, 0);
+        const Buffer upload = objects->start_upload(kMiB).value();
+        std::fill_n(upload.begin(), kBlockSize, 0);
         ::raise(SIGKILL);
     }
     ::waitpid(child, nullptr, 0);
