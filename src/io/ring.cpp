@@ -19,6 +19,15 @@ void check_enter_result(int result) {
     ASSERT_INVARIANT(result >= 0 || is_transient, "io_uring_enter failed with errno={}", -result);
 }
 
+// A ring's kernel threads ignore its thread's affinity, so those of a background thread would run on the polling CPUs.
+// Those of a thread with one CPU must not compete with it. The setting needs an earlier submission.
+void confine_kernel_threads(io_uring& ring) {
+    cpu_set_t cpus{};
+    if (::sched_getaffinity(0, sizeof(cpus), &cpus) != 0 || CPU_COUNT(&cpus) == 1) return;
+    check_enter_result(io_uring_submit(&ring));
+    io_uring_register_iowq_aff(&ring, sizeof(cpus), &cpus);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Ring>> Ring::create() {
@@ -96,6 +105,7 @@ void Ring::bind_to_thread() {
     // liburing 2.3 declares io_uring_enable_rings but does not export it.
     const int result = io_uring_register(ring_.ring_fd, IORING_REGISTER_ENABLE_RINGS, nullptr, 0);
     ASSERT_INVARIANT(result == 0, "cannot enable an io_uring: errno={}", -result);
+    confine_kernel_threads(ring_);
 }
 
 void Ring::submit() {
