@@ -1,26 +1,14 @@
 #include "cli/node_process.h"
 
-#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include "admin/node_routes.h"
-#include "common/units.h"
+#include "io/cpu_affinity.h"
 #include "io/heap.h"
 #include "io/object_store_proxy.h"
 #include "s3/s3_client.h"
 
 namespace vdarray {
-namespace {
-
-void confine_to_cpus(const std::vector<int>& cpus) {
-    cpu_set_t mask{};
-    for (const int cpu : cpus) CPU_SET(cpu, &mask);
-    if (!cpus.empty() && sched_setaffinity(0, sizeof(mask), &mask) != 0) {
-        spdlog::warn("none of background_cpus {} is available, so those threads are not pinned", format_cpu_list(cpus));
-    }
-}
-
-}  // namespace
 
 void exit_with_error(const Status& error) {
     spdlog::critical("{}", get_message(error));
@@ -30,7 +18,7 @@ void exit_with_error(const Status& error) {
 NodeProcess::NodeProcess(const Config& config, const NodeConfig& node, uint64_t preallocated_memory)
     : config_(config), node_(node) {
     start_node_log(node.name);
-    confine_to_cpus(node.background_cpus);
+    pin_current_thread(node.background_cpus, "the background threads");
     if (const Status status = preallocate_heap(preallocated_memory); !status.ok()) exit_with_error(status);
     if (const Status status = check_bucket_access(config.object_store); !status.ok()) exit_with_error(status);
     admin_server_ = get_value_or_exit(HttpServer::create(config.admin, {node.host, node.admin_port}));

@@ -1,9 +1,8 @@
 #include "io/reactor_thread.h"
 
-#include <fmt/ranges.h>
 #include <pthread.h>
-#include <sched.h>
-#include <spdlog/spdlog.h>
+
+#include "io/cpu_affinity.h"
 
 namespace vdarray {
 namespace {
@@ -12,14 +11,7 @@ constexpr size_t kMaxThreadNameLength = 15;
 
 void configure_current_thread(const ReactorThreadOptions& options) {
     ::pthread_setname_np(::pthread_self(), options.name.substr(0, kMaxThreadNameLength).c_str());
-    if (options.cpus.empty()) return;
-    cpu_set_t cpu_set;
-    CPU_ZERO(&cpu_set);
-    for (const int cpu : options.cpus) CPU_SET(cpu, &cpu_set);
-    if (::sched_setaffinity(0, sizeof(cpu_set), &cpu_set) != 0) {
-        spdlog::warn("thread {} is not pinned: none of the CPUs {} is available", options.name,
-                     fmt::join(options.cpus, ","));
-    }
+    pin_current_thread(options.cpus, "thread " + options.name);
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
-#include <sched.h>
 #include <spawn.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -126,16 +125,6 @@ Status kill_processes(const std::vector<ProcessId>& processes) {
         }
     }
     return {};
-}
-
-std::vector<int> get_allowed_cpus() {
-    cpu_set_t mask{};
-    sched_getaffinity(0, sizeof(mask), &mask);
-    std::vector<int> cpus;
-    for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-        if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
-    }
-    return cpus;
 }
 
 }  // namespace vdarray

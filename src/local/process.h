@@ -17,6 +17,4 @@ bool is_process_running(const ProcessId& process);
 // Sends SIGKILL, as nodes have no shutdown procedure, and waits for the processes to exit.
 Status kill_processes(const std::vector<ProcessId>& processes);
 
-std::vector<int> get_allowed_cpus();
-
 }  // namespace vdarray

@@ -1,0 +1,27 @@
+#include "io/cpu_affinity.h"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+#include "common/units.h"
+
+namespace vdarray {
+
+std::vector<int> get_allowed_cpus() {
+    cpu_set_t mask{};
+    ::sched_getaffinity(0, sizeof(mask), &mask);
+    std::vector<int> cpus;
+    for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+        if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
+    }
+    return cpus;
+}
+
+void pin_current_thread(const std::vector<int>& cpus, std::string_view description) {
+    cpu_set_t mask{};
+    for (const int cpu : cpus) CPU_SET(cpu, &mask);
+    if (cpus.empty() || ::sched_setaffinity(0, sizeof(mask), &mask) == 0) return;
+    spdlog::warn("cannot pin {}: none of the CPUs {} is available", description, format_cpu_list(cpus));
+}
+
+}  // namespace vdarray
