@@ -31,10 +31,4 @@ Result<Json> call_resource(const AdminClient& client, const std::string& method,
     return client.call(method, fmt::format("/v1/{}s/{}{}", kind, name, suffix), body);
 }
 
-std::shared_ptr<bool> add_flag(CLI::App& command, const std::string& name, const std::string& description) {
-    auto value = std::make_shared<bool>();
-    command.add_flag(name, *value, description);
-    return value;
-}
-
 }  // namespace vdarray

@@ -1,7 +1,7 @@
 // Subcommands that use the admin API.
 #pragma once
 
-#include "cli/command.h"
+#include "cli/array_target.h"
 
 namespace vdarray {
 
@@ -14,16 +14,5 @@ void set_api_request(CLI::App& command, std::function<Result<Json>(const AdminCl
 // Calls /v1/KINDs/NAME followed by `suffix`. A valid `name` needs no percent-encoding.
 Result<Json> call_resource(const AdminClient& client, const std::string& method, const std::string& kind,
                            const std::string& name, const std::string& suffix = "", const Json& body = nullptr);
-
-// Adds an option, or a required positional argument, and returns its value for the action to capture.
-template <typename T>
-std::shared_ptr<T> add_value(CLI::App& command, const std::string& name, const std::string& type_name,
-                             const std::string& description) {
-    auto value = std::make_shared<T>();
-    command.add_option(name, *value, description)->type_name(type_name)->required(!name.starts_with("-"));
-    return value;
-}
-
-std::shared_ptr<bool> add_flag(CLI::App& command, const std::string& name, const std::string& description);
 
 }  // namespace vdarray

@@ -1,6 +1,6 @@
 #include <absl/strings/numbers.h>
 
-#include "cli/api_command.h"
+#include "cli/command.h"
 #include "cli/output.h"
 #include "local/array_setup.h"
 

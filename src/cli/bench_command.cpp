@@ -2,7 +2,7 @@
 #include <iostream>
 
 #include "bench/benchmark.h"
-#include "cli/command.h"
+#include "cli/array_target.h"
 #include "common/units.h"
 #include "frontend/nvme/protocol.h"
 #include "local/cluster_file.h"

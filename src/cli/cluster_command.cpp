@@ -1,7 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/endpoints.h"
-#include "cli/api_command.h"
+#include "cli/command.h"
 #include "cli/output.h"
 #include "local/launcher.h"
 #include "local/profiles.h"

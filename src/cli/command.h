@@ -3,9 +3,11 @@
 
 #include <CLI/CLI.hpp>
 
-#include "admin/admin_client.h"
+#include "common/status.h"
 
 namespace vdarray {
+
+constexpr const char* kDefaultConfigPath = "/etc/vdarray/vdarray.toml";
 
 // Runs `action` if `command` is selected. An error is printed, and makes the exit status 1.
 void set_action(CLI::App& command, std::function<Status()> action);
@@ -14,18 +16,16 @@ void set_action(CLI::App& command, std::function<Status()> action);
 CLI::Validator make_size_parser();
 CLI::Validator make_duration_parser();
 
-// The options that select an array.
-struct ArrayTarget {
-    std::string directory;  // Not empty for a local array.
-    std::vector<std::string> urls;
-    std::string config_path;
-    std::string token_path;
-    std::string ca_path;
-};
+// Adds an option, or a required positional argument, and returns its value for the action to capture.
+template <typename T>
+std::shared_ptr<T> add_value(CLI::App& command, const std::string& name, const std::string& type_name,
+                             const std::string& description) {
+    auto value = std::make_shared<T>();
+    command.add_option(name, *value, description)->type_name(type_name)->required(!name.starts_with("-"));
+    return value;
+}
 
-// `target` must outlive `command`.
-void add_target_options(CLI::App& command, ArrayTarget& target);
-Result<AdminClient> make_admin_client(const ArrayTarget& target);
+std::shared_ptr<bool> add_flag(CLI::App& command, const std::string& name, const std::string& description);
 
 // Adds --config, with the installed file as its default.
 void add_config_option(CLI::App& command, std::string& path);

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "admin/controller_api.h"
+#include "admin/node_log.h"
 #include "admin/node_routes.h"
 #include "cli/command.h"
 #include "cli/node_process.h"

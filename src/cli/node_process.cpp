@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "admin/node_routes.h"
+#include "admin/node_log.h"
 #include "io/cpu_affinity.h"
 #include "io/heap.h"
 #include "io/object_store_proxy.h"

@@ -1,0 +1,15 @@
+// The log of a node's process.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace vdarray {
+
+// Sends the log and the stack trace of a crash to standard error. Call it before other threads start. The variable
+// SPDLOG_LEVEL selects the level.
+void start_node_log(const std::string& node_name);
+// Returns the last lines that were logged since start_node_log, oldest first.
+std::vector<std::string> get_recent_log_lines();
+
+}  // namespace vdarray
