@@ -10,10 +10,6 @@ namespace {
 constexpr Duration kConnectTimeout = 250ms;
 constexpr Duration kReconnectDelay = 50ms;
 
-bool is_configuration_error(const Status& error) {
-    return absl::IsUnauthenticated(error) || absl::IsFailedPrecondition(error);
-}
-
 class ReconnectingClient final : public ChannelClient {
 public:
     ReconnectingClient(const Runtime& runtime, ChannelOptions options, ChannelHandler& handler)
@@ -31,7 +27,7 @@ private:
     Task<> maintain_channel() {
         for (;;) {
             const Status error = co_await run_connection();
-            if (is_configuration_error(error) && error != last_error_) {
+            if (is_handshake_refusal(error) && error != last_error_) {
                 spdlog::error("cannot connect to {} at {}:{}: {}", options_.server_name, options_.address.host,
                               options_.address.port, get_message(error));
             }

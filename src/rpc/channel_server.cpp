@@ -50,8 +50,7 @@ private:
     }
 
     void log_refusal(const std::string& host, const Status& reason) {
-        const bool is_refusal = absl::IsUnauthenticated(reason) || absl::IsFailedPrecondition(reason);
-        if (!is_refusal || runtime_.executor.get_time() < next_refusal_log_time_) return;
+        if (!is_handshake_refusal(reason) || runtime_.executor.get_time() < next_refusal_log_time_) return;
         next_refusal_log_time_ = runtime_.executor.get_time() + kRefusalLogInterval;
         spdlog::warn("refused a connection from {} to port {}: {}", host, options_.address.port, get_message(reason));
     }

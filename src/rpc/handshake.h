@@ -25,6 +25,11 @@ struct Authenticate {
     VDARRAY_FIELDS(proof)
 };
 
+// True if a channel closed because the two nodes differ in secret, name or version, which no retry corrects.
+inline bool is_handshake_refusal(const Status& reason) {
+    return absl::IsUnauthenticated(reason) || absl::IsFailedPrecondition(reason);
+}
+
 class Handshake {
 public:
     Handshake(ChannelRole role, const ChannelOptions& options, Random& random);
