@@ -2,9 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <future>
-#include <thread>
-
 #include "io/descriptor_poller.h"
 #include "io/socket.h"
 #include "io/tcp_connection.h"
@@ -13,7 +10,6 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kAcceptRetryDelay = 100ms;
-constexpr Duration kLookupPollInterval = 1ms;
 constexpr Duration kAbandonmentPollInterval = 500ms;
 
 class TcpListener final : public Listener {
@@ -56,18 +52,6 @@ private:
     bool is_failing_ = false;
 };
 
-// getaddrinfo cannot be cancelled, so its thread is detached and holds no reference to the reactor.
-Task<Result<SocketAddress>> resolve_without_blocking(Address address) {
-    if (Result<SocketAddress> numeric = resolve_address(address, NameLookup::kNumericOnly); numeric.ok()) {
-        co_return numeric;
-    }
-    std::packaged_task lookup([address] { return resolve_address(address, NameLookup::kBlocking); });
-    std::future<Result<SocketAddress>> result = lookup.get_future();
-    std::thread(std::move(lookup)).detach();
-    while (result.wait_for(0ns) != std::future_status::ready) co_await sleep_for(kLookupPollInterval);
-    co_return result.get();
-}
-
 Task<> wait_until_writable(DescriptorPoller& poller, int socket) {
     const Promise<> writable;
     const DescriptorPoller::Watch watch(poller, socket, EPOLLOUT, [writable](uint32_t) { writable.set_value(); });
@@ -107,7 +91,7 @@ Task<> TcpNetwork::run_attempt(Address address, TrafficClass traffic_class, Prom
 }
 
 Task<TcpNetwork::ConnectResult> TcpNetwork::establish_connection(Address address, TrafficClass traffic_class) {
-    const Result<SocketAddress> resolved = co_await resolve_without_blocking(address);
+    const Result<SocketAddress> resolved = co_await resolver_.resolve(address);
     CO_RETURN_IF_ERROR(resolved.status());
     Result<FileDescriptor> socket = start_connecting(*resolved);
     CO_RETURN_IF_ERROR(socket.status());

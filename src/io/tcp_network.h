@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "io/name_resolver.h"
 #include "io/page_sender.h"
 #include "io/reactor.h"
 
@@ -38,6 +39,7 @@ private:
     absl::AnyInvocable<bool()> is_gate_open_;
     std::vector<TcpConnection*> scheduled_;  // Null where a connection was unscheduled.
     std::optional<PageSender> page_sender_;
+    NameResolver resolver_{[](const Address& address) { return resolve_address(address, NameLookup::kBlocking); }};
     TaskScope attempts_;
 };
 

@@ -1,0 +1,28 @@
+#include "io/name_resolver.h"
+
+#include "support/system_test.h"
+
+namespace vdarray {
+namespace {
+
+using NameResolverTest = ReactorFixture;
+
+TEST_F(NameResolverTest, ASlowLookupServesTheRetriesOfCallersThatTimedOut) {
+    std::atomic<int> lookup_count = 0;
+    std::promise<void> answer;
+    NameResolver resolver([&, is_answered = answer.get_future().share()](const Address& address) {
+        ++lookup_count;
+        is_answered.wait();
+        return resolve_address({"127.0.0.1", address.port}, NameLookup::kNumericOnly);
+    });
+    const Address address{"drive-00", 7500};
+    for (int attempt = 0; attempt < 3; ++attempt) {
+        EXPECT_FALSE(wait_for_result(await_with_timeout(resolver.resolve(address), 0ns)));
+    }
+    answer.set_value();
+    EXPECT_TRUE(wait_for_result(resolver.resolve(address)).ok());
+    EXPECT_EQ(lookup_count, 1);
+}
+
+}  // namespace
+}  // namespace vdarray
