@@ -26,6 +26,7 @@ Status SpareFiles::initialize(FilePreallocation preallocation,
     std::error_code error;
     for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end; entry.increment(error)) {
         const std::string name = entry->path().filename();
+        if (!entry->is_regular_file(error)) continue;
         if (!name.starts_with(kTemporaryPrefix)) {
             missing_size -= std::min<uint64_t>(missing_size, entry->file_size(error));
             continue;
