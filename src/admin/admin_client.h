@@ -10,7 +10,8 @@ namespace vdarray {
 struct AdminEndpoints {
     std::vector<std::string> urls;  // Such as https://10.0.0.1:8440.
     std::string token;
-    std::string ca_file;  // Empty: the system's certificate authorities.
+    std::string ca_file;                            // Empty: the system's certificate authorities.
+    std::map<std::string, std::string> drive_urls;  // By name. Known only from a configuration file.
 };
 
 // No call waits for an unresponsive controller while the other one serves.
@@ -18,6 +19,7 @@ class AdminClient {
 public:
     explicit AdminClient(AdminEndpoints endpoints) : endpoints_(std::move(endpoints)) {}
 
+    const AdminEndpoints& get_endpoints() const { return endpoints_; }
     // GET /v1/status from a controller that serves I/O or, if none does, from any that responds.
     Result<Json> get_status() const;
     // Sends one request to the controller that get_status would choose, and returns the body or the API's error.

@@ -21,27 +21,47 @@ Result<std::string> convert_to_text(const Result<Json>& value) {
     return format_json(*value);
 }
 
-BundleFiles collect_node_files(const AdminClient& client, const Json& node) {
-    const std::string name = fs::path(node.at("name")).filename();
-    const std::string url = node.at("admin_url");
-    BundleFiles files = {{name + ".metrics.txt", client.fetch_text(url + "/metrics")},
-                         {name + ".recent-log.json", client.fetch_text(url + "/v1/log")}};
-    if (node.contains("nbd_port")) {
-        files[name + ".status.json"] = client.fetch_text(url + "/v1/status");
-        files[name + ".config.json"] = client.fetch_text(url + "/v1/config");
+struct AdminNode {
+    std::string name;
+    std::string url;
+    bool is_controller = false;
+};
+
+// If no controller responds, the drives of the configuration file can still have the cause in their logs.
+std::vector<AdminNode> list_nodes(const AdminClient& client, const Result<Json>& status) {
+    std::vector<AdminNode> nodes;
+    if (!status.ok()) {
+        for (const auto& [name, url] : client.get_endpoints().drive_urls) nodes.push_back({name, url});
+        return nodes;
+    }
+    for (const std::string role : {"controllers", "drives"}) {
+        for (const Json& node : status->at(role)) {
+            nodes.push_back({fs::path(node.at("name")).filename(), node.at("admin_url"), role == "controllers"});
+        }
+    }
+    return nodes;
+}
+
+BundleFiles collect_node_files(const AdminClient& client, const AdminNode& node) {
+    BundleFiles files = {{node.name + ".metrics.txt", client.fetch_text(node.url + "/metrics")},
+                         {node.name + ".recent-log.json", client.fetch_text(node.url + "/v1/log")}};
+    if (node.is_controller) {
+        files[node.name + ".status.json"] = client.fetch_text(node.url + "/v1/status");
+        files[node.name + ".config.json"] = client.fetch_text(node.url + "/v1/config");
     }
     return files;
 }
 
-BundleFiles collect_api_files(const AdminClient& client, const Json& status) {
+BundleFiles collect_api_files(const AdminClient& client, const Result<Json>& status) {
     std::vector<std::future<BundleFiles>> node_files;
-    for (const char* role : {"controllers", "drives"}) {
-        for (const Json& node : status.at(role)) {
-            node_files.push_back(std::async(std::launch::async, collect_node_files, client, node));
-        }
+    for (const AdminNode& node : list_nodes(client, status)) {
+        node_files.push_back(std::async(std::launch::async, collect_node_files, client, node));
     }
-    BundleFiles files = {{"volumes.json", convert_to_text(client.call("GET", "/v1/volumes"))},
-                         {"hosts.json", convert_to_text(client.call("GET", "/v1/hosts"))}};
+    BundleFiles files = {{"status.json", convert_to_text(status)}};
+    if (status.ok()) {
+        files["volumes.json"] = convert_to_text(client.call("GET", "/v1/volumes"));
+        files["hosts.json"] = convert_to_text(client.call("GET", "/v1/hosts"));
+    }
     for (auto& future : node_files) files.merge(future.get());
     return files;
 }
@@ -74,9 +94,8 @@ Status write_archive(const BundleFiles& files, const fs::path& output_path) {
 
 Status write_support_bundle(const AdminClient& client, const ArrayTarget& target, const std::string& output_path) {
     const Result<Json> status = client.get_status();
-    if (target.directory.empty()) RETURN_IF_ERROR(status.status());
-    BundleFiles files = {{"status.json", convert_to_text(status)}};
-    if (status.ok()) files.merge(collect_api_files(client, *status));
+    if (client.get_endpoints().drive_urls.empty()) RETURN_IF_ERROR(status.status());
+    BundleFiles files = collect_api_files(client, status);
     if (!target.directory.empty()) files.merge(collect_local_files(target.directory));
     RETURN_IF_ERROR(write_archive(files, output_path));
     fmt::print("Wrote {}. It holds names and addresses, but no secrets or volume data.\n", output_path);

@@ -154,14 +154,18 @@ def test_every_node_has_metrics_and_the_alert_rules_use_them(shared_cluster):
     assert used_metrics <= {series.partition("{")[0] for series in samples}
 
 
+def read_bundle(path):
+    with tarfile.open(path) as archive:
+        return {Path(entry.name).name: archive.extractfile(entry).read() for entry in archive if entry.isfile()}
+
+
 def test_the_support_bundle_has_no_secrets_or_volume_data(cluster):
     cluster.create_volumes("ledger")
     cluster.write_volume("ledger", b"account-balance-" * 4096)
     cluster.kill_nodes("drive-13")
     path = cluster.scratch_directory / "bundle.tar.gz"
     cluster.run_cli("support-bundle", "--output", path)
-    with tarfile.open(path) as archive:
-        files = {Path(entry.name).name: archive.extractfile(entry).read() for entry in archive if entry.isfile()}
+    files = read_bundle(path)
 
     assert json.loads(files["status.json"])["health"] == "degraded"
     assert b"ledger" in files["volumes.json"] and b"starting vdarray" in files["drive-00.recent-log.json"]
@@ -170,3 +174,12 @@ def test_the_support_bundle_has_no_secrets_or_volume_data(cluster):
     secrets = [(cluster.directory / name).read_bytes().strip() for name in ("admin.token", "array.secret")]
     for content in [*files.values(), *command_lines]:
         assert not any(secret in content for secret in [*secrets, b"account-balance"])
+
+
+def test_the_support_bundle_has_the_drives_logs_while_no_controller_runs(cluster):
+    cluster.kill_nodes(*CONTROLLERS)
+    path = cluster.scratch_directory / "bundle.tar.gz"
+    run_vdarray("support-bundle", "--config", cluster.config_path, "--output", path)
+    files = read_bundle(path)
+    assert b"no controller responds" in files["status.json.error"]
+    assert b"starting vdarray" in files["drive-13.recent-log.json"]
