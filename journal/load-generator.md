@@ -18,19 +18,37 @@ That errs against the array.
 
 ## Cost per write
 
-One thread with its quarter of the reference volumes, against a server that only acknowledges, on a machine with a load
-average of 26 to 41, two runs:
+Four threads with the 400 reference volumes, against a server on 8 other CPUs that only acknowledges, after 400 us. The
+VM was shared with builds, and its host with other tenants; the phases lasted 2 s.
 
-| Offered per thread | Achieved | Median send delay |
+| Change | Share of the threads' time at saturation, before | After |
 |---|---|---|
-| 62,500 | all | 6 to 12 us |
-| 125,000 | all | 108 and 335 us |
-| 400,000 | 174,000 and 158,000 | |
+| Generate 8 words at a time with AVX-512 | 7.3% | 1.2% |
+| Draw each target one request ahead, and prefetch its 16 bytes of verifier state | 5.8% | 0.8% |
+| All user-space code of the program, also with a heap of huge pages | about 30% | 20% |
 
-So 4 threads can offer 500,000 writes/s, but at about 70% utilization, where their own queueing is a visible part of the
-latency. Most of the time is the kernel's: with 100 connections per thread nearly every write is one TCP send, which on
-loopback includes the receiver's protocol processing. The largest item in user space is generating the data. The report
-includes `send_delay_us` so that a saturated generator is visible.
+The kernel has 75%. With 100 connections per thread nearly every write is one TCP send, which on loopback includes the
+receiver's protocol processing. The quietest run after these changes:
+
+| Offered over NBD | Send delay p50 | p99 | p99.9 |
+|---|---|---|---|
+| 100,000 | 1 us | 13 us | 38 us |
+| 250,000 | 2 us | 36 us | 343 us |
+| 400,000 | 6 us | 107 us | 473 us |
+| 600,000 | 34 us | 375 us | 735 us |
+
+On a busy host, 450,000 already overloaded it. Closed loops reached 570,000 to 1,040,000 writes/s over NBD, and 1,440,000
+over NVMe/TCP, whose 8 connections per thread carry many writes per send. Above about 400,000 writes/s over NBD, the
+generator's own queueing is thus a visible part of the latency. The report includes `send_delay_us` for that reason.
+
+`[[gnu::target_clones]]` was the first choice for the AVX-512 copy, but clang 19 then omits inline functions that only
+the clones use, and the link fails.
+
+## One prefill for many scenarios
+
+A prefill and a verification take 15 to 40 s, which is more than most scenarios. `--interactive` keeps the verifier's
+state in one process while a script kills nodes between phases. Saving that state to a file was not built: it needs a
+format, and the prefill could not be trusted after an interrupted run.
 
 ## Checking histories
 

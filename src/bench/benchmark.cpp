@@ -2,6 +2,7 @@
 
 #include "bench/server_usage.h"
 #include "common/units.h"
+#include "io/heap.h"
 
 namespace vdarray {
 namespace {
@@ -11,6 +12,8 @@ using SteadyClock = std::chrono::steady_clock;
 constexpr Duration kResultPollInterval = 20ms;
 constexpr Duration kPhaseStartDelay = 10ms;  // Lets all threads start a phase at the same instant.
 constexpr Duration kPollDuration = 1s;
+// Huge pages spare a polling thread TLB misses, and page faults when its backlog grows.
+constexpr uint64_t kHeapSizePerThread = 128 * kMiB;
 
 Status get_status(const Status& status) { return status; }
 Status get_status(const Result<PhaseStatistics>& result) { return result.status(); }
@@ -113,6 +116,7 @@ Status Benchmark::start_threads() {
         plans[thread_indexes[index]].push_back({index, volumes_[index].name, *layout});
         slot_count_ += layout->get_slot_count();
     }
+    if (!options_.cpus.empty()) RETURN_IF_ERROR(preallocate_heap(plans.size() * kHeapSizePerThread));
     for (std::vector<PlannedVolume>& plan : plans) {
         auto reactor_thread = create_reactor_thread(threads_.size(), plans.size(), options_.cpus);
         RETURN_IF_ERROR(reactor_thread.status());
@@ -187,8 +191,11 @@ std::optional<uint64_t> Benchmark::poll_array() {
     const Result<Json> status = admin_.get_status();
     if (!status.ok()) return std::nullopt;
     if (is_multipath_) {
+        const std::vector<VolumeDescription> previous = volumes_;
         assign_owners(*status, volumes_);
-        for (LoadThread& thread : threads_) thread.update_owners(volumes_);
+        for (LoadThread& thread : threads_) {
+            if (volumes_ != previous) thread.update_owners(volumes_);
+        }
     }
     uint64_t total = 0;
     for (const Json& controller : status->at("controllers")) total += controller.at("unflushed_bytes").get<uint64_t>();

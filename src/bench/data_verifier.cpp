@@ -10,6 +10,8 @@ class VersionVerifier final : public DataVerifier {
 public:
     VersionVerifier(uint64_t slot_count, uint64_t seed) : pattern_(seed), slots_(slot_count) {}
 
+    void prefetch_slot(uint64_t slot) const override { __builtin_prefetch(&slots_[slot]); }
+
     void begin_attempt(Attempt& attempt) override {
         Slot& slot = slots_[attempt.slot];
         BlockRequest& request = attempt.request;

@@ -20,6 +20,8 @@ class DataVerifier {
 public:
     virtual ~DataVerifier() = default;
 
+    // A hint that an attempt for `slot` will begin soon.
+    virtual void prefetch_slot(uint64_t /*slot*/) const {}
     // Sets attempt.request.data for a write. The other calls do not use it.
     virtual void begin_attempt(Attempt& attempt) = 0;
     virtual Status complete_attempt(const Attempt& attempt, ByteSpan read_data) = 0;

@@ -71,7 +71,7 @@ Task<Result<PhaseStatistics>> LoadGenerator::run_phase(LoadPhase phase, Instant 
     if (phase.active_volume_count == 0) co_return statistics_;
     mix_ = phase.mix;
     active_slot_count_ = cumulative_slot_counts_[std::min(phase.active_volume_count, volumes_.size()) - 1];
-    last_target_ = locate_slot(0);
+    next_target_ = draw_target();
     phase_start_ = start;
     phase_end_ = start + phase.duration;
     co_await sleep_for(start - executor_.get_time());
@@ -148,13 +148,20 @@ LoadGenerator::Target LoadGenerator::locate_slot(uint64_t index) {
 }
 
 // A uniform choice among all slots gives each volume the same share of the traffic as of the working set.
-LoadGenerator::Target LoadGenerator::select_target() {
-    if (random_.generate_fraction() < mix_.repeat_share) return last_target_;
+LoadGenerator::Target LoadGenerator::draw_target() {
     Target target = locate_slot(random_.generate_below(active_slot_count_));
     if (options_.workload.is_sequential) {
         target.slot = target.volume->next_slot++ % target.volume->layout.get_slot_count();
     }
-    return last_target_ = target;
+    return target;
+}
+
+// Targets are drawn one request ahead, because the verifier's state of a random slot is never in the CPU's cache.
+LoadGenerator::Target LoadGenerator::select_target() {
+    const Target target = next_target_;
+    if (random_.generate_fraction() >= mix_.repeat_share) next_target_ = draw_target();
+    next_target_.volume->verifier->prefetch_slot(next_target_.slot);
+    return target;
 }
 
 BlockOperation LoadGenerator::select_operation() {

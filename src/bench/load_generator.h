@@ -81,6 +81,7 @@ private:
     Task<> detect_timeouts();
 
     Target locate_slot(uint64_t index);
+    Target draw_target();
     Target select_target();
     BlockOperation select_operation();
     uint64_t get_pending_limit(uint64_t max_count, uint64_t max_bytes) const;
@@ -99,7 +100,7 @@ private:
     bool should_resend_ = false;
     RequestMix mix_;
     uint64_t active_slot_count_ = 0;
-    Target last_target_;
+    Target next_target_;
     PendingTable<Request> pending_;
     uint64_t swept_slot_count_ = 0;
     bool is_measuring_ = false;

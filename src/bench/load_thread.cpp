@@ -5,6 +5,12 @@ namespace vdarray {
 LoadThread::LoadThread(std::unique_ptr<ReactorThread> thread, std::vector<PlannedVolume> volumes,
                        const LoadGeneratorOptions& options, bool should_check_history)
     : thread_(std::move(thread)), volumes_(std::move(volumes)), scope_(thread_->get_reactor()) {
+    thread_->start();
+    thread_->get_reactor().post([=, this] { create_generator(options, should_check_history); });
+}
+
+// Runs on the thread, so that the state is in its part of the heap.
+void LoadThread::create_generator(const LoadGeneratorOptions& options, bool should_check_history) {
     Reactor& reactor = thread_->get_reactor();
     Random& random = thread_->get_random();
     std::vector<LoadVolume> load_volumes;
@@ -15,7 +21,6 @@ LoadThread::LoadThread(std::unique_ptr<ReactorThread> thread, std::vector<Planne
                                                      : make_version_verifier(volume.layout.get_slot_count(), seed)});
     }
     generator_.emplace(reactor, options, std::move(load_volumes), random.generate_uint64());
-    thread_->start();
 }
 
 std::future<Status> LoadThread::connect_volumes(std::vector<VolumeDescription> descriptions, ConnectionOptions options,

@@ -53,6 +53,7 @@ private:
         });
         return promise->get_future();
     }
+    void create_generator(const LoadGeneratorOptions& options, bool should_check_history);
     Task<Status> open_clients(std::vector<VolumeDescription> descriptions, ConnectionOptions options, ArrayPorts ports);
 
     const std::unique_ptr<ReactorThread> thread_;

@@ -19,8 +19,8 @@ public:
     WriteTag decode_tag(uint64_t offset, ByteSpan data) const;
 
 private:
+    // The first word of a sector is its tag, combined with this mask.
     uint64_t compute_mask(uint64_t offset) const;
-    void fill_sector(uint64_t offset, WriteTag tag, uint8_t* sector) const;
 
     uint64_t key_;
 };
