@@ -50,12 +50,17 @@ struct VolumeRange {
     SectorMask get_sectors(BlockKey key) const;
 };
 
+// A whole block in memory that the caller keeps alive.
+struct BlockView {
+    ByteSpan data;                     // kBlockSize bytes.
+    std::optional<uint32_t> checksum;  // CRC32C of `data`, if the source knew it.
+};
+
 // A block that is assembled from sources in order of decreasing recency. Each sector is taken from the first source
 // that has it.
 struct BlockImage {
     Buffer data;  // kBlockSize bytes, or empty if every sector found so far is zero.
     SectorMask missing_sectors = kAllSectors;
-    std::optional<uint32_t> checksum;  // CRC32C of `data`, if the source knew it.
 
     // `source` holds the consecutive sectors of this block from `first_sector` up to the last one of `sectors`.
     // It is shared instead of copied if it provides the whole block.

@@ -13,11 +13,11 @@ namespace {
 // A smaller saving does not justify decompression on every read.
 constexpr int kMaxCompressedSize = kBlockSize * 7 / 8;
 constexpr std::array<uint8_t, kBlockSize> kZeroBlock{};
+constexpr size_t kSampleLength = 8;
+constexpr size_t kSampleStride = 264;  // Not a divisor of common record sizes.
 
 // Counts the distinct values in a sample of 128 bytes. Random data has 101 on average, with a standard deviation of 4.
 bool is_likely_compressible(ByteSpan block) {
-    constexpr size_t kSampleLength = 8;
-    constexpr size_t kSampleStride = 264;  // Not a divisor of common record sizes.
     constexpr unsigned kMinRandomValueCount = 88;
     std::array<uint8_t, 256> is_present{};
     for (size_t offset = 0; offset < kBlockSize; offset += kSampleStride) {
@@ -28,20 +28,28 @@ bool is_likely_compressible(ByteSpan block) {
 
 }  // namespace
 
-EncodedBlock BlockEncoder::encode_block(const BlockImage& image) {
-    const ByteSpan block = image.data.empty() ? ByteSpan(kZeroBlock) : ByteSpan(image.data);
-    if (image.missing_sectors != 0) {
-        std::ranges::copy(block, scratch_.begin());
-        scratch_.back() = image.missing_sectors;
-        return {scratch_, compute_crc32c(scratch_)};
+void prefetch_block(ByteSpan block) {
+    for (size_t offset = 0; offset < block.size(); offset += kSampleStride) {
+        __builtin_prefetch(block.data() + offset, /*rw=*/0, /*locality=*/2);
     }
-    if (is_likely_compressible(block)) {
-        const int size = LZ4_compress_default(reinterpret_cast<const char*>(block.data()),
+}
+
+EncodedBlock BlockEncoder::encode_block(const BlockView& block) {
+    if (is_likely_compressible(block.data)) {
+        const int size = LZ4_compress_default(reinterpret_cast<const char*>(block.data.data()),
                                               reinterpret_cast<char*>(scratch_.data()), kBlockSize, kMaxCompressedSize);
         const ByteSpan compressed(scratch_.data(), size);
         if (size > 0) return {compressed, compute_crc32c(compressed)};
     }
-    return {block, image.checksum ? *image.checksum : compute_crc32c(block)};
+    return {block.data, block.checksum ? *block.checksum : compute_crc32c(block.data)};
+}
+
+EncodedBlock BlockEncoder::encode_block(const BlockImage& image) {
+    const ByteSpan block = image.data.empty() ? ByteSpan(kZeroBlock) : ByteSpan(image.data);
+    if (image.missing_sectors == 0) return encode_block(BlockView{.data = block});
+    std::ranges::copy(block, scratch_.begin());
+    scratch_.back() = image.missing_sectors;
+    return {scratch_, compute_crc32c(scratch_)};
 }
 
 Status decode_block(const Buffer& encoded, BlockImage& image) {

@@ -9,20 +9,13 @@ namespace {
 constexpr size_t kEntriesPerStep = 256;
 constexpr size_t kMinCompressionSampleSize = 16 * kBlockSize;
 
-BlockImage get_block(const FlushInput& input, BlockKey key) {
+BlockImage assemble_block(const FlushInput& input, BlockKey key) {
     if (const auto merged = input.merged_blocks.find(key); merged != input.merged_blocks.end()) return merged->second;
     BlockImage image;
     std::vector<Sequence> missing_payloads;
     input.memtable->fill_block(key, image, missing_payloads);
     ASSERT_INVARIANT(image.missing_sectors == 0 && missing_payloads.empty(), "block key={} is incomplete", key);
     return image;
-}
-
-void prefetch_block(const BlockImage& image) {
-    constexpr size_t kCacheLineSize = 64;
-    for (size_t offset = 0; offset < image.data.size(); offset += kCacheLineSize) {
-        __builtin_prefetch(image.data.data() + offset, /*rw=*/0, /*locality=*/2);
-    }
 }
 
 struct CompressionTotals {
@@ -32,16 +25,18 @@ struct CompressionTotals {
 
 // Payloads have left the CPU caches by now, so each block is fetched while the one before it is packed.
 void write_entries(const FlushInput& input, std::span<MapEntry> entries, RunWriter& writer, CompressionTotals& totals) {
-    std::vector<BlockImage> images(entries.size() + 1);
+    std::vector<std::optional<BlockView>> views(entries.size() + 1);
     for (size_t index = 0; index < entries.size(); ++index) {
-        if (!entries[index].is_tombstone()) images[index] = get_block(input, entries[index].keys.begin);
+        if (!entries[index].is_tombstone()) views[index] = input.memtable->find_whole_block(entries[index].keys.begin);
     }
     BlockEncoder encoder;
     for (size_t index = 0; index < entries.size(); ++index) {
         MapEntry& entry = entries[index];
-        prefetch_block(images[index + 1]);
+        if (const std::optional<BlockView>& next = views[index + 1]) prefetch_block(next->data);
         if (!entry.is_tombstone()) {
-            const EncodedBlock block = encoder.encode_block(images[index]);
+            const std::optional<BlockView>& view = views[index];
+            const BlockImage image = view ? BlockImage() : assemble_block(input, entry.keys.begin);
+            const EncodedBlock block = view ? encoder.encode_block(*view) : encoder.encode_block(image);
             entry.location = writer.write_block(entry.keys.begin, block.bytes, block.checksum);
             totals.input_bytes += kBlockSize;
             totals.output_bytes += block.bytes.size();

@@ -51,6 +51,7 @@ void Memtable::index_sectors(const VolumeRange& range, BlockKey key, RecordNumbe
 }
 
 void Memtable::index_zero_range(const VolumeRange& range, RecordNumber record) {
+    has_zero_ranges_ = true;
     KeyRange keys = range.get_overlapped_keys();
     if (range.get_sectors(keys.begin) != kAllSectors) index_sectors(range, keys.begin++, record);
     if (keys.begin < keys.end && range.get_sectors(keys.end - 1) != kAllSectors) {
@@ -109,12 +110,21 @@ void Memtable::fill_block(BlockKey key, BlockImage& image, std::vector<Sequence>
 
 void Memtable::fill_from_record(BlockKey key, const Record& record, SectorMask sectors, BlockImage& image) const {
     if (record.payload.empty()) return image.fill_zeros(sectors);
-    if ((sectors & image.missing_sectors) == kAllSectors && record.payload.size() == kBlockSize) {
-        image.checksum = record.header.payload_checksum;
-    }
     const size_t first_sector = std::countr_zero(sectors);
     const size_t offset = get_block_offset(key) + first_sector * kSectorSize - record.header.offset;
     image.fill_sectors(sectors, record.payload.get_slice(offset, record.payload.size() - offset), first_sector);
+}
+
+std::optional<BlockView> Memtable::find_whole_block(BlockKey key) const {
+    const auto block = blocks_.find(key);
+    if (block == blocks_.end()) return std::nullopt;
+    const RecordNumber number = block->second.front();
+    if (number <= find_discard(key) || std::ranges::count(block->second, number) < std::ssize(block->second))
+        return std::nullopt;
+    const auto& [header, payload] = records_[number - 1];
+    if (payload.empty()) return std::nullopt;
+    return BlockView{ByteSpan(payload).subspan(get_block_offset(key) - header.offset, kBlockSize),
+                     payload.size() == kBlockSize ? std::optional(header.payload_checksum) : std::nullopt};
 }
 
 EntryList Memtable::collect_entries(KeyRange& range, size_t max_count) const {
@@ -148,8 +158,9 @@ uint64_t Memtable::count_surviving_payload_bytes() const {
     uint64_t sector_count = 0;
     for (const auto& [key, numbers] : blocks_) {
         const RecordNumber discard = find_discard(key);
-        sector_count += std::ranges::count_if(
-            numbers, [&](RecordNumber number) { return number > discard && !records_[number - 1].payload.empty(); });
+        sector_count += std::ranges::count_if(numbers, [&](RecordNumber number) {
+            return number > discard && (!has_zero_ranges_ || !records_[number - 1].payload.empty());
+        });
     }
     return sector_count * kSectorSize;
 }

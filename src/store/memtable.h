@@ -35,6 +35,8 @@ public:
     // Fills the missing sectors of `image` that these records wrote or zeroed. If that needs a payload that has not
     // been loaded, adds its sequence to `missing_payloads`, and `image` must be discarded.
     void fill_block(BlockKey key, BlockImage& image, std::vector<Sequence>& missing_payloads) const;
+    // Returns the block if a single write record supplies all of it. Unlike fill_block, changes no reference count.
+    std::optional<BlockView> find_whole_block(BlockKey key) const;
     // Returns the entries of `range`, without locations. Lowers range.end so that there are at most `max_count` blocks
     // and `max_count` discarded ranges.
     EntryList collect_entries(KeyRange& range, size_t max_count) const;
@@ -77,6 +79,7 @@ private:
     uint64_t payload_bytes_ = 0;
     uint64_t discarded_block_count_ = 0;
     size_t missing_payload_count_ = 0;
+    bool has_zero_ranges_ = false;
 };
 
 }  // namespace vdarray
