@@ -7,6 +7,8 @@ constexpr size_t kMaxPendingCallCount = 8192;
 constexpr uint64_t kMaxPendingBytes = 128 * kMiB;
 // Closing releases the strips that are queued for a paused drive, and replaces a connection whose peer has vanished.
 constexpr Duration kCloseTimeout = 3s;
+// Writes avoid a drive for as long again as it was overdue, so that a permanently slow one delays few segments.
+constexpr Duration kMaxRecoveryDuration = 500ms;
 
 ChannelOptions get_channel_options(const Config& config, size_t drive, TrafficClass traffic_class) {
     const DriveNodeConfig& node = config.drives[drive];
@@ -31,8 +33,8 @@ DriveLink::State DriveLink::get_state() const {
     return executor_.get_time() - silence_start_ < silence_timeout_ ? State::kSlow : State::kUnavailable;
 }
 
-bool DriveLink::has_been_responsive_for(Duration duration) const {
-    return get_state() == State::kResponsive && last_overdue_time_ + duration <= executor_.get_time();
+bool DriveLink::has_recovered() const {
+    return get_state() == State::kResponsive && executor_.get_time() >= recovery_time_;
 }
 
 void DriveLink::report_strip(const StripKey& key) {
@@ -48,7 +50,7 @@ uint64_t DriveLink::add_call(DriveCall& call, uint64_t transfer_size, Buffer att
 
 void DriveLink::mark_overdue(uint64_t request_id) {
     if (std::exchange(pending_calls_.at(request_id).is_overdue, true) || overdue_count_++ > 0) return;
-    silence_start_ = executor_.get_time();
+    silence_start_ = delay_start_ = executor_.get_time();
     if (!close_timer_.is_pending()) close_if_silent();
 }
 
@@ -69,7 +71,10 @@ void DriveLink::finish_call(uint64_t request_id, std::optional<Buffer> attachmen
     const PendingCall pending = std::move(position->second);
     pending_calls_.erase(position);
     pending_bytes_ -= pending.transfer_size;
-    if (overdue_count_ > 0) silence_start_ = last_overdue_time_ = executor_.get_time();
+    if (overdue_count_ > 0) {
+        silence_start_ = executor_.get_time();
+        recovery_time_ = silence_start_ + std::min(silence_start_ - delay_start_, kMaxRecoveryDuration);
+    }
     if (pending.is_overdue) --overdue_count_;
     if (pending.call == nullptr) return;
     pending.call->is_pending_ = false;

@@ -22,8 +22,8 @@ public:
     DriveLink(const Runtime& runtime, const Config& config, size_t drive, TrafficClass traffic_class);
 
     State get_state() const;
-    // True if the state is kResponsive and no call was overdue during the last `duration`.
-    bool has_been_responsive_for(Duration duration) const;
+    // True if the state is kResponsive, and has been for a time in proportion to the latest delay.
+    bool has_recovered() const;
     // A drive with an overdue call is unavailable once it has sent nothing for this long.
     Duration get_silence_timeout() const { return silence_timeout_; }
     void report_strip(const StripKey& key);
@@ -53,7 +53,8 @@ private:
     uint64_t pending_bytes_ = 0;
     size_t overdue_count_ = 0;
     Instant silence_start_;  // Valid while overdue_count_ > 0.
-    Instant last_overdue_time_ = Instant::min();
+    Instant delay_start_;    // Valid while overdue_count_ > 0.
+    Instant recovery_time_ = Instant::min();
     Timer close_timer_;
     std::unique_ptr<ChannelClient> client_;
 };

@@ -26,7 +26,8 @@ public:
           group_count_(config.get_group_count()),
           links_(make_drive_links(runtime, config, traffic_class)),
           reader_(runtime, links_, traffic_class) {
-        if (traffic_class == TrafficClass::kBulk) writer_.emplace(runtime, links_);
+        if (traffic_class == TrafficClass::kBulk)
+            writer_.emplace(runtime, make_drive_links(runtime, config, traffic_class));
     }
 
     Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) override {

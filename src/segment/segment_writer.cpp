@@ -8,59 +8,28 @@
 namespace vdarray {
 namespace {
 
-// A drive that was overdue is bypassed for this long, so that a permanently slow one delays few segments.
-constexpr Duration kBypassDuration = 500ms;
 constexpr Duration kWarningInterval = 10s;
 constexpr int kFailureCountForWarning = 3;  // Single failures are normal for an object store.
 
 }  // namespace
 
-// The deadline for one request to each drive of a group. It follows the time that the majority takes, so a slow object
-// store does not make the drives look slow.
-class SegmentWriter::GroupDeadline {
-public:
-    explicit GroupDeadline(Executor& executor) : clock_(executor), start_time_(executor.get_time()), timer_(executor) {
-        timer_.start(kMaxDuration, [this] { expire(); });
-    }
-
-    void record_completion() {
-        if (++completed_count_ != kGroupSize / 2 + 1 || !timer_.is_pending()) return;
-        timer_.start(clock_.get_time() - start_time_ + kSlack, [this] { expire(); });
-    }
-    // Sets `outcome` to false at the deadline.
-    void add_outcome(Promise<bool> outcome) { outcomes_.push_back(std::move(outcome)); }
-
-private:
-    static constexpr Duration kSlack = 100ms;
-    static constexpr Duration kMaxDuration = 3s;
-
-    void expire() {
-        for (const Promise<bool>& outcome : outcomes_) outcome.set_value(false);
-    }
-
-    const Clock& clock_;
-    Instant start_time_;
-    size_t completed_count_ = 0;
-    std::vector<Promise<bool>> outcomes_;
-    Timer timer_;
-};
-
-SegmentWriter::SegmentWriter(const Runtime& runtime, const DriveLinks& links)
+SegmentWriter::SegmentWriter(const Runtime& runtime, DriveLinks links)
     : runtime_(runtime),
-      links_(links),
+      links_(std::move(links)),
+      peak_latencies_(runtime.executor, links_.size()),
       written_bytes_(
           runtime.metrics.get_counter("segment_written_bytes_total", "Bytes of strips written, with parity")),
       direct_upload_count_(runtime.metrics.get_counter("segment_direct_uploads_total",
                                                        "Strips that the controller uploaded in place of their drive")),
       retry_count_(runtime.metrics.get_counter("segment_object_retries_total",
                                                "Failed uploads and deletions that the controller retried")) {
-    for (const auto& link : links) backlogs_.push_back(std::make_unique<DriveBacklog>(runtime, *link));
+    for (const auto& link : links_) backlogs_.push_back(std::make_unique<DriveBacklog>(runtime, *link));
 }
 
 Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
     std::array<Buffer, kGroupSize> strips = std::move(data).finish_strips(keys);
     written_bytes_.Increment(strips[0].size() * kGroupSize);
-    GroupDeadline deadline(runtime_.executor);
+    GroupDeadline deadline(runtime_.executor, peak_latencies_, keys[0].drive / kGroupSize);
     std::vector<Task<>> writes;
     writes.reserve(kGroupSize);
     for (size_t index = 0; index < kGroupSize; ++index) {
@@ -84,7 +53,7 @@ Task<> SegmentWriter::delete_segments(std::vector<SegmentKeys> segments) {
         for (size_t index = first; index < std::min(segments.size(), first + DeleteStrips::kMaxKeyCount); ++index) {
             for (const StripKey& key : segments[index]) requests[key.drive % kGroupSize].keys.push_back(key);
         }
-        GroupDeadline deadline(runtime_.executor);
+        GroupDeadline deadline(runtime_.executor, peak_latencies_, segments[0][0].drive / kGroupSize);
         std::vector<Task<>> deletions;
         deletions.reserve(kGroupSize);
         for (DeleteStrips& request : requests) deletions.push_back(delete_strips(std::move(request), deadline));
@@ -107,13 +76,14 @@ Task<> SegmentWriter::delete_strips(DeleteStrips request, GroupDeadline& deadlin
 template <typename Request>
 Task<bool> SegmentWriter::delegate(size_t drive, Request request, Buffer attachment, GroupDeadline& deadline) {
     DriveLink& link = *links_[drive];
-    if (!link.has_been_responsive_for(kBypassDuration)) co_return false;
+    if (!link.has_recovered()) co_return false;
     const Promise<bool> outcome;
     deadline.add_outcome(outcome);
     DriveCall call(link, request, attachment, attachment.size(),
                    [&](std::optional<Buffer> reply) { outcome.set_value(reply.has_value()); });
     const bool is_successful = co_await outcome.get_future();
     call.mark_overdue();
+    peak_latencies_.record_latency(drive, deadline.get_elapsed_time());
     co_return is_successful;
 }
 

@@ -2,6 +2,7 @@
 
 #include "format/strip.h"
 #include "segment/drive_backlog.h"
+#include "segment/group_deadline.h"
 #include "segment/segment_storage.h"
 
 namespace vdarray {
@@ -10,15 +11,14 @@ namespace vdarray {
 // the rest of its group, this thread changes the object and adds the key to the drive's backlog.
 class SegmentWriter {
 public:
-    SegmentWriter(const Runtime& runtime, const DriveLinks& links);
+    // `links` carry no reads, whose much shorter deadline would make the drives look slow.
+    SegmentWriter(const Runtime& runtime, DriveLinks links);
 
     Task<> write_segment(SegmentKeys keys, SegmentData data);
     // `segments` belong to one group.
     Task<> delete_segments(std::vector<SegmentKeys> segments);
 
 private:
-    class GroupDeadline;
-
     Task<> write_strip(StripKey key, Buffer strip, GroupDeadline& deadline);
     Task<> delete_strips(DeleteStrips request, GroupDeadline& deadline);
     template <typename Request>
@@ -27,7 +27,8 @@ private:
     Task<> change_object(StripKey key, Buffer strip);
 
     Runtime runtime_;
-    const DriveLinks& links_;
+    const DriveLinks links_;
+    PeakLatencies peak_latencies_;
     std::vector<std::unique_ptr<DriveBacklog>> backlogs_;
     Instant next_warning_time_;
     prometheus::Counter& written_bytes_;

@@ -87,6 +87,36 @@ TEST_F(SegmentWrite, SlowObjectStoreDoesNotMakeDrivesLookSlow) {
     EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), 0);
 }
 
+TEST_F(SegmentWrite, DelaysThatAllDrivesSufferInTurnStopCausingDirectUploads) {
+    const auto write_during_pause = [&](uint64_t number) {
+        SimulatedProcess& process = drives[number % kGroupSize]->get_process();
+        TaskScope scope(get_executor());
+        process.pause();
+        const Future<> write = start_task(scope, start_write(number));
+        simulation.run_for(200ms);
+        process.resume();
+        EXPECT_TRUE(simulation.run_until([&] { return write.is_ready(); }, 1s));
+    };
+    for (uint64_t number = 0; number < kGroupSize; ++number) write_during_pause(number);
+    const double direct_upload_count = get_controller_counter("segment_direct_uploads_total");
+    for (uint64_t number = kGroupSize; number < 60; ++number) write_during_pause(number);
+    EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), direct_upload_count);
+
+    drives[2]->get_process().pause();
+    EXPECT_LT(measure_write(60), 600ms);
+    EXPECT_LT(measure_write(61), 20ms);
+}
+
+TEST_F(SegmentWrite, HedgedBulkReadDoesNotMakeWritesBypassTheDrive) {
+    write_segments(0, 1);
+    SimulatedProcess& process = drives[get_keys(0)[0].drive]->get_process();
+    process.pause();
+    EXPECT_TRUE(simulation.run_task(get_executor(), start_read(0, 0, {kBlock}, TrafficClass::kBulk)).ok());
+    process.resume();
+    write_segments(1, 5);
+    EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), 0);
+}
+
 TEST_F(SegmentWrite, DriveThatLostPowerIsUsedAgainAfterItsRestart) {
     crash_drive(3, CrashMode::kPowerLoss);
     write_segments(0, 5);

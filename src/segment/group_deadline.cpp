@@ -1,0 +1,59 @@
+#include "segment/group_deadline.h"
+
+#include <algorithm>
+#include <array>
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kMaxFaultyDriveCount = kGroupSize - kDataStripCount;
+constexpr size_t kMajorityCount = kGroupSize / 2 + 1;
+constexpr Duration kPeakLifetime = 4s;
+constexpr Duration kMaxPeak = 1s;  // Otherwise three paused drives would extend their own deadline without limit.
+constexpr int kLatencyFactor = 2;
+constexpr Duration kSlack = 100ms;
+constexpr Duration kTimeoutWithoutMajority = 3s;
+
+}  // namespace
+
+void PeakLatencies::record_latency(size_t drive, Duration latency) {
+    const Instant now = clock_.get_time();
+    Peak& peak = peaks_[drive];
+    if (latency >= peak.latency || now >= peak.expiry_time) peak = {latency, now + kPeakLifetime};
+}
+
+Duration PeakLatencies::get_group_peak(size_t group) const {
+    const Instant now = clock_.get_time();
+    std::array<Duration, kGroupSize> latencies{};
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        const Peak& peak = peaks_[group * kGroupSize + slot];
+        if (now < peak.expiry_time) latencies[slot] = peak.latency;
+    }
+    std::ranges::sort(latencies, std::greater());
+    return latencies[kMaxFaultyDriveCount];
+}
+
+GroupDeadline::GroupDeadline(Executor& executor, const PeakLatencies& peaks, size_t group)
+    : clock_(executor), peaks_(peaks), group_(group), start_time_(executor.get_time()), timer_(executor) {
+    timer_.start(kTimeoutWithoutMajority, [this] { expire(); });
+}
+
+void GroupDeadline::record_completion() {
+    if (++completed_count_ != kMajorityCount || !timer_.is_pending()) return;
+    majority_latency_ = get_elapsed_time();
+    expire_if_due();
+}
+
+// The peak is read again when the timer fires, because an overload may have begun meanwhile.
+void GroupDeadline::expire_if_due() {
+    const Duration peak = std::min(peaks_.get_group_peak(group_), kMaxPeak);
+    const Duration timeout = kLatencyFactor * std::max(majority_latency_, peak) + kSlack;
+    if (get_elapsed_time() >= timeout) return expire();
+    timer_.start(start_time_ + timeout, [this] { expire_if_due(); });
+}
+
+void GroupDeadline::expire() {
+    for (const Promise<bool>& outcome : outcomes_) outcome.set_value(false);
+}
+
+}  // namespace vdarray
