@@ -21,19 +21,38 @@ The first run on Debian's Linux 6.1.197 gave 11.7 s and 5.1 s. A trace in the gu
 | 25.53 | **The same keep-alive times out again**, and only now are the requests cancelled. |
 | 25.79 | I/O has resumed. |
 
-That kernel's `nvme-core.ko` sends the keep-alive with the blocking `blk_execute_rq`. We infer that error recovery, which
-first stops the keep-alive work, waits for that call until its second timeout. The stall is then 2 to 2.5 x KATO.
+The source of Debian's 6.1.197 confirms it. `nvme_keep_alive_work` sends the keep-alive with the blocking `blk_execute_rq`.
+Its first timeout only starts error recovery, whose first step is to wait for that work. `nvme_tcp_timeout` completes the
+request at its second timeout, and only then are the I/O queues cancelled. The next keep-alive leaves up to half a
+period after the failure, so the stall is 2 to 2.5 x KATO, plus the rounding of two timers.
 
 ## Options
 
 | Option | Result |
 |---|---|
-| Tell the host through the surviving controller | It already learns that the other path is optimized. Requests in flight stay where they are, and neither kernel can reset one path through another. |
-| Delay keep-alive replies, so that one is always outstanding | Removes at most the first half period, and 2 x KATO is already 10 s. Not built. |
+| Tell the host through the surviving controller | It already learns that the other path is optimized. In the source, every notice acts on the controller that sent it: a rescan, an ANA update, or a reset of that controller. Requests in flight on the other path stay there. |
+| A finer keep-alive granularity (KAS) | The host only checks that it is not 0. The timeout comes from its connect options alone. |
+| Traffic-based keep-alive (TBKAS) | It was already off, and turning it on does not help: the keep-alive is then sent only after a period without completions. |
+| Make error recovery start before the first timeout | That takes a socket state change, or another request that expires. A silent path delivers no reset, the host sets no TCP timeout, and the other requests have 30 and 60 s. |
+| Delay each keep-alive reply, so that one is already old when the controller fails | Built and measured below. Rejected. |
 | Recommend `--keep-alive-tmo=1` | Chosen. A controller that stalls for 1 s loses its paths, but its peer declares it failed after the same time. The target waits 5 s more than KATO, so it does not drop a host that is late. |
 
-The 10 s target with default timeouts is therefore **missed on Linux 6.1**, and met on Debian 12's Linux 6.12. The test of
-default timeouts was moved to 6.12 with its limit unchanged. `VDARRAY_GUEST_KERNEL=linux-image-amd64` reproduces the miss.
+Linux 6.1 with its default timeouts, the link cut at a random time, on a machine with a load average of 25 to 60:
+
+| Target | Silent link | Trials under 10 s | Controller killed |
+|---|---|---|---|
+| As released | 11.4 to 12.8 s | 0 of 10 | 0.3 s |
+| TBKAS on | 10.7 to 16.6 s | 0 of 9; a tenth, of 0.07 s, did not catch any request on the path | Not run |
+| Keep-alive replies delayed by 3.5 s | 7.2 to 10.1 s | 28 of 30 | **3.4 to 4.7 s** in 4 trials |
+
+The delay looked like the answer after the first 10 trials, which were all under 10 s. It gives no bound, though: a
+failure just after a reply still takes 2 x KATO. It also slows the common failure. After a connection reset, error recovery
+waits for the outstanding keep-alive in the same way, and now there always is one. And the host logs `long keepalive RTT`
+for each reply. The experiment was a timer around `complete_command` for `AdminOpcode::kKeepAlive`.
+
+The 10 s target with default timeouts is therefore **missed on Linux 6.1**, and met on Debian 12's Linux 6.12. Both are
+tested. The 6.1 case checks data and errors, holds a kill and every return to 10 s, and holds silence to the host's own
+15 s.
 
 ## Every run
 

@@ -117,14 +117,21 @@ def freeze_controller(cluster, index):
     cluster.resume_nodes(CONTROLLERS[index])
 
 
-# With its default timeouts, Linux 6.1 itself holds I/O for 10 to 13 s; see journal/host-failover-timeouts.md.
+# With its default keep-alive timeout of 5 s, Linux 6.1 holds the I/O of a silent path for up to 2.5 such timeouts and two
+# timer roundings of 1 s, whatever the target does; see journal/host-failover-timeouts.md.
 @pytest.mark.parametrize(
-    "image, use_default_timeouts, stall_limit",
-    [pytest.param(LINUX_6_1, False, 5, id="recommended"), pytest.param(LINUX_6_12, True, 10, id="default")],
+    "image, use_default_timeouts, stall_limit, silence_limit",
+    [
+        pytest.param(LINUX_6_1, False, 5, 5, id="recommended"),
+        pytest.param(LINUX_6_1, True, 10, 15, id="default-6.1"),
+        pytest.param(LINUX_6_12, True, 10, 10, id="default-6.12"),
+    ],
     indirect=["image"],
     scope="module",
 )
-def test_controller_failures_cause_no_errors_and_bounded_stalls(cluster, guest, use_default_timeouts, stall_limit):
+def test_controller_failures_cause_no_errors_and_bounded_stalls(
+    cluster, guest, use_default_timeouts, stall_limit, silence_limit
+):
     names = ["block-0", "block-1", "ext4"]
     create_granted_volumes(cluster, *names)
     assert {cluster.list_volumes()[name]["owner"] for name in names[:2]} == set(CONTROLLERS)
@@ -150,4 +157,5 @@ def test_controller_failures_cause_no_errors_and_bounded_stalls(cluster, guest, 
             stalls[f"return after {name}"] = measure_stall()
     print("longest stalls in seconds:", {name: round(seconds, 2) for name, seconds in stalls.items()})
     guest.assert_no_io_errors()
-    assert max(stalls.values()) < stall_limit, stalls
+    for name, seconds in stalls.items():
+        assert seconds < (silence_limit if name in ["freeze", "silent link"] else stall_limit), stalls
