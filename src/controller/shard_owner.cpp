@@ -116,7 +116,11 @@ std::optional<IoResult> ShardOwner::find_early_result(const Piece& piece) const 
 
 // The other controller can know a new volume before this worker does.
 bool ShardOwner::is_volume_deleted(VolumeId volume) const {
-    return volume < catalog_->next_volume_id && catalog_->find_volume(volume) == nullptr;
+    if (std::exchange(checked_catalog_version_, catalog_->version) != catalog_->version) existing_volumes_.clear();
+    if (existing_volumes_.contains(volume)) return false;
+    if (catalog_->find_volume(volume) == nullptr) return volume < catalog_->next_volume_id;
+    existing_volumes_.insert(volume);
+    return false;
 }
 
 void ShardOwner::on_commit(Record record) {

@@ -1,6 +1,8 @@
 // Serves one shard under one epoch: orders its writes in the log, applies them to the store, and answers reads.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "controller/admission_queue.h"
 #include "controller/applied_piece_table.h"
 #include "controller/load_meter.h"
@@ -68,6 +70,9 @@ private:
     AppliedPieceTable applied_pieces_;
     WriterTable writers_;
     LoadMeter load_;
+    // A look-up in the catalog costs several cache misses.
+    mutable absl::flat_hash_set<VolumeId> existing_volumes_;
+    mutable uint64_t checked_catalog_version_ = 0;
 
     // Until the recovered headers are in applied_pieces_, newer records and retried pieces wait.
     bool is_replaying_headers_;
