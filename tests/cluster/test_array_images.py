@@ -52,7 +52,9 @@ def test_image_opens_without_local_disks(image_cluster):
     verify_array(image_cluster.start(), image_cluster, "acknowledged")
 
 
-def test_image_is_restored_from_its_bucket(image_cluster, make_cluster):
+@pytest.fixture
+def blank_cluster(image_cluster, make_cluster):
+    """Blank, running drives, and a copy of the image's bucket."""
     cluster = make_cluster().start()
     cluster.stop()
     for name in [OBJECT_STORE, *DRIVES]:
@@ -60,5 +62,17 @@ def test_image_is_restored_from_its_bucket(image_cluster, make_cluster):
     shutil.copytree(image_cluster.directory / OBJECT_STORE, cluster.directory / OBJECT_STORE)
     for name in [OBJECT_STORE, *DRIVES]:
         cluster.start_node(name)
-    run_vdarray("array", "restore", "--config", cluster.config_path)
-    verify_array(cluster.start(), image_cluster, "flushed")
+    return cluster
+
+
+def test_image_is_restored_from_its_bucket(image_cluster, blank_cluster):
+    run_vdarray("array", "restore", "--config", blank_cluster.config_path)
+    verify_array(blank_cluster.start(), image_cluster, "flushed")
+
+
+def test_a_bucket_of_a_newer_format_is_refused(blank_cluster):
+    for path in (blank_cluster.directory / OBJECT_STORE).rglob("*"):
+        if path.is_file() and "roots" in str(path):
+            path.write_bytes(b"\xff" + path.read_bytes()[1:])
+    error = run_vdarray("array", "restore", "--config", blank_cluster.config_path, check=False).stderr
+    assert "has format version 255, and this release reads" in error

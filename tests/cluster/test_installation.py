@@ -99,6 +99,17 @@ def test_an_unknown_subcommand_is_named_beside_the_known_ones():
     assert '"lst" is not a subcommand' in error and "resize" in error
 
 
+def test_help_describes_every_command_and_option():
+    commands = [[]]
+    for command in commands:
+        text = run_vdarray(*command, "--help").stdout
+        # A description follows on the same line, or on the next one if the option is long.
+        entries = re.findall(r"^  (\S.*(?:\n {3,}\S.*)?)", text, re.MULTILINE)
+        assert [entry for entry in entries if not re.search(r" (?!Excludes)[A-Z]+[a-z]", entry)] == []
+        commands += [[*command, name] for name in re.findall(r"^  (\S+)", text.partition("Subcommands:")[2], re.M)]
+    assert ["controller", "drain"] in commands
+
+
 def test_the_manual_lists_the_current_configuration_keys():
     key_tables = run_vdarray("config", "keys").stdout.strip()
     assert key_tables in (REPOSITORY / "docs/configuration.md").read_text(), "run `make docs`"

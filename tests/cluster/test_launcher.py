@@ -133,3 +133,8 @@ def test_an_array_of_four_groups_stores_data_in_each(isolated_network, make_clus
         cluster.write_volume(volume["name"], data)
         assert cluster.read_volume(volume["name"], len(data), controller=1) == data
     assert sum(drive["log_used_bytes"] > 0 for drive in cluster.wait_until_healthy()["drives"]) >= 4 * 4
+
+
+def test_a_newer_cluster_file_is_refused(tmp_path):
+    (tmp_path / "cluster.json").write_text('{"version": 2}')
+    assert "format version 2" in run_vdarray("cluster", "up", "--directory", tmp_path, check=False).stderr

@@ -2,12 +2,14 @@
 
 import json
 import os
+import re
+import shlex
 import shutil
 import time
 from pathlib import Path
 
 from checked_load import run_checked_load
-from harness import CONTROLLERS, DRIVES, MIB, OBJECT_STORE, run_vdarray, wait_until
+from harness import BINARY, CONTROLLERS, DRIVES, MIB, OBJECT_STORE, run_command, run_vdarray, wait_until
 
 VOLUMES = [f"volume-{shard}" for shard in range(8)]
 
@@ -26,6 +28,12 @@ def verify_volumes(cluster, contents):
         assert cluster.read_volume(volume, len(data)) == data, volume
 
 
+def run_on_terminal(cluster, *arguments):
+    """Returns what the command prints on a pseudo-terminal."""
+    command = shlex.join(map(str, [BINARY, *arguments, "--directory", cluster.directory]))
+    return run_command("script", "--quiet", "--return", "--command", command, "/dev/null").stdout
+
+
 def test_rolling_restart_under_load(cluster):
     with run_checked_load(cluster, max_latency_seconds=1):
         for name in DRIVES + CONTROLLERS:
@@ -38,7 +46,7 @@ def test_rolling_restart_under_load(cluster):
 
 def test_drain_moves_the_shards_and_needs_the_peer(cluster):
     contents = fill_volumes(cluster)
-    cluster.run_cli("controller", "drain", "controller-0")
+    assert re.search(r"\[#{30}\] 100% 0 shards", run_on_terminal(cluster, "controller", "drain", "controller-0"))
     assert {volume["owner"] for volume in cluster.list_volumes().values()} == {"controller-1"}
     verify_volumes(cluster, contents)
     assert "controller-0" in cluster.get_cli_error("controller", "drain", "controller-1")
@@ -75,7 +83,7 @@ def test_replace_refills_a_drive_within_the_failure_budget_only(make_cluster):
     assert cluster.get_node("drive-00")["pid"] == old_pid
 
     for name in ["drive-01", "drive-00", "drive-02"]:
-        cluster.run_cli("drive", "replace", name)
+        assert re.search(r"^\[[#.]{30}\] +\d+% ", cluster.run_cli("drive", "replace", name).stderr, re.MULTILINE)
         assert any(path.is_file() for path in Path(cluster.get_node(name)["data_directory"]).rglob("*"))
     cluster.wait_until_healthy()
     verify_volumes(cluster, contents)
