@@ -109,7 +109,7 @@ void add_object_store_command(CLI::App& app) {
     CLI::App& command = *app.add_subcommand("object-store", "Run the S3 stand-in of a local array, on loopback");
     add_config_option(command, options->config_path);
     command.add_option("--data-directory", options->server.directory, "Directory for the objects")->required();
-    command.add_option("--port", options->server.address.port, "HTTP port")->required();
+    command.add_option("--port", options->server.address.port, "Port for HTTP requests")->required();
     command.add_option("--threads", options->server.thread_count, "Number of threads")->check(CLI::Range(1, 64));
     command.add_option("--cpus", options->cpu_list, "CPUs of the threads, such as 0-3");
     set_action(command, [options] {

@@ -117,8 +117,8 @@ def freeze_controller(cluster, index):
     cluster.resume_nodes(CONTROLLERS[index])
 
 
-# With its default keep-alive timeout of 5 s, Linux 6.1 holds the I/O of a silent path for up to 2.5 such timeouts and two
-# timer roundings of 1 s, whatever the target does; see journal/host-failover-timeouts.md.
+# With its default keep-alive timeout of 5 s, Linux 6.1 holds the I/O of a silent path for up to 2.5 such timeouts and
+# two timer roundings of 1 s, whatever the target does; see journal/host-failover-timeouts.md.
 @pytest.mark.parametrize(
     "image, use_default_timeouts, stall_limit, silence_limit",
     [
