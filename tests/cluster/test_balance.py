@@ -8,7 +8,8 @@ from harness import BINARY, wait_until
 
 @pytest.mark.parametrize(("protocol", "controller_count"), [("nbd", 1), ("nvme", 2)])
 def test_load_on_one_worker_spreads(make_cluster, protocol, controller_count):
-    cluster = make_cluster().start({"controller.balance_threshold": 50, "controller.worker_count": 4, "array.shard_count": 16})
+    settings = {"controller.balance_threshold": 50, "controller.worker_count": 4, "array.shard_count": 16}
+    cluster = make_cluster().start(settings)
     cluster.create_volumes(*(f"filler{index}" for index in range(16)))
     # Deleting two volumes makes the next two go to shards 0 and 8, which share worker 0 of controller-0.
     for name in ("filler0", "filler8"):
