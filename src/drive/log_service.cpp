@@ -105,11 +105,22 @@ std::optional<ShardPromise> LogService::check_epoch(ShardId shard, Epoch epoch) 
     return std::nullopt;
 }
 
+std::vector<ShardPromise> LogService::check_epochs(std::span<const ShardEpoch> owners) {
+    std::vector<ShardPromise> rejections;
+    for (const auto& [shard, epoch] : owners) {
+        if (const auto rejection = check_epoch(shard, epoch)) add_rejection(rejections, *rejection);
+    }
+    return rejections;
+}
+
 void LogService::handle_append(Channel& channel, const Message& message) {
     const Instant arrival_time = executor_.get_time();
     const std::optional<Append> request = channel.parse_body<Append>(message);
     if (!request) return;
-    Append::Reply reply;
+    if (!std::ranges::all_of(request->epoch_checks, is_valid_shard, &ShardEpoch::shard)) {
+        return close_with_warning(channel, absl::InvalidArgumentError("an append checks a shard that is out of range"));
+    }
+    Append::Reply reply{.rejections = check_epochs(request->epoch_checks)};
     if (const Status status = select_fragments(*request, message.attachment, reply.rejections); !status.ok()) {
         return close_with_warning(channel, status);
     }
@@ -181,11 +192,7 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
 }
 
 void LogService::handle_request(Caller caller, const ConfirmEpochs& request) {
-    ConfirmEpochs::Reply reply;
-    for (const auto& [shard, epoch] : request.shards) {
-        if (const auto rejection = check_epoch(shard, epoch)) add_rejection(reply.rejections, *rejection);
-    }
-    caller.send_reply(reply);
+    caller.send_reply(ConfirmEpochs::Reply{check_epochs(request.shards)});
 }
 
 // The report is taken on arrival, so that it names only what is durable when it is sent.

@@ -58,6 +58,7 @@ private:
 
     // Returns the shard's promise if `epoch` is below it.
     std::optional<ShardPromise> check_epoch(ShardId shard, Epoch epoch);
+    std::vector<ShardPromise> check_epochs(std::span<const ShardEpoch> owners);
     Status validate_root(const Root& root) const;
     template <typename Reply>
     Task<> reply_when_durable(Caller caller, ShardId shard, Reply reply);

@@ -67,13 +67,20 @@ struct DriveHeartbeat {
     VDARRAY_FIELDS(controller, presence)
 };
 
+struct ShardEpoch {
+    ShardId shard = 0;
+    Epoch epoch;
+
+    VDARRAY_FIELDS(shard, epoch)
+};
+
 // The attachment holds fragments of any shards. The reply is sent once every accepted fragment is durable, including
 // one that the drive had already received. Replies can overtake each other.
 struct Append {
     static constexpr MessageType kType = MessageType::kAppend;
     struct Reply {
         bool is_log_full = false;              // Nothing was stored.
-        std::vector<ShardPromise> rejections;  // The shards of which at least one fragment was rejected.
+        std::vector<ShardPromise> rejections;  // The shards of which a fragment or an epoch check was rejected.
 
         VDARRAY_FIELDS(is_log_full, rejections)
     };
@@ -83,19 +90,13 @@ struct Append {
     std::optional<Epoch> repair_epoch;
     // Set by an owner for records that it sent before the log filled. They pin log space until they commit.
     bool may_use_reserve = false;
+    std::vector<ShardEpoch> epoch_checks;  // Evaluated on arrival, as in ConfirmEpochs.
 
-    VDARRAY_FIELDS(repair_epoch, may_use_reserve)
+    VDARRAY_FIELDS(repair_epoch, may_use_reserve, epoch_checks)
 };
 
 // An owner keeps the fragments of a shard's uncommitted records below this size, per drive. It bounds tail repair.
 constexpr size_t kMaxUncommittedFragmentBytes = 512 * kKiB;
-
-struct ShardEpoch {
-    ShardId shard = 0;
-    Epoch epoch;
-
-    VDARRAY_FIELDS(shard, epoch)
-};
 
 // Answered at once, from memory.
 struct ConfirmEpochs {

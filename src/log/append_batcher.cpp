@@ -18,6 +18,11 @@ constexpr Duration kMaxResendCheckInterval = 20ms;
 // A drive that refused an append as full gets no new records until it reports less than this.
 constexpr double kResumeLogFill = 0.9;
 
+// If a log device is faster than this, epoch checks share the append's reply. That saves a third of the messages of a
+// mixed load, and makes those reads as slow as writes.
+constexpr Duration kMaxSharedReplyLatency = 400us;
+constexpr Duration kMinLatencyGrowth = 1us;  // Per append.
+
 constexpr Duration kResendCostPerByte = 30ns;  // 33 MB/s of fragments.
 constexpr Duration kResendBurst = 50ms;
 
@@ -61,6 +66,7 @@ void AppendBatcher::send_batch() {
     }
     std::array<Buffer, kGroupSize> fragments = encode_planned_records();
     for (size_t slot = 0; slot < kGroupSize; ++slot) send_requests(slot, std::move(fragments[slot]));
+    has_urgent_check_ = false;
     rotation_ = (rotation_ + kSendCount) % kGroupSize;
 }
 
@@ -121,7 +127,8 @@ void AppendBatcher::add_record(const Record& record, SlotMask slots) {
     }
 }
 
-void AppendBatcher::add_epoch_check(ShardEpoch owner, uint64_t round, SlotMask slots) {
+void AppendBatcher::add_epoch_check(ShardEpoch owner, uint64_t round, SlotMask slots, bool is_urgent) {
+    has_urgent_check_ |= is_urgent;
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         if (has_slot(slots, slot)) targets_[slot].next_check.runs.push_back({owner, round});
     }
@@ -149,15 +156,18 @@ std::array<Buffer, kGroupSize> AppendBatcher::encode_planned_records() {
 
 void AppendBatcher::send_requests(size_t slot, Buffer fragments) {
     Target& target = targets_[slot];
-    if (!target.next_check.runs.empty()) {
-        check_message_.shards.clear();
-        for (const Run& run : target.next_check.runs) check_message_.shards.push_back(run.owner);
-        drives_.get_channel(slot)->send(check_message_, track_request(target, target.next_check));
+    auto& checks = target.next_check.runs;
+    Append append{.may_use_reserve = has_slot(full_slots_, slot)};
+    for (const Run& run : checks) append.epoch_checks.push_back(run.owner);
+    if (!fragments.empty() && !has_urgent_check_ && target.min_latency < kMaxSharedReplyLatency) {
+        target.next_append.runs.insert(target.next_append.runs.end(), checks.begin(), checks.end());
+        checks.clear();
+    } else if (!checks.empty()) {
+        drives_.get_channel(slot)->send(ConfirmEpochs{std::exchange(append.epoch_checks, {})},
+                                        track_request(target, target.next_check));
     }
-    if (!fragments.empty()) {
-        drives_.get_channel(slot)->send(Append{.may_use_reserve = has_slot(full_slots_, slot)},
-                                        track_request(target, target.next_append), std::move(fragments));
-    }
+    if (fragments.empty()) return;
+    drives_.get_channel(slot)->send(append, track_request(target, target.next_append), std::move(fragments));
 }
 
 uint64_t AppendBatcher::track_request(Target& target, Request& request) {
@@ -185,7 +195,10 @@ void AppendBatcher::on_reply(size_t slot, Channel& channel, const Message& messa
         const auto reply = channel.parse_body<Append::Reply>(message);
         if (!reply) return;
         if (reply->is_log_full) full_slots_ |= get_slot_bit(slot);
-        target.mean_latency += (target.progress_time - request.send_time - target.mean_latency) / 16;
+        const Duration latency = target.progress_time - request.send_time;
+        target.mean_latency += (latency - target.mean_latency) / 16;
+        // A refusal says nothing about the device.
+        if (!reply->is_log_full) target.min_latency = std::min(latency, target.min_latency + kMinLatencyGrowth);
         complete_request(slot, request, !reply->is_log_full, reply->rejections);
     }
     request.is_answered = true;

@@ -38,7 +38,8 @@ public:
     bool take_resend_budget(size_t size);
     // `record` must stay valid until plan_batch has returned for every queue.
     void add_record(const Record& record, SlotMask slots);
-    void add_epoch_check(ShardEpoch owner, uint64_t round, SlotMask slots);
+    // An urgent check never waits for a log device.
+    void add_epoch_check(ShardEpoch owner, uint64_t round, SlotMask slots, bool is_urgent);
 
 private:
     // Consecutive records of one shard, or with `count` 0, the epoch check whose round is `first`.
@@ -49,7 +50,7 @@ private:
     };
     struct Request {
         absl::InlinedVector<Run, 4> runs;
-        size_t size = 0;  // 0 for epoch checks.
+        size_t size = 0;  // 0 if there are only epoch checks.
         Instant send_time;
         bool is_answered = false;
     };
@@ -62,6 +63,7 @@ private:
         size_t unanswered_size = 0;
         Instant progress_time;  // Of the last reply, or of the send that ended an idle period.
         Duration mean_latency{};
+        Duration min_latency{};  // Of recent appends, so that of the log device without queueing.
     };
     struct PlannedRecord {
         const Record* record;
@@ -94,7 +96,7 @@ private:
     Duration resend_delay_{};
     Instant resend_budget_time_;  // The budget is what has accrued since this time.
     std::vector<PlannedRecord> planned_records_;
-    ConfirmEpochs check_message_;  // Reused for its capacity.
+    bool has_urgent_check_ = false;
 
     Timer batch_timer_;
     Timer resend_timer_;

@@ -66,7 +66,7 @@ std::optional<Instant> RecordQueue::plan_batch() {
     plan_resends(candidates);
     plan_new_records(candidates);
     plan_epoch_check();
-    return records_.empty() ? round_send_time_ : records_.front().send_time;
+    return records_.empty() ? get_epoch_check_time() : records_.front().send_time;
 }
 
 void RecordQueue::plan_resends(SlotMask candidates) {
@@ -114,12 +114,21 @@ void RecordQueue::plan_new_records(SlotMask candidates) {
 // A later round also serves the earlier waiters, so an overdue round is repeated as a new one, to every member.
 void RecordQueue::plan_epoch_check() {
     if (epoch_waiters_.empty()) return;
+    const Instant now = batcher_.get_batch_time();
     const bool has_new_waiter = epoch_waiters_.back().round > sent_round_;
-    if (!has_new_waiter && batcher_.get_batch_time() - round_send_time_ < batcher_.get_resend_delay()) return;
-    round_send_time_ = batcher_.get_batch_time();
-    batcher_.add_epoch_check(owner_, ++sent_round_,
-                             batcher_.choose_slots(voters_, has_new_waiter ? AppendBatcher::kSendCount : kGroupSize));
+    for (auto waiter = epoch_waiters_.rbegin(); waiter != epoch_waiters_.rend() && waiter->round > sent_round_;
+         ++waiter) {
+        waiter->send_time = now;
+    }
+    const bool is_overdue = now - get_epoch_check_time() >= batcher_.get_resend_delay();
+    if (!has_new_waiter && !is_overdue) return;
+    if (is_overdue) repeat_time_ = now;
+    const SlotMask slots = batcher_.choose_slots(voters_, is_overdue ? kGroupSize : AppendBatcher::kSendCount);
+    batcher_.add_epoch_check(owner_, ++sent_round_, slots, is_overdue);
 }
+
+// Returns when the oldest waiter's check was last sent.
+Instant RecordQueue::get_epoch_check_time() const { return std::max(epoch_waiters_.front().send_time, repeat_time_); }
 
 void RecordQueue::on_append_result(size_t slot, Sequence first_sequence, size_t count, bool is_stored) {
     for (Sequence sequence = std::max(first_sequence, commit_sequence_ + 1); sequence < first_sequence + count;
@@ -152,7 +161,7 @@ void RecordQueue::commit_durable_records() {
 }
 
 void RecordQueue::on_epoch_confirmed(size_t slot, uint64_t round) {
-    confirmed_rounds_[slot] = round;
+    confirmed_rounds_[slot] = std::max(confirmed_rounds_[slot], round);  // Replies can overtake each other.
     while (!epoch_waiters_.empty()) {
         const EpochWaiter& waiter = epoch_waiters_.front();
         const size_t vote_count =

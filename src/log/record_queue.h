@@ -56,11 +56,13 @@ private:
     struct EpochWaiter {
         uint64_t round = 0;
         Promise<> promise;
+        Instant send_time;
     };
 
     void plan_resends(SlotMask candidates);
     void plan_new_records(SlotMask candidates);
     void plan_epoch_check();
+    Instant get_epoch_check_time() const;
     void commit_durable_records();
 
     AppendBatcher& batcher_;
@@ -78,7 +80,7 @@ private:
 
     std::deque<EpochWaiter> epoch_waiters_;
     uint64_t sent_round_ = 0;
-    Instant round_send_time_;
+    Instant repeat_time_;  // Of the last overdue round.
     std::array<uint64_t, kGroupSize> confirmed_rounds_{};
 };
 

@@ -37,6 +37,7 @@ TEST_F(LogServiceTest, RejectsEveryRequestOfAFencedEpoch) {
     ASSERT_TRUE(restart_drive());
     EXPECT_EQ(append_records(2, 3).rejections.size(), 1);
     EXPECT_EQ(call(ConfirmEpochs{{{0, kFirstEpoch}, {1, kFirstEpoch}}}).body.rejections.size(), 1);
+    EXPECT_EQ(call(Append{.epoch_checks = {{0, kFirstEpoch}, {1, kFirstEpoch}}}).body.rejections.size(), 1);
     EXPECT_EQ(send_fence(kFirstEpoch).rejection->epoch, kSecondEpoch);
     EXPECT_TRUE(call(StoreRoot{make_root(0, kFirstEpoch, 9)}).body.rejection);
     EXPECT_TRUE(call(ReadFragments{{0, kFirstEpoch}, make_record_set(kFirstEpoch, 1, 1)}).body.rejection);
