@@ -11,8 +11,8 @@
 namespace vdarray {
 namespace {
 
-constexpr uint64_t kMappingUnit = 2 * kMiB;                          // Lets a reused file grow without a new mapping.
-constexpr size_t kMaxMappingCount = 60'000 - SpareFiles::kMaxCount;  // The default vm.max_map_count is 65,530.
+constexpr uint64_t kMappingUnit = 2 * kMiB;  // Lets a reused file grow without a new mapping.
+constexpr size_t kMaxMappingCount = 60'000;  // With the spares. The default vm.max_map_count is 65,530.
 
 Result<Buffer> map_descriptor(const FileDescriptor& file, uint64_t size) {
     const size_t mapping_size = round_up(size + 1, kMappingUnit);
@@ -134,9 +134,10 @@ Result<Buffer> MappedFiles::add_mapping(const std::string& name) {
 }
 
 MappedFiles::Mapping MappedFiles::exchange_mapping(const std::string& name, Mapping mapping) {
+    const size_t spare_count = spares_.get_count();
     const std::scoped_lock lock(mapping_mutex_);
     auto previous = mappings_.extract(name);
-    if (!mapping.bytes.empty() && mappings_.size() < kMaxMappingCount) {
+    if (!mapping.bytes.empty() && mappings_.size() + spare_count < kMaxMappingCount) {
         mappings_.emplace(name, std::move(mapping));
     } else if (!mapping.bytes.empty()) {
         has_untracked_mappings_ = true;

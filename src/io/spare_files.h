@@ -29,7 +29,7 @@ public:
     };
 
     static constexpr uint64_t kMinSize = 128 * kKiB;  // Smaller files are not reused.
-    static constexpr size_t kMaxCount = 28'000;
+    static constexpr size_t kMaxCount = 40'000;
     static constexpr Duration kIdleTimeout = 5s;  // The interval between calls of release_if_idle.
 
     SpareFiles(std::string directory, uint64_t capacity) : directory_(std::move(directory)), capacity_(capacity) {}
@@ -46,6 +46,10 @@ public:
     // Deletes the spares if none was taken since the previous call. Returns true if spares remain.
     bool release_if_idle();
     void release_all();
+    size_t get_count() {
+        const std::scoped_lock lock(mutex_);
+        return spares_.size();
+    }
 
 private:
     std::string make_temporary_path();

@@ -12,7 +12,9 @@ constexpr Duration kPeakLifetime = 4s;
 constexpr Duration kMaxPeak = 1s;  // Otherwise three paused drives would extend their own deadline without limit.
 constexpr int kLatencyFactor = 2;
 constexpr Duration kSlack = 100ms;
-constexpr Duration kTimeoutWithoutMajority = 3s;
+// A slow majority means a slow object store, which more uploads would not help. Silent drives fail their calls much
+// sooner, because the heartbeats of DriveBacklog close their links.
+constexpr Duration kTimeoutWithoutMajority = 30s;
 
 }  // namespace
 

@@ -84,6 +84,8 @@ TEST_F(SegmentWrite, CompletesWithEveryDriveSilent) {
 TEST_F(SegmentWrite, SlowObjectStoreDoesNotMakeDrivesLookSlow) {
     bucket.latency = {.minimum = 500ms, .maximum = 900ms};
     write_segments(0, 10);
+    bucket.latency = {.minimum = 6s, .maximum = 10s};
+    write_segments(10, 3);
     EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), 0);
 }
 
