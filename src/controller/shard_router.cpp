@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "common/checksum.h"
+#include "controller/bulk_pacer.h"
 
 namespace vdarray {
 namespace {
@@ -68,7 +69,10 @@ void ShardRouter::prepare_transfer(Executor& executor, Listener& listener, Callb
     };
     for (const Lane* lane : {&mutations_, &reads_}) {
         for (const OpenPiece& piece : lane->pieces) wrap_once(piece.parent);
-        for (const VolumeQueue* queue : lane->backlogged_volumes) std::ranges::for_each(queue->requests, wrap_once);
+        for (VolumeQueue* queue : lane->backlogged_volumes) {
+            std::ranges::for_each(queue->requests, wrap_once);
+            queue->bulk_start_time.reset();
+        }
     }
 }
 
@@ -78,7 +82,7 @@ void ShardRouter::start_pieces(Lane& lane) {
         if (lane.is_mutation && lane.pieces.size() >= kMaxMutationSpan) return;
         VolumeQueue& queue = *volumes.front();
         volumes.pop_front();
-        if (lane.open_size < lane.window_size || queue.open_size < kLightVolumeSize) {
+        if (try_reserve_next_piece(lane, queue)) {
             start_next_piece(lane, queue);
             skipped_count = 0;
         } else {
@@ -86,6 +90,20 @@ void ShardRouter::start_pieces(Lane& lane) {
         }
         if (!queue.requests.empty()) volumes.push_back(&queue);
     }
+}
+
+bool ShardRouter::try_reserve_next_piece(const Lane& lane, VolumeQueue& queue) {
+    if (lane.open_size >= lane.window_size && queue.open_size >= kLightVolumeSize) return false;
+    const IoRequest& request = queue.requests.front()->request;
+    if (!BulkPacer::is_bulk(request)) return true;
+    if (!queue.bulk_start_time) queue.bulk_start_time = listener_->reserve_bulk_start_time(get_piece_size(request));
+    if (executor_->get_time() < *queue.bulk_start_time) return false;
+    queue.bulk_start_time.reset();
+    return true;
+}
+
+void ShardRouter::resume_bulk_requests() {
+    for (Lane* lane : {&mutations_, &reads_}) start_pieces(*lane);
 }
 
 void ShardRouter::start_next_piece(Lane& lane, VolumeQueue& queue) {

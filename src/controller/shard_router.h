@@ -22,6 +22,8 @@ public:
         // Delivers `piece` to the owner with epoch `piece.id.epoch`, or drops it if that owner is gone.
         // Must not call the router.
         virtual void send_piece(Piece piece) = 0;
+        // Returns when a piece of a bulk request may start. If that is later, calls resume_bulk_requests then.
+        virtual Instant reserve_bulk_start_time(size_t piece_size) = 0;
         virtual void on_request_complete(const IoRequest& request, Duration latency) = 0;
     };
 
@@ -32,6 +34,7 @@ public:
     void set_owner(Epoch epoch);
     Epoch get_owner() const { return owner_epoch_; }
     void complete_piece(const PieceId& id, IoResult result);
+    void resume_bulk_requests();
 
     // Afterwards only the thread of `executor` may use the router. Passes each open request's callback to
     // `wrap_callback`.
@@ -52,6 +55,7 @@ private:
     struct VolumeQueue {
         std::deque<std::shared_ptr<ClientRequest>> requests;  // Those with pieces that have not started.
         uint64_t open_size = 0;
+        std::optional<Instant> bulk_start_time;  // Reserved for the next piece.
     };
     struct OpenPiece {
         std::shared_ptr<ClientRequest> parent;  // Null once answered.
@@ -77,6 +81,7 @@ private:
     };
 
     void start_pieces(Lane& lane);
+    bool try_reserve_next_piece(const Lane& lane, VolumeQueue& queue);
     void start_next_piece(Lane& lane, VolumeQueue& queue);
     void send_piece(Lane& lane, size_t position);
     static void merge_result(ClientRequest& parent, uint32_t index, IoResult result);
@@ -91,6 +96,7 @@ private:
     Epoch owner_epoch_;  // Zero until an owner is known.
     Lane mutations_;
     Lane reads_;
+
     absl::btree_map<uint64_t, PartialWrite> partial_writes_;  // By the token given to the frontend.
     uint64_t next_partial_write_token_;
 };

@@ -22,6 +22,7 @@ Worker::Worker(const Runtime& runtime, const WorkerContext& context, size_t inde
     : runtime_(runtime),
       context_(context),
       index_(index),
+      bulk_pacer_(runtime.executor, [this] { resume_bulk_requests(); }),
       limiter_(runtime.executor,
                [this](IoRequest request, Callback<IoResult> on_complete) {
                    const ShardId shard = request.shard;
@@ -83,7 +84,9 @@ void Worker::transfer_shard(ShardId shard, Worker& target) {
         [&target, shard, reset_count = reset_count_, router = std::move(routers_[shard])]() mutable {
             target.homes_[shard] = target.index_;
             target.shards_.record_epoch({shard, router->get_owner()});
-            if (target.reset_count_ == reset_count) target.routers_[shard] = std::move(router);
+            if (target.reset_count_ != reset_count) return;
+            target.routers_[shard] = std::move(router);
+            target.routers_[shard]->resume_bulk_requests();
         });
 }
 
@@ -93,6 +96,12 @@ ShardRouter& Worker::get_router(ShardId shard) {
         router = std::make_unique<ShardRouter>(runtime_, context_.controller.index,
                                                static_cast<ShardRouter::Listener&>(*this));
     return *router;
+}
+
+void Worker::resume_bulk_requests() {
+    for (const std::unique_ptr<ShardRouter>& router : routers_) {
+        if (router) router->resume_bulk_requests();
+    }
 }
 
 void Worker::send_piece(Piece piece) {

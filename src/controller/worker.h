@@ -3,6 +3,7 @@
 
 #include <bitset>
 
+#include "controller/bulk_pacer.h"
 #include "controller/peer_link.h"
 #include "controller/peer_messages.h"
 #include "controller/shard_host.h"
@@ -92,8 +93,10 @@ private:
     void on_view_superseded(Epoch view) override;
     void on_piece_result(const PieceId& id, IoResult result) override;
     void send_piece(Piece piece) override;
+    Instant reserve_bulk_start_time(size_t piece_size) override { return bulk_pacer_.reserve_start_time(piece_size); }
     void on_request_complete(const IoRequest& request, Duration latency) override {
         traffic_.record_request(request, latency);
+        bulk_pacer_.record_request(request);
     }
 
     void submit_to_home(IoRequest request, Callback<IoResult> on_complete);
@@ -104,6 +107,7 @@ private:
     void run_on_home(ShardId shard, Function function);
     bool is_in_session(Epoch view) const;
     ShardRouter& get_router(ShardId shard);
+    void resume_bulk_requests();
     void deliver_to_owner(Piece piece);
     void receive_announcement(Channel& channel, const Message& message);
     void receive_piece(Channel& channel, const Message& message);
@@ -126,6 +130,8 @@ private:
     absl::flat_hash_map<uint64_t, Callback<IoResult>> remote_callbacks_;  // Of requests passed to other workers.
     uint64_t next_remote_callback_id_ = 0;
     std::array<std::unique_ptr<ShardRouter>, kMaxShardCount> routers_;
+
+    BulkPacer bulk_pacer_;
     VolumeLimiter limiter_;
     ShardHost shards_;
     PeerLink peer_;

@@ -11,6 +11,7 @@ namespace {
 class ShardRouterTest : public testing::Test, ShardRouter::Listener {
 protected:
     void send_piece(Piece piece) override { pieces.push_back(std::move(piece)); }
+    Instant reserve_bulk_start_time(size_t /*piece_size*/) override { return bulk_start_time; }
     void on_request_complete(const IoRequest& /*request*/, Duration /*latency*/) override {}
 
     void submit(IoRequest request) {
@@ -20,6 +21,7 @@ protected:
         return {IoOperation::kWrite, 0, volume, offset, length, {}, make_random_buffer(length, offset)};
     }
 
+    Instant bulk_start_time;
     Simulation simulation;
     std::vector<Piece> pieces;
     std::vector<IoResult> results;
@@ -40,6 +42,18 @@ TEST_F(ShardRouterTest, SplitsALargeWriteAtAlignedOffsets) {
     EXPECT_EQ(pieces[1].request.offset, 64 * kKiB);
     EXPECT_EQ(pieces[2].request.length, 4 * kKiB);
     EXPECT_EQ(pieces[2].request.data.data(), write.data.data() + 68 * kKiB);
+}
+
+TEST_F(ShardRouterTest, SmallWritePassesABulkWriteThatWaitsForItsStartTime) {
+    router.set_owner(Epoch{1});
+    bulk_start_time = simulation.get_runtime().executor.get_time() + 1ms;
+    submit(make_write(1, 0, 2 * kMaxRecordPayload));
+    submit(make_write(2, 0, kBlockSize));
+    ASSERT_EQ(pieces.size(), 1);
+    EXPECT_EQ(pieces[0].request.volume, 2);
+    simulation.run_for(1ms);
+    router.resume_bulk_requests();
+    EXPECT_EQ(pieces.size(), 3);
 }
 
 TEST_F(ShardRouterTest, ResendsOpenPiecesToANewOwnerAndIgnoresTheOldOwnersResults) {
