@@ -28,8 +28,6 @@ bool is_overlapping(const auto& first, const auto& second) {
 
 bool is_atomic(const Operation& operation) { return operation.length <= kMaxRecordPayload; }
 
-double get_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 class HistoryChecker {
 public:
     explicit HistoryChecker(const History& history)
@@ -162,9 +160,7 @@ private:
     std::string describe_operation(OperationId id) const {
         constexpr std::array kTypeNames = {"read", "write", "zero"};
         const Operation& operation = operations_[id];
-        const auto format_time = [](Instant time) {
-            return fmt::format("{:.9f} s", get_seconds(time.time_since_epoch()));
-        };
+        const auto format_time = [](Instant time) { return fmt::format("{:.9f} s", time.time_since_epoch() / 1.0s); };
         std::string text = fmt::format("#{} {} {}+{}: sent at {}", id, kTypeNames[static_cast<size_t>(operation.type)],
                                        operation.offset, operation.length, format_time(operation.start));
         if (operation.is_completed) {

@@ -5,8 +5,6 @@
 namespace vdarray {
 namespace {
 
-double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 Json describe_latency(const LatencyHistogram& latency) {
     return {{"count", latency.get_count()},
             {"p50", latency.get_percentile_us(0.5)},
@@ -112,7 +110,7 @@ Json describe_workload(const Workload& workload) {
 
 Json describe_phase(const PhaseResult& result, uint32_t request_size) {
     const PhaseStatistics& statistics = result.statistics;
-    const double duration = convert_to_seconds(statistics.duration);
+    const double duration = statistics.duration / 1.0s;
     const double achieved_rate = duration > 0 ? statistics.reply_count / duration : 0;
     const bool is_open_loop = result.phase.rate > 0;
     return {{"offered_rate", is_open_loop ? Json(std::llround(result.phase.rate)) : Json()},
@@ -120,7 +118,7 @@ Json describe_phase(const PhaseResult& result, uint32_t request_size) {
             {"read_share", result.phase.mix.read_share},
             {"zero_share", result.phase.mix.zero_share},
             {"repeat_share", result.phase.mix.repeat_share},
-            {"start_unix_time", convert_to_seconds(result.start_time.time_since_epoch())},
+            {"start_unix_time", result.start_time.time_since_epoch() / 1.0s},
             {"duration_seconds", duration},
             {"achieved_rate", std::llround(achieved_rate)},
             {"bytes_per_second", std::llround(achieved_rate * request_size)},
@@ -131,7 +129,7 @@ Json describe_phase(const PhaseResult& result, uint32_t request_size) {
             {"send_delay_us", describe_latency(statistics.send_delay)},
             {"worst_second_p99_us", find_worst_second_p99(statistics)},
             {"worst_volume", describe_worst_volume(statistics)},
-            {"longest_stall_seconds", convert_to_seconds(statistics.longest_stall)},
+            {"longest_stall_seconds", statistics.longest_stall / 1.0s},
             {"server", result.server_usage},
             {"unflushed_bytes_per_second", compute_trend(result.unflushed_bytes)},
             {"timeline", describe_timeline(result)}};

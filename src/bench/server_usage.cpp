@@ -13,14 +13,12 @@ std::optional<ProcessUsage> read_process_usage(const ClusterNode& node) {
     // Indexes into the fields of proc_pid_stat(5) that follow the command name.
     constexpr size_t kUserTime = 11;
     constexpr size_t kSystemTime = 12;
-    constexpr size_t kResidentPages = 21;
     const Result<std::string> text = read_whole_file(fmt::format("/proc/{}/stat", node.process.pid));
     if (!text.ok()) return std::nullopt;
     const std::vector<std::string> fields = absl::StrSplit(text->substr(text->rfind(')') + 2), ' ');
-    if (fields.size() <= kResidentPages) return std::nullopt;
+    if (fields.size() <= kSystemTime) return std::nullopt;
     return ProcessUsage{node.role,
-                        (std::stod(fields[kUserTime]) + std::stod(fields[kSystemTime])) / sysconf(_SC_CLK_TCK),
-                        std::stoull(fields[kResidentPages]) * sysconf(_SC_PAGESIZE)};
+                        (std::stod(fields[kUserTime]) + std::stod(fields[kSystemTime])) / sysconf(_SC_CLK_TCK)};
 }
 
 double read_stolen_cpu_seconds() {
@@ -82,12 +80,10 @@ ServerSample sample_servers(const AdminClient& admin, const std::string& directo
 Json describe_server_usage(const ServerSample& before, const ServerSample& after, uint64_t request_count) {
     std::map<NodeRole, double> cpu_us;
     double total_cpu_us = 0;
-    uint64_t resident_bytes = 0;
     for (const auto& [pid, usage] : after.processes) {
         const double initial = before.processes.contains(pid) ? before.processes.at(pid).cpu_seconds : 0;
         cpu_us[usage.role] += (usage.cpu_seconds - initial) * 1e6;
         total_cpu_us += (usage.cpu_seconds - initial) * 1e6;
-        resident_bytes += usage.resident_bytes;
     }
     const double divisor = after.processes.empty() ? 0 : request_count;
     const auto get_increase = std::bind_front(get_counter_increase, std::cref(before), std::cref(after));
@@ -99,7 +95,6 @@ Json describe_server_usage(const ServerSample& before, const ServerSample& after
         {"object_store_cpu_us_per_request", compute_ratio(cpu_us[NodeRole::kObjectStore], divisor)},
         {"stolen_cpus",
          compute_ratio(after.stolen_cpu_seconds - before.stolen_cpu_seconds, (after.time - before.time) / 1.0s)},
-        {"resident_bytes", after.processes.empty() ? Json() : Json(resident_bytes)},
         {"write_amplification", compute_ratio(get_increase("store_segment_bytes_total"), written_bytes)},
         {"overwrite_share", compute_ratio(get_increase("store_absorbed_bytes_total"), written_bytes)},
         {"object_requests_per_gb", compute_ratio(get_increase("object_store_requests_total"), written_bytes / 1e9)}};

@@ -11,7 +11,6 @@ namespace vdarray {
 struct ProcessUsage {
     NodeRole role = NodeRole::kController;
     double cpu_seconds = 0;
-    uint64_t resident_bytes = 0;
 };
 
 // Nodes that are down are omitted.

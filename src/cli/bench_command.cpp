@@ -1,39 +1,12 @@
 #include <csignal>
 #include <iostream>
 
-#include "bench/benchmark.h"
-#include "cli/array_target.h"
+#include "cli/bench_options.h"
 #include "common/units.h"
-#include "frontend/nvme/protocol.h"
 #include "local/cluster_file.h"
 
 namespace vdarray {
 namespace {
-
-constexpr double kDefaultRate = 2000;
-constexpr Duration kDefaultDuration = 10s;
-constexpr uint32_t kMaxQueueDepth = 65536;
-constexpr uint32_t kMaxVolumeCount = 8192;
-
-// The options that may differ between the lines of --interactive.
-struct PhaseArguments {
-    std::vector<double> rates;
-    std::vector<uint32_t> queue_depths;
-    std::vector<Duration::rep> durations;
-    RequestMix mix;
-    size_t active_volume_count = SIZE_MAX;
-    ConnectionOptions connection;
-};
-
-struct BenchArguments {
-    ArrayTarget target;
-    BenchmarkOptions options;
-    PhaseArguments phases;
-    std::optional<size_t> thread_count;
-    std::optional<std::string> cpu_list;
-    bool is_json = false;
-    bool is_interactive = false;
-};
 
 std::atomic<bool> is_interrupted;
 
@@ -46,163 +19,6 @@ void handle_interrupt(int signal_number) {
 void install_interrupt_handler() {
     is_interrupted = false;
     std::signal(SIGINT, handle_interrupt);
-}
-
-void add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& description) {
-    command
-        .add_option_function<Duration::rep>(
-            name, [&value](Duration::rep count) { value = Duration(count); }, description)
-        ->transform(make_duration_parser())
-        ->type_name("DURATION")
-        ->default_str(format_duration(value));
-}
-
-void add_size_option(CLI::App& command, const std::string& name, auto& value, const std::string& description) {
-    command.add_option(name, value, description)
-        ->transform(make_size_parser())
-        ->type_name("SIZE")
-        ->default_str(format_size(value));
-}
-
-template <typename Value>
-void add_choice_option(CLI::App& command, const std::string& name, Value& value, std::map<std::string, Value> choices,
-                       const std::string& description) {
-    command
-        .add_option_function<std::string>(
-            name, [&value, choices](const std::string& text) { value = choices.at(text); }, description)
-        ->check(CLI::IsMember(choices));
-}
-
-void add_load_options(CLI::App& command, PhaseArguments& arguments) {
-    command.option_defaults()->group("Load");
-    CLI::Option* rate =
-        command.add_option("--rate", arguments.rates, "Open loop: requests per second. A list runs one phase each");
-    rate->delimiter(',')->check(CLI::Range(1.0, 1e8).description(""))->default_str(fmt::format("{:.0f}", kDefaultRate));
-    command
-        .add_option("--queue-depth", arguments.queue_depths,
-                    "Closed loop: pending requests in all. A list runs one phase each")
-        ->delimiter(',')
-        ->check(CLI::Range(1U, kMaxQueueDepth))
-        ->excludes(rate);
-    command.add_option("--duration", arguments.durations, "Length of every phase, or a list with one value per phase")
-        ->delimiter(',')
-        ->transform(make_duration_parser())
-        ->type_name("DURATION")
-        ->default_str(format_duration(kDefaultDuration));
-    const auto add_share = [&](const char* name, double& value, const char* description) {
-        command.add_option(name, value, description)->check(CLI::Range(0.0, 1.0));
-    };
-    add_share("--read-share", arguments.mix.read_share, "Share of reads");
-    add_share("--zero-share", arguments.mix.zero_share, "Share of requests that zero their range");
-    add_share("--repeat-share", arguments.mix.repeat_share,
-              "Share of requests for the previous range; 1 rewrites one block");
-    command
-        .add_option("--active-volumes", arguments.active_volume_count,
-                    "Send requests to the first N volumes only [all]")
-        ->check(CLI::Range(1U, kMaxVolumeCount));
-}
-
-void add_generator_options(CLI::App& command, BenchArguments& arguments) {
-    command.option_defaults()->group("Load generator");
-    command.add_option("--threads", arguments.thread_count, "Load threads [one per CPU of --cpus, or 1]")
-        ->check(CLI::Range(1, 256));
-    command
-        .add_option("--cpus", arguments.cpu_list,
-                    "CPUs on which the threads poll, or none [client_cpus of a local array]")
-        ->type_name("LIST");
-    add_duration_option(command, "--timeout", arguments.options.timeout,
-                        "Silence of a volume after which the run fails");
-}
-
-void add_workload_options(CLI::App& command, BenchmarkOptions& options) {
-    command.option_defaults()->group("Workload");
-    Workload& workload = options.workload;
-    command.add_option("--volumes", options.volume_set.count, "Number of volumes")
-        ->check(CLI::Range(1U, kMaxVolumeCount))
-        ->capture_default_str();
-    command
-        .add_option("--prefix", options.volume_set.name_prefix,
-                    "Volumes are PREFIX000 and so on. Their data is overwritten")
-        ->capture_default_str();
-    add_choice_option(command, "--owned-by", options.owner, {{"controller-0", 0}, {"controller-1", 1}},
-                      "Use only the volumes that this controller owns at the start");
-    add_size_option(command, "--volume-size", options.volume_set.size_bytes, "Size of the volumes that are created");
-    add_size_option(command, "--working-set", workload.working_set_size, "Bytes written first, and then addressed");
-    add_size_option(command, "--size", workload.request_size, "Request size");
-    command.add_option("--skew", workload.skew, "Volume i has a share proportional to i^-SKEW")
-        ->check(CLI::Range(0.0, 4.0))
-        ->capture_default_str();
-    command.add_flag("--sequential", workload.is_sequential, "Address each volume in ascending order");
-}
-
-void add_connection_options(CLI::App& command, ConnectionOptions& connection) {
-    command.option_defaults()->group("Connections");
-    add_choice_option(command, "--protocol", connection.protocol,
-                      {{"nbd", ClientProtocol::kNbd}, {"nvme", ClientProtocol::kNvme}}, "Client protocol [nbd]");
-    add_choice_option(command, "--path", connection.path,
-                      {{"owner", PathPolicy::kOwner},
-                       {"peer", PathPolicy::kPeer},
-                       {"both", PathPolicy::kBoth},
-                       {"controller-0", PathPolicy::kController0},
-                       {"controller-1", PathPolicy::kController1}},
-                      "Controller that receives a volume's requests [owner]");
-    command.add_flag("--multipath", connection.is_multipath,
-                     "Resend on the other controller after a reset or a timeout");
-    add_duration_option(command, "--path-timeout", connection.path_timeout,
-                        "Silence after which --multipath changes path");
-    command.add_option("--host-nqn", connection.host_nqn, "NVMe host name")->capture_default_str();
-    command.add_option("--nvme-queues", connection.nvme_queue_count, "NVMe I/O queues per thread and controller")
-        ->check(CLI::Range(1U, nvme::kMaxIoQueueCount))
-        ->capture_default_str();
-}
-
-// A history is informative if reads and writes of the same blocks overlap in time, through both controllers.
-void apply_history_defaults(const CLI::App& command, PhaseArguments& arguments) {
-    if (command.count("--path") == 0) arguments.connection.path = PathPolicy::kBoth;
-    if (command.count("--repeat-share") == 0) arguments.mix.repeat_share = 0.5;
-    if (command.count("--read-share") + command.count("--zero-share") == 0) {
-        arguments.mix.read_share = 0.4;
-        arguments.mix.zero_share = 0.05;
-    }
-}
-
-Status validate_arguments(const Workload& workload, const PhaseArguments& arguments) {
-    const uint32_t limit =
-        arguments.connection.protocol == ClientProtocol::kNvme ? nvme::kMaxDataSize : kMaxTransferSize;
-    if (workload.request_size == 0 || workload.request_size % kSectorSize != 0 || workload.request_size > limit) {
-        return make_error(StatusCode::kInvalidArgument, "--size {} must be a multiple of {} from {} to {}",
-                          workload.request_size, kSectorSize, kSectorSize, format_size(limit));
-    }
-    if (arguments.mix.read_share + arguments.mix.zero_share > 1) {
-        return make_error(StatusCode::kInvalidArgument, "--read-share {} plus --zero-share {} exceeds 1",
-                          arguments.mix.read_share, arguments.mix.zero_share);
-    }
-    if (workload.working_set_size / workload.request_size > kMaxSlotCount) {
-        return make_error(StatusCode::kInvalidArgument, "--working-set {} exceeds {} times --size",
-                          format_size(workload.working_set_size), kMaxSlotCount);
-    }
-    return {};
-}
-
-Result<std::vector<LoadPhase>> make_phases(const Workload& workload, const PhaseArguments& arguments) {
-    RETURN_IF_ERROR(validate_arguments(workload, arguments));
-    std::vector<LoadPhase> phases;
-    phases.reserve(arguments.rates.size() + arguments.queue_depths.size());
-    for (const double rate : arguments.rates) phases.push_back({.rate = rate});
-    for (const uint32_t depth : arguments.queue_depths) phases.push_back({.queue_depth = depth});
-    if (phases.empty()) phases.push_back({.rate = kDefaultRate});
-    const std::vector<Duration::rep>& durations = arguments.durations;
-    if (durations.size() > 1 && durations.size() != phases.size()) {
-        return make_error(StatusCode::kInvalidArgument,
-                          "--duration has {} values for {} phases; give one, or one per phase", durations.size(),
-                          phases.size());
-    }
-    for (size_t index = 0; index < phases.size(); ++index) {
-        phases[index].duration = durations.empty() ? kDefaultDuration : Duration(durations[index % durations.size()]);
-        phases[index].mix = arguments.mix;
-        phases[index].active_volume_count = arguments.active_volume_count;
-    }
-    return phases;
 }
 
 Result<std::vector<int>> select_cpus(const BenchArguments& arguments) {
@@ -239,20 +55,6 @@ Result<Json> run_listed_phases(const AdminClient& admin, const BenchArguments& a
     RETURN_IF_ERROR(verification.status());
     report->update(*verification);
     return report;
-}
-
-// `line` overrides the request mix and the connection options of `defaults`.
-Result<PhaseArguments> parse_phase_line(const std::string& line, const PhaseArguments& defaults) {
-    PhaseArguments arguments{.mix = defaults.mix, .connection = defaults.connection};
-    CLI::App parser;
-    add_load_options(parser, arguments);
-    add_connection_options(parser, arguments.connection);
-    try {
-        parser.parse(line);
-    } catch (const CLI::ParseError& error) {
-        return make_error(StatusCode::kInvalidArgument, "invalid phase {:?}: {}", line, error.what());
-    }
-    return arguments;
 }
 
 Status print_json_line(const Result<Json>& result) {
@@ -301,16 +103,7 @@ Status run_bench_command(const CLI::App& command, BenchArguments arguments) {
 void add_bench_command(CLI::App& app) {
     CLI::App& command = *app.add_subcommand("bench", "Measure latency under load, and verify the data");
     const auto arguments = std::make_shared<BenchArguments>();
-    command.add_flag("--json", arguments->is_json, "Print the report as JSON");
-    command.add_flag("--interactive", arguments->is_interactive,
-                     "Read the options of each phase from a line of stdin, and print one line of JSON per stage");
-    command.add_flag("--check-history", arguments->options.should_check_history,
-                     "Mix reads, writes and zeroing through both controllers, and check linearizability");
-    add_target_options(command, arguments->target);
-    add_load_options(command, arguments->phases);
-    add_workload_options(command, arguments->options);
-    add_connection_options(command, arguments->phases.connection);
-    add_generator_options(command, *arguments);
+    add_bench_options(command, *arguments);
     set_action(command, [&command, arguments] { return run_bench_command(command, *arguments); });
 }
 
