@@ -1,4 +1,4 @@
-"""Scenarios in which a controller fails or returns under load."""
+"""Scenarios in which a controller is dead, fails or returns."""
 
 import signal
 import time
@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from bench_session import BenchOptions, Json
 from results import Result
 from scenario import EventLog, Request, Scenario
-from testbed import GIB, MIB, Setup
+from testbed import GIB, MIB, VOLUME_BYTES, VOLUME_COUNT, VOLUME_PREFIX, Setup
 
 FAILED_CONTROLLER = "controller-0"
 OBJECT_STORE = "object-store"
@@ -40,6 +40,15 @@ def make_result(request: Request, phase: Json, events: EventLog, figures: Json) 
     return Result(request.name, phase, {"stall_ms": stall_ms, **figures, **events.get_figures(phase)})
 
 
+def measure_one_controller(request: Request) -> Iterator[Result]:
+    array, session = request.testbed.acquire_array()
+    array.kill_nodes(FAILED_CONTROLLER)
+    array.wait_for_status(is_replayed)
+    array.wait_for_backlog()
+    yield Result(request.name, session.run_phase(request.make_options()))
+    array.restart_nodes(FAILED_CONTROLLER)
+
+
 def measure_failover(request: Request) -> Iterator[Result]:
     array, session = request.testbed.acquire_array()
     events = EventLog()
@@ -54,9 +63,8 @@ def measure_failover(request: Request) -> Iterator[Result]:
 
 
 def measure_failback(request: Request) -> Iterator[Result]:
-    array, _ = request.testbed.acquire_array()
+    array, session = request.testbed.acquire_array()
     array.kill_nodes(FAILED_CONTROLLER)
-    _, session = request.testbed.acquire_array()
     events = EventLog()
     session.start_phase(request.make_options({"path": "controller-1"}))
     time.sleep(UNDISTURBED_SECONDS)
@@ -73,7 +81,7 @@ def define_takeover(
 
     def measure_takeover(request: Request) -> Iterator[Result]:
         array = request.testbed.create_array(TAKEOVER_SETUP)
-        array.run_cli("volume", "create", *(f"vol{index:03}" for index in range(400)), "--size=300GB")
+        array.create_volumes(VOLUME_PREFIX, VOLUME_COUNT, VOLUME_BYTES)
         array.signal_nodes(signal.SIGSTOP, OBJECT_STORE)
         session = request.testbed.start_bench(array, TAKEOVER_SETUP.workload | CHECKED_HISTORY)
         events = EventLog()
@@ -96,6 +104,7 @@ def define_takeover(
 
 
 SCENARIOS = {
+    "one-controller": Scenario("controller-0 is dead", measure_one_controller),
     "failover": Scenario("controller-0 is killed under the reference load", measure_failover),
     "failback": Scenario("controller-0 takes its shards back; the load stays on controller-1", measure_failback),
     "controller-killed": define_takeover("SIGKILL with 8 GB unflushed", signal.SIGKILL),

@@ -1,4 +1,4 @@
-"""Scenarios in which a drive is paused, slow or refilled. Each compares p99 with an undisturbed phase."""
+"""Scenarios in which drives are dead, paused, slow or refilled. Each compares p99 with an undisturbed phase."""
 
 import re
 import signal
@@ -77,7 +77,14 @@ def define_refill(*lost_drives: str) -> Fault:
     return refill_drive
 
 
-def compute_p99_ratios(undisturbed: Json, disturbed: Json) -> Json:
+def ensure_undisturbed_phase(request: Request, overrides: BenchOptions) -> Iterator[Result]:
+    if not request.find_undisturbed_phase(overrides):
+        yield Result("undisturbed", request.run_undisturbed_phase(overrides))
+
+
+def compute_p99_ratios(request: Request, overrides: BenchOptions, disturbed: Json) -> Json:
+    undisturbed = request.find_undisturbed_phase(overrides)
+    assert undisturbed
     keys = {"ratio": "write_latency_us", "read_ratio": "read_latency_us"}
     return {
         name: round(disturbed[key]["p99"] / undisturbed[key]["p99"], 2)
@@ -86,22 +93,28 @@ def compute_p99_ratios(undisturbed: Json, disturbed: Json) -> Json:
     }
 
 
-def measure_fault(request: Request, fault: Fault, overrides: BenchOptions) -> Iterator[Result]:
-    """Scenarios with the same rate and request mix share one undisturbed phase."""
+def measure_two_drives_down(request: Request) -> Iterator[Result]:
     array, session = request.testbed.acquire_array()
-    options = request.make_options(overrides | {"duration": "24h"})
-    baselines, key = request.testbed.baselines, str(options)
-    if key not in baselines:
-        baselines[key] = session.run_phase(request.make_options(overrides))
-        yield Result("undisturbed", baselines[key])
+    yield from ensure_undisturbed_phase(request, {})
+    array.kill_nodes(DRIVE, SECOND_DRIVE)
+    array.wait_for_backlog()
+    phase = session.run_phase(request.make_options())
+    yield Result(request.name, phase, compute_p99_ratios(request, {}, phase))
+    array.restart_nodes(DRIVE, SECOND_DRIVE)
+
+
+def measure_fault(request: Request, fault: Fault, overrides: BenchOptions) -> Iterator[Result]:
+    array, session = request.testbed.acquire_array()
+    yield from ensure_undisturbed_phase(request, overrides)
     events = EventLog()
-    session.start_phase(options)
+    session.start_phase(request.make_options(overrides | {"duration": "24h"}))
     time.sleep(LEAD_IN_SECONDS)
     initial_memory_mb = array.measure_memory_mb()
     figures = fault(array, events, request.duration)
     figures["memory_growth_mb"] = array.measure_memory_mb() - initial_memory_mb
     phase = session.end_phase()
-    yield Result(request.name, phase, compute_p99_ratios(baselines[key], phase) | figures | events.get_figures(phase))
+    ratios = compute_p99_ratios(request, overrides, phase)
+    yield Result(request.name, phase, ratios | figures | events.get_figures(phase))
 
 
 def define_pause_scenario(description: str, fault: Fault, overrides: BenchOptions | None = None) -> Scenario:
@@ -132,6 +145,7 @@ PAUSES = {
     "slow-drive": ("a drive runs for 2 ms in every 20 ms", define_repeated_pauses(0.018, 0.002)),
 }
 SCENARIOS = {
+    "two-drives-down": Scenario("two drives of one group are dead", measure_two_drives_down),
     **{name: define_pause_scenario(description, fault) for name, (description, fault) in PAUSES.items()},
     **{
         f"{name}-reads": define_pause_scenario(f"{name} with 70% reads", fault, READ_MIX)

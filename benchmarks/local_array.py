@@ -17,12 +17,19 @@ from typing import Any
 from bench_session import BenchOptions, BenchSession, Json
 
 BINARY = os.environ.get("VDARRAY_BINARY", str(Path(__file__).resolve().parents[1] / "build/release/vdarray"))
+BENCH_BINARY = os.environ.get("VDARRAY_BENCH_BINARY", BINARY)
 ALL_CPUS = os.sched_getaffinity(0)
-STATUS_POLL_SECONDS = 0.1
+STATUS_POLL_SECONDS = 0.2
+SETTLE_SECONDS = 10
 
 
 def is_healthy(status: Json) -> bool:
     return bool(status["health"] == "healthy")
+
+
+def make_volume_names(prefix: str, count: int) -> list[str]:
+    """Returns the names that `vdarray bench` uses."""
+    return [f"{prefix}{index:03}" for index in range(count)]
 
 
 class LocalArray:
@@ -49,7 +56,7 @@ class LocalArray:
 
     def start_bench(self, options: BenchOptions) -> BenchSession:
         """Returns after the prefill."""
-        session = BenchSession([BINARY, "bench", f"--directory={self.directory}"], options)
+        session = BenchSession([BENCH_BINARY, "bench", f"--directory={self.directory}"], options)
         self._cleanup.callback(session.kill)
         session.wait_for_report()
         return session
@@ -87,6 +94,17 @@ class LocalArray:
     def wait_for_status(self, predicate: Callable[[Json], bool], timeout: float = 120) -> None:
         if not self.poll_status(predicate, timeout):
             raise SystemExit(f"{predicate.__name__} is false after {timeout} s: {self.get_status()['problems']}")
+
+    def wait_for_backlog(self) -> None:
+        """Returns when no shard has backpressure from earlier load, or after SETTLE_SECONDS."""
+        self.poll_status(lambda status: all(shard["backpressure"] == 0 for shard in status["shards"]), SETTLE_SECONDS)
+
+    def create_volumes(self, prefix: str, count: int, size: int) -> None:
+        self.run_cli("volume", "create", *make_volume_names(prefix, count), f"--size={size}")
+
+    def delete_volumes(self, prefix: str, count: int) -> None:
+        for name in make_volume_names(prefix, count):
+            self.run_cli("volume", "delete", name, "--force")
 
     def kill_nodes(self, *names: str) -> None:
         """Returns when the array serves I/O without the nodes."""

@@ -1,51 +1,37 @@
 """Scenarios that change the load of the reference benchmark."""
 
+import os
 import subprocess
 import time
 from collections.abc import Iterator
 
 from bench_session import BenchOptions
-from local_array import LocalArray
 from results import Result
 from scenario import Request, Scenario
-from testbed import GIB, MIB, Setup
+from testbed import GIB, MIB, VOLUME_BYTES, VOLUME_COUNT, Setup
 
 TARGET_P99_US = 1000
 RATE_STEP = 50_000
-PEAK_QUEUE_DEPTHS = (2048, 8192)
+PEAK_QUEUE_DEPTH = 2048
 RECOVERY_SECONDS = 8
-VOLUME_BYTES = 300 * 10**9
 # A load beside the shared working set. The polling CPUs belong to the measured load.
 NEIGHBOR: BenchOptions = {"volumes": 4, "working-set": GIB // 4, "sequential": True, "cpus": "none"}
 DEPTH_1: BenchOptions = {"queue-depth": 1, "active-volumes": 1}
 
 
-def define_phases(description: str, *phases: BenchOptions, setup: Setup = Setup()) -> Scenario:
+def define_phases(description: str, *phases: BenchOptions) -> Scenario:
     def measure_phases(request: Request) -> Iterator[Result]:
         for overrides in phases:
-            _, session = request.testbed.acquire_array(setup)
-            yield Result(request.name, session.run_phase(request.make_options(overrides)))
+            yield Result(request.name, request.run_undisturbed_phase(overrides))
 
     return Scenario(description, measure_phases)
-
-
-def define_degraded(description: str, *lost_nodes: str) -> Scenario:
-    def measure_degraded(request: Request) -> Iterator[Result]:
-        array, _ = request.testbed.acquire_array()
-        array.kill_nodes(*lost_nodes)
-        _, session = request.testbed.acquire_array()
-        yield Result(request.name, session.run_phase(request.make_options()))
-        array.restart_nodes(*lost_nodes)
-
-    return Scenario(description, measure_degraded)
 
 
 def measure_highest_rate(request: Request) -> Iterator[Result]:
     """Steps up from the rate until the target is missed, or down until it is met, and then takes a half step back."""
 
     def measure_rate(rate: int) -> tuple[Result, bool]:
-        _, session = request.testbed.acquire_array()
-        phase = session.run_phase(request.make_options({"rate": rate}))
+        phase = request.run_undisturbed_phase({"rate": rate})
         return Result(request.name, phase), phase["write_latency_us"]["p99"] < TARGET_P99_US
 
     rate = request.rate
@@ -60,25 +46,21 @@ def measure_highest_rate(request: Request) -> Iterator[Result]:
             return
 
 
-def delete_volumes(array: LocalArray, prefix: str, count: int) -> None:
-    for index in range(count):
-        array.run_cli("volume", "delete", f"{prefix}{index:03}", "--force")
-
-
 def measure_sector_writes(request: Request) -> Iterator[Result]:
     array, _ = request.testbed.acquire_array()
-    workload: BenchOptions = {"prefix": "sector", "volumes": 1, "size": 512, "working-set": 64 * MIB, "cpus": "none"}
+    cpu = max(os.sched_getaffinity(0))  # The threads of the shared session poll on the client CPUs.
+    workload: BenchOptions = {"prefix": "sector", "volumes": 1, "size": 512, "working-set": 64 * MIB, "cpus": cpu}
     session = request.testbed.start_bench(array, workload)
     yield Result(request.name, session.run_phase(request.make_options(DEPTH_1)))
     request.testbed.verify_data(session)
-    delete_volumes(array, "sector", 1)
+    array.delete_volumes("sector", 1)
 
 
 def measure_bulk_neighbors(request: Request) -> Iterator[Result]:
-    array, _ = request.testbed.acquire_array()
+    array, session = request.testbed.acquire_array()
     backup = request.testbed.start_bench(array, NEIGHBOR | {"prefix": "backup", "size": MIB})
     checkpoint = request.testbed.start_bench(array, NEIGHBOR | {"prefix": "checkpoint", "size": MIB // 4})
-    _, session = request.testbed.acquire_array()
+    array.wait_for_backlog()
     backup.start_phase(request.make_options({"rate": 200, "read-share": 1}))
     checkpoint.start_phase(request.make_options({"rate": 400}))
     phase = session.run_phase(request.make_options())
@@ -89,12 +71,12 @@ def measure_bulk_neighbors(request: Request) -> Iterator[Result]:
     yield Result(request.name, phase, figures)
     for prefix, neighbor in (("backup", backup), ("checkpoint", checkpoint)):
         request.testbed.verify_data(neighbor)
-        delete_volumes(array, prefix, NEIGHBOR["volumes"])
+        array.delete_volumes(prefix, NEIGHBOR["volumes"])
 
 
 def measure_overload(request: Request) -> Iterator[Result]:
     array, session = request.testbed.acquire_array()
-    peak = session.run_phase(request.make_options({"queue-depth": PEAK_QUEUE_DEPTHS[0]}))
+    peak = session.run_phase(request.make_options({"queue-depth": PEAK_QUEUE_DEPTH}))
     yield Result(f"{request.name}/peak", peak)
     initial_memory_mb = array.measure_memory_mb()
     # Both phases are queued, so that the second starts as soon as the backlog of the first has been answered.
@@ -122,10 +104,10 @@ def time_command(*command: str) -> float:
 
 
 def measure_discard(request: Request) -> Iterator[Result]:
-    array, _ = request.testbed.acquire_array()
+    array, session = request.testbed.acquire_array()
     workload: BenchOptions = {"prefix": "sparse", "volumes": 1, "working-set": GIB // 4, "cpus": "none"}
     request.testbed.verify_data(request.testbed.start_bench(array, workload))
-    _, session = request.testbed.acquire_array()
+    array.wait_for_backlog()
     controller = array.get_status()["controllers"][0]
     url = f"nbd://{controller['host']}:{controller['nbd_port']}/sparse000"
     discards = [f"--cmd=discard {start} {min(GIB, VOLUME_BYTES - start)}" for start in range(0, VOLUME_BYTES, GIB)]
@@ -137,7 +119,7 @@ def measure_discard(request: Request) -> Iterator[Result]:
         "empty_block_status_ms": time_command("nbdinfo", "--map", url),
     }
     yield Result(request.name, session.wait_for_report(), figures)
-    delete_volumes(array, "sparse", 1)
+    array.delete_volumes("sparse", 1)
 
 
 def measure_zeroing(request: Request) -> Iterator[Result]:
@@ -150,8 +132,8 @@ def measure_administration(request: Request) -> Iterator[Result]:
     array, _ = request.testbed.acquire_array()
     figures = {"start_s": round(array.start_seconds, 2)}
     start_time = time.monotonic()
-    array.run_cli("volume", "create", *(f"empty{index:03}" for index in range(400)), f"--size={VOLUME_BYTES}")
-    figures["create_400_volumes_s"] = round(time.monotonic() - start_time, 2)
+    array.create_volumes("empty", VOLUME_COUNT, VOLUME_BYTES)
+    figures["create_volumes_s"] = round(time.monotonic() - start_time, 2)
     array.run_cli("cluster", "down")
     array.start_nodes()
     yield Result(request.name, figures=figures | {"restart_s": round(array.start_seconds, 2)})
@@ -160,12 +142,11 @@ def measure_administration(request: Request) -> Iterator[Result]:
 
 def define_size(size: int, is_sequential: bool) -> Scenario:
     setup = Setup({"size": size, "working-set": min(8 * GIB, size * 2**21), "sequential": is_sequential or None})
-    queue_depth = min(PEAK_QUEUE_DEPTHS[0], 128 * MIB // size)
+    queue_depth = min(PEAK_QUEUE_DEPTH, 128 * MIB // size)
 
     def measure_size(request: Request) -> Iterator[Result]:
         for operation, read_share in (("write", 0), ("read", 1)):
-            _, session = request.testbed.acquire_array(setup)
-            phase = session.run_phase(request.make_options({"queue-depth": queue_depth, "read-share": read_share}))
+            phase = request.run_undisturbed_phase({"queue-depth": queue_depth, "read-share": read_share}, setup)
             yield Result(f"{request.name}/{operation}", phase, {"mb_per_s": round(phase["bytes_per_second"] / 1e6)})
 
     return Scenario(f"closed loops of {size}-byte writes, and then reads", measure_size)
@@ -178,12 +159,10 @@ SCENARIOS = {
         "one phase at each of 50,000 to 500,000 writes/s", *({"rate": step * RATE_STEP} for step in range(1, 11))
     ),
     "highest-rate": Scenario("searches from RATE for the highest rate with p99 under 1 ms", measure_highest_rate),
-    "one-controller": define_degraded("controller-1 is dead", "controller-1"),
-    "two-drives-down": define_degraded("two drives of one group are dead", "drive-00", "drive-01"),
     "nvme": define_phases("over NVMe/TCP", {"protocol": "nvme"}),
     "forwarded": define_phases("through the controller that is not the owner", {"path": "peer"}),
-    "peak": define_phases("closed loops", *({"queue-depth": depth} for depth in PEAK_QUEUE_DEPTHS)),
-    "nvme-peak": define_phases("a closed loop over NVMe/TCP", {"protocol": "nvme", "queue-depth": 2048}),
+    "peak": define_phases("closed loops", {"queue-depth": PEAK_QUEUE_DEPTH}, {"queue-depth": 4 * PEAK_QUEUE_DEPTH}),
+    "nvme-peak": define_phases("a closed loop over NVMe/TCP", {"protocol": "nvme", "queue-depth": PEAK_QUEUE_DEPTH}),
     "depth-1": define_phases("queue depth 1", DEPTH_1),
     "depth-1-sector": Scenario("queue depth 1, 512 bytes", measure_sector_writes),
     "depth-1-rewrite": define_phases("queue depth 1, one block", DEPTH_1 | {"repeat-share": 1}),

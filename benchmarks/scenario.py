@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from bench_session import BenchOptions, Json
 from results import Result
-from testbed import Testbed
+from testbed import Setup, Testbed
 
 
 @dataclass
@@ -24,6 +24,18 @@ class Request:
         options: BenchOptions = {"rate": self.rate, "duration": f"{self.duration}s", **(overrides or {})}
         rate = max(1, round(options["rate"] * self.testbed.scale))
         return options | {"rate": None if "queue-depth" in options else rate}
+
+    def run_undisturbed_phase(self, overrides: BenchOptions, setup: Setup = Setup()) -> Json:
+        _, session = self.testbed.acquire_array(setup)
+        phase = self.testbed.baselines[self._make_load_key(overrides)] = session.run_phase(self.make_options(overrides))
+        return phase
+
+    def find_undisturbed_phase(self, overrides: BenchOptions) -> Json | None:
+        """Returns the latest result of run_undisturbed_phase on the shared array for the same load."""
+        return self.testbed.baselines.get(self._make_load_key(overrides))
+
+    def _make_load_key(self, overrides: BenchOptions) -> str:
+        return str(self.make_options(overrides | {"duration": None}))
 
 
 @dataclass

@@ -11,23 +11,19 @@ from local_array import LocalArray, create_array
 MIB = 2**20
 GIB = 2**30
 REFERENCE_MEMORY = 80 * GIB
+VOLUME_PREFIX, VOLUME_COUNT, VOLUME_BYTES = "vol", 400, 300 * 10**9
 REFERENCE_WORKLOAD: BenchOptions = {
-    "volumes": 400,
-    "prefix": "vol",
-    "volume-size": "300GB",
+    "volumes": VOLUME_COUNT,
+    "prefix": VOLUME_PREFIX,
+    "volume-size": VOLUME_BYTES,
     "working-set": 8 * GIB,
     "skew": 0.8,
     "size": 4096,
 }
-SETTLE_SECONDS = 10
 
 
 def read_available_memory() -> int:
     return int(Path("/proc/meminfo").read_text().partition("MemAvailable:")[2].split()[0]) * 1024
-
-
-def is_free_of_backpressure(status: Json) -> bool:
-    return all(shard["backpressure"] == 0 for shard in status["shards"])
 
 
 @dataclass
@@ -45,7 +41,7 @@ class Testbed:
     def __init__(self, parent_directory: Path, up_arguments: list[str], scale: float) -> None:
         self.scale = scale
         self.verified_bytes = 0
-        self.baselines: dict[str, Json] = {}  # Undisturbed phases on the current array, by their options.
+        self.baselines: dict[str, Json] = {}  # Undisturbed phases of the shared array, by load.
         self._parent_directory = parent_directory
         self._up_arguments = up_arguments
         self._cleanup = contextlib.ExitStack()
@@ -69,11 +65,11 @@ class Testbed:
         self.verified_bytes += session.verify_data()
 
     def acquire_array(self, setup: Setup = Setup()) -> tuple[LocalArray, BenchSession]:
-        """Returns a prefilled array that has worked off the backlog of earlier load, if it can in SETTLE_SECONDS."""
+        """Returns a prefilled array after wait_for_backlog. It is the previous one if that had the same `setup`."""
         if self._shared is None or self._shared[0] != setup:
             array = self.create_array(setup)
             self._shared = setup, array, self.start_bench(array, setup.workload)
-        self._shared[1].poll_status(is_free_of_backpressure, SETTLE_SECONDS)
+        self._shared[1].wait_for_backlog()
         return self._shared[1:]
 
     def release_array(self) -> None:

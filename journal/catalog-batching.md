@@ -7,7 +7,7 @@ one at a time, so 200 volumes waited for 200 root commits, on drives that were b
 
 ## Measurement
 
-`benchmarks/failures.py controller-killed --profile dev --scale 0.1 --rate 50000`, alternating, at a load average of 40
+`benchmarks/run.py controller-killed --profile dev --scale 0.1 --rate 50000`, alternating, at a load average of 40
 to 80. The figure is the longest stall minus the time until the survivor took the catalog.
 
 | Version | Three runs, ms |

@@ -1,6 +1,6 @@
 # The time that a takeover takes
 
-`benchmarks/failures.py controller-killed`: SIGKILL with 9.0 GB unflushed in 16 shards, at 250,000 offered writes/s that
+`benchmarks/run.py controller-killed`: SIGKILL with 9.0 GB unflushed in 16 shards, at 250,000 offered writes/s that
 all go to those shards. One run.
 
 | Step | Time |

@@ -66,10 +66,10 @@ def test_interactive_phases_share_one_prefill(shared_cluster):
 def test_script_prints_one_line_per_scenario_and_cleans_up(make_cluster):
     unstarted = make_cluster()
     options = ["--profile=dev", "--scale=0.002", f"--base-port={unstarted.base_port}"]
-    command = [sys.executable, REPOSITORY / "benchmarks/run.py", "reference:1", "two-drives-down:1@100000", *options]
+    command = [sys.executable, REPOSITORY / "benchmarks/run.py", "reference:1", "one-controller:1@100000", *options]
     result = run_command(*command, "--parent-directory", unstarted.scratch_directory)
     header, *lines, verification = (line.split() for line in result.stdout.splitlines())
     rows = [dict(zip(header, line)) for line in lines]
-    assert [(row["scenario"], row["offered"]) for row in rows] == [("reference", "500"), ("two-drives-down", "200")]
+    assert [(row["scenario"], row["offered"]) for row in rows] == [("reference", "500"), ("one-controller", "200")]
     assert all(int(row["p99"]) > 0 for row in rows) and verification[0].startswith("verified_bytes=")
     assert not list(unstarted.scratch_directory.iterdir())
