@@ -70,10 +70,13 @@ Result<Json> Benchmark::run_phase(const LoadPhase& phase, const ConnectionOption
     PhaseResult result{.phase = phase, .start_time = std::chrono::system_clock::now() + kPhaseStartDelay};
     Result<PhaseFutures> futures = start_phase(phase, start);
     RETURN_IF_ERROR(futures.status());
+    StealSample steal = sample_steal_time();
     const auto parts = wait_for_results(std::move(*futures), start, [&](size_t second_index) {
         for (LoadThread& thread : threads_) {
             if (is_interrupted) thread.call_generator(&LoadGenerator::end_phase);
         }
+        const StealSample previous_steal = std::exchange(steal, sample_steal_time());
+        result.stolen_cpus[second_index] = compute_stolen_cpus(previous_steal, steal);
         monitor_phase(second_index, result);
     });
     RETURN_IF_ERROR(parts.status());
@@ -181,10 +184,10 @@ void Benchmark::monitor_phase(size_t second_index, PhaseResult& result) {
     }
     const std::optional<uint64_t> unflushed_bytes = poll_array();
     if (unflushed_bytes) result.unflushed_bytes[second_index] = *unflushed_bytes;
-    progress_.show_text(fmt::format("load {:3} s: {:7} requests/s, p99 {:6} us, max {:7} us, unflushed {}",
-                                    second_index + 1, second.reply_count, second.latency.get_percentile_us(0.99),
-                                    second.latency.get_maximum_us(),
-                                    unflushed_bytes ? format_approximate_size(*unflushed_bytes) : "unknown"));
+    progress_.show_text(fmt::format(
+        "load {:3} s: {:7} requests/s, p99 {:6} us, max {:7} us, unflushed {}, {:.1f} CPUs stolen", second_index + 1,
+        second.reply_count, second.latency.get_percentile_us(0.99), second.latency.get_maximum_us(),
+        unflushed_bytes ? format_approximate_size(*unflushed_bytes) : "unknown", result.stolen_cpus[second_index]));
 }
 
 std::optional<uint64_t> Benchmark::poll_array() {

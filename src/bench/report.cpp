@@ -13,18 +13,21 @@ Json describe_latency(const LatencyHistogram& latency) {
             {"max", latency.get_maximum_us()}};
 }
 
+Json find_sample(const auto& samples, size_t second_index) {
+    return samples.contains(second_index) ? Json(samples.at(second_index)) : Json();
+}
+
 Json describe_timeline(const PhaseResult& result) {
     Json timeline = Json::array();
     const size_t second_count = std::chrono::ceil<std::chrono::seconds>(result.statistics.duration).count();
     for (size_t index = 0; index < second_count; ++index) {
         const auto& seconds = result.statistics.seconds;
         const SecondStatistics second = index < seconds.size() ? seconds[index] : SecondStatistics{};
-        const auto unflushed = result.unflushed_bytes.find(index);
-        timeline.push_back(
-            {{"reply_count", second.reply_count},
-             {"p99_us", second.latency.get_percentile_us(0.99)},
-             {"max_us", second.latency.get_maximum_us()},
-             {"unflushed_bytes", unflushed == result.unflushed_bytes.end() ? Json() : Json(unflushed->second)}});
+        timeline.push_back({{"reply_count", second.reply_count},
+                            {"p99_us", second.latency.get_percentile_us(0.99)},
+                            {"max_us", second.latency.get_maximum_us()},
+                            {"unflushed_bytes", find_sample(result.unflushed_bytes, index)},
+                            {"stolen_cpus", find_sample(result.stolen_cpus, index)}});
     }
     return timeline;
 }

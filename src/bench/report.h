@@ -12,6 +12,7 @@ struct PhaseResult {
     std::chrono::system_clock::time_point start_time;
     PhaseStatistics statistics;
     std::map<size_t, uint64_t> unflushed_bytes;  // At the end of each second in which the array reported it.
+    std::map<size_t, double> stolen_cpus;        // During each second.
     Json server_usage;
 };
 

@@ -21,13 +21,6 @@ std::optional<ProcessUsage> read_process_usage(const ClusterNode& node) {
                         (std::stod(fields[kUserTime]) + std::stod(fields[kSystemTime])) / sysconf(_SC_CLK_TCK)};
 }
 
-double read_stolen_cpu_seconds() {
-    constexpr size_t kStealTime = 8;  // Index into the first line of proc_stat(5).
-    const std::vector<std::string> fields =
-        absl::StrSplit(read_whole_file("/proc/stat").value_or(""), ' ', absl::SkipEmpty());
-    return fields.size() > kStealTime ? std::stod(fields[kStealTime]) / sysconf(_SC_CLK_TCK) : 0;
-}
-
 std::map<std::string, double> parse_metrics(const std::string& text) {
     std::map<std::string, double> metrics;
     for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
@@ -58,8 +51,20 @@ Json compute_ratio(double numerator, double denominator) {
 
 }  // namespace
 
+StealSample sample_steal_time() {
+    constexpr size_t kStealTime = 8;  // Index into the first line of proc_stat(5).
+    const std::vector<std::string> fields =
+        absl::StrSplit(read_whole_file("/proc/stat").value_or(""), ' ', absl::SkipEmpty());
+    return {fields.size() > kStealTime ? std::stod(fields[kStealTime]) / sysconf(_SC_CLK_TCK) : 0,
+            std::chrono::steady_clock::now()};
+}
+
+double compute_stolen_cpus(const StealSample& before, const StealSample& after) {
+    return std::round((after.cpu_seconds - before.cpu_seconds) / ((after.time - before.time) / 1.0s) * 100) / 100;
+}
+
 ServerSample sample_servers(const AdminClient& admin, const std::string& directory) {
-    ServerSample sample{.stolen_cpu_seconds = read_stolen_cpu_seconds(), .time = std::chrono::steady_clock::now()};
+    ServerSample sample{.steal = sample_steal_time()};
     if (const Result<ClusterFile> cluster = read_cluster_file(directory); !directory.empty() && cluster.ok()) {
         for (const ClusterNode& node : cluster->nodes) {
             if (const auto usage = read_process_usage(node)) sample.processes[node.process.pid] = *usage;
@@ -93,8 +98,7 @@ Json describe_server_usage(const ServerSample& before, const ServerSample& after
         {"controller_cpu_us_per_request", compute_ratio(cpu_us[NodeRole::kController], divisor)},
         {"drive_cpu_us_per_request", compute_ratio(cpu_us[NodeRole::kDrive], divisor)},
         {"object_store_cpu_us_per_request", compute_ratio(cpu_us[NodeRole::kObjectStore], divisor)},
-        {"stolen_cpus",
-         compute_ratio(after.stolen_cpu_seconds - before.stolen_cpu_seconds, (after.time - before.time) / 1.0s)},
+        {"stolen_cpus", compute_stolen_cpus(before.steal, after.steal)},
         {"write_amplification", compute_ratio(get_increase("store_segment_bytes_total"), written_bytes)},
         {"overwrite_share", compute_ratio(get_increase("store_absorbed_bytes_total"), written_bytes)},
         {"object_requests_per_gb", compute_ratio(get_increase("object_store_requests_total"), written_bytes / 1e9)}};

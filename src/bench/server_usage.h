@@ -13,13 +13,22 @@ struct ProcessUsage {
     double cpu_seconds = 0;
 };
 
+// The CPU time that a hypervisor has withheld from this machine.
+struct StealSample {
+    double cpu_seconds = 0;
+    Instant time;
+};
+
 // Nodes that are down are omitted.
 struct ServerSample {
     std::map<int, ProcessUsage> processes;                       // By pid. Empty for a remote array.
     std::map<std::string, std::map<std::string, double>> nodes;  // Metrics by node and name, summed over labels.
-    double stolen_cpu_seconds = 0;                               // Withheld from this machine by its hypervisor.
-    Instant time;
+    StealSample steal;
 };
+
+StealSample sample_steal_time();
+// Returns the mean number of CPUs that were withheld between the samples.
+double compute_stolen_cpus(const StealSample& before, const StealSample& after);
 
 // `directory` is that of a local array, or empty.
 ServerSample sample_servers(const AdminClient& admin, const std::string& directory);
