@@ -16,13 +16,17 @@ using testing::ElementsAre;
 using testing::FieldsAre;
 using testing::HasSubstr;
 
-class S3ClientTest : public ReactorFixture {
+// The parameter is the user information of the endpoint. With any, libcurl makes the requests, as it does for HTTPS.
+class S3ClientTest : public ReactorFixture, public testing::WithParamInterface<std::string> {
 protected:
     void restart_server(const Config::Injection& injection = {}) {
         server.reset();
         server = start_object_server({address, directory.get_path("objects"), "bucket", 2, {}, injection}).value();
     }
-    void SetUp() override { restart_server(); }
+    void SetUp() override {
+        ::setenv("no_proxy", "*", 1);
+        restart_server();
+    }
     void put_object(const std::string& key, const Buffer& body) {
         ASSERT_EQ(wait_for_result(client->put_object(key, body)), Status());
     }
@@ -36,13 +40,14 @@ protected:
     const TemporaryDirectory directory;
     const Address address = find_unused_address();
     const Buffer data = make_random_buffer(kMiB + 100, 1);
-    Config::ObjectStore config{.endpoint = fmt::format("http://127.0.0.1:{}/", address.port), .bucket = "bucket"};
+    Config::ObjectStore config{.endpoint = fmt::format("http://{}127.0.0.1:{}/", GetParam(), address.port),
+                               .bucket = "bucket"};
     Metrics metrics;
     std::unique_ptr<ObjectServer> server;
     std::unique_ptr<ObjectStore> client = make_s3_client(*reactor, config, metrics).value();
 };
 
-TEST_F(S3ClientTest, ObjectsOfAnySizeSurviveARestart) {
+TEST_P(S3ClientTest, ObjectsOfAnySizeSurviveARestart) {
     const std::vector<size_t> sizes{0, 1, kBlockSize, 2 * kMiB, 9 * kMiB + 1};
     for (const size_t size : sizes) put_object(fmt::format("a/{}", size), make_random_buffer(size, size));
     for (const size_t size : sizes) expect_object(fmt::format("a/{}", size), make_random_buffer(size, size));
@@ -50,14 +55,14 @@ TEST_F(S3ClientTest, ObjectsOfAnySizeSurviveARestart) {
     for (const size_t size : sizes) expect_object(fmt::format("a/{}", size), make_random_buffer(size, size));
 }
 
-TEST_F(S3ClientTest, RangeIsReturnedExactlyOrNotAtAll) {
+TEST_P(S3ClientTest, RangeIsReturnedExactlyOrNotAtAll) {
     put_object("a", data);
     EXPECT_EQ(get_text(get_object("a", ByteRange{4000, 200}).value()), get_text(data).substr(4000, 200));
     EXPECT_TRUE(absl::IsOutOfRange(get_object("a", ByteRange{kMiB, 101}).status()));
     EXPECT_TRUE(absl::IsOutOfRange(get_object("a", ByteRange{2 * kMiB, 1}).status()));
 }
 
-TEST_F(S3ClientTest, DeletionIsIdempotentAndCounted) {
+TEST_P(S3ClientTest, DeletionIsIdempotentAndCounted) {
     put_object("a", data);
     for (int attempt = 0; attempt < 2; ++attempt) EXPECT_EQ(wait_for_result(client->delete_object("a")), Status());
     EXPECT_TRUE(absl::IsNotFound(get_object("a").status()));
@@ -65,7 +70,7 @@ TEST_F(S3ClientTest, DeletionIsIdempotentAndCounted) {
     EXPECT_EQ(metrics.get_counter("object_store_put_bytes_total", "").Value(), data.size());
 }
 
-TEST_F(S3ClientTest, ListingIsPagedAndLimitedToThePrefix) {
+TEST_P(S3ClientTest, ListingIsPagedAndLimitedToThePrefix) {
     restart_server({.object_page_size = 2});
     for (const char* key : {"a", "b/3", "b/1", "b/2", "b/4", "c"}) put_object(key, data.get_slice(0, 7));
     EXPECT_THAT(wait_for_result(client->list_objects("b/", "")).value(),
@@ -74,7 +79,7 @@ TEST_F(S3ClientTest, ListingIsPagedAndLimitedToThePrefix) {
                 FieldsAre(ElementsAre(FieldsAre("b/3", 7), FieldsAre("b/4", 7)), false));
 }
 
-TEST_F(S3ClientTest, RequestsBeyondTheConnectionLimitAreQueued) {
+TEST_P(S3ClientTest, RequestsBeyondTheConnectionLimitAreQueued) {
     std::vector<Future<Status>> puts;
     puts.reserve(300);
     for (size_t index = 0; index < 300; ++index) {
@@ -84,7 +89,7 @@ TEST_F(S3ClientTest, RequestsBeyondTheConnectionLimitAreQueued) {
     for (size_t index = 0; index < 300; ++index) expect_object(std::to_string(index), data.get_slice(index, 1000));
 }
 
-TEST_F(S3ClientTest, InjectedLatencyAndBandwidthAreLowerBounds) {
+TEST_P(S3ClientTest, InjectedLatencyAndBandwidthAreLowerBounds) {
     restart_server({.object_latency = 20ms, .object_bandwidth = 50 * kMiB});
     const Instant start = reactor->get_time();
     put_object("a", data);
@@ -92,7 +97,7 @@ TEST_F(S3ClientTest, InjectedLatencyAndBandwidthAreLowerBounds) {
     EXPECT_GE(reactor->get_time() - start, 80ms);
 }
 
-TEST_F(S3ClientTest, EveryReadFaultIsRetryable) {
+TEST_P(S3ClientTest, EveryReadFaultIsRetryable) {
     put_object("a", data);
     config.request_timeout = 100ms;
     client = make_s3_client(*reactor, config, metrics).value();
@@ -109,14 +114,14 @@ TEST_F(S3ClientTest, EveryReadFaultIsRetryable) {
     EXPECT_TRUE(absl::IsUnavailable(get_object("a").status()));
 }
 
-TEST_F(S3ClientTest, PutWithALostReplyFailsButIsApplied) {
+TEST_P(S3ClientTest, PutWithALostReplyFailsButIsApplied) {
     restart_server({.object_lost_reply_probability = 1});
     EXPECT_TRUE(absl::IsNotFound(get_object("a").status()));  // On a reused connection, the client resends the body.
     EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->put_object("a", data))));
     expect_object("a", data);
 }
 
-TEST_F(S3ClientTest, ClientMayBeDestroyedWithRequestsInFlight) {
+TEST_P(S3ClientTest, ClientMayBeDestroyedWithRequestsInFlight) {
     restart_server({.object_timeout_probability = 1});
     const Future<Status> put = client->put_object("a", data);
     run_iterations(20);
@@ -124,7 +129,7 @@ TEST_F(S3ClientTest, ClientMayBeDestroyedWithRequestsInFlight) {
     EXPECT_FALSE(put.is_ready());
 }
 
-TEST_F(S3ClientTest, ProxyRunsRequestsOnAnotherThread) {
+TEST_P(S3ClientTest, ProxyRunsRequestsOnAnotherThread) {
     const auto thread = ReactorThread::create({}).value();
     const auto remote_client = make_s3_client(thread->get_reactor(), config, metrics).value();
     client = make_object_store_proxy(*reactor, thread->get_reactor(), *remote_client);
@@ -137,7 +142,7 @@ TEST_F(S3ClientTest, ProxyRunsRequestsOnAnotherThread) {
     client.reset();
 }
 
-TEST_F(S3ClientTest, StartUpCheckRejectsAMissingBucketButToleratesAnOutage) {
+TEST_P(S3ClientTest, StartUpCheckRejectsAMissingBucketButToleratesAnOutage) {
     EXPECT_EQ(check_bucket_access(config), Status());
     config.bucket = "other";
     EXPECT_THAT(get_message(check_bucket_access(config)), AllOf(HasSubstr("\"other\""), HasSubstr("NoSuchBucket")));
@@ -145,7 +150,7 @@ TEST_F(S3ClientTest, StartUpCheckRejectsAMissingBucketButToleratesAnOutage) {
     EXPECT_EQ(check_bucket_access(config), Status());
 }
 
-TEST_F(S3ClientTest, StartUpCheckNamesAnInvalidSetting) {
+TEST_P(S3ClientTest, StartUpCheckNamesAnInvalidSetting) {
     config.kms_key_id = "key";
     EXPECT_THAT(get_message(check_bucket_access(config)), HasSubstr("object_store.kms_key_id"));
     config.server_side_encryption = "yes";
@@ -153,6 +158,8 @@ TEST_F(S3ClientTest, StartUpCheckNamesAnInvalidSetting) {
     config.endpoint = "127.0.0.1";
     EXPECT_THAT(get_message(check_bucket_access(config)), HasSubstr("object_store.endpoint"));
 }
+
+INSTANTIATE_TEST_SUITE_P(Clients, S3ClientTest, testing::Values("", "user@"));
 
 }  // namespace
 }  // namespace vdarray

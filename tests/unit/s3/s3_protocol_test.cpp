@@ -102,6 +102,23 @@ TEST_F(S3ProtocolTest, ChunkedBodyIsAcceptedOnlyWhenComplete) {
     EXPECT_EQ(get_text(wait_for_result(client->get_object("a", {})).value()), "abcdef");
 }
 
+TEST_F(S3ProtocolTest, InterimResponseIsSkipped) {
+    response = "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nab";
+    EXPECT_EQ(get_text(wait_for_result(client->get_object("a", {})).value()), "ab");
+}
+
+TEST_F(S3ProtocolTest, RequestIsResentIfTheServerClosedItsIdleConnection) {
+    response = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nab";
+    for (int index = 0; index < 3; ++index) EXPECT_EQ(wait_for_result(client->get_object("a", {})).status(), Status());
+}
+
+TEST_F(S3ProtocolTest, MalformedOrOversizedResponseIsRetryable) {
+    for (const char* text : {"", "not HTTP\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 99999999999\r\n\r\na"}) {
+        response = text;
+        EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->get_object("a", {})).status())) << text;
+    }
+}
+
 TEST_F(S3ProtocolTest, DamagedListingIsNeverTakenForAShortOne) {
     const std::string start = "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>b</Key></Contents>";
     for (const std::string& body : {std::string(), std::string("<html></html>"), start,
