@@ -43,10 +43,10 @@ def find_or_install_minio():
 
 
 class MinioServer:
-    def __init__(self, program):
+    def __init__(self, program, scheme):
         self.directory = create_scratch_directory()
         self.port, self._port_reservation = reserve_port_block()
-        self.endpoint = f"https://127.0.0.1:{self.port}"
+        self.endpoint = f"{scheme}://127.0.0.1:{self.port}"
         self.ca_file = self.directory / "public.crt"
         run_command("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-days", 2, "-subj", "/CN=test",
                     "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", self.directory / "private.key",
@@ -61,8 +61,9 @@ class MinioServer:
             "MINIO_UPDATE": "off",
             "MINIO_CI_CD": "on",  # Otherwise it preallocates gigabytes of memory.
         }
+        certificate_directory = self.directory if scheme == "https" else self.directory / "no-certificates"
         self._process = subprocess.Popen(
-            [program, "server", "--quiet", "--address", f"127.0.0.1:{self.port}", "--certs-dir", self.directory,
+            [program, "server", "--quiet", "--address", f"127.0.0.1:{self.port}", "--certs-dir", certificate_directory,
              self.directory / "data"], env=environment)
         self.s3 = self.make_client("s3")
 
@@ -107,8 +108,8 @@ class MinioServer:
 
 
 @pytest.fixture(scope="module")
-def minio():
-    server = MinioServer(find_or_install_minio())
+def minio(request):
+    server = MinioServer(find_or_install_minio(), getattr(request, "param", "https"))
     try:
         wait_until(server.is_ready, "minio accepts requests")
         yield server
@@ -150,6 +151,7 @@ def test_data_is_read_from_the_bucket_after_every_local_disk_is_lost(minio, make
     assert cluster.read_volume("volume", len(data), controller=1) == data
 
 
+@pytest.mark.parametrize("minio", ["https", "http"], indirect=True)
 def test_refill_follows_a_listing_of_several_pages(minio, make_cluster, environment_credentials):
     cluster = make_cluster().start(minio.create_bucket("refill") | {"object_store.server_side_encryption": "AES256"})
     data = write_and_flush_volume(cluster)
@@ -173,6 +175,7 @@ def test_refill_follows_a_listing_of_several_pages(minio, make_cluster, environm
     assert cluster.read_volume("volume", len(data)) == data
 
 
+@pytest.mark.parametrize("minio", ["https", "http"], indirect=True)
 def test_deleting_a_volume_deletes_its_objects(minio, make_cluster, environment_credentials):
     cluster = make_cluster().start(minio.create_bucket("deletion"))
     write_and_flush_volume(cluster)
