@@ -49,10 +49,14 @@ struct WorkerContext {
     }
     size_t get_worker_set_size() const { return config.controller.worker_count / get_worker_set_count(); }
     size_t get_worker_set(size_t worker_index) const { return worker_index / get_worker_set_size(); }
-    // With an even number of workers in a set, a worker's shards are all in one of two groups.
+    // A worker gets shards of as few groups as possible, because it sends a batch to each of them.
     size_t get_initial_home(ShardId shard) const {
-        return shard % get_worker_set_count() * get_worker_set_size() +
-               shard / kControllerCount % get_worker_set_size();
+        const size_t set_size = get_worker_set_size();
+        const size_t group_count = config.get_group_count();
+        const size_t first_worker = get_shard_group(shard, group_count) % set_size;
+        const size_t worker_count = divide_rounding_up(set_size - first_worker, group_count);
+        const size_t turn = shard / (kControllerCount * group_count) % worker_count;
+        return shard % get_worker_set_count() * set_size + first_worker + turn * group_count;
     }
 };
 
