@@ -22,13 +22,14 @@ Memtable::Memtable(Limits limits, Instant creation_time) : limits_(limits), crea
 }
 
 bool Memtable::can_add_record(const RecordHeader& header) const {
-    if (records_.empty() || header.operation != Operation::kWrite) return true;
+    if (record_count_ == 0 || header.operation != Operation::kWrite) return true;
     return blocks_.size() + get_record_range(header).get_overlapped_keys().get_block_count() <= limits_.block_count;
 }
 
 void Memtable::add_record(Record added_record) {
-    const Record& record = records_.emplace_back(std::move(added_record));
-    const RecordNumber number = records_.size();
+    if (record_count_ % kRecordsPerChunk == 0) record_chunks_.emplace_back().reserve(kRecordsPerChunk);
+    const Record& record = record_chunks_.back().emplace_back(std::move(added_record));
+    const RecordNumber number = ++record_count_;
     if (number == 1) first_sequence_ = record.header.sequence;
     payload_bytes_ += record.header.get_payload_size();
     size_ += sizeof(Record) + record.header.get_payload_size();
@@ -82,11 +83,12 @@ Memtable::RecordNumber Memtable::find_discard(BlockKey key) const {
 }
 
 size_t Memtable::get_missing_payload_size(Sequence sequence) const {
-    return get_missing_size(records_[sequence - first_sequence_]);
+    return get_missing_size(get_record(sequence - first_sequence_ + 1));
 }
 
 void Memtable::set_missing_payload(Record record) {
-    records_[record.header.sequence - first_sequence_].payload = std::move(record.payload);
+    const size_t index = record.header.sequence - first_sequence_;
+    record_chunks_[index / kRecordsPerChunk][index % kRecordsPerChunk].payload = std::move(record.payload);
     --missing_payload_count_;
 }
 
@@ -100,7 +102,7 @@ void Memtable::fill_block(BlockKey key, BlockImage& image, std::vector<Sequence>
             for (size_t sector = first; sector < kSectorsPerBlock; ++sector) {
                 if (numbers[sector] == numbers[first]) sectors |= 1U << sector;
             }
-            const Record& record = records_[numbers[first] - 1];
+            const Record& record = get_record(numbers[first]);
             if (get_missing_size(record) > 0) missing_payloads.push_back(record.header.sequence);
             fill_from_record(key, record, sectors, image);
         }
@@ -121,7 +123,7 @@ std::optional<BlockView> Memtable::find_whole_block(BlockKey key) const {
     const RecordNumber number = block->second.front();
     if (number <= find_discard(key) || std::ranges::count(block->second, number) < std::ssize(block->second))
         return std::nullopt;
-    const auto& [header, payload] = records_[number - 1];
+    const auto& [header, payload] = get_record(number);
     if (payload.empty()) return std::nullopt;
     return BlockView{ByteSpan(payload).subspan(get_block_offset(key) - header.offset, kBlockSize),
                      payload.size() == kBlockSize ? std::optional(header.payload_checksum) : std::nullopt};
@@ -159,7 +161,7 @@ uint64_t Memtable::count_surviving_payload_bytes() const {
     for (const auto& [key, numbers] : blocks_) {
         const RecordNumber discard = find_discard(key);
         sector_count += std::ranges::count_if(numbers, [&](RecordNumber number) {
-            return number > discard && (!has_zero_ranges_ || !records_[number - 1].payload.empty());
+            return number > discard && (!has_zero_ranges_ || !get_record(number).payload.empty());
         });
     }
     return sector_count * kSectorSize;

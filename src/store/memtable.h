@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <map>
 
 #include "format/record.h"
@@ -46,14 +45,14 @@ public:
     uint64_t count_surviving_payload_bytes() const;
 
     Sequence get_first_sequence() const { return first_sequence_; }
-    Sequence get_last_sequence() const { return first_sequence_ + records_.size() - 1; }
+    Sequence get_last_sequence() const { return first_sequence_ + record_count_ - 1; }
     Instant get_creation_time() const { return creation_time_; }
     uint64_t get_size() const { return size_; }  // Payloads and per-record overhead.
     uint64_t get_payload_bytes() const { return payload_bytes_; }
     uint64_t get_discarded_block_count() const { return discarded_block_count_; }
 
 private:
-    // A position in `records_` that counts from 1. A higher one is newer, and 0 means no record.
+    // A record's position, counted from 1. A higher one is newer, and 0 means no record.
     using RecordNumber = uint32_t;
     using SectorRecords = std::array<RecordNumber, kSectorsPerBlock>;
     struct DiscardedRange {
@@ -61,6 +60,11 @@ private:
         RecordNumber record = 0;
     };
 
+    static constexpr size_t kRecordsPerChunk = 256;
+
+    const Record& get_record(RecordNumber number) const {
+        return record_chunks_[(number - 1) / kRecordsPerChunk][(number - 1) % kRecordsPerChunk];
+    }
     void index_sectors(const VolumeRange& range, BlockKey key, RecordNumber record);
     void index_zero_range(const VolumeRange& range, RecordNumber record);
     void index_discarded_blocks(KeyRange keys, RecordNumber record);
@@ -70,7 +74,9 @@ private:
     const Limits limits_;
     const Instant creation_time_;
     Sequence first_sequence_ = 0;
-    std::deque<Record> records_;
+    // Chunks of kRecordsPerChunk, so that no insertion moves the records and few allocate.
+    std::vector<std::vector<Record>> record_chunks_;
+    RecordNumber record_count_ = 0;
     // The newest record for each sector, unless `discards_` has a newer one. Reserved up front, so it never rehashes.
     absl::flat_hash_map<BlockKey, SectorRecords> blocks_;
     std::map<BlockKey, DiscardedRange> discards_;  // Disjoint ranges of whole blocks, by first key.

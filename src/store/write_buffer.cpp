@@ -59,6 +59,7 @@ void WriteBuffer::set_capacity_scale(double scale) {
 
 void WriteBuffer::add_record(Record record) {
     if (record.header.operation != Operation::kWrite) changed_.notify_all();
+    record.payload = payloads_.store_payload(std::move(record.payload));
     insert_record(std::move(record), active_, memtables_.size());
 }
 

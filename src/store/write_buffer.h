@@ -1,7 +1,10 @@
 #pragma once
 
+#include <deque>
+
 #include "store/job_runner.h"
 #include "store/memtable.h"
+#include "store/payload_arena.h"
 
 namespace vdarray {
 
@@ -55,6 +58,7 @@ private:
     double capacity_scale_ = 1;
     const size_t segment_block_capacity_;
     Memtable::Limits limits_;
+    PayloadArena payloads_;
     MemtableQueue memtables_;
     Memtable* active_ = nullptr;
     Memtable* recovering_ = nullptr;

@@ -1,0 +1,36 @@
+#include "store/payload_arena.h"
+
+#include <emmintrin.h>
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kSlabSize = 256 * kKiB;
+constexpr size_t kMaxCopiedPayloadSize = 16 * kKiB;
+
+// The next reader is a background thread, so the copy must not evict the worker's own data. `destination` and the size
+// of `source` are aligned to 16 bytes.
+void copy_bypassing_cache(ByteSpan source, uint8_t* destination) {
+    for (size_t offset = 0; offset < source.size(); offset += sizeof(__m128i)) {
+        _mm_stream_si128(reinterpret_cast<__m128i*>(destination + offset),
+                         _mm_loadu_si128(reinterpret_cast<const __m128i*>(source.data() + offset)));
+    }
+    _mm_sfence();
+}
+
+}  // namespace
+
+Buffer PayloadArena::store_payload(Buffer payload) {
+    const size_t size = payload.size();
+    if (size == 0 || size > kMaxCopiedPayloadSize || size % kSectorSize != 0) return payload;
+    if (used_size_ + size > slab_.size()) {
+        slab_ = Buffer::allocate(kSlabSize);
+        used_size_ = 0;
+    }
+    Buffer copy = slab_.get_slice(used_size_, size);
+    copy_bypassing_cache(payload, copy.data());
+    used_size_ += size;
+    return copy;
+}
+
+}  // namespace vdarray
