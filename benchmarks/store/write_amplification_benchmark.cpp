@@ -52,8 +52,9 @@ public:
                    stored_bytes / user_bytes, get_increase(&Totals::flush_bytes) / user_bytes,
                    get_increase(&Totals::collection_bytes) / user_bytes, get_increase(&Totals::map_bytes) / user_bytes,
                    kGroupSize * get_increase(&Totals::segment_count) * 1e9 / user_bytes);
-        fmt::print("disk use mean {:.1f}% peak {:.1f}%, backpressure in {:.2f}% of the time\n",
+        fmt::print("disk use mean {:.1f}% peak {:.1f}%, unflushed peak {} MiB, backpressure in {:.2f}% of the time\n",
                    100 * samples.stored_sum / samples.tick_count / kCapacity, 100.0 * samples.peak_stored / kCapacity,
+                   samples.peak_unflushed / kMiB,
                    100.0 * samples.backpressure_count / samples.tick_count / kShardCount);
     }
 
@@ -77,6 +78,7 @@ private:
         uint64_t backpressure_count = 0;
         double stored_sum = 0;
         uint64_t peak_stored = 0;
+        uint64_t peak_unflushed = 0;
     };
 
     Totals get_totals() {
@@ -101,21 +103,28 @@ private:
         return hot_count + random_.generate_below(shard.block_count - hot_count);
     }
 
-    void exchange_group_space() {
+    GroupSpace exchange_group_space() {
         GroupSpace space{.capacity_bytes = kCapacity};
+        std::vector<double> fills;
         for (const Shard& shard : shards_) {
-            const SpaceUsage usage = shard.harness->get_store().get_status().usage;
+            const StoreStatus status = shard.harness->get_store().get_status();
+            const SpaceUsage& usage = status.usage;
+            fills.push_back(status.write_buffer_fill);
             space.usage.stored_bytes += usage.stored_bytes;
             space.usage.live_bytes += usage.live_bytes;
             space.usage.unflushed_bytes += usage.unflushed_bytes;
         }
+        space.write_buffer_scale = compute_write_buffer_scale(fills);
         for (const Shard& shard : shards_) shard.harness->group_space = space;
+        return space;
     }
 
     Samples run_load(uint64_t total_write_count) {
         Samples samples;
         for (uint64_t write_count = 0; write_count < total_write_count; simulation_.run_for(kTick)) {
-            if (samples.tick_count++ % kTicksPerHeartbeat == 0) exchange_group_space();
+            if (samples.tick_count++ % kTicksPerHeartbeat == 0) {
+                samples.peak_unflushed = std::max(samples.peak_unflushed, exchange_group_space().usage.unflushed_bytes);
+            }
             samples.stored_sum += storage_.get_stored_bytes();
             samples.peak_stored = std::max(samples.peak_stored, storage_.get_stored_bytes());
             for (Shard& shard : shards_) {

@@ -54,6 +54,7 @@ private:
     Task<> commit_checkpoint(Checkpoint checkpoint) override;
     Task<> wait_until_checkpoint_is_copied() override { return log_.get_backup().wait_until_copied(); }
     Task<> confirm_epoch() override;
+    bool is_nearly_full() const override { return log_.get_backpressure() > 0; }
 
     double get_backpressure() const override;
     bool try_to_admit(Piece& piece) override;

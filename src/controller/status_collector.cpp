@@ -21,8 +21,11 @@ Task<> StatusCollector::run_local_collection() {
     while (true) {
         co_await sleep_for(config_.array.heartbeat_interval);
         ++missed_report_count_;
-        if (refreshes_.get_task_count() == 0) refreshes_.spawn(refresh_local_report());
-        distribute_group_spaces();
+        if (refreshes_.get_task_count() == 0) {
+            refreshes_.spawn(refresh_group_spaces());
+        } else {
+            distribute_group_spaces();
+        }
 
         const Instant now = runtime_.executor.get_time();
         if (now - traffic_start_time_ < 1s) continue;
@@ -50,6 +53,11 @@ Task<ControllerReport> StatusCollector::collect_local_report() {
 Task<std::optional<ControllerReport>> StatusCollector::collect_peer_report() {
     co_await await_with_timeout(refresh_peer_report(), 3 * config_.array.heartbeat_interval);
     co_return peer_report_;
+}
+
+Task<> StatusCollector::refresh_group_spaces() {
+    co_await refresh_local_report();
+    distribute_group_spaces();
 }
 
 Task<> StatusCollector::refresh_local_report() {

@@ -30,6 +30,7 @@ public:
 private:
     Task<> run_local_collection();
     Task<> run_peer_collection();
+    Task<> refresh_group_spaces();
     Task<> refresh_local_report();
     Task<> refresh_peer_report();
     void record_usage(const std::vector<ShardStatus>& shards);

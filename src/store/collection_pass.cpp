@@ -8,7 +8,7 @@ namespace vdarray {
 namespace {
 
 constexpr size_t kBlocksPerRead = 1024;
-constexpr size_t kConcurrentReadCount = 3;
+constexpr size_t kConcurrentReadCount = 8;
 constexpr size_t kBlocksCopiedPerStep = 256;
 constexpr size_t kEntriesAddedPerStep = 16384;
 
@@ -109,9 +109,11 @@ private:
         uint64_t reclaimed_bytes = 0;
         uint64_t relocated_bytes = 0;
         for (const uint32_t index : rank_segments(segments)) {
-            if (reclaimed_bytes >= bytes_to_reclaim || relocated_bytes > plan.max_relocated_bytes) break;
+            if (reclaimed_bytes >= bytes_to_reclaim) break;
             if (candidate_blocks_[index].empty() || segments[index].get_live_fraction() > plan.max_victim_live_fraction)
                 continue;
+            // The first victim is always taken, so that collection continues without free space.
+            if (!victims.empty() && relocated_bytes + segments[index].live_bytes > plan.max_relocated_bytes) break;
             victims.push_back(index);
             reclaimed_bytes += segments[index].get_garbage_bytes();
             relocated_bytes += segments[index].live_bytes;
@@ -179,7 +181,9 @@ private:
         std::erase(runs, nullptr);
         const ShardSummary before = ShardSummary::make(input_.runs);
         const ShardSummary after = ShardSummary::make(runs);
-        CollectionHistory history{.is_growing = after.live_bytes >= before.live_bytes + before.upper_stored_bytes / 2};
+        CollectionHistory history{
+            .relocated_bytes = output_.merge.relocation_run ? output_.merge.relocation_run->usage.stored_bytes : 0,
+            .is_growing = after.live_bytes >= before.live_bytes + before.upper_stored_bytes / 2};
         // A pass that had nothing new to merge and gained nothing would only repeat itself.
         if (before.upper_stored_bytes == 0 && after.stored_bytes >= before.stored_bytes) return history;
         for (const RunPointer& run : runs) {

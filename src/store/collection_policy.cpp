@@ -9,19 +9,18 @@ namespace {
 constexpr double kGrowthTrackingStoredFraction = 0.6;
 constexpr double kLendingStoredFraction = 0.82;
 constexpr double kFullLiveFraction = 0.85;
-constexpr double kTargetStoredFraction = 0.96;  // On average, with the pipeline reserve.
-constexpr double kFlushLimitStoredFraction = 0.99;
+constexpr double kTargetStoredFraction = 0.955;      // On average, with the pipeline reserve.
+constexpr double kFlushLimitStoredFraction = 0.975;  // The rest is reserved for relocation.
 constexpr double kBackpressureStoredFraction = 1.02;
 constexpr double kStallStoredFraction = 1.06;
 
 // The pipeline reserve holds the segments that are being relocated or deleted. They are proportional to the write rate
 // and the storage latency, and by Little's law so are the unflushed bytes.
 constexpr double kReserveBytesPerUnflushedByte = 4;
-constexpr double kMaxReserveFraction = 0.25;  // Of the spare space. A reserve raises write amplification.
+constexpr double kMaxReserveFraction = 0.3;  // Of the spare space. A reserve raises write amplification.
 
-// The reported free space is up to 3 heartbeat intervals old, so one interval may use a third of it.
-constexpr double kFlushCreditGain = 1.0 / 3;
-constexpr uint64_t kMaxHeartbeatsPerFlush = 10;
+// The reported free space is up to 2 heartbeat intervals old, so one interval may use half of it.
+constexpr double kFlushCreditGain = 0.5;
 
 // Busy shards borrow the spare space that idle ones leave unused, which shows as a low stored fraction.
 constexpr double kLendingGain = 3;
@@ -30,12 +29,15 @@ constexpr double kStoredBytesWeight = 1.0 / 8;  // Gives a share to a shard whos
 constexpr double kPassGarbageFraction = 0.18;
 // A shard with a larger share of its group makes smaller passes, because the other shards cannot average them out.
 constexpr double kMaxPassShare = 0.25;
+// A running pass counts as stored, so only the passes that start within one heartbeat divide the same free space.
+constexpr double kRelocationOvercommit = 2;
+constexpr double kMaxRelocationShare = 0.45;     // Flush takes up to half of the free space at the same time.
 constexpr double kMaxGarbagePerLiveByte = 1.25;  // However much space there is.
 
 // Fractions of a shard. A pass rewrites the whole map, so it needs the prospect of a gain that outweighs this.
 constexpr double kMinUrgentGain = 0.01;
 constexpr double kMinOptionalGain = 1.0 / 16;
-constexpr double kMinRelocationBudget = 0.05;
+constexpr double kMinRelocationBudget = 0.005;
 constexpr double kMaxCandidateFraction = 1.0 / 64;
 constexpr uint64_t kMinCandidateBlockCount = 512 * 1024;  // Below this, every segment is a candidate.
 
@@ -63,12 +65,11 @@ double get_group_garbage_allowance(const CollectionInput& input) {
                                   kMaxReserveFraction * spare_bytes);
 }
 
-// Survivors are stored twice until their victims are deleted, and all the shards may relocate at the same time. The
-// minimum does not depend on the free space: a pass takes a fixed time, so it would reclaim least when space is scarce.
-uint64_t get_relocation_budget(const ShardSummary& shard, const GroupSpace& group, double pass_scale) {
-    const double free_bytes = (1 - get_stored_fraction(group)) * group.capacity_bytes;
-    return std::max(get_shard_share(shard, group) * free_bytes / 2,
-                    pass_scale * kMinRelocationBudget * shard.stored_bytes);
+// Survivors are stored twice until their victims are deleted, so passes divide the group's free space among them.
+uint64_t get_relocation_budget(const ShardSummary& shard, const GroupSpace& group, double share) {
+    const double free_bytes = std::max(0.0, 1 - get_stored_fraction(group)) * group.capacity_bytes;
+    return std::max(std::min(kRelocationOvercommit * share, kMaxRelocationShare) * free_bytes,
+                    kMinRelocationBudget * shard.stored_bytes);
 }
 
 }  // namespace
@@ -101,8 +102,8 @@ uint64_t CollectionPlan::get_bytes_to_reclaim(uint64_t garbage_bytes, uint64_t l
 }
 
 std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
-    const auto& [shard, history, group, mean_group_unflushed_bytes, segment_block_capacity, is_idle, is_rested,
-                 jitter] = input;
+    const auto& [shard, history, group, mean_group_unflushed_bytes, segment_block_capacity, pending_deletion_bytes,
+                 is_idle, is_rested, jitter] = input;
     if (shard.stored_bytes == 0 || group.capacity_bytes == 0) return std::nullopt;
     const auto is_gain = [&](uint64_t bytes, double fraction) { return bytes >= fraction * shard.stored_bytes; };
     const uint64_t segment_size = segment_block_capacity * kBlockSize;
@@ -113,8 +114,11 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     const double pass_garbage_bytes = pass_scale * kPassGarbageFraction * mean_garbage_bytes;
     CollectionPlan plan{
         .garbage_allowance = static_cast<uint64_t>(mean_garbage_bytes - pass_garbage_bytes / 2),
-        .max_relocated_bytes = get_relocation_budget(shard, group, pass_scale),
+        .max_relocated_bytes = get_relocation_budget(shard, group, share),
         .max_candidate_block_count = std::max<uint64_t>(kMaxCandidateFraction * entry_count, kMinCandidateBlockCount)};
+
+    // Waiting for the deletions would allow a much larger pass.
+    if (plan.max_relocated_bytes < pending_deletion_bytes / 4) return std::nullopt;
 
     // Until a pass has merged them, upper runs are assumed to consist of overwrites.
     const uint64_t garbage_bytes = shard.stored_bytes - shard.live_bytes;
@@ -126,6 +130,7 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     if (is_idle && is_rested &&
         (has_discards || is_gain(shard.upper_stored_bytes + history.idle_reclaimable_bytes, kMinOptionalGain))) {
         plan.garbage_allowance = 0;
+        plan.max_relocated_bytes /= 2 * kRelocationOvercommit;  // The shards of a group tend to become idle together.
         plan.max_victim_live_fraction = kMaxIdleVictimLiveFraction;
         return plan;
     }
@@ -156,13 +161,16 @@ bool is_group_full(const GroupSpace& group) {
     return group.capacity_bytes > 0 && group.usage.live_bytes >= kFullLiveFraction * group.capacity_bytes;
 }
 
-uint64_t get_flush_credit(const GroupSpace& group, uint64_t unflushed_bytes, uint64_t segment_size) {
+uint64_t get_flush_credit(const GroupSpace& group, uint64_t unflushed_bytes, uint64_t segment_size,
+                          bool is_log_nearly_full) {
     // Waiting frees nothing in a full group, and the discards in the write buffer must be flushed.
     if (is_group_full(group)) return group.capacity_bytes;
     const double free_bytes = (kFlushLimitStoredFraction - get_stored_fraction(group)) * group.capacity_bytes;
+    // A full log would throttle every shard of the group.
+    const double gain = is_log_nearly_full ? 2 * kFlushCreditGain : kFlushCreditGain;
     const double share = (unflushed_bytes + segment_size) /
                          static_cast<double>(std::max(unflushed_bytes, group.usage.unflushed_bytes) + segment_size);
-    return std::max<double>(kFlushCreditGain * share * free_bytes, segment_size / kMaxHeartbeatsPerFlush);
+    return std::max(0.0, gain * share * free_bytes);
 }
 
 double get_space_backpressure(const GroupSpace& group) {

@@ -18,7 +18,8 @@ struct CollectionHistory {
 
     uint64_t reclaimable_bytes = 0;       // Garbage in the segments up to kMaxVictimLiveFraction.
     uint64_t idle_reclaimable_bytes = 0;  // Garbage in the segments up to kMaxIdleVictimLiveFraction.
-    bool is_growing = true;               // Most of the data that it merged was new, not overwritten.
+    uint64_t relocated_bytes = 0;
+    bool is_growing = true;  // Most of the data that it merged was new, not overwritten.
 };
 
 // What is known about a shard between passes. "Upper" runs are those that no pass has merged yet.
@@ -39,6 +40,7 @@ struct CollectionInput {
     GroupSpace group;
     double mean_group_unflushed_bytes = 0;  // Over the last seconds.
     size_t segment_block_capacity = 0;
+    uint64_t pending_deletion_bytes = 0;
     bool is_idle = false;    // No record has arrived for a while.
     bool is_rested = false;  // Enough time has passed since the last pass to start one that is not urgent.
     double jitter = 0;       // Between 0 and 1, and drawn again after each pass, to keep shards out of phase.
@@ -64,8 +66,9 @@ double score_victim(const SegmentUsage& segment, size_t age);
 bool is_discard_significant(uint64_t block_count, uint64_t stored_bytes);
 
 bool is_group_full(const GroupSpace& group);
-// Returns how many bytes a shard with `unflushed_bytes` may flush in the next heartbeat interval. Always positive.
-uint64_t get_flush_credit(const GroupSpace& group, uint64_t unflushed_bytes, uint64_t segment_size);
+// Returns how many bytes a shard with `unflushed_bytes` may flush in the next heartbeat interval.
+uint64_t get_flush_credit(const GroupSpace& group, uint64_t unflushed_bytes, uint64_t segment_size,
+                          bool is_log_nearly_full);
 // Returns the Store::get_backpressure() for local disks that overflow although flush is at its minimum rate.
 double get_space_backpressure(const GroupSpace& group);
 

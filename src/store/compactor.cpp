@@ -36,9 +36,14 @@ void Compactor::start_compacting() {
 
 void Compactor::update_conditions(const GroupSpace& group, Sequence applied_sequence) {
     group_ = group;
+    other_stored_bytes_ = group.usage.stored_bytes - std::min(group.usage.stored_bytes, get_stored_bytes());
     mean_unflushed_bytes_ += kUnflushedBytesSmoothing * (group.usage.unflushed_bytes - mean_unflushed_bytes_);
     if (std::exchange(applied_sequence_, applied_sequence) != applied_sequence) last_activity_time_ = get_time();
     manifest_.get_change_condition().notify_all();
+}
+
+uint64_t Compactor::get_stored_bytes() const {
+    return manifest_.get_usage().stored_bytes + manifest_.get_pinned_bytes() + deleter_.get_pending_bytes();
 }
 
 Task<> Compactor::schedule_merges() {
@@ -54,12 +59,15 @@ Task<> Compactor::schedule_merges() {
 
 std::optional<CollectionPlan> Compactor::plan_next_pass() const {
     const Instant now = get_time();
-    if (newest_collected_run_ || deleter_.get_pending_bytes() > 0 || now < retry_time_) return std::nullopt;
+    if (newest_collected_run_ || now < retry_time_) return std::nullopt;
+    GroupSpace group = group_;
+    group.usage.stored_bytes = other_stored_bytes_ + get_stored_bytes();
     return plan_collection({.shard = ShardSummary::make(*manifest_.get_runs()),
                             .history = history_,
-                            .group = group_,
+                            .group = group,
                             .mean_group_unflushed_bytes = mean_unflushed_bytes_,
                             .segment_block_capacity = segment_block_capacity_,
+                            .pending_deletion_bytes = deleter_.get_pending_bytes(),
                             .is_idle = now - last_activity_time_ >= kIdleDelay,
                             .is_rested = now >= rested_time_,
                             .jitter = jitter_});
@@ -99,7 +107,7 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
     newest_collected_run_ = input.runs.front();
     Result<PassOutput> output;
     {
-        const Manifest::JobPin pin(manifest_);
+        const Manifest::JobPin pin(manifest_, std::min(plan.max_relocated_bytes, history_.relocated_bytes));
         output =
             co_await jobs_.run_job([input](const JobContext& context) { return run_collection_pass(context, input); },
                                    pin.get_written_bytes());

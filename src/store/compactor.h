@@ -15,6 +15,8 @@ public:
     void start_compacting();
     // Also serves as the periodic tick. `applied_sequence` tells whether the shard is idle.
     void update_conditions(const GroupSpace& group, Sequence applied_sequence);
+    // Returns the shard's SpaceUsage::stored_bytes.
+    uint64_t get_stored_bytes() const;
 
 private:
     Task<> schedule_merges();
@@ -33,6 +35,7 @@ private:
     const ShardId shard_;
     const size_t segment_block_capacity_;
     GroupSpace group_;
+    uint64_t other_stored_bytes_ = 0;  // Of the other shards in `group_`.
     double mean_unflushed_bytes_ = 0;  // Of the group.
     Sequence applied_sequence_ = 0;
     Instant last_activity_time_;

@@ -8,12 +8,15 @@ namespace {
 
 constexpr Duration kDiscardFlushAge = 1s;
 constexpr size_t kConcurrentPartialBlockReadCount = 32;
+// Without free space an idle flusher still writes one segment in this many heartbeats, in case collection is stuck.
+constexpr uint64_t kMaxHeartbeatsPerFlush = 50;
 
 }  // namespace
 
 Flusher::Flusher(const StoreOptions& options, JobRunner& jobs, WriteBuffer& buffer, Manifest& manifest,
                  BlockReader& reader)
-    : jobs_(jobs),
+    : log_(options.log),
+      jobs_(jobs),
       buffer_(buffer),
       manifest_(manifest),
       reader_(reader),
@@ -33,7 +36,9 @@ void Flusher::request_flush(Sequence sequence) {
 }
 
 void Flusher::set_group_space(const GroupSpace& group) {
-    space_credit_ = std::min<int64_t>(space_credit_, 0) + get_flush_credit(group, buffer_.get_size(), segment_size_);
+    const uint64_t credit = get_flush_credit(group, buffer_.get_size(), segment_size_, log_.is_nearly_full());
+    const uint64_t min_credit = flushes_.empty() ? segment_size_ / kMaxHeartbeatsPerFlush : 0;
+    space_credit_ = std::min<int64_t>(space_credit_, 0) + std::max(credit, min_credit);
     buffer_.get_change_condition().notify_all();
 }
 
@@ -56,8 +61,9 @@ Task<> Flusher::start_flushes() {
             }
             buffer_.freeze_active_memtable();
         }
-        space_credit_ -= std::min(memtables[index]->get_size(), segment_size_);
-        scope_.spawn(run_flush(flushes_.emplace_back(manifest_, memtables[index])));
+        const uint64_t expected_size = std::min(memtables[index]->get_size(), segment_size_);
+        space_credit_ -= expected_size;
+        scope_.spawn(run_flush(flushes_.emplace_back(manifest_, memtables[index], expected_size)));
     }
 }
 

@@ -19,8 +19,8 @@ public:
 
 private:
     struct Flush {
-        Flush(Manifest& manifest, std::shared_ptr<const Memtable> memtable)
-            : pin(manifest), memtable(std::move(memtable)) {}
+        Flush(Manifest& manifest, std::shared_ptr<const Memtable> memtable, uint64_t expected_size)
+            : pin(std::in_place, manifest, expected_size), memtable(std::move(memtable)) {}
 
         std::optional<Manifest::JobPin> pin;
         std::shared_ptr<const Memtable> memtable;
@@ -33,6 +33,7 @@ private:
     Task<std::map<BlockKey, BlockImage>> merge_partial_blocks(const Memtable& memtable);
     Task<> commit_flushes();
 
+    const StoreLog& log_;
     JobRunner& jobs_;
     WriteBuffer& buffer_;
     Manifest& manifest_;

@@ -65,7 +65,7 @@ Task<> Manifest::wait_until_open() {
 
 uint64_t Manifest::get_pinned_bytes() const {
     uint64_t size = 0;
-    for (const auto& [first_segment, written_bytes] : pins_) size += *written_bytes;
+    for (const auto& [first_segment, job] : pins_) size += std::max(job.expected_bytes, job.written_bytes->load());
     return size;
 }
 

@@ -17,6 +17,11 @@ struct ManifestState {
     VDARRAY_FIELDS(version, stored_bytes, live_bytes, runs)
 };
 
+struct JobSize {
+    uint64_t expected_bytes = 0;
+    WrittenByteCount written_bytes = std::make_shared<std::atomic<uint64_t>>(0);
+};
+
 // Changes take effect in memory at once, and reach the root by group commit.
 class Manifest {
 public:
@@ -24,21 +29,20 @@ public:
     static constexpr size_t kMaxRunCount = 200;
 
     // Covers the segments of a job, from before it starts until its runs are added: keeps the segment floor at or below
-    // them, and counts them as stored.
+    // them, and counts them as stored, with at least `expected_bytes`.
     class JobPin {
     public:
-        explicit JobPin(Manifest& manifest)
+        explicit JobPin(Manifest& manifest, uint64_t expected_bytes = 0)
             : pins_(manifest.pins_),
-              position_(
-                  pins_.emplace(manifest.jobs_.get_next_segment_id(), std::make_shared<std::atomic<uint64_t>>(0))) {}
+              position_(pins_.emplace(manifest.jobs_.get_next_segment_id(), JobSize{expected_bytes})) {}
         JobPin(const JobPin&) = delete;
         ~JobPin() { pins_.erase(position_); }
 
-        const WrittenByteCount& get_written_bytes() const { return position_->second; }
+        const WrittenByteCount& get_written_bytes() const { return position_->second.written_bytes; }
 
     private:
-        std::multimap<SegmentId, WrittenByteCount>& pins_;
-        std::multimap<SegmentId, WrittenByteCount>::iterator position_;
+        std::multimap<SegmentId, JobSize>& pins_;
+        std::multimap<SegmentId, JobSize>::iterator position_;
     };
 
     // Starts to load the footers of the runs, and retries until it succeeds.
@@ -51,7 +55,7 @@ public:
     Condition& get_change_condition() { return changed_; }
     // Returns the size of the segments that the runs hold, and of the live chunks at the last collection pass.
     RunUsage get_usage() const { return {state_.stored_bytes, state_.live_bytes}; }
-    // Returns the size of the segments that running jobs have written.
+    // Returns the size of the segments that running jobs have written or expect to write.
     uint64_t get_pinned_bytes() const;
 
     // The remaining methods require is_open().
@@ -83,7 +87,7 @@ private:
     bool has_open_failed_ = false;
     Sequence flushed_sequence_;
     uint64_t merge_count_ = 0;
-    std::multimap<SegmentId, WrittenByteCount> pins_;
+    std::multimap<SegmentId, JobSize> pins_;
     uint64_t requested_commit_number_ = 0;
     uint64_t completed_commit_number_ = 0;
     SegmentId committed_floor_;

@@ -48,14 +48,12 @@ public:
     }
 
     StoreStatus get_status() const override {
-        const RunUsage usage = manifest_.get_usage();
-        StoreStatus status{
-            .usage = {.stored_bytes = usage.stored_bytes + manifest_.get_pinned_bytes() + deleter_.get_pending_bytes(),
-                      .live_bytes = usage.live_bytes,
-                      .unflushed_bytes = buffer_.get_size() + replay_.estimate_unindexed_bytes()},
-            .replay_remaining_bytes = replay_.get_remaining_bytes(),
-            .write_buffer_fill = buffer_.get_fill(),
-            .is_full = is_full_};
+        StoreStatus status{.usage = {.stored_bytes = compactor_.get_stored_bytes(),
+                                     .live_bytes = manifest_.get_usage().live_bytes,
+                                     .unflushed_bytes = buffer_.get_size() + replay_.estimate_unindexed_bytes()},
+                           .replay_remaining_bytes = replay_.get_remaining_bytes(),
+                           .write_buffer_fill = buffer_.get_fill(),
+                           .is_full = is_full_};
         if (const auto& memtables = buffer_.get_memtables(); !memtables.empty()) {
             status.oldest_unflushed_age = scope_.get_executor().get_time() - memtables.front()->get_creation_time();
         }

@@ -27,6 +27,8 @@ public:
     virtual Task<> wait_until_checkpoint_is_copied() = 0;
     // Returns once the drives have confirmed the epoch in reply to a message sent after this call.
     virtual Task<> confirm_epoch() = 0;
+    // True while the log throttles writes until more is flushed.
+    virtual bool is_nearly_full() const = 0;
 
     static constexpr size_t kMaxCheckpointStateSize = 8 * kKiB;
 };

@@ -58,6 +58,7 @@ public:
     Task<> commit_checkpoint(Checkpoint checkpoint) override;
     Task<> wait_until_checkpoint_is_copied() override;
     Task<> confirm_epoch() override;
+    bool is_nearly_full() const override { return false; }
 
 private:
     SimulationRandom& random_;

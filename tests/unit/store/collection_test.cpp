@@ -36,6 +36,24 @@ TEST_F(Collection, StaysWithinCapacityAtThreeQuartersFill) {
     expect_blocks(0, kBlockCount);
 }
 
+TEST_F(Collection, StaysWithinCapacityWhileABacklogDrains) {
+    harness->group_capacity = kDataSize / 0.6;
+    storage.is_object_store_paused = true;
+    for (size_t count = 0; count < 3 * kBlockCount; ++count)
+        write_block(simulation.get_random().generate_below(kBlockCount));
+    simulation.run_for(20s);
+    storage.is_object_store_paused = false;
+    uint64_t peak_stored_bytes = 0;
+    EXPECT_TRUE(simulation.run_until(
+        [&] {
+            peak_stored_bytes = std::max(peak_stored_bytes, storage.get_stored_bytes());
+            return get_usage().unflushed_bytes == 0;
+        },
+        1min));
+    EXPECT_LE(peak_stored_bytes, harness->group_capacity);
+    expect_blocks(0, kBlockCount);
+}
+
 TEST_F(Collection, BoundsGarbageWhenCapacityIsHuge) {
     overwrite_blocks(kBlockCount, 10 * kBlockCount);
     EXPECT_LT(storage.get_stored_bytes(), 3.5 * kDataSize);

@@ -103,7 +103,7 @@ TEST_F(Flush, SlowsDownButContinuesWhileTheGroupHasNoFreeSpace) {
     simulation.run_for(1s);
     write_blocks(0, 20 * segment_block_count);
     simulation.run_for(5s);
-    EXPECT_LE(storage.segments.size(), 7U);
+    EXPECT_LE(harness->get_counter("store_segments_total", {{"cause", "flush"}}), 2);
     EXPECT_EQ(get_store().get_backpressure(), 0);
     harness->flush_records();
 }
