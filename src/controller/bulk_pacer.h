@@ -11,7 +11,7 @@ namespace vdarray {
 
 class BulkPacer {
 public:
-    static bool is_bulk(const IoRequest& request) { return get_data_size(request) > kMaxRecordPayload; }
+    static bool is_bulk(const IoRequest& request) { return get_data_size(request) > 32 * kKiB; }
 
     // `on_start_time` is called at each future time that reserve_start_time has returned.
     BulkPacer(Executor& executor, Callback<> on_start_time)

@@ -96,7 +96,9 @@ bool ShardRouter::try_reserve_next_piece(const Lane& lane, VolumeQueue& queue) {
     if (lane.open_size >= lane.window_size && queue.open_size >= kLightVolumeSize) return false;
     const IoRequest& request = queue.requests.front()->request;
     if (!BulkPacer::is_bulk(request)) return true;
-    if (!queue.bulk_start_time) queue.bulk_start_time = listener_->reserve_bulk_start_time(get_piece_size(request));
+    if (!queue.bulk_start_time) {
+        queue.bulk_start_time = listener_->reserve_bulk_start_time(std::min(get_piece_size(request), request.length));
+    }
     if (executor_->get_time() < *queue.bulk_start_time) return false;
     queue.bulk_start_time.reset();
     return true;

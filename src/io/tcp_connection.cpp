@@ -12,7 +12,7 @@ constexpr size_t kMinPageSendSize = 64 * kKiB;  // Fewer bytes cost less to copy
 
 // The kernel copies the bytes during the reactor's system call, which delays all its other connections.
 size_t get_send_size_limit(TrafficClass traffic_class) {
-    return traffic_class == TrafficClass::kBulk ? 2 * kMiB : 128 * kKiB;
+    return traffic_class == TrafficClass::kBulk ? 2 * kMiB : 256 * kKiB;
 }
 
 bool is_retryable(int result) {

@@ -38,7 +38,7 @@ Profile make_saltmarsh_profile() {
                     "preallocation.controller_memory=3GiB",
                     "preallocation.drive_memory=256MiB",
                     "preallocation.local_disk=1.5GiB",
-                    "preallocation.bucket=21GiB",
+                    "preallocation.bucket=23GiB",
                     "injection.log_latency=200us",
                     "injection.log_jitter=30us",
                     "injection.log_stall_probability=0.001",

@@ -3,12 +3,6 @@
 #include "common/mutation.h"
 
 namespace vdarray {
-namespace {
-
-// Bounds the time that one shard's bulk writes add to a batch.
-constexpr size_t kMaxPayloadPerBatch = 128 * kKiB;
-
-}  // namespace
 
 RecordQueue::RecordQueue(AppendBatcher& batcher, const Root& root, size_t window_size, Listener& listener)
     : batcher_(batcher),
@@ -98,15 +92,10 @@ void RecordQueue::plan_new_records(SlotMask candidates) {
     // Otherwise they would need the reserve, which must stay bounded by one window.
     if (count_slots(candidates) < kWriteQuorum) return;
     const SlotMask slots = batcher_.choose_slots(candidates, AppendBatcher::kSendCount);
-    for (size_t payload_size = 0; sent_count_ < records_.size(); ++sent_count_) {
-        if (payload_size >= kMaxPayloadPerBatch) {
-            batcher_.schedule_batch();
-            return;
-        }
+    for (; sent_count_ < records_.size(); ++sent_count_) {
         PendingRecord& pending = records_[sent_count_];
         pending.send_time = batcher_.get_batch_time();
         pending.sent_slots = slots;
-        payload_size += pending.record.payload.size();
         batcher_.add_record(pending.record, slots);
     }
 }
