@@ -19,7 +19,7 @@ build_preset = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --bui
 
 .NOTPARALLEL:
 .PHONY: build run bench simulate package test test-packages test-release test-mutations test-sanitizers test-cluster lint \
-	test-fuzz fuzz format docs clean ledger-test check-promises
+	test-fuzz fuzz format docs clean ledger-test installation-test check-promises
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -51,6 +51,10 @@ test-cluster: test-packages build
 
 ledger-test: test-packages build
 	$(PYTHON) -m pytest --capture=no tests/cluster/ledger_check.py
+
+installation-test: test-packages build
+	@$(INSTALL_PACKAGES) installation-test
+	$(PYTHON) -m pytest --capture=no tests/cluster/installation_check.py
 
 # DURATION is in seconds. A failed run leaves its record and the nodes' logs in build/promises.
 check-promises: build

@@ -42,7 +42,7 @@ Linux 6.1 with its default timeouts, the link cut at a random time, on a machine
 | Target | Silent link | Trials under 10 s | Controller killed |
 |---|---|---|---|
 | As released | 11.4 to 12.8 s | 0 of 10 | 0.3 s |
-| TBKAS on | 10.7 to 16.6 s | 0 of 9; a tenth, of 0.07 s, did not catch any request on the path | Not run |
+| TBKAS on | 10.7 to 16.6 s | 0 of 9; a tenth gave 0.07 s, which we did not examine | Not run |
 | Keep-alive replies delayed by 3.5 s | 7.2 to 10.1 s | 28 of 30 | **3.4 to 4.7 s** in 4 trials |
 
 The delay looked like the answer after the first 10 trials, which were all under 10 s. It gives no bound, though: a

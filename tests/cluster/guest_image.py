@@ -15,6 +15,12 @@ LINUX_6_1, LINUX_6_12 = "linux-image-amd64", "linux-image-6.12-amd64"
 MODULES = ["virtio_pci", "virtio_net", "9pnet_virtio", "9p", "crc32c_generic", "nvme_tcp", "ext4"]
 # The guest takes all other programs and libraries from the host's /usr.
 NVME_PACKAGES = ["nvme-cli", "libnvme1", "libjson-c5", "libdbus-1-3"]
+KERNEL_OPTIONS = "console=ttyS0 panic=-1 mitigations=off cryptomgr.notests"
+
+
+def make_share_arguments(tag, directory):
+    """Returns the QEMU arguments that let the guest mount `directory` read-only, as the 9p file system `tag`."""
+    return ["-virtfs", f"local,path={directory},mount_tag={tag},security_model=none,readonly=on,multidevs=remap"]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -22,6 +28,11 @@ class GuestImage:
     kernel_path: pathlib.Path
     initramfs_path: pathlib.Path
     package_directory: pathlib.Path  # The guest's /opt.
+
+    def make_boot_arguments(self):
+        arguments = ["-m", "1G", "-smp", "2", "-kernel", self.kernel_path, "-initrd", self.initramfs_path]
+        arguments += ["-append", KERNEL_OPTIONS]
+        return arguments + make_share_arguments("usr", "/usr") + make_share_arguments("opt", self.package_directory)
 
 
 def unpack_packages(packages):

@@ -8,7 +8,6 @@ import socket
 import subprocess
 
 CLONE_NEWNET = 0x40000000
-COMMAND_TIMEOUT_SECONDS = 120
 END_MARKER = "guest-command-exit-status"
 
 
@@ -36,14 +35,11 @@ def get_gateway_address(link_index):
 
 def make_qemu_arguments(image, console_path, shell_socket, monitor_socket):
     arguments = ["setpriv", "--pdeathsig=KILL"]  # QEMU must not outlive a test process that is killed.
-    arguments += ["qemu-system-x86_64", "-accel", "tcg", "-m", "1G", "-smp", "2", "-nodefaults", "-no-reboot"]
-    arguments += ["-display", "none", "-kernel", image.kernel_path, "-initrd", image.initramfs_path]
-    arguments += ["-append", "console=ttyS0 panic=-1 mitigations=off cryptomgr.notests"]
+    arguments += ["qemu-system-x86_64", "-accel", "tcg", "-nodefaults", "-no-reboot", "-display", "none"]
+    arguments += image.make_boot_arguments()
     arguments += ["-serial", f"file:{console_path}"]
     arguments += ["-chardev", f"socket,id=shell,fd={shell_socket.fileno()}", "-serial", "chardev:shell"]
     arguments += ["-chardev", f"socket,id=monitor,fd={monitor_socket.fileno()}", "-mon", "monitor,mode=control"]
-    for tag, path in [("usr", "/usr"), ("opt", image.package_directory)]:
-        arguments += ["-virtfs", f"local,path={path},mount_tag={tag},security_model=none,readonly=on,multidevs=remap"]
     for index in range(2):
         arguments += ["-netdev", f"user,id=link{index},net=10.0.{index}.0/24,ipv6=off"]
         arguments += ["-device", f"virtio-net-pci,netdev=link{index},romfile="]
@@ -53,7 +49,9 @@ def make_qemu_arguments(image, console_path, shell_socket, monitor_socket):
 class LinuxGuest:
     """Boots on construction, inside enter_network_namespace. Leaving a `with` block cuts its power."""
 
-    def __init__(self, image, console_path):
+    def __init__(self, image, console_path, timeout=120):
+        """`timeout` is in seconds, and applies to booting and to each command."""
+        self._timeout = timeout
         self._console_path = console_path
         self._shell, shell_socket = self._open_channel()
         self._monitor, monitor_socket = self._open_channel()
@@ -78,6 +76,11 @@ class LinuxGuest:
     def cut_power(self):
         self._process.kill()
         self._process.wait()
+
+    def shut_down(self):
+        """Needs systemd in the guest."""
+        self._write_line(self._shell, "systemctl poweroff")
+        self._process.wait(self._timeout)
 
     def run_command(self, command):
         """Runs `command` in the guest's one shell and returns its output. Its exit status must be 0."""
@@ -112,12 +115,11 @@ class LinuxGuest:
             assert "error" not in reply, f"{name} failed: {reply}"
         return reply["return"]
 
-    @staticmethod
-    def _open_channel():
+    def _open_channel(self):
         """Returns a binary file for this process and the connected socket for QEMU."""
         local_socket, qemu_socket = socket.socketpair()
         with local_socket:
-            local_socket.settimeout(COMMAND_TIMEOUT_SECONDS)
+            local_socket.settimeout(self._timeout)
             return local_socket.makefile("rwb"), qemu_socket
 
     @staticmethod
