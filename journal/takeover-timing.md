@@ -56,3 +56,11 @@ The 2 s now apply to each step. The longest gap in seconds over 40 seeds, with r
 The VMs' device latency was not recorded, so this is a cause that matches the symptom, and not a trace of that run. A step
 still cannot finish if every write takes over `array.failure_timeout`. A timeout that doubles would cover that, but
 would also prolong an attempt that depends on a replaced drive, so we did not build it.
+
+## A controller that is cut off from its drives
+
+This stalled volumes for 2.2 s on 18 VMs, where a dead controller takes 1.2 s. Two timeouts ran in series: 1 s until the
+drives count as silent, and 1 s more before the controller yields to its peer. The second only has to last until the peer
+has noticed a failure of the same drives, so it is now half as long. In the simulator, with all 7 drives cut off and 24
+seeds, the longest gap fell from 2.1 s to 1.65 s. Packet loss and slow links, which stalled volumes for 3.0 s, were not
+examined.

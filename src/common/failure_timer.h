@@ -4,11 +4,12 @@
 
 namespace vdarray {
 
-// Measures array.failure_timeout in heartbeat intervals of one thread, so a pause of that thread does not expire it.
+// Measures a timeout in heartbeat intervals of one thread, so a pause of that thread does not expire it.
 class FailureTimer {
 public:
-    explicit FailureTimer(const Config::Array& timing)
-        : max_interval_count_(timing.failure_timeout / timing.heartbeat_interval) {}
+    explicit FailureTimer(const Config::Array& timing) : FailureTimer(timing, timing.failure_timeout) {}
+    FailureTimer(const Config::Array& timing, Duration timeout)
+        : max_interval_count_(timeout / timing.heartbeat_interval) {}
 
     void restart() { interval_count_ = 0; }
     // Call once per array.heartbeat_interval.

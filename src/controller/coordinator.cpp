@@ -214,7 +214,9 @@ Task<> Coordinator::run_balancing() {
 }
 
 Task<> Coordinator::run_health_checks() {
-    FailureTimer unfit_timer(config_.array);
+    // Drives have been silent for array.failure_timeout before this starts. It only has to last until the peer has
+    // noticed a failure of the same drives.
+    FailureTimer unfit_timer(config_.array, config_.array.failure_timeout / 2);
     Instant ineligible_until;
     while (true) {
         co_await sleep_for(config_.array.heartbeat_interval);

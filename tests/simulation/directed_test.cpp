@@ -21,6 +21,18 @@ TEST(DirectedTest, TakeoverAndUnflushedReadsDoNotNeedTheObjectStore) {
     EXPECT_EQ(run_seed(1, make_run_options({steps})).violation, std::nullopt);
 }
 
+TEST(DirectedTest, OwnerThatIsCutOffFromItsDrivesYieldsWithinTwoSeconds) {
+    const auto steps = [](Script& script) {
+        ClientConnection* connection = script.connect(1);
+        script.write(connection);
+        script.partition(0, {0, 1, 2, 3, 4, 5, 6});
+        const Duration failure_time = script.context.get_time();
+        script.write(connection);
+        EXPECT_LT(script.context.get_time() - failure_time, 2s);
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({steps})).violation, std::nullopt);
+}
+
 // The owner learns of a full log by a refused append. That record may be on some drives, where it pins log space until
 // it commits, so it must not wait for a flush.
 TEST(DirectedTest, RecordThatFindsTheLogsFullCommitsInTheReserve) {
