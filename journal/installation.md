@@ -11,7 +11,7 @@ page's own commands were unchecked.
 |---|---|
 | A container or `systemd-nspawn` | Not tried. It shares the host's kernel, so it has no reboot, no udev and no NVMe host of its own. |
 | 17 guests | Not tried: too slow under software emulation. |
-| One Debian guest with all 16 addresses, which is also the database host | Chosen. It runs the code blocks of the page, so the two cannot diverge. It takes 11 minutes on a busy machine, and is therefore not in `make test`. |
+| One Debian guest with all 16 addresses, which is also the database host | Chosen. It runs the code blocks of the page, so the two cannot diverge. It takes 11 to 13 minutes on a busy machine, and is therefore not in `make test`. |
 
 The guest's nodes are small, with a failure timeout of 5 s, and its bucket is the stand-in. It does not check a firewall, TLS
 or a real object store.
