@@ -6,6 +6,7 @@
 #include <absl/strings/strip.h>
 
 #include <map>
+#include <pugixml.hpp>
 
 #include "frontend/wire.h"
 
@@ -46,6 +47,7 @@ ObjectResponse ObjectApi::execute_request(const ObjectRequest& request) const {
     const auto [bucket, key] = split_once(absl::StripPrefix(path, "/"), '/');
     if (bucket != bucket_) return make_error_response(404, "NoSuchBucket", "this server has only bucket " + bucket_);
     if (key.empty() && request.is_listing()) return list_objects(query);
+    if (key.empty() && request.method == "POST" && query.starts_with("delete")) return delete_objects(request.upload);
 
     Result<ObjectResponse> response = execute_object_request(request, key);
     if (response.ok()) return std::move(*response);
@@ -72,6 +74,21 @@ Result<ObjectResponse> ObjectApi::execute_object_request(const ObjectRequest& re
     const Result<Buffer> object = directory_.get_object(key);
     RETURN_IF_ERROR(object.status());
     return request.range.empty() ? ObjectResponse{.body = *object} : make_range_response(*object, request.range);
+}
+
+// Always answers as in quiet mode, with the failed keys only.
+ObjectResponse ObjectApi::delete_objects(const Result<Buffer>& body) const {
+    pugi::xml_document document;
+    if (!body.ok() || !document.load_buffer(body->data(), body->size()) || !document.child("Delete")) {
+        return make_error_response(400, "MalformedXML", "expected a Delete element");
+    }
+    std::string errors;
+    for (const pugi::xml_node object : document.child("Delete").children("Object")) {
+        const std::string key = object.child_value("Key");
+        if (!ObjectDirectory::is_valid_key(key) || directory_.delete_object(key).ok()) continue;
+        errors += fmt::format("<Error><Key>{}</Key><Code>InternalError</Code></Error>", key);
+    }
+    return make_xml_response(200, "<DeleteResult>" + errors + "</DeleteResult>");
 }
 
 ObjectResponse ObjectApi::list_objects(const std::string& query) const {

@@ -1,5 +1,5 @@
-// The S3 operations of the stand-in: PUT, GET with an optional range, DELETE and ListObjectsV2 with start-after.
-// Requests are not authenticated.
+// The S3 operations of the stand-in: PUT, GET with an optional range, DELETE, DeleteObjects and ListObjectsV2 with
+// start-after. Requests are not authenticated.
 #pragma once
 
 #include "local/object_directory.h"
@@ -10,7 +10,7 @@ struct ObjectRequest {
     std::string method;
     std::string target;  // The path and the query.
     std::string range;   // The value of the Range header.
-    // The destination of the body of a PUT, or the reason why there is none.
+    // The destination of the body of a PUT or POST, or the reason why there is none.
     Result<Buffer> upload = absl::InvalidArgumentError("Content-Length is missing");
 
     bool is_listing() const { return method == "GET" && target.find('?') != std::string::npos; }
@@ -34,6 +34,7 @@ public:
 
 private:
     Result<ObjectResponse> execute_object_request(const ObjectRequest& request, const std::string& key) const;
+    ObjectResponse delete_objects(const Result<Buffer>& body) const;
     ObjectResponse list_objects(const std::string& query) const;
 
     ObjectDirectory& directory_;

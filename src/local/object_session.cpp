@@ -84,12 +84,14 @@ void ObjectSession::start_body() {
         if (absl::EqualsIgnoreCase(name, "expect"))
             connection_->send_copy(get_text_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
     }
-    if (parser_.method != HTTP_PUT || (parser_.flags & F_CONTENTLENGTH) == 0) return;
+    const bool is_put = parser_.method == HTTP_PUT;
+    if ((!is_put && parser_.method != HTTP_POST) || (parser_.flags & F_CONTENTLENGTH) == 0) return;
     if (parser_.content_length > kMaxObjectSize) {
         request_.upload = make_error(StatusCode::kInvalidArgument, "Content-Length exceeds {}", kMaxObjectSize);
         return;
     }
-    request_.upload = context_.api.get_directory().start_upload(parser_.content_length);
+    request_.upload = is_put ? context_.api.get_directory().start_upload(parser_.content_length)
+                             : Buffer::allocate(parser_.content_length);
     if (request_.upload.ok()) unfilled_body_ = *request_.upload;
 }
 

@@ -13,7 +13,9 @@ struct HttpRequest {
     std::string method;
     std::string url;
     std::map<std::string, std::string> headers;  // By lower-case name.
-    Buffer body;                                 // Sent with PUT only.
+    Buffer body;
+
+    bool has_body() const { return method == "PUT" || method == "POST"; }
 };
 
 struct HttpResponse {

@@ -30,7 +30,7 @@ void HttpExchange::configure_handle(CURL* handle) {
     curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_response_body);
     curl_easy_setopt(handle, CURLOPT_WRITEDATA, this);
     if (request_.method == "GET") curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kDownloadBufferSize);
-    if (request_.method != "PUT") return;
+    if (!request_.has_body()) return;
     curl_easy_setopt(handle, CURLOPT_UPLOAD, 1L);
     curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kUploadBufferSize);
     curl_easy_setopt(handle, CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request_.body.size()));

@@ -17,7 +17,7 @@ std::string format_request_head(const HttpRequest& request) {
     std::string head = fmt::format("{} {} HTTP/1.1\r\n", request.method, url.substr(path_offset));
     const auto output = std::back_inserter(head);
     if (!request.headers.contains("host")) fmt::format_to(output, "host: {}\r\n", url.substr(0, path_offset));
-    if (request.method == "PUT") fmt::format_to(output, "content-length: {}\r\n", request.body.size());
+    if (request.has_body()) fmt::format_to(output, "content-length: {}\r\n", request.body.size());
     for (const auto& [name, value] : request.headers) fmt::format_to(output, "{}: {}\r\n", name, value);
     return head + "\r\n";
 }

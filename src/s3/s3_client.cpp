@@ -7,6 +7,7 @@
 
 #include "s3/credentials.h"
 #include "s3/curl_driver.h"
+#include "s3/deletion_batcher.h"
 #include "s3/plain_http_client.h"
 #include "s3/request_signature.h"
 #include "s3/s3_response.h"
@@ -64,6 +65,8 @@ public:
           delete_metrics_(metrics, "DELETE"),
           list_metrics_(metrics, "LIST"),
           http_client_(make_http_client(reactor, config_)),
+          deletions_(reactor, bucket_url_,
+                     [this](HttpRequest request) { return send_request(std::move(request), delete_metrics_); }),
           requests_(reactor) {}
 
     Future<Status> put_object(std::string key, Buffer data) override {
@@ -72,7 +75,7 @@ public:
     Future<Result<Buffer>> get_object(std::string key, std::optional<ByteRange> range) override {
         return start_task(requests_, run_get(std::move(key), range));
     }
-    Future<Status> delete_object(std::string key) override { return start_task(requests_, run_delete(std::move(key))); }
+    Future<Status> delete_object(std::string key) override { return deletions_.delete_object(std::move(key)); }
     Future<Result<ObjectListing>> list_objects(std::string prefix, std::string start_after) override {
         return start_task(requests_, run_list(std::move(prefix), std::move(start_after)));
     }
@@ -102,11 +105,6 @@ private:
                                  range->offset, range->length, body->size());
         }
         co_return body;
-    }
-
-    Task<Status> run_delete(std::string key) {
-        const Result<Buffer> body = co_await send_request({"DELETE", bucket_url_ + '/' + key}, delete_metrics_);
-        co_return absl::IsNotFound(body.status()) ? Status() : body.status();
     }
 
     // The parameters are in the order that sign_request requires.
@@ -155,6 +153,7 @@ private:
     MethodMetrics delete_metrics_;
     MethodMetrics list_metrics_;
     const std::unique_ptr<HttpClient> http_client_;
+    DeletionBatcher deletions_;
     TaskScope requests_;
 };
 

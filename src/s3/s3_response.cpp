@@ -28,6 +28,13 @@ Status make_response_error(int status_code, ByteSpan body) {
     return make_error(code, "HTTP {} {:.64} ({:.256})", status_code, error_code, error.child_value("Message"));
 }
 
+bool is_deletion_complete(ByteSpan body) {
+    pugi::xml_document document;
+    const bool is_parsed = document.load_buffer(body.data(), body.size());
+    const pugi::xml_node result = document.child("DeleteResult");
+    return is_parsed && !result.empty() && result.child("Error").empty();
+}
+
 Result<ObjectListing> parse_object_listing(ByteSpan body, const std::string& start_after) {
     pugi::xml_document document;
     const bool is_parsed = document.load_buffer(body.data(), body.size());

@@ -70,6 +70,17 @@ TEST_P(S3ClientTest, DeletionIsIdempotentAndCounted) {
     EXPECT_EQ(metrics.get_counter("object_store_put_bytes_total", "").Value(), data.size());
 }
 
+TEST_P(S3ClientTest, ConcurrentDeletionsShareRequests) {
+    for (const char* key : {"0", "1100", "kept"}) put_object(key, data);
+    std::vector<Future<Status>> deletions;
+    deletions.reserve(1200);
+    for (int index = 0; index < 1200; ++index) deletions.push_back(client->delete_object(std::to_string(index)));
+    EXPECT_THAT(wait_for_result(await_all(std::move(deletions))), testing::Each(Status()));
+    EXPECT_THAT(wait_for_result(client->list_objects("", "")).value().objects,
+                ElementsAre(FieldsAre("kept", data.size())));
+    EXPECT_EQ(metrics.get_counter("object_store_requests_total", "", {{"method", "DELETE"}}).Value(), 2);
+}
+
 TEST_P(S3ClientTest, ListingIsPagedAndLimitedToThePrefix) {
     restart_server({.object_page_size = 2});
     for (const char* key : {"a", "b/3", "b/1", "b/2", "b/4", "c"}) put_object(key, data.get_slice(0, 7));

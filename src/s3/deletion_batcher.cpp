@@ -1,0 +1,70 @@
+#include "s3/deletion_batcher.h"
+
+#include <absl/strings/escaping.h>
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <array>
+
+#include "s3/s3_response.h"
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kMaxKeyCount = 1000;  // The limit of DeleteObjects.
+constexpr int kMaxRefusalCount = 3;
+
+std::string compute_content_md5(ByteSpan body) {
+    std::array<uint8_t, EVP_MAX_MD_SIZE> digest{};
+    unsigned size = 0;
+    EVP_Digest(body.data(), body.size(), digest.data(), &size, EVP_md5(), nullptr);
+    return absl::Base64Escape({reinterpret_cast<const char*>(digest.data()), size});
+}
+
+}  // namespace
+
+Future<Status> DeletionBatcher::delete_object(std::string key) {
+    Future<Status> result = queued_deletions_.emplace_back(std::move(key)).result.get_future();
+    if (queued_deletions_.size() == 1) timer_.start(0ns, [this] { start_batch(); });
+    if (queued_deletions_.size() == kMaxKeyCount) start_batch();
+    return result;
+}
+
+void DeletionBatcher::start_batch() {
+    timer_.cancel();
+    tasks_.spawn(run_batch(std::exchange(queued_deletions_, {})));
+}
+
+Task<> DeletionBatcher::run_batch(std::vector<Deletion> deletions) {
+    const bool is_batched = deletions.size() > 1 && refusal_count_ < kMaxRefusalCount;
+    if (is_batched && co_await delete_together(deletions)) {
+        refusal_count_ = 0;
+        for (const Deletion& deletion : deletions) deletion.result.set_value();
+        co_return;
+    }
+    std::vector<Task<bool>> tasks;
+    tasks.reserve(deletions.size());
+    for (Deletion& deletion : deletions) tasks.push_back(delete_singly(std::move(deletion)));
+    const std::vector<bool> outcomes = co_await await_all(std::move(tasks));
+    if (is_batched && std::ranges::all_of(outcomes, std::identity())) ++refusal_count_;
+}
+
+// The characters of a key need no escaping in XML.
+Task<bool> DeletionBatcher::delete_together(const std::vector<Deletion>& deletions) {
+    std::string document = "<Delete><Quiet>true</Quiet>";
+    for (const Deletion& deletion : deletions) document += "<Object><Key>" + deletion.key + "</Key></Object>";
+    document += "</Delete>";
+    const Buffer body = Buffer::copy_from({reinterpret_cast<const uint8_t*>(document.data()), document.size()});
+    HttpRequest request{"POST", bucket_url_ + "?delete=", {{"content-md5", compute_content_md5(body)}}, body};
+    const Result<Buffer> response = co_await send_request_(std::move(request));
+    co_return response.ok() && is_deletion_complete(*response);
+}
+
+Task<bool> DeletionBatcher::delete_singly(Deletion deletion) {
+    const Result<Buffer> response = co_await send_request_({"DELETE", bucket_url_ + '/' + deletion.key});
+    const bool is_deleted = response.ok() || absl::IsNotFound(response.status());
+    deletion.result.set_value(is_deleted ? Status() : response.status());
+    co_return is_deleted;
+}
+
+}  // namespace vdarray

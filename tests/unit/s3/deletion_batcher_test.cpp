@@ -1,0 +1,50 @@
+#include "s3/deletion_batcher.h"
+
+#include <gmock/gmock.h>
+
+#include "frontend/wire.h"
+#include "support/system_test.h"
+
+namespace vdarray {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+
+class DeletionBatcherTest : public ReactorFixture {
+protected:
+    Task<Result<Buffer>> answer_request(HttpRequest request) {
+        methods.push_back(request.method);
+        co_return request.method == "POST" ? batch_response : single_response;
+    }
+    std::vector<Status> delete_two_objects() {
+        methods.clear();
+        std::vector<Future<Status>> deletions;
+        for (const char* key : {"a", "b"}) deletions.emplace_back(batcher.delete_object(key));
+        return wait_for_result(await_all(std::move(deletions)));
+    }
+
+    std::vector<std::string> methods;
+    Result<Buffer> batch_response = Buffer::copy_from(get_text_bytes("<DeleteResult/>"));
+    Result<Buffer> single_response = Buffer();
+    DeletionBatcher batcher{*reactor, "", [this](HttpRequest request) { return answer_request(std::move(request)); }};
+};
+
+TEST_F(DeletionBatcherTest, ErrorInASuccessfulResponseIsNotTakenForADeletion) {
+    single_response = absl::PermissionDeniedError("denied");
+    for (const char* body :
+         {"<DeleteResult><Error><Key>a</Key></Error></DeleteResult>", "<Error/>", "<DeleteResult>", ""}) {
+        batch_response = Buffer::copy_from(get_text_bytes(body));
+        EXPECT_THAT(delete_two_objects(), Each(single_response.status())) << body;
+        EXPECT_THAT(methods, ElementsAre("POST", "DELETE", "DELETE"));
+    }
+}
+
+TEST_F(DeletionBatcherTest, ServerWithoutDeleteObjectsGetsSingleDeletions) {
+    batch_response = absl::UnavailableError("HTTP 501");
+    for (int round = 0; round < 5; ++round) EXPECT_THAT(delete_two_objects(), Each(Status()));
+    EXPECT_THAT(methods, ElementsAre("DELETE", "DELETE"));
+}
+
+}  // namespace
+}  // namespace vdarray
