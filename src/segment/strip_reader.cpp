@@ -205,7 +205,7 @@ private:
 StripReader::StripReader(const Runtime& runtime, const DriveLinks& links, TrafficClass traffic_class)
     : runtime_(runtime),
       links_(links),
-      min_hedge_delay_(traffic_class == TrafficClass::kBulk ? 50ms : Duration(900us)),
+      min_hedge_delay_(traffic_class == TrafficClass::kBulk ? 100ms : Duration(900us)),
       median_latency_(min_hedge_delay_),
       hedge_count_(runtime.metrics.get_counter("segment_hedged_reads_total", "Reads whose drive was overdue")),
       parity_read_count_(runtime.metrics.get_counter("segment_parity_reads_total", "Reads rebuilt from other strips")),
