@@ -72,6 +72,20 @@ uint64_t get_relocation_budget(const ShardSummary& shard, const GroupSpace& grou
                     kMinRelocationBudget * shard.stored_bytes);
 }
 
+// True if the block map needs a full merge, whatever the garbage.
+bool is_merge_due(const CollectionInput& input) {
+    const ShardSummary& shard = input.shard;
+    const uint64_t min_block_count = kMinUpperSegmentCount * input.segment_block_capacity;
+    const bool has_large_upper_runs =
+        shard.upper_entry_count >= kMaxUpperEntryFraction * shard.bottom_entry_count &&
+        (shard.upper_entry_count >= min_block_count || shard.upper_stored_bytes >= min_block_count * kBlockSize);
+    // is_group_full() sees new data only after a pass.
+    const bool has_untracked_growth = input.history.is_growing &&
+                                      shard.upper_stored_bytes >= kMinOptionalGain * shard.stored_bytes &&
+                                      get_stored_fraction(input.group) >= kGrowthTrackingStoredFraction;
+    return has_large_upper_runs || has_untracked_growth;
+}
+
 }  // namespace
 
 void CollectionHistory::count_garbage(const SegmentUsage& segment) {
@@ -106,7 +120,6 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
                  is_idle, is_rested, jitter] = input;
     if (shard.stored_bytes == 0 || group.capacity_bytes == 0) return std::nullopt;
     const auto is_gain = [&](uint64_t bytes, double fraction) { return bytes >= fraction * shard.stored_bytes; };
-    const uint64_t segment_size = segment_block_capacity * kBlockSize;
     const uint64_t entry_count = shard.bottom_entry_count + shard.upper_entry_count;
     const double share = get_shard_share(shard, group);
     const double pass_scale = std::min(1.0, kMaxPassShare / share);
@@ -136,14 +149,7 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     }
     const bool has_excess_garbage =
         history.reclaimable_bytes > (1 + kPassGarbageFraction) * kMaxGarbagePerLiveByte * shard.live_bytes;
-    const bool has_large_upper_runs = shard.upper_entry_count >= kMaxUpperEntryFraction * shard.bottom_entry_count &&
-                                      (shard.upper_entry_count >= kMinUpperSegmentCount * segment_block_capacity ||
-                                       shard.upper_stored_bytes >= kMinUpperSegmentCount * segment_size);
-    // is_group_full() sees new data only after a pass.
-    const bool has_untracked_growth = history.is_growing && is_gain(shard.upper_stored_bytes, kMinOptionalGain) &&
-                                      get_stored_fraction(group) >= kGrowthTrackingStoredFraction;
-    if (has_large_upper_runs || has_untracked_growth || (is_rested && (has_discards || has_excess_garbage)))
-        return plan;
+    if (is_merge_due(input) || (is_rested && (has_discards || has_excess_garbage))) return plan;
     return std::nullopt;
 }
 

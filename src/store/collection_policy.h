@@ -1,5 +1,5 @@
-// When to collect garbage and how much. docs/block-map.md explains the policy, and journal/garbage-collection.md the
-// measurements behind its constants.
+// When to collect garbage and how much, and how fast flush may use the space. docs/block-map.md explains the policy,
+// and journal/garbage-collection.md and journal/overload.md the measurements behind its constants.
 #pragma once
 
 #include "store/run.h"
@@ -18,8 +18,8 @@ struct CollectionHistory {
 
     uint64_t reclaimable_bytes = 0;       // Garbage in the segments up to kMaxVictimLiveFraction.
     uint64_t idle_reclaimable_bytes = 0;  // Garbage in the segments up to kMaxIdleVictimLiveFraction.
-    uint64_t relocated_bytes = 0;
-    bool is_growing = true;  // Most of the data that it merged was new, not overwritten.
+    uint64_t relocated_bytes = 0;         // The estimate for the next pass, until it has written more.
+    bool is_growing = true;               // Most of the data that it merged was new, not overwritten.
 };
 
 // What is known about a shard between passes. "Upper" runs are those that no pass has merged yet.
@@ -69,7 +69,7 @@ bool is_group_full(const GroupSpace& group);
 // Returns how many bytes a shard with `unflushed_bytes` may flush in the next heartbeat interval.
 uint64_t get_flush_credit(const GroupSpace& group, uint64_t unflushed_bytes, uint64_t segment_size,
                           bool is_log_nearly_full);
-// Returns the Store::get_backpressure() for local disks that overflow although flush is at its minimum rate.
+// Returns the Store::get_backpressure() for local disks that overflow although flush waits for space.
 double get_space_backpressure(const GroupSpace& group);
 
 }  // namespace vdarray
