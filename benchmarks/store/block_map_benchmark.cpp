@@ -21,6 +21,7 @@ constexpr uint32_t kBlockChunkSize = kBlockSize + kChunkTrailerSize;
 // Greedy collection at 75% fill leaves segments that are between 55% and 95% live.
 constexpr double kMinLiveFraction = 0.55;
 constexpr double kMaxLiveFraction = 0.95;
+constexpr double kStoredFraction = 0.955;  // Of the capacity, in steady state.
 constexpr size_t kWritesPerMillisecond = 60;
 constexpr size_t kConcurrentReadCount = 64;
 
@@ -53,7 +54,7 @@ public:
             simulation_, storage_,
             StoreSettings{.strip_size = kStripSize, .write_buffer_size = 256 * kMiB, .map_cache_size = kMapCacheSize},
             checkpoint);
-        harness_->group_capacity = decode<ManifestState>(checkpoint.state)->stored_bytes / 0.9;
+        harness_->group_capacity = decode<ManifestState>(checkpoint.state)->stored_bytes / kStoredFraction;
         measure_updates(std::max<uint64_t>(update_fraction * get_entry_count(), kMinUpdateCount));
         measure_reads(read_count);
         const long peak_kib = get_peak_resident_kib();

@@ -69,7 +69,7 @@ Task<> SegmentPacker::write_segment(SegmentId id, SegmentData data) {
 
 Task<> SegmentPacker::yield_thread() {
     co_await sleep_for(0ns);
-    while (in_flight_count_ >= get_segment_pipeline_depth(context_.strip_size)) co_await segment_written_.wait();
+    while (in_flight_count_ + 1 >= get_segment_pipeline_depth(context_.strip_size)) co_await segment_written_.wait();
 }
 
 Task<> SegmentPacker::wait_until_written() {

@@ -6,7 +6,7 @@ namespace vdarray {
 
 // Returns how many uncompressed blocks fit in one segment together with their run.
 size_t get_segment_block_capacity(size_t strip_size);
-// Returns how many segments one writer, or one shard's flush, keeps in flight.
+// Returns how many segments one writer, or one shard's flush, is filling or writing at a time.
 size_t get_segment_pipeline_depth(size_t strip_size);
 
 // Packs chunks into as many segments as they need, and writes each one as soon as it is full. Strips are padded to a
