@@ -24,10 +24,37 @@ A shard alone in its group at 75% fill still reached 108% in a unit test: a seco
 the first awaited deletion. A pass now waits for its shard's deletions, and relocates at most half of its share of the
 free space. WA at 53% did not change; at 75% it went from 3.22 to 3.27.
 
-The greedy model gives 1.3 and 2.2 with all of the capacity in use. We measure 1.52 and 3.28 with 88% to 91% in use,
-including segments in flight. The remaining lever is the target, at the risk of overfilling the disks.
+That policy gave 1.52 and 3.28 with 88% to 91% of the capacity in use. It passed in simulated time, and failed on the
+running array: see [overload](overload.md). The third policy lets flush wait for space, so the write buffer is the safety
+margin and the disks need less. Its target is a mean of 95.5%, less a reserve of 4 times the group's unflushed bytes, which
+by Little's law follow the rate and the storage latency. The threshold of each pass is drawn over the whole amplitude of
+the cycle, so that shards that fill together do not stay in phase.
+
+| Uniform traffic, one group | Second: WA, mean disk use | Third |
+|---|---|---|
+| 53% fill, 125,000 writes/s | 1.52, 88.5% | 1.42, 93.7% |
+| 59% fill (the fuller group of the reference benchmark), 125,000 writes/s | 1.77, 89.5% | 1.63, 93.8% |
+| 75% fill, 60,000 writes/s | 3.28, 91.3% | 2.85, 94.1% |
+
+## The gap to the greedy model
+
+The model solves `u = exp(-(1 - u) * stored / live)`, and WA is `1 / (1 - u)`. The gap is the capacity that it may use:
+
+| Capacity that holds settled segments | 100% | 95.5% | 93% | 92% | 90% | 88% |
+|---|---|---|---|---|---|---|
+| 53% fill | 1.31 | 1.36 | 1.40 | 1.41 | 1.45 | 1.49 |
+| 75% fill | 2.20 | 2.52 | 2.78 | 2.90 | 3.19 | 3.57 |
+
+Without the map's 0.01 and 0.03, the measured 1.42 and 2.85 are the model at 92% to 93%. Of the other 7% to 8%, about 1.5%
+holds segments in flight, and the rest covers the sum of 16 cycles, which peaks 3% to 4% above its mean. Smaller passes would
+flatten that, but each merges the whole map: merges already take about 0.8 us per write, against roughly 1 us for 0.1 of WA.
+
+The reference benchmark's skew puts 59% in one group and 48% in the other. On the running array WA was 1.44 at 250,000
+writes/s, and 1.55 to 1.65 under overload, when the reserve is at its maximum.
 
 ## Hot and cold data
+
+These figures are for the second policy. With the third, the chosen row is 1.15 and 1.77.
 
 Survivors always go to segments apart from fresh writes; mixing them was not built. With 90% of the writes on 10% of the
 blocks, and `u` the live fraction of a segment:

@@ -1,0 +1,50 @@
+# Overload, and collection that keeps ahead
+
+The 60 s reference benchmark at 250,000 writes/s had a p99 of 0.16 to 2.2 s, where a 10 s run had 0.9 ms. Stored bytes
+hovered at 92% to 102% of a group, and space backpressure stopped all of its shards for up to 8 s with half of the CPUs idle.
+
+The figures are from single runs of the `saltmarsh` profile on a machine that also ran builds, which took up to 6 of the 13
+background CPUs. They show behavior under CPU shortage, and are not peak rates.
+
+## Causes
+
+| Cause | Change |
+|---|---|
+| A pass relocated at most a share of the free space, which flush used up. A pass takes 0.3 s or more whatever its size, so collection was slowest when space was scarce. | Flush stops at 97.5%, and the rest is for relocation. |
+| Collection had no priority over flush for the CPUs. | The same: a flush that waits for space frees them. |
+| Segments in flight were not counted as stored. | They count from the start of their job. |
+| The only actuator was the admission of writes, for a whole group at once. | The write buffer absorbs a delayed flush: 2 GiB are over 3 s of a group's writes. |
+| The hottest shard's cycle was serial: 113 ms to mark, 389 to relocate, 207 to upload, 84 to copy the root and 259 to delete, for 76 MiB reclaimed. | The next pass does not wait for the last two steps, and 8 reads are in flight instead of 3. Relocation then took 222 ms, on a quieter host. |
+| Idle passes started together, each with at least an eighth of the free space, and reached 105% to 111%. | They divide half of the free space by their shares. |
+
+With flush pacing, the shared write buffer and the admission queue, 30 s at 250,000 writes/s had a p99 of 2.4 ms, and the
+worst second 16 ms, with the profiler running. Stored bytes were 93% to 97% in undisturbed seconds.
+
+## What failed
+
+- **A budget of at least 5%, then 7%, of the shard, whatever the free space.** It cured the slow collection, but when the
+  background threads were confined to 2 CPUs, every shard relocated at once and stored bytes reached 105%. With budgets
+  from the free space, and running passes counted, a similar test stayed at or below 99%.
+- **A minimum flush rate of one segment per second and shard.** It was meant to guarantee progress. When uploads hung for
+  10 s it added 1% of the capacity per second, up to 112%. It is now one segment in 5 s, and only with none in flight.
+- **A third of the free space per heartbeat, from figures that were up to 300 ms old.** At 500,000 writes/s that needs 4% of
+  the capacity, and 1 to 1.4 GB stayed unflushed. In the simulator it let a small log fill, in 1 seed of 8,000. The figures
+  are now distributed as soon as they are collected, the gain is a half, and it doubles while the log throttles writes.
+
+## Throttling
+
+Backpressure delayed a shard's writes in arrival order, so a light volume waited behind up to 768 KiB of a heavy one's.
+Now it sets a rate limit for each volume. The limit is exponential in the backpressure, because the old quadratic one
+would put the equilibrium of 125 volumes next to the stall (computed).
+
+The write buffer is shared by water-filling: every shard has room to double, and the rest goes to the heaviest. A limit
+proportional to the free memory is simpler, but was rejected on paper: with 16 throttled shards its loop gain is 3 or more,
+through a delay of 100 to 200 ms.
+
+| Load | Result |
+|---|---|
+| 500,000 offered, then 1,200,000, then 250,000 | 393,000 and 397,000 achieved. Unflushed bytes stayed below 2.2 GiB of 4 GiB, and 1 to 10 of the 32 shards were throttled, none stalled. In the last phase p99 was 3.5 ms in the first second and 1.0 ms in the next. |
+| 450,000 offered, background threads on 2 CPUs for 6 s | 78,000 to 122,000 achieved, 5 shards throttled, none stalled, and stored bytes at 93% to 98%. |
+
+Not solved: the reserve follows the backlog, so it is largest when the CPUs are the limit, and write amplification then
+rises from 1.45 to 1.6. A reserve from the rate and the lowest latency seen would avoid that, and was not built.
