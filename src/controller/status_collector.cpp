@@ -93,6 +93,7 @@ void StatusCollector::record_usage(const std::vector<ShardStatus>& shards) {
 void StatusCollector::distribute_group_spaces() const {
     if (!are_workers_running()) return;
     std::vector<double> write_buffer_fills;
+    write_buffer_fills.reserve(local_report_.shards.size());
     for (const ShardStatus& shard : local_report_.shards) write_buffer_fills.push_back(shard.write_buffer_fill);
     std::vector<GroupSpace> spaces(config_.get_group_count(),
                                    {.capacity_bytes = config_.drive.data_capacity * kDataStripCount,

@@ -7,7 +7,9 @@
 namespace vdarray {
 namespace {
 
-constexpr Duration kFirstSweepDelay = 2s;
+// The previous owner's unfinished jobs and deletions occupy space that no shard counts, so the first sweep is early.
+constexpr Duration kFirstSweepDelay = 200ms;
+constexpr Duration kMinSweepInterval = 2s;
 constexpr Duration kMaxSweepInterval = 1h;
 
 Task<Result<std::vector<SegmentUsage>>> find_orphans(const JobContext& context, const RunList& runs, SegmentId floor) {
@@ -79,8 +81,9 @@ Task<> SegmentDeleter::sweep_orphans() {
     for (Duration interval = kFirstSweepDelay;;) {
         co_await sleep_for(interval);
         if (const Status status = co_await delete_orphans(); status.ok()) {
-            interval = std::min(2 * interval, kMaxSweepInterval);
+            interval = std::clamp(2 * interval, kMinSweepInterval, kMaxSweepInterval);
         } else {
+            interval = std::max(interval, kMinSweepInterval);
             spdlog::debug("shard {}: cannot list segments, retrying: {}", shard_, get_message(status));
         }
     }
