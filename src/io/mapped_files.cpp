@@ -56,7 +56,7 @@ Result<Buffer> MappedFiles::allocate_file(uint64_t size) {
     discard_abandoned_files();
     SpareFiles::File file = spares_.take_file(size);
     if (file.mapping.empty() || file.size != size) {
-        if (const Status status = resize_mapped_file(file, size); !status.ok()) {
+        if (Status status = resize_mapped_file(file, size); !status.ok()) {
             ::unlink(file.path.c_str());
             return status;
         }

@@ -67,7 +67,8 @@ SpareFiles::File SpareFiles::take_file(uint64_t size) {
     const std::scoped_lock lock(mutex_);
     if (size < kMinSize || spares_.empty()) return {make_temporary_path()};
     is_in_demand_ = true;
-    const auto sufficient = spares_.lower_bound(size);
+    // A file with the same number of pages is resized without a page fault or a TLB shootdown.
+    const auto sufficient = spares_.lower_bound(round_up(size, kBlockSize) - kBlockSize + 1);
     File spare = std::move(spares_.extract(sufficient != spares_.end() ? sufficient : std::prev(sufficient)).mapped());
     total_size_ -= spare.size;
     return spare;
