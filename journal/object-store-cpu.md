@@ -34,7 +34,8 @@ gain of that change was not measured.
 ## Remaining headroom
 
 `sendfile` from the drive's local copy would remove both of the client's copies and its page allocations. It needs an
-HTTP client of our own and does not apply to HTTPS, which a deployed array uses, so it was not built.
+HTTP client of our own and does not apply to HTTPS, which a deployed array uses, so it was not built at first. The
+[bulk path](bulk-path.md) describes the client that was built later.
 
 ## Signing
 

@@ -29,8 +29,30 @@ object store took 20 ms + 10 ms per request at 100 MB/s per connection.
 | CPU of the drive in the 3 GB runs | 0.97 core-seconds per GB, 85% of it in the kernel |
 | Heap of a simulated drive with 950,000 strips | 47 MB |
 
-Refill runs on one thread, so that CPU cost limits it to about 1 GB/s on tmpfs. The profile is mostly the allocation of new
-tmpfs pages; CRC32C is 5% and the copy out of libcurl 5%. More speed needs file writes on a second thread.
+Refill ran on one thread, so that CPU cost limited it to about 1 GB/s on tmpfs. The profile was mostly the allocation of new
+tmpfs pages; CRC32C was 5% and the copy out of libcurl 5%.
+
+## File writes on a kernel thread
+
+Large file writes now go through io_uring on tmpfs too, and plain HTTP downloads are received in place
+([bulk path](bulk-path.md)). The two were measured together: 3 GB on an idle `dev` array with the latency above, builds
+alternating, timed from the first file to the last.
+
+| Build | MB/s | Core-seconds per GB in the drive |
+|---|---|---|
+| Before | 774, 868, 923 | 1.08, 1.06, 0.93 |
+| **After** | 1,130, 1,092, 1,176 | 0.97, 1.03, 0.87 |
+| After, with `IOSQE_ASYNC` for several kernel threads (rejected) | 1,226, 1,010, 1,175 | 0.94, 1.07, 1.03 |
+| Before and after with a preallocated local disk, once | 828; 1,380 | 0.70; 0.71 |
+
+Refill is faster but hardly cheaper. The kernel threads ignore their ring's CPU affinity unless it is registered, and could
+otherwise run on the polling CPUs.
+
+Under the reference load of 250,000 writes/s, one run refilled 11.5 GB at 596 MB/s, against 325 before. The host was too
+noisy to judge its effect on p99. That run had `preallocation.bucket=31GiB`, to make room for the cold strips. With the
+default 21 GiB the bucket had to grow into [cold memory](preallocation.md), flush stalled for 30 s before the refill
+began, and the refill averaged about 350 MB/s until we stopped it. That earlier run also had the 3 s limit that
+[slow drives](slow-drives.md) describes.
 
 ## Wrong guesses
 
