@@ -152,7 +152,7 @@ TEST_F(ChannelTest, RefusesANewerVersion) {
     RawClient& raw = connect_raw_client();
     raw.connection->send_copy(get_object_bytes(FrameHeader{.version = kProtocolVersion + 1}));
     EXPECT_TRUE(simulation.run_until([&] { return raw.is_closed; }, 100ms));
-    EXPECT_THAT(raw.received, HasSubstr("protocol version 2"));
+    EXPECT_THAT(raw.received, HasSubstr(fmt::format("protocol version {}", kProtocolVersion + 1)));
 }
 
 TEST_F(ChannelTest, RefusesRequestsAndLargeFramesBeforeAuthentication) {
