@@ -291,6 +291,8 @@ components:
         shard: {type: integer}
         owner: {type: [string, "null"]}
         epoch: {type: integer}
+        worker: {type: integer, description: The index of the owning worker thread.}
+        load: {type: integer, description: "Requests per second. A large request counts as several."}
         live_member_count: {type: integer}
         unflushed_bytes: {type: integer}
         live_bytes: {type: integer}
