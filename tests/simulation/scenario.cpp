@@ -1,5 +1,7 @@
 #include "simulation/scenario.h"
 
+#include "controller/load_meter.h"
+
 #include <spdlog/spdlog.h>
 
 #include "admin/health.h"
@@ -98,23 +100,23 @@ void Scenario::expect_recovery() {
 }
 
 void Scenario::expect_stable_ownership() {
-    const auto get_shards = [this] {
-        ArrayStatus status = get_status(0).value_or(ArrayStatus{});
-        status.shards.push_back(status.catalog_shard);
-        return status.shards;
-    };
-    // The load that has just ended can still cause a move between workers.
-    const auto is_stable = [this](const ShardStatus& before, const ShardStatus& after) {
-        const bool is_move = before.owner == after.owner && before.worker != after.worker;
-        return before.epoch == after.epoch || (is_move && context.config.controller.balance_threshold == 1);
+    const auto get_epochs = [this] {
+        const ArrayStatus status = get_status(0).value_or(ArrayStatus{});
+        std::vector<Epoch> epochs = {status.catalog_shard.epoch};
+        for (const ShardStatus& shard : status.shards) epochs.push_back(shard.epoch);
+        return epochs;
     };
     // Data and resets that a healed partition held are still being retransmitted.
     context.wait_for(context.config.array.failure_timeout / 2);
+    // With this threshold, the load that has just ended moves shards until its measurements have expired.
+    if (context.config.controller.balance_threshold == 1) {
+        context.wait_for(3 * LoadMeter::kWindowHeartbeatCount * context.config.array.heartbeat_interval +
+                         context.config.array.failure_timeout);
+    }
     expect_recovery();
-    const std::vector<ShardStatus> shards = get_shards();
+    const std::vector<Epoch> epochs = get_epochs();
     context.wait_for(2 * context.config.array.failure_timeout);
-    if (!std::ranges::equal(shards, get_shards(), is_stable))
-        context.abort_run("stability", "a takeover happened without a fault");
+    if (get_epochs() != epochs) context.abort_run("stability", "a takeover happened without a fault");
 }
 
 void Scenario::expect_within(std::string_view check, Duration timeout,
