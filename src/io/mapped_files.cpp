@@ -5,8 +5,9 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <filesystem>
 
-#include "io/file_descriptor.h"
+#include "io/async_file.h"
 
 namespace vdarray {
 namespace {
@@ -49,6 +50,11 @@ MappedFiles::MappedFiles(std::string directory, uint64_t spare_capacity)
     : directory_(std::move(directory)), spares_(directory_, spare_capacity) {}
 
 Status MappedFiles::initialize(FilePreallocation preallocation) {
+    if (is_memory_backed(directory_)) {
+        std::error_code error;
+        for (const auto& entry : std::filesystem::directory_iterator(directory_, error))
+            inherited_names_.insert(entry.path().filename());
+    }
     return spares_.initialize(preallocation, resize_mapped_file);
 }
 
@@ -151,7 +157,8 @@ Status MappedFiles::remove_file(const std::string& name) {
     const std::scoped_lock lock(directory_mutex_);
     mapping = exchange_mapping(name, {});
     int error = 0;
-    if (mapping.bytes.empty() ? !has_untracked_mappings_ : mapping.bytes.is_reusable()) {
+    const bool is_inherited = inherited_names_.erase(name) > 0;
+    if (!is_inherited && (mapping.bytes.empty() ? !has_untracked_mappings_ : mapping.bytes.is_reusable())) {
         error = spares_.retire_file(path, mapping.bytes, mapping.inode);
     } else if (::unlink(path.c_str()) != 0) {
         error = errno;

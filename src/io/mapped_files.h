@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <sys/types.h>
 
 #include <mutex>
@@ -57,6 +58,8 @@ private:
     // Held across system calls, so that a file is not mapped while it is being retired.
     std::mutex directory_mutex_;
     bool has_untracked_mappings_ = false;
+    // Files of an earlier process. Its sockets outlive it, and may still be sending their pages.
+    absl::flat_hash_set<std::string> inherited_names_;
     // Never held across a system call, because a polling thread takes it.
     std::mutex mapping_mutex_;
     absl::flat_hash_map<std::string, Mapping> mappings_;

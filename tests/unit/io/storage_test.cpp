@@ -108,6 +108,19 @@ TEST_P(StorageTest, FileStoreReusesRemovedFilesWithoutListingThem) {
     EXPECT_THAT(wait_for_result(store->list_files()).value(), testing::ElementsAre(FieldsAre("b", kMiB / 2)));
 }
 
+// A socket of the killed process may still be sending the mapped pages.
+TEST_P(StorageTest, FileStoreDoesNotOverwriteAMappedFileOfAnEarlierProcess) {
+    const auto earlier_store = open_store();
+    ASSERT_EQ(wait_for_result(earlier_store->write_file("a", data)), Status());
+    const Buffer pages = earlier_store->map_file("a");
+    if (pages.empty()) GTEST_SKIP() << "only files on tmpfs are mapped";
+
+    const auto store = open_store();
+    ASSERT_EQ(wait_for_result(store->remove_file("a")), Status());
+    ASSERT_EQ(wait_for_result(store->write_file("b", Buffer::allocate_zeroed(data.size()))), Status());
+    EXPECT_TRUE(get_text(pages) == get_text(data));
+}
+
 TEST_P(StorageTest, FileStoreStoresItsOwnBufferEvenAfterAWipe) {
     const auto store = open_store();
     for (const bool is_wiped : {false, true}) {
