@@ -52,9 +52,7 @@ struct RecordReader::Fetch {
             Entry& entry = entries[*index];
             entry.received_slots |= get_slot_bit(slot);
             if (entry.is_complete) continue;
-            if (!entry.first_fragment) {
-                entry.first_fragment = fragment;
-            } else if (std::optional<Record> record = decode_record(*entry.first_fragment, *fragment)) {
+            if (std::optional<Record> record = decode_record(*fragment, *fragment)) {
                 complete(*index, *std::move(record));
             }
         }
