@@ -37,8 +37,8 @@ constexpr uint32_t kMaxTransferSize = 32 * kMiB;
 
 constexpr size_t kControllerCount = 2;
 constexpr size_t kGroupSize = 7;  // Drive `index` is slot `index % kGroupSize` of group `index / kGroupSize`.
-constexpr size_t kDataFragmentCount = 1;
-constexpr size_t kWriteQuorum = 3;
+constexpr size_t kDataFragmentCount = 2;
+constexpr size_t kWriteQuorum = 4;
 constexpr size_t kFenceQuorum = 5;
 constexpr size_t kDataStripCount = 5;
 

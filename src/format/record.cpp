@@ -23,17 +23,34 @@ bool is_well_formed(const FragmentHeader& header) {
            record.commit_distance <= record.sequence && record.origin_controller < kControllerCount;
 }
 
+std::array<ErasureCode::Piece, kDataFragmentCount> split_payload(const Buffer& payload) {
+    return {{{0, payload.data()}, {1, payload.data() + payload.size() / kDataFragmentCount}}};
+}
+
 }  // namespace
 
 void encode_fragments(const Record& record, std::span<uint8_t* const, kGroupSize> destinations) {
-    const size_t data_size = record.payload.size();
+    const size_t data_size = record.payload.size() / kDataFragmentCount;
+    const auto data_pieces = split_payload(record.payload);
+    std::array<ErasureCode::Piece, kGroupSize> parity_pieces;
+    size_t parity_count = 0;
+    for (size_t index = 0; index < kGroupSize && data_size > 0; ++index) {
+        if (destinations[index] == nullptr) continue;
+        uint8_t* data = destinations[index] + sizeof(FragmentHeader);
+        if (index < kDataFragmentCount) {
+            std::memcpy(data, data_pieces[index].data, data_size);
+        } else {
+            parity_pieces[parity_count++] = {index, data};
+        }
+    }
+    get_fragment_code().compute_pieces(data_pieces, {parity_pieces.data(), parity_count}, data_size);
+
     for (size_t index = 0; index < kGroupSize; ++index) {
         uint8_t* fragment = destinations[index];
         if (fragment == nullptr) continue;
         const FragmentHeader header{
             .version = kFragmentVersion, .index = static_cast<uint8_t>(index), .record = record.header};
         std::memcpy(fragment, &header, sizeof(header));
-        if (data_size > 0) std::memcpy(fragment + sizeof(header), record.payload.data(), data_size);
         const uint32_t checksum = compute_fragment_checksum({fragment, sizeof(header) + data_size});
         std::memcpy(fragment, &checksum, sizeof(checksum));
     }
@@ -52,8 +69,16 @@ std::optional<FragmentView> parse_fragment(ByteSpan& input) {
     return fragment;
 }
 
-std::optional<Record> decode_record(const FragmentView& first, const FragmentView& /*second*/) {
-    Record record{first.header.record, Buffer::copy_from(first.get_data())};
+std::optional<Record> decode_record(const FragmentView& first, const FragmentView& second) {
+    if (first.header.index == second.header.index ||
+        std::memcmp(&first.header.record, &second.header.record, sizeof(RecordHeader)) != 0) {
+        return std::nullopt;
+    }
+    Record record{first.header.record, Buffer::allocate(first.header.record.get_payload_size())};
+    const std::array<ErasureCode::Piece, kDataFragmentCount> inputs{
+        {{first.header.index, const_cast<uint8_t*>(first.get_data().data())},
+         {second.header.index, const_cast<uint8_t*>(second.get_data().data())}}};
+    get_fragment_code().compute_pieces(inputs, split_payload(record.payload), first.get_data().size());
     if (compute_crc32c(record.payload) != record.header.payload_checksum) return std::nullopt;
     return record;
 }

@@ -52,7 +52,9 @@ struct RecordReader::Fetch {
             Entry& entry = entries[*index];
             entry.received_slots |= get_slot_bit(slot);
             if (entry.is_complete) continue;
-            if (std::optional<Record> record = decode_record(*fragment, *fragment)) {
+            if (!entry.first_fragment) {
+                entry.first_fragment = fragment;
+            } else if (std::optional<Record> record = decode_record(*entry.first_fragment, *fragment)) {
                 complete(*index, *std::move(record));
             }
         }
