@@ -14,8 +14,8 @@ class RecordQueue;
 
 class AppendBatcher final : DriveGroup::Observer {
 public:
-    // No spare: an overdue record is resent.
-    static constexpr size_t kSendCount = kWriteQuorum;
+    // One more than kWriteQuorum, so that one slow drive delays nothing.
+    static constexpr size_t kSendCount = kWriteQuorum + 1;
 
     AppendBatcher(Executor& executor, DriveGroup& drives, Duration batch_interval);
     ~AppendBatcher() override;
