@@ -16,7 +16,7 @@ a given second. Single runs below are therefore indications, and comparisons acr
 A loopback send runs the receiver's TCP input too, and costs about 5 us, mostly in cache misses on sockets that another
 CPU touched last. In a profile at a 60 us batch interval the workers were about 90% busy, nearly all of it in the TCP
 stack; the largest function of ours was the checksum, at 2%. So the number of messages sets the ceiling, and the busiest
-worker reaches it first. Shards are assigned to workers by number, and the reference skew gives one worker about 17% of
+worker reaches it first. Before [load balancing](load-balancing.md), the reference skew gave one worker about 17% of
 the load (computed) where an equal share is 12.5%.
 
 The background profile is flat. At 375,000 writes/s the drives took 5.0 CPUs, the controllers 3.8 and the stand-in 1.8,
@@ -44,14 +44,73 @@ only after 16 busy iterations; the host was too noisy to show whether that remov
 
 Raising the minimum hedge delay of reads from 600 to 900 us, and polling only under load, were not measured by themselves.
 
+## The machine
+
+The VM's speed depends on its host in two ways, and only the first shows in `stolen_cpus`.
+
+| Probe | Result |
+|---|---|
+| Time that pinned spinning threads lose in gaps over 0.3 ms, on a busy host | 1.1% with 8 threads, 2.1% with 16, 6.1% with 24, 8.1% with 32; gaps of up to 90 ms |
+| One cache line from another CPU | 300 to 530 ns, and 170 ns for one pair |
+| A dependent load over 32,768 pages | 158 ns with huge pages in the guest, and 503 ns without; 19 ns over the same lines packed together |
+| One binary at 250,000 writes/s, in seconds without steal | p50 443 us, and an hour later 607 us with a p99 of 1.3 to 2.0 ms |
+
+A thread that loses 1% of its time in long gaps sets the p99 by itself. A second VM of the same size lost 8 to 16 CPUs in
+all of six runs, and achieved 128,000 to 147,000 writes/s.
+
+To compare designs on such a machine, a temporary build read its parameters from shared memory, and one array alternated
+between them every 1 to 1.5 s. That makes medians comparable. Tails still are not, so they are given for completeness.
+
+## Trade-offs
+
+250,000 writes/s on the reference array, in alternating phases, in us. Phases with over 2 CPUs stolen are left out.
+
+| Variant | p50 | p99 | Verdict |
+|---|---|---|---|
+| Batch interval 120 us | 863, 691, 699, 787 | 4,767, 1,535, 1,655, 2,271 | Kept |
+| 160 us | 723, 839, 751, 675 | 1,751, 2,351, 2,191, 1,647 | No difference |
+| 200 us | 735, 851, 739, 647 | 1,791, 2,399, 1,911, 1,583 | No difference |
+| The interval follows the appends' queueing delay, from 120 us | 811, 755, 751, 575 | 3,071, 4,063, 1,631, 1,407 | No difference; not kept |
+| The same, from 80 us | 727, 667, 783, 599 | 1,823, 1,407, 2,559, 1,159 | Within the noise |
+| 16 log writes in flight before small ones are held back, instead of 4 | 659, 699, 815, 667 | 1,359, 1,591, 2,799, 29,183 | No difference |
+| Another array: polling, with a spare fragment | 743, 791 | 9,087, 14,143 | Kept |
+| Sleeping in place of polling | 1,215 | 9,983 | Saves 4 us of CPU per write, and costs over 400 us |
+| No spare, only the delayed resend (commit 8b66843) | 623, 759, 643 | 1,983, 9,791, 9,919 | About 90 us faster, as it sends a fifth fewer messages. See below. |
+| 100 `pause` instructions in each idle poll, to favor a sibling hyperthread | 707, 839, 607, 687 | 2,255, 3,359, 1,199, 3,375 | No difference from 567, 719, 547, 599 |
+
+Without the spare, 0.4% of batches meet a device stall, and every later record of the shard waits for the resend, which
+takes about 900 us in all. We kept the spare because of that computed tail, which this machine could not resolve.
+
+The closed-loop peak did not depend on the interval either: 397,000 and 409,000 writes/s at 120 us, and 410,000 and
+393,000 at 400 us. At that rate the load generator's 4 CPUs were 83% busy, the workers 88% and the log threads 68%, and the
+background took 8.1 CPUs, so no single stage is the limit.
+
+Whole copies, sending 4 and waiting for 3 (commit bb93ecf), had a p50 of 787 us against 671 us for fragments, in one 12 s
+run each, with 1.2 and 1.6 CPUs stolen. They need 16 KiB of log per write instead of 10.
+
+## Further changes and attempts
+
+| Change | Measurement |
+|---|---|
+| [Load balancing](load-balancing.md) | The busiest worker's share of a closed loop fell from a computed 17% to 14% to 15%. Not timed by itself. |
+| [Collection that keeps ahead](overload.md), and [a cheaper byte path](bulk-path.md) | Together they removed the stalls of seconds at 250,000 writes/s. |
+| 12 workers and 150 to 160 us | Worse on a slow host: p50 1,039 us over NVMe/TCP against 803, and 79 us of CPU per write at the peak against 60. On a fast host the peak was 425,000 and 436,000 against 316,000 and 323,000, before the collection changes. |
+| Epoch checks share an append's reply | Saves a third of the replies in the read mix (computed). Read p50 1,087 and 835 us with it, and 1,019 and 1,071 without: inconclusive. |
+| Pacing large requests | Inconclusive, because the workers had no spare time in either variant: p50 719 to 1,255 us with it, and 671 to 939 without. |
+| A cache of the volumes that exist | Removes a look-up that took 0.5 us per write in the profile. |
+| Polling continues after a thread was descheduled | A gap of 1 ms used to end polling, and added wake-ups to the delay. Not measured by itself. |
+| 16 receive buffers instead of 128, to keep them in the cache | No change in the profile, in two alternating runs each. Not kept. |
+| UDP in place of TCP for appends | In a model of the traffic, a worker's send took 7.5, 8.8 and 8.3 us against 8.2, 11.0 and 11.5, and a drive's 6.0 to 6.8 against 7.4 to 10.1. A quarter less does not pay for loss recovery and congestion control. Not built. |
+
+A worker's send has a flat profile: no function exceeds 5%, because it is a chain of misses on lines that another CPU
+wrote last. At 25,000 writes/s per worker, sends took 17 us per write, receives 5, other kernel work 4 and our code 8.
+
 ## Not solved
 
-- **Overload is not graceful.** When the host withholds several CPUs at 250,000 writes/s, or at 400,000, single volumes
-  stall for 2 to 8 s, and one phase fell to 91,000 writes/s. In the runs that we sampled, stored bytes overshot the 95%
-  at which space backpressure starts, so every shard of the group stopped until collection caught up. Controllers also
-  upload strips themselves when drives seem slow, which adds work at the worst time.
-- **Workers are not balanced by load.** Moving a shard between workers needs its router and its NBD connections to move too.
-- **Reads double the replies.** Each batch with a read gets 5 epoch confirmations, and strip reads use other
-  connections. Sending both on one connection would save about 4 of the 26 socket operations per batch (computed).
-- **Uploads copy twice.** `sendfile` from the stored strip would avoid libcurl's copy and the socket's, for plain HTTP.
-- Not built or compared: whole copies against fragments, a delayed resend against the spare fragment, other shard counts.
+- **On a slow host the workers have no spare time at 250,000 writes/s,** so one second of steal takes several to drain.
+  The fixed cost of a batch, about 45 us, is over a third of a worker. One sender thread for the two workers of a group
+  would halve the messages on both sides, for 4 more CPUs and two transfers between threads. Not built.
+- **Strip reads use their own connections.** Sharing the log's would save about 2 of 8 sends per batch in the read mix
+  (computed), but a slow local disk must then not close that connection.
+- **NVMe/TCP requests cross threads twice,** with four allocations that another thread frees.
+- Not compared: other shard counts.
