@@ -48,7 +48,13 @@ TcpConnection::TcpConnection(TcpNetwork& network, TcpStream stream)
 TcpConnection::~TcpConnection() {
     if (is_scheduled_) network_.unschedule(*this);
     shared_->connection = nullptr;
-    if (stream_.socket.is_valid()) ::shutdown(stream_.socket.get(), SHUT_RDWR);
+    if (!stream_.socket.is_valid()) return;
+    if (is_gated_ && !is_closing_) {
+        // Otherwise the kernel keeps retransmitting replies, and a deposed controller's arrive when a partition heals.
+        const linger discard_on_close{.l_onoff = 1, .l_linger = 0};
+        ::setsockopt(stream_.socket.get(), SOL_SOCKET, SO_LINGER, &discard_on_close, sizeof(discard_on_close));
+    }
+    ::shutdown(stream_.socket.get(), SHUT_RDWR);
 }
 
 void TcpConnection::start(ConnectionHandler& handler) {

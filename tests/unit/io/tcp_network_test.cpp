@@ -212,6 +212,22 @@ TEST_P(TcpNetworkTest, ClosedGateHoldsOnlyGatedOutput) {
     expect_server_input(small_data);
 }
 
+TEST_P(TcpNetworkTest, DestroyingAGatedConnectionDiscardsWhatTheKernelHasNotDelivered) {
+    server->set_receive_paused(true);
+    client->enable_output_gate();
+    size_t queued_size = 0;
+    for (; client->get_queued_bytes() == 0; run_iterations(200)) {
+        client->send_buffer(large_data);
+        queued_size += large_data.size();
+    }
+    const size_t accepted_size = queued_size - client->get_queued_bytes();
+    client.reset();
+    run_iterations(100);
+    server->set_receive_paused(false);
+    reactor->run_until([&] { return server_handler.close_reason.has_value(); });
+    EXPECT_LT(server_handler.received.size(), accepted_size);
+}
+
 TEST_P(TcpNetworkTest, DetachmentKeepsInputAndOutput) {
     client->send_buffer(large_data);
     server->send_buffer(large_data);
