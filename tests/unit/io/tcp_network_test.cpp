@@ -224,7 +224,7 @@ TEST_P(TcpNetworkTest, DestroyingAGatedConnectionDiscardsWhatTheKernelHasNotDeli
     client.reset();
     run_iterations(100);
     server->set_receive_paused(false);
-    reactor->run_until([&] { return server_handler.close_reason.has_value(); });
+    reactor->run_until([&] { return server_handler.is_closed; });
     EXPECT_LT(server_handler.received.size(), accepted_size);
 }
 
