@@ -46,9 +46,9 @@ class Bucket:
         while True:
             page = self._send_request("GET", "?" + urllib.parse.urlencode(query)).decode()
             total_size += sum(map(int, re.findall(r"<Size>(\d+)</Size>", page)))
-            if not (match := re.search(r"<NextContinuationToken>(.+?)</", page)):
+            if "<IsTruncated>true<" not in page:
                 return total_size
-            query["continuation-token"] = match[1]
+            query["start-after"] = re.findall(r"<Key>(.+?)</Key>", page)[-1]
 
     def upload_cold_strips(self, size: float) -> None:
         """Adds valid strips to the prefix of the first drive alone. Whole segments would take 7 times the memory."""
