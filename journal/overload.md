@@ -48,3 +48,10 @@ through a delay of 100 to 200 ms.
 
 Not solved: the reserve follows the backlog, so it is largest when the CPUs are the limit, and write amplification then
 rises from 1.45 to 1.6. A reserve from the rate and the lowest latency seen would avoid that, and was not built.
+
+## A borrower kept the write buffer
+
+Seed 297671, 1 of 300,000, starved a shard for 10 s. A shard's limit followed its fill down, but it could refill what it had
+flushed, at up to 3.6 MB/s per volume. With a slower flush it therefore never returned borrowed memory, and its sibling
+stayed below its own share. A shard above its granted limit now refills only half of what it flushes.
+`Flush.BackloggedShardReturnsBorrowedMemory` ended at 2.8 times the share before the change.

@@ -19,6 +19,9 @@ constexpr double kMaxCapacityScale = 4;
 constexpr double kCapacityScaleStep = 1.0 / 16;
 // A falling limit raises a shard's fill to at most this fraction of it, which throttles its writes without a stall.
 constexpr double kMaxFillAfterShrinking = 0.85;
+// A shard above its granted limit may refill only the rest of what it flushes, so that the lenders get their memory
+// back.
+constexpr double kReturnedShareOfFlush = 0.5;
 
 }  // namespace
 
@@ -54,6 +57,7 @@ void WriteBuffer::set_compression_ratio(double ratio) {
 }
 
 void WriteBuffer::set_capacity_scale(double scale) {
+    granted_scale_ = scale;
     capacity_scale_ = std::max(scale, std::min(capacity_scale_, get_fill() / kMaxFillAfterShrinking));
 }
 
@@ -128,7 +132,9 @@ std::vector<Sequence> WriteBuffer::fill_blocks(BlockKey first_key, std::span<Blo
 }
 
 void WriteBuffer::remove_oldest_memtable() {
-    size_ -= memtables_.front()->get_size();
+    const uint64_t flushed_size = memtables_.front()->get_size();
+    size_ -= flushed_size;
+    capacity_scale_ = std::max(granted_scale_, capacity_scale_ - kReturnedShareOfFlush * flushed_size / capacity_);
     backlog_allowance_ = size_ < capacity_ / 2 ? 0 : std::min(backlog_allowance_, size_);
     jobs_.dispose_value(std::move(memtables_.front()));
     memtables_.pop_front();

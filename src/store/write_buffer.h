@@ -55,6 +55,7 @@ private:
     const Clock& clock_;
     JobRunner& jobs_;
     const uint64_t capacity_;
+    double granted_scale_ = 1;
     double capacity_scale_ = 1;
     const size_t segment_block_capacity_;
     Memtable::Limits limits_;

@@ -97,6 +97,21 @@ TEST_F(Flush, BorrowsWriteBufferMemory) {
     EXPECT_LT(get_store().get_backpressure(), 1);
 }
 
+TEST_F(Flush, BackloggedShardReturnsBorrowedMemory) {
+    start_store({.write_buffer_size = 4 * kMiB});
+    const auto write_at_scale = [this](double scale, uint64_t first_index) {
+        harness->group_space = {.capacity_bytes = kGiB, .write_buffer_scale = scale};
+        get_store().set_group_space(*harness->group_space);
+        for (uint64_t index = first_index; index < first_index + 8192; ++index) {
+            while (get_store().get_backpressure() > 0.6) simulation.run_for(100us);
+            write_block(index);
+        }
+        return get_store().get_status().write_buffer_fill;
+    };
+    EXPECT_GT(write_at_scale(4, 0), 2);
+    EXPECT_LE(write_at_scale(1, 8192), 1);
+}
+
 TEST_F(Flush, SlowsDownButContinuesWhileTheGroupHasNoFreeSpace) {
     start_store({.write_buffer_size = 16 * kMiB});
     harness->group_space = {.capacity_bytes = kGiB, .usage = {.stored_bytes = kGiB, .live_bytes = kGiB / 2}};
