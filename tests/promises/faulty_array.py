@@ -2,13 +2,14 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import time
 from pathlib import Path
 
-from records import Fault, get_time
+from records import CONTROLLERS, Fault, get_time
 
 # Frequent flushes and small disks, so that faults also hit flushing and garbage collection.
 SETTINGS = ["store.flush_age=3s", "drive.data_capacity=512MiB"]
@@ -52,6 +53,11 @@ class FaultyArray:
         self.run_cli("status", "--wait-until-healthy", RECOVERY_TIMEOUT)
         for name, node in self._get_nodes().items():
             self._check_running(name, node["pid"])
+
+    def count_shard_moves(self, destination):
+        """destination is "worker" or "controller"."""
+        logs = ((self.directory / f"logs/{name}.log").read_text() for name in CONTROLLERS)
+        return sum(len(re.findall(f"to {destination} .* for balance", log)) for log in logs)
 
     def inject_faults(self, kinds):
         """kinds maps node names to "pause", "kill", or the kind of damage to the storage of a killed drive."""

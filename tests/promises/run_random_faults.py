@@ -22,6 +22,7 @@ from records import FAULTS_FILE, VOLUMES_FILE, get_time, write_record
 def record_workload(arguments, array, record_directory):
     workload = subprocess.Popen([sys.executable, Path(__file__).with_name("record_workload.py"), "--duration=inf",
                                  f"--binary={arguments.binary}", f"--rate={arguments.rate}",
+                                 f"--volume-count={arguments.volume_count}",
                                  f"--output-directory={record_directory}", f"--directory={array.directory}"])
     try:
         while workload.poll() is None and not (record_directory / VOLUMES_FILE).exists():
@@ -53,7 +54,8 @@ def parse_arguments():
     parser.add_argument("--output-directory", type=Path, required=True,
                         help="a new directory for the array and the record; removed if the run passes")
     parser.add_argument("--duration", type=float, default=1800, help="seconds")
-    parser.add_argument("--rate", type=float, default=4000, help="requests per second")
+    parser.add_argument("--rate", type=float, default=4000, help="requests per second, besides those of hot volumes")
+    parser.add_argument("--volume-count", type=int, default=8)
     parser.add_argument("--seed", type=int, default=random.randrange(2**32), help="selects the faults")
     parser.add_argument("--base-port", type=int)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to `cluster up`")
@@ -80,6 +82,8 @@ def main():
             for fault in array.faults:
                 write_record(file, fault)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)  # The check ends its worker processes with SIGTERM.
+    for destination in ("worker", "controller"):
+        print(f"shard moves to another {destination}: {array.count_shard_moves(destination)}")
     if check_record(record_directory) > 0:
         return f"the record and the nodes' logs are in {arguments.output_directory}"
     shutil.rmtree(arguments.output_directory)

@@ -16,6 +16,7 @@ REGION_COUNT = 256
 HOST_NQNS = [f"nqn.2027-01.dev.vdarray:promise-check-{index}" for index in range(2)]
 MAX_BURST_SIZE = 7
 FINAL_READ_TIMEOUT = 60
+HOT_NVME_WEIGHT = 40  # Gives NVMe/TCP 95% of a hot volume's requests, so that its shard may change controllers.
 
 
 class Region:
@@ -72,12 +73,16 @@ class Workload:
         self._cumulative_weights = list(itertools.accumulate(rank**-1.2 for rank in range(1, REGION_COUNT + 1)))
         self._recent_writes = collections.deque(maxlen=256)
 
-    async def run(self, rate, should_stop):
-        """Sends about rate requests per second until should_stop(), and then reads everything back."""
+    async def run(self, get_load, should_stop):
+        """Sends requests until should_stop(), and then reads everything back.
+
+        get_load() returns the current requests per second, and whether the volume is hot.
+        """
         tasks = [asyncio.create_task(client.maintain_connection()) for client in self._clients]
         try:
             while not should_stop() and not any(task.done() for task in tasks):
-                self._send_burst()
+                rate, is_hot = get_load()
+                self._send_burst(is_hot)
                 await asyncio.sleep(random.expovariate(rate / ((1 + MAX_BURST_SIZE) / 2)))
             async with asyncio.timeout(FINAL_READ_TIMEOUT):
                 await asyncio.gather(*(self._read_all_regions(client) for client in self._clients
@@ -91,9 +96,10 @@ class Workload:
                     task.result()
             await asyncio.sleep(POLL_INTERVAL)  # Lets the clients record their unanswered operations.
 
-    def _send_burst(self):
+    def _send_burst(self, is_hot):
         region = random.choices(self._regions, cum_weights=self._cumulative_weights)[0]
-        for client in random.choices(self._clients, k=random.randint(1, MAX_BURST_SIZE)):
+        weights = [HOT_NVME_WEIGHT if is_hot and client.protocol == "nvme" else 1 for client in self._clients]
+        for client in random.choices(self._clients, weights, k=random.randint(1, MAX_BURST_SIZE)):
             if client.is_ready:
                 self._send_request(client, region)
 
