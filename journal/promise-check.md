@@ -32,6 +32,43 @@ The options were compared by reasoning; only the chosen ones were built.
   pause of about 0.5 s (`c20b799`), and the P3 check only examines pauses of over 3 s. Real processes test the I/O layer
   and the protocols; narrow interleavings need the model and the simulator.
 
+## Checking shard moves
+
+A steady load on 8 volumes moves no shard, and the simulator's clients never count as multipath, so no seed moves a shard
+between controllers for load. The simulator also runs neither `vmsplice` nor mapped strip files. So the workload now
+shifts two hot volumes every 5 s, and one run keeps its files on tmpfs. These runs found four things.
+
+**Replies from a deposed controller (`59afaac`, fixed in `857e71c`).** Two writes reached a controller about 15 ms before
+it was isolated. They committed, the successor returned them in reads, and their replies arrived 6.8 s later, when the
+partition healed. The controller closed connections with an ordinary shutdown, so its kernel kept retransmitting. No
+data was at risk, and the limit of P3 allows a reply that is on its way, but the manual promises a reset. Client
+connections now close with `SO_LINGER` 0. The check and the schedule stayed the same, with 8 more isolations at the end.
+
+**Stalls of over 10 s after an object store pause (`857e71c`, open).** One VM on disk, fault seed 2845816245.
+
+| Stand-in paused | Writes stalled | Other evidence |
+|---|---|---|
+| 0 to 9.1 s | From 4.9 s to about 19 s | Start-up listings timed out until 14.2 s. The listings of 9 drives all ended at 19.8 s. |
+| 0 to 10.7 s | From about 4.5 s, and after a short recovery from 20.2 to 31.0 s | Listings of 5 drives failed at 20.7 to 21.0 s. |
+
+This suggests that the stand-in stayed blocked after it resumed, on the disk that it shared with every drive, and that
+the logs were full until it answered. Neither was traced, and the array's own share is not excluded: an upload that no
+majority completes now waits 30 s before the controller repeats it, where it waited 3 s. The same scenario stalled
+for 5.1 s in the previous run on this VM, whose commit differs only in how client connections close, and for 3.9 and
+6.4 s on tmpfs. The run was not repeated.
+
+**Seed 297671 (open).** It is the only failure in 300,000 seeds, and lies outside the default range of `make simulate`.
+Writes of closed connections are still executed, so resends after a 300 ms timeout keep a backlog alive. The starved shard
+wrote 47 segments in the last 7.6 s, and the others 134 to 169. At the end it was fully throttled at half of its share of
+the write buffer, while the other shard of its controller held 1.8 shares. We infer that lending lets a backlogged
+borrower hold an equally backlogged lender below its share. Candidate fixes are a minimum of one share, and dropping the
+unstarted requests of closed connections. Neither was tried.
+
+**The second stall after a power cut has another cause than slow log devices.** In a trial on `c22fcf1`, one group's
+writes stalled for 6.7 s while reads were answered and the sampled drives' appends all took under 100 ms. In the next two
+runs, `status` was recorded every second. During stalls of 3.0 and 3.9 s, the fullest log was at 98% or more and
+backpressure was 1: flush had fallen behind while every drive refilled, and a 64 MiB log holds about 10 s of this load.
+
 ## Earlier runs
 
 | Commit | Machines | Duration | Operations | Node faults | Violations |
@@ -41,8 +78,13 @@ The options were compared by reasoning; only the chosen ones were built.
 | `6e7c220` | 1, overloaded on 4 cores | 15 min | 3,240,290 | 554 | 0 |
 | `6e7c220` | 18 | 10 min | 953,808 | 106 | 0 |
 | `6e7c220` | 1, with small logs and disks, and injected latency | 6 min | 937,295 | 338 | 0 |
+| `c20b799` | 1 | 30 min | 4,697,528 | 1,392 | 0 |
+| `c20b799` | 18 | 20 min | 2,027,377 | 223 | 0 |
+| `59afaac` | 1, on disk | 31 min | 6,590,122 | 1,227 | 0 |
+| `59afaac` | 1, on tmpfs | 31 min | 7,117,671 | 1,420 | 0 |
+| `59afaac` | 18 | 22 min | 2,451,008 | 184 | 2, of P3 |
 
-They showed some behaviour that breaks no promise:
+Those up to `c20b799` showed some behaviour that breaks no promise:
 
 - A controller whose link was limited to 5 Mbit/s was deposed, rejoined once it was idle, and was deposed again. That
   stalled writes for 3.9 s.
