@@ -57,12 +57,12 @@ majority completes now waits 30 s before the controller repeats it, where it wai
 for 5.1 s in the previous run on this VM, whose commit differs only in how client connections close, and for 3.9 and
 6.4 s on tmpfs. The run was not repeated.
 
-**Seed 297671 (open).** It is the only failure in 300,000 seeds, and lies outside the default range of `make simulate`.
+**Seed 297671 (`59afaac`, fixed in `04f3657`).** It is the only failure in 300,000 seeds, and lies outside the default range of `make simulate`.
 Writes of closed connections are still executed, so resends after a 300 ms timeout keep a backlog alive. The starved shard
 wrote 47 segments in the last 7.6 s, and the others 134 to 169. At the end it was fully throttled at half of its share of
-the write buffer, while the other shard of its controller held 1.8 shares. We infer that lending lets a backlogged
-borrower hold an equally backlogged lender below its share. Candidate fixes are a minimum of one share, and dropping the
-unstarted requests of closed connections. Neither was tried.
+the write buffer, while the other shard of its controller held 1.8 shares. Lending let a backlogged borrower hold
+an equally backlogged lender below its share; [the fix](overload.md#a-borrower-kept-the-write-buffer) has a unit test.
+The seed now passes, but the fix also changes its schedule, so that alone proves little.
 
 **The second stall after a power cut has another cause than slow log devices.** In a trial on `c22fcf1`, one group's
 writes stalled for 6.7 s while reads were answered and the sampled drives' appends all took under 100 ms. In the next two
