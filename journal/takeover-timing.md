@@ -64,3 +64,6 @@ drives count as silent, and 1 s more before the controller yields to its peer. T
 has noticed a failure of the same drives, so it is now half as long. In the simulator, with all 7 drives cut off and 24
 seeds, the longest gap fell from 2.1 s to 1.65 s. Packet loss and slow links, which stalled volumes for 3.0 s, were not
 examined.
+
+Slow log devices are not the only cause of the second stall after a power cut. On separate machines it also occurred with
+fast ones, while every log was 98% to 100% full and all drives were refilling ([promise check](promise-check.md)).

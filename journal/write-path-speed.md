@@ -93,7 +93,7 @@ run each, with 1.2 and 1.6 CPUs stolen. They need 16 KiB of log per write instea
 | Change | Measurement |
 |---|---|
 | [Load balancing](load-balancing.md) | The busiest worker's share of a closed loop fell from a computed 17% to 14% to 15%. Not timed by itself. |
-| [Collection that keeps ahead](overload.md), and [a cheaper byte path](bulk-path.md) | Together they removed the stalls of seconds at 250,000 writes/s. |
+| [Collection that keeps ahead](overload.md), and [a cheaper byte path](bulk-path.md) | With all the changes of this table, p99 fell from 6 to 20 s to 6 to 15 ms, and CPU per write from 102 to 106 us to 79 to 80 us, in three alternating 60 s runs. |
 | 12 workers and 150 to 160 us | Worse on a slow host: p50 1,039 us over NVMe/TCP against 803, and 79 us of CPU per write at the peak against 60. On a fast host the peak was 425,000 and 436,000 against 316,000 and 323,000, before the collection changes. |
 | Epoch checks share an append's reply | Saves a third of the replies in the read mix (computed). Read p50 1,087 and 835 us with it, and 1,019 and 1,071 without: inconclusive. |
 | Pacing large requests | Inconclusive, because the workers had no spare time in either variant: p50 719 to 1,255 us with it, and 671 to 939 without. |
@@ -113,4 +113,6 @@ wrote last. At 25,000 writes/s per worker, sends took 17 us per write, receives 
 - **Strip reads use their own connections.** Sharing the log's would save about 2 of 8 sends per batch in the read mix
   (computed), but a slow local disk must then not close that connection.
 - **NVMe/TCP requests cross threads twice,** with four allocations that another thread frees.
+- **A drive that runs 2 ms in every 20 raises p99 2.3-fold,** where a paused one costs nothing. The cause was not traced.
+- The first 30-minute run reported a flat bucket of 950 MB, because the script read only the first page of the listing.
 - Not compared: other shard counts.
