@@ -132,7 +132,12 @@ def test_an_array_of_four_groups_stores_data_in_each(isolated_network, make_clus
         data = os.urandom(4096)
         cluster.write_volume(volume["name"], data)
         assert cluster.read_volume(volume["name"], len(data), controller=1) == data
-    assert sum(drive["log_used_bytes"] > 0 for drive in cluster.wait_until_healthy()["drives"]) >= 4 * 4
+    def has_quorum_in_each_group(status):
+        groups = [drive["group"] for drive in status["drives"] if drive["log_used_bytes"] > 0]
+        return status["health"] == "healthy" and all(groups.count(group) >= 4 for group in range(4))
+
+    # A drive's figures are from its last heartbeat, which can precede the last write.
+    cluster.wait_for_status(has_quorum_in_each_group, "4 drives of each group hold log records")
 
 
 def test_a_newer_cluster_file_is_refused(tmp_path):
