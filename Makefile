@@ -86,6 +86,7 @@ lint:
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy $(wildcard scripts/*.py benchmarks/*.py model/*.py)
 	$(PYTHON) scripts/check_include_order.py
+	$(PYTHON) scripts/check_unique_types.py
 	cmake --preset release >/dev/null
 	run-clang-tidy-19 -quiet -j $(JOBS) -p build/release >build/clang-tidy.log 2>&1 || \
 		{ grep -A 3 'error:' build/clang-tidy.log; exit 1; }

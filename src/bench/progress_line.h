@@ -11,6 +11,7 @@ public:
     ~ProgressLine() {
         if (is_terminal_) fmt::print(stderr, "\r\033[K");
     }
+    bool is_terminal() const { return is_terminal_; }
     void show_text(std::string_view text) const {
         fmt::print(stderr, fmt::runtime(is_terminal_ ? "\r\033[K{}" : "{}\n"), text);
     }

@@ -1,6 +1,7 @@
 // Planned maintenance of running nodes.
 #include "cli/api_command.h"
 #include "cli/output.h"
+#include "cli/progress_bar.h"
 #include "local/launcher.h"
 #include "local/wait.h"
 
@@ -30,7 +31,7 @@ Status drain_controller(const AdminClient& client, const std::string& name) {
     const Result<AdminClient> controller = connect_to_controller(client, name);
     RETURN_IF_ERROR(controller.status());
     RETURN_IF_ERROR(controller->call("POST", "/v1/controller/drain").status());
-    ProgressLine progress;
+    ProgressBar progress;
     double initial_shard_count = 1;
     Result<Json> node;
     const auto has_finished = [&] {
@@ -38,7 +39,7 @@ Status drain_controller(const AdminClient& client, const std::string& name) {
         if (!node.ok()) return true;
         const double shard_count = node->at("shard_count");
         initial_shard_count = std::max(initial_shard_count, shard_count);
-        progress.update(1 - shard_count / initial_shard_count, fmt::format("{} shards to move", shard_count));
+        progress.show_progress(1 - shard_count / initial_shard_count, fmt::format("{} shards to move", shard_count));
         return node->at("state") != "draining";
     };
     wait_until(has_finished, kDrainTimeout, kPollInterval);
@@ -62,17 +63,17 @@ Status force_takeover(const AdminClient& client) {
 
 // Follows a drive from the moment when it no longer has the log device `old_log_id` until it is full again.
 void follow_replacement(const AdminClient& client, const std::string& name, const Json& old_log_id) {
-    ProgressLine progress;
+    ProgressBar progress;
     for (;; std::this_thread::sleep_for(4 * kPollInterval)) {
         const Result<Json> drive = get_node_status(client, "drive", name);
         if (!drive.ok() || drive->at("state") != "up" || drive->at("log_id") == old_log_id) {
-            progress.update(0, drive.ok() ? "waiting for the replacement" : "waiting for a controller");
+            progress.show_progress(0, drive.ok() ? "waiting for the replacement" : "waiting for a controller");
             continue;
         }
-        if (drive->at("activity") == "none") return progress.update(1, "done");
+        if (drive->at("activity") == "none") return;
         const double used_bytes = drive->at("disk_used_bytes");
-        progress.update(used_bytes / (used_bytes + drive->at("refill_remaining_bytes").get<double>() + 1),
-                        format_drive_activity(*drive));
+        progress.show_progress(used_bytes / (used_bytes + drive->at("refill_remaining_bytes").get<double>() + 1),
+                               format_drive_activity(*drive));
     }
 }
 

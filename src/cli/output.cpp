@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_join.h>
 #include <absl/time/time.h>
-#include <unistd.h>
 
 #include "common/units.h"
 
@@ -35,23 +34,6 @@ std::string format_drive_activity(const Json& drive) {
     const std::string estimate =
         seconds.is_null() ? "" : ", about " + absl::FormatDuration(absl::Seconds(seconds.get<int64_t>()));
     return fmt::format("refilling: {} left{}", format_size_cell(drive.at("refill_remaining_bytes")), estimate);
-}
-
-ProgressLine::~ProgressLine() {
-    if (has_drawn_) fmt::print(stderr, "\n");
-}
-
-void ProgressLine::update(double fraction, const std::string& text) {
-    constexpr size_t kBarWidth = 30;
-    const std::string bar(static_cast<size_t>(std::clamp(fraction, 0.0, 1.0) * kBarWidth), '#');
-    const std::string line = fmt::format("[{:.<{}}] {:3.0f}% {}", bar, kBarWidth, 100 * fraction, text);
-    if (isatty(STDERR_FILENO) != 0) {
-        fmt::print(stderr, "\r{}\x1b[K", line);
-        has_drawn_ = true;
-    } else if (const auto now = std::chrono::steady_clock::now(); now >= next_print_time_) {
-        fmt::print(stderr, "{}\n", line);
-        next_print_time_ = now + 5s;
-    }
 }
 
 }  // namespace vdarray

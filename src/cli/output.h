@@ -1,7 +1,6 @@
 // Output for people.
 #pragma once
 
-#include <chrono>
 #include <string>
 #include <vector>
 
@@ -18,16 +17,5 @@ std::string format_cell(const Json& value);
 std::string format_size_cell(const Json& bytes);
 // `drive` is an entry of the status. Includes the time left of a refill.
 std::string format_drive_activity(const Json& drive);
-
-// Redraws one line on a terminal. Otherwise prints a line every few seconds.
-class ProgressLine {
-public:
-    ~ProgressLine();
-    void update(double fraction, const std::string& text);
-
-private:
-    bool has_drawn_ = false;
-    std::chrono::steady_clock::time_point next_print_time_;
-};
 
 }  // namespace vdarray

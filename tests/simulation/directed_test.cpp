@@ -13,7 +13,7 @@ TEST(DirectedTest, TakeoverAndUnflushedReadsDoNotNeedTheObjectStore) {
         script.crash_controller(0);
         for (const size_t drive : {0, 1}) script.injector.crash_drive(drive, CrashMode::kPowerLoss, LogDamage::kBlank);
         const Duration failure_time = script.context.get_time();
-        ClientConnection* connection = script.connect(1);
+        RecordedConnection* connection = script.connect(1);
         script.read(connection);
         script.write(connection);
         EXPECT_TRUE(script.scenario.workloads.front().has_progress_since(failure_time));
@@ -23,7 +23,7 @@ TEST(DirectedTest, TakeoverAndUnflushedReadsDoNotNeedTheObjectStore) {
 
 TEST(DirectedTest, OwnerThatIsCutOffFromItsDrivesYieldsWithinTwoSeconds) {
     const auto steps = [](Script& script) {
-        ClientConnection* connection = script.connect(1);
+        RecordedConnection* connection = script.connect(1);
         script.write(connection);
         script.partition(0, {0, 1, 2, 3, 4, 5, 6});
         const Duration failure_time = script.context.get_time();
@@ -37,7 +37,7 @@ TEST(DirectedTest, OwnerThatIsCutOffFromItsDrivesYieldsWithinTwoSeconds) {
 // it commits, so it must not wait for a flush.
 TEST(DirectedTest, RecordThatFindsTheLogsFullCommitsInTheReserve) {
     const auto steps = [](Script& script) {
-        ClientConnection* connection = script.connect(0);
+        RecordedConnection* connection = script.connect(0);
         const History& history = script.scenario.workloads.front().get_record().history;
         script.set_bucket_reachable(false);
         do {
@@ -69,7 +69,7 @@ TEST(DirectedTest, PowerCutAtEveryStepOfTakeoverIsHarmless) {
     uint64_t step_count = 0;
     const auto steps = [&](Script& script) {
         script.write(script.connect(0), 1);
-        ClientConnection* connection = script.connect(1);
+        RecordedConnection* connection = script.connect(1);
         script.partition(0, {2, 3, 4, 5, 6}, LinkDirection::kOutbound);
         script.start_write(connection);
         script.injector.crash_controller(0, CrashMode::kKill);

@@ -15,7 +15,7 @@ MultipathHost::MultipathHost(VolumeRecord& record, ControllerIndex controller, s
       client_id_(std::move(client_id)),
       connect_task_(record.context.client.executor) {}
 
-Task<ClientConnection*> MultipathHost::acquire_connection() {
+Task<RecordedConnection*> MultipathHost::acquire_connection() {
     while (current_connection_ == nullptr) {
         if (connect_task_.get_task_count() == 0) connect_task_.spawn(connect());
         co_await connected_.wait();
@@ -25,7 +25,7 @@ Task<ClientConnection*> MultipathHost::acquire_connection() {
 
 Task<BlockResult> MultipathHost::execute(BlockRequest request) {
     while (true) {
-        ClientConnection& connection = *co_await acquire_connection();
+        RecordedConnection& connection = *co_await acquire_connection();
         std::optional<BlockResult> result =
             co_await await_with_timeout(connection.submit(request), record_.context.tunables.workload.request_timeout);
         if (result && !absl::IsUnavailable(result->status())) {
@@ -56,9 +56,9 @@ Task<> MultipathHost::connect() {
     }
 }
 
-void MultipathHost::fence_older_generations(const ClientConnection& connection) {
+void MultipathHost::fence_older_generations(const RecordedConnection& connection) {
     if (!client_id_) return;
-    for (ClientConnection& older : connections_) {
+    for (RecordedConnection& older : connections_) {
         if (&older == &connection) return;
         older.mark_fenced("a write of a later generation was acknowledged");
         older.expire_writes();
@@ -81,7 +81,7 @@ void MultipathHost::switch_controller() {
 
 void MultipathHost::disconnect() {
     connect_task_.cancel_all();
-    for (ClientConnection& connection : connections_) connection.disconnect();
+    for (RecordedConnection& connection : connections_) connection.disconnect();
     current_connection_ = nullptr;
 }
 

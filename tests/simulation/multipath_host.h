@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/client_connection.h"
+#include "simulation/recorded_connection.h"
 
 namespace vdarray {
 
@@ -12,7 +12,7 @@ public:
     MultipathHost(VolumeRecord& record, ControllerIndex controller, std::optional<std::string> client_id);
 
     // Returns the current connection, which it opens if there is none.
-    Task<ClientConnection*> acquire_connection();
+    Task<RecordedConnection*> acquire_connection();
     // Returns the first reply of a controller.
     Task<BlockResult> execute(BlockRequest request);
     // Sends `request` on the previous connection, if that is still open, and does not wait for the reply.
@@ -21,19 +21,19 @@ public:
     void switch_controller();
     void disconnect();
     // Every connection so far, in order of opening.
-    std::deque<ClientConnection>& get_connections() { return connections_; }
+    std::deque<RecordedConnection>& get_connections() { return connections_; }
 
 private:
     Task<> connect();
-    void fence_older_generations(const ClientConnection& connection);
+    void fence_older_generations(const RecordedConnection& connection);
 
     VolumeRecord& record_;
     ControllerIndex controller_;
     std::optional<std::string> client_id_;
     uint64_t generation_ = 0;
-    std::deque<ClientConnection> connections_;
-    ClientConnection* current_connection_ = nullptr;
-    ClientConnection* abandoned_connection_ = nullptr;
+    std::deque<RecordedConnection> connections_;
+    RecordedConnection* current_connection_ = nullptr;
+    RecordedConnection* abandoned_connection_ = nullptr;
     Condition connected_;
     TaskScope connect_task_;
 };

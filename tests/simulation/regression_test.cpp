@@ -66,7 +66,7 @@ TEST(RegressionTest, TwoVacantSlotsAndTwoLostLogsAreRecoverable) {
 
 TEST(RegressionTest, FenceReplyOfAReplacedDriveDoesNotCountTowardAllSlots) {
     expect_no_violation({[](Script& script) {
-        ClientConnection* connection = script.connect(0);
+        RecordedConnection* connection = script.connect(0);
         script.wait_for(3s);
         // Controller 0 keeps serving the shard while its control thread is paused.
         script.injector.pause_controller_thread(0, 0);
@@ -88,7 +88,7 @@ TEST(RegressionTest, FenceReplyOfAReplacedDriveDoesNotCountTowardAllSlots) {
 TEST(RegressionTest, ControllerDeposedByAResetDuringAShortPauseAcknowledgesNothing) {
     expect_no_violation({.steps =
                              [](Script& script) {
-                                 ClientConnection* connection = script.connect(1, 1);
+                                 RecordedConnection* connection = script.connect(1, 1);
                                  script.set_log_latency(100ms);
                                  script.start_write(connection);
                                  script.set_log_latency(50us);

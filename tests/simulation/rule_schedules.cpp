@@ -17,7 +17,7 @@ constexpr Duration kStalledWriteLatency = 100s;
 bool is_strip(const std::pair<const std::string, Buffer>& object) { return parse_object_key(object.first).has_value(); }
 
 void lose_the_only_two_holders(Script& script) {
-    ClientConnection* connection = script.connect(0);
+    RecordedConnection* connection = script.connect(0);
     script.partition(0, {2, 3, 4, 5, 6}, kOutbound);
     script.start_write(connection);
     script.crash_controller(0);
@@ -26,22 +26,22 @@ void lose_the_only_two_holders(Script& script) {
 }
 
 void cut_power_during_a_write(Script& script) {
-    ClientConnection* connection = script.connect(0);
+    RecordedConnection* connection = script.connect(0);
     script.set_log_latency(kStalledWriteLatency);
     script.start_write(connection);
     script.cut_power();
 }
 
 void cut_power_after_failed_writes(Script& script) {
-    ClientConnection* connection = script.connect(0);
+    RecordedConnection* connection = script.connect(0);
     for (size_t drive = 0; drive < kGroupSize; ++drive) script.injector.fail_log_writes(drive);
     script.start_write(connection);
     script.cut_power();
 }
 
 void cut_power_after_a_write_overtakes_another(Script& script, ShardId second_shard) {
-    ClientConnection* first_connection = script.connect(0);
-    ClientConnection* second_connection = script.connect(0, second_shard);
+    RecordedConnection* first_connection = script.connect(0);
+    RecordedConnection* second_connection = script.connect(0, second_shard);
     // Both records must go to the same drives.
     for (const size_t drive : {5, 6}) script.injector.crash_drive(drive, CrashMode::kKill);
     script.set_log_latency(kStalledWriteLatency);
@@ -53,7 +53,7 @@ void cut_power_after_a_write_overtakes_another(Script& script, ShardId second_sh
 
 // Drives 5 and 6 keep a record that the first takeover discards.
 void take_over_twice_with_a_discarded_record(Script& script) {
-    ClientConnection* connection = script.connect(0);
+    RecordedConnection* connection = script.connect(0);
     script.partition(0, {0, 1, 2, 3, 4}, kOutbound);
     script.start_write(connection);
     script.crash_controller(0);
@@ -67,8 +67,8 @@ void take_over_twice_with_a_discarded_record(Script& script) {
 }
 
 // Returns a connection to controller 0, which has been deposed by drives 0 to 4 and is still paused.
-ClientConnection* depose_frozen_controller(Script& script, Script::FaultId& pause) {
-    ClientConnection* connection = script.connect(0);
+RecordedConnection* depose_frozen_controller(Script& script, Script::FaultId& pause) {
+    RecordedConnection* connection = script.connect(0);
     script.write(connection);
     script.partition_controllers();
     script.partition(1, {5, 6});
@@ -80,7 +80,7 @@ ClientConnection* depose_frozen_controller(Script& script, Script::FaultId& paus
 
 void read_from_a_deposed_controller(Script& script) {
     Script::FaultId pause = 0;
-    ClientConnection* connection = depose_frozen_controller(script, pause);
+    RecordedConnection* connection = depose_frozen_controller(script, pause);
     script.start_read(connection);
     script.injector.heal(pause);
     script.wait_for(1s);
@@ -88,7 +88,7 @@ void read_from_a_deposed_controller(Script& script) {
 
 void read_from_a_deposed_controller_with_blank_drives(Script& script) {
     Script::FaultId pause = 0;
-    ClientConnection* connection = depose_frozen_controller(script, pause);
+    RecordedConnection* connection = depose_frozen_controller(script, pause);
     script.partition(0, {0, 1, 2});
     script.restart_drives({3, 4}, kBlank);
     script.injector.heal(pause);
@@ -129,7 +129,7 @@ void replace_two_holders_then_miss_the_others(Script& script) {
 }
 
 void write_with_three_drives_down(Script& script) {
-    ClientConnection* connection = script.connect(0);
+    RecordedConnection* connection = script.connect(0);
     for (const size_t drive : {0, 1, 2}) script.injector.crash_drive(drive, CrashMode::kKill);
     script.wait_for(2s);
     script.write(connection);
@@ -151,7 +151,7 @@ void lose_every_log_of_the_second_group(Script& script) {
 }
 
 void lose_the_holders_of_a_recovered_record(Script& script) {
-    ClientConnection* connection = script.connect(0);
+    RecordedConnection* connection = script.connect(0);
     script.partition(0, {2, 3, 4, 5, 6}, kOutbound);
     script.start_write(connection);
     script.set_bucket_reachable(false);
@@ -185,7 +185,7 @@ void complete_a_superseded_takeover_on_old_devices(Script& script) {
     const Script::FaultId first_crash = script.crash_controller(0);
     const Script::FaultId partition = script.partition(0, {5, 6});
     injector.heal(first_crash);
-    ClientConnection* connection = script.connect(0);
+    RecordedConnection* connection = script.connect(0);
     script.wait_for(20ms);
     const Script::FaultId pause = injector.pause_controller(0, ClockMode::kFrozen);
 
@@ -248,7 +248,7 @@ void corrupt_the_last_record_on_three_holders(Script& script) {
 }
 
 void resume_with_a_committed_write_to_acknowledge(Script& script) {
-    ClientConnection* connection = script.connect(0);
+    RecordedConnection* connection = script.connect(0);
     script.set_log_latency(300ms);
     script.start_write(connection);
     script.set_log_latency(50us);
@@ -260,10 +260,10 @@ void resume_with_a_committed_write_to_acknowledge(Script& script) {
 
 // The worker of controller 1 keeps forwarding, because its control thread cannot tell it that the session has ended.
 void forward_a_write_after_the_session_ended(Script& script) {
-    ClientConnection* forwarder_connection = script.connect(1);
+    RecordedConnection* forwarder_connection = script.connect(1);
     script.injector.pause_controller_thread(1, 0);
     script.wait_for(2s);
-    ClientConnection* owner_connection = script.connect(0);
+    RecordedConnection* owner_connection = script.connect(0);
     script.write(owner_connection);
     forwarder_connection->mark_fenced("its session ended");
     script.start_write(forwarder_connection);
@@ -272,7 +272,7 @@ void forward_a_write_after_the_session_ended(Script& script) {
 
 void restore_right_after_a_deletion(Script& script) {
     const auto& objects = script.context.simulation.get_bucket().objects;
-    ClientConnection* connection = script.connect(0);
+    RecordedConnection* connection = script.connect(0);
     script.write(connection);
     script.wait_for(2500ms);
     const std::string strip = std::ranges::find_if(objects, is_strip)->first;
@@ -283,8 +283,8 @@ void restore_right_after_a_deletion(Script& script) {
 }
 
 void retry_a_forwarded_write_that_was_overwritten(Script& script) {
-    ClientConnection* owner_connection = script.connect(0);
-    ClientConnection* forwarder_connection = script.connect(1);
+    RecordedConnection* owner_connection = script.connect(0);
+    RecordedConnection* forwarder_connection = script.connect(1);
     script.partition_controllers(kOutbound);
     script.start_write(forwarder_connection);
     script.read(owner_connection);

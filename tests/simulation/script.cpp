@@ -26,12 +26,12 @@ void configure(Tunables& tunables, const DirectedSchedule& schedule) {
 
 Script::Script(Scenario& started_scenario) : scenario(started_scenario) { scenario.expect_recovery(); }
 
-ClientConnection* Script::connect(ControllerIndex controller, ShardId shard) {
+RecordedConnection* Script::connect(ControllerIndex controller, ShardId shard) {
     MultipathHost& host = scenario.get_permanent_workloads().at(shard)->add_host(controller, /*has_client_id=*/false);
     return context.try_run_task(host.acquire_connection(), kStepTimeout).value_or(nullptr);
 }
 
-void Script::send_request(ClientConnection* connection, BlockOperation operation, size_t range_index,
+void Script::send_request(RecordedConnection* connection, BlockOperation operation, size_t range_index,
                           Duration timeout) {
     if (connection == nullptr) return;
     const uint64_t offset = connection->get_volume().size_bytes - (kVolumeRangeCount - range_index) * kMaxRecordPayload;
@@ -39,23 +39,23 @@ void Script::send_request(ClientConnection* connection, BlockOperation operation
     context.wait_until([&] { return reply.is_ready(); }, timeout);
 }
 
-void Script::start_write(ClientConnection* connection, size_t range_index) {
+void Script::start_write(RecordedConnection* connection, size_t range_index) {
     send_request(connection, BlockOperation::kWrite, range_index, kSettleTime);
 }
 
-void Script::start_read(ClientConnection* connection, size_t range_index) {
+void Script::start_read(RecordedConnection* connection, size_t range_index) {
     send_request(connection, BlockOperation::kRead, range_index, kSettleTime);
 }
 
-void Script::write(ClientConnection* connection, size_t range_index) {
+void Script::write(RecordedConnection* connection, size_t range_index) {
     send_request(connection, BlockOperation::kWrite, range_index, kStepTimeout);
 }
 
-void Script::read(ClientConnection* connection, size_t range_index) {
+void Script::read(RecordedConnection* connection, size_t range_index) {
     send_request(connection, BlockOperation::kRead, range_index, kStepTimeout);
 }
 
-void Script::write_only_to(ClientConnection* connection, const Drives& drives) {
+void Script::write_only_to(RecordedConnection* connection, const Drives& drives) {
     Drives others;
     for (size_t index = 0; index < kGroupSize; ++index) {
         if (std::ranges::count(drives, index) == 0) others.push_back(index);

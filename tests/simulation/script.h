@@ -19,16 +19,16 @@ public:
     explicit Script(Scenario& started_scenario);
 
     // Opens the volume of `shard`, on the other controller if `controller` refuses. Returns null after kStepTimeout.
-    ClientConnection* connect(ControllerIndex controller, ShardId shard = 0);
+    RecordedConnection* connect(ControllerIndex controller, ShardId shard = 0);
     // Each request covers `kMaxRecordPayload` bytes. They do nothing if `connection` is null. The first two wait only
     // until the request has had time to reach the drives.
-    void start_write(ClientConnection* connection, size_t range_index = 0);
-    void start_read(ClientConnection* connection, size_t range_index = 0);
-    void write(ClientConnection* connection, size_t range_index = 0);
-    void read(ClientConnection* connection, size_t range_index = 0);
+    void start_write(RecordedConnection* connection, size_t range_index = 0);
+    void start_read(RecordedConnection* connection, size_t range_index = 0);
+    void write(RecordedConnection* connection, size_t range_index = 0);
+    void read(RecordedConnection* connection, size_t range_index = 0);
     // Writes through controller 0 so that no drive but `drives` receives the record.
     void write_only_to(const Drives& drives) { write_only_to(connect(0), drives); }
-    void write_only_to(ClientConnection* connection, const Drives& drives);
+    void write_only_to(RecordedConnection* connection, const Drives& drives);
 
     FaultId partition(ControllerIndex controller, const Drives& drives, LinkDirection direction = LinkDirection::kBoth);
     FaultId partition_controllers(LinkDirection direction = LinkDirection::kBoth);
@@ -48,7 +48,7 @@ public:
     FaultInjector& injector = scenario.injector;
 
 private:
-    void send_request(ClientConnection* connection, BlockOperation operation, size_t range_index, Duration timeout);
+    void send_request(RecordedConnection* connection, BlockOperation operation, size_t range_index, Duration timeout);
 };
 
 struct DirectedSchedule {

@@ -89,7 +89,7 @@ Task<Bytes> VolumeWorkload::read_active_range(ControllerIndex controller) {
 
 void VolumeWorkload::mark_deposed(ControllerIndex controller, Duration isolation_time, bool must_be_silent) {
     for (MultipathHost& host : hosts_) {
-        for (ClientConnection& connection : host.get_connections()) {
+        for (RecordedConnection& connection : host.get_connections()) {
             if (connection.get_controller() != controller || connection.get_open_time() > isolation_time) continue;
             connection.mark_fenced("it was deposed");
             if (must_be_silent) connection.forbid_acknowledgments();
@@ -102,7 +102,7 @@ void VolumeWorkload::mark_deposed(ControllerIndex controller, Duration isolation
 void VolumeWorkload::expire_deposed_writes() {
     // The successor has settled the writes of its predecessor by the time that it acknowledges a later one.
     if (record_.last_write_start_time <= deposition_time_) return;
-    for (ClientConnection* connection : std::exchange(deposed_connections_, {})) connection->expire_writes();
+    for (RecordedConnection* connection : std::exchange(deposed_connections_, {})) connection->expire_writes();
 }
 
 }  // namespace vdarray

@@ -36,7 +36,7 @@ private:
     SimulationRandom& random_;
     uint64_t active_offset_;
     std::deque<MultipathHost> hosts_;
-    std::vector<ClientConnection*> deposed_connections_;
+    std::vector<RecordedConnection*> deposed_connections_;
     Duration deposition_time_{};
     size_t burst_request_count_ = 0;
     Condition burst_started_;

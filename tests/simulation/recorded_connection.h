@@ -26,9 +26,9 @@ struct VolumeRecord {
 
 // One NBD connection. It records every request and reply, also after its host has given up on them, and checks that
 // the connection has no effect once it is fenced.
-class ClientConnection {
+class RecordedConnection {
 public:
-    ClientConnection(VolumeRecord& record, ControllerIndex controller, std::unique_ptr<BlockClient> client);
+    RecordedConnection(VolumeRecord& record, ControllerIndex controller, std::unique_ptr<BlockClient> client);
 
     Future<BlockResult> submit(BlockRequest request);
     void disconnect() { client_->disconnect(); }

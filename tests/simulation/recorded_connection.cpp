@@ -1,4 +1,4 @@
-#include "simulation/client_connection.h"
+#include "simulation/recorded_connection.h"
 
 #include <spdlog/spdlog.h>
 
@@ -13,11 +13,11 @@ VolumeRecord::VolumeRecord(RunContext& run_context, StallMonitor& monitor, Volum
       history(context.simulation.get_scheduler(), volume.id),
       fenced_history(context.simulation.get_scheduler(), ~uint64_t{volume.id}) {}
 
-ClientConnection::ClientConnection(VolumeRecord& record, ControllerIndex controller,
-                                   std::unique_ptr<BlockClient> client)
+RecordedConnection::RecordedConnection(VolumeRecord& record, ControllerIndex controller,
+                                       std::unique_ptr<BlockClient> client)
     : record_(record), controller_(controller), open_time_(record.context.get_time()), client_(std::move(client)) {}
 
-Future<BlockResult> ClientConnection::submit(BlockRequest request) {
+Future<BlockResult> RecordedConnection::submit(BlockRequest request) {
     const bool is_write = request.operation != BlockOperation::kRead;
     History& history = is_write && fence_time_ ? record_.fenced_history : record_.history;
     const Submission submission{.id = history.begin_operation(request),
@@ -35,7 +35,7 @@ Future<BlockResult> ClientConnection::submit(BlockRequest request) {
     return promise.get_future();
 }
 
-void ClientConnection::record_result(const Submission& submission, const BlockResult& result) {
+void RecordedConnection::record_result(const Submission& submission, const BlockResult& result) {
     spdlog::debug("{}: {}", describe(submission), result.ok() ? "ok" : get_message(result.status()));
     if (!result.ok()) {
         const bool is_expected =
@@ -54,7 +54,7 @@ void ClientConnection::record_result(const Submission& submission, const BlockRe
     }
 }
 
-void ClientConnection::record_acknowledgment(const Submission& submission) {
+void RecordedConnection::record_acknowledgment(const Submission& submission) {
     unanswered_writes_.erase(submission.id);
     if (submission.operation == BlockOperation::kWrite) {
         record_.last_write_start_time = std::max(record_.last_write_start_time, submission.start_time);
@@ -67,18 +67,18 @@ void ClientConnection::record_acknowledgment(const Submission& submission) {
     }
 }
 
-std::string ClientConnection::describe(const Submission& submission) const {
+std::string RecordedConnection::describe(const Submission& submission) const {
     return fmt::format("{} {}operation {}", record_.volume.name, submission.is_fenced_write ? "fenced " : "",
                        submission.id);
 }
 
-void ClientConnection::mark_fenced(std::string_view reason) {
+void RecordedConnection::mark_fenced(std::string_view reason) {
     if (fence_time_) return;
     fence_time_ = record_.context.get_time();
     fence_reason_ = reason;
 }
 
-void ClientConnection::expire_writes() {
+void RecordedConnection::expire_writes() {
     for (const History::OperationId id : std::exchange(unanswered_writes_, {})) record_.history.expire_operation(id);
 }
 
