@@ -1,6 +1,10 @@
 #include "cli/command.h"
 
+#include <fmt/format.h>
+
+#include <csignal>
 #include <filesystem>
+#include <iostream>
 
 #include "admin/json.h"
 #include "common/units.h"
@@ -8,12 +12,18 @@
 namespace vdarray {
 namespace {
 
-// The libraries for files and JSON report errors by exceptions.
-Status catch_exceptions(const std::function<Status()>& action) {
+// Also flushes the output. The libraries for files, JSON and formatting report errors by exceptions.
+Status run_action(const std::function<Status()>& action) {
     try {
-        return action();
+        RETURN_IF_ERROR(action());
+        if (std::fflush(stdout) != 0) throw fmt::system_error(errno, "cannot write to standard output");
+        return {};
     } catch (const std::filesystem::filesystem_error& error) {
         return make_error(StatusCode::kInternal, "cannot use {}: {}", error.path1().string(), error.code().message());
+    } catch (const std::system_error& error) {
+        // A reader such as `head` has exited. SIGPIPE, which main() ignores, would give this exit status.
+        if (error.code() == std::errc::broken_pipe) throw CLI::RuntimeError(128 + SIGPIPE);
+        return make_error(StatusCode::kInternal, "{}", error.what());
     } catch (const Json::exception& error) {
         return make_error(StatusCode::kInternal, "unexpected reply: {}; use the array's version of vdarray",
                           error.what());
@@ -33,9 +43,9 @@ CLI::Validator make_unit_parser(std::function<Result<uint64_t>(std::string_view)
 
 void set_action(CLI::App& command, std::function<Status()> action) {
     command.callback([action = std::move(action)] {
-        const Status status = catch_exceptions(action);
+        const Status status = run_action(action);
         if (status.ok()) return;
-        fmt::print(stderr, "error: {}\n", get_message(status));
+        std::cerr << "error: " << get_message(status) << '\n';
         throw CLI::RuntimeError(1);
     });
 }

@@ -1,0 +1,34 @@
+"""Mistakes on the command line, and output that cannot be written."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+
+from harness import BINARY, REPOSITORY
+
+
+def run_with_output(arguments, output):
+    return subprocess.run([BINARY, *arguments], stdout=output, stderr=subprocess.PIPE, text=True, timeout=60)
+
+
+@pytest.fixture(params=["within the stdio buffer", "beyond the stdio buffer"])
+def printing_arguments(request):
+    if request.param.startswith("within"):
+        return ["config", "check", "--config", REPOSITORY / "packaging/vdarray.example.toml"]
+    return ["config", "keys"]
+
+
+def test_a_full_output_device_is_an_error(printing_arguments):
+    with open("/dev/full", "w") as output:
+        result = run_with_output(printing_arguments, output)
+    assert result.returncode == 1 and "No space left" in result.stderr
+
+
+def test_a_closed_pipe_ends_the_command_silently(printing_arguments):
+    read_end, write_end = os.pipe()
+    os.close(read_end)
+    with os.fdopen(write_end, "w") as output:
+        result = run_with_output(printing_arguments, output)
+    assert (result.returncode, result.stderr) == (128 + signal.SIGPIPE, "")
