@@ -32,7 +32,10 @@ Result<AdminEndpoints> find_endpoints(const ArrayTarget& target) {
 
 void add_target_options(CLI::App& command, ArrayTarget& target) {
     const auto add_option = [&](const char* name, auto& value, const char* type, const std::string& description) {
-        return command.add_option(name, value, description)->type_name(type)->group("Array selection");
+        return command.add_option(name, value, description)
+            ->type_name(type)
+            ->check(make_non_empty_check())
+            ->group("Array selection");
     };
     CLI::Option* directory = add_option("--directory", target.directory, "DIR", "Directory of a local array");
     CLI::Option* endpoint =

@@ -23,7 +23,7 @@ void print_addresses(const ClusterPlan& plan) {
 
 std::shared_ptr<std::string> add_directory_option(CLI::App& command) {
     auto directory = add_value<std::string>(command, "--directory", "DIR", "Directory of the array");
-    command.get_option("--directory")->required();
+    command.get_option("--directory")->required()->check(make_non_empty_check());
     return directory;
 }
 

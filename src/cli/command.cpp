@@ -60,6 +60,10 @@ CLI::Validator make_duration_parser() {
     });
 }
 
+CLI::Validator make_non_empty_check() {
+    return {[](const std::string& text) { return text.empty() ? "the value is empty" : ""; }, ""};
+}
+
 std::shared_ptr<bool> add_flag(CLI::App& command, const std::string& name, const std::string& description) {
     auto value = std::make_shared<bool>();
     command.add_flag(name, *value, description);
@@ -68,7 +72,10 @@ std::shared_ptr<bool> add_flag(CLI::App& command, const std::string& name, const
 
 void add_config_option(CLI::App& command, std::string& path) {
     path = kDefaultConfigPath;
-    command.add_option("--config", path, "Configuration file")->type_name("FILE")->capture_default_str();
+    command.add_option("--config", path, "Configuration file")
+        ->type_name("FILE")
+        ->check(make_non_empty_check())
+        ->capture_default_str();
 }
 
 }  // namespace vdarray

@@ -15,6 +15,8 @@ void set_action(CLI::App& command, std::function<Status()> action);
 // Let an integer option accept units. A duration is stored in nanoseconds. Use with CLI::Option::transform.
 CLI::Validator make_size_parser();
 CLI::Validator make_duration_parser();
+// Refuses an empty value, such as that of an unset shell variable, which would otherwise select the default.
+CLI::Validator make_non_empty_check();
 
 // Adds an option, or a required positional argument, and returns its value for the action to capture.
 template <typename T>

@@ -99,6 +99,17 @@ void add_node_options(CLI::App& command, std::vector<Node> Config::* nodes, auto
     });
 }
 
+// The maintenance subcommands have their own --config. They would ignore the node's, and act on the default array.
+void refuse_node_options_before_subcommands(CLI::App& command) {
+    for (CLI::App* subcommand : command.get_subcommands({})) {
+        subcommand->preparse_callback([&command, subcommand](size_t /*argument_count*/) {
+            if (command.count("--config") + command.count("--name") == 0) return;
+            throw CLI::ValidationError(
+                fmt::format("write the options after `{} {}`", command.get_name(), subcommand->get_name()));
+        });
+    }
+}
+
 void add_object_store_command(CLI::App& app) {
     struct Options {
         std::string config_path;
@@ -132,9 +143,11 @@ void add_node_commands(CLI::App& app) {
     CLI::App& controller = *app.add_subcommand("controller", "Run a controller, or maintain a running one");
     add_node_options(controller, &Config::controllers, run_controller);
     add_controller_maintenance_commands(controller);
+    refuse_node_options_before_subcommands(controller);
     CLI::App& drive = *app.add_subcommand("drive", "Run a drive, or replace one");
     add_node_options(drive, &Config::drives, run_drive);
     add_drive_maintenance_commands(drive);
+    refuse_node_options_before_subcommands(drive);
     add_object_store_command(app);
 }
 

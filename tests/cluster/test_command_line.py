@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness import BINARY, REPOSITORY
+from harness import BINARY, REPOSITORY, run_vdarray
 
 
 def run_with_output(arguments, output):
@@ -32,3 +32,16 @@ def test_a_closed_pipe_ends_the_command_silently(printing_arguments):
     with os.fdopen(write_end, "w") as output:
         result = run_with_output(printing_arguments, output)
     assert (result.returncode, result.stderr) == (128 + signal.SIGPIPE, "")
+
+
+@pytest.mark.parametrize(
+    "arguments, expected_text",
+    [
+        (["status", "--directory", ""], "--directory: the value is empty"),
+        (["status", "--config", ""], "--config: the value is empty"),
+        (["drive", "--config", "other.toml", "can-stop", "drive-00"], "after `drive can-stop`"),
+    ],
+)
+def test_a_mistaken_selection_does_not_fall_back_on_the_default_array(arguments, expected_text):
+    result = run_vdarray(*arguments, check=False)
+    assert result.returncode > 0 and expected_text in result.stderr
