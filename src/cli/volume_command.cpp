@@ -25,13 +25,27 @@ std::shared_ptr<uint64_t> add_size_option(CLI::App& command, const std::string& 
     return size;
 }
 
+// In `--size 5000 GB`, the unit arrives as a name.
+Status check_names_are_not_units(const std::vector<std::string>& names, const std::string& size_text) {
+    for (const std::string& name : names) {
+        if (name.empty() || !parse_size(size_text + " " + name).ok()) continue;
+        return make_error(StatusCode::kInvalidArgument,
+                          "{1:?} would be a volume name; write --size {0}{1} without a space, or {0}B for bytes",
+                          size_text, name);
+    }
+    return {};
+}
+
 void add_create_command(CLI::App& group) {
     CLI::App& command = *group.add_subcommand("create", "Create thin volumes, all or none");
     const auto names = add_value<std::vector<std::string>>(command, "names", "NAME", "Names of the new volumes");
     const auto size = add_size_option(command, "Size of each volume");
+    const auto size_text = std::make_shared<std::string>();
+    command.get_option("--size")->transform([size_text](const std::string& text) { return *size_text = text; });
     const auto volume_group =
         add_value<std::string>(command, "--group", "GROUP", "Volumes of one group share a shard and a write order");
-    const auto request = [=](const AdminClient& client) {
+    const auto request = [=](const AdminClient& client) -> Result<Json> {
+        RETURN_IF_ERROR(check_names_are_not_units(*names, *size_text));
         return client.call("POST", "/v1/volumes", {{"names", *names}, {"size_bytes", *size}, {"group", *volume_group}});
     };
     set_api_request(command, request, print_volumes);

@@ -54,7 +54,10 @@ std::optional<uint64_t> parse_quantity(std::string_view text, std::span<const Na
     if (!std::regex_match(text.begin(), text.end(), match, pattern)) return std::nullopt;
     for (const NamedUnit& unit : units) {
         if (!absl::EqualsIgnoreCase(match.str(2), unit.name)) continue;
-        const long double value = std::round(std::stold(match.str(1)) * unit.factor);
+        const long double number = std::stold(match.str(1));
+        // A fraction of the smallest unit means that the intended unit is missing.
+        if (unit.factor == 1 && number != std::trunc(number)) break;
+        const long double value = std::round(number * unit.factor);
         if (value <= std::numeric_limits<int64_t>::max()) return static_cast<uint64_t>(value);
     }
     return std::nullopt;

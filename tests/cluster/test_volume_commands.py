@@ -37,6 +37,7 @@ def test_a_group_shares_a_shard(shared_cluster):
         (["create", "first", "first", "--size", "1G"], "already exists"),
         (["create", "first", "--size", "1,5G"], '"1,5G" is not a valid size'),
         (["create", "first", "--size", "300"], "with its unit"),
+        (["create", "first", "--size", "5000", "GB"], "--size 5000GB without a space"),
         (["resize", "absent", "--size", "1G"], '"absent" does not exist'),
         (["delete", "a/b"], '"a/b" is not valid'),
     ],

@@ -19,7 +19,8 @@ TEST(UnitsTest, ParsesSizesInAnyLetterCase) {
 }
 
 TEST(UnitsTest, RejectsMalformedSizesAndNamesThem) {
-    for (const char* text : {"", "GB", "-1GB", "1,5GB", "1e3", "3 0GB", "300GBs", "0x10", "99999999PiB", "1.GB"}) {
+    for (const char* text :
+         {"", "GB", "-1GB", "1,5GB", "1e3", "3 0GB", "300GBs", "0x10", "99999999PiB", "1.GB", "0.1", "1.5B"}) {
         EXPECT_THAT(get_message(parse_size(text).status()), HasSubstr(fmt::format("\"{}\"", text)));
     }
 }
