@@ -25,6 +25,16 @@ Status read_unsigned_field(const Json& body, const char* field, std::optional<ui
     return {};
 }
 
+// A misspelled optional field would otherwise be ignored.
+Status check_field_names(const Json& body, std::initializer_list<std::string_view> names) {
+    for (const auto& field : body.items()) {
+        if (std::ranges::count(names, field.key()) > 0) continue;
+        return make_error(StatusCode::kInvalidArgument, "unknown field {:?}; use {}", field.key(),
+                          fmt::join(names, ", "));
+    }
+    return {};
+}
+
 class ControllerApi {
 public:
     ControllerApi(const Config& config, ControllerIndex index, BlockingController& controller)
@@ -42,6 +52,7 @@ public:
     }
 
     Result<Json> create_volumes(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"names", "size_bytes", "group"}));
         const std::vector<std::string> names = request.body.at("names");
         const std::string group = request.body.value("group", "");
         std::optional<uint64_t> size_bytes;
@@ -57,6 +68,7 @@ public:
     }
 
     Result<Json> change_volume(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"size_bytes", "iops_limit", "bandwidth_limit"}));
         VolumeChanges changes;
         RETURN_IF_ERROR(read_unsigned_field(request.body, "size_bytes", changes.size_bytes));
         RETURN_IF_ERROR(read_unsigned_field(request.body, "iops_limit", changes.iops_limit));
@@ -99,6 +111,7 @@ public:
     }
 
     Result<Json> add_host(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"name", "nqn", "addresses"}));
         const std::string name = request.body.at("name");
         const std::string nqn = request.body.value("nqn", "");
         const auto addresses = request.body.value("addresses", std::vector<std::string>());
@@ -113,6 +126,7 @@ public:
 
     template <bool IsGranted>
     Result<Json> set_grants(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"volumes"}));
         const std::vector<std::string> volumes = request.body.at("volumes");
         const auto update = [name = request.name, volumes](Catalog& catalog) {
             return vdarray::set_grants(catalog, name, volumes, IsGranted);

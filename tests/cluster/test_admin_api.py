@@ -76,6 +76,7 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
         ({"names": ["a"], "size_bytes": -MIB}, 400),
         ({"names": ["a"], "size_bytes": "1GiB"}, 400),
         ({"names": ["a"]}, 400),
+        ({"names": ["a"], "size_bytes": MIB, "volume_group": "db"}, 400),
         (b" " * 2 * MIB, 413),
     ],
     ids=lambda value: str(value)[:40],

@@ -170,8 +170,8 @@ components:
   responses:
     Error:
       description: >-
-        400: invalid value. 401: missing or wrong token. 404: no such name or path. 409: refused in the current state.
-        413: body over 1 MiB. 503: the catalog is unavailable.
+        400: invalid value or unknown field. 401: missing or wrong token. 404: no such name or path. 409: refused in
+        the current state. 413: body over 1 MiB. 503: the catalog is unavailable.
       content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
