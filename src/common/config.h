@@ -135,4 +135,10 @@ struct Config {
     size_t get_group_count() const { return drives.size() / kGroupSize; }
 };
 
+// Calls `visitor` with each controller, then each drive.
+void visit_nodes(auto& config, auto&& visitor) {
+    for (auto& node : config.controllers) visitor(node);
+    for (auto& node : config.drives) visitor(node);
+}
+
 }  // namespace vdarray

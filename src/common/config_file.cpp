@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "common/config_table.h"
+#include "common/config_validation.h"
 #include "common/files.h"
 
 namespace vdarray {

@@ -16,21 +16,5 @@ std::string format_config(Config config);
 
 // Applies SECTION.KEY=VALUE, or NODE_NAME.KEY=VALUE for one node. Does not validate.
 Status apply_setting(Config& config, std::string_view assignment);
-// Checks the constraints between keys.
-Status validate_config(const Config& config);
-
-struct NodePort {
-    std::string description;  // Names the node and the key.
-    Address address;
-};
-
-std::vector<NodePort> list_ports(const Config& config, const ControllerNodeConfig& node);
-std::vector<NodePort> list_ports(const Config& config, const DriveNodeConfig& node);
-
-// Calls `visitor` with each controller, then each drive.
-void visit_nodes(auto& config, auto&& visitor) {
-    for (auto& node : config.controllers) visitor(node);
-    for (auto& node : config.drives) visitor(node);
-}
 
 }  // namespace vdarray

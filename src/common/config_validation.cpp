@@ -1,7 +1,10 @@
+#include "common/config_validation.h"
+
+#include <algorithm>
+#include <filesystem>
 #include <map>
 #include <set>
 
-#include "common/config_file.h"
 #include "common/names.h"
 #include "common/units.h"
 
@@ -93,12 +96,25 @@ std::vector<NodePort> list_ports(const Config& /*config*/, const DriveNodeConfig
             {node.name + ".bulk_port", {node.host, node.bulk_port}}};
 }
 
+Status validate_object_store(const Config::ObjectStore& settings) {
+    RETURN_IF_ERROR(require_value(settings.endpoint, "object_store.endpoint"));
+    RETURN_IF_ERROR(require(settings.endpoint.starts_with("http://") || settings.endpoint.starts_with("https://"),
+                            "object_store.endpoint is {:?}; it must start with https:// or http://",
+                            settings.endpoint));
+    RETURN_IF_ERROR(require_value(settings.bucket, "object_store.bucket"));
+    const std::string& encryption = settings.server_side_encryption;
+    RETURN_IF_ERROR(require(encryption.empty() || encryption == "AES256" || encryption == "aws:kms",
+                            "object_store.server_side_encryption is {:?}; it must be empty, AES256 or aws:kms",
+                            encryption));
+    return require(settings.kms_key_id.empty() || encryption == "aws:kms",
+                   "object_store.kms_key_id needs object_store.server_side_encryption = \"aws:kms\"");
+}
+
 Status validate_config(const Config& config) {
     RETURN_IF_ERROR(validate_name(config.array.name, "array.name"));
     RETURN_IF_ERROR(require_value(config.array.secret_file, "array.secret_file"));
     RETURN_IF_ERROR(require_value(config.admin.token_file, "admin.token_file"));
-    RETURN_IF_ERROR(require_value(config.object_store.endpoint, "object_store.endpoint"));
-    RETURN_IF_ERROR(require_value(config.object_store.bucket, "object_store.bucket"));
+    RETURN_IF_ERROR(validate_object_store(config.object_store));
     RETURN_IF_ERROR(require(config.admin.tls_certificate_file.empty() == config.admin.tls_key_file.empty(),
                             "set both admin.tls_certificate_file and admin.tls_key_file, or neither"));
     RETURN_IF_ERROR(require(config.array.failure_timeout >= 2 * config.array.heartbeat_interval,
@@ -106,6 +122,9 @@ Status validate_config(const Config& config) {
                             format_duration(config.array.failure_timeout),
                             format_duration(config.array.heartbeat_interval)));
     RETURN_IF_ERROR(validate_nodes(config));
+    const std::string& slow_drive = config.injection.slow_drive;
+    RETURN_IF_ERROR(require(slow_drive.empty() || std::ranges::count(config.drives, slow_drive, &NodeConfig::name) > 0,
+                            "injection.slow_drive is {:?}; it must be empty or the name of a drive", slow_drive));
     return validate_drive_paths(config);
 }
 

@@ -1,5 +1,6 @@
 #include "local/cluster_plan.h"
 
+#include "common/config_file.h"
 #include "io/cpu_affinity.h"
 #include "local/process.h"
 #include "local/profiles.h"

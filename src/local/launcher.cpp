@@ -5,6 +5,7 @@
 #include <sys/file.h>
 
 #include "admin/endpoints.h"
+#include "common/config_file.h"
 #include "common/files.h"
 #include "common/units.h"
 #include "io/system_random.h"

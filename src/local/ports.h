@@ -1,7 +1,7 @@
 // The consecutive ports that a local array uses.
 #pragma once
 
-#include "common/config_file.h"
+#include "common/config_validation.h"
 #include "io/file_descriptor.h"
 
 namespace vdarray {

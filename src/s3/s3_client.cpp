@@ -5,6 +5,7 @@
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
+#include "common/config_validation.h"
 #include "s3/credentials.h"
 #include "s3/curl_driver.h"
 #include "s3/deletion_batcher.h"
@@ -157,30 +158,11 @@ private:
     TaskScope requests_;
 };
 
-Status validate_settings(const Config::ObjectStore& config) {
-    if (!config.endpoint.starts_with("http://") && !config.endpoint.starts_with("https://")) {
-        return make_error(StatusCode::kInvalidArgument,
-                          "object_store.endpoint is \"{}\"; it must start with https:// or http://", config.endpoint);
-    }
-    if (config.bucket.empty()) return absl::InvalidArgumentError("object_store.bucket is not set");
-    const std::string& encryption = config.server_side_encryption;
-    if (!encryption.empty() && encryption != "AES256" && encryption != "aws:kms") {
-        return make_error(StatusCode::kInvalidArgument,
-                          "object_store.server_side_encryption is \"{}\"; it must be empty, AES256 or aws:kms",
-                          encryption);
-    }
-    if (!config.kms_key_id.empty() && encryption != "aws:kms") {
-        return absl::InvalidArgumentError(
-            "object_store.kms_key_id needs object_store.server_side_encryption = \"aws:kms\"");
-    }
-    return {};
-}
-
 }  // namespace
 
 Result<std::unique_ptr<ObjectStore>> make_s3_client(Reactor& reactor, const Config::ObjectStore& config,
                                                     Metrics& metrics) {
-    RETURN_IF_ERROR(validate_settings(config));
+    RETURN_IF_ERROR(validate_object_store(config));
     Result<S3Credentials> credentials = load_s3_credentials(config.credentials_file);
     RETURN_IF_ERROR(credentials.status());
     return std::make_unique<S3Client>(reactor, config, std::move(*credentials), metrics);

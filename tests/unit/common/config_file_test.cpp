@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include "common/config_validation.h"
 #include "local/ports.h"
 #include "local/profiles.h"
 
@@ -82,6 +83,9 @@ TEST(ConfigFileTest, RejectsInconsistentSettings) {
     EXPECT_THAT(get_setting_error("admin.tls_key_file=key"), HasSubstr("admin.tls_certificate_file"));
     EXPECT_THAT(get_setting_error("array.secret_file="), HasSubstr("array.secret_file is missing"));
     EXPECT_THAT(get_setting_error("array.heartbeat_interval=1s"), HasSubstr("at least twice"));
+    EXPECT_THAT(get_setting_error("object_store.endpoint=s3.example.com"), HasSubstr("must start with https://"));
+    EXPECT_THAT(get_setting_error("object_store.server_side_encryption=yes"), HasSubstr("AES256 or aws:kms"));
+    EXPECT_THAT(get_setting_error("injection.slow_drive=drive-3"), HasSubstr("the name of a drive"));
 
     Config config = make_valid_config();
     config.drives.pop_back();
