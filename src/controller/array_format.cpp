@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "controller/catalog.h"
+#include "format/object_keys.h"
 #include "log/drive_group.h"
 #include "log/root_backup.h"
 
@@ -123,6 +126,29 @@ Task<Result<ArrayId>> find_only_array(ObjectStore& object_store) {
                          fmt::join(*array_ids, ", "));
 }
 
+// The number of groups decides under which drives a shard's strips are expected, and no root records it.
+Task<Status> check_strip_placement(ObjectStore& object_store, const Config& config, ArrayId array_id) {
+    std::set<ShardId> checked_shards;
+    for (std::string start_after;;) {
+        const Result<ObjectListing> page = co_await object_store.list_objects(get_strips_prefix(array_id), start_after);
+        CO_RETURN_IF_ERROR(page.status());
+        if (page->objects.empty()) co_return Status();
+        start_after = page->objects.front().name;
+        const std::optional<StripKey> key = parse_object_key(start_after);
+        if (!key) continue;
+        if (key->drive / kGroupSize != get_shard_group(key->shard, config.get_group_count())) {
+            co_return make_error(StatusCode::kFailedPrecondition,
+                                 "array {:016x} did not have {} drives, as the bucket holds shard {} under drive index "
+                                 "{}; list as many drives as that array had",
+                                 array_id, config.drives.size(), key->shard, key->drive);
+        }
+        // The drives of a group hold the same shards, so one of them is enough.
+        const bool is_new_shard = checked_shards.insert(key->shard).second;
+        start_after = get_key_after_prefix(is_new_shard ? get_shard_prefix(array_id, key->drive, key->shard)
+                                                        : get_drive_prefix(array_id, key->drive));
+    }
+}
+
 }  // namespace
 
 Task<Result<ArrayId>> create_array(Runtime runtime, const Config& config) {
@@ -157,6 +183,7 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     if (!roots->contains(kCatalogShard)) {
         co_return make_error(StatusCode::kNotFound, "the bucket holds no catalog of array {:016x}", *array_id);
     }
+    CO_RETURN_IF_ERROR(co_await check_strip_placement(runtime.object_store, config, *array_id));
     Result<Catalog> catalog = decode<Catalog>(roots->at(kCatalogShard).checkpoint.state);
     CO_RETURN_IF_ERROR(catalog.status());
     catalog->next_volume_id += kRestoredVolumeIdGap;

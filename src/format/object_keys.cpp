@@ -38,13 +38,17 @@ std::optional<StripKey> parse_name(std::string_view text, char separator) {
 
 std::string get_array_prefix(ArrayId array_id) { return fmt::format("{:016x}/", array_id); }
 
+std::string get_strips_prefix(ArrayId array_id) { return get_array_prefix(array_id) + "strips/"; }
+
 std::string get_drive_prefix(ArrayId array_id, uint16_t drive) {
-    return fmt::format("{}strips/{:04x}/", get_array_prefix(array_id), drive);
+    return fmt::format("{}{:04x}/", get_strips_prefix(array_id), drive);
 }
 
 std::string get_shard_prefix(ArrayId array_id, uint16_t drive, ShardId shard) {
     return fmt::format("{}{:04x}/", get_drive_prefix(array_id, drive), shard);
 }
+
+std::string get_key_after_prefix(const std::string& prefix) { return prefix + "z"; }
 
 std::string format_object_key(const StripKey& key) { return format_name(key, '/'); }
 std::optional<StripKey> parse_object_key(std::string_view text) { return parse_name(text, '/'); }

@@ -22,10 +22,14 @@ struct StripKey {
 
 // "ARRAY/": every object of the array is under this prefix.
 std::string get_array_prefix(ArrayId array_id);
+// "ARRAY/strips/"
+std::string get_strips_prefix(ArrayId array_id);
 // "ARRAY/strips/DRIVE/"
 std::string get_drive_prefix(ArrayId array_id, uint16_t drive);
 // "ARRAY/strips/DRIVE/SHARD/"
 std::string get_shard_prefix(ArrayId array_id, uint16_t drive, ShardId shard);
+// A listing that starts after the result skips the keys under one of these prefixes.
+std::string get_key_after_prefix(const std::string& prefix);
 
 // "ARRAY/strips/DRIVE/SHARD/EPOCH-NUMBER"
 std::string format_object_key(const StripKey& key);

@@ -135,7 +135,7 @@ Task<Result<std::vector<ArrayId>>> list_arrays(ObjectStore& object_store) {
             start_after = object.name;
             if (!object.name.starts_with(get_array_prefix(array_id))) continue;
             array_ids.push_back(array_id);
-            start_after = get_array_prefix(array_id) + "z";  // After every key of this array.
+            start_after = get_key_after_prefix(get_array_prefix(array_id));
             break;
         }
     }

@@ -142,6 +142,11 @@ def test_restore_rebuilds_the_array_from_the_bucket_alone(make_cluster):
     for name in [OBJECT_STORE, *DRIVES]:
         cluster.start_node(name)
 
+    one_group_path = cluster.directory / "one-group.toml"
+    one_group_path.write_text("[[drives]]".join(cluster.config_path.read_text().split("[[drives]]")[:8]))
+    refusal = run_vdarray("array", "restore", "--config", one_group_path, check=False)
+    assert refusal.returncode == 1 and "did not have 7 drives" in refusal.stderr
+
     report = json.loads(run_vdarray("array", "restore", "--config", cluster.config_path, "--json").stdout)
     assert report["array_id"] == array_id
     assert {shard["shard"] for shard in report["shards"] if shard["sequence"] > 0} == set(range(8))
