@@ -9,6 +9,17 @@
 
 namespace vdarray {
 
+namespace {
+
+Status sync_directory(const std::filesystem::path& directory) {
+    const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (descriptor < 0) return make_system_error(errno, "cannot open {}", directory.string());
+    const absl::Cleanup closer = [descriptor] { close(descriptor); };
+    return fsync(descriptor) == 0 ? Status() : make_system_error(errno, "cannot sync {}", directory.string());
+}
+
+}  // namespace
+
 Status create_private_directory(const std::filesystem::path& directory) {
     std::error_code error;
     if (std::filesystem::create_directories(directory, error)) {
@@ -43,7 +54,7 @@ Status write_whole_file(const std::filesystem::path& path, std::string_view cont
     if (fsync(descriptor) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0) {
         return make_system_error(errno, "cannot write {}", path.string());
     }
-    return {};
+    return sync_directory(std::filesystem::absolute(path).parent_path());
 }
 
 Result<std::string> read_secret_file(const std::filesystem::path& path) {
