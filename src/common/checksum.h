@@ -17,10 +17,4 @@ inline uint32_t compute_crc32c(ByteSpan bytes, uint32_t previous = 0) {
 #endif
 }
 
-template <typename T>
-ByteSpan get_object_bytes(const T& object) {
-    static_assert(std::has_unique_object_representations_v<T>, "T must have no padding");
-    return {reinterpret_cast<const uint8_t*>(&object), sizeof(T)};
-}
-
 }  // namespace vdarray

@@ -1,5 +1,6 @@
 #include "drive/log_ring.h"
 
+#include "common/bytes.h"
 #include "common/checksum.h"
 #include "io/async.h"
 

@@ -1,5 +1,6 @@
 #include "drive/mirrored_value.h"
 
+#include "common/bytes.h"
 #include "common/checksum.h"
 
 namespace vdarray {

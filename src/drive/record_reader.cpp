@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "common/bytes.h"
 #include "common/checksum.h"
 
 namespace vdarray {

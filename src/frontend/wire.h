@@ -1,12 +1,12 @@
-// Conversions between bytes and the fixed-layout structs of the client protocols.
+// What the fixed-layout structs of the client protocols are built from.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
-#include <string_view>
 
+#include "common/bytes.h"
 #include "common/checksum.h"
 
 namespace vdarray {
@@ -26,21 +26,5 @@ private:
     using Storage = std::array<uint8_t, sizeof(T)>;
     Storage bytes_;
 };
-
-// Reads a T from the start of `bytes`. Members beyond the end of `bytes` are zero.
-template <typename T>
-T load_object(ByteSpan bytes) {
-    std::array<uint8_t, sizeof(T)> storage{};
-    std::copy_n(bytes.data(), std::min(bytes.size(), sizeof(T)), storage.data());
-    return std::bit_cast<T>(storage);
-}
-
-inline ByteSpan get_text_bytes(std::string_view text) {
-    return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
-}
-
-inline std::string_view get_bytes_as_text(ByteSpan bytes) {
-    return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
-}
 
 }  // namespace vdarray

@@ -8,7 +8,7 @@
 #include <map>
 #include <pugixml.hpp>
 
-#include "frontend/wire.h"
+#include "common/bytes.h"
 
 namespace vdarray {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <absl/strings/match.h>
 
-#include "frontend/wire.h"
+#include "common/bytes.h"
 #include "local/latency_model.h"
 
 namespace vdarray {

@@ -1,5 +1,6 @@
 #include "rpc/frame.h"
 
+#include "common/bytes.h"
 #include "common/checksum.h"
 
 namespace vdarray {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "common/bytes.h"
 #include "common/checksum.h"
 
 namespace vdarray {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "common/bytes.h"
 #include "s3/s3_response.h"
 
 namespace vdarray {
@@ -54,7 +55,7 @@ Task<bool> DeletionBatcher::delete_together(const std::vector<Deletion>& deletio
     std::string document = "<Delete><Quiet>true</Quiet>";
     for (const Deletion& deletion : deletions) document += "<Object><Key>" + deletion.key + "</Key></Object>";
     document += "</Delete>";
-    const Buffer body = Buffer::copy_from({reinterpret_cast<const uint8_t*>(document.data()), document.size()});
+    const Buffer body = Buffer::copy_from(get_text_bytes(document));
     HttpRequest request{"POST", bucket_url_ + "?delete=", {{"content-md5", compute_content_md5(body)}}, body};
     const Result<Buffer> response = co_await send_request_(std::move(request));
     co_return response.ok() && is_deletion_complete(*response);

@@ -1,5 +1,7 @@
 #include "s3/http_connection.h"
 
+#include "common/bytes.h"
+
 namespace vdarray {
 
 HttpConnection::HttpConnection(std::unique_ptr<Connection> connection) : connection_(std::move(connection)) {
@@ -10,7 +12,7 @@ HttpConnection::HttpConnection(std::unique_ptr<Connection> connection) : connect
 
 Future<Result<HttpResponse>> HttpConnection::send_request(std::string_view head, const Buffer& body) {
     has_response_started_ = false;
-    connection_->send_copy({reinterpret_cast<const uint8_t*>(head.data()), head.size()});
+    connection_->send_copy(get_text_bytes(head));
     connection_->send_pages({&body, 1});
     request_body_ = SentPages(body);
     return response_.emplace().get_future();
@@ -23,7 +25,7 @@ const http_parser_settings& HttpConnection::get_parser_settings() {
         .on_headers_complete = [](http_parser* parser) { return get_self(parser).start_body(); },
         .on_body =
             [](http_parser* parser, const char* text, size_t size) {
-                return get_self(parser).response_body_.append({reinterpret_cast<const uint8_t*>(text), size}) ? 0 : -1;
+                return get_self(parser).response_body_.append(get_text_bytes({text, size})) ? 0 : -1;
             },
         .on_message_complete =
             [](http_parser* parser) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/bytes.h"
 #include "io/socket.h"
 
 namespace vdarray {
@@ -60,7 +61,7 @@ size_t HttpExchange::append_response_body(char* bytes, size_t item_size, size_t 
     curl_off_t content_length = -1;
     curl_easy_getinfo(self.handle_, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &content_length);
     const bool is_stored = self.response_body_.reserve(std::max<curl_off_t>(content_length, 0)) &&
-                           self.response_body_.append({reinterpret_cast<const uint8_t*>(bytes), size});
+                           self.response_body_.append(get_text_bytes({bytes, size}));
     return is_stored ? size : CURL_WRITEFUNC_ERROR;
 }
 

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "common/bytes.h"
 #include "common/checksum.h"
 #include "io/async.h"
 

@@ -1,4 +1,5 @@
 // The byte stream of an inter-node connection, before and after authentication. Each chunk is one receive.
+#include "common/bytes.h"
 #include "common/checksum.h"
 #include "fuzz/fuzz_target.h"
 #include "rpc/frame.h"

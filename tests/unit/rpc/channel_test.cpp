@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "common/bytes.h"
 #include "common/checksum.h"
 #include "rpc/stream_channel.h"
 #include "support/simulation.h"

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "common/bytes.h"
 #include "frontend/wire.h"
 #include "support/system_test.h"
 

@@ -1,6 +1,7 @@
 // The S3 client against a server that records one request and sends a fixed response.
 #include <gmock/gmock.h>
 
+#include "common/bytes.h"
 #include "common/files.h"
 #include "s3/request_signature.h"
 #include "s3/s3_client.h"
@@ -26,7 +27,7 @@ protected:
     void on_receive(ByteSpan bytes) override {
         request += get_text(bytes);
         if (!request.ends_with("\r\n\r\n")) return;
-        connection->send_copy({reinterpret_cast<const uint8_t*>(response.data()), response.size()});
+        connection->send_copy(get_text_bytes(response));
         connection->close_after_send();
     }
     void on_close(const Status&) override {}
