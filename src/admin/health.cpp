@@ -9,7 +9,6 @@
 namespace vdarray {
 namespace {
 
-constexpr size_t kMinServingMemberCount = kGroupSize - 2;
 // Writes that wait for a shorter time than this are backpressure under load, and not a stall.
 constexpr Duration kStallAge = 5s;
 constexpr Duration kLagWarningMargin = 30s;
@@ -26,7 +25,7 @@ public:
     }
 
     HealthReport assess() {
-        report_.tolerable_drive_failures = kGroupSize - kMinServingMemberCount;
+        report_.tolerable_drive_failures = kGroupSize - kFenceQuorum;
         check_controllers();
         for (size_t group = 0; group < config_.get_group_count(); ++group) {
             check_members(group);
@@ -79,12 +78,12 @@ private:
             if (shard->owner) members &= shard->live_member_mask;
             is_group_owned &= shard->owner.has_value();
         }
-        const size_t spare_count = std::max(members.count(), kMinServingMemberCount) - kMinServingMemberCount;
+        const size_t spare_count = std::max(members.count(), kFenceQuorum) - kFenceQuorum;
         report_.tolerable_drive_failures = std::min(report_.tolerable_drive_failures, is_group_owned ? spare_count : 0);
         for (size_t slot = 0; slot < kGroupSize; ++slot) {
             const size_t index = group * kGroupSize + slot;
             const size_t other_count = members.count() - members[slot];
-            report_.drives[index] = {members[slot], is_group_owned && other_count >= kMinServingMemberCount};
+            report_.drives[index] = {members[slot], is_group_owned && other_count >= kFenceQuorum};
             check_drive(index);
         }
     }
@@ -116,7 +115,7 @@ private:
             live_bytes += shard->usage.live_bytes;
             is_full |= shard->is_full;
         }
-        const double fraction = static_cast<double>(live_bytes) / get_group_capacity(config_);
+        const double fraction = static_cast<double>(live_bytes) / config_.get_group_capacity();
         if (!is_full && fraction < kCapacityWarningFraction) return;
         add_problem(is_full ? Health::kDegraded : Health::kHealthy,
                     is_full ? fmt::format("group {} is full and refuses writes", group)
@@ -132,7 +131,7 @@ private:
     std::string get_outage_reason(const ShardStatus& shard) const {
         if (!shard.problem.empty()) return shard.problem;
         if (!shard.owner) return is_moving_shards() ? "" : "takeover has not finished";
-        if (std::bitset<kGroupSize>(shard.live_member_mask).count() < kMinServingMemberCount) {
+        if (std::bitset<kGroupSize>(shard.live_member_mask).count() < kFenceQuorum) {
             return "more than 2 drives of the group have failed";
         }
         return "";
@@ -203,7 +202,5 @@ std::string_view get_name(ControllerState state) {
     const auto index = static_cast<size_t>(state);
     return index < kNames.size() ? kNames[index] : "unknown";
 }
-
-uint64_t get_group_capacity(const Config& config) { return config.drive.data_capacity * kDataStripCount; }
 
 }  // namespace vdarray

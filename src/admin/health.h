@@ -35,7 +35,5 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status);
 bool is_serving(ControllerState state);
 std::string_view get_name(Health health);
 std::string_view get_name(ControllerState state);
-// The capacity for data, without parity.
-uint64_t get_group_capacity(const Config& config);
 
 }  // namespace vdarray

@@ -2,14 +2,11 @@
 
 #include "admin/endpoints.h"
 #include "admin/health.h"
+#include "common/units.h"
 #include "frontend/nvme/host_setup.h"
 
 namespace vdarray {
 namespace {
-
-constexpr size_t kBusiestVolumeCount = 10;
-
-double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 uint64_t subtract_saturating(uint64_t value, uint64_t amount) { return value - std::min(value, amount); }
 
@@ -98,7 +95,7 @@ Json describe_capacity(const Config& config, const ArrayStatus& status, const Ca
         ++volume_count;
         provisioned_bytes += volume.size_bytes;
     }
-    return {{"total_bytes", get_group_capacity(config) * config.get_group_count()},
+    return {{"total_bytes", config.get_group_capacity() * config.get_group_count()},
             {"used_bytes", usage.stored_bytes},
             {"live_bytes", usage.live_bytes},
             {"provisioned_bytes", provisioned_bytes},

@@ -1,6 +1,7 @@
 #include "cli/bench_options.h"
 
 #include "common/units.h"
+#include "controller/catalog.h"
 #include "frontend/nvme/protocol.h"
 
 namespace vdarray {
@@ -9,7 +10,6 @@ namespace {
 constexpr double kDefaultRate = 2000;
 constexpr Duration kDefaultDuration = 10s;
 constexpr uint32_t kMaxQueueDepth = 65536;
-constexpr uint32_t kMaxVolumeCount = 8192;
 
 void add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& description) {
     command
@@ -62,7 +62,7 @@ void add_load_options(CLI::App& command, PhaseArguments& arguments) {
     command
         .add_option("--active-volumes", arguments.active_volume_count,
                     "Send requests to the first N volumes only [all]")
-        ->check(CLI::Range(1U, kMaxVolumeCount));
+        ->check(CLI::Range(size_t{1}, kMaxVolumeCount));
 }
 
 void add_generator_options(CLI::App& command, BenchArguments& arguments) {
@@ -81,7 +81,7 @@ void add_workload_options(CLI::App& command, BenchmarkOptions& options) {
     command.option_defaults()->group("Workload");
     Workload& workload = options.workload;
     command.add_option("--volumes", options.volume_set.count, "Number of volumes")
-        ->check(CLI::Range(1U, kMaxVolumeCount))
+        ->check(CLI::Range(size_t{1}, kMaxVolumeCount))
         ->capture_default_str();
     command
         .add_option("--prefix", options.volume_set.name_prefix,

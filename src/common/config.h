@@ -133,6 +133,8 @@ struct Config {
     std::vector<DriveNodeConfig> drives;
 
     size_t get_group_count() const { return drives.size() / kGroupSize; }
+    // The bytes of data that one group holds, without parity.
+    uint64_t get_group_capacity() const { return drive.data_capacity * kDataStripCount; }
 };
 
 // Calls `visitor` with each controller, then each drive.

@@ -1,4 +1,4 @@
-// Text forms of sizes, durations and CPU lists.
+// Text forms and conversions of sizes, durations and CPU lists.
 #pragma once
 
 #include <string>
@@ -24,5 +24,7 @@ std::string format_cpu_list(const std::vector<int>& cpus);
 
 // Rounds to one decimal of a binary unit, for display.
 std::string format_approximate_size(uint64_t bytes);
+
+inline double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 }  // namespace vdarray

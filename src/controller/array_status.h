@@ -43,6 +43,8 @@ struct ShardStatus {
                    write_buffer_fill, backpressure, is_full, has_inherited_records, worker, load)
 };
 
+constexpr size_t kBusiestVolumeCount = 10;
+
 // Requests that one controller received from clients during the last complete second.
 struct TrafficStatus {
     uint64_t read_count = 0;
@@ -51,7 +53,7 @@ struct TrafficStatus {
     uint64_t write_bytes = 0;
     Duration read_p99{};
     Duration write_p99{};
-    std::map<VolumeId, uint64_t> volume_request_counts;  // The busiest volumes only.
+    std::map<VolumeId, uint64_t> volume_request_counts;  // Of the kBusiestVolumeCount busiest volumes.
 
     VDARRAY_FIELDS(read_count, write_count, read_bytes, write_bytes, read_p99, write_p99, volume_request_counts)
 };

@@ -96,7 +96,7 @@ void StatusCollector::distribute_group_spaces() const {
     write_buffer_fills.reserve(local_report_.shards.size());
     for (const ShardStatus& shard : local_report_.shards) write_buffer_fills.push_back(shard.write_buffer_fill);
     std::vector<GroupSpace> spaces(config_.get_group_count(),
-                                   {.capacity_bytes = config_.drive.data_capacity * kDataStripCount,
+                                   {.capacity_bytes = config_.get_group_capacity(),
                                     .write_buffer_scale = compute_write_buffer_scale(write_buffer_fills)});
     for (const auto& [shard, usage] : shard_usages_) {
         SpaceUsage& total = spaces[get_shard_group(shard, spaces.size())].usage;

@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
+#include "common/units.h"
 #include "controller/piece.h"
 
 namespace vdarray {
 namespace {
-
-constexpr size_t kBusiestVolumeCount = 10;
 
 // There are four buckets per power of two, from 62.5 us, so that 1 ms is a boundary.
 constexpr uint64_t kUnitNanoseconds = 15625;
@@ -19,8 +18,6 @@ size_t get_bucket_index(Duration latency) {
 }
 
 Duration get_bucket_limit(size_t index) { return Duration(((index % 4 + 5) << index / 4) * kUnitNanoseconds); }
-
-double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 }  // namespace
 
@@ -45,7 +42,8 @@ void TrafficMeter::merge(const TrafficMeter& other) {
 
 void TrafficMeter::publish(Metrics& metrics) const {
     std::vector<double> boundaries(kBucketCount - 1);
-    for (size_t index = 0; index < boundaries.size(); ++index) boundaries[index] = to_seconds(get_bucket_limit(index));
+    for (size_t index = 0; index < boundaries.size(); ++index)
+        boundaries[index] = convert_to_seconds(get_bucket_limit(index));
     for (const auto& [name, direction] : {std::pair("read", &reads_), std::pair("write", &writes_)}) {
         const Metrics::Labels labels{{"operation", name}};
         metrics.get_counter("client_bytes_total", "Bytes transferred for clients", labels)
@@ -53,7 +51,7 @@ void TrafficMeter::publish(Metrics& metrics) const {
         metrics
             .get_histogram("client_latency_seconds", "Time from a request's arrival to its result", boundaries, labels)
             .ObserveMultiple({direction->buckets.begin(), direction->buckets.end()},
-                             to_seconds(direction->total_latency));
+                             convert_to_seconds(direction->total_latency));
     }
 }
 
@@ -67,7 +65,9 @@ Duration TrafficMeter::Direction::get_p99() const {
 }
 
 TrafficStatus TrafficMeter::summarize(Duration period) const {
-    const auto scale = [period](uint64_t count) -> uint64_t { return std::llround(count / to_seconds(period)); };
+    const auto scale = [period](uint64_t count) -> uint64_t {
+        return std::llround(count / convert_to_seconds(period));
+    };
     TrafficStatus status{scale(reads_.request_count),
                          scale(writes_.request_count),
                          scale(reads_.byte_count),
