@@ -5,21 +5,10 @@
 #include <unistd.h>
 
 #include "common/files.h"
+#include "local/process.h"
 
 namespace vdarray {
 namespace {
-
-std::optional<ProcessUsage> read_process_usage(const ClusterNode& node) {
-    // Indexes into the fields of proc_pid_stat(5) that follow the command name.
-    constexpr size_t kUserTime = 11;
-    constexpr size_t kSystemTime = 12;
-    const Result<std::string> text = read_whole_file(fmt::format("/proc/{}/stat", node.process.pid));
-    if (!text.ok()) return std::nullopt;
-    const std::vector<std::string> fields = absl::StrSplit(text->substr(text->rfind(')') + 2), ' ');
-    if (fields.size() <= kSystemTime) return std::nullopt;
-    return ProcessUsage{node.role,
-                        (std::stod(fields[kUserTime]) + std::stod(fields[kSystemTime])) / sysconf(_SC_CLK_TCK)};
-}
 
 std::map<std::string, double> parse_metrics(const std::string& text) {
     std::map<std::string, double> metrics;
@@ -67,7 +56,8 @@ ServerSample sample_servers(const AdminClient& admin, const std::string& directo
     ServerSample sample{.steal = sample_steal_time()};
     if (const Result<ClusterFile> cluster = read_cluster_file(directory); !directory.empty() && cluster.ok()) {
         for (const ClusterNode& node : cluster->nodes) {
-            if (const auto usage = read_process_usage(node)) sample.processes[node.process.pid] = *usage;
+            const std::optional<double> cpu_seconds = read_cpu_seconds(node.process);
+            if (cpu_seconds) sample.processes[node.process.pid] = {node.role, *cpu_seconds};
         }
     }
     const Result<Json> status = admin.get_status();

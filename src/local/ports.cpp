@@ -1,9 +1,9 @@
 #include "local/ports.h"
 
-#include <netdb.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include "io/socket.h"
 #include "local/wait.h"
 
 namespace vdarray {
@@ -14,18 +14,14 @@ constexpr uint16_t kFirstEphemeralPort = 32768;
 
 // Calls bind or connect on a new socket. Returns errno, or 0 for success.
 int probe_address(const Address& address, int (*operation)(int, const sockaddr*, socklen_t)) {
-    const addrinfo hints{.ai_socktype = SOCK_STREAM};
-    addrinfo* entry = nullptr;
-    if (getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &entry) != 0) {
-        return EADDRNOTAVAIL;
-    }
-    const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> entry_owner(entry, freeaddrinfo);
-    const FileDescriptor probe(socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    Result<SocketAddress> resolved = resolve_address(address, NameLookup::kBlocking);
+    if (!resolved.ok()) return EADDRNOTAVAIL;
+    const FileDescriptor probe(socket(resolved->storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
     const int is_enabled = 1;
     const timeval connect_timeout{.tv_sec = 1};
     setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
     setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &connect_timeout, sizeof(connect_timeout));
-    return operation(probe.get(), entry->ai_addr, entry->ai_addrlen) == 0 ? 0 : errno;
+    return operation(probe.get(), resolved->get_pointer(), resolved->size) == 0 ? 0 : errno;
 }
 
 // An abstract socket name has the same scope as a port, the network namespace, and ends with the process.

@@ -9,7 +9,6 @@
 #include <sys/wait.h>
 
 #include <csignal>
-#include <optional>
 
 #include "common/files.h"
 #include "io/file_descriptor.h"
@@ -22,11 +21,14 @@ constexpr std::chrono::milliseconds kExitTimeout = 30s;
 struct ProcessState {
     std::string start_time;
     bool is_exiting = false;
+    double cpu_seconds = 0;
 };
 
 std::optional<ProcessState> read_process_state(int pid) {
     // The fields of proc(5), counted from the one after the command name, which can contain spaces.
     constexpr size_t kFlagsIndex = 6;
+    constexpr size_t kUserTimeIndex = 11;
+    constexpr size_t kSystemTimeIndex = 12;
     constexpr size_t kStartTimeIndex = 19;
     constexpr size_t kPendingSignalsIndex = 28;
     constexpr uint64_t kExitingOrSignaledFlags = 0x404;
@@ -37,8 +39,10 @@ std::optional<ProcessState> read_process_state(int pid) {
     std::string boot_id = read_whole_file("/proc/sys/kernel/random/boot_id").value_or("");
     absl::StripAsciiWhitespace(&boot_id);
     const bool is_kill_pending = (std::stoull(fields.at(kPendingSignalsIndex)) >> (SIGKILL - 1) & 1) != 0;
+    const double cpu_tick_count = std::stod(fields.at(kUserTimeIndex)) + std::stod(fields.at(kSystemTimeIndex));
     return ProcessState{boot_id + "/" + fields.at(kStartTimeIndex),
-                        is_kill_pending || (std::stoull(fields.at(kFlagsIndex)) & kExitingOrSignaledFlags) != 0};
+                        is_kill_pending || (std::stoull(fields.at(kFlagsIndex)) & kExitingOrSignaledFlags) != 0,
+                        cpu_tick_count / sysconf(_SC_CLK_TCK)};
 }
 
 struct ProcessHandle {
@@ -108,6 +112,12 @@ Status run_program(const std::vector<std::string>& arguments) {
 bool is_process_running(const ProcessId& process) {
     const std::optional<ProcessHandle> handle = open_process(process);
     return handle && !(handle->is_exiting && handle->wait_for_exit());
+}
+
+std::optional<double> read_cpu_seconds(const ProcessId& process) {
+    const std::optional<ProcessState> state = read_process_state(process.pid);
+    if (!state || state->start_time != process.start_time) return std::nullopt;
+    return state->cpu_seconds;
 }
 
 Status kill_processes(const std::vector<ProcessId>& processes) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "local/cluster_file.h"
 
@@ -14,6 +15,8 @@ Status run_program(const std::vector<std::string>& arguments);
 
 // True for a paused process too. Waits for a process that is exiting, so false means that its files are closed.
 bool is_process_running(const ProcessId& process);
+// Returns the user and system time, or nullopt if the process no longer exists.
+std::optional<double> read_cpu_seconds(const ProcessId& process);
 // Sends SIGKILL, as nodes have no shutdown procedure, and waits for the processes to exit.
 Status kill_processes(const std::vector<ProcessId>& processes);
 
