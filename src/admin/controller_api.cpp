@@ -8,6 +8,7 @@
 #include "admin/assets.h"
 #include "admin/catalog_edits.h"
 #include "admin/node_routes.h"
+#include "admin/status_metrics.h"
 #include "admin/status_report.h"
 #include "common/config_file.h"
 

@@ -1,4 +1,4 @@
-#include "admin/status_report.h"
+#include "admin/status_metrics.h"
 
 namespace vdarray {
 namespace {

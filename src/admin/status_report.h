@@ -3,7 +3,6 @@
 
 #include "admin/json.h"
 #include "common/config.h"
-#include "common/metrics.h"
 #include "controller/array_status.h"
 #include "controller/catalog.h"
 
@@ -15,8 +14,5 @@ Json describe_volume(const Config& config, const ArrayStatus& status, const Volu
 Json describe_host(const Config& config, const Catalog& catalog, const std::string& name);
 
 bool is_volume_attached(const ArrayStatus& status, VolumeId volume);
-
-// Exports the result of describe_status as gauges.
-void export_status_metrics(const Json& status, Metrics& metrics);
 
 }  // namespace vdarray

@@ -77,7 +77,7 @@ Task<Status> CatalogService::confirm_leadership(Epoch view) {
     if (!log_ || view != view_) co_return make_role_error();
     const auto confirmation =
         co_await await_with_timeout(log_->get_queue().confirm_epoch(), config_.array.failure_timeout);
-    co_return confirmation&& view == view_ ? Status() : make_role_error();
+    co_return confirmation.has_value() && view == view_ ? Status() : make_role_error();
 }
 
 Task<Result<CatalogSnapshot>> CatalogService::update(CatalogUpdate edit) {

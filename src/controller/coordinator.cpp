@@ -216,7 +216,7 @@ Task<> Coordinator::run_balancing() {
 Task<> Coordinator::run_health_checks() {
     // Drives have been silent for array.failure_timeout before this starts. It only has to last until the peer has
     // noticed a failure of the same drives.
-    FailureTimer unfit_timer(config_.array, config_.array.failure_timeout / 2);
+    FailureTimer standby_timer(config_.array, config_.array.failure_timeout / 2);
     Instant ineligible_until;
     while (true) {
         co_await sleep_for(config_.array.heartbeat_interval);
@@ -229,10 +229,10 @@ Task<> Coordinator::run_health_checks() {
         if (state_.view != Epoch{} && drives_.get_last_survey().catalog_epoch > state_.view) end_role();
 
         const bool is_isolated = drives_.get_responding_count() == 0 && !peer_state_;
-        const bool is_unfit = view_ != Epoch{} && (is_isolated || should_yield_to_peer());
-        unfit_timer.count_interval();
-        if (!is_unfit) unfit_timer.restart();
-        if (!unfit_timer.has_expired()) continue;
+        const bool should_stand_by = view_ != Epoch{} && (is_isolated || should_yield_to_peer());
+        standby_timer.count_interval();
+        if (!should_stand_by) standby_timer.restart();
+        if (!standby_timer.has_expired()) continue;
         // Standing by hides the stall, so the peer needs time to take over before this controller competes again.
         if (is_stalled_by_partition()) ineligible_until = now + 2 * config_.array.failure_timeout;
         on_view_superseded(view_);

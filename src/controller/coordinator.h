@@ -39,7 +39,7 @@ private:
     Task<Result<EmptyReply>> serve(AcquireShard request);
     Task<Result<EmptyReply>> serve(ReleaseShard request);
     auto serve(auto catalog_request) { return catalog_.serve(std::move(catalog_request)); }
-    bool is_following(Epoch view) const { return !state_.is_leader && view == state_.view && view != Epoch{}; }
+    Status check_shard_command(Epoch view, ShardId shard) const;
 
     Task<> run_roles();
     Task<> run_election_round(Instant start_time);

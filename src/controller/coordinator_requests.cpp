@@ -55,18 +55,20 @@ void Coordinator::serve_request(Channel& channel, const Message& message) {
                                         }));
 }
 
+Status Coordinator::check_shard_command(Epoch view, ShardId shard) const {
+    const bool is_following = !state_.is_leader && view == state_.view && view != Epoch{};
+    if (is_following && shard < catalog_.get_snapshot()->shard_count) return {};
+    return make_error(StatusCode::kUnavailable, "the session has ended");
+}
+
 Task<Result<EmptyReply>> Coordinator::serve(AcquireShard request) {
-    if (!is_following(request.view) || request.shard >= catalog_.get_snapshot()->shard_count) {
-        co_return make_error(StatusCode::kUnavailable, "the session has ended");
-    }
+    CO_RETURN_IF_ERROR(check_shard_command(request.view, request.shard));
     placement_.acquire_shard(request.shard, request.view);
     co_return EmptyReply{};
 }
 
 Task<Result<EmptyReply>> Coordinator::serve(ReleaseShard request) {
-    if (!is_following(request.view) || request.shard >= catalog_.get_snapshot()->shard_count) {
-        co_return make_error(StatusCode::kUnavailable, "the session has ended");
-    }
+    CO_RETURN_IF_ERROR(check_shard_command(request.view, request.shard));
     co_await placement_.release_shard(request.shard);
     co_return EmptyReply{};
 }

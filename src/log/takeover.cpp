@@ -58,7 +58,7 @@ private:
     void start_step() {
         step_timer_.start(2 * takeover_.config_.array.failure_timeout, [this] {
             if (reader_) takeover_.damaged_slots_ = reader_->get_damaged_slots();
-            outcome_.set_value(describe_obstacle());
+            outcome_.set_value(make_timeout_error());
         });
     }
 
@@ -70,7 +70,7 @@ private:
         const Instant repair_time = executor_.get_time();
 
         start_step();
-        obstacle_ = make_error(StatusCode::kUnavailable, "too few drives stored the new root");
+        timeout_cause_ = make_error(StatusCode::kUnavailable, "too few drives stored the new root");
         RootWriter writer(executor_, drives_, make_successor_root(plan, promise_), make_rejection_handler());
         co_await writer.wait_until_first_root_is_committed();
         spdlog::info("shard {}: acquired with epoch {} and {} unflushed records; fence {} us, repair {} us, root {} us",
@@ -100,7 +100,7 @@ private:
         while (true) {
             Result<RecoveryPlan> plan = plan_recovery(reports_, executor_.get_time() < takeover_.force_deadline_);
             if (plan.ok()) co_return *std::move(plan);
-            obstacle_ = plan.status();
+            timeout_cause_ = plan.status();
             co_await progress_.wait();
         }
     }
@@ -140,11 +140,12 @@ private:
         }
         if (sequences.empty()) co_return;
         start_step();
-        obstacle_ = make_error(StatusCode::kUnavailable, "the last records of the log could not be read");
+        timeout_cause_ = make_error(StatusCode::kUnavailable, "the last records of the log could not be read");
         reader_.emplace(drives_, promise_.epoch, plan.root, plan.holders, make_rejection_handler());
         const std::vector<Record> records = co_await reader_->read_records(std::move(sequences));
 
-        obstacle_ = make_error(StatusCode::kUnavailable, "fewer than {} members stored the last records", kWriteQuorum);
+        timeout_cause_ =
+            make_error(StatusCode::kUnavailable, "fewer than {} members stored the last records", kWriteQuorum);
         const SlotMask members = drives_.get_live_members(plan.root.members) & ~excluded_slots_;
         for (size_t slot = 0; slot < kGroupSize; ++slot) {
             if (has_slot(members, slot)) tasks_.spawn(repair_drive(slot, encode_fragments_for_slot(records, slot)));
@@ -170,17 +171,17 @@ private:
         return [this](const ShardPromise& promise) { handle_rejection(promise); };
     }
 
-    Status describe_obstacle() const {
+    Status make_timeout_error() const {
         SlotMask silent_slots = 0;
         SlotMask blank_slots = 0;
         for (size_t slot = 0; slot < kGroupSize; ++slot) {
             if (!reports_[slot]) silent_slots |= get_slot_bit(slot);
             if (reports_[slot] && !reports_[slot]->reply.root) blank_slots |= get_slot_bit(slot);
         }
-        std::string message(get_message(obstacle_));
+        std::string message(get_message(timeout_cause_));
         if (blank_slots != 0) message += "; blank: " + drives_.get_drive_names(blank_slots);
         if (silent_slots != 0) message += "; waiting for " + drives_.get_drive_names(silent_slots);
-        return {obstacle_.code(), message};
+        return {timeout_cause_.code(), message};
     }
 
     Executor& executor_;
@@ -192,7 +193,7 @@ private:
     FenceReports reports_;
     std::optional<RecordReader> reader_;
     size_t repaired_count_ = 0;
-    Status obstacle_;  // What the attempt is waiting for.
+    Status timeout_cause_;  // What the attempt is waiting for.
     Condition progress_;
     Promise<Result<RecoveredShard>> outcome_;
     Timer step_timer_;
