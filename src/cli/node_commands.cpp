@@ -39,13 +39,13 @@ FilePreallocation plan_strip_files(const Config& config, uint64_t total_size) {
         workers.push_back(process.add_foreground_thread(fmt::format("worker-{}", thread_index), thread_index).runtime);
     }
     const Runtime control = process.add_control_thread().runtime;
-    const auto node = get_value_or_exit(make_controller_node({.config = config,
-                                                              .index = index,
-                                                              .control = control,
-                                                              .workers = workers,
-                                                              .background_threads = background_threads,
-                                                              .frontends = {make_nbd_frontend, make_nvme_frontend},
-                                                              .on_fatal_error = exit_with_error}));
+    const auto node = make_controller_node({.config = config,
+                                            .index = index,
+                                            .control = control,
+                                            .workers = workers,
+                                            .background_threads = background_threads,
+                                            .frontends = {make_nbd_frontend, make_nvme_frontend},
+                                            .on_fatal_error = exit_with_error});
     BlockingController controller(*node, control.executor);
     add_controller_routes(process.get_admin_server(), config, index, controller, process.get_metrics());
     process.run();

@@ -63,8 +63,8 @@ private:
 
 }  // namespace
 
-Result<std::unique_ptr<ControllerNode>> make_controller_node(ControllerOptions options) {
-    return std::unique_ptr<ControllerNode>(std::make_unique<Controller>(options));
+std::unique_ptr<ControllerNode> make_controller_node(ControllerOptions options) {
+    return std::make_unique<Controller>(options);
 }
 
 }  // namespace vdarray

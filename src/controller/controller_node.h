@@ -35,6 +35,6 @@ public:
     virtual void force_takeover() = 0;
 };
 
-Result<std::unique_ptr<ControllerNode>> make_controller_node(ControllerOptions options);
+std::unique_ptr<ControllerNode> make_controller_node(ControllerOptions options);
 
 }  // namespace vdarray

@@ -45,9 +45,7 @@ void SimulatedController::create_objects() {
         (is_worker ? options.workers : options.background_threads).push_back(process.get_runtime(thread));
     }
     scopes_.emplace_back(process.get_runtime(0).executor);
-    Result<std::unique_ptr<ControllerNode>> node = make_controller_node(std::move(options));
-    ASSERT_INVARIANT(node.ok(), "cannot start {}: {}", get_host(), get_message(node.status()));
-    node_ = *std::move(node);
+    node_ = make_controller_node(std::move(options));
 }
 
 void SimulatedController::destroy_objects() {
