@@ -117,7 +117,7 @@ uint64_t CollectionPlan::get_bytes_to_reclaim(uint64_t garbage_bytes, uint64_t l
 
 std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     const auto& [shard, history, group, mean_group_unflushed_bytes, segment_block_capacity, pending_deletion_bytes,
-                 is_idle, is_rested, jitter] = input;
+                 is_idle, is_cooldown_over, jitter] = input;
     if (shard.stored_bytes == 0 || group.capacity_bytes == 0) return std::nullopt;
     const auto is_gain = [&](uint64_t bytes, double fraction) { return bytes >= fraction * shard.stored_bytes; };
     const uint64_t entry_count = shard.bottom_entry_count + shard.upper_entry_count;
@@ -140,7 +140,7 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
         return plan;
     }
     const bool has_discards = is_discard_significant(shard.upper_tombstone_block_count, shard.stored_bytes);
-    if (is_idle && is_rested &&
+    if (is_idle && is_cooldown_over &&
         (has_discards || is_gain(shard.upper_stored_bytes + history.idle_reclaimable_bytes, kMinOptionalGain))) {
         plan.garbage_allowance = 0;
         plan.max_relocated_bytes /= 2 * kRelocationOvercommit;  // The shards of a group tend to become idle together.
@@ -149,7 +149,7 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     }
     const bool has_excess_garbage =
         history.reclaimable_bytes > (1 + kPassGarbageFraction) * kMaxGarbagePerLiveByte * shard.live_bytes;
-    if (is_merge_due(input) || (is_rested && (has_discards || has_excess_garbage))) return plan;
+    if (is_merge_due(input) || (is_cooldown_over && (has_discards || has_excess_garbage))) return plan;
     return std::nullopt;
 }
 

@@ -41,9 +41,9 @@ struct CollectionInput {
     double mean_group_unflushed_bytes = 0;  // Over the last seconds.
     size_t segment_block_capacity = 0;
     uint64_t pending_deletion_bytes = 0;
-    bool is_idle = false;    // No record has arrived for a while.
-    bool is_rested = false;  // Enough time has passed since the last pass to start one that is not urgent.
-    double jitter = 0;       // Between 0 and 1, and drawn again after each pass, to keep shards out of phase.
+    bool is_idle = false;           // No record has arrived for a while.
+    bool is_cooldown_over = false;  // Enough time has passed since the last pass to start one that is not urgent.
+    double jitter = 0;              // Between 0 and 1, and drawn again after each pass, to keep shards out of phase.
 };
 
 struct CollectionPlan {

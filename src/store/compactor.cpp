@@ -9,8 +9,8 @@ namespace {
 
 constexpr size_t kMergeFanIn = 12;
 constexpr Duration kIdleDelay = 2s;
-constexpr Duration kMinRestDuration = 500ms;
-constexpr int kRestToPassDurationRatio = 3;
+constexpr Duration kMinCooldown = 500ms;
+constexpr int kCooldownToPassDurationRatio = 3;
 constexpr Duration kFailedPassRetryDelay = 1min;
 constexpr double kUnflushedBytesSmoothing = 1.0 / 16;  // The weight of one heartbeat.
 
@@ -69,7 +69,7 @@ std::optional<CollectionPlan> Compactor::plan_next_pass() const {
                             .segment_block_capacity = segment_block_capacity_,
                             .pending_deletion_bytes = deleter_.get_pending_bytes(),
                             .is_idle = now - last_activity_time_ >= kIdleDelay,
-                            .is_rested = now >= rested_time_,
+                            .is_cooldown_over = now >= cooldown_end_time_,
                             .jitter = jitter_});
 }
 
@@ -113,9 +113,9 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
                                    pin.get_written_bytes());
     }
     newest_collected_run_ = nullptr;
-    rested_time_ = get_time() + std::max(kMinRestDuration, kRestToPassDurationRatio * (get_time() - start_time));
+    cooldown_end_time_ = get_time() + std::max(kMinCooldown, kCooldownToPassDurationRatio * (get_time() - start_time));
     if (!output.ok()) {
-        retry_time_ = rested_time_ + kFailedPassRetryDelay;
+        retry_time_ = cooldown_end_time_ + kFailedPassRetryDelay;
         co_return co_await report_unreadable_run(output.status());
     }
     history_ = output->history;

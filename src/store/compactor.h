@@ -39,8 +39,8 @@ private:
     double mean_unflushed_bytes_ = 0;  // Of the group.
     Sequence applied_sequence_ = 0;
     Instant last_activity_time_;
-    Instant rested_time_;  // Passes that are not urgent wait until then.
-    Instant retry_time_;   // All passes wait until then.
+    Instant cooldown_end_time_;  // Passes that are not urgent wait until then.
+    Instant retry_time_;         // All passes wait until then.
     CollectionHistory history_;
     double jitter_ = random_.generate_fraction();
     std::set<SegmentId> unreadable_segments_;

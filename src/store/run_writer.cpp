@@ -6,7 +6,7 @@
 namespace vdarray {
 namespace {
 
-// Together these keep a partition below 16 KiB, the smallest store.strip_size.
+// Together these keep a partition below 16 KiB, so that it fits in any strip.
 constexpr size_t kMaxPartitionPageCount = 32;
 constexpr size_t kMaxPartitionTombstoneCount = 128;
 
