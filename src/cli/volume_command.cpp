@@ -28,7 +28,7 @@ std::shared_ptr<uint64_t> add_size_option(CLI::App& command, const std::string& 
 // In `--size 5000 GB`, the unit arrives as a name.
 Status check_names_are_not_units(const std::vector<std::string>& names, const std::string& size_text) {
     for (const std::string& name : names) {
-        if (name.empty() || !parse_size(size_text + " " + name).ok()) continue;
+        if (name.empty() || !parse_size(fmt::format("{} {}", size_text, name)).ok()) continue;
         return make_error(StatusCode::kInvalidArgument,
                           "{1:?} would be a volume name; write --size {0}{1} without a space, or {0}B for bytes",
                           size_text, name);

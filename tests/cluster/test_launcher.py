@@ -132,6 +132,7 @@ def test_an_array_of_four_groups_stores_data_in_each(isolated_network, make_clus
         data = os.urandom(4096)
         cluster.write_volume(volume["name"], data)
         assert cluster.read_volume(volume["name"], len(data), controller=1) == data
+
     def has_quorum_in_each_group(status):
         groups = [drive["group"] for drive in status["drives"] if drive["log_used_bytes"] > 0]
         return status["health"] == "healthy" and all(groups.count(group) >= 4 for group in range(4))
