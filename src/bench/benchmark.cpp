@@ -43,7 +43,7 @@ Result<std::unique_ptr<ReactorThread>> create_reactor_thread(size_t index, size_
     ReactorThreadOptions options{.name = fmt::format("bench-{}", index)};
     if (!cpus.empty()) {
         options.cpus = {cpus[index % cpus.size()]};
-        options.reactor = {kPollDuration, thread_count > cpus.size()};
+        options.reactor.polling = {kPollDuration, thread_count > cpus.size()};
     }
     return ReactorThread::create(std::move(options));
 }

@@ -36,7 +36,9 @@ FilePreallocation plan_strip_files(const Config& config, uint64_t total_size) {
         background_threads.push_back(process.add_background_thread(fmt::format("background-{}", thread_index)).runtime);
     }
     for (uint32_t thread_index = 0; thread_index < config.controller.worker_count; ++thread_index) {
-        workers.push_back(process.add_foreground_thread(fmt::format("worker-{}", thread_index), thread_index).runtime);
+        const std::string name = fmt::format("worker-{}", thread_index);
+        workers.push_back(
+            process.add_foreground_thread(name, thread_index, config.controller.network_thread_count).runtime);
     }
     const Runtime control = process.add_control_thread().runtime;
     const auto node = make_controller_node({.config = config,

@@ -31,11 +31,16 @@ const NodeThread& NodeProcess::add_background_thread(const std::string& name) {
 
 const NodeThread& NodeProcess::add_control_thread() { return add_thread({.name = "control"}, &threads_.front()); }
 
-const NodeThread& NodeProcess::add_foreground_thread(const std::string& name, size_t index) {
-    ReactorThreadOptions options{
-        .name = name,
-        .reactor = {.poll_duration = config_.io.poll_duration, .yield_when_idle = config_.io.yield_when_idle}};
-    if (!node_.foreground_cpus.empty()) options.cpus = {node_.foreground_cpus.at(index)};
+const NodeThread& NodeProcess::add_foreground_thread(const std::string& name, size_t index,
+                                                     size_t network_thread_count) {
+    const auto get_cpus = [&](size_t offset) {
+        if (node_.foreground_cpus.empty()) return std::vector<int>();
+        return std::vector{node_.foreground_cpus.at(index * (1 + network_thread_count) + offset)};
+    };
+    ReactorThreadOptions options{name, get_cpus(0), {{config_.io.poll_duration, config_.io.yield_when_idle}}};
+    for (size_t offset = 1; offset <= network_thread_count; ++offset) {
+        options.reactor.network_thread_cpus.push_back(get_cpus(offset));
+    }
     return add_thread(std::move(options), &threads_.at(index % background_thread_count_));
 }
 

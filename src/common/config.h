@@ -55,6 +55,9 @@ struct Config {
 
     struct Controller {
         uint32_t worker_count = 8;
+        // Per worker. They pay off above about 100,000 requests/s per controller, and need a CPU each, so none is the
+        // default. See journal/network-threads.md.
+        uint32_t network_thread_count = 0;
         // Halves the capacity while both controllers are up, and keeps it when one fails. See
         // journal/write-path-speed.md.
         bool reserve_failover_workers = false;
@@ -62,6 +65,8 @@ struct Config {
         uint32_t background_thread_count = 8;
         uint64_t write_buffer_size = 2 * kGiB;  // Per controller, for its own half of the shards.
         uint64_t map_cache_size = 8 * kGiB;     // Per controller, divided among all shards.
+
+        uint32_t get_foreground_thread_count() const { return worker_count * (1 + network_thread_count); }
     } controller;
 
     struct Log {

@@ -18,8 +18,10 @@ std::vector<ConfigKey> bind_node_keys(NodeConfig& node, const std::vector<Config
         bind_text("name", node.name, "Unique name of the node."),
         bind_text("host", node.host, "Address on which the node listens and to which other nodes connect."),
         bind_port("admin_port", node.admin_port, "HTTP port for metrics and, on a controller, the admin API."),
-        bind_cpu_list("foreground_cpus", node.foreground_cpus,
-                      "One CPU per controller worker, or one for a drive's log thread. Empty: not pinned."),
+        bind_cpu_list(
+            "foreground_cpus", node.foreground_cpus,
+            "For each worker of a controller, its CPU and then one per network thread. For a drive, the CPU of its "
+            "log thread. Empty: not pinned."),
         bind_cpu_list("background_cpus", node.background_cpus, "CPUs shared by all other threads. Empty: not pinned."),
     };
     keys.insert(keys.end(), role_keys.begin(), role_keys.end());
@@ -46,7 +48,9 @@ std::vector<ConfigKey> bind_keys(Config& config) {
         bind_text("admin.tls_key_file", config.admin.tls_key_file, "PEM private key of that certificate."),
 
         bind_number("controller.worker_count", config.controller.worker_count, 1, 64,
-                    "Foreground threads per controller."),
+                    "Threads per controller that serve requests."),
+        bind_number("controller.network_thread_count", config.controller.network_thread_count, 0, 8,
+                    "Threads per worker that make its network system calls. 0: the worker makes them itself."),
         bind_number("controller.background_thread_count", config.controller.background_thread_count, 1, 64,
                     "Threads per controller for flush and garbage collection."),
         bind_flag("controller.reserve_failover_workers", config.controller.reserve_failover_workers,

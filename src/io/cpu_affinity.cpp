@@ -1,5 +1,6 @@
 #include "io/cpu_affinity.h"
 
+#include <pthread.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
@@ -22,6 +23,12 @@ void pin_current_thread(const std::vector<int>& cpus, std::string_view descripti
     for (const int cpu : cpus) CPU_SET(cpu, &mask);
     if (cpus.empty() || ::sched_setaffinity(0, sizeof(mask), &mask) == 0) return;
     spdlog::warn("cannot pin {}: none of the CPUs {} is available", description, format_cpu_list(cpus));
+}
+
+void configure_current_thread(const std::string& name, const std::vector<int>& cpus) {
+    constexpr size_t kMaxThreadNameLength = 15;
+    ::pthread_setname_np(::pthread_self(), name.substr(0, kMaxThreadNameLength).c_str());
+    pin_current_thread(cpus, "thread " + name);
 }
 
 }  // namespace vdarray

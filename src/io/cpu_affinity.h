@@ -1,6 +1,7 @@
 // The CPUs on which the calling thread may run. A new thread inherits those of its creator.
 #pragma once
 
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -9,5 +10,8 @@ namespace vdarray {
 std::vector<int> get_allowed_cpus();
 // Does nothing if `cpus` is empty. If none of them is available, logs a warning that names `description`.
 void pin_current_thread(const std::vector<int>& cpus, std::string_view description);
+
+// Pins the calling thread, and gives it the first 15 characters of `name`.
+void configure_current_thread(const std::string& name, const std::vector<int>& cpus);
 
 }  // namespace vdarray

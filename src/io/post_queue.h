@@ -3,15 +3,13 @@
 #include <atomic>
 
 #include "io/executor.h"
-#include "io/file_descriptor.h"
+#include "io/wake_signal.h"
 
 namespace vdarray {
 
-// A lock-free queue of callbacks from any thread to one consumer. A producer makes a system call only if the consumer
-// has announced that it sleeps.
+// A lock-free queue of callbacks from any thread to one consumer.
 class PostQueue {
 public:
-    PostQueue();
     ~PostQueue() { clear(); }
 
     void push(Callback<> callback);
@@ -29,22 +27,15 @@ public:
         consume_all([](Callback<>&) {});
     }
 
-    // The consumer sets this, checks is_empty(), and only then waits for an edge on get_wake_descriptor().
-    void set_sleeping(bool is_sleeping) { is_sleeping_.store(is_sleeping); }
-    const FileDescriptor& get_wake_descriptor() const { return wake_descriptor_; }
-
 private:
     struct Node {
         Callback<> callback;
         Node* next = nullptr;
     };
-    static constexpr size_t kCacheLineSize = 64;
 
     Node* take_nodes();
 
     alignas(kCacheLineSize) std::atomic<Node*> head_ = nullptr;  // Newest first.
-    std::atomic<bool> is_sleeping_ = false;
-    FileDescriptor wake_descriptor_;
 };
 
 }  // namespace vdarray

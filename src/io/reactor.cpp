@@ -1,45 +1,38 @@
 #include "io/reactor.h"
 
-#include <sched.h>
-
 #include "io/descriptor_poller.h"
-#include "io/ring.h"
+#include "io/network_thread.h"
 #include "io/tcp_network.h"
 
 namespace vdarray {
-namespace {
-
-// Each write to an eventfd is an edge, so its counter is never read.
-void watch_wake_descriptor(Ring& ring, int descriptor) {
-    io_uring_sqe* entry = ring.prepare([&ring, descriptor](const Ring::Completion& completion) {
-        if (completion.is_last) watch_wake_descriptor(ring, descriptor);
-    });
-    io_uring_prep_poll_multishot(entry, descriptor, EPOLLIN);
-}
-
-}  // namespace
 
 Result<std::unique_ptr<Reactor>> Reactor::create(const ReactorOptions& options) {
-    Result<std::unique_ptr<Ring>> ring = Ring::create();
-    RETURN_IF_ERROR(ring.status());
-    std::unique_ptr<Reactor> reactor(new Reactor(options, std::move(*ring)));
-    if (!reactor->posted_.get_wake_descriptor().is_valid() || !reactor->poller_->is_valid()) {
-        return make_system_error(errno, "cannot create the descriptors of a reactor");
-    }
+    std::unique_ptr<Reactor> reactor(new Reactor(options.polling));
+    RETURN_IF_ERROR(reactor->create_rings(options));
+    reactor->poller_ = std::make_unique<DescriptorPoller>(*reactor->ring_);
+    if (!reactor->poller_->is_valid()) return make_system_error(errno, "cannot create an epoll descriptor");
+    reactor->network_ = std::make_unique<TcpNetwork>(*reactor);
     return reactor;
 }
 
-Reactor::Reactor(const ReactorOptions& options, std::unique_ptr<Ring> ring)
-    : options_(options),
-      ring_(std::move(ring)),
-      poller_(std::make_unique<DescriptorPoller>(*ring_)),
-      network_(std::make_unique<TcpNetwork>(*this)) {
-    watch_wake_descriptor(*ring_, posted_.get_wake_descriptor().get());
+Reactor::Reactor(const PollingOptions& polling) : polling_(polling) {}
+
+Status Reactor::create_rings(const ReactorOptions& options) {
+    Result<std::unique_ptr<Ring>> ring = Ring::create(wake_signal_, Ring::Submitter::kOwner);
+    RETURN_IF_ERROR(ring.status());
+    ring_ = *std::move(ring);
+    rings_.push_back(ring_.get());
+    for (const std::vector<int>& cpus : options.network_thread_cpus) {
+        Result<std::unique_ptr<NetworkThread>> thread = NetworkThread::start(options.polling, cpus, wake_signal_);
+        RETURN_IF_ERROR(thread.status());
+        rings_.push_back(&network_threads_.emplace_back(*std::move(thread))->get_ring());
+    }
+    return {};
 }
 
 // Queued callbacks can own connections and timers, whose destructors use the other members.
 Reactor::~Reactor() {
-    ring_->cancel_all();
+    cancel_operations();
     posted_.clear();
     timers_.clear();
     while (!deferred_.empty()) std::exchange(deferred_, {});
@@ -47,9 +40,23 @@ Reactor::~Reactor() {
 
 Network& Reactor::get_network() { return *network_; }
 
+Ring& Reactor::select_ring(TrafficClass traffic_class) {
+    if (traffic_class == TrafficClass::kBulk || network_threads_.empty()) return *ring_;
+    return network_threads_[connection_count_++ % network_threads_.size()]->get_ring();
+}
+
 void Reactor::run() {
     run_until([this] { return is_stopped_; });
-    ring_->cancel_all();
+    cancel_operations();
+}
+
+void Reactor::cancel_operations() {
+    for (Ring* ring : rings_) ring->cancel_all();
+}
+
+void Reactor::post(Callback<> callback) {
+    posted_.push(std::move(callback));
+    wake_signal_.wake_if_sleeping();
 }
 
 void Reactor::stop() {
@@ -61,34 +68,35 @@ void Reactor::run_until(absl::FunctionRef<bool()> is_done) {
     run_deferred();
     while (!is_done()) {
         network_->start_operations();
+        for (Ring* ring : rings_) ring->publish_entries();
         wait_for_events();
         dispatch_events();
     }
 }
 
-// Heartbeats alone must not start polling, or an idle thread would take time from one that shares its CPU.
-bool Reactor::is_polling() const {
-    constexpr uint64_t kMinBusyIterationCount = 16;
-    return busy_iteration_count_ >= kMinBusyIterationCount;
-}
-
 void Reactor::wait_for_events() {
-    if (is_polling() || !deferred_.empty()) return ring_->submit();
-
+    if (polling_.is_polling() || !deferred_.empty()) {
+        ring_->submit();
+        return;
+    }
     std::optional<Duration> timeout;
     if (const std::optional<Instant> deadline = timers_.get_next_deadline()) timeout = *deadline - get_time();
-    if (timeout && *timeout <= 0ns) return ring_->submit();
 
-    posted_.set_sleeping(true);
-    posted_.is_empty() ? ring_->submit_and_wait(timeout) : ring_->submit();
-    posted_.set_sleeping(false);
+    wake_signal_.set_sleeping(true);
+    if ((timeout && *timeout <= 0ns) || !posted_.is_empty() || std::ranges::any_of(rings_, &Ring::has_completions)) {
+        ring_->submit();
+    } else {
+        ring_->submit_and_wait(timeout);
+    }
+    wake_signal_.set_sleeping(false);
 }
 
 void Reactor::dispatch_events() {
     const Instant now = get_time();
     timers_.set_time(now);
 
-    bool has_event = ring_->dispatch_completions();
+    bool has_event = false;
+    for (Ring* ring : rings_) has_event |= ring->dispatch_completions();
     posted_.consume_all([&](Callback<>& callback) {
         callback();
         has_event = true;
@@ -100,15 +108,7 @@ void Reactor::dispatch_events() {
         has_event = true;
     }
     run_deferred();
-
-    // A polling thread that was descheduled has not been idle, and must not add a wake-up to the delay.
-    const bool was_idle = !has_event || !is_polling();
-    if (was_idle && now - last_event_time_ >= options_.poll_duration) busy_iteration_count_ = 0;
-    if (has_event) {
-        last_event_time_ = now;
-        ++busy_iteration_count_;
-    }
-    if (!has_event && is_polling() && options_.yield_when_idle) ::sched_yield();
+    polling_.finish_iteration(now, has_event);
 }
 
 void Reactor::run_deferred() {

@@ -1,4 +1,4 @@
-// The production event loop: an Executor and a Network on one io_uring. Requires Linux 6.1.
+// The production event loop: an Executor and a Network on io_uring. Requires Linux 6.1.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -8,18 +8,21 @@
 
 #include "io/async.h"
 #include "io/network.h"
+#include "io/polling_policy.h"
 #include "io/post_queue.h"
 #include "io/timer_queue.h"
 
 namespace vdarray {
 
 class DescriptorPoller;
+class NetworkThread;
 class Ring;
 class TcpNetwork;
 
 struct ReactorOptions {
-    Duration poll_duration{};      // The reactor polls for this long after its last event, and then sleeps.
-    bool yield_when_idle = false;  // Calls sched_yield between idle polls, for pollers that share a CPU.
+    PollingOptions polling;
+    // The CPUs of each thread that makes the system calls of low-latency connections. With none, the reactor does.
+    std::vector<std::vector<int>> network_thread_cpus;
 };
 
 // One thread may use the reactor before it runs, and another may then run it. All run calls are made by that thread.
@@ -46,7 +49,7 @@ public:
 
     Instant get_time() const override { return std::chrono::steady_clock::now(); }
     void defer(Callback<> callback) override { deferred_.push_back(std::move(callback)); }
-    void post(Callback<> callback) override { posted_.push(std::move(callback)); }
+    void post(Callback<> callback) override;
     TimerId add_timer(Instant deadline, Callback<> callback) override {
         return timers_.add(deadline, std::move(callback));
     }
@@ -54,26 +57,31 @@ public:
 
     Network& get_network();
     Ring& get_ring() { return *ring_; }
+    // Returns the ring for a new connection.
+    Ring& select_ring(TrafficClass traffic_class);
     DescriptorPoller& get_poller() { return *poller_; }
 
 private:
-    Reactor(const ReactorOptions& options, std::unique_ptr<Ring> ring);
+    explicit Reactor(const PollingOptions& polling);
 
-    bool is_polling() const;
+    Status create_rings(const ReactorOptions& options);
+    void cancel_operations();
     void wait_for_events();
     void dispatch_events();
     void run_deferred();
 
-    const ReactorOptions options_;
+    WakeSignal wake_signal_;
+    PostQueue posted_;
+    PollingPolicy polling_;
     TimerQueue timers_;
     std::vector<Callback<>> deferred_;
     std::vector<Callback<>> running_deferred_;
-    PostQueue posted_;
     std::unique_ptr<Ring> ring_;
+    std::vector<std::unique_ptr<NetworkThread>> network_threads_;
+    std::vector<Ring*> rings_;  // Its own, and then those of the network threads.
+    size_t connection_count_ = 0;
     std::unique_ptr<DescriptorPoller> poller_;
     std::unique_ptr<TcpNetwork> network_;
-    Instant last_event_time_;
-    uint64_t busy_iteration_count_ = 0;  // Since the thread was last idle for poll_duration.
     bool is_stopped_ = false;
 };
 

@@ -1,20 +1,8 @@
 #include "io/reactor_thread.h"
 
-#include <pthread.h>
-
 #include "io/cpu_affinity.h"
 
 namespace vdarray {
-namespace {
-
-constexpr size_t kMaxThreadNameLength = 15;
-
-void configure_current_thread(const ReactorThreadOptions& options) {
-    ::pthread_setname_np(::pthread_self(), options.name.substr(0, kMaxThreadNameLength).c_str());
-    pin_current_thread(options.cpus, "thread " + options.name);
-}
-
-}  // namespace
 
 Result<std::unique_ptr<ReactorThread>> ReactorThread::create(ReactorThreadOptions options) {
     Result<std::unique_ptr<Reactor>> reactor = Reactor::create(options.reactor);
@@ -24,7 +12,7 @@ Result<std::unique_ptr<ReactorThread>> ReactorThread::create(ReactorThreadOption
 
 void ReactorThread::start() {
     thread_ = std::thread([this] {
-        configure_current_thread(options_);
+        configure_current_thread(options_.name, options_.cpus);
         reactor_->run();
     });
 }

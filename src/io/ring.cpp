@@ -1,5 +1,9 @@
 #include "io/ring.h"
 
+#include <poll.h>
+
+#include <thread>
+
 #include "common/assert.h"
 #include "io/file_descriptor.h"
 
@@ -14,24 +18,31 @@ constexpr uint16_t kBufferGroup = 0;
 constexpr uint16_t kReceiveBufferCount = 128;
 constexpr size_t kReceiveBufferSize = 20 * kKiB;
 
+// An operation's id is the index of its callback, and above that its deadline in milliseconds, or 0.
+constexpr int kIndexBitCount = 24;
+constexpr uint64_t kIndexMask = (uint64_t{1} << kIndexBitCount) - 1;
+
+uint64_t get_milliseconds(Instant time) { return time.time_since_epoch() / 1ms; }
+
 void check_enter_result(int result) {
     const bool is_transient = result == -EINTR || result == -ETIME || result == -EAGAIN || result == -EBUSY;
     ASSERT_INVARIANT(result >= 0 || is_transient, "io_uring_enter failed with errno={}", -result);
 }
 
 // A ring's kernel threads ignore its thread's affinity, so those of a background thread would run on the polling CPUs.
-// Those of a thread with one CPU must not compete with it. The setting needs an earlier submission.
+// Those of a thread with one CPU must not compete with it.
 void confine_kernel_threads(io_uring& ring) {
     cpu_set_t cpus{};
     if (::sched_getaffinity(0, sizeof(cpus), &cpus) != 0 || CPU_COUNT(&cpus) == 1) return;
-    check_enter_result(io_uring_submit(&ring));
+
     io_uring_register_iowq_aff(&ring, sizeof(cpus), &cpus);
 }
 
 }  // namespace
 
-Result<std::unique_ptr<Ring>> Ring::create() {
-    std::unique_ptr<Ring> ring(new Ring);
+Result<std::unique_ptr<Ring>> Ring::create(WakeSignal& wake_signal, Submitter submitter) {
+    if (!wake_signal.get_descriptor().is_valid()) return make_system_error(errno, "cannot create an eventfd");
+    std::unique_ptr<Ring> ring(new Ring(wake_signal, submitter));
     io_uring_params parameters{};
     parameters.cq_entries = kCompletionEntryCount;
     parameters.flags = IORING_SETUP_R_DISABLED | IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN |
@@ -43,12 +54,14 @@ Result<std::unique_ptr<Ring>> Ring::create() {
                                  "kernel.io_uring_disabled=0 and a seccomp profile that allows it");
     }
     RETURN_IF_ERROR(ring->register_receive_buffers());
+    ring->watch_wake_signal();
+    ring->publish_entries();
     return ring;
 }
 
 Ring::~Ring() {
     if (ring_.ring_fd < 0) return;
-    cancel_all();
+    if (submitter_ == Submitter::kOwner) cancel_all();
     io_uring_queue_exit(&ring_);
 }
 
@@ -79,20 +92,43 @@ void Ring::select_receive_buffer(io_uring_sqe* entry) {
     entry->buf_group = kBufferGroup;
 }
 
-io_uring_sqe* Ring::prepare(Callback<const Completion&> on_complete) {
-    while (io_uring_sq_space_left(&ring_) == 0) {
-        ASSERT_INVARIANT(is_bound_, "over {} operations were started before the reactor ran", kSubmissionEntryCount);
-        check_enter_result(io_uring_submit(&ring_));
+// Each write to an eventfd is an edge, so its counter is never read.
+void Ring::watch_wake_signal() {
+    io_uring_sqe* entry = prepare([this](const Completion& completion) {
+        if (completion.is_last) watch_wake_signal();
+    });
+    io_uring_prep_poll_multishot(entry, wake_signal_.get_descriptor().get(), POLLIN);
+}
+
+io_uring_sqe* Ring::prepare(Callback<const Completion&> on_complete, std::optional<Instant> deadline) {
+    const auto is_full = [this] { return ring_.sq.sqe_tail - known_head_ == kSubmissionEntryCount; };
+    while (is_full()) {
+        known_head_ = io_uring_smp_load_acquire(ring_.sq.khead);
+        if (is_full()) advance_operations(false);
     }
-    if (free_ids_.empty()) {
-        free_ids_.push_back(callbacks_.size());
+    if (free_indexes_.empty()) {
+        free_indexes_.push_back(callbacks_.size());
         callbacks_.emplace_back();
     }
-    io_uring_sqe* entry = io_uring_get_sqe(&ring_);
-    entry->user_data = free_ids_.back();
-    free_ids_.pop_back();
-    callbacks_[entry->user_data] = std::move(on_complete);
+    const uint32_t index = free_indexes_.back();
+    free_indexes_.pop_back();
+    callbacks_[index] = std::move(on_complete);
+    io_uring_sqe* entry = &ring_.sq.sqes[ring_.sq.sqe_tail++ % kSubmissionEntryCount];
+    entry->user_data = (deadline ? get_milliseconds(*deadline) << kIndexBitCount : 0) | index;
     return entry;
+}
+
+void Ring::publish_entries() {
+    if (std::exchange(published_tail_, ring_.sq.sqe_tail) == ring_.sq.sqe_tail) return;
+    io_uring_smp_store_release(ring_.sq.ktail, published_tail_);
+    if (submitter_ == Submitter::kOtherThread) wake_signal_.wake_if_sleeping();
+}
+
+// For an owner that cannot continue until the kernel has taken entries or completed operations.
+void Ring::advance_operations(bool should_wait) {
+    ASSERT_INVARIANT(has_submitter(), "over {} operations were started before the reactor ran", kSubmissionEntryCount);
+    publish_entries();
+    submitter_ == Submitter::kOwner ? enter_kernel(should_wait ? 1 : 0, std::nullopt) : std::this_thread::yield();
 }
 
 // Entries are submitted in order, so this cannot affect a later operation that reuses `operation_id`.
@@ -105,29 +141,58 @@ void Ring::bind_to_thread() {
     // liburing 2.3 declares io_uring_enable_rings but does not export it.
     const int result = io_uring_register(ring_.ring_fd, IORING_REGISTER_ENABLE_RINGS, nullptr, 0);
     ASSERT_INVARIANT(result == 0, "cannot enable an io_uring: errno={}", -result);
+    submit();  // The affinity of kernel threads can be set only after a submission.
     confine_kernel_threads(ring_);
 }
 
-void Ring::submit() {
-    const bool has_kernel_work =
-        (IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) != 0;
-    if (has_kernel_work || io_uring_sq_ready(&ring_) > 0) check_enter_result(io_uring_submit_and_get_events(&ring_));
+bool Ring::submit() {
+    const bool has_entries = IO_URING_READ_ONCE(*ring_.sq.ktail) != *ring_.sq.khead;
+    const unsigned flags = IO_URING_READ_ONCE(*ring_.sq.kflags);
+    if (!has_entries && (flags & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) == 0) return false;
+    // The kernel can leave IORING_SQ_TASKRUN set with no work, so only a new completion shows progress.
+    const unsigned completion_tail = IO_URING_READ_ONCE(*ring_.cq.ktail);
+    enter_kernel(0, std::nullopt);
+    return has_entries || IO_URING_READ_ONCE(*ring_.cq.ktail) != completion_tail;
 }
 
-void Ring::submit_and_wait(std::optional<Duration> timeout) {
-    if (!timeout) return check_enter_result(io_uring_submit_and_wait(&ring_, 1));
-    __kernel_timespec time{.tv_sec = *timeout / 1s, .tv_nsec = (*timeout % 1s).count()};
-    io_uring_cqe* first_entry = nullptr;
-    check_enter_result(io_uring_submit_and_wait_timeout(&ring_, &first_entry, 1, &time, nullptr));
+// liburing's wrappers assume that one thread both prepares and submits.
+void Ring::enter_kernel(unsigned min_completion_count, std::optional<Duration> timeout) {
+    __kernel_timespec time{};
+    io_uring_getevents_arg argument{};
+    if (timeout) {
+        time = {.tv_sec = *timeout / 1s, .tv_nsec = (*timeout % 1s).count()};
+        argument.ts = reinterpret_cast<uint64_t>(&time);
+    }
+    const unsigned head = *ring_.sq.khead;
+    const unsigned tail = io_uring_smp_load_acquire(ring_.sq.ktail);
+    disable_overdue_entries(head, tail);
+    check_enter_result(io_uring_enter2(ring_.ring_fd, tail - head, min_completion_count,
+                                       IORING_ENTER_GETEVENTS | IORING_ENTER_EXT_ARG,
+                                       reinterpret_cast<sigset_t*>(&argument), sizeof(argument)));
 }
 
+void Ring::disable_overdue_entries(unsigned head, unsigned tail) const {
+    if (head == tail) return;
+    const uint64_t now = get_milliseconds(std::chrono::steady_clock::now());
+    for (; head != tail; ++head) {
+        io_uring_sqe* entry = &ring_.sq.sqes[head % kSubmissionEntryCount];
+        const uint64_t deadline = entry->user_data >> kIndexBitCount;
+        if (deadline != 0 && deadline < now) io_uring_prep_nop(entry);
+    }
+}
+
+bool Ring::has_completions() const {
+    return IO_URING_READ_ONCE(*ring_.cq.ktail) != IO_URING_READ_ONCE(*ring_.cq.khead);
+}
+
+// The head is stored once, because the submitter polls its cache line.
 bool Ring::dispatch_completions() {
+    const unsigned head = *ring_.cq.khead;
     const unsigned count = io_uring_cq_ready(&ring_);
     for (unsigned index = 0; index < count; ++index) {
-        const io_uring_cqe* entry = &ring_.cq.cqes[*ring_.cq.khead & ring_.cq.ring_mask];
-        dispatch_completion(*entry);
-        io_uring_cq_advance(&ring_, 1);
+        dispatch_completion(ring_.cq.cqes[(head + index) % kCompletionEntryCount]);
     }
+    io_uring_cq_advance(&ring_, count);
     return count > 0;
 }
 
@@ -137,20 +202,21 @@ void Ring::dispatch_completion(const io_uring_cqe& entry) {
     Completion completion{.result = entry.res, .is_last = (entry.flags & IORING_CQE_F_MORE) == 0};
     if (has_buffer && entry.res > 0) completion.received = ByteSpan(get_receive_buffer(buffer_index), entry.res);
 
-    if (!is_cancelling_) callbacks_[entry.user_data](completion);
+    const uint32_t index = entry.user_data & kIndexMask;
+    if (!is_cancelling_) callbacks_[index](completion);
 
     if (has_buffer) provide_receive_buffer(buffer_index);
     if (completion.is_last) {
-        callbacks_[entry.user_data] = nullptr;
-        free_ids_.push_back(entry.user_data);
+        callbacks_[index] = nullptr;
+        free_indexes_.push_back(index);
     }
 }
 
 void Ring::cancel_all() {
-    if (!is_bound_ || std::exchange(is_cancelling_, true)) return;
+    if (!has_submitter() || std::exchange(is_cancelling_, true)) return;
     io_uring_prep_cancel64(prepare([](const Completion&) {}), 0, IORING_ASYNC_CANCEL_ANY);
-    while (free_ids_.size() < callbacks_.size()) {
-        submit_and_wait(std::nullopt);
+    while (free_indexes_.size() < callbacks_.size()) {
+        advance_operations(true);
         dispatch_completions();
     }
 }

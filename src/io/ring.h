@@ -10,11 +10,13 @@
 #include "common/buffer.h"
 #include "common/status.h"
 #include "io/executor.h"
+#include "io/wake_signal.h"
 
 namespace vdarray {
 
-// An io_uring with a callback per operation and a pool of receive buffers. The kernel completes socket operations only
-// inside this class's system calls, so it never interrupts the thread.
+// An io_uring with a callback per operation and a pool of receive buffers. Its owner prepares the operations and runs
+// the callbacks. Its submitter makes the system calls, and may be the same thread. The kernel completes socket
+// operations only inside those calls, so it never interrupts either.
 class Ring {
 public:
     struct Completion {
@@ -23,40 +25,56 @@ public:
         ByteSpan received;    // The filled part of the receive buffer that the kernel selected. Valid during the call.
     };
 
-    static Result<std::unique_ptr<Ring>> create();
+    enum class Submitter { kOwner, kOtherThread };
+
+    // `wake_signal` ends the submitter's waits, and must outlive the ring.
+    static Result<std::unique_ptr<Ring>> create(WakeSignal& wake_signal, Submitter submitter);
     Ring(const Ring&) = delete;
     ~Ring();
 
-    // Returns an entry to fill in, which the next submit call passes to the kernel. Its user_data identifies the
-    // operation. `on_complete` must own the memory and the descriptor that the operation uses.
-    io_uring_sqe* prepare(Callback<const Completion&> on_complete);
+    // Returns an entry to fill in, which the next publish_entries call passes to the submitter. Its user_data
+    // identifies the operation. `on_complete` must own the memory and the descriptor that the operation uses. An entry
+    // that is not submitted by its `deadline` does nothing, and completes with 0.
+    io_uring_sqe* prepare(Callback<const Completion&> on_complete, std::optional<Instant> deadline = std::nullopt);
     void cancel(uint64_t operation_id);
     // Makes a receive operation take its destination from the pool.
     static void select_receive_buffer(io_uring_sqe* entry);
-
-    // Makes the calling thread the only one that may submit. Does nothing after the first call.
-    void bind_to_thread();
-    // Makes no system call if there is nothing to submit or to complete.
-    void submit();
-    void submit_and_wait(std::optional<Duration> timeout);
+    void publish_entries();
+    bool has_completions() const;
     // Returns true if there were completions.
     bool dispatch_completions();
     // Cancels all operations, and destroys their callbacks without calling them.
     void cancel_all();
 
-private:
-    Ring() = default;
+    // Makes the calling thread the submitter. Does nothing after the first call.
+    void bind_to_thread();
+    // Returns true if it submitted or completed an operation. Makes no system call if there is neither to do.
+    bool submit();
+    void submit_and_wait(std::optional<Duration> timeout) { enter_kernel(1, timeout); }
 
+private:
+    Ring(WakeSignal& wake_signal, Submitter submitter) : wake_signal_(wake_signal), submitter_(submitter) {}
+
+    bool has_submitter() const { return submitter_ == Submitter::kOtherThread || is_bound_; }
+    void advance_operations(bool should_wait);
+    void watch_wake_signal();
+    void enter_kernel(unsigned min_completion_count, std::optional<Duration> timeout);
+    void disable_overdue_entries(unsigned head, unsigned tail) const;
     Status register_receive_buffers();
     uint8_t* get_receive_buffer(uint16_t index) const;
     void provide_receive_buffer(uint16_t index);
     void dispatch_completion(const io_uring_cqe& entry);
 
-    io_uring ring_{.ring_fd = -1};
+    // Aligned, so that the submitter polls no line in which the owner counts entries.
+    alignas(kCacheLineSize) io_uring ring_{.ring_fd = -1};
+    WakeSignal& wake_signal_;
+    const Submitter submitter_;
     Buffer buffer_ring_;
     Buffer receive_buffers_;
-    std::deque<Callback<const Completion&>> callbacks_;  // Indexed by operation id. Growth moves no element.
-    std::vector<uint32_t> free_ids_;
+    std::deque<Callback<const Completion&>> callbacks_;  // Growth moves no element.
+    std::vector<uint32_t> free_indexes_;
+    unsigned published_tail_ = 0;
+    unsigned known_head_ = 0;  // A lower bound, which spares the owner a read of the submitter's line.
     bool is_bound_ = false;
     bool is_cancelling_ = false;
 };

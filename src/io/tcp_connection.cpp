@@ -38,7 +38,7 @@ std::unique_ptr<Connection> make_tcp_connection(TcpNetwork& network, FileDescrip
 
 TcpConnection::TcpConnection(TcpNetwork& network, TcpStream stream)
     : network_(network),
-      ring_(network.get_reactor().get_ring()),
+      ring_(network.get_reactor().select_ring(stream.traffic_class)),
       shared_(std::make_shared<SharedState>(this, std::move(stream))),
       stream_(shared_->stream) {
     handle_new_output();
@@ -111,21 +111,23 @@ void TcpConnection::handle_new_output() {
     schedule();
 }
 
-void TcpConnection::start_operations(bool is_gate_open) {
+void TcpConnection::start_operations(std::optional<Instant> gate_deadline) {
     is_scheduled_ = false;
     if (!close_reason_.ok() && stream_.undelivered_input.empty()) return;
-    if (is_ready_to_send()) is_gated_ && !is_gate_open ? schedule() : start_send();
+    if (is_ready_to_send())
+        is_gated_ && !gate_deadline ? schedule() : start_send(is_gated_ ? gate_deadline : std::nullopt);
     if (is_delivering() && !receive_id_ && stream_.undelivered_input.empty()) start_receive();
 }
 
-void TcpConnection::start_send() {
+void TcpConnection::start_send(std::optional<Instant> deadline) {
     if (stream_.output.starts_with_pages()) return start_page_send();
     std::vector<iovec>& vectors = shared_->send_vectors;
     const bool precedes_pages = stream_.output.gather(vectors, get_send_size_limit(stream_.traffic_class));
     const int flags = MSG_NOSIGNAL | (precedes_pages ? MSG_MORE : 0);
-    io_uring_sqe* entry = ring_.prepare([shared = shared_](const Ring::Completion& completion) {
+    auto on_complete = [shared = shared_](const Ring::Completion& completion) {
         if (shared->connection != nullptr) shared->connection->complete_send(completion.result);
-    });
+    };
+    io_uring_sqe* entry = ring_.prepare(std::move(on_complete), deadline);
     if (vectors.size() == 1) {
         io_uring_prep_send(entry, stream_.socket.get(), vectors[0].iov_base, vectors[0].iov_len, flags);
     } else {

@@ -43,7 +43,8 @@ public:
     Address get_peer_address() const override { return stream_.peer_address; }
 
     bool has_gated_output() const { return is_gated_ && is_ready_to_send(); }
-    void start_operations(bool is_gate_open);
+    // Gated output waits if there is no `gate_deadline`, and is not sent after it.
+    void start_operations(std::optional<Instant> gate_deadline);
 
 private:
     // Kept alive by the operations in flight, so that the kernel never uses freed memory or a reused descriptor.
@@ -61,7 +62,7 @@ private:
 
     void schedule();
     void handle_new_output();
-    void start_send();
+    void start_send(std::optional<Instant> deadline);
     void start_page_send();
     int send_queued_pages();
     void start_receive();

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kAbandonmentPollInterval = 500ms;
+// The process can be suspended between the gate's answer and the system call. Later output must pass the gate again.
+constexpr Duration kGateAnswerLifetime = 50ms;
 
 class TcpListener final : public Listener {
 public:
@@ -109,13 +111,17 @@ void TcpNetwork::unschedule(TcpConnection& connection) { *std::ranges::find(sche
 void TcpNetwork::start_operations() {
     const bool has_gated_output = std::ranges::any_of(
         scheduled_, [](const TcpConnection* connection) { return connection && connection->has_gated_output(); });
-    const bool is_gate_open = !is_gate_open_ || (has_gated_output && is_gate_open_());
+    std::optional<Instant> gate_deadline;
+    if (has_gated_output) {
+        gate_deadline = reactor_.get_time() + kGateAnswerLifetime;
+        if (is_gate_open_ && !is_gate_open_()) gate_deadline.reset();
+    }
 
     // A connection whose output is held by the gate schedules itself again.
     const size_t count = scheduled_.size();
     for (size_t index = 0; index < count; ++index) {
         if (TcpConnection* connection = std::exchange(scheduled_[index], nullptr)) {
-            connection->start_operations(is_gate_open);
+            connection->start_operations(gate_deadline);
         }
     }
     scheduled_.erase(scheduled_.begin(), scheduled_.begin() + count);

@@ -98,16 +98,18 @@ Status apply_settings(Config& config, const std::vector<std::string>& settings) 
 Status configure_nodes(ClusterPlan& plan, const std::vector<std::string>& settings, bool is_running) {
     const Config::Controller old_settings = plan.config.controller;
     RETURN_IF_ERROR(apply_settings(plan.config, settings));
-    const bool has_worker_count_changed =
+    const bool have_threads_changed =
         plan.config.controller.worker_count != old_settings.worker_count ||
+        plan.config.controller.network_thread_count != old_settings.network_thread_count ||
         plan.config.controller.reserve_failover_workers != old_settings.reserve_failover_workers;
-    if (is_running && has_worker_count_changed)
-        return make_running_error("controller.worker_count or controller.reserve_failover_workers");
+    if (is_running && have_threads_changed)
+        return make_running_error(
+            "controller.worker_count, controller.network_thread_count or controller.reserve_failover_workers");
 
     const Result<Profile> profile = find_profile(plan.cluster.profile);
     RETURN_IF_ERROR(profile.status());
     const std::vector<int> cpus = get_allowed_cpus();
-    if (profile->is_pinned && !is_running && (has_worker_count_changed || cpus != plan.cluster.cpus)) {
+    if (profile->is_pinned && !is_running && (have_threads_changed || cpus != plan.cluster.cpus)) {
         plan.cluster.cpus = cpus;
         plan.cluster.client_cpus = assign_cpus(plan.config, cpus);
         // The layout depends on the settings, and the settings override the layout.

@@ -27,7 +27,8 @@ Profile make_saltmarsh_profile() {
     return {.name = "saltmarsh",
             .settings =
                 {
-                    "controller.worker_count=8",
+                    "controller.worker_count=4",
+                    "controller.network_thread_count=2",
                     "controller.reserve_failover_workers=true",
                     "controller.background_thread_count=6",
                     "controller.write_buffer_size=2GiB",
@@ -86,12 +87,12 @@ Config make_local_config(const Profile& profile, size_t drive_count) {
 
 std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus) {
     constexpr size_t kDriveCpuCount = kGroupSize;  // The drives that share a CPU are in different groups.
-    constexpr size_t kClientCpuCount = 4;
+    constexpr size_t kClientCpuCount = 6;
     constexpr size_t kMinBackgroundCpuCount = 4;
-    const size_t worker_count = config.controller.worker_count;
+    const size_t thread_count = config.controller.get_foreground_thread_count();
     // Reserved workers sleep while the other controller is up, so they can have the CPUs of its busy workers.
     const bool shares_worker_cpus = config.controller.reserve_failover_workers;
-    const bool is_pinned = cpus.size() >= (shares_worker_cpus ? 1 : kControllerCount) * worker_count + kDriveCpuCount +
+    const bool is_pinned = cpus.size() >= (shares_worker_cpus ? 1 : kControllerCount) * thread_count + kDriveCpuCount +
                                               kClientCpuCount + kMinBackgroundCpuCount;
 
     // Foreground threads take the highest CPUs, as the kernel's own work tends to run on the lowest.
@@ -102,9 +103,9 @@ std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus) {
         background_cpus.erase(first, background_cpus.end());
         return taken;
     };
-    config.controllers[0].foreground_cpus = take_cpus(worker_count);
+    config.controllers[0].foreground_cpus = take_cpus(thread_count);
     config.controllers[1].foreground_cpus =
-        shares_worker_cpus ? config.controllers[0].foreground_cpus : take_cpus(worker_count);
+        shares_worker_cpus ? config.controllers[0].foreground_cpus : take_cpus(thread_count);
     for (size_t index = 0; index < config.drives.size(); ++index) {
         config.drives[index].foreground_cpus =
             index < kDriveCpuCount ? take_cpus(1) : config.drives[index % kDriveCpuCount].foreground_cpus;

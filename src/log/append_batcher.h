@@ -63,7 +63,7 @@ private:
         size_t unanswered_size = 0;
         Instant progress_time;  // Of the last reply, or of the send that ended an idle period.
         Duration mean_latency{};
-        Duration min_latency{};  // Of recent appends, so that of the log device without queueing.
+        Duration min_latency = 1s;  // Of recent appends, so that of the log device without queueing.
     };
     struct PlannedRecord {
         const Record* record;

@@ -16,6 +16,7 @@ BLOCK_SIZE = 4096
 OLD_DATA = b"o" * BLOCK_SIZE
 NEW_DATA = b"n" * BLOCK_SIZE
 FREQUENT_FLUSH = {"store.flush_age": "1s"}
+NETWORK_THREADS = {"controller.network_thread_count": 2}
 
 
 def wait_for_reply(handle, cookie, timeout):
@@ -39,9 +40,11 @@ def create_group_volume(cluster):
     return next(name for name, volume in cluster.list_volumes().items() if volume["shard"] // 2 % 2 == 1)
 
 
-@pytest.mark.parametrize("protocol, size", [("nbd", 4096), ("nvme", 65536)])
-def test_each_controller_is_killed_and_takes_its_shards_back(make_cluster, protocol, size):
-    cluster = make_cluster().start(FREQUENT_FLUSH)
+@pytest.mark.parametrize(
+    "protocol, size, settings", [("nbd", 4096, {}), ("nvme", 65536, {}), ("nbd", 65536, NETWORK_THREADS)]
+)
+def test_each_controller_is_killed_and_takes_its_shards_back(make_cluster, protocol, size, settings):
+    cluster = make_cluster().start(FREQUENT_FLUSH | settings)
     with run_checked_load(cluster, f"--protocol={protocol}", f"--size={size}") as load:
         for victim, survivor in (CONTROLLERS, CONTROLLERS[::-1]):
             cluster.kill_nodes(victim)
@@ -52,9 +55,11 @@ def test_each_controller_is_killed_and_takes_its_shards_back(make_cluster, proto
     assert load.report["resent_count"] > 0
 
 
-@pytest.mark.parametrize("protocol, size", [("nbd", 512), ("nvme", 4096)])
-def test_each_controller_is_paused_and_rejoins(make_cluster, protocol, size):
-    cluster = make_cluster().start(FREQUENT_FLUSH)
+@pytest.mark.parametrize(
+    "protocol, size, settings", [("nbd", 512, {}), ("nvme", 4096, {}), ("nvme", 4096, NETWORK_THREADS)]
+)
+def test_each_controller_is_paused_and_rejoins(make_cluster, protocol, size, settings):
+    cluster = make_cluster().start(FREQUENT_FLUSH | settings)
     with run_checked_load(cluster, f"--protocol={protocol}", f"--size={size}") as load:
         for victim, survivor in (CONTROLLERS, CONTROLLERS[::-1]):
             cluster.pause_nodes(victim)

@@ -35,6 +35,7 @@ inline std::string_view get_text(ByteSpan bytes) { return {reinterpret_cast<cons
 // A fixture whose reactor runs on the test's thread.
 class ReactorFixture : public testing::Test {
 protected:
+    explicit ReactorFixture(const ReactorOptions& options = {}) : reactor(Reactor::create(options).value()) {}
     template <typename Awaitable>
     auto wait_for_result(Awaitable awaitable) {
         return reactor->run_until_complete(std::move(awaitable));
@@ -43,7 +44,7 @@ protected:
         for (int index = 0; index < count; ++index) wait_for_result(sleep_for(0ns));
     }
 
-    std::unique_ptr<Reactor> reactor = Reactor::create().value();
+    std::unique_ptr<Reactor> reactor;
 };
 
 }  // namespace vdarray

@@ -104,7 +104,7 @@ TEST_P(ReactorThreadTest, KeepsTheOrderOfEachProducer) {
 }
 
 INSTANTIATE_TEST_SUITE_P(SleepingAndPolling, ReactorThreadTest,
-                         testing::Values(ReactorOptions{}, ReactorOptions{20us, false}, ReactorOptions{1ms, true}));
+                         testing::Values(ReactorOptions{}, ReactorOptions{{20us, false}}, ReactorOptions{{1ms, true}}));
 
 TEST(SystemRandomTest, ValuesDoNotRepeatAcrossRefillsOrInstances) {
     std::set<uint64_t> values;

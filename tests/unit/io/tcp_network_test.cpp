@@ -39,16 +39,26 @@ struct RecordingHandler : ConnectionHandler {
     int drain_count = 0;
 };
 
-class TcpNetworkTest : public ReactorFixture, public testing::WithParamInterface<TrafficClass> {
+struct NetworkVariant {
+    TrafficClass traffic_class = TrafficClass::kLowLatency;
+    size_t network_thread_count = 0;
+    Duration poll_duration{};
+};
+
+class TcpNetworkTest : public ReactorFixture, public testing::WithParamInterface<NetworkVariant> {
 protected:
+    TcpNetworkTest()
+        : ReactorFixture(
+              {{GetParam().poll_duration, true}, std::vector(GetParam().network_thread_count, std::vector<int>())}) {}
     void SetUp() override {
-        client = wait_for_result(network.connect(address, GetParam())).value();
+        client = wait_for_result(network.connect(address, GetParam().traffic_class)).value();
         reactor->run_until([&] { return server != nullptr; });
         client->start(client_handler);
         server->start(server_handler);
     }
     Result<std::unique_ptr<Listener>> start_listener() {
-        return network.listen(address, GetParam(), [&](auto connection) { server = std::move(connection); });
+        return network.listen(address, GetParam().traffic_class,
+                              [&](auto connection) { server = std::move(connection); });
     }
     void expect_server_input(ByteSpan expected) {
         reactor->run_until([&] { return server_handler.received.size() >= expected.size(); });
@@ -120,7 +130,7 @@ TEST_P(TcpNetworkTest, ManyConnectionsSendAtOnce) {
     std::vector<RecordingHandler> handlers(kEndpointCount);
     std::vector<std::unique_ptr<Connection>> endpoints;
     while (endpoints.size() < kEndpointCount) {
-        endpoints.push_back(wait_for_result(network.connect(address, GetParam())).value());
+        endpoints.push_back(wait_for_result(network.connect(address, GetParam().traffic_class)).value());
         reactor->run_until([&] { return server != nullptr; });
         endpoints.push_back(std::exchange(server, nullptr));
     }
@@ -138,7 +148,7 @@ TEST_P(TcpNetworkTest, BulkConnectionsReceiveIntoTheBufferOfTheHandler) {
     server_handler.destination = Buffer::allocate(large_data.size());
     client->send_buffer(large_data);
     expect_server_input(large_data);
-    EXPECT_EQ(server_handler.is_zero_copy, GetParam() == TrafficClass::kBulk);
+    EXPECT_EQ(server_handler.is_zero_copy, GetParam().traffic_class == TrafficClass::kBulk);
 }
 
 TEST_P(TcpNetworkTest, PauseBlocksTheSenderAndLosesNothing) {
@@ -212,6 +222,23 @@ TEST_P(TcpNetworkTest, ClosedGateHoldsOnlyGatedOutput) {
     expect_server_input(small_data);
 }
 
+TEST_P(TcpNetworkTest, OutputPassesTheGateAgainAfterASuspension) {
+    int call_count = 0;
+    bool is_open = false;
+    network.set_output_gate([&] {
+        if (++call_count > 1) return is_open;
+        std::this_thread::sleep_for(100ms);
+        return true;
+    });
+    client->enable_output_gate();
+    client->send_copy(small_data);
+    while (call_count < 2 && server_handler.received.empty()) run_iterations(1);
+    EXPECT_EQ(client->get_queued_bytes(), small_data.size());
+    EXPECT_EQ(server_handler.received, "");
+    is_open = true;
+    expect_server_input(small_data);
+}
+
 TEST_P(TcpNetworkTest, DestroyingAGatedConnectionDiscardsWhatTheKernelHasNotDelivered) {
     server->set_receive_paused(true);
     client->enable_output_gate();
@@ -263,7 +290,7 @@ TEST_P(TcpNetworkTest, DestroyedListenerFreesItsPortAtOnce) {
     EXPECT_THAT(get_message(start_listener().status()), testing::HasSubstr(std::to_string(address.port)));
     listener.reset();
     EXPECT_TRUE(start_listener().ok());
-    EXPECT_TRUE(absl::IsUnavailable(wait_for_result(network.connect(address, GetParam())).status()));
+    EXPECT_TRUE(absl::IsUnavailable(wait_for_result(network.connect(address, GetParam().traffic_class)).status()));
 }
 
 TEST_P(TcpNetworkTest, PortOfAKilledProcessIsFreeAtOnce) {
@@ -271,7 +298,7 @@ TEST_P(TcpNetworkTest, PortOfAKilledProcessIsFreeAtOnce) {
     const pid_t child = ::fork();
     if (child == 0) {
         const auto child_reactor = Reactor::create().value();
-        const auto child_listener = child_reactor->get_network().listen(address, GetParam(), [](auto) {});
+        const auto child_listener = child_reactor->get_network().listen(address, GetParam().traffic_class, [](auto) {});
         child_reactor->run_until_complete(sleep_for(0ns));
         ::raise(SIGKILL);
     }
@@ -280,11 +307,13 @@ TEST_P(TcpNetworkTest, PortOfAKilledProcessIsFreeAtOnce) {
 }
 
 TEST_P(TcpNetworkTest, ConnectResolvesHostNames) {
-    EXPECT_TRUE(wait_for_result(network.connect({"localhost", address.port}, GetParam())).ok());
+    EXPECT_TRUE(wait_for_result(network.connect({"localhost", address.port}, GetParam().traffic_class)).ok());
 }
 
-INSTANTIATE_TEST_SUITE_P(TrafficClasses, TcpNetworkTest,
-                         testing::Values(TrafficClass::kLowLatency, TrafficClass::kBulk));
+INSTANTIATE_TEST_SUITE_P(Variants, TcpNetworkTest,
+                         testing::Values(NetworkVariant{}, NetworkVariant{TrafficClass::kBulk},
+                                         NetworkVariant{.network_thread_count = 1},
+                                         NetworkVariant{.network_thread_count = 2, .poll_duration = 1ms}));
 
 using TcpListenerTest = ReactorFixture;
 
