@@ -86,8 +86,9 @@ Task<Result<PhaseStatistics>> LoadGenerator::run_phase(LoadPhase phase, Instant 
 }
 
 Task<> LoadGenerator::run_closed_loop(uint32_t queue_depth) {
+    const uint64_t limit = get_pending_limit(queue_depth, kMaxPendingBytes);
     while (error_.ok() && executor_.get_time() < phase_end_) {
-        while (pending_.get_size() < queue_depth) {
+        while (pending_.get_size() < limit) {
             const Target target = select_target();
             start_request(target, select_operation(), executor_.get_time());
         }

@@ -246,6 +246,7 @@ TEST_P(TcpNetworkTest, DestroyingAGatedConnectionDiscardsWhatTheKernelHasNotDeli
     for (; client->get_queued_bytes() == 0; run_iterations(200)) {
         client->send_buffer(large_data);
         queued_size += large_data.size();
+        reactor->run_until([&] { return client->get_queued_bytes() < large_data.size(); });
     }
     const size_t accepted_size = queued_size - client->get_queued_bytes();
     client.reset();
