@@ -37,7 +37,8 @@ void DeletionBatcher::start_batch() {
 }
 
 Task<> DeletionBatcher::run_batch(std::vector<Deletion> deletions) {
-    const bool is_batched = deletions.size() > 1 && refusal_count_ < kMaxRefusalCount;
+    const Clock& clock = tasks_.get_executor();
+    const bool is_batched = deletions.size() > 1 && clock.get_time() >= batch_resume_time_;
     if (is_batched && co_await delete_together(deletions)) {
         refusal_count_ = 0;
         for (const Deletion& deletion : deletions) deletion.result.set_value();
@@ -47,7 +48,8 @@ Task<> DeletionBatcher::run_batch(std::vector<Deletion> deletions) {
     tasks.reserve(deletions.size());
     for (Deletion& deletion : deletions) tasks.push_back(delete_singly(std::move(deletion)));
     const std::vector<bool> outcomes = co_await await_all(std::move(tasks));
-    if (is_batched && std::ranges::all_of(outcomes, std::identity())) ++refusal_count_;
+    const bool is_refused = is_batched && std::ranges::all_of(outcomes, std::identity());
+    if (is_refused && ++refusal_count_ >= kMaxRefusalCount) batch_resume_time_ = clock.get_time() + kRetryInterval;
 }
 
 // The characters of a key need no escaping in XML.

@@ -8,9 +8,11 @@
 namespace vdarray {
 
 // Combines the deletions of one iteration of the executor into DeleteObjects requests. The keys of a failed request are
-// deleted one by one, and a server that lacks the request is soon no longer sent it.
+// deleted one by one, and a server that keeps refusing the request is sent it only after each kRetryInterval.
 class DeletionBatcher {
 public:
+    static constexpr Duration kRetryInterval = 1min;
+
     // Returns the body of a 2xx response.
     using RequestSender = std::function<Task<Result<Buffer>>(HttpRequest)>;
 
@@ -38,6 +40,7 @@ private:
     const RequestSender send_request_;
     std::vector<Deletion> queued_deletions_;
     int refusal_count_ = 0;  // Consecutive batches that failed although each of their keys could be deleted.
+    Instant batch_resume_time_ = Instant::min();
     Timer timer_;
     TaskScope tasks_;
 };

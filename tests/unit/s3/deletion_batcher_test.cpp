@@ -4,7 +4,7 @@
 
 #include "common/bytes.h"
 #include "frontend/wire.h"
-#include "support/system_test.h"
+#include "support/simulation.h"
 
 namespace vdarray {
 namespace {
@@ -12,7 +12,7 @@ namespace {
 using testing::Each;
 using testing::ElementsAre;
 
-class DeletionBatcherTest : public ReactorFixture {
+class DeletionBatcherTest : public testing::Test {
 protected:
     Task<Result<Buffer>> answer_request(HttpRequest request) {
         methods.push_back(request.method);
@@ -22,13 +22,15 @@ protected:
         methods.clear();
         std::vector<Future<Status>> deletions;
         for (const char* key : {"a", "b"}) deletions.emplace_back(batcher.delete_object(key));
-        return wait_for_result(await_all(std::move(deletions)));
+        return simulation.run_task(await_all(std::move(deletions)));
     }
 
+    Simulation simulation;
     std::vector<std::string> methods;
     Result<Buffer> batch_response = Buffer::copy_from(get_text_bytes("<DeleteResult/>"));
     Result<Buffer> single_response = Buffer();
-    DeletionBatcher batcher{*reactor, "", [this](HttpRequest request) { return answer_request(std::move(request)); }};
+    DeletionBatcher batcher{simulation.get_executor(), "",
+                            [this](HttpRequest request) { return answer_request(std::move(request)); }};
 };
 
 TEST_F(DeletionBatcherTest, ErrorInASuccessfulResponseIsNotTakenForADeletion) {
@@ -45,6 +47,23 @@ TEST_F(DeletionBatcherTest, ServerWithoutDeleteObjectsGetsSingleDeletions) {
     batch_response = absl::UnavailableError("HTTP 501");
     for (int round = 0; round < 5; ++round) EXPECT_THAT(delete_two_objects(), Each(Status()));
     EXPECT_THAT(methods, ElementsAre("DELETE", "DELETE"));
+}
+
+TEST_F(DeletionBatcherTest, BatchingResumesAfterTemporaryRefusals) {
+    const Result<Buffer> successful_response = std::exchange(batch_response, absl::UnavailableError("HTTP 503"));
+    for (int round = 0; round < 5; ++round) delete_two_objects();
+    simulation.run_for(DeletionBatcher::kRetryInterval);
+    EXPECT_THAT(delete_two_objects(), Each(Status()));
+    EXPECT_THAT(methods, ElementsAre("POST", "DELETE", "DELETE"));
+    delete_two_objects();
+    EXPECT_THAT(methods, ElementsAre("DELETE", "DELETE"));
+
+    batch_response = successful_response;
+    simulation.run_for(DeletionBatcher::kRetryInterval);
+    for (int round = 0; round < 2; ++round) {
+        EXPECT_THAT(delete_two_objects(), Each(Status()));
+        EXPECT_THAT(methods, ElementsAre("POST"));
+    }
 }
 
 }  // namespace
