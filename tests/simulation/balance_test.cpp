@@ -1,4 +1,4 @@
-// Shards move between workers under checked load, with and without faults.
+// Shards move between workers and controllers under checked load, with and without faults.
 #include <gtest/gtest.h>
 
 #include "simulation/random_faults.h"
@@ -19,33 +19,40 @@ void configure_balancing(Tunables& tunables) {
     tunables.workload.think_time = 5ms;
 }
 
-// Loads shards 0 and 4 until they have different workers, or until `deadline`. Returns the time.
-Duration run_until_moved(Scenario& scenario, Duration deadline) {
+void configure_multipath_balancing(Tunables& tunables) {
+    configure_balancing(tunables);
+    tunables.workload.uses_nvme = true;
+}
+
+using SeparationPredicate = bool (*)(const ShardStatus& first, const ShardStatus& second);
+
+// Loads shards 0 and 4 until `is_separated` holds for them, or until `deadline`. Returns the time.
+Duration run_until_moved(Scenario& scenario, SeparationPredicate is_separated, Duration deadline) {
     scenario.expect_recovery();
     for (const size_t shard : {0, 4}) scenario.get_permanent_workloads()[shard]->start();
     while (scenario.context.get_time() < deadline) {
         const std::vector<ShardStatus> shards = scenario.get_status(0).value().shards;
-        if (shards[0].owner && shards[4].owner && shards[0].worker != shards[4].worker) break;
+        if (shards[0].owner && shards[4].owner && is_separated(shards[0], shards[4])) break;
         scenario.context.wait_for(500us);
     }
     return scenario.context.get_time();
 }
 
 // The second run of a seed repeats the first until shortly before the move has completed.
-TEST(BalanceTest, BusyShardsSeparateAndFaultsDuringTheMoveAreHarmless) {
+void check_moves(const RunContext::TunablesEditor& configure, SeparationPredicate is_separated) {
     constexpr Duration kDeadline = 10s;
     for (uint64_t seed = 1; seed <= 25; ++seed) {
         Duration move_time{};
         const auto run_without_fault = [&](Scenario& scenario) {
-            move_time = run_until_moved(scenario, kDeadline);
+            move_time = run_until_moved(scenario, is_separated, kDeadline);
             scenario.context.wait_for(200ms);
             scenario.read_back_volumes();
         };
-        ASSERT_EQ(run_seed(seed, {run_without_fault, configure_balancing}).violation, std::nullopt) << "seed " << seed;
+        ASSERT_EQ(run_seed(seed, {run_without_fault, configure}).violation, std::nullopt) << "seed " << seed;
         ASSERT_LT(move_time, kDeadline) << "seed " << seed;
 
         const auto run_with_faults = [&](Scenario& scenario) {
-            run_until_moved(scenario, move_time - seed % 8 * 1ms);
+            run_until_moved(scenario, is_separated, move_time - seed % 8 * 1ms);
             RandomFaults faults(scenario);
             for (int count = 0; count < 3; ++count) {
                 faults.inject_fault(1500ms, /*must_heal=*/true);
@@ -56,8 +63,18 @@ TEST(BalanceTest, BusyShardsSeparateAndFaultsDuringTheMoveAreHarmless) {
             scenario.expect_recovery();
             scenario.read_back_volumes();
         };
-        EXPECT_EQ(run_seed(seed, {run_with_faults, configure_balancing}).violation, std::nullopt) << "seed " << seed;
+        EXPECT_EQ(run_seed(seed, {run_with_faults, configure}).violation, std::nullopt) << "seed " << seed;
     }
+}
+
+TEST(BalanceTest, BusyShardsSeparateAndFaultsDuringTheMoveAreHarmless) {
+    check_moves(configure_balancing,
+                [](const ShardStatus& first, const ShardStatus& second) { return first.worker != second.worker; });
+}
+
+TEST(BalanceTest, MultipathLoadChangesControllerAndFaultsDuringTheMoveAreHarmless) {
+    check_moves(configure_multipath_balancing,
+                [](const ShardStatus& first, const ShardStatus& second) { return first.owner != second.owner; });
 }
 
 }  // namespace

@@ -3,16 +3,19 @@
 #include <spdlog/spdlog.h>
 
 #include "bench/nbd_client.h"
+#include "bench/nvme_host.h"
+#include "frontend/nvme/host_setup.h"
 
 namespace vdarray {
 
 constexpr Duration kConnectTimeout = 1500ms;
 constexpr Duration kMaxReconnectDelay = 200ms;
 
-MultipathHost::MultipathHost(VolumeRecord& record, ControllerIndex controller, std::optional<std::string> client_id)
+MultipathHost::MultipathHost(VolumeRecord& record, ControllerIndex controller, std::string name, bool has_generations)
     : record_(record),
       controller_(controller),
-      client_id_(std::move(client_id)),
+      name_(std::move(name)),
+      has_generations_(has_generations),
       connect_task_(record.context.client.executor) {}
 
 Task<RecordedConnection*> MultipathHost::acquire_connection() {
@@ -39,13 +42,10 @@ Task<BlockResult> MultipathHost::execute(BlockRequest request) {
 Task<> MultipathHost::connect() {
     RunContext& context = record_.context;
     while (true) {
-        const ControllerNodeConfig& node = context.config.controllers[controller_];
-        std::string export_name = record_.volume.name;
-        if (client_id_) export_name = make_fencing_export_name(export_name, *client_id_, ++generation_);
         std::optional<BlockClientResult> client = co_await await_with_timeout(
-            connect_nbd(context.client.network, {node.host, node.nbd_port}, export_name), kConnectTimeout);
-        spdlog::debug("opening {} on controller {}: {}", export_name, controller_,
-                      client ? client->status().ToString() : "timeout");
+            context.tunables.workload.uses_nvme ? open_nvme_client() : open_nbd_client(), kConnectTimeout);
+        spdlog::debug("{} opens {} on controller {} in generation {}: {}", name_, record_.volume.name, controller_,
+                      generation_, client ? client->status().ToString() : "timeout");
         if (client && client->ok()) {
             current_connection_ = &connections_.emplace_back(record_, controller_, **std::move(client));
             connected_.notify_all();
@@ -56,8 +56,25 @@ Task<> MultipathHost::connect() {
     }
 }
 
+Task<BlockClientResult> MultipathHost::open_nbd_client() {
+    const ControllerNodeConfig& node = record_.context.config.controllers[controller_];
+    std::string export_name = record_.volume.name;
+    if (has_generations_) export_name = make_fencing_export_name(export_name, name_, ++generation_);
+    return connect_nbd(record_.context.client.network, {node.host, node.nbd_port}, export_name);
+}
+
+Task<BlockClientResult> MultipathHost::open_nvme_client() {
+    const Config& config = record_.context.config;
+    const ControllerNodeConfig& node = config.controllers[controller_];
+    NvmeHost host(record_.context.client.network, {.address = {node.host, node.nvme_port},
+                                                   .subsystem_nqn = get_subsystem_nqn(config.array.name),
+                                                   .host_nqn = "nqn.2027-01.dev.vdarray:" + name_,
+                                                   .io_queue_count = 1});
+    co_return co_await host.open_namespace(record_.volume.id);
+}
+
 void MultipathHost::fence_older_generations(const RecordedConnection& connection) {
-    if (!client_id_) return;
+    if (!has_generations_) return;
     for (RecordedConnection& older : connections_) {
         if (&older == &connection) return;
         older.mark_fenced("a write of a later generation was acknowledged");

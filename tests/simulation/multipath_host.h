@@ -8,8 +8,8 @@ namespace vdarray {
 // some abandoned connections open, so that their late replies and late effects are checked.
 class MultipathHost {
 public:
-    // With a `client_id`, each connection has a higher generation than the one before.
-    MultipathHost(VolumeRecord& record, ControllerIndex controller, std::optional<std::string> client_id);
+    // With `has_generations`, each NBD connection has a higher generation than the one before.
+    MultipathHost(VolumeRecord& record, ControllerIndex controller, std::string name, bool has_generations);
 
     // Returns the current connection, which it opens if there is none.
     Task<RecordedConnection*> acquire_connection();
@@ -25,11 +25,14 @@ public:
 
 private:
     Task<> connect();
+    Task<BlockClientResult> open_nbd_client();
+    Task<BlockClientResult> open_nvme_client();
     void fence_older_generations(const RecordedConnection& connection);
 
     VolumeRecord& record_;
     ControllerIndex controller_;
-    std::optional<std::string> client_id_;
+    std::string name_;
+    bool has_generations_;
     uint64_t generation_ = 0;
     std::deque<RecordedConnection> connections_;
     RecordedConnection* current_connection_ = nullptr;

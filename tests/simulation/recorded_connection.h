@@ -24,8 +24,8 @@ struct VolumeRecord {
     bool is_being_deleted = false;
 };
 
-// One NBD connection. It records every request and reply, also after its host has given up on them, and checks that
-// the connection has no effect once it is fenced.
+// One NBD connection or NVMe association. It records every request and reply, also after its host has given up on them,
+// and checks that the connection has no effect once it is fenced.
 class RecordedConnection {
 public:
     RecordedConnection(VolumeRecord& record, ControllerIndex controller, std::unique_ptr<BlockClient> client);

@@ -4,6 +4,7 @@
 
 #include "drive/log_layout.h"
 #include "frontend/nbd/nbd_frontend.h"
+#include "frontend/nvme/nvme_frontend.h"
 
 namespace vdarray {
 
@@ -40,6 +41,7 @@ void SimulatedController::create_objects() {
                               .control = process.get_runtime(0),
                               .frontends = {make_nbd_frontend},
                               .on_fatal_error = report_error};
+    if (context_.tunables.workload.uses_nvme) options.frontends.emplace_back(make_nvme_frontend);
     for (size_t thread = 1; thread < process.get_thread_count(); ++thread) {
         const bool is_worker = thread <= context_.config.controller.worker_count;
         (is_worker ? options.workers : options.background_threads).push_back(process.get_runtime(thread));

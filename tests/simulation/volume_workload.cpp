@@ -17,8 +17,8 @@ VolumeWorkload::VolumeWorkload(RunContext& context, StallMonitor& stall_monitor,
       tasks_(context.client.executor) {}
 
 MultipathHost& VolumeWorkload::add_host(ControllerIndex controller, bool has_client_id) {
-    const auto client_id = has_client_id ? std::optional(fmt::format("host{}", hosts_.size())) : std::nullopt;
-    return hosts_.emplace_back(record_, controller, client_id);
+    return hosts_.emplace_back(record_, controller, fmt::format("host{}", hosts_.size()),
+                               has_client_id && !options_.uses_nvme);
 }
 
 void VolumeWorkload::start() {
