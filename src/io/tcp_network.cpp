@@ -14,6 +14,10 @@ constexpr Duration kAbandonmentPollInterval = 500ms;
 // The process can be suspended between the gate's answer and the system call. Later output must pass the gate again.
 constexpr Duration kGateAnswerLifetime = 50ms;
 
+// Per reactor iteration. An iteration of a busy bulk thread serves every open connection and can take 100 ms, so it
+// empties the accept queue. A low-latency thread iterates often, and must keep each iteration short.
+int get_accept_limit(TrafficClass traffic_class) { return traffic_class == TrafficClass::kBulk ? SOMAXCONN : 1; }
+
 class TcpListener final : public Listener {
 public:
     TcpListener(TcpNetwork& network, FileDescriptor socket, TrafficClass traffic_class,
@@ -22,16 +26,20 @@ public:
           socket_(std::move(socket)),
           traffic_class_(traffic_class),
           on_accept_(std::make_shared<Callback<std::unique_ptr<Connection>>>(std::move(on_accept))),
-          watch_(network.get_reactor().get_poller(), socket_.get(), EPOLLIN, [this](uint32_t) { accept_connection(); }),
+          watch_(network.get_reactor().get_poller(), socket_.get(), EPOLLIN,
+                 [this](uint32_t) { accept_connections(); }),
           retry_timer_(network.get_reactor()) {}
 
 private:
-    void accept_connection() {
-        FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-        if (!socket.is_valid()) return handle_accept_error(errno);
-        is_failing_ = false;
-        const auto on_accept = on_accept_;  // The call can destroy this listener.
-        (*on_accept)(make_tcp_connection(network_, std::move(socket), traffic_class_));
+    void accept_connections() {
+        const auto on_accept = on_accept_;
+        for (int count = 0; count < get_accept_limit(traffic_class_); ++count) {
+            FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+            if (!socket.is_valid()) return handle_accept_error(errno);
+            is_failing_ = false;
+            (*on_accept)(make_tcp_connection(network_, std::move(socket), traffic_class_));
+            if (on_accept.use_count() == 1) return;  // The call has destroyed this listener.
+        }
     }
 
     // After EMFILE and similar errors the connection stays in the backlog, so an immediate retry would spin.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
@@ -316,17 +317,53 @@ INSTANTIATE_TEST_SUITE_P(Variants, TcpNetworkTest,
                                          NetworkVariant{.network_thread_count = 1},
                                          NetworkVariant{.network_thread_count = 2, .poll_duration = 1ms}));
 
-using TcpListenerTest = ReactorFixture;
+class TcpListenerTest : public ReactorFixture {
+protected:
+    std::vector<FileDescriptor> start_connections(size_t count) const {
+        std::vector<FileDescriptor> clients(count);
+        for (FileDescriptor& client : clients) {
+            client = start_connecting(*resolve_address(address, NameLookup::kNumericOnly)).value();
+            pollfd connected{.fd = client.get(), .events = POLLOUT};
+            ::poll(&connected, 1, -1);
+        }
+        return clients;
+    }
+
+    const Address address = find_unused_address();
+    int accepted_count = 0;
+};
+
+TEST_F(TcpListenerTest, BulkListenerEmptiesItsQueueInAFewIterations) {
+    const auto listener = reactor->get_network().listen(address, TrafficClass::kBulk, [&](auto) { ++accepted_count; });
+    const std::vector<FileDescriptor> clients = start_connections(100);
+    int accepting_iteration_count = 0;
+    int previous_count = 0;
+    reactor->run_until([&] {
+        accepting_iteration_count += std::exchange(previous_count, accepted_count) != accepted_count ? 1 : 0;
+        return accepted_count == 100;
+    });
+    EXPECT_LT(accepting_iteration_count, 10);
+}
+
+TEST_F(TcpListenerTest, HandlerMayDestroyItsListenerWhileConnectionsAreQueued) {
+    std::unique_ptr<Listener> listener;
+    const auto destroy_listener = [&](auto) {
+        ++accepted_count;
+        listener.reset();
+    };
+    listener = reactor->get_network().listen(address, TrafficClass::kBulk, destroy_listener).value();
+    const std::vector<FileDescriptor> clients = start_connections(3);
+    reactor->run_until([&] { return listener == nullptr; });
+    EXPECT_EQ(accepted_count, 1);
+}
 
 TEST_F(TcpListenerTest, AcceptResumesAfterDescriptorExhaustion) {
 #if __has_feature(undefined_behavior_sanitizer)
     GTEST_SKIP() << "UBSan's vptr check opens a pipe, and reports a false error if no descriptor is available";
 #endif
-    const Address address = find_unused_address();
-    int accepted_count = 0;
     const auto listener = reactor->get_network().listen(address, TrafficClass::kBulk, [&](auto) { ++accepted_count; });
     run_iterations(1);
-    const Result<FileDescriptor> client = start_connecting(*resolve_address(address, NameLookup::kNumericOnly));
+    const std::vector<FileDescriptor> clients = start_connections(1);
 
     rlimit original{};
     ::getrlimit(RLIMIT_NOFILE, &original);
