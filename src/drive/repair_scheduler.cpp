@@ -72,7 +72,7 @@ void RepairScheduler::handle_failure(const StripKey& key, const Status& error) {
     // Single failures are normal for an object store.
     if (concurrency_limit_ > 1 || now < next_warning_time_) return;
     next_warning_time_ = now + kWarningInterval;
-    spdlog::warn("Retrying refill or verification of strip {}: {}", format_object_key(key), get_message(error));
+    spdlog::warn("retrying refill or verification of strip {}: {}", format_object_key(key), get_message(error));
 }
 
 }  // namespace vdarray

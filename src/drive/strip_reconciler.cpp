@@ -72,7 +72,7 @@ Task<> StripReconciler::scan_directory() {
             if ((position + 1) % kFilesPerYield == 0) co_await sleep_for(0ns);
         }
     } else {
-        spdlog::error("Cannot list the local disk, so its strips count as missing: {}", get_message(files.status()));
+        spdlog::error("cannot list the local disk, so its strips count as missing: {}", get_message(files.status()));
     }
     for (const StripEntry& strip : index_.get_unconfirmed_strips()) index_.set_missing(strip.key, strip.size);
 }
@@ -94,7 +94,7 @@ Task<> StripReconciler::compare_with_bucket() {
     for (ObjectPager pager(options_.background.object_store, prefix); !pager.is_finished();) {
         const Result<std::vector<FileEntry>> page = co_await pager.read_next_page();
         if (!page.ok()) {
-            spdlog::warn("Retrying the listing of {}: {}", prefix, get_message(page.status()));
+            spdlog::warn("retrying the listing of {}: {}", prefix, get_message(page.status()));
             co_await backoff.wait();
             continue;
         }
@@ -109,12 +109,12 @@ Task<> StripReconciler::compare_with_bucket() {
     if (object_count > 0) {
         for (const StripEntry& strip : unlisted) index_.add_suspect(strip.key, StripIndex::Verification::kBothCopies);
     } else if (!unlisted.empty()) {
-        spdlog::warn("Keeping {} local strips although {} is empty; check object_store.bucket", unlisted.size(),
+        spdlog::warn("keeping {} local strips although {} is empty; check object_store.bucket", unlisted.size(),
                      prefix);
     }
     last_listing_time_ = options_.background.executor.get_time();
     metrics_.listing_count.Increment();
-    spdlog::info("Listed {} objects under {}: {} bytes to refill, {} local strips not listed", object_count, prefix,
+    spdlog::info("listed {} objects under {}: {} bytes to refill, {} local strips not listed", object_count, prefix,
                  index_.get_missing_bytes(), unlisted.size());
 }
 

@@ -92,13 +92,13 @@ Task<Status> StripRepair::restore_object(StripKey key, Result<Buffer> local_copy
         if (absl::IsNotFound(local_copy.status())) index_.erase(key);
         if (is_absent) co_return Status();
         metrics_.unrecoverable_count.Increment();
-        spdlog::error("Cannot repair strip {}: both copies are damaged, and {}", name, get_message(strip.status()));
+        spdlog::error("cannot repair strip {}: both copies are damaged, and {}", name, get_message(strip.status()));
         co_return Status();
     }
     CO_RETURN_IF_ERROR(strip.status());
     CO_RETURN_IF_ERROR(co_await object_store_.put_object(name, *strip));
     metrics_.object_repair_count.Increment();
-    spdlog::warn("Repaired object {}: {}", name, get_message(object_error));
+    spdlog::warn("repaired object {}: {}", name, get_message(object_error));
     if (local_copy.ok()) co_return Status();
     co_return co_await restore_local_copy(key, *std::move(strip), local_copy.status());
 }
@@ -109,7 +109,7 @@ Task<Status> StripRepair::restore_local_copy(StripKey key, Buffer strip, Status 
         metrics_.refilled_bytes.Increment(strip.size());
     } else {
         metrics_.local_repair_count.Increment();
-        spdlog::warn("Repaired a local strip: {}", get_message(local_error));
+        spdlog::warn("repaired a local strip: {}", get_message(local_error));
     }
     co_return Status();
 }

@@ -100,7 +100,7 @@ Task<> SegmentWriter::change_object(StripKey key, Buffer strip) {
         const Instant now = runtime_.executor.get_time();
         if (++failure_count >= kFailureCountForWarning && now >= next_warning_time_) {
             next_warning_time_ = now + kWarningInterval;
-            spdlog::warn("Retrying {} of object {}: {}", strip.empty() ? "deletion" : "upload", name,
+            spdlog::warn("retrying {} of object {}: {}", strip.empty() ? "deletion" : "upload", name,
                          get_message(status));
         }
     }
