@@ -75,5 +75,8 @@ def wait_until_sole_owner(cluster, controller):
 
 
 def wait_until_balanced(cluster):
-    status = cluster.wait_until_healthy()
-    assert [node["shard_count"] for node in status["controllers"]] == [len(status["shards"]) // 2] * 2
+    def is_balanced(status):
+        shard_counts = [node["shard_count"] for node in status["controllers"]]
+        return status["health"] == "healthy" and shard_counts == [len(status["shards"]) // 2] * 2
+
+    cluster.wait_for_status(is_balanced, "the array is healthy and each controller owns half of the shards")

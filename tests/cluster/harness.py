@@ -110,9 +110,12 @@ class Cluster:
     def start(self, settings=None, profile="dev"):
         """Runs `cluster up`, which starts the stopped nodes. settings maps configuration keys to values."""
         self.check_no_node_crashed()
+        is_new = not self.directory.exists()
         assignments = [f"--set={key}={value}" for key, value in (settings or {}).items()]
         self.run_cli("cluster", "up", "--profile", profile, "--base-port", self.base_port, *assignments)
         self._stopped_nodes.clear()
+        if is_new:
+            self.wait_until_healthy()  # `cluster up` waits only 5 s for that.
         return self
 
     def stop(self):
@@ -180,7 +183,9 @@ class Cluster:
 
         def is_flushed(status):
             backlog = sum(node["unflushed_bytes"] + node["replay_remaining_bytes"] for node in status["controllers"])
-            return status["health"] != "stalled" and backlog == 0
+            # A shard that is moving has no owner, so its backlog is not reported.
+            is_complete = all(shard["owner"] for shard in status["shards"])
+            return status["health"] != "stalled" and is_complete and backlog == 0
 
         # The status of a shard can be a few heartbeats old.
         time.sleep(0.3)

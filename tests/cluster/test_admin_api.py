@@ -148,8 +148,9 @@ def test_every_node_has_metrics_and_the_alert_rules_use_them(shared_cluster):
         wait_until(lambda: shared_cluster.sum_metric(f"vdarray_{metric}_seconds_count", nodes), f"{metric} has samples")
     assert shared_cluster.sum_metric("vdarray_build_info", CONTROLLERS + DRIVES) == 16
 
+    health_series = 'vdarray_array_health{health="healthy"}'
+    wait_until(lambda: shared_cluster.get_metrics("controller-1")[health_series] == 1, f"{health_series} is 1")
     samples = shared_cluster.get_metrics("controller-1")
-    assert samples['vdarray_array_health{health="healthy"}'] == 1
     rules = yaml.safe_load((REPOSITORY / "packaging/prometheus-alerts.yml").read_text())["groups"][0]["rules"]
     used_metrics = {metric for rule in rules for metric in re.findall(r"vdarray_\w+", rule["expr"])}
     assert used_metrics <= {series.partition("{")[0] for series in samples}
@@ -164,6 +165,7 @@ def test_the_support_bundle_has_no_secrets_or_volume_data(cluster):
     cluster.create_volumes("ledger")
     cluster.write_volume("ledger", b"account-balance-" * 4096)
     cluster.kill_nodes("drive-13")
+    cluster.wait_for_status(lambda status: status["drives"][13]["state"] == "down", "drive-13 is down")
     path = cluster.scratch_directory / "bundle.tar.gz"
     cluster.run_cli("support-bundle", "--output", path)
     files = read_bundle(path)

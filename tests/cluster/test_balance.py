@@ -1,5 +1,7 @@
 """Shards move when their load is uneven."""
 
+import re
+import signal
 import subprocess
 
 import pytest
@@ -22,9 +24,16 @@ def test_load_on_one_worker_spreads(make_cluster, protocol, controller_count):
         workers = {(shard["owner"], shard["worker"]) for shard in busy_shards}
         return len(workers) == 2 and len({shard["owner"] for shard in busy_shards}) == controller_count
 
-    options = ["--volumes=2", "--volume-size=1GiB", "--skew=0", "--rate=400", "--duration=8s", "--check-history"]
+    options = ["--volumes=2", "--volume-size=1GiB", "--skew=0", "--rate=400", "--duration=2m", "--check-history"]
     command = [BINARY, "bench", "--directory", cluster.directory, f"--protocol={protocol}", *options]
-    with subprocess.Popen([*command, "--working-set=4MiB", "--read-share=0.3"]) as process:
-        cluster.wait_for_status(has_spread, "the two busy shards have separated")
-    assert process.returncode == 0
+    command += ["--working-set=4MiB", "--read-share=0.3"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            cluster.wait_for_status(has_spread, "the two busy shards have separated")
+            # The history covers at least 8 s of load.
+            next(line for line in process.stderr if re.match(r"load +([89]|\d\d+) s", line))
+        finally:
+            process.send_signal(signal.SIGINT)
+            _, errors = process.communicate(timeout=120)
+    assert process.returncode == 0, errors
     assert "for balance" in cluster.read_log("controller-0") + cluster.read_log("controller-1")

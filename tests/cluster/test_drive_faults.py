@@ -29,6 +29,7 @@ class Dataset:
         for volume, content in self._contents.items():
             cluster.write_volume(volume, bytes(content))
         cluster.wait_until_flushed()
+        wait_until_bucket_is_stable(cluster)
 
     @contextlib.contextmanager
     def run_load(self):
@@ -84,6 +85,17 @@ def list_files(cluster, drive):
 
 def list_objects(cluster, drive):
     return sorted(get_data_directory(cluster, OBJECT_STORE).rglob(f"*+strips+{DRIVES.index(drive):04x}+*"))
+
+
+def wait_until_bucket_is_stable(cluster):
+    """Map merges write and delete strips after the last flush, which would race with a test that damages them."""
+
+    def is_stable():
+        objects = [list_objects(cluster, drive) for drive in DRIVES]
+        time.sleep(0.5)
+        return objects == [list_objects(cluster, drive) for drive in DRIVES]
+
+    wait_until(is_stable, "no strip is written or deleted")
 
 
 def wait_until_disk_matches_bucket(cluster, drive):
@@ -209,10 +221,13 @@ def test_scrub_repairs_files_and_objects_that_nobody_reads(make_dataset):
 def test_object_store_outage_delays_only_flush(make_dataset):
     dataset = make_dataset()
     cluster = dataset.cluster
+
+    def has_lag_and_estimate(status):
+        return status["object_store"]["lag_seconds"] > 2 and status["object_store"]["seconds_until_stall"] is not None
+
     with dataset.run_load():
         cluster.kill_nodes(OBJECT_STORE)
-        status = cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] > 2, "the lag grows")
-        assert status["object_store"]["seconds_until_stall"] is not None
+        cluster.wait_for_status(has_lag_and_estimate, "status shows the lag and the time until writes stall")
         dataset.wait_for_writes()
     dataset.verify()
     cluster.start_node(OBJECT_STORE)

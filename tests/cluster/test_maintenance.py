@@ -1,14 +1,14 @@
 """Status during failures, planned maintenance, and recovery from the bucket."""
 
 import json
+import operator
 import os
 import re
 import shlex
 import shutil
-import time
 from pathlib import Path
 
-from checked_load import run_checked_load
+from checked_load import run_checked_load, wait_until_balanced
 from harness import BINARY, CONTROLLERS, DRIVES, MIB, OBJECT_STORE, run_command, run_vdarray, wait_until
 
 VOLUMES = [f"volume-{shard}" for shard in range(8)]
@@ -26,6 +26,20 @@ def fill_volumes(cluster):
 def verify_volumes(cluster, contents):
     for volume, data in contents.items():
         assert cluster.read_volume(volume, len(data)) == data, volume
+
+
+def wait_until_roots_are_copied(cluster, contents):
+    """The next copy of a root may have started before this call, but the one after it has not."""
+    bucket = Path(cluster.get_node(OBJECT_STORE)["data_directory"])
+
+    def list_newest_roots():
+        return [max(bucket.glob(f"*+roots+{shard:04x}+*"), default=None) for shard in range(len(VOLUMES))]
+
+    for _ in range(2):
+        previous_roots = list_newest_roots()
+        for volume, data in contents.items():
+            cluster.write_volume(volume, os.urandom(4096), offset=len(data))
+        wait_until(lambda: all(map(operator.ne, list_newest_roots(), previous_roots)), "every shard has a newer root")
 
 
 def run_on_terminal(cluster, *arguments):
@@ -51,7 +65,7 @@ def test_drain_moves_the_shards_and_needs_the_peer(cluster):
     verify_volumes(cluster, contents)
     assert "controller-0" in cluster.get_cli_error("controller", "drain", "controller-1")
     cluster.run_cli("controller", "resume", "controller-0")
-    assert [node["shard_count"] for node in cluster.wait_until_healthy()["controllers"]] == [4, 4]
+    wait_until_balanced(cluster)
 
 
 def test_controller_with_other_workers_stays_in_standby(cluster):
@@ -96,7 +110,7 @@ def test_status_counts_down_the_failure_budget(cluster):
         cluster.wait_for_status(
             lambda status: (status["health"], status["tolerable_failures"]["drives"]) == expected, f"{name} is counted"
         )
-    assert "Next: Start drive-09" in cluster.run_cli("status").stdout
+    wait_until(lambda: "Next: Start drive-09" in cluster.run_cli("status").stdout, "status names drive-09")
     assert "still stalled" in cluster.get_cli_error("status", "--wait-until-healthy", "100ms")
     cluster.start()
     cluster.wait_until_healthy()
@@ -133,7 +147,7 @@ def test_restore_rebuilds_the_array_from_the_bucket_alone(make_cluster):
     cluster = make_cluster().start({"store.flush_age": "200ms"})
     contents = fill_volumes(cluster)
     array_id = cluster.wait_until_flushed()["array_id"]
-    time.sleep(2)  # A committed root is copied to the bucket asynchronously.
+    wait_until_roots_are_copied(cluster, contents)
     for command in ["create", "restore"]:
         assert run_vdarray("array", command, "--config", cluster.config_path, check=False).returncode == 1
     cluster.stop()

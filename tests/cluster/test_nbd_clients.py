@@ -64,7 +64,9 @@ def test_data_is_identical_through_the_other_controller_before_and_after_flush_a
     for controller, image in enumerate(images):
         write_with_each_client(cluster, controller, image)
     verify_all_volumes()
-    assert all(controller["unflushed_bytes"] > 0 for controller in cluster.get_status()["controllers"])
+    cluster.wait_for_status(
+        lambda status: all(node["unflushed_bytes"] > 0 for node in status["controllers"]), "both have unflushed writes"
+    )
 
     cluster.stop()
     cluster.start({"store.flush_age": "200ms"})
