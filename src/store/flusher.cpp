@@ -7,10 +7,6 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kDiscardFlushAge = 1s;
-// A memtable that is not full is flushed only while fewer flushes than this are in progress. A filling log asks in
-// every heartbeat, so a slow object store would otherwise get a pipeline of tiny segments
-// (journal/object-store-outage.md).
-constexpr size_t kMaxEarlyFlushCount = 2;
 constexpr size_t kConcurrentPartialBlockReadCount = 32;
 // Without free space an idle flusher still writes one segment in this many heartbeats, in case collection is stuck.
 constexpr uint64_t kMaxHeartbeatsPerFlush = 50;
@@ -58,10 +54,6 @@ Task<> Flusher::start_flushes() {
         }
         // Freezing only when the flush can start lets a memtable fill up behind a backlog.
         if (memtables[index].get() == buffer_.get_active_memtable()) {
-            if (index >= kMaxEarlyFlushCount) {
-                co_await changed.wait();
-                continue;
-            }
             const Duration delay = get_flush_deadline(*memtables[index]) - scope_.get_executor().get_time();
             if (delay > 0ns) {
                 co_await changed.wait_for(delay);

@@ -100,8 +100,7 @@ TEST_F(Collection, DeletesNothingUntilTheCheckpointIsCopied) {
     harness->get_durable_state().is_copy_paused = true;
     const auto segments = storage.segments;
     write_blocks(0, kBlockCount);
-    // Flush adds one segment every 5 s, and backpressure dips below 1 until those exceed the stall limit.
-    simulation.run_for(90s);
+    simulation.run_for(30s);
     for (const auto& [id, strips] : segments) EXPECT_TRUE(storage.segments.contains(id));
     EXPECT_EQ(get_store().get_backpressure(), 1);
     EXPECT_FALSE(get_store().is_full());

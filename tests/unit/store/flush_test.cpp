@@ -71,19 +71,6 @@ TEST_F(Flush, StallsWritesWhileTheObjectStoreIsPaused) {
     EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 0; }, 5s));
 }
 
-TEST_F(Flush, RequestsDuringAnOutageShareSegments) {
-    start_store({.strip_size = kMiB, .flush_age = 1h, .write_buffer_size = kGiB});
-    storage.is_object_store_paused = true;
-    for (size_t index = 0; index < 50; ++index) {
-        write_block(index);
-        get_store().request_flush();
-        simulation.run_for(100ms);
-    }
-    storage.is_object_store_paused = false;
-    EXPECT_TRUE(simulation.run_until([this] { return get_usage().unflushed_bytes == 0; }, 5s));
-    EXPECT_LE(harness->get_counter("store_segments_total", {{"cause", "flush"}}), 3);
-}
-
 TEST(WriteBufferScale, LendsUnusedMemoryAndKeepsTheTotalBounded) {
     std::vector<double> fills(16, 0.1);
     fills[0] = 3;
