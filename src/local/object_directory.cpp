@@ -8,6 +8,7 @@
 #include <climits>
 
 #include "common/files.h"
+#include "io/async_file.h"
 
 namespace vdarray {
 namespace {
@@ -18,7 +19,8 @@ std::string get_file_name(const std::string& key) { return absl::StrReplaceAll(k
 
 }  // namespace
 
-ObjectDirectory::ObjectDirectory(const std::string& directory) : files_(directory, kSpareCapacity) {}
+ObjectDirectory::ObjectDirectory(const std::string& directory)
+    : is_memory_backed_(is_memory_backed(directory)), files_(directory, kSpareCapacity) {}
 
 Result<std::unique_ptr<ObjectDirectory>> ObjectDirectory::open(const std::string& directory,
                                                                FilePreallocation preallocation) {
@@ -44,9 +46,30 @@ bool ObjectDirectory::is_valid_key(std::string_view key) {
     });
 }
 
+// On tmpfs, receiving into the file's mapping saves a copy. On a disk, it would cost a write fault for every page.
+Result<Buffer> ObjectDirectory::start_upload(uint64_t size) {
+    return is_memory_backed_ ? files_.allocate_file(size) : Buffer::allocate(size);
+}
+
+Result<SpareFiles::File> ObjectDirectory::write_temporary_file(const Buffer& body) {
+    SpareFiles::File file = files_.get_spares().take_file(body.size());
+    const FileDescriptor descriptor(::open(file.path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    errno = ENOSPC;  // The cause of a short write, which sets no errno.
+    if (descriptor.is_valid() && ::write(descriptor.get(), body.data(), body.size()) == std::ssize(body) &&
+        ::ftruncate(descriptor.get(), body.size()) == 0) {
+        return file;
+    }
+    Status error = make_system_error(errno, "cannot write {} bytes to {}", body.size(), file.path);
+    ::unlink(file.path.c_str());
+    return error;
+}
+
 Status ObjectDirectory::commit_upload(const std::string& key, const Buffer& body) {
+    Result<SpareFiles::File> file = is_memory_backed_ ? SpareFiles::File() : write_temporary_file(body);
+    RETURN_IF_ERROR(file.status());
+    const std::string name = get_file_name(key);
     const std::scoped_lock lock(mutex_);
-    RETURN_IF_ERROR(files_.commit_file(get_file_name(key), body));
+    RETURN_IF_ERROR(is_memory_backed_ ? files_.commit_file(name, body) : files_.install_file(name, *std::move(file)));
     sizes_[key] = body.size();
     return {};
 }

@@ -10,9 +10,8 @@
 
 namespace vdarray {
 
-// The objects of the stand-in: one file each, named by its key with '+' for '/'. A body is received into a mapping of
-// a temporary file, which is renamed when complete, so a killed process leaves no partial object. Nothing is synced.
-// Thread-safe.
+// The objects of the stand-in: one file each, named by its key with '+' for '/'. A body goes to a temporary file,
+// which is renamed when complete, so a killed process leaves no partial object. Nothing is synced. Thread-safe.
 class ObjectDirectory {
 public:
     static Result<std::unique_ptr<ObjectDirectory>> open(const std::string& directory,
@@ -20,7 +19,7 @@ public:
     static bool is_valid_key(std::string_view key);
 
     // Returns the destination of a body. Releasing it before the commit discards the upload.
-    Result<Buffer> start_upload(uint64_t size) { return files_.allocate_file(size); }
+    Result<Buffer> start_upload(uint64_t size);
     Status commit_upload(const std::string& key, const Buffer& body);
     // The result stays valid after the object is deleted or replaced.
     Result<Buffer> get_object(const std::string& key);
@@ -33,6 +32,9 @@ public:
 private:
     explicit ObjectDirectory(const std::string& directory);
 
+    Result<SpareFiles::File> write_temporary_file(const Buffer& body);
+
+    const bool is_memory_backed_;
     FileDescriptor lock_file_;
     MappedFiles files_;
     std::mutex mutex_;

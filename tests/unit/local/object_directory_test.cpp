@@ -11,7 +11,8 @@
 namespace vdarray {
 namespace {
 
-class ObjectDirectoryTest : public testing::Test {
+// The parameter is the parent directory, whose file system decides how uploads are stored.
+class ObjectDirectoryTest : public testing::TestWithParam<const char*> {
 protected:
     void put_object(const std::string& key, const Buffer& body) {
         const Buffer upload = objects->start_upload(body.size()).value();
@@ -27,13 +28,13 @@ protected:
     }
     size_t count_files() const { return std::distance(std::filesystem::directory_iterator(path), {}); }
 
-    const TemporaryDirectory directory;
+    const TemporaryDirectory directory{GetParam()};
     const std::string path = directory.get_path("objects");
     const Buffer data = make_random_buffer(kMiB, 1);
     std::unique_ptr<ObjectDirectory> objects = ObjectDirectory::open(path).value();
 };
 
-TEST_F(ObjectDirectoryTest, ReusedFileGrowsAndShrinks) {
+TEST_P(ObjectDirectoryTest, ReusedFileGrowsAndShrinks) {
     for (const size_t size : {kMiB, kMiB, kMiB + 1, 300 * kKiB, 5 * kMiB, 2 * kMiB - 1}) {
         ASSERT_EQ(objects->delete_object("a/b"), Status());
         put_object("a/b", make_random_buffer(size, size));
@@ -44,7 +45,7 @@ TEST_F(ObjectDirectoryTest, ReusedFileGrowsAndShrinks) {
     EXPECT_TRUE(has_object("a/b", make_random_buffer(2 * kMiB - 1, 2 * kMiB - 1)));
 }
 
-TEST_F(ObjectDirectoryTest, ObjectThatIsBeingReadIsNotOverwritten) {
+TEST_P(ObjectDirectoryTest, ObjectThatIsBeingReadIsNotOverwritten) {
     for (const bool is_reopened : {false, true}) {
         put_object("a", data);
         if (is_reopened) reopen_directory();
@@ -55,7 +56,7 @@ TEST_F(ObjectDirectoryTest, ObjectThatIsBeingReadIsNotOverwritten) {
     }
 }
 
-TEST_F(ObjectDirectoryTest, DeletionAndAbandonedUploadsFreeSpace) {
+TEST_P(ObjectDirectoryTest, DeletionAndAbandonedUploadsFreeSpace) {
     EXPECT_TRUE(objects->start_upload(kMiB).ok());
     put_object("a", data);
     ASSERT_EQ(objects->delete_object("a"), Status());
@@ -63,7 +64,7 @@ TEST_F(ObjectDirectoryTest, DeletionAndAbandonedUploadsFreeSpace) {
     EXPECT_EQ(count_files(), 0);
 }
 
-TEST_F(ObjectDirectoryTest, KilledProcessLeavesNoPartialObject) {
+TEST_P(ObjectDirectoryTest, KilledProcessLeavesNoPartialObject) {
     const pid_t child = ::fork();
     if (child == 0) {
         put_object("kept", data);
@@ -80,7 +81,9 @@ TEST_F(ObjectDirectoryTest, KilledProcessLeavesNoPartialObject) {
     EXPECT_EQ(count_files(), 1);
 }
 
-TEST_F(ObjectDirectoryTest, DirectoryIsExclusive) { EXPECT_FALSE(ObjectDirectory::open(path).ok()); }
+TEST_P(ObjectDirectoryTest, DirectoryIsExclusive) { EXPECT_FALSE(ObjectDirectory::open(path).ok()); }
+
+INSTANTIATE_TEST_SUITE_P(FileSystems, ObjectDirectoryTest, testing::Values("/dev/shm", "/var/tmp"));
 
 TEST(ObjectKeyTest, KeysCannotNameOtherFiles) {
     EXPECT_TRUE(ObjectDirectory::is_valid_key("a/b-c_0"));
