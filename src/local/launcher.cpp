@@ -11,7 +11,6 @@
 #include "io/system_random.h"
 #include "local/array_setup.h"
 #include "local/process.h"
-#include "local/profiles.h"
 #include "local/wait.h"
 
 namespace vdarray {
@@ -22,6 +21,8 @@ namespace fs = std::filesystem;
 constexpr Duration kListenTimeout = 10min;  // A drive first writes or scans its whole log device.
 constexpr Duration kServiceTimeout = 60s;
 constexpr Duration kHealthTimeout = 5s;
+// Its threads block in file operations, and one would fall seconds behind when the array drains its logs.
+constexpr int kObjectStoreThreadCount = 4;
 
 Result<FileDescriptor> lock_directory(const fs::path& directory) {
     FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -55,10 +56,9 @@ std::vector<std::string> make_arguments(const ClusterPlan& plan, const ClusterNo
         const char* command = node.role == NodeRole::kController ? "controller" : "drive";
         return {command, "--config", plan.get_config_path(), "--name", node.name};
     }
-    const uint32_t thread_count = find_profile(plan.cluster.profile).value_or(Profile{}).object_store_thread_count;
     std::vector<std::string> arguments = {
         "object-store", "--config=" + plan.get_config_path().string(), "--data-directory=" + node.data_directory,
-        fmt::format("--port={}", node.s3_port), fmt::format("--threads={}", thread_count)};
+        fmt::format("--port={}", node.s3_port), fmt::format("--threads={}", kObjectStoreThreadCount)};
     const std::vector<int>& cpus = plan.config.drives.front().background_cpus;
     if (!cpus.empty()) arguments.push_back("--cpus=" + format_cpu_list(cpus));
     return arguments;

@@ -51,8 +51,7 @@ Profile make_saltmarsh_profile() {
                     "injection.object_bandwidth=100MB",
                     "injection.object_error_probability=0.001",
                 },
-            .is_pinned = true,
-            .object_store_thread_count = 4};
+            .is_pinned = true};
 }
 
 }  // namespace

@@ -12,7 +12,6 @@ struct Profile {
     std::string name;
     std::vector<std::string> settings;
     bool is_pinned = false;
-    uint32_t object_store_thread_count = 1;
 };
 
 Result<Profile> find_profile(std::string_view name);
