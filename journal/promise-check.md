@@ -34,7 +34,7 @@ The options were compared by reasoning; only the chosen ones were built.
 
 ## Checking shard moves
 
-A steady load on 8 volumes moves no shard, and the simulator's clients never count as multipath, so no seed moves a shard
+A steady load on 8 volumes moves no shard, and the hosts of a simulator campaign never count as multipath, so no seed moves a shard
 between controllers for load. The simulator also runs neither `vmsplice` nor mapped strip files. So the workload now
 shifts two hot volumes every 5 s, and one run keeps its files on tmpfs. These runs found four things.
 
@@ -44,18 +44,17 @@ partition healed. The controller closed connections with an ordinary shutdown, s
 data was at risk, and the limit of P3 allows a reply that is on its way, but the manual promises a reset. Client
 connections now close with `SO_LINGER` 0. The check and the schedule stayed the same, with 8 more isolations at the end.
 
-**Stalls of over 10 s after an object store pause (`857e71c`, open).** One VM on disk, fault seed 2845816245.
+**Stalls of over 10 s after an object store pause (`857e71c`, fixed in `8c3c067`).** One VM on disk, fault seed 2845816245.
 
 | Stand-in paused | Writes stalled | Other evidence |
 |---|---|---|
 | 0 to 9.1 s | From 4.9 s to about 19 s | Start-up listings timed out until 14.2 s. The listings of 9 drives all ended at 19.8 s. |
 | 0 to 10.7 s | From about 4.5 s, and after a short recovery from 20.2 to 31.0 s | Listings of 5 drives failed at 20.7 to 21.0 s. |
 
-This suggests that the stand-in stayed blocked after it resumed, on the disk that it shared with every drive, and that
-the logs were full until it answered. Neither was traced, and the array's own share is not excluded: an upload that no
-majority completes now waits 30 s before the controller repeats it, where it waited 3 s. The same scenario stalled
+We first assumed that the stand-in stayed blocked on the disk that it shared with every drive. In fact it was serving
+requests while [new connections starved in its accept queue](object-store-outage.md). The same scenario stalled
 for 5.1 s in the previous run on this VM, whose commit differs only in how client connections close, and for 3.9 and
-6.4 s on tmpfs. The run was not repeated.
+6.4 s on tmpfs.
 
 **Seed 297671 (`59afaac`, fixed in `04f3657`).** It is the only failure in 300,000 seeds, and lies outside the default range of `make simulate`.
 Writes of closed connections are still executed, so resends after a 300 ms timeout keep a backlog alive. The starved shard
