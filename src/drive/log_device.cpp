@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kPositionStoreInterval = 1s;
 // Bounds the memory of fragments that wait for a slow device.
 constexpr uint64_t kMaxUnwrittenBytes = 64 * kMiB;
+// File systems and volume managers have metadata within this.
+constexpr size_t kSignatureAreaSize = 128 * kKiB;
 constexpr uint64_t kMaxReserveDivisor = 4;
 constexpr uint64_t kFlushThresholdDivisor = 4;
 
@@ -54,6 +56,12 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
 // Errors: kNotFound (blank), kDataLoss (corrupt) and kFailedPrecondition (refused, and left unchanged).
 Task<Status> LogDevice::recover(uint32_t drive_index) {
     const Result<Bytes> stored = co_await stored_superblock_.load();
+    if (!stored.ok() && co_await has_foreign_data()) {
+        co_return make_error(StatusCode::kFailedPrecondition,
+                             "the log device holds data that is not a vdarray log; correct log_path, or if that data "
+                             "is not needed, overwrite its first {} KiB with zeros",
+                             kSignatureAreaSize / kKiB);
+    }
     CO_RETURN_IF_ERROR(stored.status());
     Result<Superblock> superblock = decode<Superblock>(*stored);
     CO_RETURN_IF_ERROR(superblock.status());
@@ -69,6 +77,14 @@ Task<Status> LogDevice::recover(uint32_t drive_index) {
     CO_RETURN_IF_ERROR(head_position.status());
     superblock_.boot_position = *head_position;
     co_return Status();
+}
+
+Task<bool> LogDevice::has_foreign_data() {
+    const Buffer start = co_await disk_.read(0, kSignatureAreaSize);
+    const bool has_partition_table = start.data()[510] == 0x55 && start.data()[511] == 0xaa;
+    // A crash during the first format can leave any bytes in the first block.
+    const bool has_data = std::any_of(start.begin() + kBlockSize, start.end(), [](uint8_t byte) { return byte != 0; });
+    co_return (has_partition_table || has_data) && !MirroredValue::contains_image(start);
 }
 
 Status LogDevice::validate_superblock(uint32_t drive_index) const {

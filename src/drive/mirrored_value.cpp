@@ -35,6 +35,13 @@ uint32_t compute_image_checksum(const ImageHeader& header, ByteSpan value) {
 
 }  // namespace
 
+bool MirroredValue::contains_image(const Buffer& bytes) {
+    for (size_t offset = 0; offset < bytes.size(); offset += kBlockSize) {
+        if (get_header(bytes.get_slice(offset, kBlockSize)).magic == kMagic) return true;
+    }
+    return false;
+}
+
 Task<Result<Bytes>> MirroredValue::load() {
     Status error = absl::NotFoundError("never written");
     for (const uint64_t offset : get_copy_offsets()) {

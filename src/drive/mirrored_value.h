@@ -15,6 +15,9 @@ public:
     MirroredValue(Executor& executor, FailStopDisk& disk, MirroredRegion region)
         : disk_(disk), region_(region), scope_(executor) {}
 
+    // Returns true if `bytes` hold the start of a copy, even a damaged one.
+    static bool contains_image(const Buffer& bytes);
+
     // Returns the newest intact copy. Errors: kNotFound (never written), kDataLoss (no intact copy) and
     // kFailedPrecondition (unsupported version). The result is not durable in both copies until repair_copies().
     Task<Result<Bytes>> load();

@@ -146,6 +146,20 @@ TEST_F(LogRecoveryTest, ScrubFindsCorruptionAndAFlushRemovesIt) {
     EXPECT_EQ(get_counter("drive_log_reformats_total"), 0);
 }
 
+TEST_F(LogRecoveryTest, RefusesADeviceWithForeignData) {
+    for (const uint64_t signature_offset : {uint64_t{510}, 64 * kKiB + 64}) {
+        crash_drive();
+        device.contents.clear();
+        const Buffer block = Buffer::allocate_zeroed(kBlockSize);
+        std::ranges::copy(std::array<uint8_t, 2>{0x55, 0xaa}, block.data() + signature_offset % kBlockSize);
+        device.contents[signature_offset / kBlockSize] = block;
+        const uint64_t write_count = device.get_write_count();
+        EXPECT_FALSE(start_drive());
+        EXPECT_THAT(std::string(fatal_error.message()), HasSubstr("not a vdarray log"));
+        EXPECT_EQ(device.get_write_count(), write_count);
+    }
+}
+
 TEST_F(LogRecoveryTest, RefusesTheDeviceOfAnotherSlot) {
     crash_drive();
     const uint64_t write_count = device.get_write_count();
