@@ -2,10 +2,15 @@
 
 #include <algorithm>
 
+#include "log/fair_share.h"
 #include "log/record_queue.h"
 
 namespace vdarray {
 namespace {
+
+// A backlog goes out in batches of about this many bytes per drive. They stay in the CPU's cache, and the drives write
+// one while the next is encoded. See journal/overload.md.
+constexpr size_t kMaxBatchSize = 128 * kKiB;
 
 // A drive with more than this unanswered is skipped.
 constexpr size_t kMaxUnansweredSize = 4 * kMiB;
@@ -46,9 +51,10 @@ void AppendBatcher::schedule_batch() {
 void AppendBatcher::send_batch() {
     const Instant previous_batch_time = std::exchange(batch_time_, executor_.get_time());
     rank_slots();
+    const std::optional<size_t> size_limit = find_size_limit();
     std::optional<Instant> oldest_send_time;
     for (RecordQueue* queue : queues_) {
-        if (const std::optional<Instant> send_time = queue->plan_batch()) {
+        if (const std::optional<Instant> send_time = queue->plan_batch(size_limit.value_or(SIZE_MAX))) {
             oldest_send_time = std::min(*send_time, oldest_send_time.value_or(*send_time));
         }
     }
@@ -68,6 +74,14 @@ void AppendBatcher::send_batch() {
     for (size_t slot = 0; slot < kGroupSize; ++slot) send_requests(slot, std::move(fragments[slot]));
     has_urgent_check_ = false;
     rotation_ = (rotation_ + kSendCount) % kGroupSize;
+    if (size_limit) batch_timer_.start(executor_.get_time(), [this] { send_batch(); });
+}
+
+// Returns the bytes that each queue may add to this batch, or nullopt if all their records fit.
+std::optional<size_t> AppendBatcher::find_size_limit() const {
+    absl::InlinedVector<size_t, 32> sizes;
+    for (const RecordQueue* queue : queues_) sizes.push_back(queue->get_unsent_size());
+    return compute_fair_share(sizes, kMaxBatchSize);
 }
 
 // Drives of about equal latency take turns, which spreads the load and the log space. Slow drives come last.

@@ -75,6 +75,7 @@ private:
     void on_reply(size_t slot, Channel& channel, const Message& message) override;
 
     void send_batch();
+    std::optional<size_t> find_size_limit() const;
     void rank_slots();
     std::array<Buffer, kGroupSize> encode_planned_records();
     void send_requests(size_t slot, Buffer fragments);

@@ -23,6 +23,7 @@ void RecordQueue::append(Record record) {
     record.header.commit_distance = records_.size() + 1;
     record.header.sequence = commit_sequence_ + record.header.commit_distance;
     uncommitted_size_ += get_fragment_size(record.header);
+    unsent_size_ += get_fragment_size(record.header);
     records_.push_back({std::move(record)});
     batcher_.schedule_batch();
 }
@@ -54,11 +55,11 @@ void RecordQueue::update_voters() {
     commit_durable_records();
 }
 
-std::optional<Instant> RecordQueue::plan_batch() {
+std::optional<Instant> RecordQueue::plan_batch(size_t size_limit) {
     if (records_.empty() && epoch_waiters_.empty()) return std::nullopt;
     const SlotMask candidates = voters_ & ~batcher_.get_full_slots();
     plan_resends(candidates);
-    plan_new_records(candidates);
+    plan_new_records(candidates, size_limit);
     plan_epoch_check();
     return records_.empty() ? get_epoch_check_time() : records_.front().send_time;
 }
@@ -88,12 +89,14 @@ void RecordQueue::plan_resends(SlotMask candidates) {
     }
 }
 
-void RecordQueue::plan_new_records(SlotMask candidates) {
+void RecordQueue::plan_new_records(SlotMask candidates, size_t size_limit) {
     // Otherwise they would need the reserve, which must stay bounded by one window.
     if (count_slots(candidates) < kWriteQuorum) return;
     const SlotMask slots = batcher_.choose_slots(candidates, AppendBatcher::kSendCount);
-    for (; sent_count_ < records_.size(); ++sent_count_) {
+    const size_t initial_size = unsent_size_;
+    for (; sent_count_ < records_.size() && initial_size - unsent_size_ <= size_limit; ++sent_count_) {
         PendingRecord& pending = records_[sent_count_];
+        unsent_size_ -= get_fragment_size(pending.record.header);
         pending.send_time = batcher_.get_batch_time();
         pending.sent_slots = slots;
         batcher_.add_record(pending.record, slots);

@@ -39,8 +39,10 @@ public:
     const ShardEpoch& get_owner() const { return owner_; }
 
     // The rest is for AppendBatcher.
-    // Adds what is due to the batch. Returns when the oldest unfinished request was first sent.
-    std::optional<Instant> plan_batch();
+    size_t get_unsent_size() const { return unsent_size_; }
+    // Adds what is due to the batch, and new records until they exceed `size_limit`. Returns when the oldest unfinished
+    // request was first sent.
+    std::optional<Instant> plan_batch(size_t size_limit);
     void update_voters();
     void on_append_result(size_t slot, Sequence first_sequence, size_t count, bool is_stored);
     void on_epoch_confirmed(size_t slot, uint64_t round);
@@ -60,7 +62,7 @@ private:
     };
 
     void plan_resends(SlotMask candidates);
-    void plan_new_records(SlotMask candidates);
+    void plan_new_records(SlotMask candidates, size_t size_limit);
     void plan_epoch_check();
     Instant get_epoch_check_time() const;
     void commit_durable_records();
@@ -76,6 +78,7 @@ private:
     std::deque<PendingRecord> records_;  // From commit_sequence_ + 1 upward.
     size_t sent_count_ = 0;              // A prefix of records_.
     size_t uncommitted_size_ = 0;
+    size_t unsent_size_ = 0;
     bool has_lost_sends_ = false;  // A record may be on its way to fewer drives than could take it.
 
     std::deque<EpochWaiter> epoch_waiters_;
