@@ -1,5 +1,7 @@
 #include "drive/mirrored_value.h"
 
+#include <numeric>
+
 #include "common/bytes.h"
 #include "common/checksum.h"
 
@@ -37,7 +39,9 @@ uint32_t compute_image_checksum(const ImageHeader& header, ByteSpan value) {
 
 bool MirroredValue::contains_image(const Buffer& bytes) {
     for (size_t offset = 0; offset < bytes.size(); offset += kBlockSize) {
-        if (get_header(bytes.get_slice(offset, kBlockSize)).magic == kMagic) return true;
+        const size_t match_count =
+            std::inner_product(kMagic.begin(), kMagic.end(), bytes.data() + offset, 0, std::plus(), std::equal_to());
+        if (match_count >= kMagic.size() / 2) return true;
     }
     return false;
 }

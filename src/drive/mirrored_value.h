@@ -15,7 +15,7 @@ public:
     MirroredValue(Executor& executor, FailStopDisk& disk, MirroredRegion region)
         : disk_(disk), region_(region), scope_(executor) {}
 
-    // Returns true if `bytes` hold the start of a copy, even a damaged one.
+    // Returns true if `bytes` hold the start of a copy, even one whose magic string is half damaged.
     static bool contains_image(const Buffer& bytes);
 
     // Returns the newest intact copy. Errors: kNotFound (never written), kDataLoss (no intact copy) and
