@@ -86,7 +86,7 @@ Config make_local_config(const Profile& profile, size_t drive_count) {
 
 std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus) {
     constexpr size_t kDriveCpuCount = kGroupSize;  // The drives that share a CPU are in different groups.
-    constexpr size_t kClientCpuCount = 6;
+    constexpr size_t kClientCpuCount = 5;
     constexpr size_t kMinBackgroundCpuCount = 4;
     const size_t thread_count = config.controller.get_foreground_thread_count();
     // Reserved workers sleep while the other controller is up, so they can have the CPUs of its busy workers.
