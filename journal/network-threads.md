@@ -1,0 +1,94 @@
+# Network threads
+
+## Problem
+
+At 250,000 writes/s the p99 was 0.85 to 1.2 ms in seconds without steal, and no change of the batch interval moved it. We
+had guessed that rare events set the tail: page faults, TLB shootdowns, or long steps on a worker. A temporary build that
+recorded every loop iteration and every stage of every write showed otherwise. Under 1% of a worker's time was in
+iterations over 400 us. The tail was ordinary queueing, in every stage at once.
+
+| Stage, p50 and p99 in us | 8 workers | 4 workers with 2 network threads each |
+|---|---|---|
+| Scheduled arrival to the owner | 60, 255 | 30, 159 |
+| Wait for the batch | 40, 195 | 54, 123 |
+| Batch to quorum | 381, 639 | 346, 639 |
+| Commit to the client | 42, 161 | 36, 153 |
+| Total | 543, 984 | 478, 890, or 650 to 820 in 18 of its 20 tenths of a second |
+| Busy share of a worker | 78% to 94%, of which 65 to 74 points are system calls | 34% to 49% |
+| Busy share of a network thread | | 47% to 74% |
+| Busy share of a drive CPU, which has two log threads | 67% to 78% | 44% to 61% |
+
+Each column is one trace of 2 s. The second had 6 CPUs for the load generator instead of 4, and one 24 ms stall.
+
+A worker's time was 24% batch sends, 22% other sends and 17% receives. A third of the receives' time was pure ACKs, which
+Linux sends when two small segments arrive without a reply between them. More workers do not help, because each sends its
+own 5 messages per batch. So the logic should run on fewer threads, and the system calls on more.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A sender thread per group that owns the record queues | Not built. Membership and the window would cross threads, in the code that safety depends on. |
+| Workers take turns sending each other's batches | Not built, for the same reason. |
+| Frontend threads that pass requests to the owner | Not built. The owner would keep the log's system calls, and be about 87% busy (computed). |
+| `IORING_SETUP_SQPOLL` rings | Prototyped, and as fast as the choice below. Rejected: replies that are queued when the process is stopped go out when it resumes, past the suspension rule. Its thread also spins for a whole jiffy after each heartbeat, and never yields. |
+| **A thread that calls `io_uring_enter` on a ring that the worker fills** | Chosen. Only `io/` changes. |
+
+The thread is the ring's single issuer. The worker writes submission entries and reads completions, so the rings are the
+only queues between them. A reply's entry carries a deadline, 50 ms after the gate's answer, and the submitter turns an
+overdue entry into a no-op. That also closed a window of about 1 us that workers had always had between the gate and
+the system call.
+
+## Which thread does what
+
+One array alternated between the variants every 0.8 s, at 250,000 writes/s. Phases with over 0.25 CPUs stolen were repeated.
+
+| The prototype, with 4 CPUs for the load generator | p50, us | p99, us |
+|---|---|---|
+| One thread for clients, one for drives | 505, 539, 563, 531 | 787, 847, 1,055, 831 |
+| One thread for clients only | 523, 543, 531, 519 | 867, 891, 943, 835 |
+| Only sends, on one thread | 623, 663, 635, 603 | 1,263, 1,263, 1,191, 1,119 |
+| Only sends, on two threads | 547, 547, 555, 575 | 1,079, 1,007, 1,039, 1,151 |
+| Everything except replies to clients, which needs no deadline | 635, 675, 683, 659 | 1,383, 1,887, 1,639, 1,359 |
+
+| The product, with 6 CPUs for the load generator | p50, us | p99, us |
+|---|---|---|
+| **Connections take turns between the two threads (chosen)** | 463, 471, 485, 477 | 663, 859, 859, 695 |
+| One thread for clients, one for drives | 519, 495, 507, 491 | 839, 899, 899, 703 |
+| The worker keeps the drives | 489, 489, 469, 471 | 1,311, 919, 711, 815 |
+| Batch interval 80 us instead of 120 | 467, 453, 485, 467 | 935, 667, 779, 659 |
+
+## Gain and cost
+
+Commits f925021 and 1912b7f alternated three times on a second VM, whose host needed about 1.5 times the CPU for the same
+work. The later commit also has 6 CPUs for the load generator, and 7 for the background instead of 13.
+
+| p99 in ms | Before | After |
+|---|---|---|
+| `reference`, 60 s | 8.3, 2.5, 5.5 | 85, 2.0, 1.6 |
+| Its p50 | 0.99, 0.78, 0.83 | 0.83, 0.72, 0.68 |
+| `nvme` | 7.3, 1.5, 3.6 | 2.7, 4.5, 2.3 |
+| `read-mix`, reads | 8.0, 1.7, 3.4 | 1.4, 2.0, 0.98 |
+| `bulk-neighbors` | 1,335, 31, 1,466 | 844, 5.0, 19 |
+| `two-drives-down` | 50, 3.5, 12 | 3.3, 8.1, 2.6 |
+| `one-controller` | 5.8, 2.4, 2.9 | 9.7, 1.6, 2.1 |
+| `peak`, thousands of writes/s | 306, 355, 342 | 317, 360, 317 |
+| CPU per write in `reference`, us | 79, 77, 78 | 95, 93, 93 |
+
+The cost is 4 more polling CPUs. On that host the 7 background CPUs then limit the peak, and they were 92% busy in a refill
+on the first VM. The load generator therefore has 5 CPUs now, and the background 8.
+
+## Failures
+
+- **Sleeping network threads spun,** and raised the p99 to 4 to 20 ms on the CPUs that they share with the other
+  controller. The kernel can leave `IORING_SQ_TASKRUN` set with no work, and we counted that flag as an event. Now only a
+  submission or a new completion counts.
+- These changed nothing that 4 or 5 alternating phases could show, and were not kept:
+
+| Attempt | p50, us | Without it |
+|---|---|---|
+| A log thread yields after 40 us of work, for the drive that shares its CPU | 501, 507, 477, 479, 519 | 477, 505, 509, 489, 501 |
+| Workers and network threads never yield | 479, 507, 477, 469, 489 | The same |
+| Prefetching received bytes, at 380,000 writes/s | 659, 699, 719, 771 | 623, 743, 707, 743 |
+| That, and `prefetchw` on the fragment buffers | 663, 667, 651, 731 | The same |
+| Both, and no copy into the payload slabs | 703, 707, 711, 759 | The same |
