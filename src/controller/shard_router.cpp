@@ -8,7 +8,6 @@
 namespace vdarray {
 namespace {
 
-constexpr uint64_t kMaxReadPieceSize = 128 * kKiB;
 constexpr uint64_t kMutationWindowSize = 768 * kKiB;
 constexpr uint64_t kReadWindowSize = 1 * kMiB;
 // A volume with less than this open ignores the window, so that it never waits behind a bulk transfer.

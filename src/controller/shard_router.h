@@ -14,6 +14,8 @@
 
 namespace vdarray {
 
+constexpr uint64_t kMaxReadPieceSize = 128 * kKiB;
+
 class ShardRouter {
 public:
     class Listener {

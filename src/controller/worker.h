@@ -144,4 +144,12 @@ private:
     TaskScope tasks_;
 };
 
+template <typename Function>
+void Worker::run_on_home(ShardId shard, Function function) {
+    if (homes_[shard] == index_) return function(*this);
+    Worker& home = *context_.workers[homes_[shard]];
+    home.get_tasks().get_executor().post(
+        [&home, shard, function = std::move(function)]() mutable { home.run_on_home(shard, std::move(function)); });
+}
+
 }  // namespace vdarray
