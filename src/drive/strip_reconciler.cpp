@@ -106,11 +106,12 @@ Task<> StripReconciler::compare_with_bucket() {
     }
     // An unlisted strip is only a suspect: StripRepair removes it once it has seen that the segment is gone.
     const std::vector<StripEntry> unlisted = index_.get_unconfirmed_strips();
-    if (object_count > 0) {
-        for (const StripEntry& strip : unlisted) index_.add_suspect(strip.key, StripIndex::Verification::kBothCopies);
-    } else if (!unlisted.empty()) {
+    is_bucket_suspect_ = object_count == 0 && !unlisted.empty();
+    if (is_bucket_suspect_) {
         spdlog::warn("keeping {} local strips although {} is empty; check object_store.bucket", unlisted.size(),
                      prefix);
+    } else {
+        for (const StripEntry& strip : unlisted) index_.add_suspect(strip.key, StripIndex::Verification::kBothCopies);
     }
     last_listing_time_ = options_.background.executor.get_time();
     metrics_.listing_count.Increment();
@@ -147,6 +148,7 @@ void StripReconciler::schedule_scrub() {
     if (!is_reconciled_ || index_.get_suspect_count() > 0) return;
     const Duration interval = std::max(options_.config.drive.scrub_interval, kCheckInterval);
     if (options_.background.executor.get_time() - last_listing_time_ > interval) request_reconciliation();
+    if (is_bucket_suspect_) return;
     scrub_credit_ += static_cast<double>(index_.get_stored_count()) * kCheckInterval / interval;
     for (; scrub_credit_ >= 1; --scrub_credit_) {
         const std::optional<StripKey> key = index_.find_next_stored(scrub_cursor_);

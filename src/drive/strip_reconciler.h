@@ -36,6 +36,7 @@ private:
     StripMetrics& metrics_;
     ArrayId array_id_ = 0;
     bool is_reconciled_ = false;
+    bool is_bucket_suspect_ = false;  // The last listing was empty, so scrub would remove the only copies.
     bool is_requested_ = false;
     Condition requested_;
     Instant last_listing_time_;

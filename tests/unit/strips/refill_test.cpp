@@ -139,6 +139,7 @@ TEST_F(Refill, FailedOrEmptyListingDropsNothing) {
 
     bucket.faults = {};
     bucket.objects.clear();
+    config.drive.scrub_interval = 20s;
     crash_drive(0);
     start_drive(0);
     simulation.run_for(60s);
