@@ -67,3 +67,17 @@ examined.
 
 Slow log devices are not the only cause of the second stall after a power cut. On separate machines it also occurred with
 fast ones, while every log was 98% to 100% full and all drives were refilling ([promise check](promise-check.md)).
+
+## A stall of 1 s during a rolling restart (open)
+
+`test_rolling_restart_under_load` exceeded its 1 s limit once on `8c3c067`, with 3 arrays on a 4-core VM. Shortened
+variants ran on 8-core VMs with several arrays each:
+
+| Steps | Result |
+|---|---|
+| Restart 2 drives, then drain and restart controller 0; client timeout 3 s | 3 of 352 runs stalled for 1.01 to 1.05 s, and ended without the client's timeout. |
+| The same, and then controller 1 at once; client timeout 1 s | About 2% stalled for 0.5 s, which in 3 examined runs was the time between the two controllers' stops. |
+| Only the controllers, 2 s apart | No stall over 0.4 s in 960 restarts. |
+
+So some requests seem to wait on the surviving controller for a timer of 1 s, or until that controller stops. The timer
+was not identified.
