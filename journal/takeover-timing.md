@@ -68,7 +68,7 @@ examined.
 Slow log devices are not the only cause of the second stall after a power cut. On separate machines it also occurred with
 fast ones, while every log was 98% to 100% full and all drives were refilling ([promise check](promise-check.md)).
 
-## A stall of 1 s during a rolling restart (open)
+## A stall of 1 s during a rolling restart
 
 `test_rolling_restart_under_load` exceeded its 1 s limit once on `8c3c067`, with 3 arrays on a 4-core VM. Shortened
 variants ran on 8-core VMs with several arrays each:
@@ -79,5 +79,7 @@ variants ran on 8-core VMs with several arrays each:
 | The same, and then controller 1 at once; client timeout 1 s | About 2% stalled for 0.5 s, which in 3 examined runs was the time between the two controllers' stops. |
 | Only the controllers, 2 s apart | No stall over 0.4 s in 960 restarts. |
 
-So some requests seem to wait on the surviving controller for a timer of 1 s, or until that controller stops. The timer
-was not identified.
+So some requests waited on the surviving controller for a timer of 1 s. It was the timeout of the leader's epoch check for
+a catalog read. When the follower stops, the leader ends its role and destroys the catalog's log, which then never answers
+a check that is in flight. The follower's clients reconnect and read the catalog at exactly that moment. The end of the
+role now ends the wait. `CatalogReadDoesNotWaitForTheRoleThatEnded` fails without that.

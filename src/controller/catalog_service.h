@@ -62,6 +62,7 @@ private:
     CatalogSnapshot snapshot_;
     std::deque<PendingUpdate> pending_updates_;
     Condition changed_;
+    Condition stopped_;
     std::unique_ptr<ShardLog> log_;
     TaskScope commits_;  // At most one task.
     TaskScope updates_;  // At most one task.

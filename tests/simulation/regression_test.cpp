@@ -23,6 +23,17 @@ TEST(RegressionTest, LeaderYieldsIfOnlyItsPeerReachesEnoughMembers) {
     }});
 }
 
+TEST(RegressionTest, CatalogReadDoesNotWaitForTheRoleThatEnded) {
+    expect_no_violation({[](Script& script) {
+        script.write(script.connect(0));
+        script.injector.crash_controller(1, CrashMode::kKill);
+        const auto read_catalog = [](ControllerNode& node) { return node.read_catalog(); };
+        const auto result =
+            script.context.try_run_task(script.scenario.array.controllers[0].call(read_catalog, 500ms), 1s);
+        EXPECT_TRUE(result && *result && (*result)->ok());
+    }});
+}
+
 TEST(RegressionTest, FollowerYieldsAShardThatOnlyItsPeerCanRecover) {
     expect_no_violation({.steps =
                              [](Script& script) {
