@@ -72,10 +72,19 @@ def check_failure_budget(writes, faults, group_index, result):
                                   if write.reply_time < end_time]
 
 
+def find_restart_waits(faults, group):
+    """Returns the intervals from when most drives of group have exited until all of its drives have returned."""
+    exit_faults = [fault for fault in faults if fault.kind not in SILENT_KINDS]
+    outages = find_outages(faults, group, 1)
+    return [(exit_time, end_time) for exit_time, _ in find_outages(exit_faults, group, len(group) // 2 + 1)
+            for start_time, end_time in outages if start_time <= exit_time < end_time]
+
+
 def find_permitted_stalls(faults):
     """Returns the intervals in which the array need not acknowledge writes."""
     thresholds = [(CONTROLLERS, 2), ([OBJECT_STORE], 1), *((group, 3) for group in DRIVE_GROUPS)]
-    return [outage for nodes, min_count in thresholds for outage in find_outages(faults, nodes, min_count)]
+    outages = [outage for nodes, min_count in thresholds for outage in find_outages(faults, nodes, min_count)]
+    return outages + [wait for group in DRIVE_GROUPS for wait in find_restart_waits(faults, group)]
 
 
 def check_stalls(writes, faults, protocol, time_range, result):

@@ -47,6 +47,10 @@ class RecordingClient:
     def is_ready(self):
         return self._is_connected() and len(self._pending_operations) < MAX_PENDING_COUNT
 
+    @property
+    def is_idle(self):
+        return not self._pending_operations
+
     def submit(self, kind, offset, length, fenced_ids=()):
         """Sends a request, and returns its Operation, which is updated and recorded when its result is known."""
         operation = Operation(next(self._history.operation_ids), kind, offset, length, get_time(),

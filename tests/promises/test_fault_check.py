@@ -54,6 +54,18 @@ def test_stall_after_a_controller_failure(nodes, resume_time, expected_kinds):
     assert get_violation_kinds(operations, create_faults("kill", nodes)) == expected_kinds
 
 
+@pytest.mark.parametrize("kind, drive_count, resume_time, expected_kinds", [
+    ("kill", 4, 49, set()),
+    ("kill", 4, 50, {"stall"}),
+    ("kill", 3, 40, {"stall"}),
+    ("pause", 7, 40, {"stall"}),
+])
+def test_last_drive_is_awaited_only_after_most_drives_have_exited(kind, drive_count, resume_time, expected_kinds):
+    faults = create_faults(kind, DRIVE_GROUPS[0][:drive_count])
+    faults[0].end_time = 39.5
+    assert get_violation_kinds(create_writes([*range(10), *range(resume_time, 60)]), faults) == expected_kinds
+
+
 def test_error_status_is_reported():
     operations = create_writes(range(5)) + create_writes([2], latency=math.inf, error="NBD error 5")
     assert get_violation_kinds(operations, []) == {"I/O error"}

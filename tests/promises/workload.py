@@ -85,10 +85,13 @@ class Workload:
                 self._send_burst(is_hot)
                 await asyncio.sleep(random.expovariate(rate / ((1 + MAX_BURST_SIZE) / 2)))
             async with asyncio.timeout(FINAL_READ_TIMEOUT):
+                # The final read saturates this process. A resend that it delayed would count as a stall of the array.
+                while not all(client.is_idle for client in self._clients):
+                    await asyncio.sleep(POLL_INTERVAL)
                 await asyncio.gather(*(self._read_all_regions(client) for client in self._clients
                                        if not isinstance(client, MultipathClient)))
         except TimeoutError:
-            error = f"the volume could not be read through both controllers within {FINAL_READ_TIMEOUT} s"
+            error = f"the pending requests and the final reads were not answered within {FINAL_READ_TIMEOUT} s"
             write_record(self._history.file, Operation(0, "read", 0, 0, get_time(), error=error))
         finally:
             for task in tasks:
