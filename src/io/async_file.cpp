@@ -81,6 +81,8 @@ void AsyncFile::submit_transfer(Transfer transfer) const {
     io_uring_prep_rw(transfer.is_write ? IORING_OP_WRITE : IORING_OP_READ, entry, get_descriptor(),
                      transfer.remaining.data(), transfer.remaining.size(), transfer.offset);
     entry->rw_flags = transfer.flags;
+    // Otherwise one kernel thread copies all buffered writes in turn, as another starts only when that one blocks.
+    if (transfer.is_write && (transfer.flags & RWF_DSYNC) == 0) entry->flags |= IOSQE_ASYNC;
 }
 
 }  // namespace vdarray
