@@ -49,6 +49,23 @@ through a delay of 100 to 200 ms.
 Not solved: the reserve follows the backlog, so it is largest when the CPUs are the limit, and write amplification then
 rises from 1.45 to 1.6. A reserve from the rate and the lowest latency seen would avoid that, and was not built.
 
+## Batches of bounded size
+
+With [network threads](network-threads.md), twice the peak rate gave only 62% of the peak, while every class of thread had
+idle time. A backlogged worker put the whole window of each of its 8 shards into one batch, up to 6 MB. That leaves the
+cache, and encoding, sending and writing then run one after another. One array alternated between the variants, in a closed
+loop at depth 32,768:
+
+| Variant | Thousands of writes/s |
+|---|---|
+| No limit | 325, 318; later 340, 306 |
+| 16 KiB per shard and batch interval | 461, 451. Rejected, as it limits one volume to 66,000 writes/s (computed). |
+| **128 KiB per batch, divided by water-filling, and the next batch at once (chosen)** | 430, 453 |
+| The same with 48 KiB | 432, 473 |
+| 128 KiB, and at most 256 KiB of open requests per connection instead of 32 MiB | 511, 469. Rejected, as one NVMe/TCP queue carries many volumes and large requests. |
+
+At depth 2,048 the limit changes nothing: 435 and 405 with it, and 446 and 424 without.
+
 ## A borrower kept the write buffer
 
 Seed 297671, 1 of 300,000, starved a shard for 10 s. A shard's limit followed its fill down, but it could refill what it had

@@ -42,7 +42,7 @@ alternating, timed from the first file to the last.
 |---|---|---|
 | Before | 774, 868, 923 | 1.08, 1.06, 0.93 |
 | **After** | 1,130, 1,092, 1,176 | 0.97, 1.03, 0.87 |
-| After, with `IOSQE_ASYNC` for several kernel threads (rejected) | 1,226, 1,010, 1,175 | 0.94, 1.07, 1.03 |
+| After, with `IOSQE_ASYNC` for several kernel threads | 1,226, 1,010, 1,175 | 0.94, 1.07, 1.03 |
 | Before and after with a preallocated local disk, once | 828; 1,380 | 0.70; 0.71 |
 
 Refill is faster but hardly cheaper. The kernel threads ignore their ring's CPU affinity unless it is registered, and could
@@ -53,6 +53,20 @@ noisy to judge its effect on p99. That run had `preallocation.bucket=31GiB`, to 
 default 21 GiB the bucket had to grow into [cold memory](preallocation.md), flush stalled for 30 s before the refill
 began, and the refill averaged about 350 MB/s until we stopped it. That earlier run also had the 3 s limit that
 [slow drives](slow-drives.md) describes.
+
+## Several kernel threads after all
+
+We first rejected `IOSQE_ASYNC`, because it gained nothing on 3 GB. With 10 GB on the reference array, the pages are ones
+that the VM has not touched before, and a profile showed one kernel thread doing all the writes. io_uring starts another
+only when the first blocks, and a fault in the hypervisor does not look like blocking. One run each:
+
+| | One kernel thread | With `IOSQE_ASYNC` |
+|---|---|---|
+| Idle | 263 MB/s | 1,181 MB/s |
+| Under the reference load, with 8 background CPUs | 323 MB/s | 364 MB/s, with a second drive dead |
+
+With 13 background CPUs, before [network threads](network-threads.md), the rate under load was 579 MB/s. What limits it now
+was not traced. The background was about 75% busy, so the drive's one background thread may be waiting for a CPU.
 
 ## Wrong guesses
 

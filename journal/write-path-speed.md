@@ -6,6 +6,8 @@ a given second. Single runs below are therefore indications, and comparisons acr
 
 ## Roofline per 4 KiB write, at 250,000 writes/s
 
+This is the layout with 8 workers. [Network threads](network-threads.md) halve the batches, and has its profile.
+
 | Process | Work | CPU |
 |---|---|---|
 | Worker | 1 receive and 1 send for the client; 5 sends and 5 receives per batch, which is 2.7 per write on an average worker; 1 copy of 4 KiB; coding and checksums over 10 KiB | 8 polling CPUs, 32 us |
@@ -107,12 +109,13 @@ wrote last. At 25,000 writes/s per worker, sends took 17 us per write, receives 
 
 ## Not solved
 
-- **On a slow host the workers have no spare time at 250,000 writes/s,** so one second of steal takes several to drain.
-  The fixed cost of a batch, about 45 us, is over a third of a worker. One sender thread for the two workers of a group
-  would halve the messages on both sides, for 4 more CPUs and two transfers between threads. Not built.
+- **On a slow host the workers had no spare time at 250,000 writes/s.** [Network threads](network-threads.md) solved that,
+  and the background CPUs are now the first limit there.
 - **Strip reads use their own connections.** Sharing the log's would save about 2 of 8 sends per batch in the read mix
   (computed), but a slow local disk must then not close that connection.
 - **NVMe/TCP requests cross threads twice,** with four allocations that another thread frees.
-- **A drive that runs 2 ms in every 20 raises p99 2.3-fold,** where a paused one costs nothing. The cause was not traced.
+- **A drive that runs 2 ms in every 20 raised p99 2.3-fold,** where a paused one cost nothing. With network threads,
+  alternating phases gave 827 and 1,119 us against 779 and 931. A trace showed that it gets under 1% of its group's appends,
+  and that the tail comes from the other six, where one shares a CPU with a busy drive of the other group.
 - The first 30-minute run reported a flat bucket of 950 MB, because the script read only the first page of the listing.
 - Not compared: other shard counts.
