@@ -31,7 +31,7 @@ run: build
 
 # For example: make bench SCENARIOS="reference peak" RATE=400000 DURATION=20 SET="log.batch_interval=40us"
 bench: build
-	@$(INSTALL_PACKAGES) run
+	@$(INSTALL_PACKAGES) bench
 	$(PYTHON) benchmarks/run.py $(SCENARIOS) $(RATE:%=--rate %) $(DURATION:%=--duration %) $(SET:%=--set %)
 
 package: build
