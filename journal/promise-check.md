@@ -68,6 +68,36 @@ writes stalled for 6.7 s while reads were answered and the sampled drives' appen
 runs, `status` was recorded every second. During stalls of 3.0 and 3.9 s, the fullest log was at 98% or more and
 backpressure was 1: flush had fallen behind while every drive refilled, and a 64 MiB log holds about 10 s of this load.
 
+## Two false stalls
+
+The 30 s test failed once on 2 overloaded cores. Both causes were in the check.
+
+- A write that was abandoned at the end of the load was resent 16 s later, after the final read, and answered in 0.1 s.
+  The workload now waits for its pending requests before that read, and fails if they are not answered.
+- The 10 s started when the fifth drive of a group returned, although a group waits for all 7 after most have restarted.
+  Starting the rest took 11 s. The 10 s now start with the last drive, but only if 4 or more had exited; pauses do not count.
+
+The three long runs of `e5aa9c5` were also checked with the earlier rule. It found no further violation, and its longest
+stall after a restart of all nodes was 2.2 s instead of 0.9 s.
+
+## Findings on `e5aa9c5`
+
+**Three P4 reports came from clock offsets.** Kills were timed on the drives' VMs, and requests on the client. Three
+writes were sent 3 ms after the recorded time of a fourth kill. Twenty minutes later, the clocks of those 4 drives were 11
+to 104 ms behind the client's. Correcting one of them, which no clock jump had touched, removes the reports. Because that
+offset was measured afterwards, a new run killed 4 drives of a group 16 times with offsets measured before. It had no report
+with the correction, and 16 without it.
+
+**Seed 101453 fails its progress check, and is open.** All faults have healed by 4.6 s. From 5.8 s, the hosts of one volume
+send 264 writes of 7.8 MB in 10 s, with a timeout of 300 ms. Only 19 are acknowledged, the first after 3.8 s, and no read
+is sent. The shard's other volumes complete 156 requests, and its backpressure is 1 at the end. As in seed 297671, writes
+of closed connections probably keep the backlog alive. That is inferred from the log, and was not tested.
+
+**Wrong clocks can stall writes.** With both controllers and 4 drives 2 hours off for 12 s, MinIO answered uploads with
+`RequestTimeTooSkewed`, and writes stalled for 6 s. One drive or one controller that was 2 hours off for 35 s caused no stall.
+
+**Writes stalled for 7.3 s after an 8 s isolation of the object store had ended.** The cause was not examined.
+
 ## Earlier runs
 
 | Commit | Machines | Duration | Operations | Node faults | Violations |
@@ -82,6 +112,13 @@ backpressure was 1: flush had fallen behind while every drive refilled, and a 64
 | `59afaac` | 1, on disk | 31 min | 6,590,122 | 1,227 | 0 |
 | `59afaac` | 1, on tmpfs | 31 min | 7,117,671 | 1,420 | 0 |
 | `59afaac` | 18 | 22 min | 2,451,008 | 184 | 2, of P3 |
+| `857e71c` | 1, on disk | 30 min | 5,749,258 | 1,045 | 41 stalls, of up to 14.2 s |
+| `857e71c` | 1, on tmpfs | 30 min | 6,733,447 | 1,311 | 0 |
+| `857e71c` | 18 | 23 min | 2,523,674 | 192 | 0 |
+| `04f3657` | 1, on tmpfs | 90 s | 350,369 | 73 | 0 |
+| With the fix of `8c3c067` | 1, on disk, twice | | 13.2 million | 2,576 | 0 |
+
+Simulator seeds 200,001 to 300,000 passed on `04f3657`. On `857e71c`, a takeover with 4 slow log devices stalled for 4.8 s.
 
 Those up to `c20b799` showed some behaviour that breaks no promise:
 
