@@ -1,11 +1,11 @@
 """Status during failures, planned maintenance, and recovery from the bucket."""
 
 import json
-import operator
 import os
 import re
 import shlex
 import shutil
+import time
 from pathlib import Path
 
 from checked_load import run_checked_load, wait_until_balanced
@@ -28,18 +28,19 @@ def verify_volumes(cluster, contents):
         assert cluster.read_volume(volume, len(data)) == data, volume
 
 
-def wait_until_roots_are_copied(cluster, contents):
-    """The next copy of a root may have started before this call, but the one after it has not."""
+def wait_until_roots_are_copied(cluster):
+    """Writes nothing, because an idle shard must copy its last root too. It does so 2 s after the commit."""
     bucket = Path(cluster.get_node(OBJECT_STORE)["data_directory"])
 
     def list_newest_roots():
         return [max(bucket.glob(f"*+roots+{shard:04x}+*"), default=None) for shard in range(len(VOLUMES))]
 
-    for _ in range(2):
+    def are_roots_stable():
         previous_roots = list_newest_roots()
-        for volume, data in contents.items():
-            cluster.write_volume(volume, os.urandom(4096), offset=len(data))
-        wait_until(lambda: all(map(operator.ne, list_newest_roots(), previous_roots)), "every shard has a newer root")
+        time.sleep(5)
+        return all(previous_roots) and list_newest_roots() == previous_roots
+
+    wait_until(are_roots_stable, "the bucket gets no newer root")
 
 
 def run_on_terminal(cluster, *arguments):
@@ -147,7 +148,7 @@ def test_restore_rebuilds_the_array_from_the_bucket_alone(make_cluster):
     cluster = make_cluster().start({"store.flush_age": "200ms"})
     contents = fill_volumes(cluster)
     array_id = cluster.wait_until_flushed()["array_id"]
-    wait_until_roots_are_copied(cluster, contents)
+    wait_until_roots_are_copied(cluster)
     for command in ["create", "restore"]:
         assert run_vdarray("array", command, "--config", cluster.config_path, check=False).returncode == 1
     cluster.stop()
