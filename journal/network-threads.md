@@ -92,3 +92,38 @@ on the first VM. The load generator therefore has 5 CPUs now, and the background
 | Prefetching received bytes, at 380,000 writes/s | 659, 699, 719, 771 | 623, 743, 707, 743 |
 | That, and `prefetchw` on the fragment buffers | 663, 667, 651, 731 | The same |
 | Both, and no copy into the payload slabs | 703, 707, 711, 759 | The same |
+
+## Later comparisons
+
+With the [batch limit](overload.md#batches-of-bounded-size) and 5 CPUs for the load generator, commits f925021 and e5aa9c5
+alternated three times on the slower VM. There the gain is within the noise.
+
+| | Before | After |
+|---|---|---|
+| `reference`, p50 in ms | 0.74, 0.83, 0.91 | 0.71, 0.84, 0.77 |
+| Its p99 | 3.0, 2.9, 4.1 | 2.3, 7.5, 2.4 |
+| Its stolen CPUs | 0.01, 0.05, 0.16 | 0.21, 0.58, 0.08 |
+| `peak`, thousands of writes/s | 348, 330, 314 | 313, 355, 334 |
+
+On the first VM, the median p99 of the seconds without steal in a 30-minute run fell from 1.4 to 0.79 ms. Those two runs were
+hours apart, and a block map benchmark ran beside half of the earlier one.
+
+One run of commit 1912b7f, in phases of 4 s with at most 0.06 CPUs stolen and 6 CPUs for the load generator, had a p99 of
+0.76 ms in `reference`, 0.89 in `nvme`, 0.80 in `one-controller`, 0.95 in `two-drives-down`, 0.95 for reads in `read-mix`, 1.1
+in `bulk-neighbors`, 0.77 in `pause-200ms` and 1.4 in `slow-drive`. With 5 CPUs and a host at least as
+quiet, the results were as good or better, but the two layouts were never alternated.
+
+Replay after a takeover became slower, as 2 workers do what 4 did. With 8.7 GB unflushed on the slower VM, in two alternating
+runs, it took 8.5 and 8.8 s instead of 7.5 and 7.7, and without the object store 10.1 and 11.6 s instead of 7.9 and 8.1.
+
+## Shard count
+
+8 s of the reference load on the slower VM, two runs each. The first figure is p50 and the second p99, in ms.
+
+| Shards | 8 workers | 4 workers with network threads |
+|---|---|---|
+| 8 | 0.81, 17; 0.83, 8.0 | 0.74, 3.2; 0.77, 5.6 |
+| 128 | 0.91, 2.7; 0.93, 3.2 | 1.05, 139; 1.62, 958, both with over 1 CPU stolen |
+
+The default of 32 had a p50 of 0.71 to 0.84 ms on another such VM. With 128 shards, 4% of writes are absorbed instead of 1%,
+because each memtable takes longer to fill. We kept 32.

@@ -118,4 +118,4 @@ wrote last. At 25,000 writes/s per worker, sends took 17 us per write, receives 
   alternating phases gave 827 and 1,119 us against 779 and 931. A trace showed that it gets under 1% of its group's appends,
   and that the tail comes from the other six, where one shares a CPU with a busy drive of the other group.
 - The first 30-minute run reported a flat bucket of 950 MB, because the script read only the first page of the listing.
-- Not compared: other shard counts.
+
