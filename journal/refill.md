@@ -68,6 +68,10 @@ only when the first blocks, and a fault in the hypervisor does not look like blo
 With 13 background CPUs, before [network threads](network-threads.md), the rate under load was 579 MB/s. What limits it now
 was not traced. The background was about 75% busy, so the drive's one background thread may be waiting for a CPU.
 
+With 7 background CPUs and one kernel thread, two runs reached 341 and 231 MB/s; the second had 2.7 CPUs stolen. A later run
+with 8 CPUs and `IOSQE_ASYNC` reached 401 MB/s, but writes waited up to 3.4 s in its last 6 s, with 0.04 CPUs stolen. Two
+other runs had delays of 71 and 388 ms at the same point. The cause is not known.
+
 ## Wrong guesses
 
 - The first memory test used `mallinfo2`, which reports 0 under mimalloc, so it could not fail. It now walks mimalloc's
