@@ -77,11 +77,8 @@ Task<Result<CatalogSnapshot>> CatalogService::read_without_timeout() {
 Task<Status> CatalogService::confirm_leadership(Epoch view) {
     if (!log_ || view != view_) co_return make_role_error();
     // A log that is destroyed never answers, so the end of the role must end the wait.
-    const Promise<> finished;
-    TaskScope waiters(runtime_.executor);
-    waiters.spawn(forward_result(log_->get_queue().confirm_epoch(), [finished](Unit) { finished.set_value(); }));
-    waiters.spawn(forward_result(stopped_.wait(), [finished](Unit) { finished.set_value(); }));
-    const auto outcome = co_await await_with_timeout(finished.get_future(), config_.array.failure_timeout);
+    const auto outcome = co_await await_with_timeout(await_either(log_->get_queue().confirm_epoch(), stopped_.wait()),
+                                                     config_.array.failure_timeout);
     co_return outcome.has_value() && view == view_ ? Status() : make_role_error();
 }
 

@@ -81,11 +81,7 @@ Task<> ShardHost::flush(ShardId id) {
     Shard& shard = get_shard(id);
     // The second flush covers what arrived during the first, which may have had a long backlog.
     for (int round = 0; round < 2 && shard.owner; ++round) {
-        const Promise<> done;
-        TaskScope waiter(options_.runtime.executor);
-        waiter.spawn(forward_result(shard.closed.wait(), [done](Unit) { done.set_value(); }));
-        shard.flushes.spawn(forward_result(shard.owner->flush(), [done](Unit) { done.set_value(); }));
-        co_await done.get_future();
+        co_await await_either(shard.closed.wait(), start_task(shard.flushes, shard.owner->flush()));
     }
 }
 

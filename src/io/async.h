@@ -50,6 +50,17 @@ Future<AwaitedValue<Awaitable>> start_task(TaskScope& scope, Awaitable awaitable
     return promise.get_future();
 }
 
+// Returns when `first` or `second` has a result, and cancels the other.
+template <typename First, typename Second>
+Task<> await_either(First first, Second second) {
+    const Promise<> promise;
+    TaskScope scope(co_await GetExecutor{});
+    const auto finish = [promise](const auto& /*value*/) { promise.set_value(); };
+    scope.spawn(forward_result(std::move(first), finish));
+    scope.spawn(forward_result(std::move(second), finish));
+    co_await promise.get_future();
+}
+
 // Runs `awaitables` concurrently and returns their results in order.
 template <typename Awaitable>
 Task<std::vector<AwaitedValue<Awaitable>>> await_all(std::vector<Awaitable> awaitables) {

@@ -29,31 +29,32 @@ struct AsyncFile::Transfer {
             promise.set_value(
                 make_error(StatusCode::kOutOfRange, "offset {} is at or beyond the end of the file", offset));
         } else {
-            promise.set_value(make_system_error(-result, "cannot {} {} bytes at offset {}", is_write ? "write" : "read",
-                                                remaining.size(), offset));
+            promise.set_value(make_system_error(-result, "cannot {} {} bytes at offset {}",
+                                                write_mode ? "write" : "read", remaining.size(), offset));
         }
         return true;
     }
 
+    int get_flags() const { return write_mode == WriteMode::kSynced ? RWF_DSYNC : 0; }
+
     ssize_t call_kernel(int descriptor) const {
         const iovec vector{remaining.data(), remaining.size()};
-        const ssize_t result =
-            is_write ? ::pwritev2(descriptor, &vector, 1, offset, flags) : ::preadv(descriptor, &vector, 1, offset);
+        const ssize_t result = write_mode ? ::pwritev2(descriptor, &vector, 1, offset, get_flags())
+                                          : ::preadv(descriptor, &vector, 1, offset);
         return result < 0 ? -errno : result;
     }
 
-    bool is_write = false;
+    std::optional<WriteMode> write_mode;  // Absent for a read.
     uint64_t offset = 0;
     Buffer remaining;
-    int flags = 0;
     Promise<Status> promise;
 };
 
 AsyncFile::AsyncFile(Reactor& reactor, FileDescriptor descriptor, bool is_inline)
     : reactor_(&reactor), descriptor_(std::make_shared<FileDescriptor>(std::move(descriptor))), is_inline_(is_inline) {}
 
-Future<Status> AsyncFile::write(uint64_t offset, Buffer data, int flags) const {
-    return start_transfer({.is_write = true, .offset = offset, .remaining = std::move(data), .flags = flags});
+Future<Status> AsyncFile::write(uint64_t offset, Buffer data, WriteMode mode) const {
+    return start_transfer({.write_mode = mode, .offset = offset, .remaining = std::move(data)});
 }
 
 Future<Status> AsyncFile::read(uint64_t offset, Buffer destination) const {
@@ -78,11 +79,11 @@ void AsyncFile::submit_transfer(Transfer transfer) const {
         reactor_->get_ring().prepare([file = *this, transfer](const Ring::Completion& completion) mutable {
             if (!transfer.advance(completion.result)) file.submit_transfer(std::move(transfer));
         });
-    io_uring_prep_rw(transfer.is_write ? IORING_OP_WRITE : IORING_OP_READ, entry, get_descriptor(),
+    io_uring_prep_rw(transfer.write_mode ? IORING_OP_WRITE : IORING_OP_READ, entry, get_descriptor(),
                      transfer.remaining.data(), transfer.remaining.size(), transfer.offset);
-    entry->rw_flags = transfer.flags;
+    entry->rw_flags = transfer.get_flags();
     // Otherwise one kernel thread copies all buffered writes in turn, as another starts only when that one blocks.
-    if (transfer.is_write && (transfer.flags & RWF_DSYNC) == 0) entry->flags |= IOSQE_ASYNC;
+    if (transfer.write_mode == WriteMode::kBuffered) entry->flags |= IOSQE_ASYNC;
 }
 
 }  // namespace vdarray

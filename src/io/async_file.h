@@ -15,12 +15,13 @@ bool is_memory_backed(const std::string& path);
 // Positioned reads and writes that do not block a reactor. Copies share the descriptor.
 class AsyncFile {
 public:
+    enum class WriteMode { kBuffered, kSynced };
+
     // With `is_inline`, operations are plain system calls. That is for tmpfs, where they never wait and io_uring would
     // hand each to a kernel thread.
     AsyncFile(Reactor& reactor, FileDescriptor descriptor, bool is_inline);
 
-    // `flags` are those of pwritev2.
-    Future<Status> write(uint64_t offset, Buffer data, int flags = 0) const;
+    Future<Status> write(uint64_t offset, Buffer data, WriteMode mode) const;
     // Fills `destination`, or fails with kOutOfRange at the end of the file.
     Future<Status> read(uint64_t offset, Buffer destination) const;
 

@@ -113,7 +113,7 @@ private:
         absl::Cleanup remove_temporary = [&] { ::unlink(temporary.path.c_str()); };
         const bool is_inline = is_memory_backed_ && data.size() < SpareFiles::kMinSize;
         const AsyncFile file(reactor_, std::move(descriptor), is_inline);
-        CO_RETURN_IF_ERROR(co_await file.write(0, data));
+        CO_RETURN_IF_ERROR(co_await file.write(0, data, AsyncFile::WriteMode::kBuffered));
         if (::ftruncate(file.get_descriptor(), data.size()) != 0) {
             co_return make_system_error(errno, "cannot write {}", get_path(name));
         }

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
 
 #include <filesystem>
 #include <thread>
@@ -27,7 +26,7 @@ public:
     Future<Status> write_and_sync(uint64_t offset, Buffer data) override {
         ASSERT_INVARIANT(offset + data.size() <= size_, "offset={} length={} size={}", offset, data.size(), size_);
         if (is_direct_ && reinterpret_cast<uintptr_t>(data.data()) % kBlockSize != 0) data = Buffer::copy_from(data);
-        return file_.write(offset, std::move(data), RWF_DSYNC);
+        return file_.write(offset, std::move(data), AsyncFile::WriteMode::kSynced);
     }
 
     Future<Result<Buffer>> read(uint64_t offset, size_t length) override {

@@ -52,7 +52,8 @@ public:
     virtual size_t get_queued_bytes() const = 0;
     // No on_receive call is made while paused. The peer is eventually blocked by flow control.
     virtual void set_receive_paused(bool is_paused) = 0;
-    // Subjects this connection's output to Network::set_output_gate.
+    // Subjects this connection's output to Network::set_output_gate. Destroying it without close_after_send then also
+    // discards the output that the kernel holds.
     virtual void enable_output_gate() = 0;
     // Sends the queued output, ends the stream, then calls on_close.
     virtual void close_after_send() = 0;
