@@ -10,6 +10,9 @@ namespace {
 
 constexpr uint64_t kMutationWindowSize = 768 * kKiB;
 constexpr uint64_t kReadWindowSize = 1 * kMiB;
+// The window also closes while a mutation has been open for this long. A backlog then waits here, where it can be
+// cancelled, and not at the owner.
+constexpr Duration kMaxOpenDuration = 50ms;
 // A volume with less than this open ignores the window, so that it never waits behind a bulk transfer.
 constexpr uint64_t kLightVolumeSize = 16 * kKiB;
 // Bounds the bitmap that a root keeps for retries.
@@ -58,6 +61,36 @@ void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
     start_pieces(lane);
 }
 
+void ShardRouter::cancel_requests(ConnectionId connection) {
+    std::vector<std::shared_ptr<ClientRequest>> cancelled_requests;
+    const auto is_cancelled = [connection](const auto& entry) { return entry->request.connection == connection; };
+    for (Lane* lane : {&mutations_, &reads_}) {
+        for (VolumeQueue* queue : lane->backlogged_volumes) {
+            std::ranges::copy_if(queue->requests, std::back_inserter(cancelled_requests), is_cancelled);
+            std::erase_if(queue->requests, is_cancelled);
+        }
+        std::erase_if(lane->backlogged_volumes, [](const VolumeQueue* queue) { return queue->requests.empty(); });
+        start_pieces(*lane);
+    }
+    for (const std::shared_ptr<ClientRequest>& request : cancelled_requests) cancel_remaining_pieces(*request);
+}
+
+void ShardRouter::cancel_remaining_pieces(ClientRequest& client_request) {
+    client_request.result = {.status = IoStatus::kCancelled};
+    const std::vector<bool>& applied = client_request.applied_pieces;
+    for (uint32_t index = client_request.started_count; index < client_request.piece_count; ++index) {
+        if (applied.empty() || !applied[index]) ++client_request.completed_count;
+    }
+    if (client_request.completed_count == client_request.piece_count) complete_request(client_request);
+}
+
+void ShardRouter::remove_idle_volumes() {
+    for (Lane* lane : {&mutations_, &reads_}) {
+        absl::erase_if(lane->volumes,
+                       [](const auto& entry) { return entry.second.requests.empty() && entry.second.open_size == 0; });
+    }
+}
+
 void ShardRouter::prepare_transfer(Executor& executor, Listener& listener, CallbackWrapper wrap_callback) {
     executor_ = &executor;
     listener_ = &listener;
@@ -91,8 +124,13 @@ void ShardRouter::start_pieces(Lane& lane) {
     }
 }
 
+bool ShardRouter::is_window_closed(const Lane& lane) const {
+    if (lane.open_size >= lane.window_size) return true;
+    return lane.is_mutation && executor_->get_time() - lane.pieces.front().start_time > kMaxOpenDuration;
+}
+
 bool ShardRouter::try_reserve_next_piece(const Lane& lane, VolumeQueue& queue) {
-    if (lane.open_size >= lane.window_size && queue.open_size >= kLightVolumeSize) return false;
+    if (queue.open_size >= kLightVolumeSize && is_window_closed(lane)) return false;
     const IoRequest& request = queue.requests.front()->request;
     if (!BulkPacer::is_bulk(request)) return true;
     if (!queue.bulk_start_time) {
@@ -121,7 +159,7 @@ void ShardRouter::start_next_piece(Lane& lane, VolumeQueue& queue) {
                               ? get_piece_start(parent.request, parent.piece_count, index + 1) -
                                     get_piece_start(parent.request, parent.piece_count, index)
                               : kBlockSize;
-    lane.pieces.push_back({queue.requests.front(), &queue, index, size});
+    lane.pieces.push_back({queue.requests.front(), &queue, executor_->get_time(), index, size});
     lane.open_size += size;
     queue.open_size += size;
     if (parent.started_count == parent.piece_count) queue.requests.pop_front();
@@ -189,7 +227,7 @@ void ShardRouter::merge_result(ClientRequest& parent, uint32_t index, IoResult r
 void ShardRouter::complete_request(ClientRequest& client_request) {
     if (client_request.result.status == IoStatus::kNeedsProof) {
         suspend_partial_write(client_request);
-    } else {
+    } else if (client_request.result.status != IoStatus::kCancelled) {
         listener_->on_request_complete(client_request.request, executor_->get_time() - client_request.arrival_time);
     }
     client_request.on_complete(std::move(client_request.result));

@@ -32,6 +32,10 @@ public:
     ShardRouter(const Runtime& runtime, ControllerIndex controller, Listener& listener);
 
     void submit(IoRequest request, Callback<IoResult> on_complete);
+    // Starts no further piece of these requests. Each completes with its last open piece.
+    void cancel_requests(ConnectionId connection);
+    // Frees the queues that are not in use, among them those of deleted volumes.
+    void remove_idle_volumes();
     // Ignored unless `epoch` is higher than the current owner's.
     void set_owner(Epoch epoch);
     Epoch get_owner() const { return owner_epoch_; }
@@ -62,6 +66,7 @@ private:
     struct OpenPiece {
         std::shared_ptr<ClientRequest> parent;  // Null once answered.
         VolumeQueue* queue = nullptr;
+        Instant start_time;
         uint32_t index = 0;
         uint32_t size = 0;
         bool was_sent = false;
@@ -83,10 +88,12 @@ private:
     };
 
     void start_pieces(Lane& lane);
+    bool is_window_closed(const Lane& lane) const;
     bool try_reserve_next_piece(const Lane& lane, VolumeQueue& queue);
     void start_next_piece(Lane& lane, VolumeQueue& queue);
     void send_piece(Lane& lane, size_t position);
     static void merge_result(ClientRequest& parent, uint32_t index, IoResult result);
+    void cancel_remaining_pieces(ClientRequest& client_request);
     void complete_request(ClientRequest& client_request);
     void suspend_partial_write(ClientRequest& client_request);
     void resume_partial_write(ClientRequest& client_request);

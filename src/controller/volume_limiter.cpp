@@ -22,6 +22,11 @@ void VolumeLimiter::set_limits(const Catalog& catalog) {
         volume.next_release_time = {};
         release_requests(volume);
     }
+    absl::erase_if(volumes_, [&](const auto& entry) {
+        const auto& [id, volume] = entry;
+        const bool has_limit = volume.iops_limit > 0 || volume.bandwidth_limit > 0;
+        return volume.requests.empty() && (!has_limit || !catalog.volumes.contains(id));
+    });
 }
 
 void VolumeLimiter::submit(IoRequest request, Callback<IoResult> on_complete) {
@@ -44,6 +49,16 @@ void VolumeLimiter::release_requests(LimitedVolume& volume) {
             std::max(volume.next_release_time, now - kBurstDuration) +
             std::max(compute_cost(1, volume.iops_limit), compute_cost(get_data_size(request), volume.bandwidth_limit));
         sink_(std::move(request), std::move(on_complete));
+    }
+}
+
+void VolumeLimiter::cancel_requests(ConnectionId connection) {
+    for (auto& [id, volume] : volumes_) {
+        std::erase_if(volume.requests, [connection](auto& entry) {
+            auto& [request, on_complete] = entry;
+            if (request.connection == connection) on_complete({.status = IoStatus::kCancelled});
+            return request.connection == connection;
+        });
     }
 }
 

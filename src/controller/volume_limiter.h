@@ -18,6 +18,8 @@ public:
     void set_limits(const Catalog& catalog);
     // Passes the request to the sink, now or when the volume's limits allow it. Each volume's order is kept.
     void submit(IoRequest request, Callback<IoResult> on_complete);
+    void cancel_requests(ConnectionId connection);
+    // Destroys the callbacks without calling them.
     void discard_requests();
 
 private:
@@ -35,7 +37,7 @@ private:
 
     Executor& executor_;
     Sink sink_;
-    absl::node_hash_map<VolumeId, LimitedVolume> volumes_;  // Those that have, or have had, a limit.
+    absl::node_hash_map<VolumeId, LimitedVolume> volumes_;  // Those with a limit, or with waiting requests.
 };
 
 }  // namespace vdarray

@@ -21,6 +21,8 @@ struct WriterIdentity {
     VDARRAY_FIELDS(host, association, proof_token, is_multipath)
 };
 
+using ConnectionId = uint64_t;  // Unique within a controller, and kept when the connection moves between workers.
+
 // The frontend has checked that the range is non-empty, sector-aligned and inside the volume, and that a read or write
 // is at most kMaxTransferSize. A completed write is durable, so flush and FUA need no request.
 struct IoRequest {
@@ -31,6 +33,7 @@ struct IoRequest {
     uint64_t length = 0;
     WriterIdentity writer;
     Buffer data;  // For kWrite. The write buffer retains it, so it must not be a slice of a larger allocation.
+    ConnectionId connection = 0;
 
     VDARRAY_FIELDS(operation, shard, volume, offset, length, writer)
 };
@@ -49,6 +52,7 @@ enum class IoStatus : uint8_t {
     // obtain proof, begun after this result, that the host still uses the association, and then submit the request
     // again with IoResult::proof_token. One proof serves all results received before it began. This can repeat.
     kNeedsProof,
+    kCancelled,  // By VolumeService::cancel_requests. A large write may have been applied in part.
 };
 
 struct IoResult {
@@ -75,6 +79,8 @@ public:
     // Accepts a request for any shard. Requests wait through takeovers and quorum loss. `on_complete` runs later on
     // this worker, or is destroyed uncalled after Frontend::reset_clients.
     virtual void submit(IoRequest request, Callback<IoResult> on_complete) = 0;
+    // Cancels what has not been sent to the shard's owner yet.
+    virtual void cancel_requests(ShardId shard, ConnectionId connection) = 0;
 
     // Includes every update completed before the call. Gives kUnavailable if the catalog cannot be confirmed.
     virtual Task<Result<CatalogSnapshot>> read_catalog() = 0;

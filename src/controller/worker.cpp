@@ -32,6 +32,16 @@ void Worker::submit(IoRequest request, Callback<IoResult> on_complete) {
     limiter_.submit(std::move(request), std::move(on_complete));
 }
 
+void Worker::cancel_requests(ShardId shard, ConnectionId connection) {
+    run_on_home(shard, [shard, connection](Worker& home) {
+        // The caller can be inside a callback of the router.
+        home.runtime_.executor.defer([&home, shard, connection] {
+            home.limiter_.cancel_requests(connection);
+            if (home.routers_[shard]) home.routers_[shard]->cancel_requests(connection);
+        });
+    });
+}
+
 // A request or result that crosses a reset is dropped.
 void Worker::submit_to_home(IoRequest request, Callback<IoResult> on_complete) {
     const ShardId shard = request.shard;
@@ -128,6 +138,9 @@ void Worker::set_catalog(CatalogSnapshot catalog) {
     if (catalog_ && catalog->version <= catalog_->version) return;
     catalog_ = std::move(catalog);
     limiter_.set_limits(*catalog_);
+    for (const std::unique_ptr<ShardRouter>& router : routers_) {
+        if (router) router->remove_idle_volumes();
+    }
     notify_frontends();
 }
 

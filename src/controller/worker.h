@@ -65,6 +65,7 @@ public:
     Worker(const Runtime& runtime, const WorkerContext& context, size_t index);
 
     void submit(IoRequest request, Callback<IoResult> on_complete) override;
+    void cancel_requests(ShardId shard, ConnectionId connection) override;
     Task<Result<CatalogSnapshot>> read_catalog() override;
     Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override;
     const CatalogSnapshot& get_cached_catalog() const override { return catalog_; }

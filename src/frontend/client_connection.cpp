@@ -156,6 +156,7 @@ void ClientConnection::close_if_stalled() {
 void ClientConnection::submit(ClientRequest request) {
     if (!is_open_) return;
     ++submitted_count_;
+    request.io.connection = id_;
     pool_.submit(*this, std::move(request));
 }
 

@@ -12,8 +12,6 @@ class ConnectionPool;
 // Bounds the time from accept to the first I/O, including the wait for a catalog that cannot be confirmed.
 constexpr Duration kHandshakeTimeout = 15s;
 
-using ConnectionId = uint64_t;  // Unique within a frontend, and kept when the connection moves.
-
 struct ConnectionContext {
     ConnectionPool& pool;
     ConnectionId id = 0;
@@ -80,6 +78,8 @@ protected:
     void release_reservation(size_t data_size);
 
     void submit(ClientRequest request);
+    // Otherwise close() cancels the submitted requests, as a client that reconnects sends them again.
+    void keep_requests_after_close() { keeps_requests_after_close_ = true; }
 
     // Continues the stream in the object that `factory` makes on the worker of `target`, and closes this object.
     void move_to(ConnectionPool& target, ConnectionFactory factory);
@@ -128,6 +128,7 @@ private:
     size_t charge_ = 0;  // Reservations and output_charge_.
     size_t output_charge_ = 0;
     size_t submitted_count_ = 0;
+    bool keeps_requests_after_close_ = false;
     bool is_waiting_for_budget_ = false;
     bool has_progressed_ = true;  // Since the last close_if_stalled().
 

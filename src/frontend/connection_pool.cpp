@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 namespace vdarray {
 
 ConnectionPool::ConnectionPool(const FrontendWorker& worker, std::string_view protocol)
@@ -43,12 +45,15 @@ void ConnectionPool::close_connection(ConnectionId id) {
 
 void ConnectionPool::remove_connection(ClientConnection& connection) {
     adjust_charge(connection, connection.charge_, 0);
+    std::set<ShardId> shards;
     for (size_t index = 0; connection.submitted_count_ > 0 && index < requests_.size(); ++index) {
         if (requests_[index].connection != &connection) continue;
         requests_[index].connection = nullptr;
         charge_ += get_request_charge(get_data_size(requests_[index].request.io));
         --connection.submitted_count_;
+        if (!connection.keeps_requests_after_close_) shards.insert(requests_[index].request.io.shard);
     }
+    for (const ShardId shard : shards) get_service().cancel_requests(shard, connection.id_);
     connection_gauge_.Decrement();
     if (closed_connections_.empty()) get_executor().defer([this] { closed_connections_.clear(); });
     closed_connections_.push_back(std::move(connections_.extract(connection.id_).mapped()));

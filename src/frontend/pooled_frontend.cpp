@@ -3,7 +3,8 @@
 namespace vdarray {
 
 PooledFrontend::PooledFrontend(const FrontendOptions& options, std::string_view protocol, uint16_t port)
-    : address_{options.config.controllers[options.controller].host, port} {
+    : address_{options.config.controllers[options.controller].host, port},
+      next_connection_id_(ConnectionId{port} << 48) {
     for (const FrontendWorker& worker : options.workers) pools_.emplace_back(worker, protocol);
 }
 

@@ -28,7 +28,7 @@ private:
 
     const Address address_;
     std::deque<ConnectionPool> pools_;
-    ConnectionId next_connection_id_ = 1;
+    ConnectionId next_connection_id_;  // The high bits are the port, which no other frontend has.
     std::unique_ptr<Listener> listener_;
 };
 

@@ -125,6 +125,25 @@ TEST(RegressionTest, TakeoverFinishesOnSlowLogDevices) {
     }});
 }
 
+// The small log admits one of these writes at a time.
+TEST(RegressionTest, BacklogOfAClosedConnectionDoesNotDelayItsSuccessor) {
+    expect_no_violation({.steps =
+                             [](Script& script) {
+                                 RecordedConnection* abandoned = script.connect(0);
+                                 RecordedConnection* successor = script.connect(0);
+                                 script.set_log_latency(400ms);
+                                 script.start_write(abandoned);
+                                 for (int count = 0; count < 30; ++count) script.submit_write(abandoned);
+                                 script.wait_for(100ms);
+                                 abandoned->disconnect();
+                                 const Duration start_time = script.context.get_time();
+                                 script.write(successor);
+                                 EXPECT_LT(script.context.get_time() - start_time, 1s);
+                                 script.set_log_latency(50us);
+                             },
+                         .log_size = 512 * kKiB});
+}
+
 TEST(RegressionTest, LeaderKeepsItsViewAfterAStallAtStartUp) {
     expect_no_violation({[](Script& script) {
         const std::vector<Script::FaultId> faults = script.cut_power();

@@ -21,9 +21,10 @@ public:
     // Opens the volume of `shard`, on the other controller if `controller` refuses. Returns null after kStepTimeout.
     RecordedConnection* connect(ControllerIndex controller, ShardId shard = 0);
     // Each request covers `kMaxRecordPayload` bytes. They do nothing if `connection` is null. The first two wait only
-    // until the request has had time to reach the drives.
+    // until the request has had time to reach the drives, and the third does not wait.
     void start_write(RecordedConnection* connection, size_t range_index = 0);
     void start_read(RecordedConnection* connection, size_t range_index = 0);
+    void submit_write(RecordedConnection* connection) { send_request(connection, BlockOperation::kWrite, 0, 0s); }
     void write(RecordedConnection* connection, size_t range_index = 0);
     void read(RecordedConnection* connection, size_t range_index = 0);
     // Writes through controller 0 so that no drive but `drives` receives the record.

@@ -21,6 +21,9 @@ public:
         if (!array_.is_pausing_requests) return array_.execute_submission(std::move(submission));
         array_.paused_submissions.push_back(std::move(submission));
     }
+    void cancel_requests(ShardId /*shard*/, ConnectionId connection) override {
+        array_.cancelled_connections.push_back(connection);
+    }
     Task<Result<CatalogSnapshot>> read_catalog() override {
         co_await sleep_for(kCatalogLatency);
         if (!array_.is_catalog_available) co_return absl::UnavailableError("injected");

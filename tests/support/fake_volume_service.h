@@ -46,6 +46,7 @@ public:
     uint32_t local_shard_mask = 0b0101;
     size_t home_worker_offset = 0;
     std::deque<Submission> paused_submissions;
+    std::vector<ConnectionId> cancelled_connections;  // Their requests run all the same, like those at an owner.
     std::map<VolumeId, int> attachment_counts;
     std::vector<size_t> request_counts;  // By worker.
 

@@ -84,6 +84,7 @@ private:
         if (header_.command == Command::kDisconnect || &get_home_pool() != &get_pool()) {
             pause_input();
             is_leaving_ = true;
+            if (header_.command == Command::kDisconnect) keep_requests_after_close();
             return leave_if_finished();
         }
         rules_ = find_command_rules(header_.command);

@@ -51,6 +51,20 @@ TEST_F(ConnectionPoolTest, RequestsOfClosedConnectionsCountUntilTheyComplete) {
     EXPECT_EQ(client.receive_error(), Error::kIo);
 }
 
+TEST_F(ConnectionPoolTest, ClosingCancelsRequestsUnlessTheClientAskedToDisconnect) {
+    array.is_pausing_requests = true;
+    open_client().send_request(Command::kWrite, 0, kBlockSize, block);
+    TestClient& orderly_client = open_client();
+    orderly_client.send_request(Command::kWrite, 0, kBlockSize, block);
+    orderly_client.send_request(Command::kDisconnect, 0, 0);
+    simulation.run_for(10ms);
+    clients.clear();
+    simulation.run_for(10ms);
+    ASSERT_EQ(array.paused_submissions.size(), 2);
+    EXPECT_NE(array.paused_submissions[0].request.connection, array.paused_submissions[1].request.connection);
+    EXPECT_THAT(array.cancelled_connections, testing::ElementsAre(array.paused_submissions[0].request.connection));
+}
+
 TEST_F(ConnectionPoolTest, StalledClientsNeitherBlockSmallRequestsNorKeepTheBudget) {
     for (size_t index = 0; index < kLargeRequestsPerWorker; ++index) {
         open_client().send_request(Command::kWrite, 0, kMaxTransferSize, block);
