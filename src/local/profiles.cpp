@@ -84,15 +84,16 @@ Config make_local_config(const Profile& profile, size_t drive_count) {
     return config;
 }
 
-std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus) {
+std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus, size_t excluded_cpu_count) {
     constexpr size_t kDriveCpuCount = kGroupSize;  // The drives that share a CPU are in different groups.
     constexpr size_t kClientCpuCount = 5;
+    constexpr size_t kBackgroundCpuCount = 8;
     constexpr size_t kMinBackgroundCpuCount = 4;
     const size_t thread_count = config.controller.get_foreground_thread_count();
     // Reserved workers sleep while the other controller is up, so they can have the CPUs of its busy workers.
     const bool shares_worker_cpus = config.controller.reserve_failover_workers;
-    const bool is_pinned = cpus.size() >= (shares_worker_cpus ? 1 : kControllerCount) * thread_count + kDriveCpuCount +
-                                              kClientCpuCount + kMinBackgroundCpuCount;
+    const size_t foreground_cpu_count = (shares_worker_cpus ? 1 : kControllerCount) * thread_count + kDriveCpuCount;
+    const bool is_pinned = cpus.size() >= foreground_cpu_count + kMinBackgroundCpuCount;
 
     // Foreground threads take the highest CPUs, as the kernel's own work tends to run on the lowest.
     std::vector<int> background_cpus = is_pinned ? cpus : std::vector<int>();
@@ -109,7 +110,10 @@ std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus) {
         config.drives[index].foreground_cpus =
             index < kDriveCpuCount ? take_cpus(1) : config.drives[index % kDriveCpuCount].foreground_cpus;
     }
-    std::vector<int> client_cpus = take_cpus(kClientCpuCount);
+    // Clients and background threads bear a shortage in proportion.
+    const size_t client_share = background_cpus.size() * kClientCpuCount / (kClientCpuCount + kBackgroundCpuCount);
+    std::vector<int> client_cpus =
+        take_cpus(std::min(client_share, kClientCpuCount - std::min(kClientCpuCount, excluded_cpu_count)));
     visit_nodes(config, [&](NodeConfig& node) { node.background_cpus = background_cpus; });
     config.io.poll_duration = is_pinned ? 1ms : 0ms;
     config.io.yield_when_idle = is_pinned;
