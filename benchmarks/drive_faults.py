@@ -4,17 +4,21 @@ import re
 import signal
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 from bench_session import BenchOptions, Json
 from bucket import Bucket
 from local_array import LocalArray, is_healthy
 from results import Result
 from scenario import EventLog, Request, Scenario
+from testbed import GIB, MIB, Setup
 
 DRIVE, SECOND_DRIVE = "drive-00", "drive-01"
 LEAD_IN_SECONDS = 1
 CATCH_UP_SECONDS = 5
 COLD_BYTES = 10**10
+REFILL_SETUP = Setup(sizes={"preallocation.bucket": 34 * GIB})  # With room for the cold strips.
+REPLACEMENT = "replacement"
 READ_MIX: BenchOptions = {"read-share": 0.7}
 
 # Returns its figures when the fault is over. The arguments are the array, the events and the requested duration.
@@ -49,13 +53,36 @@ def define_repeated_pauses(pause_seconds: float, run_seconds: float) -> Fault:
     return pause_repeatedly
 
 
+def prepare_replacement(array: LocalArray, cold_bytes: float) -> None:
+    """Writes a blank log device and the spare files of an empty local disk, as a new VM has devices of its own.
+
+    Otherwise the refill on tmpfs would measure how fast this machine gets memory (journal/preallocation.md).
+    """
+    directory = array.directory / REPLACEMENT
+    (directory / "data").mkdir(parents=True)
+    zeros = bytes(MIB)
+    with (directory / "log").open("wb") as log:
+        for _ in range((array.directory / DRIVE / "log").stat().st_size // MIB):
+            log.write(zeros)
+    file_count = round((array.get_status()["drives"][0]["disk_capacity_bytes"] + cold_bytes) / MIB)
+    paths = [directory / "data" / f".temporary-{number}" for number in range(file_count)]
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda path: path.write_bytes(zeros), paths))
+
+
 def replace_drive(array: LocalArray) -> None:
     """Only the new process gets capacity for the cold strips, so the controllers collect garbage as before."""
     array.kill_nodes(DRIVE)
+    file_count = len(list((array.directory / REPLACEMENT / "data").iterdir()))
+    for name in ("log", "data"):
+        (array.directory / DRIVE / name).rename(array.directory / REPLACEMENT / f"old-{name}")
+        (array.directory / REPLACEMENT / name).rename(array.directory / DRIVE / name)
     config_path = array.directory / "vdarray.toml"
-    text = config_path.read_text()
-    config_path.write_text(re.sub(r"(?m)^drive.data_capacity = .*$", 'drive.data_capacity = "1TiB"', text))
-    array.run_cli("cluster", "start-node", DRIVE, "--wipe")
+    text = changed_text = config_path.read_text()
+    for key, value in (("drive.data_capacity", "1TiB"), ("preallocation.local_disk", f"{file_count}MiB")):
+        changed_text = re.sub(rf"(?m)^{key} = .*$", f'{key} = "{value}"', changed_text)
+    config_path.write_text(changed_text)
+    array.run_cli("cluster", "start-node", DRIVE)
     config_path.write_text(text)
 
 
@@ -77,9 +104,9 @@ def define_refill(*lost_drives: str) -> Fault:
     return refill_drive
 
 
-def ensure_undisturbed_phase(request: Request, overrides: BenchOptions) -> Iterator[Result]:
+def ensure_undisturbed_phase(request: Request, overrides: BenchOptions, setup: Setup = Setup()) -> Iterator[Result]:
     if not request.find_undisturbed_phase(overrides):
-        yield Result("undisturbed", request.run_undisturbed_phase(overrides))
+        yield Result("undisturbed", request.run_undisturbed_phase(overrides, setup))
 
 
 def compute_p99_ratios(request: Request, overrides: BenchOptions, disturbed: Json) -> Json:
@@ -103,9 +130,9 @@ def measure_two_drives_down(request: Request) -> Iterator[Result]:
     array.restart_nodes(DRIVE, SECOND_DRIVE)
 
 
-def measure_fault(request: Request, fault: Fault, overrides: BenchOptions) -> Iterator[Result]:
-    array, session = request.testbed.acquire_array()
-    yield from ensure_undisturbed_phase(request, overrides)
+def measure_fault(request: Request, fault: Fault, overrides: BenchOptions, setup: Setup = Setup()) -> Iterator[Result]:
+    array, session = request.testbed.acquire_array(setup)
+    yield from ensure_undisturbed_phase(request, overrides, setup)
     events = EventLog()
     session.start_phase(request.make_options(overrides | {"duration": "24h"}))
     time.sleep(LEAD_IN_SECONDS)
@@ -127,10 +154,11 @@ def define_pause_scenario(description: str, fault: Fault, overrides: BenchOption
 
 def define_refill_scenario(description: str, fault: Fault, has_load: bool = True) -> Scenario:
     def measure_refill(request: Request) -> Iterator[Result]:
-        array, _ = request.testbed.acquire_array()
+        array, _ = request.testbed.acquire_array(REFILL_SETUP)
         Bucket(array).upload_cold_strips(COLD_BYTES * request.testbed.scale)
+        prepare_replacement(array, COLD_BYTES * request.testbed.scale)
         if has_load:
-            yield from measure_fault(request, fault, {})
+            yield from measure_fault(request, fault, {}, REFILL_SETUP)
         else:
             yield Result(request.name, figures=fault(array, EventLog(), request.duration))
         request.testbed.release_array()
