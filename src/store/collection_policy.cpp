@@ -9,15 +9,15 @@ namespace {
 constexpr double kGrowthTrackingStoredFraction = 0.6;
 constexpr double kLendingStoredFraction = 0.82;
 constexpr double kFullLiveFraction = 0.85;
-constexpr double kTargetStoredFraction = 0.955;      // On average, with the pipeline reserve.
-constexpr double kFlushLimitStoredFraction = 0.975;  // The rest is reserved for relocation.
+constexpr double kTargetStoredFraction = 0.965;     // On average, with the pipeline reserve.
+constexpr double kFlushLimitStoredFraction = 0.98;  // The rest is reserved for relocation.
 constexpr double kBackpressureStoredFraction = 1.02;
 constexpr double kStallStoredFraction = 1.06;
 
 // The pipeline reserve holds the segments that are being relocated or deleted. They are proportional to the write rate
 // and the storage latency, and by Little's law so are the unflushed bytes.
 constexpr double kReserveBytesPerUnflushedByte = 4;
-constexpr double kMaxReserveFraction = 0.3;  // Of the spare space. A reserve raises write amplification.
+constexpr double kMaxReserveFraction = 0.2;  // Of the spare space. A reserve raises write amplification.
 
 // The reported free space is up to 2 heartbeat intervals old, so one interval may use half of it.
 constexpr double kFlushCreditGain = 0.5;

@@ -59,11 +59,12 @@ Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunLi
             co_await manifest_.wait_for_commit();
         }
         if (is_rule_enabled(Rule::kCopyRootBeforeDelete)) co_await log_.wait_until_checkpoint_is_copied();
+        // A drive frees its local copy at once, and answers only when the object store has deleted the object too.
+        pending_bytes_ -= size;
         co_await jobs_.run_job([ids = std::move(ids)](const JobContext& context) {
             return context.reader.storage.delete_segments(context.reader.shard, ids);
         });
     }
-    pending_bytes_ -= size;
     jobs_.get_metrics().deleted_segments.Increment(segments.size());
     jobs_.dispose_value(std::move(retired_runs));
 }
