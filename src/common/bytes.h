@@ -10,6 +10,8 @@
 
 namespace vdarray {
 
+constexpr size_t kCacheLineSize = 64;
+
 template <typename T>
 ByteSpan get_object_bytes(const T& object) {
     static_assert(std::has_unique_object_representations_v<T>, "T must have no padding");
@@ -30,6 +32,13 @@ inline ByteSpan get_text_bytes(std::string_view text) {
 
 inline std::string_view get_bytes_as_text(ByteSpan bytes) {
     return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+// Starts to load `bytes` into this CPU's second-level cache.
+inline void prefetch_bytes(ByteSpan bytes) {
+    for (size_t offset = 0; offset < bytes.size(); offset += kCacheLineSize) {
+        __builtin_prefetch(bytes.data() + offset, /*rw=*/0, /*locality=*/2);
+    }
 }
 
 }  // namespace vdarray

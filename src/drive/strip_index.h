@@ -1,7 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
@@ -86,8 +86,8 @@ private:
     absl::btree_map<StripKey, StoredStrip> stored_;
     absl::btree_map<StripKey, uint32_t> missing_;
     absl::btree_map<StripKey, Verification> suspects_;
-    absl::btree_set<StripKey> locked_;
-    absl::btree_set<StripKey> deleted_;
+    absl::flat_hash_set<StripKey> locked_;
+    absl::flat_hash_set<StripKey> deleted_;
     std::deque<StripKey> deletion_order_;
     uint64_t stored_bytes_ = 0;
     uint64_t missing_bytes_ = 0;

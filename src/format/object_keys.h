@@ -18,6 +18,11 @@ struct StripKey {
 
     auto operator<=>(const StripKey&) const = default;
     VDARRAY_FIELDS(array_id, drive, shard, segment)
+
+    template <typename State>
+    friend State AbslHashValue(State state, const StripKey& key) {
+        return State::combine(std::move(state), key.shard, key.segment.epoch.value, key.segment.number);
+    }
 };
 
 // "ARRAY/": every object of the array is under this prefix.

@@ -4,11 +4,10 @@
 
 #include <atomic>
 
+#include "common/bytes.h"
 #include "io/file_descriptor.h"
 
 namespace vdarray {
-
-inline constexpr size_t kCacheLineSize = 64;
 
 // Wakes a thread that polls shared memory for work. It costs a system call only if that thread sleeps. The fences
 // guarantee that either the producer sees the flag, or the consumer sees the work.

@@ -28,12 +28,6 @@ bool is_likely_compressible(ByteSpan block) {
 
 }  // namespace
 
-void prefetch_block(ByteSpan block) {
-    for (size_t offset = 0; offset < block.size(); offset += kSampleStride) {
-        __builtin_prefetch(block.data() + offset, /*rw=*/0, /*locality=*/2);
-    }
-}
-
 EncodedBlock BlockEncoder::encode_block(const BlockView& block) {
     if (is_likely_compressible(block.data)) {
         const int size = LZ4_compress_default(reinterpret_cast<const char*>(block.data.data()),

@@ -18,9 +18,6 @@ struct EncodedBlock {
     uint32_t checksum = 0;  // CRC32C of `bytes`.
 };
 
-// Starts to load the bytes of `block` that BlockEncoder reads first. The CPU's own prefetcher then loads the rest.
-void prefetch_block(ByteSpan block);
-
 class BlockEncoder {
 public:
     // The result is valid until the next call, and for as long as the input exists.

@@ -1,5 +1,6 @@
 #include "store/flush_job.h"
 
+#include "common/bytes.h"
 #include "store/block_codec.h"
 #include "store/run_writer.h"
 
@@ -32,7 +33,7 @@ void write_entries(const FlushInput& input, std::span<MapEntry> entries, RunWrit
     BlockEncoder encoder;
     for (size_t index = 0; index < entries.size(); ++index) {
         MapEntry& entry = entries[index];
-        if (const std::optional<BlockView>& next = views[index + 1]) prefetch_block(next->data);
+        if (const std::optional<BlockView>& next = views[index + 1]) prefetch_bytes(next->data);
         if (!entry.is_tombstone()) {
             const std::optional<BlockView>& view = views[index];
             const BlockImage image = view ? BlockImage() : assemble_block(input, entry.keys.begin);
@@ -48,6 +49,7 @@ void write_entries(const FlushInput& input, std::span<MapEntry> entries, RunWrit
 }  // namespace
 
 Task<FlushOutput> write_memtable(const JobContext& context, const FlushInput& input) {
+    input.memtable->prefetch_records();
     KeyRange keys = kAllKeys;
     EntryList entries = input.memtable->collect_entries(keys, std::numeric_limits<size_t>::max());
     RunWriter writer(context, context.metrics.flush, {});

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/bytes.h"
+
 namespace vdarray {
 namespace {
 
@@ -127,6 +129,12 @@ std::optional<BlockView> Memtable::find_whole_block(BlockKey key) const {
     if (payload.empty()) return std::nullopt;
     return BlockView{ByteSpan(payload).subspan(get_block_offset(key) - header.offset, kBlockSize),
                      payload.size() == kBlockSize ? std::optional(header.payload_checksum) : std::nullopt};
+}
+
+void Memtable::prefetch_records() const {
+    for (const std::vector<Record>& chunk : record_chunks_) {
+        prefetch_bytes({reinterpret_cast<const uint8_t*>(chunk.data()), chunk.size() * sizeof(Record)});
+    }
 }
 
 EntryList Memtable::collect_entries(KeyRange& range, size_t max_count) const {

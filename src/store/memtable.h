@@ -36,6 +36,8 @@ public:
     void fill_block(BlockKey key, BlockImage& image, std::vector<Sequence>& missing_payloads) const;
     // Returns the block if a single write record supplies all of it. Unlike fill_block, changes no reference count.
     std::optional<BlockView> find_whole_block(BlockKey key) const;
+    // Spares find_whole_block a cache miss per block, on a thread other than the one that added the records.
+    void prefetch_records() const;
     // Returns the entries of `range`, without locations. Lowers range.end so that there are at most `max_count` blocks
     // and `max_count` discarded ranges.
     EntryList collect_entries(KeyRange& range, size_t max_count) const;
