@@ -14,7 +14,8 @@ MAX_PENDING_COUNT = 24
 POLL_INTERVAL = 0.05
 CONNECT_TIMEOUT = 2
 LATE_REPLY_TIMEOUT = 20  # How long an abandoned connection stays open.
-MEAN_PATH_DURATION = 10  # Mean time between path changes that no failure causes.
+MEAN_PATH_DURATION = 5  # Mean time between path changes that no failure causes.
+CLOSE_PROBABILITY = 0.5  # That such a change closes the old connection with requests in flight.
 
 
 class History:
@@ -132,7 +133,10 @@ class RecordingClient:
 
 
 class MultipathClient(RecordingClient):
-    """Resends on the other controller after a failure or timeout, and at random times with the originals delayed."""
+    """Resends on the other controller after a failure or timeout, and at random times.
+
+    At those times, it either delivers the original requests late, or closes their connection just after sending them.
+    """
 
     def __init__(self, history, protocol, create_connection, controller, controllers):
         super().__init__(history, protocol, create_connection, controller)
@@ -143,9 +147,15 @@ class MultipathClient(RecordingClient):
         change_time = get_time() + random.expovariate(1 / MEAN_PATH_DURATION)
         while self._is_responsive() and get_time() < change_time:
             await asyncio.sleep(POLL_INTERVAL)
-        if self._is_responsive():
-            self._connection.delay_sends()
-            await asyncio.sleep(2 * POLL_INTERVAL)
+        if not self._is_responsive():
+            return
+        self._connection.delay_sends()
+        await asyncio.sleep(2 * POLL_INTERVAL)
+        if random.random() < CLOSE_PROBABILITY:
+            self._connection.deliver_sends()
+            await asyncio.sleep(random.uniform(0, 0.005))
+            self._connection.close()
+        else:
             asyncio.get_running_loop().call_later(random.uniform(0, 0.3), self._connection.deliver_sends)
 
     def _resend_operations(self):
