@@ -1,7 +1,5 @@
 #include "local/cluster_plan.h"
 
-#include <sys/sysinfo.h>
-
 #include "common/config_file.h"
 #include "io/cpu_affinity.h"
 #include "local/process.h"
@@ -113,7 +111,7 @@ Status configure_nodes(ClusterPlan& plan, const std::vector<std::string>& settin
     const std::vector<int> cpus = get_allowed_cpus();
     if (profile->is_pinned && !is_running && (have_threads_changed || cpus != plan.cluster.cpus)) {
         plan.cluster.cpus = cpus;
-        plan.cluster.client_cpus = assign_cpus(plan.config, cpus, get_nprocs() - cpus.size());
+        plan.cluster.client_cpus = assign_cpus(plan.config, cpus);
         // The layout depends on the settings, and the settings override the layout.
         RETURN_IF_ERROR(apply_settings(plan.config, settings));
     }

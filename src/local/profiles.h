@@ -20,7 +20,6 @@ Result<Profile> find_profile(std::string_view name);
 Config make_local_config(const Profile& profile, size_t drive_count = kDefaultDriveCount);
 
 // Divides `cpus` among the nodes, and returns those left for clients. With too few, nothing is pinned or polls.
-// Clients are assumed to use the machine's `excluded_cpu_count` other CPUs first.
-std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus, size_t excluded_cpu_count);
+std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus);
 
 }  // namespace vdarray

@@ -10,8 +10,6 @@ namespace vdarray {
 namespace {
 
 constexpr size_t kEncodingUnit = 16 * kKiB;  // Of each strip.
-// Strips that are this close to full are padded to their capacity, so that their files are reused without a resize.
-constexpr size_t kMaxPaddingDivisor = 200;
 
 }  // namespace
 
@@ -43,9 +41,7 @@ void SegmentData::encode_up_to(size_t end_offset) {
 }
 
 std::array<Buffer, kGroupSize> SegmentData::finish_strips(const SegmentKeys& keys) && {
-    const size_t capacity = strips_.front().size() - kStripTrailerSize;
-    const size_t used_size = std::ranges::max(sizes_);
-    const size_t payload_size = capacity - used_size < capacity / kMaxPaddingDivisor ? capacity : used_size;
+    const size_t payload_size = std::ranges::max(sizes_);
     for (size_t index = 0; index < kDataStripCount; ++index) {
         std::fill_n(strips_[index].data() + sizes_[index], payload_size - sizes_[index], 0);
     }

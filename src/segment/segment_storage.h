@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/config.h"
+#include "format/strip_messages.h"
 #include "io/runtime.h"
 #include "segment/segment_data.h"
 
@@ -23,6 +24,8 @@ struct StripRead {
 // One thread's access to the segments of all shards.
 class SegmentStorage {
 public:
+    static constexpr size_t kDeletionBatchSize = DeleteStrips::kMaxKeyCount;
+
     virtual ~SegmentStorage() = default;
 
     // Returns once all kGroupSize strips are in the object store. Retries until then.
@@ -31,7 +34,7 @@ public:
     // object store. Retries transient failures. Gives kNotFound if the segment has been deleted, and kDataLoss if no
     // source yields valid bytes.
     virtual Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) = 0;
-    // Removes the segments from the drives and the object store. Retries until done.
+    // Removes the segments from the drives and the object store, kDeletionBatchSize at a time. Retries until done.
     virtual Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> segments) = 0;
     // Returns every segment with at least one strip in the object store, or an error if any page failed.
     virtual Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard) = 0;

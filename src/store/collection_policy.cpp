@@ -7,7 +7,7 @@ namespace {
 
 // Fractions of a group's capacity.
 constexpr double kGrowthTrackingStoredFraction = 0.6;
-constexpr double kLendingStoredFraction = 0.82;
+constexpr double kOvercommitStoredFraction = 0.82;
 constexpr double kFullLiveFraction = 0.85;
 constexpr double kTargetStoredFraction = 0.965;     // On average, with the pipeline reserve.
 constexpr double kFlushLimitStoredFraction = 0.98;  // The rest is reserved for relocation.
@@ -22,8 +22,8 @@ constexpr double kMaxReserveFraction = 0.2;  // Of the spare space. A reserve ra
 // The reported free space is up to 2 heartbeat intervals old, so one interval may use half of it.
 constexpr double kFlushCreditGain = 0.5;
 
-// Busy shards borrow the spare space that idle ones leave unused, which shows as a low stored fraction.
-constexpr double kLendingGain = 3;
+// Busy shards overcommit the spare space that idle ones leave unused, which shows as a low stored fraction.
+constexpr double kOvercommitGain = 3;
 constexpr double kStoredBytesWeight = 1.0 / 8;  // Gives a share to a shard whose live bytes are not known yet.
 // The garbage that accumulates between passes, as a mean fraction of the allowance. Each pass merges the whole map.
 constexpr double kPassGarbageFraction = 0.18;
@@ -58,9 +58,10 @@ double get_shard_share(const ShardSummary& shard, const GroupSpace& group) {
 // bytes, which jump during passes: that would make all the shards start their passes at the same time.
 double get_group_garbage_allowance(const CollectionInput& input) {
     const GroupSpace& group = input.group;
-    const double lent_fraction = kLendingGain * std::max(0.0, kLendingStoredFraction - get_stored_fraction(group));
+    const double overcommit_fraction =
+        kOvercommitGain * std::max(0.0, kOvercommitStoredFraction - get_stored_fraction(group));
     const double spare_bytes =
-        std::max(0.0, (kTargetStoredFraction + lent_fraction) * group.capacity_bytes - group.usage.live_bytes);
+        std::max(0.0, (kTargetStoredFraction + overcommit_fraction) * group.capacity_bytes - group.usage.live_bytes);
     return spare_bytes - std::min(kReserveBytesPerUnflushedByte * input.mean_group_unflushed_bytes,
                                   kMaxReserveFraction * spare_bytes);
 }

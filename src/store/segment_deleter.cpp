@@ -44,29 +44,35 @@ void SegmentDeleter::schedule_deletion(std::vector<SegmentUsage> segments, RunLi
 }
 
 Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunList retired_runs) {
-    uint64_t size = 0;
-    std::vector<SegmentId> ids;
-    for (const SegmentUsage& segment : segments) {
-        size += segment.stored_bytes;
-        ids.push_back(segment.id);
-    }
-    pending_bytes_ += size;
+    for (const SegmentUsage& segment : segments) pending_bytes_ += segment.stored_bytes;
     co_await manifest_.commit_changes();
-    if (!ids.empty()) {
-        const SegmentId highest_id = std::ranges::max(ids);
+    if (!segments.empty()) {
+        const SegmentId highest_id = std::ranges::max(segments, {}, &SegmentUsage::id).id;
         while (is_rule_enabled(Rule::kDeleteOnlyBelowSegmentFloor) &&
                manifest_.get_committed_segment_floor() <= highest_id) {
             co_await manifest_.wait_for_commit();
         }
         if (is_rule_enabled(Rule::kCopyRootBeforeDelete)) co_await log_.wait_until_checkpoint_is_copied();
-        // A drive frees its local copy at once, and answers only when the object store has deleted the object too.
-        pending_bytes_ -= size;
-        co_await jobs_.run_job([ids = std::move(ids)](const JobContext& context) {
-            return context.reader.storage.delete_segments(context.reader.shard, ids);
-        });
+    }
+    for (std::span remaining(segments); !remaining.empty();) {
+        const std::span batch = remaining.first(std::min(remaining.size(), SegmentStorage::kDeletionBatchSize));
+        remaining = remaining.subspan(batch.size());
+        co_await delete_batch(batch);
     }
     jobs_.get_metrics().deleted_segments.Increment(segments.size());
     jobs_.dispose_value(std::move(retired_runs));
+}
+
+// A drive frees its local copies at once, and answers only when the object store has deleted the objects too.
+Task<> SegmentDeleter::delete_batch(std::span<const SegmentUsage> segments) {
+    std::vector<SegmentId> ids;
+    for (const SegmentUsage& segment : segments) {
+        pending_bytes_ -= segment.stored_bytes;
+        ids.push_back(segment.id);
+    }
+    co_await jobs_.run_job([ids = std::move(ids)](const JobContext& context) {
+        return context.reader.storage.delete_segments(context.reader.shard, ids);
+    });
 }
 
 Task<Status> SegmentDeleter::delete_orphans() {

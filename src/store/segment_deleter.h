@@ -21,6 +21,7 @@ public:
 
 private:
     Task<> delete_segments(std::vector<SegmentUsage> segments, RunList retired_runs);
+    Task<> delete_batch(std::span<const SegmentUsage> segments);
     Task<Status> delete_orphans();
 
     StoreLog& log_;

@@ -41,7 +41,7 @@ struct BackgroundThread {
 
 // Sizes count data strips only, without parity.
 struct SpaceUsage {
-    uint64_t stored_bytes = 0;  // Segments from the start of their writing to the end of their deletion.
+    uint64_t stored_bytes = 0;  // Segments from the start of their writing to the start of their deletion.
     uint64_t live_bytes = 0;    // The store's estimate of what collection could not reclaim.
     uint64_t unflushed_bytes = 0;
 

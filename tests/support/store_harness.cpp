@@ -52,6 +52,7 @@ Task<Result<Buffer>> FakeSegmentStorage::read_strip(ShardAddress /*shard*/, Stri
 }
 
 Task<> FakeSegmentStorage::delete_segments(ShardAddress /*shard*/, std::vector<SegmentId> ids) {
+    co_await wait_until_cleared(are_deletions_paused);
     co_await wait_for_object_store();
     for (const SegmentId& id : ids) segments.erase(id);
     co_await wait_for_object_store();
