@@ -84,16 +84,16 @@ Config make_local_config(const Profile& profile, size_t drive_count) {
     return config;
 }
 
-std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus, size_t excluded_cpu_count) {
+std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus) {
     constexpr size_t kDriveCpuCount = kGroupSize;  // The drives that share a CPU are in different groups.
     constexpr size_t kClientCpuCount = 5;
     constexpr size_t kBackgroundCpuCount = 8;
-    constexpr size_t kMinBackgroundCpuCount = 4;
+    constexpr size_t kMinRemainingCpuCount = 5;  // 4 for the background threads, and 1 for clients.
     const size_t thread_count = config.controller.get_foreground_thread_count();
     // Reserved workers sleep while the other controller is up, so they can have the CPUs of its busy workers.
     const bool shares_worker_cpus = config.controller.reserve_failover_workers;
     const size_t foreground_cpu_count = (shares_worker_cpus ? 1 : kControllerCount) * thread_count + kDriveCpuCount;
-    const bool is_pinned = cpus.size() >= foreground_cpu_count + kMinBackgroundCpuCount;
+    const bool is_pinned = cpus.size() >= foreground_cpu_count + kMinRemainingCpuCount;
 
     // Foreground threads take the highest CPUs, as the kernel's own work tends to run on the lowest.
     std::vector<int> background_cpus = is_pinned ? cpus : std::vector<int>();
@@ -110,10 +110,10 @@ std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus, size_
         config.drives[index].foreground_cpus =
             index < kDriveCpuCount ? take_cpus(1) : config.drives[index % kDriveCpuCount].foreground_cpus;
     }
-    // Clients and background threads bear a shortage in proportion.
-    const size_t client_share = background_cpus.size() * kClientCpuCount / (kClientCpuCount + kBackgroundCpuCount);
-    std::vector<int> client_cpus =
-        take_cpus(std::min(client_share, kClientCpuCount - std::min(kClientCpuCount, excluded_cpu_count)));
+    // With fewer CPUs than both need, clients and background threads get proportional shares.
+    const size_t remaining_count = background_cpus.size();
+    std::vector<int> client_cpus = take_cpus(
+        std::min(kClientCpuCount, remaining_count * kClientCpuCount / (kClientCpuCount + kBackgroundCpuCount)));
     visit_nodes(config, [&](NodeConfig& node) { node.background_cpus = background_cpus; });
     config.io.poll_duration = is_pinned ? 1ms : 0ms;
     config.io.yield_when_idle = is_pinned;

@@ -19,7 +19,7 @@ std::vector<int> make_cpu_range(int first, int count) {
 TEST(CpuLayoutTest, PartitionsTheAllowedCpus) {
     Config config = make_local_config(*find_profile("saltmarsh"));
     const std::vector<int> allowed_cpus = make_cpu_range(8, 32);
-    std::vector<int> used_cpus = assign_cpus(config, allowed_cpus, 0);
+    std::vector<int> used_cpus = assign_cpus(config, allowed_cpus);
     std::set<std::vector<int>> cpu_sets;
     visit_nodes(config, [&](const NodeConfig& node) {
         EXPECT_FALSE(node.foreground_cpus.empty());
@@ -30,20 +30,20 @@ TEST(CpuLayoutTest, PartitionsTheAllowedCpus) {
     EXPECT_GT(config.io.poll_duration, 0s);
 }
 
-TEST(CpuLayoutTest, ClientsUseTheCpusOutsideTheMaskFirst) {
+TEST(CpuLayoutTest, DividesTheRemainingCpusInProportion) {
     Config config = make_local_config(*find_profile("saltmarsh"));
-    EXPECT_EQ(assign_cpus(config, make_cpu_range(0, 32), 0).size(), 5);
+    EXPECT_EQ(assign_cpus(config, make_cpu_range(0, 32)).size(), 5);
     EXPECT_EQ(config.drives[0].background_cpus.size(), 8);
-    EXPECT_EQ(assign_cpus(config, make_cpu_range(0, 28), 0).size(), 3);
+    EXPECT_EQ(assign_cpus(config, make_cpu_range(0, 28)).size(), 3);
     EXPECT_EQ(config.drives[0].background_cpus.size(), 6);
-    EXPECT_TRUE(assign_cpus(config, make_cpu_range(0, 24), 8).empty());
-    EXPECT_EQ(config.drives[0].background_cpus.size(), 5);
+    EXPECT_EQ(assign_cpus(config, make_cpu_range(0, 24)).size(), 1);
+    EXPECT_EQ(config.drives[0].background_cpus.size(), 4);
 }
 
 TEST(CpuLayoutTest, NeitherPinsNorPollsOnFewCpus) {
     Config config = make_local_config(*find_profile("saltmarsh"));
-    assign_cpus(config, make_cpu_range(0, 32), 0);
-    EXPECT_TRUE(assign_cpus(config, make_cpu_range(0, 8), 0).empty());
+    assign_cpus(config, make_cpu_range(0, 32));
+    EXPECT_TRUE(assign_cpus(config, make_cpu_range(0, 8)).empty());
     visit_nodes(config, [](const NodeConfig& node) {
         EXPECT_TRUE(node.foreground_cpus.empty() && node.background_cpus.empty());
     });
