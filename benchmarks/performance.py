@@ -14,6 +14,7 @@ TARGET_P99_US = 1000
 RATE_STEP = 50_000
 PEAK_QUEUE_DEPTH = 2048
 RECOVERY_SECONDS = 8
+SEND_GRACE_SECONDS = 1  # A load generator that is behind its schedule goes on sending for this long.
 # A load beside the shared working set. The polling CPUs belong to the measured load.
 NEIGHBOR: BenchOptions = {"volumes": 4, "working-set": GIB // 4, "sequential": True, "cpus": "none"}
 DEPTH_1: BenchOptions = {"queue-depth": 1, "active-volumes": 1}
@@ -89,8 +90,9 @@ def measure_overload(request: Request) -> Iterator[Result]:
     }
     yield Result(request.name, overloaded, figures)
     recovering = session.wait_for_report()
+    overload_seconds = request.duration + (SEND_GRACE_SECONDS if overloaded["unsent_count"] else 0)
     figures = {
-        "drain_s": round(recovering["start_unix_time"] - overloaded["start_unix_time"] - request.duration, 1),
+        "drain_s": round(recovering["start_unix_time"] - overloaded["start_unix_time"] - overload_seconds, 1),
         "p99_by_second": [second["p99_us"] for second in recovering["timeline"]],
     }
     yield Result(f"{request.name}/recovery", recovering, figures)
