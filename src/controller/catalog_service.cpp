@@ -22,17 +22,17 @@ CatalogService::CatalogService(const Runtime& runtime, const Config& config, Dri
       commits_(runtime.executor),
       updates_(runtime.executor) {}
 
-Status CatalogService::lead(RecoveredShard shard) {
+Status CatalogService::start_leading(RecoveredShard shard) {
     Result<Catalog> catalog = decode<Catalog>(shard.root.checkpoint.state);
     RETURN_IF_ERROR(catalog.status());
     view_ = shard.root.epoch;
     log_ = std::make_unique<ShardLog>(ShardLog::Options{runtime_, batcher_, takeover_}, std::move(shard),
                                       static_cast<ShardLog::Listener&>(*this));
-    publish(*std::move(catalog));
+    publish_catalog(*std::move(catalog));
     return {};
 }
 
-void CatalogService::follow(Epoch view) {
+void CatalogService::start_following(Epoch view) {
     view_ = view;
     changed_.notify_all();
 }
@@ -40,11 +40,11 @@ void CatalogService::follow(Epoch view) {
 void CatalogService::stop() {
     commits_.cancel_all();
     log_.reset();
-    follow({});
+    start_following({});
     stopped_.notify_all();
 }
 
-void CatalogService::publish(Catalog catalog) {
+void CatalogService::publish_catalog(Catalog catalog) {
     changed_.notify_all();
     if (snapshot_ && catalog.version <= snapshot_->version) return;
     snapshot_ = std::make_shared<const Catalog>(std::move(catalog));
@@ -67,7 +67,7 @@ Task<Result<CatalogSnapshot>> CatalogService::read_without_timeout() {
             if ((co_await confirm_leadership(view)).ok()) co_return snapshot_;
         } else if (view != Epoch{}) {
             auto reply = co_await peer_.call(ReadCatalog{view, snapshot_ ? snapshot_->version : 0});
-            if (reply.ok() && reply->catalog) publish(*std::move(reply->catalog));
+            if (reply.ok() && reply->catalog) publish_catalog(*std::move(reply->catalog));
             if (reply.ok() && view_ == view && snapshot_) co_return snapshot_;
         }
         if (view_ == view) co_await changed_.wait_for(config_.array.heartbeat_interval);
@@ -126,7 +126,7 @@ Task<Status> CatalogService::commit_updates(std::span<PendingUpdate> updates) {
         ++request.catalog.version;
         const auto reply = co_await limit_duration(log_ ? replace_as_leader(request) : peer_.call(request));
         if (absl::IsAborted(reply.status())) continue;
-        if (reply.ok()) publish(std::move(request.catalog));
+        if (reply.ok()) publish_catalog(std::move(request.catalog));
         co_return reply.status();
     }
     co_return make_error(StatusCode::kUnavailable, "the catalog changed {} times during the update; try again",
@@ -156,15 +156,15 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
         co_return make_error(StatusCode::kResourceExhausted, "the catalog would take {} bytes, and the limit is {}",
                              state.size(), kMaxCatalogSize);
     }
-    commits_.spawn(commit(std::move(request.catalog), std::move(state)));
+    commits_.spawn(commit_catalog(std::move(request.catalog), std::move(state)));
     while (request.view == view_ && snapshot_->version < version) co_await changed_.wait();
     if (request.view != view_) co_return make_role_error();
     co_return EmptyReply{};
 }
 
-Task<> CatalogService::commit(Catalog catalog, Bytes state) {
+Task<> CatalogService::commit_catalog(Catalog catalog, Bytes state) {
     co_await log_->commit_checkpoint({.state = std::move(state)}, {});
-    publish(std::move(catalog));
+    publish_catalog(std::move(catalog));
 }
 
 }  // namespace vdarray

@@ -12,8 +12,8 @@ public:
     CatalogService(const Runtime& runtime, const Config& config, DriveGroup& drives, Takeover& takeover, PeerLink& peer,
                    const WorkerPool& workers);
 
-    Status lead(RecoveredShard shard);
-    void follow(Epoch view);
+    Status start_leading(RecoveredShard shard);
+    void start_following(Epoch view);
     // Ends either role.
     void stop();
 
@@ -49,8 +49,8 @@ private:
     Task<Status> commit_updates(std::span<PendingUpdate> updates);
     Task<Status> confirm_leadership(Epoch view);
     Task<Result<EmptyReply>> replace_as_leader(ReplaceCatalog request);
-    Task<> commit(Catalog catalog, Bytes state);
-    void publish(Catalog catalog);
+    Task<> commit_catalog(Catalog catalog, Bytes state);
+    void publish_catalog(Catalog catalog);
 
     Runtime runtime_;
     const Config& config_;

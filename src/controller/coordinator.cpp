@@ -83,8 +83,8 @@ Task<> Coordinator::run_election_round(Instant start_time) {
 
 Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     change_state([](PeerState& state) { state.is_active = true; });
-    catalog_takeover_.record_rejection({.epoch = survey.catalog_epoch});
-    Result<RecoveredShard> shard = co_await catalog_takeover_.attempt(survey.array_id, std::nullopt);
+    catalog_takeover_.record_promise({.epoch = survey.catalog_epoch});
+    Result<RecoveredShard> shard = co_await catalog_takeover_.try_to_acquire(survey.array_id, std::nullopt);
     if (!shard.ok()) {
         if (!absl::IsAborted(shard.status()) && catalog_problem_ != get_message(shard.status())) {
             catalog_problem_ = get_message(shard.status());
@@ -95,7 +95,8 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     }
     if (catalog_takeover_.get_highest_peer_epoch() > view_) enter_standby();
     view_ = shard->root.epoch;
-    if (const Status status = catalog_.lead(*std::move(shard)); !status.ok()) co_return on_fatal_error_(status);
+    if (const Status status = catalog_.start_leading(*std::move(shard)); !status.ok())
+        co_return on_fatal_error_(status);
 
     spdlog::info("leading view {}", view_.get_counter());
     catalog_problem_.clear();
@@ -123,7 +124,7 @@ Task<> Coordinator::admit_follower() {
 // The leader starts its side of the session only after this side's workers are ready for its announcements.
 Task<> Coordinator::follow_leader(Epoch view) {
     session_view_ = view;
-    catalog_.follow(view);
+    catalog_.start_following(view);
     workers_.post_to_all([view](Worker& worker) { worker.set_session(view); });
     if (!(co_await catalog_.read()).ok()) co_return end_role();
     co_await workers_.synchronize();

@@ -38,7 +38,7 @@ DriveSurvey DriveWatcher::get_last_survey() const {
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         if (has_slot(group.get_responding_slots(), slot)) reports[slot] = group.get_report(slot);
     }
-    return summarize(reports);
+    return make_survey(reports);
 }
 
 Task<DriveSurvey> DriveWatcher::take_survey() {
@@ -58,11 +58,11 @@ Task<DriveSurvey> DriveWatcher::take_survey() {
     }
     co_await await_with_timeout(quorum.get_future(), config_.array.failure_timeout);
     co_await await_with_timeout(completion.get_future(), config_.array.heartbeat_interval / 10);
-    co_return summarize(reports);
+    co_return make_survey(reports);
 }
 
 // Any two fence quorums share drives, so two controllers that could both lead always see each other here.
-DriveSurvey DriveWatcher::summarize(const Reports& reports) const {
+DriveSurvey DriveWatcher::make_survey(const Reports& reports) const {
     DriveSurvey survey;
     std::map<ArrayId, size_t> drive_counts;
     for (const auto& report : reports) {

@@ -36,7 +36,7 @@ private:
     using Reports = std::array<std::optional<DriveHeartbeat::Reply>, kGroupSize>;
 
     DriveHeartbeat make_heartbeat() const;
-    DriveSurvey summarize(const Reports& reports) const;
+    DriveSurvey make_survey(const Reports& reports) const;
 
     const Config& config_;
     ControllerIndex controller_;

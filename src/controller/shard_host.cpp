@@ -42,7 +42,8 @@ Task<> ShardHost::run_ownership(Shard& shard) {
     Backoff backoff(options_.runtime.random, 1ms, options_.config.array.heartbeat_interval);
     shard.problem.clear();
     while (shard.takeover.get_highest_view() <= shard.view) {
-        Result<RecoveredShard> recovered = co_await shard.takeover.attempt(options_.catalog->array_id, shard.view);
+        Result<RecoveredShard> recovered =
+            co_await shard.takeover.try_to_acquire(options_.catalog->array_id, shard.view);
         if (recovered.ok()) {
             shard.problem.clear();
             co_await serve_until_lost(shard, *std::move(recovered));

@@ -32,7 +32,7 @@ public:
     // These two make a later acquire() quicker.
     void connect_drives(ShardId shard) { get_shard(shard); }
     void record_epoch(ShardEpoch last_owner) {
-        get_shard(last_owner.shard).takeover.record_rejection({.epoch = last_owner.epoch});
+        get_shard(last_owner.shard).takeover.record_promise({.epoch = last_owner.epoch});
     }
     // Leaves the next owner little to replay. Also returns if the shard closes.
     Task<> flush(ShardId shard);

@@ -10,13 +10,14 @@ namespace {
 
 constexpr uint64_t kMutationWindowSize = 768 * kKiB;
 constexpr uint64_t kReadWindowSize = 1 * kMiB;
-// The window also closes while a mutation has been open for this long. A backlog then waits here, where it can be
-// cancelled, and not at the owner.
+// A volume also waits while one of its mutations has been open for this long. Its backlog then stays here, where it can
+// be cancelled, and not at the owner.
 constexpr Duration kMaxOpenDuration = 50ms;
 // A volume with less than this open ignores the window, so that it never waits behind a bulk transfer.
 constexpr uint64_t kLightVolumeSize = 16 * kKiB;
 // Bounds the bitmap that a root keeps for retries.
 constexpr size_t kMaxMutationSpan = 4096;
+constexpr size_t kMaxReadSpan = 256 * 1024;  // Bounds the entries of answered reads behind one that waits.
 constexpr size_t kMaxPartialWriteCount = 4096;
 
 // Large transfers are split at multiples of this size, so that no aligned page is torn.
@@ -63,7 +64,10 @@ void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
 
 void ShardRouter::cancel_requests(ConnectionId connection) {
     std::vector<std::shared_ptr<ClientRequest>> cancelled_requests;
-    const auto is_cancelled = [connection](const auto& entry) { return entry->request.connection == connection; };
+    // One piece of a write keeps its whole buffer in memory, and the write buffer counts only the pieces that it gets.
+    const auto is_cancelled = [connection](const auto& entry) {
+        return entry->request.connection == connection && entry->started_count == 0 && entry->completed_count == 0;
+    };
     for (Lane* lane : {&mutations_, &reads_}) {
         for (VolumeQueue* queue : lane->backlogged_volumes) {
             std::ranges::copy_if(queue->requests, std::back_inserter(cancelled_requests), is_cancelled);
@@ -72,16 +76,7 @@ void ShardRouter::cancel_requests(ConnectionId connection) {
         std::erase_if(lane->backlogged_volumes, [](const VolumeQueue* queue) { return queue->requests.empty(); });
         start_pieces(*lane);
     }
-    for (const std::shared_ptr<ClientRequest>& request : cancelled_requests) cancel_remaining_pieces(*request);
-}
-
-void ShardRouter::cancel_remaining_pieces(ClientRequest& client_request) {
-    client_request.result = {.status = IoStatus::kCancelled};
-    const std::vector<bool>& applied = client_request.applied_pieces;
-    for (uint32_t index = client_request.started_count; index < client_request.piece_count; ++index) {
-        if (applied.empty() || !applied[index]) ++client_request.completed_count;
-    }
-    if (client_request.completed_count == client_request.piece_count) complete_request(client_request);
+    for (const auto& request : cancelled_requests) request->on_complete({.status = IoStatus::kCancelled});
 }
 
 void ShardRouter::remove_idle_volumes() {
@@ -111,7 +106,7 @@ void ShardRouter::prepare_transfer(Executor& executor, Listener& listener, Callb
 void ShardRouter::start_pieces(Lane& lane) {
     auto& volumes = lane.backlogged_volumes;
     for (size_t skipped_count = 0; skipped_count < volumes.size();) {
-        if (lane.is_mutation && lane.pieces.size() >= kMaxMutationSpan) return;
+        if (lane.pieces.size() >= (lane.is_mutation ? kMaxMutationSpan : kMaxReadSpan)) return;
         VolumeQueue& queue = *volumes.front();
         volumes.pop_front();
         if (try_reserve_next_piece(lane, queue)) {
@@ -124,13 +119,14 @@ void ShardRouter::start_pieces(Lane& lane) {
     }
 }
 
-bool ShardRouter::is_window_closed(const Lane& lane) const {
+bool ShardRouter::is_window_closed(const Lane& lane, const VolumeQueue& queue) const {
+    if (queue.open_size < kLightVolumeSize) return false;
     if (lane.open_size >= lane.window_size) return true;
-    return lane.is_mutation && executor_->get_time() - lane.pieces.front().start_time > kMaxOpenDuration;
+    return lane.is_mutation && queue.start_times.front() < executor_->get_time() - kMaxOpenDuration;
 }
 
 bool ShardRouter::try_reserve_next_piece(const Lane& lane, VolumeQueue& queue) {
-    if (queue.open_size >= kLightVolumeSize && is_window_closed(lane)) return false;
+    if (is_window_closed(lane, queue)) return false;
     const IoRequest& request = queue.requests.front()->request;
     if (!BulkPacer::is_bulk(request)) return true;
     if (!queue.bulk_start_time) {
@@ -159,9 +155,10 @@ void ShardRouter::start_next_piece(Lane& lane, VolumeQueue& queue) {
                               ? get_piece_start(parent.request, parent.piece_count, index + 1) -
                                     get_piece_start(parent.request, parent.piece_count, index)
                               : kBlockSize;
-    lane.pieces.push_back({queue.requests.front(), &queue, executor_->get_time(), index, size});
+    lane.pieces.push_back({queue.requests.front(), &queue, index, size});
     lane.open_size += size;
     queue.open_size += size;
+    queue.start_times.push_back(executor_->get_time());
     if (parent.started_count == parent.piece_count) queue.requests.pop_front();
     if (owner_epoch_ != Epoch{}) send_piece(lane, lane.pieces.size() - 1);
 }
@@ -193,6 +190,9 @@ void ShardRouter::set_owner(Epoch epoch) {
             if (lane->pieces[position].parent) send_piece(*lane, position);
         }
     }
+    // Retries wait for the replay of the log's headers, and new writes need not.
+    for (auto& [volume, queue] : mutations_.volumes) std::ranges::fill(queue.start_times, Instant::max());
+    start_pieces(mutations_);
 }
 
 void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
@@ -204,6 +204,7 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     if (!piece.parent) return;
     lane.open_size -= piece.size;
     piece.queue->open_size -= piece.size;
+    piece.queue->start_times.pop_front();
     for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
 
     merge_result(*piece.parent, piece.index, std::move(result));
@@ -227,7 +228,7 @@ void ShardRouter::merge_result(ClientRequest& parent, uint32_t index, IoResult r
 void ShardRouter::complete_request(ClientRequest& client_request) {
     if (client_request.result.status == IoStatus::kNeedsProof) {
         suspend_partial_write(client_request);
-    } else if (client_request.result.status != IoStatus::kCancelled) {
+    } else {
         listener_->on_request_complete(client_request.request, executor_->get_time() - client_request.arrival_time);
     }
     client_request.on_complete(std::move(client_request.result));

@@ -32,7 +32,7 @@ public:
     ShardRouter(const Runtime& runtime, ControllerIndex controller, Listener& listener);
 
     void submit(IoRequest request, Callback<IoResult> on_complete);
-    // Starts no further piece of these requests. Each completes with its last open piece.
+    // Completes the requests of which no piece has started.
     void cancel_requests(ConnectionId connection);
     // Frees the queues that are not in use, among them those of deleted volumes.
     void remove_idle_volumes();
@@ -61,12 +61,12 @@ private:
     struct VolumeQueue {
         std::deque<std::shared_ptr<ClientRequest>> requests;  // Those with pieces that have not started.
         uint64_t open_size = 0;
+        std::deque<Instant> start_times;         // One per open piece. Any answer removes the oldest.
         std::optional<Instant> bulk_start_time;  // Reserved for the next piece.
     };
     struct OpenPiece {
         std::shared_ptr<ClientRequest> parent;  // Null once answered.
         VolumeQueue* queue = nullptr;
-        Instant start_time;
         uint32_t index = 0;
         uint32_t size = 0;
         bool was_sent = false;
@@ -88,12 +88,11 @@ private:
     };
 
     void start_pieces(Lane& lane);
-    bool is_window_closed(const Lane& lane) const;
+    bool is_window_closed(const Lane& lane, const VolumeQueue& queue) const;
     bool try_reserve_next_piece(const Lane& lane, VolumeQueue& queue);
     void start_next_piece(Lane& lane, VolumeQueue& queue);
     void send_piece(Lane& lane, size_t position);
     static void merge_result(ClientRequest& parent, uint32_t index, IoResult result);
-    void cancel_remaining_pieces(ClientRequest& client_request);
     void complete_request(ClientRequest& client_request);
     void suspend_partial_write(ClientRequest& client_request);
     void resume_partial_write(ClientRequest& client_request);

@@ -29,9 +29,9 @@ Task<> StatusCollector::run_local_collection() {
 
         const Instant now = runtime_.executor.get_time();
         if (now - traffic_start_time_ < 1s) continue;
-        traffic_.publish(runtime_.metrics);
+        traffic_.publish_metrics(runtime_.metrics);
         local_report_.controller.traffic =
-            std::exchange(traffic_, {}).summarize(now - std::exchange(traffic_start_time_, now));
+            std::exchange(traffic_, {}).make_status(now - std::exchange(traffic_start_time_, now));
     }
 }
 

@@ -40,7 +40,7 @@ void TrafficMeter::merge(const TrafficMeter& other) {
     for (const auto& [volume, count] : other.volume_request_counts_) volume_request_counts_[volume] += count;
 }
 
-void TrafficMeter::publish(Metrics& metrics) const {
+void TrafficMeter::publish_metrics(Metrics& metrics) const {
     std::vector<double> boundaries(kBucketCount - 1);
     for (size_t index = 0; index < boundaries.size(); ++index)
         boundaries[index] = convert_to_seconds(get_bucket_limit(index));
@@ -64,7 +64,7 @@ Duration TrafficMeter::Direction::get_p99() const {
     return {};
 }
 
-TrafficStatus TrafficMeter::summarize(Duration period) const {
+TrafficStatus TrafficMeter::make_status(Duration period) const {
     const auto scale = [period](uint64_t count) -> uint64_t {
         return std::llround(count / convert_to_seconds(period));
     };

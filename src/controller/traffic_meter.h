@@ -14,9 +14,9 @@ public:
     void record_request(const IoRequest& request, Duration latency);
     void merge(const TrafficMeter& other);
     // Adds the counts to the node's metrics.
-    void publish(Metrics& metrics) const;
+    void publish_metrics(Metrics& metrics) const;
     // Scales the counts, which cover `period`, to one second.
-    TrafficStatus summarize(Duration period) const;
+    TrafficStatus make_status(Duration period) const;
 
 private:
     static constexpr size_t kBucketCount = 72;

@@ -16,7 +16,7 @@ public:
     VolumeLimiter(Executor& executor, Sink sink) : executor_(executor), sink_(std::move(sink)) {}
 
     void set_limits(const Catalog& catalog);
-    // Passes the request to the sink, now or when the volume's limits allow it. Each volume's order is kept.
+    // Passes the request to the sink, now or when the volume's limits allow it. Each volume's requests leave in order.
     void submit(IoRequest request, Callback<IoResult> on_complete);
     void cancel_requests(ConnectionId connection);
     // Destroys the callbacks without calling them.

@@ -32,7 +32,7 @@ struct IoRequest {
     uint64_t offset = 0;
     uint64_t length = 0;
     WriterIdentity writer;
-    Buffer data;  // For kWrite. The write buffer retains it, so it must not be a slice of a larger allocation.
+    Buffer data;  // For kWrite. The write buffer retains it, so a frontend must not pass a slice of a larger one.
     ConnectionId connection = 0;
 
     VDARRAY_FIELDS(operation, shard, volume, offset, length, writer)
@@ -52,7 +52,7 @@ enum class IoStatus : uint8_t {
     // obtain proof, begun after this result, that the host still uses the association, and then submit the request
     // again with IoResult::proof_token. One proof serves all results received before it began. This can repeat.
     kNeedsProof,
-    kCancelled,  // By VolumeService::cancel_requests. A large write may have been applied in part.
+    kCancelled,  // By VolumeService::cancel_requests.
 };
 
 struct IoResult {
@@ -79,7 +79,7 @@ public:
     // Accepts a request for any shard. Requests wait through takeovers and quorum loss. `on_complete` runs later on
     // this worker, or is destroyed uncalled after Frontend::reset_clients.
     virtual void submit(IoRequest request, Callback<IoResult> on_complete) = 0;
-    // Cancels what has not been sent to the shard's owner yet.
+    // Cancels the requests of which nothing has been sent to the shard's owner yet.
     virtual void cancel_requests(ShardId shard, ConnectionId connection) = 0;
 
     // Includes every update completed before the call. Gives kUnavailable if the catalog cannot be confirmed.

@@ -32,10 +32,11 @@ void Worker::submit(IoRequest request, Callback<IoResult> on_complete) {
     limiter_.submit(std::move(request), std::move(on_complete));
 }
 
+// Deferred, because the caller can be inside a callback of the router.
 void Worker::cancel_requests(ShardId shard, ConnectionId connection) {
-    run_on_home(shard, [shard, connection](Worker& home) {
-        // The caller can be inside a callback of the router.
-        home.runtime_.executor.defer([&home, shard, connection] {
+    runtime_.executor.defer([this, shard, connection] {
+        limiter_.cancel_requests(connection);  // It keeps its requests when their shard moves.
+        run_on_home(shard, [shard, connection](Worker& home) {
             home.limiter_.cancel_requests(connection);
             if (home.routers_[shard]) home.routers_[shard]->cancel_requests(connection);
         });

@@ -55,8 +55,8 @@ struct WorkerContext {
         const size_t group_count = config.get_group_count();
         const size_t first_worker = get_shard_group(shard, group_count) % set_size;
         const size_t worker_count = divide_rounding_up(set_size - first_worker, group_count);
-        const size_t turn = shard / (kControllerCount * group_count) % worker_count;
-        return shard % get_worker_set_count() * set_size + first_worker + turn * group_count;
+        const size_t round_robin_index = shard / (kControllerCount * group_count) % worker_count;
+        return shard % get_worker_set_count() * set_size + first_worker + round_robin_index * group_count;
     }
 };
 

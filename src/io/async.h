@@ -50,7 +50,7 @@ Future<AwaitedValue<Awaitable>> start_task(TaskScope& scope, Awaitable awaitable
     return promise.get_future();
 }
 
-// Returns when `first` or `second` has a result, and cancels the other.
+// Returns when `first` or `second` has a result, and destroys the other.
 template <typename First, typename Second>
 Task<> await_either(First first, Second second) {
     const Promise<> promise;

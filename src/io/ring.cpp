@@ -114,6 +114,7 @@ io_uring_sqe* Ring::prepare(Callback<const Completion&> on_complete, std::option
     free_indexes_.pop_back();
     callbacks_[index] = std::move(on_complete);
     io_uring_sqe* entry = &ring_.sq.sqes[ring_.sq.sqe_tail++ % kSubmissionEntryCount];
+    *entry = {};
     entry->user_data = (deadline ? get_milliseconds(*deadline) << kIndexBitCount : 0) | index;
     return entry;
 }

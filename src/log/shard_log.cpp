@@ -49,7 +49,7 @@ Task<> ShardLog::flush() {
 }
 
 void ShardLog::on_rejection(const ShardPromise& promise) {
-    takeover_.record_rejection(promise);
+    takeover_.record_promise(promise);
     lost_.set_value();
 }
 
@@ -101,7 +101,7 @@ SlotMask ShardLog::get_candidate_slots() const {
     return drives_.get_slots_of_array(get_root().array_id) & ~drives_.get_live_members(get_root().members);
 }
 
-// Consecutive roots differ in one slot, which is vacant in one of them. A slot whose drive goes away again
+// Consecutive roots differ in one slot, which is vacant in one of them. A slot whose drive fails again
 // stays vacant, so several can be. Any vacancy lowers the members that a fence needs by one.
 Task<> ShardLog::run_member_replacement() {
     co_await sleep_for(0ns);  // The listener may still be under construction.

@@ -162,7 +162,7 @@ private:
     }
 
     void handle_rejection(const ShardPromise& promise) {
-        takeover_.record_rejection(promise);
+        takeover_.record_promise(promise);
         outcome_.set_value(
             make_error(StatusCode::kAborted, "a drive has promised epoch {}", promise.epoch.get_counter()));
     }
@@ -200,13 +200,13 @@ private:
     TaskScope tasks_;
 };
 
-Task<Result<RecoveredShard>> Takeover::attempt(ArrayId array_id, std::optional<Epoch> view) {
+Task<Result<RecoveredShard>> Takeover::try_to_acquire(ArrayId array_id, std::optional<Epoch> view) {
     const Epoch epoch = Epoch::make(++highest_counter_, controller_.index, controller_.boot_id);
     Attempt attempt(co_await GetExecutor{}, *this, array_id, {shard_, epoch, view.value_or(epoch)});
     co_return co_await attempt.run();
 }
 
-void Takeover::record_rejection(const ShardPromise& promise) {
+void Takeover::record_promise(const ShardPromise& promise) {
     highest_counter_ = std::max(highest_counter_, promise.epoch.get_counter());
     highest_view_ = std::max(highest_view_, promise.view);
 }

@@ -24,10 +24,10 @@ public:
 
     // Makes one attempt, of bounded duration. `view` is absent for the catalog, whose new epoch is the new view.
     // Gives kAborted if a drive has promised a higher epoch or view; the next attempt then uses a higher epoch.
-    Task<Result<RecoveredShard>> attempt(ArrayId array_id, std::optional<Epoch> view);
-    // On the operator's word, restarted drives stand for members although some slots do not answer.
+    Task<Result<RecoveredShard>> try_to_acquire(ArrayId array_id, std::optional<Epoch> view);
+    // After an explicit operator command, restarted drives stand for members although some slots do not answer.
     void force_until(Instant deadline) { force_deadline_ = deadline; }
-    void record_rejection(const ShardPromise& promise);
+    void record_promise(const ShardPromise& promise);
 
     // The highest view that a drive has reported in a rejection.
     Epoch get_highest_view() const { return highest_view_; }

@@ -43,8 +43,9 @@ ConnectionPool& Subsystem::choose_io_pool() {
         if (config_.controller.reserve_failover_workers && service.is_shard_local(shard))
             workers.insert(service.get_home_worker(shard));
     }
-    const size_t turn = io_queue_count_++;
-    return get_pool(workers.empty() ? turn % get_worker_count() : *std::next(workers.begin(), turn % workers.size()));
+    const size_t queue_index = io_queue_count_++;
+    return get_pool(workers.empty() ? queue_index % get_worker_count()
+                                    : *std::next(workers.begin(), queue_index % workers.size()));
 }
 
 std::unique_ptr<ClientConnection> Subsystem::make_handshake(ConnectionContext context) {

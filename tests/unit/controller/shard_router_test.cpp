@@ -85,36 +85,48 @@ TEST_F(ShardRouterTest, SendsASmallWriteAndAReadPastABulkWrite) {
     EXPECT_EQ(pieces.size(), bulk_piece_count + 2);
 }
 
-TEST_F(ShardRouterTest, CancellationStartsNoFurtherPieceOfThatConnection) {
+TEST_F(ShardRouterTest, CancelsOnlyTheUnstartedRequestsOfTheConnection) {
     router.set_owner(Epoch{1});
     for (const ConnectionId connection : {1, 1, 2}) {
-        IoRequest write = make_write(1, 0, connection == 1 ? 8 * kMiB : kBlockSize);
+        IoRequest write = make_write(1, 0, kMiB);
         write.connection = connection;
         submit(write);
     }
-    const size_t started_count = pieces.size();
     router.cancel_requests(1);
+    ASSERT_EQ(results.size(), 1);
+    EXPECT_EQ(results[0].status, IoStatus::kCancelled);
+    for (size_t index = 0; index < 2 * kMiB / kMaxRecordPayload; ++index) {
+        router.remove_idle_volumes();
+        router.complete_piece(PieceId(pieces.at(index).id), {});
+    }
     router.remove_idle_volumes();
-    EXPECT_EQ(results.size(), 1);
-    for (size_t index = 0; index <= started_count; ++index) router.complete_piece(PieceId(pieces.at(index).id), {});
-    ASSERT_EQ(pieces.size(), started_count + 1);
+    EXPECT_EQ(pieces.size(), 2 * kMiB / kMaxRecordPayload);
     EXPECT_EQ(pieces.back().request.connection, 2);
     ASSERT_EQ(results.size(), 3);
-    EXPECT_EQ(results[0].status, IoStatus::kCancelled);
-    EXPECT_EQ(results[1].status, IoStatus::kCancelled);
+    EXPECT_EQ(results[1].status, IoStatus::kOk);
     EXPECT_EQ(results[2].status, IoStatus::kOk);
 }
 
-TEST_F(ShardRouterTest, KeepsTheBacklogWhileTheOwnerIsSlow) {
+TEST_F(ShardRouterTest, KeepsTheBacklogOfAVolumeThatTheOwnerDelays) {
     router.set_owner(Epoch{1});
     submit(make_write(1, 0, kMaxRecordPayload));
     simulation.run_for(100ms);
     submit(make_write(1, 0, kBlockSize));
-    submit(make_write(2, 0, kBlockSize));
-    ASSERT_EQ(pieces.size(), 2);
+    submit(make_write(2, 0, 2 * kMaxRecordPayload));
+    ASSERT_EQ(pieces.size(), 3);
     EXPECT_EQ(pieces[1].request.volume, 2);
     router.complete_piece(PieceId(pieces[0].id), {});
-    EXPECT_EQ(pieces.size(), 3);
+    EXPECT_EQ(pieces.size(), 4);
+}
+
+TEST_F(ShardRouterTest, NewWritesDoNotWaitForRetries) {
+    router.set_owner(Epoch{1});
+    submit(make_write(1, 0, kMaxRecordPayload));
+    simulation.run_for(1s);
+    submit(make_write(1, 0, kBlockSize));
+    router.set_owner(Epoch{2});
+    ASSERT_EQ(pieces.size(), 3);
+    EXPECT_FALSE(pieces[2].is_retry);
 }
 
 TEST_F(ShardRouterTest, DoesNotRepeatAppliedPiecesAfterAProof) {

@@ -12,7 +12,7 @@ TEST(TrafficMeterTest, ReportsRatesAndTheBucketLimitOfThe99thPercentile) {
     for (int count = 0; count < 15; ++count) meter.record_request({.volume = 2, .length = kBlockSize}, 990us);
     for (int count = 0; count < 5; ++count) meter.record_request({.volume = 2, .length = kBlockSize}, 1h);
     meter.merge(fast_meter);
-    const TrafficStatus status = meter.summarize(2s);
+    const TrafficStatus status = meter.make_status(2s);
     EXPECT_EQ(status.read_count, 500);
     EXPECT_EQ(status.read_bytes, 500 * kBlockSize);
     EXPECT_EQ(status.read_p99, 1ms);
