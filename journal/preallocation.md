@@ -32,3 +32,27 @@ preallocation were added together and were not measured one by one.
 `cluster up --profile saltmarsh` takes about 22 s instead of 2 to 11 s, and the array holds 80 GiB from the start. Space
 that discard frees stays allocated on the local disks. The keys therefore default to 0. Real local disks need none, and
 a real controller should preallocate its heap.
+
+## The refill benchmark measured page faults
+
+Refill under load reached only 323 to 404 MB/s, and writes stalled for up to 3.4 s, with no CPU stolen. We had suspected the pacer,
+and too few background CPUs. The pacer's minimum is 550 MiB/s, and the drive's thread waited for a CPU a fifth of the time.
+
+The scenario gave the replacement drive room for 10 GB of cold strips, but preallocated only 1.5 GiB of it. A profile put 1.35
+CPUs in the first write to new tmpfs pages, and that host supplied such pages at 400 to 700 MB/s for the whole VM. The refill
+also took the spare files, so ordinary strip writes faulted on the drive's one background thread. In the same run, a bucket that
+outgrew its preallocation stalled writes for 10 s, with no drive fault at all.
+
+| The replacement's log and local disk, and the bucket | Refill under load | Longest write |
+|---|---|---|
+| Allocated during the run | 404 MB/s | 2.3 s |
+| **Written before the run, like every other file of the reference array (chosen)** | 710 MB/s, with a second drive dead | 13 ms |
+
+One run each. This changes the benchmark and not the product: a real replacement has disks of its own. The second run also had
+the changes of [the peak](overload.md#what-limits-the-peak).
+
+## Fewer CPUs
+
+The local layout always reserved 5 CPUs for clients. A mask of 28 CPUs thus left 4 for the background, which 250,000 writes/s
+use up, and a smaller mask pinned nothing. The two now share what is left as 5 to 8. A first version assumed that clients run on
+the CPUs outside the mask, which is false for `vdarray bench` and in a container.
