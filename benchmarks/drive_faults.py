@@ -1,10 +1,12 @@
 """Scenarios in which drives are dead, paused, slow or refilled. Each compares p99 with an undisturbed phase."""
 
+import itertools
 import re
 import signal
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from bench_session import BenchOptions, Json
 from bucket import Bucket
@@ -67,7 +69,7 @@ def prepare_replacement(array: LocalArray, cold_bytes: float) -> None:
     file_count = round((array.get_status()["drives"][0]["disk_capacity_bytes"] + cold_bytes) / MIB)
     paths = [directory / "data" / f".temporary-{number}" for number in range(file_count)]
     with ThreadPoolExecutor(8) as executor:
-        list(executor.map(lambda path: path.write_bytes(zeros), paths))
+        list(executor.map(Path.write_bytes, paths, itertools.repeat(zeros)))
 
 
 def replace_drive(array: LocalArray) -> None:
