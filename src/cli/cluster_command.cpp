@@ -32,7 +32,7 @@ void add_up_command(CLI::App& group) {
     const auto directory = add_directory_option(command);
     const auto options = std::make_shared<ClusterOptions>();
     command
-        .add_option("--profile", options->profile, "dev (the default; 2 cores, 4 GiB) or saltmarsh (32 cores, 96 GiB)")
+        .add_option("--profile", options->profile, "dev (the default; 2 cores, 4 GiB) or saltmarsh (32 cores, 90 GiB)")
         ->type_name("PROFILE");
     command
         .add_option("--drive-count", options->drive_count,

@@ -1,5 +1,6 @@
 // The long-running processes: controller, drive and object-store.
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "admin/controller_api.h"
 #include "admin/node_log.h"
@@ -24,6 +25,15 @@ namespace {
 
 FilePreallocation plan_strip_files(const Config& config, uint64_t total_size) {
     return {total_size, config.store.strip_size + kStripTrailerSize};
+}
+
+// Not an error, because the drives of a local array overcommit one file system.
+void warn_if_file_system_is_small(const std::string& directory, uint64_t data_capacity) {
+    std::error_code error;
+    const uint64_t size = std::filesystem::space(directory, error).capacity;
+    if (error || size >= data_capacity) return;
+    spdlog::warn("the file system of {} holds {}, less than drive.data_capacity={}; lower that, or enlarge the disk",
+                 directory, format_approximate_size(size), format_size(data_capacity));
 }
 
 [[noreturn]] void run_controller(const Config& config, ControllerIndex index) {
@@ -66,6 +76,7 @@ FilePreallocation plan_strip_files(const Config& config, uint64_t total_size) {
     const auto file_stores =
         get_value_or_exit(open_file_stores({&log_reactor, &background.thread->get_reactor()}, drive.data_directory,
                                            plan_strip_files(config, config.preallocation.local_disk)));
+    warn_if_file_system_is_small(drive.data_directory, config.drive.data_capacity);
     const auto node = make_drive_node({.config = config,
                                        .index = index,
                                        .foreground = foreground.runtime,

@@ -10,11 +10,6 @@
 #include "io/heap.h"
 
 namespace vdarray {
-namespace {
-
-constexpr std::string_view kTemporaryPrefix = ".temporary-";
-
-}  // namespace
 
 Status SpareFiles::initialize(FilePreallocation preallocation,
                               const std::function<Status(File&, uint64_t size)>& allocate) {

@@ -28,6 +28,7 @@ public:
         ino_t inode = 0;  // Of `mapping`.
     };
 
+    static constexpr std::string_view kTemporaryPrefix = ".temporary-";
     static constexpr uint64_t kMinSize = 128 * kKiB;  // Smaller files are not reused.
     static constexpr size_t kMaxCount = 40'000;
     static constexpr Duration kIdleTimeout = 5s;  // The interval between calls of release_if_idle.

@@ -76,8 +76,8 @@ Status choose_ports(ClusterPlan& plan, std::optional<uint16_t> base_port, bool i
             return make_running_error(fmt::format("the base port to {}", *base_port));
         }
         if (*base_port + count_ports(plan.config) > UINT16_MAX) {
-            return make_error(StatusCode::kInvalidArgument, "the array needs {} ports; use a --base-port below {}",
-                              count_ports(plan.config), *base_port);
+            return make_error(StatusCode::kInvalidArgument, "the array needs {} ports; use a --base-port of at most {}",
+                              count_ports(plan.config), UINT16_MAX - count_ports(plan.config));
         }
         plan.cluster.has_fixed_ports = true;
         if (!is_running) move_ports(plan, *base_port);

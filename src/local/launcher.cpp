@@ -8,6 +8,8 @@
 #include "common/config_file.h"
 #include "common/files.h"
 #include "common/units.h"
+#include "format/object_keys.h"
+#include "io/spare_files.h"
 #include "io/system_random.h"
 #include "local/array_setup.h"
 #include "local/process.h"
@@ -168,6 +170,17 @@ Result<ClusterNode*> find_node(ClusterFile& cluster, const std::string& name) {
                       "the array has no node {:?}; use a name from cluster.json, such as drive-00", name);
 }
 
+// `directory` is a user's setting, and can hold files that the drive did not create.
+void remove_strip_files(const fs::path& directory) {
+    if (!fs::is_directory(directory)) return;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+        const std::string name = entry.path().filename();
+        if (entry.is_regular_file() && (parse_file_name(name) || name.starts_with(SpareFiles::kTemporaryPrefix))) {
+            fs::remove(entry.path());
+        }
+    }
+}
+
 Status wipe_node(const ClusterNode& node) {
     if (node.role == NodeRole::kObjectStore) {
         return make_error(StatusCode::kInvalidArgument,
@@ -179,7 +192,7 @@ Status wipe_node(const ClusterNode& node) {
                           node.log_path, node.name);
     }
     fs::remove(node.log_path);
-    fs::remove_all(node.data_directory);
+    remove_strip_files(node.data_directory);
     return {};
 }
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import socket
 import subprocess
 from pathlib import Path
@@ -49,6 +50,30 @@ def test_up_starts_only_the_stopped_nodes(cluster):
     cluster.start()
     assert [name for name, pid in get_pids(cluster).items() if pid != old_pids[name]] == ["controller-0", "drive-05"]
     cluster.wait_until_healthy()
+
+
+def test_wipe_removes_only_the_files_of_the_drive(make_cluster):
+    cluster = make_cluster().start({"store.flush_age": "200ms", "drive.data_capacity": "1024TiB"})
+    assert "less than drive.data_capacity" in cluster.read_log("drive-00")
+    cluster.create_volumes(*(f"volume-{shard}" for shard in range(4)))
+    for shard in range(4):
+        cluster.write_volume(f"volume-{shard}", os.urandom(MIB))
+    cluster.wait_until_flushed()
+    cluster.kill_nodes("drive-00", OBJECT_STORE)  # Without the bucket, the drive cannot refill.
+    directory = Path(cluster.get_node("drive-00")["data_directory"])
+    assert any(directory.iterdir())
+    (directory / "photos").mkdir()
+    user_files = [directory / "notes.txt", directory / "photos" / "1.jpg"]
+    for path in [*user_files, directory / ".temporary-7"]:
+        path.touch()
+    cluster.start_node("drive-00", wipe=True)
+    assert sorted(path for path in directory.rglob("*") if path.is_file()) == user_files
+
+
+def test_a_base_port_that_is_too_high_names_the_limit(make_cluster):
+    error = make_cluster().get_cli_error("cluster", "up", "--base-port", 65530)
+    port_count, limit = map(int, re.search(r"needs (\d+) ports; use a --base-port of at most (\d+)", error).groups())
+    assert limit + port_count == 65535
 
 
 def test_commands_that_conflict_with_the_array_change_nothing(cluster):
