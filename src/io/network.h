@@ -50,6 +50,8 @@ public:
         for (const Buffer& buffer : buffers) send_buffer(buffer);
     }
     virtual size_t get_queued_bytes() const = 0;
+    // The bytes that the peer has acknowledged plus those received, or 0 if unknown. May make a system call.
+    virtual uint64_t count_transferred_bytes() const { return 0; }
     // No on_receive call is made while paused. The peer is eventually blocked by flow control.
     virtual void set_receive_paused(bool is_paused) = 0;
     // Subjects this connection's output to Network::set_output_gate. Destroying it without close_after_send then also

@@ -1,8 +1,8 @@
 #include "io/socket.h"
 
+#include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include <array>
 #include <cstring>
@@ -64,6 +64,13 @@ void set_tcp_options(int socket) {
     set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
     set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+}
+
+uint64_t count_transferred_socket_bytes(int socket) {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return 0;
+    return info.tcpi_bytes_acked + info.tcpi_bytes_received;
 }
 
 Result<FileDescriptor> open_listening_socket(const Address& address) {

@@ -29,6 +29,9 @@ Result<FileDescriptor> open_listening_socket(const Address& address);
 Result<FileDescriptor> start_connecting(SocketAddress address);
 Status get_connect_status(int socket);
 
+// The bytes that the peer has acknowledged plus those received from it. 0 if `socket` is not a TCP socket.
+uint64_t count_transferred_socket_bytes(int socket);
+
 // These return an empty address if the socket is not connected.
 Address get_local_socket_address(int socket);
 Address get_peer_socket_address(int socket);

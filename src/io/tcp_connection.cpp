@@ -83,6 +83,8 @@ void TcpConnection::send_pages(std::span<const Buffer> buffers) {
     handle_new_output();
 }
 
+uint64_t TcpConnection::count_transferred_bytes() const { return count_transferred_socket_bytes(stream_.socket.get()); }
+
 // The receive is cancelled only if input arrives during the pause, so a short pause costs nothing.
 void TcpConnection::set_receive_paused(bool is_paused) {
     if (std::exchange(is_paused_, is_paused) && !is_paused) defer_state_change();

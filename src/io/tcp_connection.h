@@ -35,6 +35,7 @@ public:
     void send_buffer(Buffer buffer) override;
     void send_pages(std::span<const Buffer> buffers) override;
     size_t get_queued_bytes() const override { return stream_.output.get_size(); }
+    uint64_t count_transferred_bytes() const override;
     void set_receive_paused(bool is_paused) override;
     void enable_output_gate() override { is_gated_ = true; }
     void close_after_send() override;

@@ -4,10 +4,24 @@
 
 #include <array>
 
+#include "io/socket.h"
 #include "s3/http_exchange.h"
+#include "s3/inactivity_timer.h"
 
 namespace vdarray {
 namespace {
+
+struct CurlTransfer {
+    Promise<CURLcode> finished;
+    curl_socket_t socket = CURL_SOCKET_BAD;  // The one that libcurl last asked to watch.
+};
+
+// Returns null for libcurl's internal handles.
+CurlTransfer* get_transfer(CURL* handle) {
+    CurlTransfer* transfer = nullptr;
+    curl_easy_getinfo(handle, CURLINFO_PRIVATE, &transfer);
+    return transfer;
+}
 
 long to_milliseconds(Duration duration) { return std::chrono::ceil<std::chrono::milliseconds>(duration).count(); }
 
@@ -39,7 +53,7 @@ CurlDriver::~CurlDriver() {
 
 Task<Result<HttpResponse>> CurlDriver::send_request(HttpRequest request) {
     HttpExchange exchange(std::move(request));
-    Promise<CURLcode> finished;
+    CurlTransfer transfer;
     std::array<char, CURL_ERROR_SIZE> error_text{};
     CURL* handle = acquire_handle();
     const absl::Cleanup release_handle = [&] {
@@ -49,13 +63,22 @@ Task<Result<HttpResponse>> CurlDriver::send_request(HttpRequest request) {
     };
     exchange.configure_handle(handle);
     configure_handle(handle);
-    curl_easy_setopt(handle, CURLOPT_PRIVATE, &finished);
+    curl_easy_setopt(handle, CURLOPT_PRIVATE, &transfer);
     curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text.data());
     if (const CURLMcode code = curl_multi_add_handle(multi_, handle); code != CURLM_OK) {
         co_return absl::UnavailableError(curl_multi_strerror(code));
     }
 
-    if (const CURLcode code = co_await finished.get_future(); code != CURLE_OK) {
+    // CURLOPT_LOW_SPEED_TIME counts whole seconds, and takes the draining of the socket's send buffer for inactivity.
+    bool has_timed_out = false;
+    const InactivityTimer timer(
+        reactor_, config_.request_timeout, [&] { return count_transferred_socket_bytes(transfer.socket); },
+        [&] {
+            has_timed_out = true;
+            transfer.finished.set_value(CURLE_OPERATION_TIMEDOUT);
+        });
+    if (const CURLcode code = co_await transfer.finished.get_future(); code != CURLE_OK) {
+        if (has_timed_out) co_return make_inactivity_error(config_.request_timeout);
         co_return Status(classify_transport_error(code), error_text[0] ? error_text.data() : curl_easy_strerror(code));
     }
     long status_code = 0;
@@ -67,7 +90,6 @@ void CurlDriver::configure_handle(CURL* handle) const {
     curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
     // Otherwise a transfer that times out during name resolution blocks until the resolver thread ends.
     curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);
-    curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, to_milliseconds(config_.request_timeout));
     curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, to_milliseconds(kConnectTimeout));
     // With a CA directory, libcurl parses the CA file again for every connection.
     curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
@@ -81,12 +103,13 @@ CURL* CurlDriver::acquire_handle() {
     return handle;
 }
 
-int CurlDriver::update_socket(CURL*, curl_socket_t socket, int action, void* driver, void*) {
+int CurlDriver::update_socket(CURL* handle, curl_socket_t socket, int action, void* driver, void*) {
     auto& self = *static_cast<CurlDriver*>(driver);
     if (action == CURL_POLL_REMOVE) {
         self.watches_.erase(socket);
         return 0;
     }
+    if (CurlTransfer* transfer = get_transfer(handle)) transfer->socket = socket;
     const auto on_ready = [&self, socket](uint32_t ready) {
         self.handle_event(socket, (ready & (EPOLLIN | EPOLLHUP | EPOLLERR) ? CURL_CSELECT_IN : 0) |
                                       (ready & EPOLLOUT ? CURL_CSELECT_OUT : 0));
@@ -108,9 +131,7 @@ void CurlDriver::handle_event(curl_socket_t socket, int events) {
     int count = 0;
     curl_multi_socket_action(multi_, socket, events, &count);
     while (const CURLMsg* message = curl_multi_info_read(multi_, &count)) {
-        Promise<CURLcode>* finished = nullptr;
-        curl_easy_getinfo(message->easy_handle, CURLINFO_PRIVATE, &finished);
-        finished->set_value(message->data.result);
+        get_transfer(message->easy_handle)->finished.set_value(message->data.result);
     }
     // libcurl does not call update_timer again if its timer fired early and the deadline is unchanged.
     long timeout_ms = -1;

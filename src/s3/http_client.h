@@ -26,15 +26,20 @@ struct HttpResponse {
 // One thread's pool of keep-alive connections to object_store.endpoint.
 class HttpClient {
 public:
-    static constexpr size_t kMaxConnectionCount = 256;  // Further requests wait.
+    static constexpr size_t kMaxConnectionCount = 256;  // The caller has at most this many requests in flight.
     static constexpr size_t kMaxResponseSize = kGiB;
     static constexpr Duration kConnectTimeout = 3s;
 
     virtual ~HttpClient() = default;
 
-    // Gives up after object_store.request_timeout. Cancelling the task aborts the transfer. A transport error is
-    // kUnavailable unless a setting causes it.
+    // Gives up once no byte has been transferred for object_store.request_timeout. A limit on the total time would fail
+    // every one of many transfers that share a slow link, and their retries too. Cancelling the task aborts the
+    // transfer. A transport error is kUnavailable unless a setting causes it.
     virtual Task<Result<HttpResponse>> send_request(HttpRequest request) = 0;
 };
+
+inline Status make_inactivity_error(Duration timeout) {
+    return make_error(StatusCode::kUnavailable, "no bytes were transferred for {} ms", timeout / 1ms);
+}
 
 }  // namespace vdarray

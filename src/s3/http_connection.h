@@ -19,6 +19,9 @@ public:
     bool has_response_started() const { return has_response_started_; }
     // `head` is the request line and the headers, with the empty line. Requires is_open().
     Future<Result<HttpResponse>> send_request(std::string_view head, const Buffer& body);
+    uint64_t count_transferred_bytes() const { return is_open() ? connection_->count_transferred_bytes() : 0; }
+    // Fails the request in flight.
+    void close(const Status& reason);
 
 private:
     static const http_parser_settings& get_parser_settings();
@@ -30,7 +33,6 @@ private:
 
     int start_body();
     void complete_response();
-    void close(const Status& reason);
 
     std::unique_ptr<Connection> connection_;
     http_parser parser_{};

@@ -1,9 +1,8 @@
 #include "s3/plain_http_client.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "io/async.h"
 #include "s3/http_connection.h"
+#include "s3/inactivity_timer.h"
 
 namespace vdarray {
 namespace {
@@ -28,35 +27,32 @@ public:
         : network_(network), address_(std::move(address)), request_timeout_(request_timeout) {}
 
     Task<Result<HttpResponse>> send_request(HttpRequest request) override {
-        auto response = co_await await_with_timeout(run_request(std::move(request)), request_timeout_);
-        if (response) co_return *std::move(response);
-        co_return make_error(StatusCode::kUnavailable, "no response within {} ms", request_timeout_ / 1ms);
-    }
-
-private:
-    Task<Result<HttpResponse>> run_request(HttpRequest request) {
-        while (active_count_ >= kMaxConnectionCount) co_await request_finished_.wait();
-        ++active_count_;
-        const absl::Cleanup finish_request = [this] {
-            --active_count_;
-            request_finished_.notify_all();
-        };
         const std::string head = format_request_head(request);
+        std::unique_ptr<HttpConnection> connection = take_idle_connection();
+        bool has_timed_out = false;
+        const InactivityTimer timer(
+            co_await GetExecutor{}, request_timeout_,
+            [&] { return connection ? connection->count_transferred_bytes() : 0; },
+            [&] {
+                has_timed_out = true;
+                if (connection) connection->close(make_inactivity_error(request_timeout_));
+            });
         // The server may have closed an idle connection just now. All requests are idempotent, so this one is resent.
-        if (std::unique_ptr<HttpConnection> connection = take_idle_connection()) {
+        if (connection) {
             Result<HttpResponse> response = co_await connection->send_request(head, request.body);
-            if (connection->has_response_started())
+            if (has_timed_out || connection->has_response_started())
                 co_return finish_exchange(std::move(connection), std::move(response));
         }
-        auto stream = co_await await_with_timeout(network_.connect(address_, TrafficClass::kBulk), kConnectTimeout);
-        if (!stream)
-            co_return make_error(StatusCode::kUnavailable, "no connection within {} ms", kConnectTimeout / 1ms);
+        auto stream = co_await await_with_timeout(network_.connect(address_, TrafficClass::kBulk), connect_timeout_);
+        if (!stream || has_timed_out)
+            co_return make_error(StatusCode::kUnavailable, "no connection within {} ms", connect_timeout_ / 1ms);
         CO_RETURN_IF_ERROR(stream->status());
-        auto connection = std::make_unique<HttpConnection>(**std::move(stream));
+        connection = std::make_unique<HttpConnection>(**std::move(stream));
         Result<HttpResponse> response = co_await connection->send_request(head, request.body);
         co_return finish_exchange(std::move(connection), std::move(response));
     }
 
+private:
     // Prefers the most recently used one, whose congestion window is still open.
     std::unique_ptr<HttpConnection> take_idle_connection() {
         while (!idle_connections_.empty()) {
@@ -75,9 +71,8 @@ private:
     Network& network_;
     const Address address_;
     const Duration request_timeout_;
+    const Duration connect_timeout_ = std::min(kConnectTimeout, request_timeout_);
     std::vector<std::unique_ptr<HttpConnection>> idle_connections_;
-    size_t active_count_ = 0;
-    Condition request_finished_;
 };
 
 }  // namespace
@@ -86,8 +81,7 @@ std::unique_ptr<HttpClient> make_plain_http_client(Network& network, const Confi
     const std::string& endpoint = config.endpoint;
     http_parser_url url{};
     const auto has_field = [&](http_parser_url_fields field) { return (url.field_set >> field & 1) != 0; };
-    if (!endpoint.starts_with(kScheme) || http_parser_parse_url(endpoint.data(), endpoint.size(), 0, &url) != 0 ||
-        has_field(UF_USERINFO)) {
+    if (!endpoint.starts_with(kScheme) || http_parser_parse_url(endpoint.data(), endpoint.size(), 0, &url) != 0) {
         return nullptr;
     }
     Address address{endpoint.substr(url.field_data[UF_HOST].off, url.field_data[UF_HOST].len),

@@ -7,7 +7,7 @@
 namespace vdarray {
 
 // Returns a client that saves libcurl's two copies of each uploaded byte (journal/bulk-path.md). Returns null unless
-// `config.endpoint` is a valid http:// URL without user information.
+// `config.endpoint` is a valid http:// URL.
 std::unique_ptr<HttpClient> make_plain_http_client(Network& network, const Config::ObjectStore& config);
 
 }  // namespace vdarray

@@ -1,6 +1,8 @@
 #include "s3/s3_client.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
@@ -117,8 +119,15 @@ private:
         co_return parse_object_listing(*body, start_after);
     }
 
-    // Returns the body of a 2xx response.
+    // Returns the body of a 2xx response. The wait for a connection precedes the signature, which expires, and has no
+    // timeout, as each request in flight either makes progress or times out.
     Task<Result<Buffer>> send_request(HttpRequest request, MethodMetrics& metrics) {
+        while (active_count_ >= HttpClient::kMaxConnectionCount) co_await request_finished_.wait();
+        ++active_count_;
+        const absl::Cleanup finish_request = [this] {
+            --active_count_;
+            request_finished_.notify_all();
+        };
         reload_credentials_if_due();
         if (!credentials_.access_key_id.empty())
             sign_request(request, credentials_, config_.region, std::time(nullptr));
@@ -154,6 +163,8 @@ private:
     MethodMetrics delete_metrics_;
     MethodMetrics list_metrics_;
     const std::unique_ptr<HttpClient> http_client_;
+    size_t active_count_ = 0;
+    Condition request_finished_;
     DeletionBatcher deletions_;
     TaskScope requests_;
 };
@@ -169,17 +180,23 @@ Result<std::unique_ptr<ObjectStore>> make_s3_client(Reactor& reactor, const Conf
 }
 
 Status check_bucket_access(const Config::ObjectStore& config) {
-    Config::ObjectStore check_config = config;
-    check_config.request_timeout = std::min(config.request_timeout, kStartUpCheckTimeout);
     const Result<std::unique_ptr<Reactor>> reactor = Reactor::create();
     RETURN_IF_ERROR(reactor.status());
     Metrics metrics;
-    const Result<std::unique_ptr<ObjectStore>> client = make_s3_client(**reactor, check_config, metrics);
+    const Result<std::unique_ptr<ObjectStore>> client = make_s3_client(**reactor, config, metrics);
     RETURN_IF_ERROR(client.status());
 
-    const Status status = (*reactor)->run_until_complete((*client)->list_objects("start-up-check", "")).status();
+    const auto listing = (*reactor)->run_until_complete(
+        await_with_timeout((*client)->list_objects("start-up-check", ""), kStartUpCheckTimeout));
+    const Status status = listing ? listing->status()
+                                  : make_error(StatusCode::kUnavailable, "{} did not respond within {} ms",
+                                               config.endpoint, kStartUpCheckTimeout / 1ms);
     if (absl::IsUnavailable(status)) spdlog::warn("starting without the object store: {}", get_message(status));
     if (status.ok() || absl::IsUnavailable(status)) return {};
+    if (absl::StrContains(status.message(), "RequestTimeTooSkewed")) {
+        return make_error(status.code(), "this node's clock differs from the object store's. Synchronize it. {}",
+                          get_message(status));
+    }
     if (absl::IsPermissionDenied(status)) {
         return make_error(status.code(),
                           "the object store rejected the credentials for bucket \"{}\". Check "

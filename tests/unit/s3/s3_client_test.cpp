@@ -6,6 +6,7 @@
 #include "io/object_store_proxy.h"
 #include "io/reactor_thread.h"
 #include "local/object_server.h"
+#include "s3/http_client.h"
 #include "support/system_test.h"
 #include "support/test_data.h"
 
@@ -16,17 +17,22 @@ using testing::ElementsAre;
 using testing::FieldsAre;
 using testing::HasSubstr;
 
-// The parameter is the user information of the endpoint. With any, libcurl makes the requests, as it does for HTTPS.
+// With a proxy variable, libcurl makes the requests to "localhost", as it does for HTTPS. It bypasses the proxy.
+std::string prepare_endpoint(const std::string& host, uint16_t port) {
+    const std::string endpoint = fmt::format("http://{}:{}/", host, port);
+    ::setenv("http_proxy", endpoint.c_str(), 1);
+    ::setenv("no_proxy", "*", 1);
+    return endpoint;
+}
+
+// The parameter is the host of the endpoint, which selects the HTTP client.
 class S3ClientTest : public ReactorFixture, public testing::WithParamInterface<std::string> {
 protected:
     void restart_server(const Config::Injection& injection = {}) {
         server.reset();
         server = start_object_server({address, directory.get_path("objects"), "bucket", 2, {}, injection}).value();
     }
-    void SetUp() override {
-        ::setenv("no_proxy", "*", 1);
-        restart_server();
-    }
+    void SetUp() override { restart_server(); }
     void put_object(const std::string& key, const Buffer& body) {
         ASSERT_EQ(wait_for_result(client->put_object(key, body)), Status());
     }
@@ -40,8 +46,7 @@ protected:
     const TemporaryDirectory directory;
     const Address address = find_unused_address();
     const Buffer data = make_random_buffer(kMiB + 100, 1);
-    Config::ObjectStore config{.endpoint = fmt::format("http://{}127.0.0.1:{}/", GetParam(), address.port),
-                               .bucket = "bucket"};
+    Config::ObjectStore config{.endpoint = prepare_endpoint(GetParam(), address.port), .bucket = "bucket"};
     Metrics metrics;
     std::unique_ptr<ObjectServer> server;
     std::unique_ptr<ObjectStore> client = make_s3_client(*reactor, config, metrics).value();
@@ -98,6 +103,48 @@ TEST_P(S3ClientTest, RequestsBeyondTheConnectionLimitAreQueued) {
     }
     EXPECT_THAT(wait_for_result(await_all(std::move(puts))), testing::Each(Status()));
     for (size_t index = 0; index < 300; ++index) expect_object(std::to_string(index), data.get_slice(index, 1000));
+}
+
+TEST_P(S3ClientTest, WaitingForAConnectionDoesNotCountTowardTheTimeout) {
+    restart_server({.object_latency = 250ms});
+    config.request_timeout = 1s;
+    client = make_s3_client(*reactor, config, metrics).value();
+    std::vector<Future<Result<Buffer>>> gets;
+    std::generate_n(std::back_inserter(gets), 6 * HttpClient::kMaxConnectionCount,
+                    [&] { return client->get_object("a", {}); });
+    for (const Result<Buffer>& result : wait_for_result(await_all(std::move(gets)))) {
+        ASSERT_TRUE(absl::IsNotFound(result.status())) << result.status();
+    }
+}
+
+// The upload fits in the client's send buffer, so only TCP sees its progress.
+TEST_P(S3ClientTest, SlowTransferOutlastsTheTimeoutInBothDirections) {
+    server.reset();
+    const FileDescriptor listener = open_listening_socket(address).value();
+    constexpr int kStepSize = 32 * kKiB;
+    ASSERT_EQ(::setsockopt(listener.get(), SOL_SOCKET, SO_RCVBUF, &kStepSize, sizeof(kStepSize)), 0);
+    config.request_timeout = 400ms;
+    client = make_s3_client(*reactor, config, metrics).value();
+    Future<Status> put = client->put_object("a", data);
+
+    FileDescriptor socket;
+    while (!socket.is_valid() && !put.is_ready()) {
+        wait_for_result(sleep_for(1ms));
+        socket = FileDescriptor(::accept(listener.get(), nullptr, nullptr));
+    }
+    std::string received;
+    while (!received.ends_with(get_text(data)) && !put.is_ready()) {
+        wait_for_result(sleep_for(25ms));
+        std::array<char, kStepSize> bytes{};
+        received.append(bytes.data(),
+                        std::max<ssize_t>(::recv(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT), 0));
+    }
+    for (const char byte : std::string_view("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nab")) {
+        ASSERT_FALSE(put.is_ready());
+        ASSERT_EQ(::send(socket.get(), &byte, 1, MSG_NOSIGNAL), 1);
+        wait_for_result(sleep_for(25ms));
+    }
+    EXPECT_EQ(wait_for_result(std::move(put)), Status());
 }
 
 TEST_P(S3ClientTest, InjectedLatencyAndBandwidthAreLowerBounds) {
@@ -157,6 +204,10 @@ TEST_P(S3ClientTest, StartUpCheckRejectsAMissingBucketButToleratesAnOutage) {
     EXPECT_EQ(check_bucket_access(config), Status());
     config.bucket = "other";
     EXPECT_THAT(get_message(check_bucket_access(config)), AllOf(HasSubstr("\"other\""), HasSubstr("NoSuchBucket")));
+    restart_server({.object_timeout_probability = 1});
+    const Instant start = reactor->get_time();
+    EXPECT_EQ(check_bucket_access(config), Status());
+    EXPECT_LT(reactor->get_time() - start, config.request_timeout);
     server.reset();
     EXPECT_EQ(check_bucket_access(config), Status());
 }
@@ -170,7 +221,7 @@ TEST_P(S3ClientTest, StartUpCheckNamesAnInvalidSetting) {
     EXPECT_THAT(get_message(check_bucket_access(config)), HasSubstr("object_store.endpoint"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Clients, S3ClientTest, testing::Values("", "user@"));
+INSTANTIATE_TEST_SUITE_P(Clients, S3ClientTest, testing::Values("127.0.0.1", "localhost"));
 
 }  // namespace
 }  // namespace vdarray

@@ -1,6 +1,8 @@
 // The S3 client against a server that records one request and sends a fixed response.
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "common/bytes.h"
 #include "common/files.h"
 #include "s3/request_signature.h"
@@ -94,6 +96,14 @@ TEST_F(S3ProtocolTest, ErrorsAreClassified) {
     EXPECT_EQ(get_error_code(400, "RequestTimeout"), StatusCode::kUnavailable);
     EXPECT_EQ(get_error_code(429, ""), StatusCode::kUnavailable);
     EXPECT_EQ(get_error_code(502, ""), StatusCode::kUnavailable);
+}
+
+TEST_F(S3ProtocolTest, StartUpCheckAttributesASkewedRequestTimeToTheClock) {
+    set_response(403, "<Error><Code>RequestTimeTooSkewed</Code></Error>");
+    std::future<Status> check = std::async(std::launch::async, check_bucket_access, config);
+    while (check.wait_for(0s) != std::future_status::ready) wait_for_result(sleep_for(1ms));
+    const Status status = check.get();
+    EXPECT_THAT(get_message(status), AllOf(HasSubstr("clock"), Not(HasSubstr("credentials"))));
 }
 
 TEST_F(S3ProtocolTest, ChunkedBodyIsAcceptedOnlyWhenComplete) {
