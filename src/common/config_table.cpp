@@ -63,7 +63,8 @@ std::vector<ConfigKey> bind_keys(Config& config) {
         bind_size("controller.map_cache_size", config.controller.map_cache_size, kMiB, kTiB,
                   "Memory for block map pages, per controller."),
 
-        bind_size("log.device_size", config.log.device_size, 32 * kMiB, kTiB, "Size of each drive's log device."),
+        bind_size("log.device_size", config.log.device_size, 32 * kMiB, kTiB,
+                  "Size of each drive's log device. At least 512KiB for each shard of its group."),
         bind_duration("log.batch_interval", config.log.batch_interval, 0us, 10ms,
                       "Minimum time between two sends from a worker to a drive."),
 
@@ -94,7 +95,7 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                   "Empty, AES256 or aws:kms."),
         bind_text("object_store.kms_key_id", config.object_store.kms_key_id, "Empty: the bucket's default key."),
         bind_duration("object_store.request_timeout", config.object_store.request_timeout, 10ms, 1h,
-                      "Time after which a request is abandoned and retried."),
+                      "Time without a transferred byte after which a request is abandoned and retried."),
 
         bind_duration("io.poll_duration", config.io.poll_duration, 0us, 1h,
                       "Time for which a foreground thread polls after its last event before it sleeps."),

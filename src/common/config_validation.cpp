@@ -55,6 +55,18 @@ Status validate_drive_paths(const Config& config) {
     return {};
 }
 
+// A shard's window of uncommitted fragments is its share of a sixteenth of the log device, but it always admits one
+// record. If that exceeded the window, takeover could need more than the log device reserves for repair.
+Status validate_log_size(const Config& config) {
+    constexpr uint64_t kMinLogSizePerShard = uint64_t{16} * kMaxRecordPayload / kDataFragmentCount;
+    const uint64_t shards_per_group = divide_rounding_up(config.array.shard_count, config.get_group_count());
+    const uint64_t min_size = shards_per_group * kMinLogSizePerShard;
+    return require(
+        config.log.device_size >= min_size,
+        "log.device_size {} is too small for {} shards per group; raise it to {}, or lower array.shard_count",
+        format_size(config.log.device_size), shards_per_group, format_size(min_size));
+}
+
 Status validate_nodes(const Config& config) {
     RETURN_IF_ERROR(require(config.controllers.size() == kControllerCount,
                             "found {} [[controllers]] tables; an array has exactly {}", config.controllers.size(),
@@ -100,8 +112,16 @@ std::vector<NodePort> list_ports(const Config& /*config*/, const DriveNodeConfig
 
 Status validate_object_store(const Config::ObjectStore& settings) {
     RETURN_IF_ERROR(require_value(settings.endpoint, "object_store.endpoint"));
+    // This comes first, because the later messages would print the password.
+    RETURN_IF_ERROR(
+        require(settings.endpoint.find('@') == std::string::npos,
+                "object_store.endpoint must not contain user:password@; use object_store.credentials_file"));
     RETURN_IF_ERROR(require(settings.endpoint.starts_with("http://") || settings.endpoint.starts_with("https://"),
                             "object_store.endpoint is {:?}; it must start with https:// or http://",
+                            settings.endpoint));
+    const std::string authority = settings.endpoint.substr(settings.endpoint.find("//") + 2);
+    RETURN_IF_ERROR(require(!authority.empty() && authority.find_first_of(":/?#") != 0,
+                            "object_store.endpoint is {:?}; it must name a host, as in https://s3.example.com",
                             settings.endpoint));
     RETURN_IF_ERROR(require_value(settings.bucket, "object_store.bucket"));
     const std::string& encryption = settings.server_side_encryption;
@@ -124,6 +144,7 @@ Status validate_config(const Config& config) {
                             format_duration(config.array.failure_timeout),
                             format_duration(config.array.heartbeat_interval)));
     RETURN_IF_ERROR(validate_nodes(config));
+    RETURN_IF_ERROR(validate_log_size(config));
     const std::string& slow_drive = config.injection.slow_drive;
     RETURN_IF_ERROR(require(slow_drive.empty() || std::ranges::count(config.drives, slow_drive, &NodeConfig::name) > 0,
                             "injection.slow_drive is {:?}; it must be empty or the name of a drive", slow_drive));

@@ -92,5 +92,28 @@ TEST(ConfigFileTest, RejectsInconsistentSettings) {
     EXPECT_THAT(get_message(validate_config(config)), HasSubstr("groups of 7"));
 }
 
+TEST(ConfigFileTest, EndpointNeedsAHostAndNoUserInformation) {
+    for (const std::string endpoint : {"https://", "http:///", "https://:9000", "https://?a"}) {
+        EXPECT_THAT(get_setting_error("object_store.endpoint=" + endpoint), HasSubstr("must name a host")) << endpoint;
+    }
+    EXPECT_THAT(get_setting_error("object_store.endpoint=https://id:se/cret@s3.example.com"),
+                AllOf(HasSubstr("credentials_file"), Not(HasSubstr("cret@"))));
+    EXPECT_EQ(get_setting_error("object_store.endpoint=https://[::1]:9000/"), "");
+}
+
+TEST(ConfigFileTest, LogDeviceMustHoldARepairReserveForEachShard) {
+    Config config = make_valid_config();
+    config.drives.resize(kGroupSize);
+    config.array.shard_count = 256;
+    config.log.device_size = 32 * kMiB;
+    EXPECT_THAT(get_message(validate_config(config)), AllOf(HasSubstr("256 shards"), HasSubstr("raise it to 128MiB")));
+    config.log.device_size = 128 * kMiB;
+    EXPECT_EQ(validate_config(config), Status());
+}
+
+TEST(ConfigFileTest, DefaultDataCapacityFitsAnEightTerabyteDisk) {
+    EXPECT_LT(Config().drive.data_capacity, 0.93 * 8e12);
+}
+
 }  // namespace
 }  // namespace vdarray
