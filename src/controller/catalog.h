@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -27,9 +28,9 @@ struct Volume {
 };
 
 struct Host {
-    std::string nqn;                     // Identifies the host to NVMe/TCP.
-    std::vector<std::string> addresses;  // IP addresses that identify the host to NBD.
-    std::vector<VolumeId> granted_volumes;
+    std::string nqn;                        // Identifies the host to NVMe/TCP.
+    std::vector<std::string> addresses;     // IP addresses that identify the host to NBD.
+    std::vector<VolumeId> granted_volumes;  // Sorted.
 
     VDARRAY_FIELDS(nqn, addresses, granted_volumes)
 };
@@ -38,6 +39,14 @@ struct Host {
 struct HostIdentity {
     std::string address;
     std::string nqn;
+};
+
+// The volumes that one HostIdentity sees. Refers to the catalog that it came from.
+struct HostAccess {
+    std::span<const VolumeId> granted_volumes;
+    bool is_unrestricted = false;
+
+    bool is_volume_visible(VolumeId id) const;
 };
 
 struct Catalog {
@@ -52,6 +61,8 @@ struct Catalog {
     const Volume* find_volume(VolumeId id) const;
     const Volume* find_volume(std::string_view name) const;
     // A host with a loopback address that is not registered under its NQN sees every volume.
+    HostAccess resolve_host_access(const HostIdentity& identity) const;
+    // Searches all hosts, so use resolve_host_access for several volumes.
     bool is_volume_visible(const Volume& volume, const HostIdentity& identity) const;
 
     VDARRAY_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts)

@@ -260,9 +260,10 @@ void AdminQueue::on_topology_change() {
 
 void AdminQueue::update_namespaces(CatalogSnapshot catalog) {
     if (is_discovery_) return;
+    const HostAccess access = catalog->resolve_host_access(host_);
     NamespaceMap namespaces;
     for (const auto& [id, volume] : catalog->volumes) {
-        if (!volume.is_deleting && catalog->is_volume_visible(volume, host_)) namespaces.emplace(id, &volume);
+        if (!volume.is_deleting && access.is_volume_visible(id)) namespaces.emplace(id, &volume);
     }
     replace_namespaces(std::move(namespaces));
     catalog_ = std::move(catalog);
