@@ -55,7 +55,7 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
 
 // Errors: kNotFound (blank), kDataLoss (corrupt) and kFailedPrecondition (refused, and left unchanged).
 Task<Status> LogDevice::recover(uint32_t drive_index) {
-    const Result<Bytes> stored = co_await stored_superblock_.load();
+    const Result<Bytes> stored = co_await stored_superblock_.load_value();
     if (!stored.ok() && co_await has_foreign_data()) {
         co_return make_error(StatusCode::kFailedPrecondition,
                              "the log device holds data that is not a vdarray log; correct log_path, or if that data "
@@ -110,7 +110,7 @@ Status LogDevice::validate_superblock(uint32_t drive_index) const {
 Task<Status> LogDevice::load_shard(ShardId id) {
     Shard& shard = get_shard(id);
     if (shard.listing_generation) co_return make_error(StatusCode::kDataLoss, "shard {} is listed twice", id);
-    const Result<Bytes> stored = co_await shard.stored_metadata.load();
+    const Result<Bytes> stored = co_await shard.stored_metadata.load_value();
     if (absl::IsFailedPrecondition(stored.status())) co_return stored.status();
     Result<ShardMetadata> metadata = stored.ok() ? decode<ShardMetadata>(*stored) : stored.status();
     if (!metadata.ok() || metadata->promise.shard != id) {
@@ -143,7 +143,7 @@ void LogDevice::update_metadata(const ShardPromise& promise, std::optional<Root>
         array_id_ = root->array_id;
         metadata.root = std::move(root);
     }
-    shard.stored_metadata.store(encode(metadata));
+    shard.stored_metadata.store_value(encode(metadata));
 }
 
 Task<> LogDevice::wait_until_metadata_durable(ShardId shard) {

@@ -74,7 +74,7 @@ private:
     Task<bool> has_foreign_data();
     Task<Status> load_shard(ShardId id);
     void format(uint32_t drive_index, Random& random);
-    MirroredValue::Generation store_superblock() { return stored_superblock_.store(encode(superblock_)); }
+    MirroredValue::Generation store_superblock() { return stored_superblock_.store_value(encode(superblock_)); }
     Task<> run_trim(ShardId id);
     Task<> store_positions();
     Task<> store_positions_periodically();

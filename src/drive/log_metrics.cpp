@@ -42,7 +42,7 @@ void LogMetrics::record_write(size_t device_bytes, size_t fragment_bytes) {
     unpublished_.fragment_bytes += fragment_bytes;
 }
 
-void LogMetrics::publish(uint64_t used_bytes, uint64_t capacity_bytes) {
+void LogMetrics::publish_totals(uint64_t used_bytes, uint64_t capacity_bytes) {
     const Totals totals = std::exchange(unpublished_, make_empty_totals());
     append_latency_.ObserveMultiple(totals.append_counts, convert_to_seconds(totals.append_latency));
     writes_.Increment(totals.write_count);

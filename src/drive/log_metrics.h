@@ -7,14 +7,14 @@
 
 namespace vdarray {
 
-// The metrics of a drive's log. The record_ methods accumulate locally until publish().
+// The metrics of a drive's log. The record_ methods accumulate locally until publish_totals().
 class LogMetrics {
 public:
     explicit LogMetrics(Metrics& metrics);
 
     void record_append(Duration latency);
     void record_write(size_t device_bytes, size_t fragment_bytes);
-    void publish(uint64_t used_bytes, uint64_t capacity_bytes);
+    void publish_totals(uint64_t used_bytes, uint64_t capacity_bytes);
 
     prometheus::Counter& full_refusals;
     prometheus::Counter& corruptions;

@@ -164,13 +164,13 @@ Status LogService::select_fragments(const Append& request, ByteSpan input, std::
     return {};
 }
 
-bool LogService::has_space_for_selected(size_t attachment_size, bool is_repair) {
-    if (device_.has_space(attachment_size, is_repair)) return true;
+bool LogService::has_space_for_selected(size_t attachment_size, bool can_use_reserve) {
+    if (device_.has_space(attachment_size, can_use_reserve)) return true;
     size_t needed_size = 0;
     for (const FragmentView& fragment : selected_fragments_) {
         if (device_.needs_fragment(fragment.header.record)) needed_size += fragment.bytes.size();
     }
-    return device_.has_space(needed_size, is_repair);
+    return device_.has_space(needed_size, can_use_reserve);
 }
 
 void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
@@ -188,7 +188,7 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
             reply.controllers[index] = {received->presence, now - received->time};
     }
     caller.send_reply(reply);
-    metrics_.publish(reply.log_used_bytes, reply.log_capacity_bytes);
+    metrics_.publish_totals(reply.log_used_bytes, reply.log_capacity_bytes);
 }
 
 void LogService::handle_request(Caller caller, const ConfirmEpochs& request) {

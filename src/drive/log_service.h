@@ -54,7 +54,7 @@ private:
 
     void handle_append(Channel& channel, const Message& message);
     Status select_fragments(const Append& request, ByteSpan input, std::vector<ShardPromise>& rejections);
-    bool has_space_for_selected(size_t attachment_size, bool is_repair);
+    bool has_space_for_selected(size_t attachment_size, bool can_use_reserve);
 
     // Returns the shard's promise if `epoch` is below it.
     std::optional<ShardPromise> check_epoch(ShardId shard, Epoch epoch);

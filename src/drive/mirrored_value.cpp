@@ -46,7 +46,7 @@ bool MirroredValue::contains_image(const Buffer& bytes) {
     return false;
 }
 
-Task<Result<Bytes>> MirroredValue::load() {
+Task<Result<Bytes>> MirroredValue::load_value() {
     Status error = absl::NotFoundError("never written");
     for (const uint64_t offset : get_copy_offsets()) {
         Result<Buffer> image = co_await read_image(offset);
@@ -95,7 +95,7 @@ Task<size_t> MirroredValue::repair_copies() {
     co_return repaired_count;
 }
 
-MirroredValue::Generation MirroredValue::store(ByteSpan value) {
+MirroredValue::Generation MirroredValue::store_value(ByteSpan value) {
     ASSERT_INVARIANT(get_image_size(value.size()) <= region_.copy_size, "value_size={} copy_size={}", value.size(),
                      region_.copy_size);
     ImageHeader header{.generation = ++generation_, .value_size = value.size()};

@@ -20,12 +20,12 @@ public:
 
     // Returns the newest intact copy. Errors: kNotFound (never written), kDataLoss (no intact copy) and
     // kFailedPrecondition (unsupported version). The result is not durable in both copies until repair_copies().
-    Task<Result<Bytes>> load();
+    Task<Result<Bytes>> load_value();
     // Rewrites each copy that differs from the current value, and returns their number. Does nothing during a write.
     Task<size_t> repair_copies();
 
     // Starts to write `value`. Values that are replaced before their write starts are skipped.
-    Generation store(ByteSpan value);
+    Generation store_value(ByteSpan value);
     Generation get_generation() const { return generation_; }
     Task<> wait_until_durable(Generation generation);
 
