@@ -27,6 +27,19 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "The log of {{ $labels.node }} is almost full. Check the object store."}
+      - alert: VdarrayStripUnrecoverable
+        expr: increase(vdarray_strip_unrecoverable_total[1h]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has a strip that cannot be repaired. Data may be lost."}
+      - alert: VdarrayDataUnreadable
+        expr: increase(vdarray_store_read_errors_total[1h]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot read flushed data from any source. Read its log."}
+      - alert: VdarrayLocalDiskWriteErrors
+        expr: increase(vdarray_strip_local_write_errors_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The local disk of {{ $labels.instance }} is full or broken. Run `vdarray status`."}
       - alert: VdarrayNodeDown
         expr: min by (job, node) (vdarray_array_node_up and on (instance) vdarray_array_serving == 1) == 0
         for: 2m

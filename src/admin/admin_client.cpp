@@ -43,6 +43,12 @@ public:
     }
 
     Result<std::string> get_result(CURLcode code) const {
+        if (code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_SSL_CACERT_BADFILE) {
+            return make_error(StatusCode::kFailedPrecondition,
+                              "{}: {}; give --ca-file with the issuer of the node's certificate, and use a host that "
+                              "the certificate names",
+                              url_, curl_easy_strerror(code));
+        }
         if (code != CURLE_OK) return make_error(StatusCode::kUnavailable, "{}: {}", url_, curl_easy_strerror(code));
         long http_status = 0;
         curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &http_status);

@@ -14,6 +14,8 @@ constexpr Duration kStallAge = 5s;
 constexpr Duration kLagWarningMargin = 30s;
 constexpr double kCapacityWarningFraction = 0.75;
 constexpr double kFullLogFraction = 0.95;
+constexpr const char* kCapacityAction =
+    "Discard or delete data, or enlarge the local disks and raise drive.data_capacity.";
 
 class HealthAssessor {
 public:
@@ -24,7 +26,7 @@ public:
         }
     }
 
-    HealthReport assess() {
+    HealthReport build_report() {
         report_.tolerable_drive_failures = kGroupSize - kFenceQuorum;
         check_controllers();
         for (size_t group = 0; group < config_.get_group_count(); ++group) {
@@ -85,6 +87,7 @@ private:
             const size_t other_count = members.count() - members[slot];
             report_.drives[index] = {members[slot], is_group_owned && other_count >= kFenceQuorum};
             check_drive(index);
+            check_unrecoverable_strips(index);
         }
     }
 
@@ -98,6 +101,17 @@ private:
         } else if (!report_.drives[index].is_member) {
             add_problem(Health::kDegraded, fmt::format("{} is joining its group", name),
                         "Wait. Admission needs a flush, so check the object store if this lasts.");
+        } else if (disk.refill_remaining_bytes > 0 && !disk.write_error.empty()) {
+            add_problem(Health::kDegraded, fmt::format("{} cannot write to its local disk: {}", name, disk.write_error),
+                        "Free space in the file system of its data_directory, or enlarge, repair or replace that disk. "
+                        "The refill then resumes unaided.");
+        } else if (disk.refill_remaining_bytes > 0 &&
+                   disk.used_bytes + disk.refill_remaining_bytes > disk.capacity_bytes) {
+            add_problem(
+                Health::kDegraded,
+                fmt::format("{} has {} to refill, which does not fit in drive.data_capacity={}", name,
+                            format_approximate_size(disk.refill_remaining_bytes), format_size(disk.capacity_bytes)),
+                kCapacityAction);
         } else if (disk.refill_remaining_bytes > 0) {
             add_problem(Health::kDegraded,
                         fmt::format("{} has {} to refill", name, format_approximate_size(disk.refill_remaining_bytes)),
@@ -106,6 +120,17 @@ private:
             add_problem(Health::kDegraded, fmt::format("{} is comparing its disk with the bucket", name),
                         "Wait. Check the object store if this lasts.");
         }
+    }
+
+    // A warning, because only a restart of the drive resets the count, and maintenance waits for a healthy array.
+    void check_unrecoverable_strips(size_t index) {
+        const uint64_t count = status_.drives[index].report.local_disk.unrecoverable_count;
+        if (count == 0) return;
+        add_problem(Health::kHealthy,
+                    fmt::format("data may be lost: {} strip repair(s) on {} found no valid copy and too little parity",
+                                count, config_.drives[index].name),
+                    "The drive's log names the objects. Restore them from a copy of the bucket, or restore the volumes "
+                    "whose reads fail from a backup.");
     }
 
     void check_capacity(size_t group) {
@@ -120,7 +145,7 @@ private:
         add_problem(is_full ? Health::kDegraded : Health::kHealthy,
                     is_full ? fmt::format("group {} is full and refuses writes", group)
                             : fmt::format("group {} is {:.0f}% full", group, 100 * fraction),
-                    "Discard or delete data, or enlarge the local disks and raise drive.data_capacity.");
+                    kCapacityAction);
     }
 
     // A planned move leaves a shard without an owner for some milliseconds, which is not a stall.
@@ -188,7 +213,7 @@ private:
 }  // namespace
 
 HealthReport assess_health(const Config& config, const ArrayStatus& status) {
-    return HealthAssessor(config, status).assess();
+    return HealthAssessor(config, status).build_report();
 }
 
 bool is_serving(ControllerState state) { return state != ControllerState::kDown && state != ControllerState::kStandby; }

@@ -1,5 +1,7 @@
 #include "admin/status_report.h"
 
+#include <numeric>
+
 #include "admin/endpoints.h"
 #include "admin/health.h"
 #include "common/units.h"
@@ -136,19 +138,60 @@ Json describe_traffic(const TrafficStatus& traffic, const Catalog& catalog) {
             {"busiest_volumes", busiest_volumes}};
 }
 
-// How long the write buffers and the logs would absorb the current, evenly spread, traffic if flush stopped now.
-Json estimate_seconds_until_stall(const Config& config, const ArrayStatus& status, uint64_t write_bytes_per_second) {
-    if (write_bytes_per_second == 0) return nullptr;
-    constexpr double kLogBytesPerWrittenByte = (kWriteQuorum + 1.0) / kDataFragmentCount;
-    const uint64_t unflushed_bytes = sum_unflushed_bytes(status, 0) + sum_unflushed_bytes(status, 1);
-    const uint64_t free_buffer_bytes =
-        subtract_saturating(kControllerCount * config.controller.write_buffer_size, unflushed_bytes);
-    uint64_t free_log_bytes = 0;
-    for (const DriveStatus& drive : status.drives) {
-        if (!drive.is_responding) continue;
-        free_log_bytes += subtract_saturating(drive.report.log_capacity_bytes, drive.report.log_used_bytes);
+double get_write_rate(const ShardStatus& shard) { return shard.load.value_or(ShardLoad{}).write_bytes; }
+
+// True if one of the shards of `owner` would reach its write buffer limit within `seconds` without flush.
+bool is_write_buffer_full_after(const Config& config, const ArrayStatus& status, ControllerIndex owner,
+                                uint64_t seconds) {
+    const uint64_t share_size =
+        config.controller.write_buffer_size / divide_rounding_up(status.shards.size(), kControllerCount);
+    std::vector<double> fills;
+    double highest_growing_fill = 0;
+    for (const ShardStatus& shard : status.shards) {
+        if (shard.owner != owner) continue;
+        fills.push_back(shard.write_buffer_fill + get_write_rate(shard) * seconds / share_size);
+        if (get_write_rate(shard) > 0) highest_growing_fill = std::max(highest_growing_fill, fills.back());
     }
-    return std::min<uint64_t>(free_buffer_bytes, free_log_bytes / kLogBytesPerWrittenByte) / write_bytes_per_second;
+    return highest_growing_fill >= compute_write_buffer_scale(fills);
+}
+
+// Absent if the group receives no writes.
+std::optional<uint64_t> estimate_seconds_until_logs_fill(const Config& config, const ArrayStatus& status,
+                                                         size_t group) {
+    constexpr double kLogBytesPerWrittenByte = (kWriteQuorum + 1.0) / kDataFragmentCount;
+    double write_rate = 0;
+    for (const ShardStatus& shard : status.shards) {
+        if (get_shard_group(shard.shard, config.get_group_count()) == group) write_rate += get_write_rate(shard);
+    }
+    if (write_rate == 0) return std::nullopt;
+    uint64_t free_bytes = 0;
+    for (const DriveStatus& drive : std::span(status.drives).subspan(group * kGroupSize, kGroupSize)) {
+        if (!drive.is_responding) continue;
+        free_bytes += subtract_saturating(drive.report.log_capacity_bytes, drive.report.log_used_bytes);
+    }
+    return static_cast<uint64_t>(free_bytes / (kLogBytesPerWrittenByte * write_rate));
+}
+
+// How long it would take the first shard to stall if flush stopped now and every shard kept its write rate.
+Json estimate_seconds_until_stall(const Config& config, const ArrayStatus& status) {
+    std::optional<uint64_t> limit;
+    for (size_t group = 0; group < config.get_group_count(); ++group) {
+        const std::optional<uint64_t> seconds = estimate_seconds_until_logs_fill(config, status, group);
+        if (seconds && (!limit || seconds < limit)) limit = seconds;
+    }
+    if (!limit) return nullptr;
+    // A binary search, because a shard's limit depends on the fills of the others.
+    uint64_t low = 0;
+    for (uint64_t high = *limit; low < high;) {
+        const uint64_t middle = std::midpoint(low, high);
+        if (is_write_buffer_full_after(config, status, 0, middle) ||
+            is_write_buffer_full_after(config, status, 1, middle)) {
+            high = middle;
+        } else {
+            low = middle + 1;
+        }
+    }
+    return low;
 }
 
 Json describe_problems(const HealthReport& report) {
@@ -180,7 +223,7 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         {"capacity", describe_capacity(config, status, catalog)},
         {"object_store",
          {{"lag_seconds", convert_to_seconds(report.object_store_lag)},
-          {"seconds_until_stall", estimate_seconds_until_stall(config, status, traffic.write_bytes)}}},
+          {"seconds_until_stall", estimate_seconds_until_stall(config, status)}}},
         {"traffic", describe_traffic(traffic, catalog)},
         {"controllers", {describe_controller(config, status, 0), describe_controller(config, status, 1)}},
         {"connect_commands", make_connect_commands(config, "")},

@@ -14,9 +14,10 @@ enum class ControllerState : uint8_t { kDown, kStandby, kUp, kDraining, kDrained
 // In requests per second. A large request counts as several.
 struct ShardLoad {
     uint64_t total = 0;
-    uint64_t multipath = 0;  // The part whose hosts would follow the shard to the other controller.
+    uint64_t multipath = 0;    // The part whose hosts would follow the shard to the other controller.
+    uint64_t write_bytes = 0;  // Per second.
 
-    VDARRAY_FIELDS(total, multipath)
+    VDARRAY_FIELDS(total, multipath, write_bytes)
 };
 
 struct ShardStatus {

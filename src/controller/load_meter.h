@@ -20,6 +20,7 @@ public:
         const uint64_t cost = 1 + get_data_size(piece.request) / kBytesPerRequest;
         current_.total += cost;
         if (piece.request.writer.is_multipath) current_.multipath += cost;
+        if (piece.id.is_mutation) current_.write_bytes += get_data_size(piece.request);
     }
 
     // Absent until two windows have ended.
@@ -31,10 +32,13 @@ private:
 
     void start_window() {
         timer_.start(window_, [this] {
-            const auto get_rate = [this](uint64_t count) -> uint64_t { return count * 1s / (2 * window_); };
+            const auto get_rate = [this](uint64_t count) -> uint64_t {
+                return count * 1'000'000 / (2 * window_ / 1us);
+            };
             if (previous_) {
                 load_ = {get_rate(previous_->total + current_.total),
-                         get_rate(previous_->multipath + current_.multipath)};
+                         get_rate(previous_->multipath + current_.multipath),
+                         get_rate(previous_->write_bytes + current_.write_bytes)};
             }
             previous_ = std::exchange(current_, {});
             start_window();

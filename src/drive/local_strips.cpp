@@ -11,6 +11,8 @@ Task<Status> LocalStrips::write_strip(StripKey key, Buffer strip) {
         writing_bytes_ += strip.size();
         status = co_await files_.write_file(format_file_name(key), strip);
         writing_bytes_ -= strip.size();
+        const std::scoped_lock lock(write_status_mutex_);
+        write_status_ = status;
     } else {
         status =
             make_error(StatusCode::kResourceExhausted, "local strips have reached drive.data_capacity={}", capacity_);
@@ -39,6 +41,11 @@ Task<Result<Buffer>> LocalStrips::read_verified_strip(StripKey key) {
 Task<> LocalStrips::remove_strip(StripKey key) {
     (co_await files_.remove_file(format_file_name(key))).IgnoreError();
     index_.erase(key);
+}
+
+std::string LocalStrips::get_write_error() const {
+    const std::scoped_lock lock(write_status_mutex_);
+    return std::string(get_message(write_status_));
 }
 
 }  // namespace vdarray

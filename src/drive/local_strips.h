@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "drive/strip_index.h"
 #include "drive/strip_metrics.h"
 
@@ -18,6 +20,8 @@ public:
     // Gives kNotFound if there is no file, and kDataLoss if the file is damaged.
     Task<Result<Buffer>> read_verified_strip(StripKey key);
     Task<> remove_strip(StripKey key);
+    // The error of the latest write that reached the disk, or an empty string if it succeeded. Any thread.
+    std::string get_write_error() const;
 
 private:
     FileStore& files_;
@@ -25,6 +29,8 @@ private:
     StripMetrics& metrics_;
     const uint64_t capacity_;
     uint64_t writing_bytes_ = 0;
+    mutable std::mutex write_status_mutex_;
+    Status write_status_;
 };
 
 }  // namespace vdarray

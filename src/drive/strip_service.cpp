@@ -68,7 +68,9 @@ public:
                 .refill_remaining_bytes = status_.refill_remaining_bytes,
                 .refill_bytes_per_second = status_.refill_bytes_per_second,
                 .repaired_strip_count =
-                    static_cast<uint64_t>(metrics_.local_repair_count.Value() + metrics_.object_repair_count.Value())};
+                    static_cast<uint64_t>(metrics_.local_repair_count.Value() + metrics_.object_repair_count.Value()),
+                .unrecoverable_count = static_cast<uint64_t>(metrics_.unrecoverable_count.Value()),
+                .write_error = local_strips_.get_write_error()};
     }
 
 private:
@@ -116,7 +118,8 @@ private:
                            request_id = message.request_id](const Status& status) {
             status.ok() ? channel->send_reply(request_id, StripReply{}) : channel->send_error(request_id, status);
         };
-        tasks_.spawn(forward_result(execute(*std::move(request), message.retain_attachment()), std::move(send_reply)));
+        tasks_.spawn(
+            forward_result(execute_request(*std::move(request), message.retain_attachment()), std::move(send_reply)));
     }
 
     // A blank drive accepts the strips of any array, because they can arrive before its first root.
@@ -126,17 +129,17 @@ private:
                           format_object_key(key), options_.index, array_id_);
     }
 
-    Task<Status> execute(WriteStrip request, Buffer strip) {
+    Task<Status> execute_request(WriteStrip request, Buffer strip) {
         CO_RETURN_IF_ERROR(check_key(request.key));
         co_return co_await write_server_.write_strip(request.key, std::move(strip));
     }
 
-    Task<Status> execute(DeleteStrips request, Buffer /*attachment*/) {
+    Task<Status> execute_request(DeleteStrips request, Buffer /*attachment*/) {
         for (const StripKey& key : request.keys) CO_RETURN_IF_ERROR(check_key(key));
         co_return co_await write_server_.delete_strips(std::move(request.keys));
     }
 
-    Task<Status> execute(AnnounceStrips request, Buffer /*attachment*/) {
+    Task<Status> execute_request(AnnounceStrips request, Buffer /*attachment*/) {
         for (const StripEntry& strip : request.strips) CO_RETURN_IF_ERROR(check_key(strip.key));
         reconciler_.handle_announcement(request);
         co_return Status();

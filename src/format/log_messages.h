@@ -38,9 +38,11 @@ struct LocalDiskStatus {
     uint64_t refill_remaining_bytes = 0;
     uint64_t refill_bytes_per_second = 0;
     uint64_t repaired_strip_count = 0;
+    uint64_t unrecoverable_count = 0;  // Repairs without a valid source since the drive started.
+    std::string write_error;           // Of the latest write of a strip file. Empty if it succeeded.
 
     VDARRAY_FIELDS(capacity_bytes, used_bytes, is_reconciled, refill_remaining_bytes, refill_bytes_per_second,
-                   repaired_strip_count)
+                   repaired_strip_count, unrecoverable_count, write_error)
 };
 
 // Answered at once. The first request on every connection.

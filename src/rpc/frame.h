@@ -5,7 +5,7 @@
 
 namespace vdarray {
 
-constexpr uint16_t kProtocolVersion = 2;
+constexpr uint16_t kProtocolVersion = 3;
 
 // Sent as it is laid out in memory. `version` keeps its offset in every protocol version.
 struct FrameHeader {

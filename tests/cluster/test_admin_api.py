@@ -127,7 +127,9 @@ def test_tls_protects_the_admin_port(make_cluster):
 
     url = cluster.get_admin_url(0).replace("http:", "https:")
     arguments = ["volume", "list", "--endpoint", url, "--token-file", cluster.directory / "admin.token"]
-    assert "certificate" in run_vdarray(*arguments, check=False).stderr
+    for command in (arguments, ["status", "--wait-until-healthy", "1h", *arguments[2:]]):
+        error = run_vdarray(*command, check=False).stderr
+        assert "certificate" in error and "--ca-file" in error and "is running" not in error
     assert "secure" in run_vdarray(*arguments, "--ca-file", certificate).stdout
     with pytest.raises(OSError):
         cluster.get_metrics("drive-00")
@@ -150,10 +152,11 @@ def test_every_node_has_metrics_and_the_alert_rules_use_them(shared_cluster):
 
     health_series = 'vdarray_array_health{health="healthy"}'
     wait_until(lambda: shared_cluster.get_metrics("controller-1")[health_series] == 1, f"{health_series} is 1")
-    samples = shared_cluster.get_metrics("controller-1")
+    samples = shared_cluster.get_metrics("controller-1") | shared_cluster.get_metrics("drive-00")
     rules = yaml.safe_load((REPOSITORY / "packaging/prometheus-alerts.yml").read_text())["groups"][0]["rules"]
     used_metrics = {metric for rule in rules for metric in re.findall(r"vdarray_\w+", rule["expr"])}
     assert used_metrics <= {series.partition("{")[0] for series in samples}
+    assert {"vdarray_strip_unrecoverable_total", "vdarray_store_read_errors_total"} <= used_metrics
 
 
 def read_bundle(path):

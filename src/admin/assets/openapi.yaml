@@ -235,7 +235,7 @@ components:
             lag_seconds: {type: number, description: The age of the oldest write that is not in the bucket.}
             seconds_until_stall:
               type: [integer, "null"]
-              description: How long evenly spread writes could continue at the current rate without flush.
+              description: How long the current writes could continue without flush until the first shard stalls.
         traffic:
           type: object
           description: The last complete second. A latency is the higher of the two controllers' values.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/status_report.h"
 #include "local/profiles.h"
 
 namespace vdarray {
@@ -15,6 +16,7 @@ protected:
         for (ControllerStatus& controller : status.controllers) controller.state = ControllerState::kUp;
         DriveStatus drive{.is_responding = true};
         drive.report.local_disk.is_reconciled = true;
+        drive.report.local_disk.capacity_bytes = kGiB;
         drive.report.log_capacity_bytes = kGiB;
         status.drives.assign(config.drives.size(), drive);
         status.catalog_shard = {.shard = kCatalogShard, .owner = 0, .live_member_mask = 0x7f};
@@ -31,33 +33,36 @@ protected:
                 shard.live_member_mask &= ~(1 << index % kGroupSize);
         }
     }
-    HealthReport assess() const { return assess_health(config, status); }
+    HealthReport get_report() const { return assess_health(config, status); }
+    Json get_seconds_until_stall() const {
+        return describe_status(config, 0, status, {})["object_store"]["seconds_until_stall"];
+    }
 
     const Config config = make_local_config(*find_profile("dev"));
     ArrayStatus status;
 };
 
 TEST_F(HealthTest, AHealthyArrayHasTheFullBudget) {
-    EXPECT_EQ(assess().health, Health::kHealthy);
-    EXPECT_TRUE(assess().problems.empty());
-    EXPECT_EQ(assess().tolerable_drive_failures, 2);
-    EXPECT_EQ(assess().tolerable_controller_failures, 1);
+    EXPECT_EQ(get_report().health, Health::kHealthy);
+    EXPECT_TRUE(get_report().problems.empty());
+    EXPECT_EQ(get_report().tolerable_drive_failures, 2);
+    EXPECT_EQ(get_report().tolerable_controller_failures, 1);
 }
 
 TEST_F(HealthTest, TheWeakestGroupDecidesTheBudget) {
     fail_drive(0);
     fail_drive(7);
-    EXPECT_EQ(assess().tolerable_drive_failures, 1);
+    EXPECT_EQ(get_report().tolerable_drive_failures, 1);
     fail_drive(8);
-    EXPECT_EQ(assess().health, Health::kDegraded);
-    EXPECT_EQ(assess().tolerable_drive_failures, 0);
-    EXPECT_TRUE(assess().drives[1].can_stop);
-    EXPECT_TRUE(assess().drives[8].can_stop);
-    EXPECT_FALSE(assess().drives[9].can_stop);
+    EXPECT_EQ(get_report().health, Health::kDegraded);
+    EXPECT_EQ(get_report().tolerable_drive_failures, 0);
+    EXPECT_TRUE(get_report().drives[1].can_stop);
+    EXPECT_TRUE(get_report().drives[8].can_stop);
+    EXPECT_FALSE(get_report().drives[9].can_stop);
     fail_drive(9);
-    EXPECT_EQ(assess().health, Health::kStalled);
-    EXPECT_THAT(assess().problems.front().description, HasSubstr("shards 2, 3"));
-    EXPECT_FALSE(assess().drives[8].can_stop);
+    EXPECT_EQ(get_report().health, Health::kStalled);
+    EXPECT_THAT(get_report().problems.front().description, HasSubstr("shards 2, 3"));
+    EXPECT_FALSE(get_report().drives[8].can_stop);
 }
 
 TEST_F(HealthTest, EachUnfinishedRecoveryStepIsDegraded) {
@@ -74,30 +79,67 @@ TEST_F(HealthTest, EachUnfinishedRecoveryStepIsDegraded) {
     for (const auto& [change_status, expected_description] : cases) {
         status = healthy_status;
         change_status();
-        ASSERT_EQ(assess().health, Health::kDegraded) << expected_description;
-        EXPECT_THAT(assess().problems.front().description, HasSubstr(expected_description));
+        ASSERT_EQ(get_report().health, Health::kDegraded) << expected_description;
+        EXPECT_THAT(get_report().problems.front().description, HasSubstr(expected_description));
     }
+}
+
+TEST_F(HealthTest, ARefillThatCannotFinishNamesItsCause) {
+    LocalDiskStatus& disk = status.drives[9].report.local_disk;
+    disk.refill_remaining_bytes = kMiB;
+    EXPECT_EQ(get_report().problems.at(0).action, "Wait for the refill.");
+    disk.used_bytes = disk.capacity_bytes;
+    EXPECT_THAT(get_report().problems.at(0).action, HasSubstr("raise drive.data_capacity"));
+    disk.write_error = "No space left on device";
+    EXPECT_THAT(get_report().problems.at(0).description, AllOf(HasSubstr("drive-09"), HasSubstr(disk.write_error)));
+    EXPECT_THAT(get_report().problems.at(0).action, HasSubstr("Free space"));
+    EXPECT_EQ(get_report().health, Health::kDegraded);
+}
+
+TEST_F(HealthTest, AnUnrecoverableStripIsAProblem) {
+    status.drives[3].report.local_disk.unrecoverable_count = 1;
+    EXPECT_THAT(get_report().problems.at(0).description, AllOf(HasSubstr("data may be lost"), HasSubstr("drive-03")));
+}
+
+// A shard's share of the write buffer is 128 MiB / 16 = 8 MiB.
+TEST_F(HealthTest, SecondsUntilStallAreThoseOfTheFirstShardToStall) {
+    for (ShardId shard = 4; shard < 32; ++shard) status.shards.push_back({.shard = shard, .owner = shard % 2});
+    EXPECT_EQ(get_seconds_until_stall(), nullptr);
+    status.shards[3].load = {.write_bytes = kMiB};
+    EXPECT_EQ(get_seconds_until_stall(), 32);  // One busy shard borrows up to 4 shares.
+    status.shards[3].write_buffer_fill = 3;
+    EXPECT_EQ(get_seconds_until_stall(), 8);
+
+    status.shards[3].write_buffer_fill = 0;
+    for (size_t index = kGroupSize; index < 2 * kGroupSize; ++index)
+        status.drives[index].report.log_used_bytes = kGiB - 5 * kMiB;
+    EXPECT_EQ(get_seconds_until_stall(), 14);  // Its group has 35 MiB of log left, and a byte takes 2.5 of them.
+
+    for (DriveStatus& drive : status.drives) drive.report.log_used_bytes = 0;
+    for (ShardStatus& shard : status.shards) shard.load = {.write_bytes = kMiB};
+    EXPECT_EQ(get_seconds_until_stall(),
+              7);  // No shard has memory to lend, and the limits shrink before a share is full.
 }
 
 TEST_F(HealthTest, AShardWithoutAnOwnerIsStalled) {
     status.shards[0] = {.problem = "needs drive-03"};
-    EXPECT_EQ(assess().health, Health::kStalled);
-    EXPECT_THAT(assess().problems.front().description, HasSubstr("needs drive-03"));
-    EXPECT_FALSE(assess().drives[0].can_stop);
+    EXPECT_EQ(get_report().health, Health::kStalled);
+    EXPECT_THAT(get_report().problems.front().description, HasSubstr("needs drive-03"));
+    EXPECT_FALSE(get_report().drives[0].can_stop);
     status.shards.clear();
-    EXPECT_EQ(assess().health, Health::kStalled);
+    EXPECT_EQ(get_report().health, Health::kStalled);
 }
 
 TEST_F(HealthTest, FlushLagIsAWarningUntilWritesWait) {
     status.shards[0].backpressure = 1;
-    EXPECT_TRUE(assess().problems.empty());
+    EXPECT_TRUE(get_report().problems.empty());
     status.shards[0].oldest_unflushed_age = 2min;
-    EXPECT_EQ(assess().health, Health::kStalled);
+    EXPECT_EQ(get_report().health, Health::kStalled);
     status.shards[0].backpressure = 0;
-    EXPECT_EQ(assess().health, Health::kHealthy);
-    EXPECT_THAT(assess().problems.at(0).description, HasSubstr("120 s behind"));
+    EXPECT_EQ(get_report().health, Health::kHealthy);
+    EXPECT_THAT(get_report().problems.at(0).description, HasSubstr("120 s behind"));
     for (DriveStatus& drive : status.drives) drive.report.log_used_bytes = kGiB;
-    EXPECT_EQ(assess().health, Health::kStalled);
+    EXPECT_EQ(get_report().health, Health::kStalled);
 }
 
 }  // namespace

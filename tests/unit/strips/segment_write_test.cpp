@@ -161,9 +161,11 @@ TEST_F(SegmentWrite, FullOrBrokenDiskStillUploadsAndIsRefilledLater) {
     expect_readable(0, 10);
     simulation.run_for(60s);
     EXPECT_LT(drives[1]->get_counter("strip_repair_retries_total"), 100);
+    EXPECT_EQ(drives[1]->get_service().get_status().write_error, "I/O error");
     directories[0]->capacity = UINT64_MAX;
     directories[1]->error = {};
     EXPECT_TRUE(wait_until_in_sync());
+    EXPECT_EQ(drives[1]->get_service().get_status().write_error, "");
 }
 
 TEST_F(SegmentWrite, DriveStaysWithinItsDataCapacity) {

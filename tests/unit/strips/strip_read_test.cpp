@@ -143,6 +143,7 @@ TEST_F(StripReadTest, ReportsDataLossWhenNoSourceIsValid) {
     }
     EXPECT_TRUE(absl::IsDataLoss(read_block(0, 0)));
     EXPECT_GT(drives[keys[0].drive]->get_counter("strip_unrecoverable_total"), 0);
+    EXPECT_GT(drives[keys[0].drive]->get_service().get_status().unrecoverable_count, 0);
     EXPECT_TRUE(simulation.run_task(get_executor(), start_read(0, 0, {{0, kBlockSize}})).ok());
 }
 
