@@ -51,8 +51,9 @@ TcpConnection::~TcpConnection() {
     if (!stream_.socket.is_valid()) return;
     if (is_gated_ && !is_closing_) {
         // Otherwise the kernel keeps retransmitting replies, and a deposed controller's arrive when a partition heals.
-        const linger discard_on_close{.l_onoff = 1, .l_linger = 0};
-        ::setsockopt(stream_.socket.get(), SOL_SOCKET, SO_LINGER, &discard_on_close, sizeof(discard_on_close));
+        // This resets the connection now, whereas SO_LINGER would act only after the last operation.
+        const sockaddr no_peer{.sa_family = AF_UNSPEC};
+        std::ignore = ::connect(stream_.socket.get(), &no_peer, sizeof(no_peer));
     }
     ::shutdown(stream_.socket.get(), SHUT_RDWR);
 }
