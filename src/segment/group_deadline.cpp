@@ -37,24 +37,24 @@ Duration PeakLatencies::get_group_peak(size_t group) const {
 
 GroupDeadline::GroupDeadline(Executor& executor, const PeakLatencies& peaks, size_t group)
     : clock_(executor), peaks_(peaks), group_(group), start_time_(executor.get_time()), timer_(executor) {
-    timer_.start(kTimeoutWithoutMajority, [this] { expire(); });
+    timer_.start(kTimeoutWithoutMajority, [this] { fail_outcomes(); });
 }
 
 void GroupDeadline::record_completion() {
     if (++completed_count_ != kMajorityCount || !timer_.is_pending()) return;
     majority_latency_ = get_elapsed_time();
-    expire_if_due();
+    check_deadline();
 }
 
 // The peak is read again when the timer fires, because an overload may have begun meanwhile.
-void GroupDeadline::expire_if_due() {
+void GroupDeadline::check_deadline() {
     const Duration peak = std::min(peaks_.get_group_peak(group_), kMaxPeak);
     const Duration timeout = kLatencyFactor * std::max(majority_latency_, peak) + kSlack;
-    if (get_elapsed_time() >= timeout) return expire();
-    timer_.start(start_time_ + timeout, [this] { expire_if_due(); });
+    if (get_elapsed_time() >= timeout) return fail_outcomes();
+    timer_.start(start_time_ + timeout, [this] { check_deadline(); });
 }
 
-void GroupDeadline::expire() {
+void GroupDeadline::fail_outcomes() {
     for (const Promise<bool>& outcome : outcomes_) outcome.set_value(false);
 }
 

@@ -37,8 +37,8 @@ public:
     Duration get_elapsed_time() const { return clock_.get_time() - start_time_; }
 
 private:
-    void expire_if_due();
-    void expire();
+    void check_deadline();
+    void fail_outcomes();
 
     const Clock& clock_;
     const PeakLatencies& peaks_;

@@ -8,7 +8,6 @@
 namespace vdarray {
 namespace {
 
-constexpr Duration kWarningInterval = 10s;
 constexpr int kFailureCountForWarning = 3;  // Single failures are normal for an object store.
 
 }  // namespace
@@ -39,7 +38,7 @@ Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
 }
 
 Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, GroupDeadline& deadline) {
-    if (!co_await delegate(key.drive, WriteStrip{key}, strip, deadline)) {
+    if (!co_await delegate_request(key.drive, WriteStrip{key}, strip, deadline)) {
         direct_upload_count_.Increment();
         if (is_rule_enabled(Rule::kUploadAllStripsBeforeRoot)) co_await change_object(key, strip);
         backlogs_[key.drive]->add_upload(key, strip.size());
@@ -63,7 +62,7 @@ Task<> SegmentWriter::delete_segments(std::vector<SegmentKeys> segments) {
 
 Task<> SegmentWriter::delete_strips(DeleteStrips request, GroupDeadline& deadline) {
     const size_t drive = request.keys.front().drive;
-    if (!co_await delegate(drive, request, {}, deadline)) {
+    if (!co_await delegate_request(drive, request, {}, deadline)) {
         std::vector<Task<>> deletions;
         deletions.reserve(request.keys.size());
         for (const StripKey& key : request.keys) deletions.push_back(change_object(key, {}));
@@ -74,7 +73,7 @@ Task<> SegmentWriter::delete_strips(DeleteStrips request, GroupDeadline& deadlin
 }
 
 template <typename Request>
-Task<bool> SegmentWriter::delegate(size_t drive, Request request, Buffer attachment, GroupDeadline& deadline) {
+Task<bool> SegmentWriter::delegate_request(size_t drive, Request request, Buffer attachment, GroupDeadline& deadline) {
     DriveLink& link = *links_[drive];
     if (!link.has_recovered()) co_return false;
     const Promise<bool> outcome;
@@ -97,9 +96,7 @@ Task<> SegmentWriter::change_object(StripKey key, Buffer strip) {
         const Status status = co_await attempt;
         if (status.ok()) co_return;
         retry_count_.Increment();
-        const Instant now = runtime_.executor.get_time();
-        if (++failure_count >= kFailureCountForWarning && now >= next_warning_time_) {
-            next_warning_time_ = now + kWarningInterval;
+        if (++failure_count >= kFailureCountForWarning && warning_throttle_.try_acquire(runtime_.executor.get_time())) {
             spdlog::warn("retrying {} of object {}: {}", strip.empty() ? "deletion" : "upload", name,
                          get_message(status));
         }

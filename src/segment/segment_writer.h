@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/throttle.h"
 #include "format/strip.h"
 #include "segment/drive_backlog.h"
 #include "segment/group_deadline.h"
@@ -22,7 +23,7 @@ private:
     Task<> write_strip(StripKey key, Buffer strip, GroupDeadline& deadline);
     Task<> delete_strips(DeleteStrips request, GroupDeadline& deadline);
     template <typename Request>
-    Task<bool> delegate(size_t drive, Request request, Buffer attachment, GroupDeadline& deadline);
+    Task<bool> delegate_request(size_t drive, Request request, Buffer attachment, GroupDeadline& deadline);
     // Uploads `strip`, or deletes the object if `strip` is empty. Retries until it succeeds.
     Task<> change_object(StripKey key, Buffer strip);
 
@@ -30,7 +31,7 @@ private:
     const DriveLinks links_;
     PeakLatencies peak_latencies_;
     std::vector<std::unique_ptr<DriveBacklog>> backlogs_;
-    Instant next_warning_time_;
+    Throttle warning_throttle_;
     prometheus::Counter& written_bytes_;
     prometheus::Counter& direct_upload_count_;
     prometheus::Counter& retry_count_;

@@ -1,5 +1,7 @@
 #include "segment/strip_reader.h"
 
+#include <spdlog/spdlog.h>
+
 #include "io/retry.h"
 #include "segment/parity_decoder.h"
 
@@ -11,6 +13,7 @@ constexpr Duration kTransferTimePerByte = 10ns;
 constexpr int kMedianStepDivisor = 16;
 // Damage in transit and drives that are briefly unavailable must not be reported as data loss.
 constexpr int kDataLossAttemptCount = 4;
+constexpr int kFailureCountForWarning = 3;  // Single failures are normal for an object store.
 
 // Reads the ranges of `request` with one GET. A short object gives kOutOfRange.
 Task<Result<Buffer>> read_object_ranges(ObjectStore& object_store, StripKey key, const ReadStrip& request) {
@@ -217,11 +220,16 @@ Task<Result<Buffer>> StripReader::read_strip(SegmentKeys keys, StripRead read) {
     ReadStrip request{.ranges = std::move(read.ranges)};
     if (request.get_size() == 0) co_return Buffer();
     int data_loss_count = 0;
+    int failure_count = 0;
     for (Backoff backoff(runtime_.random, 20ms, 500ms);; co_await backoff.wait()) {
         Attempt attempt(*this, keys, read, request);
         Result<Buffer> result = co_await attempt.run();
         if (result.ok() || absl::IsNotFound(result.status())) co_return result;
         if (absl::IsDataLoss(result.status()) && ++data_loss_count == kDataLossAttemptCount) co_return result;
+        if (++failure_count >= kFailureCountForWarning && warning_throttle_.try_acquire(runtime_.executor.get_time())) {
+            spdlog::warn("retrying read of strip {}: {}", format_object_key(keys[read.strip_index]),
+                         get_message(result.status()));
+        }
     }
 }
 

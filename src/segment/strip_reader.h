@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/throttle.h"
 #include "format/strip.h"
 #include "segment/drive_link.h"
 #include "segment/segment_storage.h"
@@ -25,6 +26,7 @@ private:
     const Duration min_hedge_delay_;
     // A running estimate over all drives. Unlike a mean, it ignores a few slow drives, and follows general overload.
     Duration median_latency_;
+    Throttle warning_throttle_;
     prometheus::Counter& hedge_count_;
     prometheus::Counter& parity_read_count_;
     prometheus::Counter& object_read_count_;

@@ -1,4 +1,7 @@
 // Durations here are simulated, so they count round trips and timeouts, not the speed of the machine.
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+
 #include "strip_cluster.h"
 
 namespace vdarray {
@@ -150,7 +153,7 @@ TEST_F(StripReadTest, DeletedSegmentIsNotFoundAndIsNotRecreated) {
     delete_segments(0, 1);
     EXPECT_TRUE(absl::IsNotFound(read_block(0, 0)));
     simulation.run_for(5s);
-    EXPECT_EQ(bucket.objects.size(), (kSegmentCount - 1) * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), (kSegmentCount - 1) * kGroupSize);
     EXPECT_TRUE(wait_until_in_sync());
 }
 
@@ -163,6 +166,23 @@ TEST_F(StripReadTest, CancelledReadsAndWritesLeaveTheStorageUsable) {
     drives[keys[0].drive]->get_process().resume();
     write_segments(100, 1);
     expect_readable(100, 1);
+}
+
+TEST_F(StripCluster, ReadThatTheBucketRefusesLogsOneWarningPerInterval) {
+    write_segments(0, 1);
+    for (size_t drive = 0; drive < kGroupSize; ++drive) crash_drive(drive);
+    bucket.faults.error = absl::PermissionDeniedError("AccessDenied");
+    const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1000);
+    spdlog::default_logger()->sinks().push_back(sink);
+    spdlog::set_level(spdlog::level::warn);
+    TaskScope scope(get_executor());
+    scope.spawn(forward_result(start_read(0, 0), [](const Result<Buffer>&) { ADD_FAILURE(); }));
+    simulation.run_for(15s);
+    spdlog::default_logger()->sinks().pop_back();
+    const auto is_read_warning = [](const std::string& line) {
+        return line.find("retrying read") != std::string::npos && line.find("AccessDenied") != std::string::npos;
+    };
+    EXPECT_EQ(std::ranges::count_if(sink->last_formatted(), is_read_warning), 2);
 }
 
 }  // namespace
