@@ -28,7 +28,8 @@ void print_restored_array(const RestoredArray& array, bool is_json) {
     fmt::print("\nRestored array {}. Start the controllers; the drives refill in the background.\n", array_id);
 }
 
-Status restore_array_from_file(const std::string& config_path, const std::string& array_id_text, bool is_json) {
+Status restore_array_from_file(const std::string& config_path, const std::string& array_id_text,
+                               bool discard_shards_without_root, bool is_json) {
     std::optional<ArrayId> array_id;
     if (!array_id_text.empty() && !absl::SimpleHexAtoi(array_id_text, &array_id.emplace())) {
         return make_error(StatusCode::kInvalidArgument,
@@ -37,7 +38,7 @@ Status restore_array_from_file(const std::string& config_path, const std::string
     }
     const Result<Config> config = load_node_config(config_path);
     RETURN_IF_ERROR(config.status());
-    const Result<RestoredArray> array = run_restore_array(*config, array_id);
+    const Result<RestoredArray> array = run_restore_array(*config, {array_id, discard_shards_without_root});
     if (array.ok()) print_restored_array(*array, is_json);
     return array.status();
 }
@@ -54,11 +55,17 @@ void add_array_command(CLI::App& app) {
     set_action(create, [config_path] { return create_array_from_file(*config_path); });
 
     CLI::App& restore = *group.add_subcommand("restore", "Rebuild an array from its bucket, without unflushed writes");
+    restore.footer(
+        "Stop every controller and drive of the old array permanently first. Two arrays that use the same\n"
+        "objects delete each other's data.");
     add_config_option(restore, *config_path);
     const auto array_id =
         add_value<std::string>(restore, "--array-id", "ID", "Needed if the bucket holds several arrays");
+    const auto discard_shards =
+        add_flag(restore, "--discard-shards-without-root",
+                 "Restore a shard that has strips but no root copy as empty, and delete its strips");
     const auto is_json = add_flag(restore, "--json", "Print the result as JSON");
-    set_action(restore, [=] { return restore_array_from_file(*config_path, *array_id, *is_json); });
+    set_action(restore, [=] { return restore_array_from_file(*config_path, *array_id, *discard_shards, *is_json); });
 }
 
 }  // namespace vdarray

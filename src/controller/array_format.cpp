@@ -2,12 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
+#include "controller/bucket_discovery.h"
 #include "controller/catalog.h"
 #include "format/object_keys.h"
+#include "io/retry.h"
 #include "log/drive_group.h"
-#include "log/root_backup.h"
 
 namespace vdarray {
 namespace {
@@ -21,7 +20,7 @@ constexpr VolumeId kRestoredVolumeIdGap = 1U << 16;
 // Writes first roots. They have no view, and a controller's first fence gives a drive one, which ends the formatting.
 class ArrayFormatter {
 public:
-    ArrayFormatter(const Runtime& runtime, const Config& config) {
+    ArrayFormatter(const Runtime& runtime, const Config& config) : runtime_(runtime) {
         for (size_t index = 0; index < config.get_group_count(); ++index) {
             groups_.push_back(std::make_unique<DriveGroup>(runtime, config, index, [] { return DriveHeartbeat{}; }));
         }
@@ -51,9 +50,11 @@ public:
 
     bool has_restored_roots() const { return has_restored_roots_; }
 
-    // The catalog goes last, because controllers start as soon as it exists.
+    // The catalog goes last, because controllers start as soon as it exists. The marker directly precedes it, when
+    // the drives already have the array id, so that a repeated attempt leaves no marker of another id.
     Task<Status> store_roots(std::map<ShardId, Root> roots) {
         for (auto& [shard, root] : roots) {
+            if (shard == kCatalogShard) CO_RETURN_IF_ERROR(co_await write_marker(get_marker_key(root.array_id)));
             DriveGroup& group = *groups_[get_shard_group(shard, groups_.size())];
             root.view = {};
             root.revision = highest_revision_ + 1;
@@ -74,6 +75,15 @@ public:
     }
 
 private:
+    // An existing marker is kept, so that it stays the first object that an expiry rule removes.
+    Task<Status> write_marker(std::string key) {
+        ObjectStore& object_store = runtime_.object_store;
+        const Result<Buffer> marker =
+            co_await retry_request(runtime_.random, [&] { return object_store.get_object(key, std::nullopt); });
+        if (!absl::IsNotFound(marker.status())) co_return marker.status();
+        co_return co_await retry_request(runtime_.random, [&] { return object_store.put_object(key, Buffer()); });
+    }
+
     static Task<Status> wait_for_drives(DriveGroup& group) {
         const Executor& executor = co_await GetExecutor{};
         const Instant deadline = executor.get_time() + kDriveTimeout;
@@ -101,6 +111,7 @@ private:
         co_return false;
     }
 
+    Runtime runtime_;
     std::vector<std::unique_ptr<DriveGroup>> groups_;
     uint64_t highest_revision_ = 0;
     bool has_restored_roots_ = false;
@@ -117,36 +128,22 @@ void complete_roots(const Catalog& catalog, Epoch epoch, std::map<ShardId, Root>
     }
 }
 
-Task<Result<ArrayId>> find_only_array(ObjectStore& object_store) {
-    const Result<std::vector<ArrayId>> array_ids = co_await list_arrays(object_store);
-    CO_RETURN_IF_ERROR(array_ids.status());
-    if (array_ids->size() == 1) co_return array_ids->front();
-    if (array_ids->empty()) co_return make_error(StatusCode::kNotFound, "the bucket holds no array");
-    co_return make_error(StatusCode::kInvalidArgument, "the bucket holds several arrays; choose one of {:016x}",
-                         fmt::join(*array_ids, ", "));
-}
-
-// The number of groups decides under which drives a shard's strips are expected, and no root records it.
-Task<Status> check_strip_placement(ObjectStore& object_store, const Config& config, ArrayId array_id) {
-    std::set<ShardId> checked_shards;
-    for (std::string start_after;;) {
-        const Result<ObjectListing> page = co_await object_store.list_objects(get_strips_prefix(array_id), start_after);
-        CO_RETURN_IF_ERROR(page.status());
-        if (page->objects.empty()) co_return Status();
-        start_after = page->objects.front().name;
-        const std::optional<StripKey> key = parse_object_key(start_after);
-        if (!key) continue;
-        if (key->drive / kGroupSize != get_shard_group(key->shard, config.get_group_count())) {
-            co_return make_error(StatusCode::kFailedPrecondition,
-                                 "array {:016x} did not have {} drives, as the bucket holds shard {} under drive index "
-                                 "{}; list as many drives as that array had",
-                                 array_id, config.drives.size(), key->shard, key->drive);
-        }
-        // The drives of a group hold the same shards, so one of them is enough.
-        const bool is_new_shard = checked_shards.insert(key->shard).second;
-        start_after = get_key_after_prefix(is_new_shard ? get_shard_prefix(array_id, key->drive, key->shard)
-                                                        : get_drive_prefix(array_id, key->drive));
+// A shard without a root copy would be restored empty, and its owner would then delete its strips as orphans.
+Task<Status> check_root_copies(Runtime runtime, const Config& config, const Catalog& catalog,
+                               const std::map<ShardId, Root>& roots) {
+    std::vector<ShardId> shards;
+    for (size_t shard = 0; shard < catalog.shard_count; ++shard) {
+        if (roots.contains(shard)) continue;
+        const Result<bool> has_strips =
+            co_await has_shard_strips(runtime, catalog.array_id, shard, config.get_group_count());
+        CO_RETURN_IF_ERROR(has_strips.status());
+        if (*has_strips) shards.push_back(shard);
     }
+    if (shards.empty()) co_return Status();
+    co_return make_error(StatusCode::kFailedPrecondition,
+                         "these shards have strips but no root copy under {}: {}; recover the copies, or add "
+                         "--discard-shards-without-root to restore these shards empty and delete their strips",
+                         get_roots_prefix(catalog.array_id), fmt::join(shards, ", "));
 }
 
 }  // namespace
@@ -165,12 +162,13 @@ Task<Result<ArrayId>> create_array(Runtime runtime, const Config& config) {
     co_return catalog.array_id;
 }
 
-Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config, std::optional<ArrayId> array_id) {
+Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config, RestoreOptions options) {
     ArrayFormatter formatter(runtime, config);
     const Result<ArrayId> started_id = co_await formatter.inspect_drives();
     CO_RETURN_IF_ERROR(started_id.status());
+    std::optional<ArrayId> array_id = options.array_id;
     if (!array_id) {
-        const Result<ArrayId> only_id = co_await find_only_array(runtime.object_store);
+        const Result<ArrayId> only_id = co_await find_only_array(runtime);
         CO_RETURN_IF_ERROR(only_id.status());
         array_id = *only_id;
     }
@@ -178,14 +176,17 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
         co_return make_error(StatusCode::kAlreadyExists,
                              "the drives belong to array {:016x}; every drive must be blank", *started_id);
     }
-    Result<std::map<ShardId, Root>> roots = co_await read_root_backups(runtime.object_store, *array_id);
+    Result<std::map<ShardId, Root>> roots = co_await read_root_copies(runtime, *array_id);
     CO_RETURN_IF_ERROR(roots.status());
     if (!roots->contains(kCatalogShard)) {
         co_return make_error(StatusCode::kNotFound, "the bucket holds no catalog of array {:016x}", *array_id);
     }
-    CO_RETURN_IF_ERROR(co_await check_strip_placement(runtime.object_store, config, *array_id));
+    CO_RETURN_IF_ERROR(co_await check_strip_placement(runtime, *array_id, config.get_group_count()));
     Result<Catalog> catalog = decode<Catalog>(roots->at(kCatalogShard).checkpoint.state);
     CO_RETURN_IF_ERROR(catalog.status());
+    if (!options.discard_shards_without_root) {
+        CO_RETURN_IF_ERROR(co_await check_root_copies(runtime, config, *catalog, *roots));
+    }
     catalog->next_volume_id += kRestoredVolumeIdGap;
     ++catalog->version;
 

@@ -38,6 +38,10 @@ std::optional<StripKey> parse_name(std::string_view text, char separator) {
 
 std::string get_array_prefix(ArrayId array_id) { return fmt::format("{:016x}/", array_id); }
 
+std::string get_marker_key(ArrayId array_id) { return get_array_prefix(array_id) + "marker"; }
+
+std::string get_roots_prefix(ArrayId array_id) { return get_array_prefix(array_id) + "roots/"; }
+
 std::string get_strips_prefix(ArrayId array_id) { return get_array_prefix(array_id) + "strips/"; }
 
 std::string get_drive_prefix(ArrayId array_id, uint16_t drive) {

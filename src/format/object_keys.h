@@ -1,4 +1,4 @@
-// The names of strips in the bucket and on local disks. See docs/formats/strips.md.
+// The names of objects in the bucket and of strips on local disks. See docs/formats/strips.md and roots.md.
 #pragma once
 
 #include <optional>
@@ -27,6 +27,10 @@ struct StripKey {
 
 // "ARRAY/": every object of the array is under this prefix.
 std::string get_array_prefix(ArrayId array_id);
+// "ARRAY/marker": an empty object, whose absence shows that the bucket has lost objects or is the wrong one.
+std::string get_marker_key(ArrayId array_id);
+// "ARRAY/roots/"
+std::string get_roots_prefix(ArrayId array_id);
 // "ARRAY/strips/"
 std::string get_strips_prefix(ArrayId array_id);
 // "ARRAY/strips/DRIVE/"

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "io/object_store.h"
-#include "io/task.h"
+#include "io/retry.h"
 
 namespace vdarray {
 
@@ -35,11 +35,12 @@ private:
     bool is_finished_ = false;
 };
 
-// Returns every object under `prefix` in key order, or an error if any page failed.
-inline Task<Result<std::vector<FileEntry>>> list_all_objects(ObjectStore& object_store, std::string prefix) {
+// Returns every object under `prefix` in key order, or an error if a page failed despite retries.
+inline Task<Result<std::vector<FileEntry>>> list_all_objects(ObjectStore& object_store, Random& random,
+                                                             std::string prefix) {
     std::vector<FileEntry> objects;
     for (ObjectPager pager(object_store, std::move(prefix)); !pager.is_finished();) {
-        Result<std::vector<FileEntry>> page = co_await pager.read_next_page();
+        Result<std::vector<FileEntry>> page = co_await retry_request(random, [&] { return pager.read_next_page(); });
         CO_RETURN_IF_ERROR(page.status());
         objects.insert(objects.end(), std::move_iterator(page->begin()), std::move_iterator(page->end()));
     }

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "common/status.h"
 #include "io/async.h"
 #include "io/random.h"
 
@@ -29,5 +30,23 @@ private:
     Duration maximum_delay_;
     Duration limit_ = initial_delay_;
 };
+
+// Awaits `start_request()`, which gives a Status or a Result, and repeats it a few times while it gives kUnavailable.
+template <typename Function, typename Value = AwaitedValue<std::invoke_result_t<Function>>>
+Task<Value> retry_request(Random& random, Function start_request) {
+    constexpr int kMaxAttemptCount = 6;
+    Backoff backoff(random);
+    for (int attempt_count = 1;; ++attempt_count) {
+        Value result = co_await start_request();
+        bool is_unavailable = false;
+        if constexpr (std::is_same_v<Value, Status>) {
+            is_unavailable = absl::IsUnavailable(result);
+        } else {
+            is_unavailable = absl::IsUnavailable(result.status());
+        }
+        if (!is_unavailable || attempt_count == kMaxAttemptCount) co_return result;
+        co_await backoff.wait();
+    }
+}
 
 }  // namespace vdarray

@@ -39,9 +39,9 @@ Result<ArrayId> run_create_array(const Config& config) {
     return run_with_runtime<ArrayId>(config, [&](Runtime runtime) { return create_array(runtime, config); });
 }
 
-Result<RestoredArray> run_restore_array(const Config& config, std::optional<ArrayId> array_id) {
+Result<RestoredArray> run_restore_array(const Config& config, const RestoreOptions& options) {
     return run_with_runtime<RestoredArray>(config,
-                                           [&](Runtime runtime) { return restore_array(runtime, config, array_id); });
+                                           [&](Runtime runtime) { return restore_array(runtime, config, options); });
 }
 
 }  // namespace vdarray

@@ -11,6 +11,6 @@ namespace vdarray {
 Result<Config> load_node_config(const std::filesystem::path& path);
 
 Result<ArrayId> run_create_array(const Config& config);
-Result<RestoredArray> run_restore_array(const Config& config, std::optional<ArrayId> array_id);
+Result<RestoredArray> run_restore_array(const Config& config, const RestoreOptions& options);
 
 }  // namespace vdarray

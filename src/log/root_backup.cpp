@@ -1,26 +1,16 @@
 #include "log/root_backup.h"
 
-#include <charconv>
+#include <spdlog/spdlog.h>
 
-#include "common/checksum.h"
 #include "format/object_keys.h"
+#include "format/root_copy.h"
 #include "io/object_listing.h"
 #include "io/retry.h"
 
 namespace vdarray {
 namespace {
 
-constexpr uint32_t kBackupVersion = 1;
-
-struct BackupObject {
-    uint32_t version = kBackupVersion;
-    uint32_t checksum = 0;  // CRC32C of `root`.
-    Bytes root;
-
-    VDARRAY_FIELDS(version, checksum, root)
-};
-
-std::string get_roots_prefix(ArrayId array_id) { return get_array_prefix(array_id) + "roots/"; }
+constexpr Duration kVerificationInterval = 30s;
 
 std::string get_shard_roots_prefix(const Root& root) {
     return fmt::format("{}{:04x}/", get_roots_prefix(root.array_id), root.shard);
@@ -31,30 +21,18 @@ std::string format_root_key(const Root& root) {
     return fmt::format("{}{:016x}-{:016x}", get_shard_roots_prefix(root), root.epoch.value, root.revision);
 }
 
-Buffer encode_backup(const Root& root) {
-    BackupObject object{.root = encode(root)};
-    object.checksum = compute_crc32c(object.root);
-    return Buffer::copy_from(encode(object));
-}
-
-Result<Root> decode_backup(const std::string& key, ByteSpan bytes) {
-    const Result<BackupObject> object = decode<BackupObject>(bytes);
-    if (object.ok() && object->version != kBackupVersion) {
-        return make_error(StatusCode::kFailedPrecondition, "object {} has format version {}, and this release reads {}",
-                          key, object->version, kBackupVersion);
-    }
-    if (!object.ok() || compute_crc32c(object->root) != object->checksum) {
-        return make_error(StatusCode::kDataLoss, "object {} is corrupt", key);
-    }
-    return decode<Root>(object->root);
-}
-
 }  // namespace
 
 RootBackup::RootBackup(const Runtime& runtime, RootWriter& roots, Duration delay)
-    : runtime_(runtime), roots_(roots), delay_(delay), tasks_(runtime.executor) {
+    : runtime_(runtime),
+      roots_(roots),
+      delay_(delay),
+      repair_count_(runtime.metrics.get_counter("root_copy_repairs_total",
+                                                "Damaged or absent root copies that were uploaded again")),
+      tasks_(runtime.executor) {
     tasks_.spawn(run_copies());
     tasks_.spawn(run_deletions());
+    tasks_.spawn(run_verifications());
 }
 
 Task<> RootBackup::wait_until_copied() {
@@ -70,13 +48,15 @@ Task<> RootBackup::run_copies() {
         if (awaited_revision_ <= copied_revision_) co_await awaited_.wait_for(delay_);
         const uint64_t revision = roots_.get_root().revision;
         const std::string key = format_root_key(roots_.get_root());
-        if (!(co_await runtime_.object_store.put_object(key, encode_backup(roots_.get_root()))).ok()) {
+        const Buffer object = encode_root_copy(roots_.get_root());
+        if (!(co_await runtime_.object_store.put_object(key, object)).ok()) {
             co_await backoff.wait();
             continue;
         }
         backoff.reset();
         copied_revision_ = revision;
         copied_key_ = key;
+        copied_object_ = object;
         copied_.notify_all();
     }
 }
@@ -90,8 +70,8 @@ Task<> RootBackup::run_deletions() {
         co_await sleep_for(kDeletionInterval);
         const uint64_t revision = copied_revision_;
         const std::string newest_key = copied_key_;
-        const auto objects =
-            co_await list_all_objects(runtime_.object_store, get_shard_roots_prefix(roots_.get_root()));
+        const auto objects = co_await list_all_objects(runtime_.object_store, runtime_.random,
+                                                       get_shard_roots_prefix(roots_.get_root()));
         if (!objects.ok()) continue;
         std::vector<Future<Status>> deletions;
         for (const FileEntry& object : *objects) {
@@ -101,44 +81,27 @@ Task<> RootBackup::run_deletions() {
     }
 }
 
-Task<Result<std::map<ShardId, Root>>> read_root_backups(ObjectStore& object_store, ArrayId array_id) {
-    const auto objects = co_await list_all_objects(object_store, get_roots_prefix(array_id));
-    CO_RETURN_IF_ERROR(objects.status());
-    std::map<std::string, std::string> newest_keys;  // By shard prefix.
-    for (const FileEntry& object : *objects) newest_keys[object.name.substr(0, object.name.rfind('/'))] = object.name;
-
-    std::vector<Future<Result<Buffer>>> reads;
-    reads.reserve(newest_keys.size());
-    for (const auto& [prefix, key] : newest_keys) reads.push_back(object_store.get_object(key, std::nullopt));
-    std::map<ShardId, Root> roots;
-    auto read = reads.begin();
-    for (const auto& [prefix, key] : newest_keys) {
-        const Result<Buffer> bytes = co_await *read++;
-        CO_RETURN_IF_ERROR(bytes.status());
-        Result<Root> root = decode_backup(key, *bytes);
-        CO_RETURN_IF_ERROR(root.status());
-        roots[root->shard] = *root;
+// The catalog and an idle shard can keep one copy for months. A failed request is repeated in the next interval.
+Task<> RootBackup::run_verifications() {
+    while (true) {
+        co_await sleep_for(kVerificationInterval);
+        if (copied_revision_ != 0) (co_await verify_copy(copied_key_, copied_object_)).IgnoreError();
     }
-    co_return roots;
 }
 
-Task<Result<std::vector<ArrayId>>> list_arrays(ObjectStore& object_store) {
-    std::vector<ArrayId> array_ids;
-    std::string start_after;
-    while (true) {
-        const Result<ObjectListing> page = co_await object_store.list_objects("", start_after);
-        CO_RETURN_IF_ERROR(page.status());
-        if (page->objects.empty()) co_return array_ids;
-        for (const FileEntry& object : page->objects) {
-            ArrayId array_id = 0;
-            std::from_chars(object.name.data(), object.name.data() + object.name.size(), array_id, 16);
-            start_after = object.name;
-            if (!object.name.starts_with(get_array_prefix(array_id))) continue;
-            array_ids.push_back(array_id);
-            start_after = get_key_after_prefix(get_array_prefix(array_id));
-            break;
-        }
-    }
+Task<Status> RootBackup::verify_copy(std::string key, Buffer expected_object) {
+    ObjectStore& object_store = runtime_.object_store;
+    const Result<Buffer> object = co_await object_store.get_object(key, std::nullopt);
+    if (object.ok() && std::ranges::equal(*object, expected_object)) co_return Status();
+    if (!object.ok() && !absl::IsNotFound(object.status())) co_return object.status();
+    // This owner or its successor can have replaced the copy.
+    const Result<ObjectListing> newer =
+        co_await object_store.list_objects(get_shard_roots_prefix(roots_.get_root()), key);
+    if (!newer.ok() || !newer->objects.empty()) co_return newer.status();
+    CO_RETURN_IF_ERROR(co_await object_store.put_object(key, std::move(expected_object)));
+    repair_count_.Increment();
+    spdlog::warn("repaired root copy {}, which was {}", key, object.ok() ? "damaged" : "absent");
+    co_return Status();
 }
 
 }  // namespace vdarray

@@ -6,7 +6,7 @@
 
 namespace vdarray {
 
-// Keeps the copy of one shard's root current, and deletes older copies.
+// Keeps the copy of one shard's root current and valid, and deletes older copies.
 class RootBackup {
 public:
     // A root is copied within `delay` of its commit, or at once if a task waits for it.
@@ -18,6 +18,8 @@ public:
 private:
     Task<> run_copies();
     Task<> run_deletions();
+    Task<> run_verifications();
+    Task<Status> verify_copy(std::string key, Buffer expected_object);
 
     Runtime runtime_;
     RootWriter& roots_;
@@ -25,14 +27,11 @@ private:
     uint64_t copied_revision_ = 0;
     uint64_t awaited_revision_ = 0;
     std::string copied_key_;
+    Buffer copied_object_;
+    prometheus::Counter& repair_count_;
     Condition awaited_;
     Condition copied_;
     TaskScope tasks_;
 };
-
-// Returns the newest copy of each shard that has one.
-Task<Result<std::map<ShardId, Root>>> read_root_backups(ObjectStore& object_store, ArrayId array_id);
-// Returns the ids of the arrays that have objects in the bucket.
-Task<Result<std::vector<ArrayId>>> list_arrays(ObjectStore& object_store);
 
 }  // namespace vdarray

@@ -8,9 +8,6 @@
 namespace vdarray {
 namespace {
 
-// A shard's listing has hundreds of pages, so it would often fail if no page were retried.
-constexpr int kPageAttemptCount = 4;
-
 DriveLinks make_drive_links(const Runtime& runtime, const Config& config, TrafficClass traffic_class) {
     DriveLinks links;
     for (size_t drive = 0; drive < config.drives.size(); ++drive) {
@@ -68,12 +65,8 @@ private:
 
     Task<Status> add_listed_segments(std::string prefix, absl::btree_set<SegmentId>& segments) {
         for (ObjectPager pager(runtime_.object_store, std::move(prefix)); !pager.is_finished();) {
-            Result<std::vector<FileEntry>> page = co_await pager.read_next_page();
-            Backoff backoff(runtime_.random);
-            for (int attempt_count = 1; !page.ok() && attempt_count < kPageAttemptCount; ++attempt_count) {
-                co_await backoff.wait();
-                page = co_await pager.read_next_page();
-            }
+            // A shard's listing has hundreds of pages, so it would often fail if no page were retried.
+            const auto page = co_await retry_request(runtime_.random, [&] { return pager.read_next_page(); });
             CO_RETURN_IF_ERROR(page.status());
             for (const FileEntry& object : *page) {
                 if (const std::optional<StripKey> key = parse_object_key(object.name)) segments.insert(key->segment);

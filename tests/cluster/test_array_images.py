@@ -73,6 +73,7 @@ def test_image_is_restored_from_its_bucket(image_cluster, blank_cluster):
 def test_a_bucket_of_a_newer_format_is_refused(blank_cluster):
     for path in (blank_cluster.directory / OBJECT_STORE).rglob("*"):
         if path.is_file() and "roots" in str(path):
-            path.write_bytes(b"\xff" + path.read_bytes()[1:])
+            content = path.read_bytes()
+            path.write_bytes(2 * (b"\xff" + content[1:len(content) // 2]))
     error = run_vdarray("array", "restore", "--config", blank_cluster.config_path, check=False).stderr
     assert "has format version 255, and this release reads" in error

@@ -142,7 +142,7 @@ private:
     std::vector<WriteTag> tags_;
 };
 
-void restore_from_bucket(Scenario& scenario) {
+void restore_from_bucket(Scenario& scenario, const RestoreOptions& options) {
     RunContext& context = scenario.context;
     spdlog::warn("destroying every node, log device and local disk");
     scenario.array.crash_all(CrashMode::kKill);
@@ -153,8 +153,7 @@ void restore_from_bucket(Scenario& scenario) {
         drive.directory.files.clear();
         drive.start();
     }
-    const auto restored =
-        context.try_run_task(restore_array(context.client, context.config, std::nullopt), kRestoreTimeout);
+    const auto restored = context.try_run_task(restore_array(context.client, context.config, options), kRestoreTimeout);
     if (!restored || !restored->ok())
         context.abort_run("restore", restored ? restored->status().ToString() : "timeout");
     for (SimulatedController& controller : scenario.array.controllers) controller.start();
@@ -185,7 +184,8 @@ void expect_space_after_deletion(Scenario& scenario) {
 
 void expect_restore(Scenario& scenario, bool is_flushed) {
     RunContext& context = scenario.context;
-    restore_from_bucket(scenario);
+    // Without a wait for the flush, the loss can precede a shard's first root copy.
+    restore_from_bucket(scenario, {.discard_shards_without_root = !is_flushed});
     for (VolumeWorkload* workload : scenario.get_permanent_workloads()) {
         const VolumeRecord& record = workload->get_record();
         const uint64_t offset = workload->get_active_offset();

@@ -1,0 +1,154 @@
+// `array create` and `array restore` with interruptions and a faulty bucket.
+#include "controller/array_format.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "format/object_keys.h"
+#include "simulation/simulated_array.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint32_t kTestShardCount = 4;
+
+class ArrayFormatTest : public testing::Test {
+public:
+    ArrayFormatTest() {
+        spdlog::set_level(spdlog::level::off);
+        start_blank_drives();
+    }
+
+    void start_blank_drives() {
+        array.crash_all(CrashMode::kKill);
+        for (SimulatedDrive& drive : array.drives) {
+            drive.device.contents.clear();
+            drive.start();
+        }
+        context.wait_for(1s);
+    }
+
+    // Runs the array until it has copied its roots, and expects it to serve the catalog of `array_id`.
+    void run_controllers() {
+        for (SimulatedController& controller : array.controllers) controller.start();
+        context.wait_for(10s);
+        const auto read_catalog = [](ControllerNode& node) { return node.read_catalog(); };
+        const auto catalog = context.try_run_task(array.controllers[0].call(read_catalog), 2s).value().value();
+        EXPECT_EQ(catalog.value()->array_id, array_id);
+        EXPECT_TRUE(bucket.objects.contains(get_marker_key(array_id)));
+        EXPECT_EQ(list_root_keys().size(), kTestShardCount + 1);
+    }
+
+    void create_and_run_array() {
+        array_id = context.try_run_task(create_array(context.client, context.config), 1min).value().value();
+        run_controllers();
+    }
+
+    Status run_restore(const RestoreOptions& options = {}) {
+        return context.try_run_task(restore_array(context.client, context.config, options), 1min).value().status();
+    }
+
+    // Cancels `task` once the drives have made `write_count` writes. Returns false if it finishes first.
+    template <typename T>
+    bool interrupt_task(Task<T> task, uint64_t write_count) {
+        const uint64_t last_write_count = count_writes() + write_count;
+        bool is_finished = false;
+        TaskScope scope(context.client.executor);
+        scope.spawn(forward_result(std::move(task), [&](const T&) { is_finished = true; }));
+        context.wait_until([&] { return is_finished || count_writes() >= last_write_count; }, 1min);
+        return !is_finished;
+    }
+
+    uint64_t count_writes() const {
+        uint64_t write_count = 0;
+        for (const SimulatedDrive& drive : array.drives) write_count += drive.device.get_write_count();
+        return write_count;
+    }
+
+    double count_root_repairs() const {
+        double repair_count = 0;
+        for (const SimulatedController& controller : array.controllers) {
+            for (const auto& family : controller.get_process().get_metrics().get_registry().Collect()) {
+                if (family.name == "vdarray_root_copy_repairs_total") repair_count += family.metric[0].counter.value;
+            }
+        }
+        return repair_count;
+    }
+
+    std::vector<std::string> list_root_keys() const {
+        std::vector<std::string> keys;
+        for (const auto& [key, object] : bucket.objects) {
+            if (key.starts_with(get_roots_prefix(array_id))) keys.push_back(key);
+        }
+        return keys;
+    }
+
+    void flip_bit(const std::string& key, size_t offset) {
+        Buffer& object = bucket.objects.at(key);
+        object = Buffer::copy_from(object);
+        object.data()[offset] ^= 1;
+    }
+
+    RunContext context{1, [](Tunables& tunables) { tunables.config.array.shard_count = kTestShardCount; }};
+    SimulatedArray array{context};
+    SimulatedBucket& bucket = context.simulation.get_bucket();
+    ArrayId array_id = 0;
+};
+
+TEST_F(ArrayFormatTest, RestoreRefusesAShardWithStripsAndNoRootCopy) {
+    create_and_run_array();
+    start_blank_drives();
+    const std::vector<std::string> keys = list_root_keys();
+    for (const ShardId shard : {1, 2, 3}) bucket.objects.erase(keys[shard]);
+    for (const ShardId shard : {1, 3}) {
+        const uint16_t last_drive = (context.get_group(shard) + 1) * kGroupSize - 1;
+        bucket.objects[format_object_key({array_id, last_drive, shard, {}})] = Buffer::allocate_zeroed(100);
+    }
+    const uint64_t write_count = count_writes();
+    EXPECT_THAT(run_restore().ToString(), testing::HasSubstr("roots/: 1, 3;"));
+    EXPECT_EQ(count_writes(), write_count);
+    EXPECT_EQ(run_restore({.discard_shards_without_root = true}), Status());
+}
+
+TEST_F(ArrayFormatTest, RestoreSurvivesFlippedBitsAndFailedRequests) {
+    create_and_run_array();
+    for (const std::string& key : list_root_keys()) flip_bit(key, 20);
+    bucket.faults.error_probability = 0.2;
+    for (int restore_count = 0; restore_count < 5; ++restore_count) {
+        start_blank_drives();
+        ASSERT_EQ(run_restore(), Status());
+    }
+    bucket.faults = {};
+    run_controllers();
+}
+
+TEST_F(ArrayFormatTest, OwnerRepairsADamagedOrAbsentRootCopy) {
+    create_and_run_array();
+    context.wait_for(1min);
+    const std::map<std::string, Buffer> original_objects = bucket.objects;
+    const std::vector<std::string> keys = list_root_keys();
+    flip_bit(keys.back(), 20);
+    bucket.objects.erase(keys.front());
+    context.wait_for(1min);
+    for (const auto& [key, object] : original_objects) EXPECT_TRUE(std::ranges::equal(bucket.objects[key], object));
+    EXPECT_EQ(count_root_repairs(), 2);
+}
+
+TEST_F(ArrayFormatTest, CreateAndRestoreResumeAfterAnInterruption) {
+    int interruption_count = 0;
+    for (uint64_t write_count = 1;; write_count += 9, ++interruption_count) {
+        SCOPED_TRACE(write_count);
+        bucket.objects.clear();
+        if (!interrupt_task(create_array(context.client, context.config), write_count)) break;
+        create_and_run_array();
+        start_blank_drives();
+        interrupt_task(restore_array(context.client, context.config, {}), write_count);
+        ASSERT_EQ(run_restore(), Status());
+        run_controllers();
+        start_blank_drives();
+    }
+    EXPECT_GE(interruption_count, 4);
+}
+
+}  // namespace
+}  // namespace vdarray
