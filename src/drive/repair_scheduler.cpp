@@ -8,7 +8,6 @@ namespace {
 // At 30 ms per request and 100 MB/s per connection, these allow 1.6 GB/s with strips of 1 MiB, and 1.8 GB/s with 8 MiB.
 constexpr size_t kMaxConcurrency = 64;
 constexpr uint64_t kMaxActiveBytes = 192 * kMiB;
-constexpr Duration kWarningInterval = 10s;
 
 }  // namespace
 
@@ -45,9 +44,12 @@ std::optional<StripEntry> RepairScheduler::select_strip() {
         suspect_cursor_ = strip->key;
         return strip;
     }
-    const std::optional<StripEntry> strip = index_.find_next_missing(missing_cursor_);
-    if (!strip || !local_strips_.has_space_for(active_bytes_ + strip->size)) return std::nullopt;
-    missing_cursor_ = strip->key;
+    std::optional<StripEntry> strip = index_.find_next_missing(pass_cursor_);
+    if (strip && !local_strips_.has_space_for(active_bytes_ + strip->size)) strip.reset();
+    const std::optional<StripEntry> deferred = index_.find_next_deferred(pass_cursor_);
+    const auto get_pass_order = [this](const StripKey& key) { return std::pair(key <= pass_cursor_, key); };
+    if (deferred && (!strip || get_pass_order(deferred->key) < get_pass_order(strip->key))) strip = deferred;
+    if (strip) pass_cursor_ = strip->key;
     return strip;
 }
 
@@ -66,12 +68,12 @@ Task<> RepairScheduler::repair_strip(StripEntry strip) {
 
 void RepairScheduler::handle_failure(const StripKey& key, const Status& error) {
     metrics_.failed_repair_count.Increment();
+    index_.defer_suspect(key);
     concurrency_limit_ = std::max<size_t>(concurrency_limit_ / 2, 1);
     const Instant now = clock_.get_time();
     if (now >= resume_time_) resume_time_ = now + backoff_.get_next_delay();
     // Single failures are normal for an object store.
-    if (concurrency_limit_ > 1 || now < next_warning_time_) return;
-    next_warning_time_ = now + kWarningInterval;
+    if (concurrency_limit_ > 1 || !warning_throttle_.try_acquire(now)) return;
     spdlog::warn("retrying refill or verification of strip {}: {}", format_object_key(key), get_message(error));
 }
 

@@ -8,6 +8,8 @@
 namespace vdarray {
 
 // Runs StripRepair on the index's suspect strips, then on its missing strips, concurrently and paced.
+// Missing and deferred strips share one cyclic pass in key order, so a strip that always fails gets one attempt per
+// pass.
 class RepairScheduler {
 public:
     RepairScheduler(const Runtime& runtime, StripIndex& index, const LocalStrips& local_strips, StripRepair& repair,
@@ -28,12 +30,12 @@ private:
     TransferPacer& pacer_;
     StripMetrics& metrics_;
     StripKey suspect_cursor_;
-    StripKey missing_cursor_;
+    StripKey pass_cursor_;
     size_t concurrency_limit_;  // Halved by a failure and raised by a success, so an outage sees few requests.
     uint64_t active_bytes_ = 0;
     Backoff backoff_;
     Instant resume_time_;
-    Instant next_warning_time_;
+    Throttle warning_throttle_;
     TaskScope repairs_;
 };
 

@@ -51,14 +51,22 @@ void StripIndex::mark_deleted(const StripKey& key) {
 }
 
 void StripIndex::add_suspect(const StripKey& key, Verification verification) {
-    Verification& queued = suspects_[key];
+    Verification& queued = (deferred_suspects_.contains(key) ? deferred_suspects_ : suspects_)[key];
     queued = std::max(queued, verification);
     changed_.notify_all();
 }
 
+void StripIndex::remove_suspect(const StripKey& key) {
+    suspects_.erase(key);
+    deferred_suspects_.erase(key);
+}
+
+void StripIndex::defer_suspect(const StripKey& key) { deferred_suspects_.insert(suspects_.extract(key)); }
+
 StripIndex::Verification StripIndex::get_verification(const StripKey& key) const {
-    const auto position = suspects_.find(key);
-    return position == suspects_.end() ? Verification::kLocalCopy : position->second;
+    const SuspectMap& suspects = deferred_suspects_.contains(key) ? deferred_suspects_ : suspects_;
+    const auto position = suspects.find(key);
+    return position == suspects.end() ? Verification::kLocalCopy : position->second;
 }
 
 void StripIndex::add_newest_suspects(size_t count) {
@@ -101,7 +109,15 @@ std::optional<StripEntry> StripIndex::find_next_missing(const StripKey& previous
 }
 
 std::optional<StripEntry> StripIndex::find_next_suspect(const StripKey& previous) const {
-    const auto* entry = find_next_unlocked(suspects_, previous);
+    return find_next_entry(suspects_, previous);
+}
+
+std::optional<StripEntry> StripIndex::find_next_deferred(const StripKey& previous) const {
+    return find_next_entry(deferred_suspects_, previous);
+}
+
+std::optional<StripEntry> StripIndex::find_next_entry(const SuspectMap& suspects, const StripKey& previous) const {
+    const auto* entry = find_next_unlocked(suspects, previous);
     if (entry == nullptr) return std::nullopt;
     return StripEntry{entry->first, get_stored_size(entry->first).value_or(0)};
 }

@@ -13,8 +13,8 @@ namespace vdarray {
 // What a drive knows about its strips. It is rebuilt from the local directory and the bucket after a restart.
 //
 // A strip is *stored* (it has a local file), *missing* (the bucket is believed to have it, and the disk does not) or
-// unknown. Independently, it can be *suspect*: queued for verification. Whoever changes a strip's file or object holds
-// its lock.
+// unknown. Independently, it can be *suspect*: queued for verification. A suspect whose verification failed is
+// *deferred* to a second queue. Whoever changes a strip's file or object holds its lock.
 class StripIndex {
 public:
     enum class Verification { kLocalCopy, kBothCopies };
@@ -52,7 +52,9 @@ public:
     bool is_deleted(const StripKey& key) const { return deleted_.contains(key); }
 
     void add_suspect(const StripKey& key, Verification verification);
-    void remove_suspect(const StripKey& key) { suspects_.erase(key); }
+    void remove_suspect(const StripKey& key);
+    // Does nothing unless the strip is suspect. It stays deferred until remove_suspect.
+    void defer_suspect(const StripKey& key);
     Verification get_verification(const StripKey& key) const;
     // Queues the local copies of the `count` highest segments of each shard.
     void add_newest_suspects(size_t count);
@@ -66,11 +68,12 @@ public:
     std::optional<StripKey> find_next_stored(const StripKey& previous) const;
     std::optional<StripEntry> find_next_missing(const StripKey& previous) const;
     std::optional<StripEntry> find_next_suspect(const StripKey& previous) const;
+    std::optional<StripEntry> find_next_deferred(const StripKey& previous) const;
     // `position` is below get_stored_count(). Takes linear time.
     StripKey get_stored_key(size_t position) const { return std::next(stored_.begin(), position)->first; }
 
     size_t get_stored_count() const { return stored_.size(); }
-    size_t get_suspect_count() const { return suspects_.size(); }
+    size_t get_suspect_count() const { return suspects_.size(); }  // Without the deferred ones.
     uint64_t get_stored_bytes() const { return stored_bytes_; }
     uint64_t get_missing_bytes() const { return missing_bytes_; }
 
@@ -80,12 +83,16 @@ private:
         uint32_t generation = 0;
     };
 
+    using SuspectMap = absl::btree_map<StripKey, Verification>;
+
+    std::optional<StripEntry> find_next_entry(const SuspectMap& suspects, const StripKey& previous) const;
     template <typename Map>
     const typename Map::value_type* find_next_unlocked(const Map& strips, const StripKey& previous) const;
 
     absl::btree_map<StripKey, StoredStrip> stored_;
     absl::btree_map<StripKey, uint32_t> missing_;
-    absl::btree_map<StripKey, Verification> suspects_;
+    SuspectMap suspects_;
+    SuspectMap deferred_suspects_;
     absl::flat_hash_set<StripKey> locked_;
     absl::flat_hash_set<StripKey> deleted_;
     std::deque<StripKey> deletion_order_;

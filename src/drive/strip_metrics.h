@@ -22,6 +22,10 @@ struct StripMetrics {
         registry.get_counter("strip_repairs_total", "Damaged copies that were replaced", {{"copy", "object"}});
     prometheus::Counter& unrecoverable_count =
         registry.get_counter("strip_unrecoverable_total", "Repairs that found no valid copy and too little parity");
+    prometheus::Counter& dropped_count = registry.get_counter(
+        "strip_dropped_total", "Local strips removed because the bucket no longer has their segment");
+    prometheus::Counter& missing_marker_count = registry.get_counter(
+        "strip_missing_marker_total", "Local strips kept because the bucket lacks the array's marker");
     prometheus::Counter& listing_count =
         registry.get_counter("strip_listings_total", "Completed listings of the drive's prefix");
     prometheus::Counter& local_error_count =

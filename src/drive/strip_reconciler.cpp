@@ -25,10 +25,6 @@ Task<> StripReconciler::start(ArrayId array_id) {
     array_id_ = array_id;
     co_await scan_directory();
     index_.add_newest_suspects(kRestartVerificationsPerShard);
-    // A random start lets scrub cover every strip even if the drive restarts more often than drive.scrub_interval.
-    if (const size_t count = index_.get_stored_count(); count > 0) {
-        scrub_cursor_ = index_.get_stored_key(options_.background.random.generate_below(count));
-    }
     tasks_.spawn(run_reconciliations());
     tasks_.spawn(run_periodic_checks());
 }
@@ -106,10 +102,10 @@ Task<> StripReconciler::compare_with_bucket() {
     }
     // An unlisted strip is only a suspect: StripRepair removes it once it has seen that the segment is gone.
     const std::vector<StripEntry> unlisted = index_.get_unconfirmed_strips();
-    is_bucket_suspect_ = object_count == 0 && !unlisted.empty();
+    // Without the marker it removes none, and uploads them again.
+    is_bucket_suspect_ = object_count == 0 && !unlisted.empty() && !co_await is_marker_absent();
     if (is_bucket_suspect_) {
-        spdlog::warn("keeping {} local strips although {} is empty; check object_store.bucket", unlisted.size(),
-                     prefix);
+        spdlog::warn("keeping {} local strips although {} is empty", unlisted.size(), prefix);
     } else {
         for (const StripEntry& strip : unlisted) index_.add_suspect(strip.key, StripIndex::Verification::kBothCopies);
     }
@@ -119,11 +115,18 @@ Task<> StripReconciler::compare_with_bucket() {
                  index_.get_missing_bytes(), unlisted.size());
 }
 
+Task<bool> StripReconciler::is_marker_absent() {
+    const Runtime& runtime = options_.background;
+    const Result<Buffer> marker = co_await retry_request(
+        runtime.random, [&] { return runtime.object_store.get_object(get_marker_key(array_id_), std::nullopt); });
+    co_return absl::IsNotFound(marker.status());
+}
+
 Task<> StripReconciler::run_periodic_checks() {
     while (true) {
         co_await sleep_for(kCheckInterval);
         expire_senders();
-        schedule_scrub();
+        request_listing_if_due();
         co_await probe_next_file();
     }
 }
@@ -143,19 +146,11 @@ Task<> StripReconciler::probe_next_file() {
     if (!byte.ok() && index_.get_stored_size(*key)) handle_report(*key);
 }
 
-// Scrub yields to refill and to other verifications.
-void StripReconciler::schedule_scrub() {
-    if (!is_reconciled_ || index_.get_suspect_count() > 0) return;
-    const Duration interval = std::max(options_.config.drive.scrub_interval, kCheckInterval);
-    if (options_.background.executor.get_time() - last_listing_time_ > interval) request_reconciliation();
-    if (is_bucket_suspect_) return;
-    scrub_credit_ += static_cast<double>(index_.get_stored_count()) * kCheckInterval / interval;
-    for (; scrub_credit_ >= 1; --scrub_credit_) {
-        const std::optional<StripKey> key = index_.find_next_stored(scrub_cursor_);
-        if (!key) continue;
-        scrub_cursor_ = *key;
-        index_.add_suspect(*key, StripIndex::Verification::kBothCopies);
-    }
+// Scrub visits only stored strips, so it takes a listing to find an object that has no file.
+void StripReconciler::request_listing_if_due() {
+    const Duration listing_age = options_.background.executor.get_time() - last_listing_time_;
+    const bool is_due = listing_age > std::max(options_.config.drive.scrub_interval, kCheckInterval);
+    if (is_reconciled_ && is_due && index_.get_suspect_count() == 0) request_reconciliation();
 }
 
 }  // namespace vdarray

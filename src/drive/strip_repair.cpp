@@ -22,7 +22,7 @@ Task<Status> StripRepair::repair_strip(StripKey key, StripIndex::Verification ve
     }
     Result<Buffer> local_copy = co_await local_strips_.read_verified_strip(key);
     if (local_copy.ok() && verification == StripIndex::Verification::kLocalCopy) co_return Status();
-    if (absl::IsNotFound(local_copy.status()) && index_.get_stored_size(key)) on_file_lost_();
+    if (absl::IsNotFound(local_copy.status()) && index_.get_stored_size(key)) on_loss_();
 
     Result<Buffer> object = co_await download_verified_strip(key);
     if (is_absent_or_damaged(object.status())) co_return co_await restore_object(key, local_copy, object.status());
@@ -47,6 +47,27 @@ Task<Result<bool>> StripRepair::has_sibling_objects(StripKey key) {
     for (const Result<Buffer>& probe : co_await await_all(std::move(probes))) {
         if (probe.ok() || absl::IsOutOfRange(probe.status())) co_return true;
         if (!absl::IsNotFound(probe.status())) co_return probe.status();
+    }
+    co_return false;
+}
+
+// Absent objects imply a deletion only in a bucket that still has the marker, which is therefore read last.
+Task<Result<bool>> StripRepair::is_segment_deleted(StripKey key) {
+    const Result<bool> has_siblings = co_await has_sibling_objects(key);
+    CO_RETURN_IF_ERROR(has_siblings.status());
+    if (*has_siblings) co_return false;
+    if (!index_.get_stored_size(key)) co_return true;
+    const std::string marker_key = get_marker_key(key.array_id);
+    const Result<Buffer> marker = co_await object_store_.get_object(marker_key, std::nullopt);
+    if (marker.ok()) co_return true;
+    if (!absl::IsNotFound(marker.status())) co_return marker.status();
+    metrics_.missing_marker_count.Increment();
+    if (missing_marker_throttle_.try_acquire(clock_.get_time())) {
+        spdlog::error(
+            "object {} is absent, so the bucket has lost objects or object_store.bucket is wrong; uploading every "
+            "local strip that it lacks",
+            marker_key);
+        on_loss_();
     }
     co_return false;
 }
@@ -78,9 +99,10 @@ Task<Status> StripRepair::restore_object(StripKey key, Result<Buffer> local_copy
     const std::string name = format_object_key(key);
     const bool is_absent = absl::IsNotFound(object_error);
     if (is_absent) {
-        const Result<bool> has_siblings = co_await has_sibling_objects(key);
-        CO_RETURN_IF_ERROR(has_siblings.status());
-        if (!*has_siblings || index_.is_deleted(key)) {
+        const Result<bool> is_deleted = co_await is_segment_deleted(key);
+        CO_RETURN_IF_ERROR(is_deleted.status());
+        if (*is_deleted || index_.is_deleted(key)) {
+            if (index_.get_stored_size(key)) metrics_.dropped_count.Increment();
             co_await local_strips_.remove_strip(key);
             co_return Status();
         }

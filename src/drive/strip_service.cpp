@@ -3,6 +3,7 @@
 #include "drive/repair_scheduler.h"
 #include "drive/strip_read_server.h"
 #include "drive/strip_reconciler.h"
+#include "drive/strip_scrub.h"
 #include "drive/strip_write_server.h"
 
 namespace vdarray {
@@ -26,7 +27,7 @@ public:
           local_strips_(options.background_files, index_, metrics_, options.config.drive.data_capacity),
           pacer_(options.background.executor, options.config.drive),
           reconciler_(options, index_, metrics_),
-          repair_(options.background.object_store, index_, local_strips_, metrics_,
+          repair_(options.background, index_, local_strips_, metrics_,
                   [this] { reconciler_.request_reconciliation(); }),
           scheduler_(options.background, index_, local_strips_, repair_, pacer_, metrics_),
           write_server_(options.background.object_store, index_, local_strips_, metrics_),
@@ -151,6 +152,7 @@ private:
     Task<> run_refill() {
         co_await reconciler_.start(array_id_);
         tasks_.spawn(measure_refill_rate());
+        tasks_.spawn(run_strip_scrub(options_, index_, reconciler_));
         co_await scheduler_.run();
     }
 

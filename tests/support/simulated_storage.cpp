@@ -212,10 +212,12 @@ public:
         });
     }
     Future<Result<Buffer>> get_object(std::string key, std::optional<ByteRange> range) override {
-        return run_request<Result<Buffer>>([&objects = bucket_.objects, key, range]() -> Result<Buffer> {
-            if (!range && objects.contains(key)) return objects.at(key);
-            return read_ranges(objects, key, std::array{range.value_or(ByteRange{})});
-        });
+        return run_request<Result<Buffer>>(
+            [&objects = bucket_.objects, &faults = bucket_.faults, key, range]() -> Result<Buffer> {
+                if (key == faults.unreadable_key) return make_error(StatusCode::kPermissionDenied, "injected refusal");
+                if (!range && objects.contains(key)) return objects.at(key);
+                return read_ranges(objects, key, std::array{range.value_or(ByteRange{})});
+            });
     }
     Future<Status> delete_object(std::string key) override {
         return run_request<Status>([&bucket = bucket_, key] {

@@ -75,6 +75,7 @@ public:
         double late_effect_probability = 0;  // The call fails, and takes effect up to `max_effect_delay` later.
         bool is_unreachable = false;         // Every call fails after `timeout`.
         Status error;                        // If not OK, every call returns it.
+        std::string unreadable_key;          // Every GET of this key fails.
     };
 
     explicit SimulatedBucket(Scheduler& scheduler) : scheduler_(scheduler) {}

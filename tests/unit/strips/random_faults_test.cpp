@@ -103,7 +103,7 @@ TEST_P(RandomFaults, LiveSegmentsStayReadableAndEveryDriveConverges) {
     delete_orphans();
     simulation.run_for(20s);
     EXPECT_TRUE(wait_until_in_sync());
-    EXPECT_EQ(bucket.objects.size(), get_live_segments().size() * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), get_live_segments().size() * kGroupSize);
     for (const uint64_t number : get_live_segments()) expect_readable(number, 1);
 }
 

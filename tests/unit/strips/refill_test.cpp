@@ -90,7 +90,7 @@ TEST_F(Refill, ConcurrentWritesDeletionsAndFailuresLoseNothing) {
     }
     simulation.run_for(10s);
     ASSERT_TRUE(wait_until_in_sync());
-    EXPECT_EQ(bucket.objects.size(), 100 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 100 * kGroupSize);
     crash_drive(2);
     crash_drive(3);
     bucket.faults.is_unreachable = true;
@@ -124,7 +124,8 @@ TEST_F(Refill, OldDiskDropsDeletedAndForeignStripsAndKeepsOtherFiles) {
     simulation.run_for(5s);
     EXPECT_EQ(directories[0]->files.erase("notes.txt"), 1);
     EXPECT_TRUE(is_in_sync(0));
-    EXPECT_EQ(bucket.objects.size(), 10 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 10 * kGroupSize);
+    EXPECT_EQ(drives[0]->get_counter("strip_dropped_total"), 5);
 }
 
 TEST_F(Refill, FailedOrEmptyListingDropsNothing) {
@@ -138,12 +139,59 @@ TEST_F(Refill, FailedOrEmptyListingDropsNothing) {
     EXPECT_EQ(directories[0]->files.size(), 30);
 
     bucket.faults = {};
-    bucket.objects.clear();
+    std::erase_if(bucket.objects, [](const auto& object) { return parse_object_key(object.first).has_value(); });
     config.drive.scrub_interval = 20s;
     crash_drive(0);
     start_drive(0);
     simulation.run_for(60s);
     EXPECT_EQ(directories[0]->files.size(), 30);
+}
+
+TEST_F(Refill, UploadsEveryStripAgainOnceScrubFindsTheBucketEmptied) {
+    write_segments(0, 30);
+    bucket.objects.clear();
+    write_segments(30, 1);
+    config.drive.scrub_interval = 300s;
+    simulation.run_for(30s);
+    EXPECT_EQ(count_strip_objects(), 31 * kGroupSize);
+    EXPECT_TRUE(wait_until_in_sync());
+    EXPECT_EQ(drives[0]->get_counter("strip_dropped_total"), 0);
+}
+
+TEST_F(Refill, RestartUploadsEveryStripToAnEmptyBucket) {
+    write_segments(0, 30);
+    bucket.objects.clear();
+    crash_drive(0);
+    start_drive(0);
+    simulation.run_for(10s);
+    EXPECT_EQ(count_strip_objects(), 30);
+    EXPECT_TRUE(is_in_sync(0));
+    EXPECT_EQ(drives[0]->get_counter("strip_missing_marker_total"), 30);
+}
+
+TEST_F(Refill, UnreadableObjectStopsNeitherRefillNorScrub) {
+    write_segments(0, 50);
+    const auto get_key = [](uint64_t number) {
+        return StripKey{kShard.array_id, 0, kShard.shard, get_segment_id(number)};
+    };
+    bucket.faults.unreadable_key = format_object_key(get_key(0));
+    flip_bit(get_file(get_key(0)));
+    crash_drive(0);
+    start_drive(0);
+    simulation.run_for(10s);
+
+    for (uint64_t number = 10; number < 50; ++number) directories[0]->files.erase(format_file_name(get_key(number)));
+    simulation.run_for(15s);
+    ASSERT_EQ(directories[0]->files.size(), 50);
+
+    flip_bit(get_object(get_key(1)));
+    config.drive.scrub_interval = 20s;
+    simulation.run_for(25s);
+    EXPECT_TRUE(is_valid_strip(get_object(get_key(1)), get_key(1)));
+
+    config.drive.scrub_interval = 1000h;
+    bucket.faults = {};
+    EXPECT_TRUE(wait_until_in_sync());
 }
 
 TEST_F(Refill, CompletesDespiteObjectStoreFaults) {

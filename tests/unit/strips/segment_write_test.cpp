@@ -18,7 +18,7 @@ public:
 
 TEST_F(SegmentWrite, DrivesStoreAndUploadTheirOwnStrips) {
     write_segments(0, 10);
-    EXPECT_EQ(bucket.objects.size(), 10 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 10 * kGroupSize);
     EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), 0);
     for (size_t drive = 0; drive < kGroupSize; ++drive) EXPECT_TRUE(is_in_sync(drive));
 }
@@ -45,7 +45,7 @@ TEST_F(SegmentWrite, PausedDriveDelaysOneSegmentAndCatchesUpWithoutListing) {
     drives[2]->get_process().resume();
     simulation.run_for(10s);
     EXPECT_TRUE(is_in_sync(2));
-    EXPECT_EQ(bucket.objects.size(), 20 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 20 * kGroupSize);
     EXPECT_EQ(drives[2]->get_counter("strip_listings_total"), 1);
     EXPECT_EQ(drives[2]->get_counter("strip_refilled_bytes_total"), 15 * kStripSize);
 }
@@ -70,7 +70,7 @@ TEST_F(SegmentWrite, DelayedWriteDoesNotRecreateADeletedSegment) {
     delete_segments(1, 1);
     drives[1]->get_process().resume();
     simulation.run_for(5s);
-    EXPECT_EQ(bucket.objects.size(), kGroupSize);
+    EXPECT_EQ(count_strip_objects(), kGroupSize);
     EXPECT_TRUE(is_in_sync(1));
 }
 
@@ -78,7 +78,7 @@ TEST_F(SegmentWrite, CompletesWithEveryDriveSilent) {
     for (auto& drive : drives) drive->get_process().pause();
     write_segments(0, 3);
     delete_segments(0, 1);
-    EXPECT_EQ(bucket.objects.size(), 2 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 2 * kGroupSize);
 }
 
 TEST_F(SegmentWrite, SlowObjectStoreDoesNotMakeDrivesLookSlow) {
@@ -187,7 +187,7 @@ TEST_F(SegmentWrite, WaitsOutAnObjectStoreOutageWithFewRequests) {
     EXPECT_LT(get_controller_counter("segment_object_retries_total"), kGroupSize * 600);
     bucket.faults = {};
     EXPECT_TRUE(simulation.run_until([&] { return write.is_ready(); }, 3s));
-    EXPECT_EQ(bucket.objects.size(), kGroupSize);
+    EXPECT_EQ(count_strip_objects(), kGroupSize);
     EXPECT_TRUE(wait_until_in_sync());
 }
 
@@ -201,7 +201,7 @@ TEST_F(SegmentWrite, ObjectStoreFaultsCostOnlyTime) {
     bucket.faults = {};
     simulation.run_for(30s);
     EXPECT_TRUE(wait_until_in_sync());
-    EXPECT_EQ(bucket.objects.size(), 20 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 20 * kGroupSize);
 }
 
 TEST_F(SegmentWrite, ListingIncludesPartialSegmentsAndIsNeverIncomplete) {

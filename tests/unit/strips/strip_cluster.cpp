@@ -43,6 +43,7 @@ double TestDrive::get_counter(const std::string& name, const Metrics::Labels& la
 StripCluster::StripCluster(uint64_t seed) : simulation(seed) {
     spdlog::set_level(spdlog::level::off);
     config.array.secret = "a secret for tests";
+    bucket.objects[get_marker_key(kShard.array_id)] = Buffer();
     for (size_t drive = 0; drive < kGroupSize; ++drive) {
         DriveNodeConfig& node = config.drives.emplace_back();
         node.name = node.host = fmt::format("drive-{:02}", drive);

@@ -62,6 +62,9 @@ public:
 
     Buffer& get_file(const StripKey& key) { return directories[key.drive]->files.at(format_file_name(key)); }
     Buffer& get_object(const StripKey& key) { return bucket.objects.at(format_object_key(key)); }
+    size_t count_strip_objects() const {
+        return bucket.objects.size() - bucket.objects.count(get_marker_key(kShard.array_id));
+    }
     // Flips a bit inside kBlock.
     static void flip_bit(Buffer& strip, uint32_t offset = kBlock.offset + 9);
     // True if the drive reports that it is filled, and its files are exactly its objects, all of them valid.
