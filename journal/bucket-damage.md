@@ -36,7 +36,9 @@ Suspects preceded missing strips, failures reduced the concurrency to 1, and scr
 suspect now joins the pass over the missing strips. Retrying on a timer was rejected, because enough failing objects fill
 any interval with their backoff. The cost is that a verification that fails once during a refill can wait for a whole pass.
 
-## Not fixed: a deletion just before a total loss
+## A deletion just before a total loss leaked its space
 
 The catalog can reach the bucket without a volume before the shard's root that drops its blocks does. A restore from that
-moment keeps the blocks for ever. Waiting for the root copy would make deletion depend on the bucket.
+moment kept the blocks for ever. Waiting for the root copy would make deletion depend on the bucket, so the catalog lists
+the last 1,024 deletions instead, in 6 KiB, and the leader repeats them after a restore. Turning them back into volume
+entries would have needed no change in the leader, but could push a full catalog over its size limit.

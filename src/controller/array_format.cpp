@@ -188,6 +188,7 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
         CO_RETURN_IF_ERROR(co_await check_root_copies(runtime, config, *catalog, *roots));
     }
     catalog->next_volume_id += kRestoredVolumeIdGap;
+    catalog->must_repeat_deletions = !catalog->recent_deletions.empty();
     ++catalog->version;
 
     uint32_t highest_counter = 0;

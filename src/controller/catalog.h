@@ -26,6 +26,13 @@ struct Volume {
     VDARRAY_FIELDS(id, name, group, size_bytes, shard, iops_limit, bandwidth_limit, is_deleting, client_generations)
 };
 
+struct DeletedVolume {
+    VolumeId id = 0;
+    ShardId shard = 0;
+
+    VDARRAY_FIELDS(id, shard)
+};
+
 struct Host {
     std::string nqn;                     // Identifies the host to NVMe/TCP.
     std::vector<std::string> addresses;  // IP addresses that identify the host to NBD.
@@ -47,6 +54,9 @@ struct Catalog {
     VolumeId next_volume_id = 1;
     std::map<VolumeId, Volume> volumes;
     std::map<std::string, Host> hosts;  // By name.
+    // Oldest first. A shard's root copy can predate their drop-volume records, so a restore has the leader repeat them.
+    std::vector<DeletedVolume> recent_deletions;
+    bool must_repeat_deletions = false;
 
     // These omit volumes that are being deleted.
     const Volume* find_volume(VolumeId id) const;
@@ -54,7 +64,8 @@ struct Catalog {
     // A host with a loopback address that is not registered under its NQN sees every volume.
     bool is_volume_visible(const Volume& volume, const HostIdentity& identity) const;
 
-    VDARRAY_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts)
+    VDARRAY_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts, recent_deletions,
+                   must_repeat_deletions)
 };
 
 }  // namespace vdarray

@@ -8,6 +8,7 @@ namespace {
 
 // A shard moves to the other controller only if this much of its load follows. The rest would be forwarded.
 constexpr double kMinMultipathShare = 0.9;
+constexpr size_t kMaxRecentDeletionCount = 1024;
 
 // Reserved workers serve a fixed half of the shards, so a move would wake them. 0 disables balancing.
 uint64_t get_min_controller_load(const Config::Controller& settings) {
@@ -101,7 +102,8 @@ Task<> Leadership::run_placement(ShardId shard) {
 Task<> Leadership::run_deletions() {
     while (true) {
         const CatalogSnapshot catalog = catalog_.get_snapshot();
-        if (std::ranges::any_of(catalog->volumes, [](const auto& entry) { return entry.second.is_deleting; })) {
+        if (catalog->must_repeat_deletions ||
+            std::ranges::any_of(catalog->volumes, [](const auto& entry) { return entry.second.is_deleting; })) {
             co_await delete_volumes(catalog);
         } else {
             co_await catalog_.get_changed().wait();
@@ -112,19 +114,27 @@ Task<> Leadership::run_deletions() {
 Task<> Leadership::delete_volumes(CatalogSnapshot catalog) {
     // Every owner must refuse writes to a volume before it is dropped, or they would occupy space for ever.
     while (follower_ && follower_->catalog_version < catalog->version) co_await states_changed_.wait();
-    std::vector<VolumeId> ids;
+    std::vector<DeletedVolume> deletions;
     std::vector<Task<IoResult>> drops;
     for (const auto& [id, volume] : catalog->volumes) {
-        if (!volume.is_deleting) continue;
-        ids.push_back(id);
-        drops.push_back(workers_.submit({.operation = IoOperation::kDropVolume, .shard = volume.shard, .volume = id}));
+        if (volume.is_deleting) deletions.push_back({id, volume.shard});
     }
-    co_await await_all(std::move(drops));
-    const CatalogUpdate remove_entries = [ids](Catalog& updated) {
-        for (const VolumeId id : ids) {
-            updated.volumes.erase(id);
-            for (auto& [name, host] : updated.hosts) std::erase(host.granted_volumes, id);
+    const auto drop_volumes = [&](const std::vector<DeletedVolume>& volumes) {
+        for (const auto& [id, shard] : volumes) {
+            drops.push_back(workers_.submit({.operation = IoOperation::kDropVolume, .shard = shard, .volume = id}));
         }
+    };
+    drop_volumes(deletions);
+    if (catalog->must_repeat_deletions) drop_volumes(catalog->recent_deletions);
+    co_await await_all(std::move(drops));
+    const CatalogUpdate remove_entries = [deletions](Catalog& updated) {
+        std::vector<DeletedVolume>& recent = updated.recent_deletions;
+        for (const DeletedVolume& volume : deletions) {
+            if (updated.volumes.erase(volume.id) > 0) recent.push_back(volume);
+            for (auto& [name, host] : updated.hosts) std::erase(host.granted_volumes, volume.id);
+        }
+        recent.erase(recent.begin(), recent.end() - std::min(recent.size(), kMaxRecentDeletionCount));
+        updated.must_repeat_deletions = false;
         return Status();
     };
     while (!(co_await catalog_.update(remove_entries)).ok()) co_await sleep_for(100ms);

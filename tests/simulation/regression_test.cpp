@@ -1,7 +1,9 @@
-// Directed schedules for the defects in journal/: simulator-findings.md, spin-model.md and takeover-timing.md.
+// Directed schedules for the defects in journal/: simulator-findings.md, spin-model.md, takeover-timing.md and
+// bucket-damage.md.
 #include <gtest/gtest.h>
 
 #include "simulation/script.h"
+#include "simulation/storage_checks.h"
 
 namespace vdarray {
 namespace {
@@ -158,6 +160,19 @@ TEST(RegressionTest, LeaderKeepsItsViewAfterAStallAtStartUp) {
         script.injector.heal_all();
         script.scenario.expect_stable_ownership();
     }});
+}
+
+TEST(RegressionTest, RestoreRepeatsADeletionThatOnlyTheCatalogCopyHas) {
+    RunOptions options = make_run_options({.flush_age = 100ms});
+    options.schedule = [](Scenario& scenario) {
+        Script script(scenario);
+        for (size_t range_index = 0; range_index < 4; ++range_index) script.write(script.connect(0), range_index);
+        script.wait_for(10s);
+        ASSERT_GE(script.scenario.get_status(0).value().shards.at(0).usage.stored_bytes, kMaxRecordPayload);
+        expect_space_after_deletion_and_restore(script.scenario);
+    };
+    for (uint64_t seed = 1; seed <= 5; ++seed)
+        EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
 }
 
 }  // namespace

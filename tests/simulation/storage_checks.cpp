@@ -182,6 +182,25 @@ void expect_space_after_deletion(Scenario& scenario) {
     });
 }
 
+void expect_space_after_deletion_and_restore(Scenario& scenario) {
+    std::map<std::string, Buffer>& objects = scenario.context.simulation.get_bucket().objects;
+    std::map<std::string, Buffer> old_objects = objects;
+    expect_space_after_deletion(scenario);
+    scenario.context.wait_for(10s);
+    for (const auto& [key, object] : objects) {
+        if (key.find(fmt::format("/roots/{:04x}/", kCatalogShard)) != std::string::npos) old_objects[key] = object;
+    }
+    objects = std::move(old_objects);
+    restore_from_bucket(scenario, {});
+    scenario.expect_within("free space", kCleanUpTimeout, [&]() -> std::string {
+        const std::optional<ArrayStatus> status = scenario.get_status(0);
+        if (!status || status->shards.empty() || !std::ranges::all_of(status->shards, &ShardStatus::is_settled))
+            return "not serving";
+        const auto has_data = [](const ShardStatus& shard) { return shard.usage.stored_bytes >= kMaxRecordPayload; };
+        return std::ranges::any_of(status->shards, has_data) ? "a shard still has the data of a deleted volume" : "";
+    });
+}
+
 void expect_restore(Scenario& scenario, bool is_flushed) {
     RunContext& context = scenario.context;
     // Without a wait for the flush, the loss can precede a shard's first root copy.

@@ -12,6 +12,10 @@ void expect_clean_storage(Scenario& scenario);
 // Deletes every volume, and requires that the space is freed.
 void expect_space_after_deletion(Scenario& scenario);
 
+// Deletes every volume, and restores the array from the new catalog and the shards as they were before. Requires that
+// the space is freed.
+void expect_space_after_deletion_and_restore(Scenario& scenario);
+
 // Destroys every node, log device and local disk, and restores the array from its bucket. Each volume must then hold a
 // prefix of its writes. With `is_flushed`, that prefix must include every acknowledged write.
 void expect_restore(Scenario& scenario, bool is_flushed);
