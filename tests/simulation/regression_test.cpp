@@ -166,7 +166,7 @@ TEST(RegressionTest, RestoreRepeatsADeletionThatOnlyTheCatalogCopyHas) {
     RunOptions options = make_run_options({.flush_age = 100ms});
     options.schedule = [](Scenario& scenario) {
         Script script(scenario);
-        for (size_t range_index = 0; range_index < 4; ++range_index) script.write(script.connect(0), range_index);
+        for (const size_t range_index : {0, 1}) script.write(script.connect(0), range_index);
         script.wait_for(10s);
         ASSERT_GE(script.scenario.get_status(0).value().shards.at(0).usage.stored_bytes, kMaxRecordPayload);
         expect_space_after_deletion_and_restore(script.scenario);

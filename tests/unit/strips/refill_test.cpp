@@ -177,11 +177,10 @@ TEST_F(Refill, UnreadableObjectStopsNeitherRefillNorScrub) {
     bucket.faults.unreadable_key = format_object_key(get_key(0));
     flip_bit(get_file(get_key(0)));
     crash_drive(0);
+    for (uint64_t number = 10; number < 50; ++number) directories[0]->files.erase(format_file_name(get_key(number)));
+    set_refill_rate(20);
     start_drive(0);
     simulation.run_for(10s);
-
-    for (uint64_t number = 10; number < 50; ++number) directories[0]->files.erase(format_file_name(get_key(number)));
-    simulation.run_for(15s);
     ASSERT_EQ(directories[0]->files.size(), 50);
 
     flip_bit(get_object(get_key(1)));
