@@ -142,7 +142,7 @@ private:
     std::vector<WriteTag> tags_;
 };
 
-void restore_from_bucket(Scenario& scenario) {
+void restore_from_bucket(Scenario& scenario, const RestoreOptions& options) {
     RunContext& context = scenario.context;
     spdlog::warn("destroying every node, log device and local disk");
     scenario.array.crash_all(CrashMode::kKill);
@@ -153,8 +153,7 @@ void restore_from_bucket(Scenario& scenario) {
         drive.directory.files.clear();
         drive.start();
     }
-    const auto restored =
-        context.try_run_task(restore_array(context.client, context.config, std::nullopt), kRestoreTimeout);
+    const auto restored = context.try_run_task(restore_array(context.client, context.config, options), kRestoreTimeout);
     if (!restored || !restored->ok())
         context.abort_run("restore", restored ? restored->status().ToString() : "timeout");
     for (SimulatedController& controller : scenario.array.controllers) controller.start();
@@ -183,9 +182,29 @@ void expect_space_after_deletion(Scenario& scenario) {
     });
 }
 
+void expect_space_after_deletion_and_restore(Scenario& scenario) {
+    std::map<std::string, Buffer>& objects = scenario.context.simulation.get_bucket().objects;
+    std::map<std::string, Buffer> old_objects = objects;
+    expect_space_after_deletion(scenario);
+    scenario.context.wait_for(10s);
+    for (const auto& [key, object] : objects) {
+        if (key.find(fmt::format("/roots/{:04x}/", kCatalogShard)) != std::string::npos) old_objects[key] = object;
+    }
+    objects = std::move(old_objects);
+    restore_from_bucket(scenario, {});
+    scenario.expect_within("free space", kCleanUpTimeout, [&]() -> std::string {
+        const std::optional<ArrayStatus> status = scenario.get_status(0);
+        if (!status || status->shards.empty() || !std::ranges::all_of(status->shards, &ShardStatus::is_settled))
+            return "not serving";
+        const auto has_data = [](const ShardStatus& shard) { return shard.usage.stored_bytes >= kMaxRecordPayload; };
+        return std::ranges::any_of(status->shards, has_data) ? "a shard still has the data of a deleted volume" : "";
+    });
+}
+
 void expect_restore(Scenario& scenario, bool is_flushed) {
     RunContext& context = scenario.context;
-    restore_from_bucket(scenario);
+    // Without a wait for the flush, the loss can precede a shard's first root copy.
+    restore_from_bucket(scenario, {.discard_shards_without_root = !is_flushed});
     for (VolumeWorkload* workload : scenario.get_permanent_workloads()) {
         const VolumeRecord& record = workload->get_record();
         const uint64_t offset = workload->get_active_offset();
