@@ -45,7 +45,8 @@ void cut_power_after_a_write_overtakes_another(Script& script, ShardId second_sh
     // Both records must go to the same drives.
     for (const size_t drive : {5, 6}) script.injector.crash_drive(drive, CrashMode::kKill);
     script.set_log_latency(kStalledWriteLatency);
-    script.start_write(first_connection, 0);
+    script.submit_write(first_connection);
+    script.wait_for(20ms);  // After 50 ms, the router would hold back the volume's next write.
     script.set_log_latency(50us);
     script.start_write(second_connection, 1);
     script.cut_power();
