@@ -3,6 +3,11 @@
 #include "format/strip.h"
 
 namespace vdarray {
+namespace {
+
+constexpr size_t kMaxFailedRemovalCount = 65536;  // The next directory scan finds the files beyond this.
+
+}  // namespace
 
 Task<Status> LocalStrips::write_strip(StripKey key, Buffer strip) {
     if (index_.get_stored_size(key)) co_await remove_strip(key);
@@ -37,10 +42,24 @@ Task<Result<Buffer>> LocalStrips::read_verified_strip(StripKey key) {
     co_return make_error(StatusCode::kDataLoss, "file {} has an invalid checksum or trailer", name);
 }
 
-// A file that cannot be removed is found again by the next directory scan.
 Task<> LocalStrips::remove_strip(StripKey key) {
-    (co_await files_.remove_file(format_file_name(key))).IgnoreError();
+    const Status status = co_await files_.remove_file(format_file_name(key));
+    if (!status.ok() && failed_removals_.size() < kMaxFailedRemovalCount) failed_removals_.push_back(key);
     index_.erase(key);
+}
+
+Task<> LocalStrips::retry_failed_removals() {
+    while (!failed_removals_.empty()) {
+        const StripKey key = failed_removals_.front();
+        co_await index_.wait_until_unlocked(key);
+        const StripIndex::Lock lock(index_, key);
+        // The strip may have been written again.
+        if (!index_.get_stored_size(key)) {
+            const Status status = co_await files_.remove_file(format_file_name(key));
+            if (!status.ok()) co_return;
+        }
+        failed_removals_.pop_front();
+    }
 }
 
 std::string LocalStrips::get_write_error() const {

@@ -20,6 +20,8 @@ public:
     // Gives kNotFound if there is no file, and kDataLoss if the file is damaged.
     Task<Result<Buffer>> read_verified_strip(StripKey key);
     Task<> remove_strip(StripKey key);
+    // Stops at the first removal that fails again. Takes the locks itself, and must not run concurrently with itself.
+    Task<> retry_failed_removals();
     // The error of the latest write that reached the disk, or an empty string if it succeeded. Any thread.
     std::string get_write_error() const;
 
@@ -29,6 +31,7 @@ private:
     StripMetrics& metrics_;
     const uint64_t capacity_;
     uint64_t writing_bytes_ = 0;
+    std::deque<StripKey> failed_removals_;
     mutable std::mutex write_status_mutex_;
     Status write_status_;
 };

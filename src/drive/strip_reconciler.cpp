@@ -18,8 +18,13 @@ constexpr size_t kRestartVerificationsPerShard = 64;
 
 }  // namespace
 
-StripReconciler::StripReconciler(const DriveOptions& options, StripIndex& index, StripMetrics& metrics)
-    : options_(options), index_(index), metrics_(metrics), tasks_(options.background.executor) {}
+StripReconciler::StripReconciler(const DriveOptions& options, StripIndex& index, LocalStrips& local_strips,
+                                 StripMetrics& metrics)
+    : options_(options),
+      index_(index),
+      local_strips_(local_strips),
+      metrics_(metrics),
+      tasks_(options.background.executor) {}
 
 Task<> StripReconciler::start(ArrayId array_id) {
     array_id_ = array_id;
@@ -78,8 +83,8 @@ Task<> StripReconciler::add_file(const FileEntry& file, const StripKey& key) {
     if (key.array_id == array_id_ && key.drive == options_.index && !index_.is_deleted(key)) {
         co_return index_.set_stored(key, file.size);
     }
-    index_.erase(key);
-    (co_await options_.background_files.remove_file(file.name)).IgnoreError();
+    const StripIndex::Lock lock(index_, key);
+    co_await local_strips_.remove_strip(key);
 }
 
 Task<> StripReconciler::compare_with_bucket() {
@@ -128,6 +133,7 @@ Task<> StripReconciler::run_periodic_checks() {
         expire_senders();
         request_listing_if_due();
         co_await probe_next_file();
+        co_await local_strips_.retry_failed_removals();
     }
 }
 

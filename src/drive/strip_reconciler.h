@@ -9,7 +9,7 @@ namespace vdarray {
 // start-up and whenever changes may have been missed.
 class StripReconciler {
 public:
-    StripReconciler(const DriveOptions& options, StripIndex& index, StripMetrics& metrics);
+    StripReconciler(const DriveOptions& options, StripIndex& index, LocalStrips& local_strips, StripMetrics& metrics);
 
     // Returns once the index includes the local files. Reconciliation continues in the background.
     Task<> start(ArrayId array_id);
@@ -36,6 +36,7 @@ private:
 
     const DriveOptions& options_;
     StripIndex& index_;
+    LocalStrips& local_strips_;
     StripMetrics& metrics_;
     ArrayId array_id_ = 0;
     bool is_reconciled_ = false;

@@ -26,7 +26,7 @@ public:
           metrics_{options.background.metrics},
           local_strips_(options.background_files, index_, metrics_, options.config.drive.data_capacity),
           pacer_(options.background.executor, options.config.drive),
-          reconciler_(options, index_, metrics_),
+          reconciler_(options, index_, local_strips_, metrics_),
           repair_(options.background, index_, local_strips_, metrics_,
                   [this] { reconciler_.request_reconciliation(); }),
           scheduler_(options.background, index_, local_strips_, repair_, pacer_, metrics_),

@@ -168,6 +168,18 @@ TEST_F(SegmentWrite, FullOrBrokenDiskStillUploadsAndIsRefilledLater) {
     EXPECT_EQ(drives[1]->get_service().get_status().write_error, "");
 }
 
+TEST_F(SegmentWrite, RemovalThatFailedOnABrokenDiskIsRepeated) {
+    write_segments(0, 3);
+    directories[1]->error = absl::InternalError("I/O error");
+    delete_segments(0, 3);
+    simulation.run_for(5s);
+    EXPECT_EQ(directories[1]->files.size(), 3);
+    directories[1]->error = {};
+    simulation.run_for(2s);
+    EXPECT_TRUE(directories[1]->files.empty());
+    EXPECT_EQ(drives[1]->get_counter("strip_listings_total"), 1);
+}
+
 TEST_F(SegmentWrite, DriveStaysWithinItsDataCapacity) {
     config.drive.data_capacity = 3 * kStripSize;
     crash_drive(0);
