@@ -42,3 +42,9 @@ The catalog can reach the bucket without a volume before the shard's root that d
 moment kept the blocks for ever. Waiting for the root copy would make deletion depend on the bucket, so the catalog lists
 the last 1,024 deletions instead, in 6 KiB, and the leader repeats them after a restore. Turning them back into volume
 entries would have needed no change in the leader, but could push a full catalog over its size limit.
+
+## A failed removal was never repeated
+
+Four simulator seeds in 225,000, among them 33964, left a strip file without an object. The local disk was failing when the
+deletion arrived, and the drive relied on its next directory scan, which can be a week away. It now repeats failed removals every
+second. A scan for each failure was rejected, as it also lists the bucket.

@@ -127,3 +127,44 @@ runs, it took 8.5 and 8.8 s instead of 7.5 and 7.7, and without the object store
 
 The default of 32 had a p50 of 0.71 to 0.84 ms on another such VM. With 128 shards, 4% of writes are absorbed instead of 1%,
 because each memtable takes longer to fill. We kept 32.
+
+## Reference runs of commits e5aa9c5 and d62d579
+
+`make bench`: 250,000 writes/s for 60 s. The targets are 1 for p99, 3 for p99.9, and 2 for the worst second and volume.
+
+| VM | Achieved, thousands/s | p50 | p99 | p99.9 | p99 of the worst second | p99 of the worst volume | Seconds with p99 under 1 | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| A | 250 | 0.43 | **0.61** | 0.86 | 0.88 | 0.66 | 60 | 0 |
+| A | 250 | 0.50 | **0.80** | 1.4 | 5.3 | 0.91 | 59 | 0.04 |
+| A | 250 | 0.52 | **0.98** | 2.9 | 2.6 | 1.2 | 40 | 0.27 |
+| A | 250 | 0.61 | 3,441 | 4,686 | 4,850 | 4,686 | 11 | 1.5 |
+| A | 249 | 0.64 | 2,425 | 3,932 | 3,981 | 3,981 | 0 | 2.3 |
+| A | 246 | 0.56 | 1,745 | 3,064 | 3,441 | 3,342 | 25 | 2.0 |
+| A | 250 | 0.52 | 913 | 1,778 | 2,064 | 1,860 | 39 | 1.4 |
+| A | 250 | 0.56 | 4,522 | 6,750 | 6,813 | 6,783 | 37 | 1.8 |
+| A | 250 | 0.50 | 426 | 1,180 | 1,475 | 1,229 | 38 | 1.0 |
+| B | 250 | 0.71 | 2.3 | 6.7 | 17 | 3.5 | | 0.21 |
+| B | 250 | 0.84 | 7.5 | 44 | 104 | 49 | | 0.58 |
+| B | 250 | 0.77 | 2.4 | 4.9 | 5.6 | 3.7 | | 0.08 |
+
+CPU per write was 88 to 94 us, of which 76 are the 19 polling threads' CPUs. Write amplification was 1.44 to 1.49, and 1% of
+writes were absorbed as overwrites. Every block was verified after every run on VM A. On VM B, a later scenario failed before
+that step. The third run had `--set preallocation.bucket=31GiB` instead of 23 GiB.
+
+## The cost for reads
+
+Reads do more of their work on the worker than writes do, and there are half as many workers now. With a slow drive in the read
+mix, on a slow host without steal, the four workers were 100%, 84%, 70% and 73% busy, and requests queued for 3 s. The profile of
+the first is flat: 0.16 of its CPU starts reads, of which 0.11 is the map look-up, 0.16 handles the drives' replies, and 0.08
+allocates. 512-byte requests fell from 476,000 writes/s and 573,000 reads/s with 8 workers to 223,000 and 250,000, on different
+hosts. Not built: asking 5 drives instead of 6 for a rebuild, and moving a shard from the busiest worker to the other group's.
+
+To see whether later changes had made this worse, aaa469e and 1d6f81e alternated three times on the slower VM. The medians are
+equal. The tails of the later commit are higher in two runs of three, and the ranges overlap, so that is not settled.
+
+| Reads, in ms | aaa469e | 1d6f81e |
+|---|---|---|
+| `read-mix`, p50 | 0.70, 0.78, 0.74 | 0.72, 0.79, 0.72 |
+| Its p99 | 1.7, 1.9, 7.0 | 6.1, 5.4, 2.2 |
+| Its p99 at 200,000 requests/s | 1.2, 1.7, 1.5 | 1.4, 1.3, 0.98 |
+| `pause-200ms-reads`, p99 | 2.2, 2.2, 3.7 | 12, 11, 2.4 |

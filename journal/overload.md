@@ -114,6 +114,15 @@ the host's speed. Rates are in thousands of writes/s.
 | No polling, and a batch interval of 400 us | 462, 469, at 52 and 50 us | 476, 493, at 55 us | Rejected as an overload mode: one throttled volume would slow all others |
 | At most 32, 128 or 512 open requests per NBD connection, at depth 32,768 | 545, 514, 520 | Not taken in a steady state | Not kept: twice the peak already holds over 90% of it |
 
+Commits aaa469e and 3059fbc, before and after the kept changes of this section, alternated three times on a slower VM. The
+gain is about 5%, and the ranges barely separate.
+
+| | Before | After |
+|---|---|---|
+| Depth 2,048 | 332, 330, 350 | 360, 380, 348 |
+| Depth 8,192 | 319, 329, 335 | 345, 359, 337 |
+| Its write amplification | 1.61, 1.62, 1.62 | 1.52, 1.53, 1.54 |
+
 A collection pass at the peak takes 30 to 45 ms to mark, 80 to 150 to relocate, 105 to 180 to upload, 50 to 90 to copy the root
 and 77 to 130 to delete. At 250,000 writes/s these are 6, 40, 75, 29 and 55 ms.
 
@@ -136,3 +145,6 @@ profile, and were not timed by themselves. Padding nearly full strips to one siz
 45 us per write needs 580,000 writes/s from these 26 CPUs, so 12.5 us in the background. Not built: segments that take turns
 between the groups, which would even out their fill (about 7%, estimated), and packing on idle workers while flush is behind
 (at most 14%).
+
+The `overload` scenario used to report a drain of 1.8 to 2.2 s. That included the second for which the load generator goes on
+sending after its phase, which it now subtracts.
