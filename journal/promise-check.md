@@ -88,15 +88,45 @@ to 104 ms behind the client's. Correcting one of them, which no clock jump had t
 offset was measured afterwards, a new run killed 4 drives of a group 16 times with offsets measured before. It had no report
 with the correction, and 16 without it.
 
-**Seed 101453 fails its progress check, and is open.** All faults have healed by 4.6 s. From 5.8 s, the hosts of one volume
+**Seed 101453 failed its progress check.** All faults have healed by 4.6 s. From 5.8 s, the hosts of one volume
 send 264 writes of 7.8 MB in 10 s, with a timeout of 300 ms. Only 19 are acknowledged, the first after 3.8 s, and no read
 is sent. The shard's other volumes complete 156 requests, and its backpressure is 1 at the end. As in seed 297671, writes
-of closed connections probably keep the backlog alive. That is inferred from the log, and was not tested.
+of closed connections kept the backlog alive. [Abandoned requests](overload.md#abandoned-requests) has the fix.
 
 **Wrong clocks can stall writes.** With both controllers and 4 drives 2 hours off for 12 s, MinIO answered uploads with
 `RequestTimeTooSkewed`, and writes stalled for 6 s. One drive or one controller that was 2 hours off for 35 s caused no stall.
 
 **Writes stalled for 7.3 s after an 8 s isolation of the object store had ended.** The cause was not examined.
+
+## Findings on `8f4cdd2` and `1d6f81e`
+
+**A failed removal of a strip file was not retried (`8f4cdd2`, fixed in `1d6f81e`).** Seeds 33964, 123868, 196022 and
+200214, of 1 to 300,000, failed `clean storage` with an orphan file. In each trace, the drive's local disk was failing when
+the strip was deleted, and the drive did not list its prefix again. That cost space and no data. The real processes could
+not show it: their disks get full or slow, but never fail an unlink. The whole check was repeated on the fix.
+
+**The clients hardly reached the cancellation of requests.** They kept abandoned connections open for 20 s. Half of their
+path changes now close the connection up to 5 ms after a burst, and changes are twice as frequent, so late deliveries keep
+their rate. In a separate probe, 200 writes waited behind a limit of 100/s, and the connection closed after 22 replies.
+Through either controller, 23 were applied, and all 200 if `NBD_CMD_DISC` had followed them.
+
+**Clock offsets are now measured before each fault that a node injects**, and after each clock jump or replacement, from
+the fastest of 12 round trips to the client. The drives' clocks were up to 134 ms behind, and drifted by up to 1 ms per minute.
+
+**Wrong clocks on one controller and one drive are enough to stall writes**, for 5.0 to 6.2 s of a 14 s jump. A controller
+uploads a strip in place of its drive, so presumably flush stops only when the bucket rejects both.
+
+**Writes resume about 7 s after an isolation of the object store**, whether it lasted 8 or 23 s. One of 3 s caused no
+stall. After the 8 s on `8f4cdd2`, they resumed 16 s after its start, which fits both `object_store.request_timeout` and the
+kernel's backoff for a new connection. We did not separate the two. At 8.5 s over NVMe/TCP, this is the stall nearest to the
+limit of 10 s.
+
+**Losing the group that holds the catalog stalls the other group too.** When 4 wiped drives of group 0 returned, one
+controller went to standby, and 5 of group 1's 8 shards stopped serving. The other 3 still acknowledged writes, two of them
+over NBD only. This is beyond the budget, so it breaks no promise.
+
+**Repeated pauses of about 1 s stalled writes for 2.3 s**, and 4.8 s over NVMe/TCP, in the run on disk of `8f4cdd2`. The other
+runs of both commits stayed at or below 1.8 and 3.5 s.
 
 ## Earlier runs
 
@@ -117,6 +147,16 @@ of closed connections probably keep the backlog alive. That is inferred from the
 | `857e71c` | 18 | 23 min | 2,523,674 | 192 | 0 |
 | `04f3657` | 1, on tmpfs | 90 s | 350,369 | 73 | 0 |
 | With the fix of `8c3c067` | 1, on disk, twice | | 13.2 million | 2,576 | 0 |
+| `e5aa9c5` | 1, on disk | 30 min | 6,659,567 | 1,131 | 0 |
+| `e5aa9c5` | 1, on tmpfs | 30 min | 7,008,489 | 1,579 | 0 |
+| `e5aa9c5` | 18 | 22 min | 2,282,594 | 202 | 0, after the clock correction |
+| `d62d579` | 1, on disk | 30 min | 6,519,079 | 1,261 | 0 |
+| `8f4cdd2` | 1, on disk | 30 min | 6,380,677 | 1,398 | 0 |
+| `8f4cdd2` | 1, on tmpfs | 30 min | 6,758,846 | 1,473 | 0 |
+| `8f4cdd2` | 18 | 24 min | 2,374,437 | 233 | 0 |
+
+On `e5aa9c5`, the longest stall was 7.8 s, and seed 101453 was the only failure in 180,000. Without log sync, the check
+reported 244 lost writes on that commit, and 1,099 on `8f4cdd2`.
 
 Simulator seeds 200,001 to 300,000 passed on `04f3657`. On `857e71c`, a takeover with 4 slow log devices stalled for 4.8 s.
 
