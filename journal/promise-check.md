@@ -111,7 +111,7 @@ their rate. In a separate probe, 200 writes waited behind a limit of 100/s, and 
 Through either controller, 23 were applied, and all 200 if `NBD_CMD_DISC` had followed them.
 
 **Clock offsets are now measured before each fault that a node injects**, and after each clock jump or replacement, from
-the fastest of 12 round trips to the client. The drives' clocks were up to 134 ms behind, and drifted by up to 1 ms per minute.
+the fastest of 12 round trips to the client. The drives' clocks were up to 134 ms behind, and drifted by up to 1.4 ms per minute.
 
 **Wrong clocks on one controller and one drive are enough to stall writes**, for 5.0 to 6.2 s of a 14 s jump. A controller
 uploads a strip in place of its drive, so presumably flush stops only when the bucket rejects both.
