@@ -26,6 +26,8 @@ Task<> FakeSegmentStorage::wait_for_object_store() {
 
 Task<> FakeSegmentStorage::write_segment(ShardAddress /*shard*/, SegmentId segment, SegmentData data) {
     ASSERT_INVARIANT(written_ids_.insert(segment).second, "segment number={} was written twice", segment.number);
+    if (are_new_writes_held) held_writes.insert(segment);
+    while (held_writes.contains(segment)) co_await sleep_for(10ms);
     co_await wait_for_object_store();
     for (size_t index = 0; index < kDataStripCount; ++index) {
         Bytes& strip = segments[segment][index];

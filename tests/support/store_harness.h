@@ -27,6 +27,8 @@ public:
     LatencyModel object_latency{10ms, 100ms, 0.02, 1s};
     LatencyModel read_latency{50us, 500us, 0.01, 500ms};
     bool is_object_store_paused = false;  // Holds writes, deletions and listings.
+    bool are_new_writes_held = false;     // Adds each write to `held_writes`, where it waits until it is erased.
+    std::set<SegmentId> held_writes;
     bool are_deletions_paused = false;
     bool are_reads_paused = false;
     bool is_listing_failing = false;

@@ -71,6 +71,41 @@ TEST_F(Flush, StallsWritesWhileTheObjectStoreIsPaused) {
     EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 0; }, 5s));
 }
 
+TEST_F(Flush, CheckpointCoversOnlyTheUploadedPrefixInEveryCompletionOrder) {
+    start_store();
+    storage.object_latency = {10ms, 20ms};
+    std::array<size_t, 4> order{0, 1, 2, 3};
+    const uint64_t block_count = order.size() * segment_block_count;
+    const Sequence& flushed_sequence = harness->get_durable_state().checkpoint.flushed_sequence;
+    const auto crash_after_uploads = [&](size_t upload_count) {
+        SCOPED_TRACE(fmt::format("order={} upload_count={}", testing::PrintToString(order), upload_count));
+        const Sequence initial_sequence = flushed_sequence;
+        storage.are_new_writes_held = true;
+        for (uint64_t begin = 0; begin < block_count; begin += segment_block_count) {
+            write_blocks(begin, begin + segment_block_count);
+            simulation.run_for(1s);  // Concurrent jobs would allocate their segment ids in any order.
+        }
+        storage.are_new_writes_held = false;
+        const std::vector<SegmentId> segments(storage.held_writes.begin(), storage.held_writes.end());
+        ASSERT_EQ(segments.size(), order.size());
+        for (const size_t index : std::span(order).first(upload_count)) {
+            storage.held_writes.erase(segments[index]);
+            simulation.run_for(1s);
+            const size_t prefix_length = std::ranges::find_first_of(segments, storage.held_writes) - segments.begin();
+            ASSERT_EQ(flushed_sequence, initial_sequence + prefix_length * segment_block_count);
+        }
+        harness->crash_owners();
+        expect_blocks(0, block_count);
+        storage.held_writes.clear();
+        harness->flush_records();  // FakeStoreLog aborts if a checkpoint regresses.
+        simulation.run_for(1min);
+        expect_blocks(0, block_count);
+    };
+    do {
+        for (size_t count = 1; count <= order.size(); ++count) ASSERT_NO_FATAL_FAILURE(crash_after_uploads(count));
+    } while (std::ranges::next_permutation(order).found);
+}
+
 TEST(WriteBufferScale, LendsUnusedMemoryAndKeepsTheTotalBounded) {
     std::vector<double> fills(16, 0.1);
     fills[0] = 3;
