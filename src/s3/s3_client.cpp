@@ -18,7 +18,6 @@
 namespace vdarray {
 namespace {
 
-constexpr Duration kCredentialsReloadInterval = 10s;  // Temporary credentials are rotated by rewriting their file.
 constexpr Duration kStartUpCheckTimeout = 1s;
 
 struct MethodMetrics {
@@ -57,11 +56,13 @@ std::unique_ptr<HttpClient> make_http_client(Reactor& reactor, const Config::Obj
 
 class S3Client final : public ObjectStore {
 public:
-    S3Client(Reactor& reactor, const Config::ObjectStore& config, S3Credentials credentials, Metrics& metrics)
+    S3Client(Reactor& reactor, const Config::ObjectStore& config, S3Credentials credentials,
+             Duration credentials_reload_interval, Metrics& metrics)
         : reactor_(reactor),
           config_(config),
           bucket_url_(std::string(absl::StripSuffix(config.endpoint, "/")) + '/' + config.bucket),
           credentials_(std::move(credentials)),
+          credentials_reload_interval_(credentials_reload_interval),
           credentials_time_(reactor.get_time()),
           put_metrics_(metrics, "PUT"),
           get_metrics_(metrics, "GET"),
@@ -146,7 +147,7 @@ private:
     }
 
     void reload_credentials_if_due() {
-        if (reactor_.get_time() - credentials_time_ < kCredentialsReloadInterval) return;
+        if (reactor_.get_time() - credentials_time_ < credentials_reload_interval_) return;
         credentials_time_ = reactor_.get_time();
         Result<S3Credentials> loaded = load_s3_credentials(config_.credentials_file);
         if (!loaded.ok()) return spdlog::warn("keeping the previous credentials: {}", get_message(loaded.status()));
@@ -157,6 +158,7 @@ private:
     const Config::ObjectStore config_;
     const std::string bucket_url_;
     S3Credentials credentials_;
+    const Duration credentials_reload_interval_;
     Instant credentials_time_;
     MethodMetrics put_metrics_;
     MethodMetrics get_metrics_;
@@ -172,11 +174,11 @@ private:
 }  // namespace
 
 Result<std::unique_ptr<ObjectStore>> make_s3_client(Reactor& reactor, const Config::ObjectStore& config,
-                                                    Metrics& metrics) {
+                                                    Metrics& metrics, Duration credentials_reload_interval) {
     RETURN_IF_ERROR(validate_object_store(config));
     Result<S3Credentials> credentials = load_s3_credentials(config.credentials_file);
     RETURN_IF_ERROR(credentials.status());
-    return std::make_unique<S3Client>(reactor, config, std::move(*credentials), metrics);
+    return std::make_unique<S3Client>(reactor, config, std::move(*credentials), credentials_reload_interval, metrics);
 }
 
 Status check_bucket_access(const Config::ObjectStore& config) {

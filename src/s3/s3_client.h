@@ -10,8 +10,9 @@
 namespace vdarray {
 
 // The client runs on `reactor`, which should be a background thread's. Others use make_object_store_proxy.
+// Temporary credentials are rotated by rewriting their file, which is read again after `credentials_reload_interval`.
 Result<std::unique_ptr<ObjectStore>> make_s3_client(Reactor& reactor, const Config::ObjectStore& config,
-                                                    Metrics& metrics);
+                                                    Metrics& metrics, Duration credentials_reload_interval = 10s);
 
 // The start-up check. Returns an error that names the fix if the settings, the credentials or the bucket are wrong.
 // An unreachable server only logs a warning, as the array must start without it. Blocks for at most one second.

@@ -139,6 +139,34 @@ TEST_F(S3ProtocolTest, DamagedListingIsNeverTakenForAShortOne) {
     }
 }
 
+TEST_F(S3ProtocolTest, RotatedCredentialsApplyAfterTheReloadIntervalUnlessTheFileIsIncomplete) {
+    constexpr Duration kReloadInterval = 10ms;
+    const auto expect_credentials = [this](ObjectStore& store, int version) {
+        request.clear();
+        ASSERT_EQ(wait_for_result(store.put_object("a", {})), Status());
+        EXPECT_THAT(request, AllOf(HasSubstr(fmt::format("Credential=id-{}/", version)),
+                                   HasSubstr(fmt::format("x-amz-security-token: token-{}\r", version))));
+    };
+    const auto rotate_credentials = [&](int version, std::string_view secret) {
+        const std::string text =
+            fmt::format("[default]\naws_access_key_id=id-{0}\naws_session_token=token-{0}\naws_secret_access_key={1}",
+                        version, secret);
+        ASSERT_EQ(write_whole_file(config.credentials_file, text), Status());
+        wait_for_result(sleep_for(2 * kReloadInterval));
+    };
+    set_response(200, "");
+    rotate_credentials(1, "secret-1");
+    client = make_s3_client(*reactor, config, metrics, kReloadInterval).value();
+    const auto hourly_client = make_s3_client(*reactor, config, metrics, 1h).value();
+    rotate_credentials(2, "secret-2");
+    expect_credentials(*client, 2);
+    expect_credentials(*hourly_client, 1);
+    rotate_credentials(3, "");
+    expect_credentials(*client, 2);
+    rotate_credentials(4, "secret-4");
+    expect_credentials(*client, 4);
+}
+
 TEST_F(S3ProtocolTest, CredentialsComeFromTheFileOrElseTheEnvironment) {
     ::setenv("AWS_ACCESS_KEY_ID", "environment", 1);
     ::unsetenv("AWS_SECRET_ACCESS_KEY");
