@@ -86,6 +86,15 @@ bool NetworkFabric::has_unread_bytes(const std::string& source, const std::strin
     });
 }
 
+size_t NetworkFabric::count_undelivered_bytes(const std::string& source, const std::string& destination) {
+    size_t size = 0;
+    for (const auto& socket : get_sockets()) {
+        if (socket->get_host() == source && socket->get_peer_host() == destination)
+            size += socket->get_undelivered_size();
+    }
+    return size;
+}
+
 SimulatedNetwork::SimulatedNetwork(NetworkFabric& fabric, SimulatedExecutor& executor, std::string host)
     : fabric_(fabric), executor_(executor), host_(std::move(host)) {
     executor_.set_output_handler([this] { return send_output(); });

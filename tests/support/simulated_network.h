@@ -25,6 +25,7 @@ public:
     // A host without power answers nothing, not even with a reset.
     void set_host_powered(const std::string& host, bool is_powered);
     bool has_unread_bytes(const std::string& source, const std::string& destination);
+    size_t count_undelivered_bytes(const std::string& source, const std::string& destination);
 
     NetworkOptions options;
 

@@ -50,6 +50,8 @@ public:
     const std::string& get_peer_host() const { return peer_address_.host; }
     bool is_output_gated() const { return is_output_gated_ && !is_closed_; }
     bool has_unread_bytes() const { return !is_closed_ && get_unread_size() > 0; }
+    // The bytes that were sent on this open socket and that the peer has not read.
+    size_t get_undelivered_size() const { return peer_ ? get_queued_size() + peer_->get_unread_size() : 0; }
     bool belongs_to(const SimulatedNetwork& network) const { return network_ == &network; }
 
     // Passes queued output to the transport, as far as the peer's window allows.

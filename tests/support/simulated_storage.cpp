@@ -42,7 +42,8 @@ public:
         check_range(offset, data.size());
         const uint64_t write_id = device_.write_count_++;
         device_.pending_writes_.emplace(write_id, PendingWrite{&executor_, offset, Buffer::copy_from(data.get_span())});
-        return run_operation([&device = device_, write_id] { return device.complete_write(write_id); });
+        return run_operation([&device = device_, write_id] { return device.complete_write(write_id); },
+                             device_.reserve_bandwidth(data.size()));
     }
     Future<Result<Buffer>> read(uint64_t offset, size_t length) override {
         check_range(offset, length);
@@ -59,8 +60,9 @@ private:
                          "offset={} length={} device_size={}", offset, length, device_.size_);
     }
     template <typename Operation>
-    Future<std::invoke_result_t<Operation>> run_operation(Operation operation) {
-        return executor_.run_operation(device_.latency.generate_latency(device_.scheduler_.get_random()), operation);
+    Future<std::invoke_result_t<Operation>> run_operation(Operation operation, Duration delay = 0ns) {
+        return executor_.run_operation(delay + device_.latency.generate_latency(device_.scheduler_.get_random()),
+                                       operation);
     }
 
     SimulatedDevice& device_;
@@ -69,6 +71,13 @@ private:
 
 std::unique_ptr<Disk> SimulatedDevice::open(SimulatedExecutor& executor) {
     return std::make_unique<Handle>(*this, executor);
+}
+
+Duration SimulatedDevice::reserve_bandwidth(size_t size) {
+    if (write_bandwidth == 0) return 0ns;
+    const Duration now = scheduler_.get_elapsed_time();
+    transfer_end_time_ = std::max(transfer_end_time_, now) + Duration(1s) * size / write_bandwidth;
+    return transfer_end_time_ - now;
 }
 
 Status SimulatedDevice::complete_write(uint64_t write_id) {
@@ -205,7 +214,8 @@ public:
     Future<Status> put_object(std::string key, Buffer data) override {
         ASSERT_INVARIANT(key.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789/_-") == std::string::npos,
                          "key={} has a character outside [a-z0-9/_-]", key);
-        return run_request<Status>([&bucket = bucket_, key, data] {
+        return run_request<Status>("PUT", key, [&bucket = bucket_, key, data] {
+            if (bucket.faults.is_full) return make_error(StatusCode::kFailedPrecondition, "the quota is exceeded");
             if (bucket.on_change) bucket.on_change(key, &data);
             bucket.objects[key] = data;
             return Status();
@@ -213,21 +223,21 @@ public:
     }
     Future<Result<Buffer>> get_object(std::string key, std::optional<ByteRange> range) override {
         return run_request<Result<Buffer>>(
-            [&objects = bucket_.objects, &faults = bucket_.faults, key, range]() -> Result<Buffer> {
+            "GET", key, [&objects = bucket_.objects, &faults = bucket_.faults, key, range]() -> Result<Buffer> {
                 if (key == faults.unreadable_key) return make_error(StatusCode::kPermissionDenied, "injected refusal");
                 if (!range && objects.contains(key)) return objects.at(key);
                 return read_ranges(objects, key, std::array{range.value_or(ByteRange{})});
             });
     }
     Future<Status> delete_object(std::string key) override {
-        return run_request<Status>([&bucket = bucket_, key] {
+        return run_request<Status>("DELETE", key, [&bucket = bucket_, key] {
             if (bucket.on_change) bucket.on_change(key, nullptr);
             bucket.objects.erase(key);
             return Status();
         });
     }
     Future<Result<ObjectListing>> list_objects(std::string prefix, std::string start_after) override {
-        return run_request<Result<ObjectListing>>([&bucket = bucket_, prefix, start_after] {
+        return run_request<Result<ObjectListing>>("LIST", prefix, [&bucket = bucket_, prefix, start_after] {
             ObjectListing listing;
             auto entry =
                 start_after < prefix ? bucket.objects.lower_bound(prefix) : bucket.objects.upper_bound(start_after);
@@ -242,8 +252,9 @@ public:
 
 private:
     template <typename Value, typename Operation>
-    Future<Value> run_request(Operation operation) {
+    Future<Value> run_request(std::string_view method, const std::string& key, Operation operation) {
         executor_.check_thread();
+        if (bucket_.on_request) bucket_.on_request(method, key);
         SimulationRandom& random = bucket_.scheduler_.get_random();
         const Faults& faults = bucket_.faults;
         const Duration latency = bucket_.latency.generate_latency(random);

@@ -22,10 +22,12 @@ public:
     // Flips a bit in a block that has been written, if there is one.
     void flip_random_bit();
     uint64_t get_write_count() const { return write_count_; }
+    bool has_pending_writes() const { return !pending_writes_.empty(); }
 
     Contents contents;  // Clear it for a blank device, or assign an earlier copy for an old one.
     LatencyModel latency{.minimum = 20us, .maximum = 200us};
-    Status write_error;  // If not OK, writes are torn and return it.
+    uint64_t write_bandwidth = 0;  // Bytes per second, shared by concurrent writes. 0: unlimited.
+    Status write_error;            // If not OK, writes are torn and return it.
     Status read_error;
 
 private:
@@ -36,6 +38,8 @@ private:
         Buffer data;
     };
 
+    // Returns the time until `size` more bytes have been transferred at `write_bandwidth`.
+    Duration reserve_bandwidth(size_t size);
     Status complete_write(uint64_t write_id);
     void store_write(const PendingWrite& write);
     void tear_write(const PendingWrite& write);
@@ -45,6 +49,7 @@ private:
     uint64_t size_;
     std::map<uint64_t, PendingWrite> pending_writes_;
     uint64_t write_count_ = 0;
+    Duration transfer_end_time_{};
 };
 
 // A directory on a local disk.
@@ -74,6 +79,7 @@ public:
         double lost_reply_probability = 0;   // The call takes effect, then fails after `timeout`.
         double late_effect_probability = 0;  // The call fails, and takes effect up to `max_effect_delay` later.
         bool is_unreachable = false;         // Every call fails after `timeout`.
+        bool is_full = false;                // Every PUT fails.
         Status error;                        // If not OK, every call returns it.
         std::string unreadable_key;          // Every GET of this key fails.
     };
@@ -90,6 +96,8 @@ public:
     Faults faults;
     // Called before a change takes effect. `data` is null for a deletion.
     Callback<const std::string& /*key*/, const Buffer* /*data*/> on_change;
+    // Called when a request is sent. `method` is PUT, GET, DELETE or LIST, whose `key` is the prefix.
+    Callback<std::string_view /*method*/, const std::string& /*key*/> on_request;
 
 private:
     class Handle;
