@@ -1,0 +1,70 @@
+// The times of the requests that the object store receives during an outage.
+#include "strip_cluster.h"
+
+namespace vdarray {
+namespace {
+
+class RetryTest : public StripCluster {
+protected:
+    // Requires that the delays between the requests for each key are spread over the upper half of a doubling limit.
+    void expect_backoff(std::string_view expected_method, Duration initial_limit, Duration maximum_limit) {
+        constexpr Duration kLatency = 1ms;
+        bucket.latency = {.minimum = kLatency, .maximum = kLatency};
+        bucket.faults.error = absl::UnavailableError("503");
+        std::map<std::pair<std::string, const Executor*>, std::vector<Duration>> request_times;
+        bucket.on_request = [&](std::string_view method, const std::string& key) {
+            if (method != expected_method) return;
+            request_times[{key, simulation.get_scheduler().get_current_executor()}].push_back(
+                simulation.get_elapsed_time());
+        };
+        simulation.run_for(1min);
+        bucket.on_request = nullptr;
+
+        std::vector<double> fractions;
+        for (const auto& [sender, times] : request_times) {
+            Duration limit = initial_limit;
+            for (size_t index = 1; index < times.size(); ++index, limit = std::min(2 * limit, maximum_limit)) {
+                fractions.push_back(1.0 * (times[index] - times[index - 1] - kLatency) / limit);
+            }
+        }
+        ASSERT_GE(fractions.size(), kGroupSize * (1min / maximum_limit));
+        std::ranges::sort(fractions);
+        EXPECT_GE(fractions.front(), 0.5);
+        EXPECT_LT(fractions[fractions.size() / 4], 0.7);
+        EXPECT_GT(fractions[fractions.size() * 3 / 4], 0.8);
+        EXPECT_LE(fractions.back(), 1);
+    }
+};
+
+TEST_F(RetryTest, UploadsBackOffWithJitter) {
+    TaskScope scope(get_executor());
+    scope.spawn(start_write(0));
+    expect_backoff("PUT", 20ms, 2s);
+}
+
+TEST_F(RetryTest, DeletionsBackOffWithJitter) {
+    write_segments(0, 1);
+    TaskScope scope(get_executor());
+    scope.spawn(bulk_storage->delete_segments(kShard, {get_segment_id(0)}));
+    expect_backoff("DELETE", 20ms, 2s);
+}
+
+TEST_F(RetryTest, ListingsBackOffWithJitter) {
+    for (size_t drive = 0; drive < kGroupSize; ++drive) {
+        crash_drive(drive);
+        start_drive(drive);
+    }
+    expect_backoff("LIST", 100ms, 5s);
+}
+
+TEST_F(RetryTest, RefillDownloadsBackOffWithJitter) {
+    write_segments(0, 1);
+    for (SimulatedDirectory* directory : directories) {
+        directory->files.clear();
+        directory->latency = {};
+    }
+    expect_backoff("GET", 20ms, 2s);
+}
+
+}  // namespace
+}  // namespace vdarray
