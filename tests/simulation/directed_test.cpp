@@ -21,6 +21,26 @@ TEST(DirectedTest, TakeoverAndUnflushedReadsDoNotNeedTheObjectStore) {
     EXPECT_EQ(run_seed(1, make_run_options({steps})).violation, std::nullopt);
 }
 
+// The drives freeze so late that they have not timed out when the successor sends its fence.
+TEST(DirectedTest, TakeoverDoesNotWaitForFrozenDrives) {
+    for (const size_t frozen_count : {1, 2}) {
+        const auto steps = [frozen_count](Script& script) {
+            RecordedConnection* connection = script.connect(1);
+            script.write(connection);
+            for (size_t drive = 0; drive < frozen_count; ++drive)
+                script.injector.pause_drive(drive, ClockMode::kRunning);
+            script.injector.crash_controller(0, CrashMode::kKill);
+            const Duration failure_time = script.context.get_time();
+            script.write(connection, 1);
+            script.read(connection);
+            EXPECT_TRUE(script.scenario.workloads.front().has_progress_since(failure_time - 1ns));
+            EXPECT_LT((script.context.get_time() - failure_time) / 1ms,
+                      script.context.config.array.failure_timeout / 2 / 1ms);
+        };
+        EXPECT_EQ(run_seed(1, make_run_options({steps})).violation, std::nullopt) << "frozen_count " << frozen_count;
+    }
+}
+
 TEST(DirectedTest, OwnerThatIsCutOffFromItsDrivesYieldsWithinTwoSeconds) {
     const auto steps = [](Script& script) {
         RecordedConnection* connection = script.connect(1);
