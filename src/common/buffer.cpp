@@ -6,12 +6,14 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "common/allocation_cache.h"
 #include "common/assert.h"
 
 namespace vdarray {
 namespace {
 
 void* allocate_aligned_blocks(size_t size) {
+    if (void* bytes = AllocationCache::take_block(size)) return bytes;
 #ifdef VDARRAY_MIMALLOC
     // These size classes are aligned already, and mimalloc 2.0 would add a block to each request for alignment.
     void* bytes = std::malloc(size);
@@ -26,7 +28,7 @@ void* allocate_aligned_blocks(size_t size) {
 Buffer Buffer::allocate(size_t size) {
     Buffer buffer;
     if (size == 0) return buffer;
-    void* bytes = size >= kBlockSize ? allocate_aligned_blocks(round_up(size, kBlockSize)) : std::malloc(size);
+    void* bytes = size >= kBlockSize ? allocate_aligned_blocks(round_up(size, kBlockSize)) : ::operator new(size);
     ASSERT_INVARIANT(bytes != nullptr, "cannot allocate size={}", size);
     buffer.data_ = static_cast<uint8_t*>(bytes);
     buffer.storage_ = new Storage{.bytes = buffer.data_, .size = size};
@@ -65,10 +67,12 @@ Buffer Buffer::get_slice(size_t offset, size_t length) const {
 void Buffer::release_storage(Storage* storage) {
     if (storage->is_mapping) {
         ::munmap(storage->bytes, storage->size);
-    } else {
-        if (!storage->is_reusable && storage->size >= kBlockSize && ::sysconf(_SC_PAGESIZE) == kBlockSize) {
-            ::madvise(storage->bytes, storage->size, MADV_DONTNEED);
-        }
+    } else if (storage->size < kBlockSize) {
+        ::operator delete(storage->bytes, storage->size);
+    } else if (!storage->is_reusable) {
+        if (::sysconf(_SC_PAGESIZE) == kBlockSize) ::madvise(storage->bytes, storage->size, MADV_DONTNEED);
+        std::free(storage->bytes);
+    } else if (!AllocationCache::try_store_block(storage->bytes, round_up(storage->size, kBlockSize))) {
         std::free(storage->bytes);
     }
     delete storage;

@@ -1,5 +1,6 @@
 #include "io/reactor_thread.h"
 
+#include "common/allocation_cache.h"
 #include "io/cpu_affinity.h"
 
 namespace vdarray {
@@ -13,6 +14,7 @@ Result<std::unique_ptr<ReactorThread>> ReactorThread::create(ReactorThreadOption
 void ReactorThread::start() {
     thread_ = std::thread([this] {
         configure_current_thread(options_.name, options_.cpus);
+        AllocationCache allocation_cache;
         reactor_->run();
     });
 }
