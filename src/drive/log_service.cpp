@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxConcurrentReads = 2;
 constexpr size_t kMaxWaitingRequests = 16384;
 constexpr size_t kMaxQueuedReplyBytes = 512 * kMiB;
+constexpr Duration kMaxStripReplyDelay = 300us;
 
 bool has_valid_ids(const DriveHeartbeat& request) { return request.controller < kControllerCount; }
 bool has_valid_ids(const Fence& request) { return is_valid_shard(request.promise.shard); }
@@ -130,6 +131,8 @@ void LogService::handle_append(Channel& channel, const Message& message) {
         reply.is_log_full = true;
         return channel.send_reply(message.request_id, reply);
     }
+    // The reads behind these checks wait for this append's reply, so their data can share a packet with a reply.
+    if (!request->epoch_checks.empty()) channel.set_batch_deadline(arrival_time + kMaxStripReplyDelay);
     LogPosition first_position = FragmentIndex::kNoPosition;
     for (const FragmentView& fragment : selected_fragments_) {
         first_position = std::min(first_position, device_.store_fragment(fragment));

@@ -5,7 +5,7 @@
 
 #include "format/log_messages.h"
 #include "io/async.h"
-#include "rpc/channel.h"
+#include "segment/drive_link.h"
 
 namespace vdarray {
 
@@ -30,8 +30,9 @@ public:
         virtual void on_reply(size_t slot, Channel& channel, const Message& message) = 0;
     };
 
+    // The group's part of `strip_links`, if given, shares the connections, and must outlive this object.
     DriveGroup(const Runtime& runtime, const Config& config, size_t group_index,
-               std::function<DriveHeartbeat()> make_heartbeat);
+               std::function<DriveHeartbeat()> make_heartbeat, const DriveLinks* strip_links = nullptr);
     ~DriveGroup();
 
     void set_observer(Observer* observer) { observer_ = observer; }

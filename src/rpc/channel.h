@@ -69,6 +69,12 @@ public:
     void send_pages(MessageType type, const auto& body, uint64_t request_id, std::span<const Buffer> pages) {
         send_page_frame(type, request_id, encode_body(body), pages);
     }
+    // Waits for the next frame that is sent in another way, so that they share a packet, but not beyond the deadline.
+    void send_batched(MessageType type, const auto& body, uint64_t request_id, Buffer attachment = {}) {
+        send_batched_frame(type, request_id, encode_body(body), std::move(attachment));
+    }
+    // Does not apply to the frames that already wait. Initially the deadline is in the past.
+    virtual void set_batch_deadline(Instant deadline) = 0;
     virtual void send_error(uint64_t request_id, const Status& error) = 0;
 
     // Sends `request` now. The result is the reply, the peer's error, or kUnavailable if the channel closes first.
@@ -95,6 +101,7 @@ public:
 
 protected:
     virtual void send_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) = 0;
+    virtual void send_batched_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) = 0;
     virtual void send_page_frame(MessageType type, uint64_t request_id, ByteSpan body,
                                  std::span<const Buffer> pages) = 0;
     virtual Future<Result<Response<Bytes>>> start_call(MessageType type, ByteSpan body, Buffer attachment) = 0;

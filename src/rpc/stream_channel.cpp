@@ -39,7 +39,8 @@ StreamChannel::StreamChannel(const Runtime& runtime, ChannelRole role, const Cha
       connection_(std::move(connection)),
       reader_(handler),
       handshake_(role, options, runtime.random),
-      handshake_timer_(runtime.executor) {
+      handshake_timer_(runtime.executor),
+      batch_timer_(runtime.executor) {
     handshake_timer_.start(kHandshakeTimeout, [this] {
         close(make_error(StatusCode::kDeadlineExceeded, "no handshake within {} ms", kHandshakeTimeout / 1ms));
     });
@@ -60,6 +61,8 @@ void StreamChannel::close(const Status& reason) {
     if (!connection_) return;
     connection_.reset();
     handshake_timer_.cancel();
+    batch_timer_.cancel();
+    batched_frames_.clear();
     failure_.Update(reason.ok() ? absl::UnavailableError("the connection was closed") : reason);
     for (const auto& [request_id, promise] : calls_) promise.set_value(make_closed_error());
     calls_.clear();
@@ -83,10 +86,33 @@ void StreamChannel::send_page_frame(MessageType type, uint64_t request_id, ByteS
     for (const Buffer& buffer : pages) size += buffer.size();
     send_header_and_body(type, request_id, body, size);
     connection_->send_pages(pages);
+    flush_batched_frames();
 }
 
 void StreamChannel::send_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) {
     if (!connection_) return;
+    queue_frame(type, request_id, body, std::move(attachment));
+    flush_batched_frames();
+}
+
+void StreamChannel::send_batched_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) {
+    if (!connection_) return;
+    if (batched_frames_.empty()) {
+        if (executor_.get_time() >= batch_deadline_) return queue_frame(type, request_id, body, std::move(attachment));
+        batch_timer_.start(batch_deadline_, [this] { flush_batched_frames(); });
+    }
+    batched_frames_.push_back({type, request_id, Bytes(body.begin(), body.end()), std::move(attachment)});
+}
+
+void StreamChannel::flush_batched_frames() {
+    batch_timer_.cancel();
+    for (BatchedFrame& frame : batched_frames_) {
+        queue_frame(frame.type, frame.request_id, frame.body, std::move(frame.attachment));
+    }
+    batched_frames_.clear();
+}
+
+void StreamChannel::queue_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) {
     send_header_and_body(type, request_id, body, attachment.size());
     if (attachment.size() > kMaxCopiedAttachmentSize) {
         connection_->send_buffer(std::move(attachment));

@@ -21,6 +21,7 @@ public:
     void shut_down();
     bool is_authenticated() const { return handshake_.is_complete(); }
 
+    void set_batch_deadline(Instant deadline) override { batch_deadline_ = deadline; }
     void send_error(uint64_t request_id, const Status& error) override;
     void close(const Status& reason) override;
     bool is_open() const override { return connection_ && is_authenticated(); }
@@ -28,8 +29,15 @@ public:
 
 private:
     using CallPromise = Promise<Result<Response<Bytes>>>;
+    struct BatchedFrame {
+        MessageType type{};
+        uint64_t request_id = 0;
+        Bytes body;
+        Buffer attachment;
+    };
 
     void send_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) override;
+    void send_batched_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) override;
     void send_page_frame(MessageType type, uint64_t request_id, ByteSpan body, std::span<const Buffer> pages) override;
     Future<Result<Response<Bytes>>> start_call(MessageType type, ByteSpan body, Buffer attachment) override;
     void on_receive(ByteSpan bytes) override;
@@ -37,6 +45,8 @@ private:
     Buffer get_receive_buffer() override { return reader_.get_receive_buffer(); }
 
     void send_header_and_body(MessageType type, uint64_t request_id, ByteSpan body, size_t attachment_size);
+    void queue_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment);
+    void flush_batched_frames();
     void dispatch_message(const Message& message);
     void continue_handshake(const Message& message);
     void report_protocol_error(const Status& error);
@@ -52,6 +62,9 @@ private:
     FrameReader reader_;
     Handshake handshake_;
     Timer handshake_timer_;
+    std::vector<BatchedFrame> batched_frames_;
+    Instant batch_deadline_ = Instant::min();
+    Timer batch_timer_;
     absl::btree_map<uint64_t, CallPromise> calls_;
     uint64_t next_call_id_ = kFirstCallId;
     size_t call_count_at_next_sweep_ = 0;

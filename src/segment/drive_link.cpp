@@ -10,6 +10,8 @@ constexpr Duration kCloseTimeout = 3s;
 // Writes avoid a drive for as long again as it was overdue, so that a permanently slow one delays few segments.
 constexpr Duration kMaxRecoveryDuration = 500ms;
 
+Duration get_silence_limit(TrafficClass traffic_class) { return traffic_class == TrafficClass::kBulk ? 1000ms : 100ms; }
+
 ChannelOptions get_channel_options(const Config& config, size_t drive, TrafficClass traffic_class) {
     const DriveNodeConfig& node = config.drives[drive];
     const uint16_t port = traffic_class == TrafficClass::kBulk ? node.bulk_port : node.log_port;
@@ -20,13 +22,15 @@ ChannelOptions get_channel_options(const Config& config, size_t drive, TrafficCl
 
 DriveLink::DriveLink(const Runtime& runtime, const Config& config, size_t drive, TrafficClass traffic_class)
     : executor_(runtime.executor),
-      silence_timeout_(traffic_class == TrafficClass::kBulk ? 1000ms : 100ms),
+      silence_timeout_(get_silence_limit(traffic_class)),
       close_timer_(runtime.executor),
       client_(make_channel_client(runtime, get_channel_options(config, drive, traffic_class), *this)) {}
 
+DriveLink::DriveLink(Executor& executor)
+    : executor_(executor), silence_timeout_(get_silence_limit(TrafficClass::kLowLatency)), close_timer_(executor) {}
+
 DriveLink::State DriveLink::get_state() const {
-    if (client_->get_channel() == nullptr || pending_calls_.size() >= kMaxPendingCallCount ||
-        pending_bytes_ >= kMaxPendingBytes) {
+    if (!is_connected() || pending_calls_.size() >= kMaxPendingCallCount || pending_bytes_ >= kMaxPendingBytes) {
         return State::kUnavailable;
     }
     if (overdue_count_ == 0) return State::kResponsive;
@@ -38,7 +42,7 @@ bool DriveLink::has_recovered() const {
 }
 
 void DriveLink::report_strip(const StripKey& key) {
-    if (get_state() != State::kUnavailable) client_->get_channel()->send(ReportStrip{key});
+    if (get_state() != State::kUnavailable) channel_->send(ReportStrip{key});
 }
 
 uint64_t DriveLink::add_call(DriveCall& call, uint64_t transfer_size, Buffer attachment) {
@@ -55,13 +59,12 @@ void DriveLink::mark_overdue(uint64_t request_id) {
 }
 
 void DriveLink::close_if_silent() {
-    Channel* channel = client_->get_channel();
-    if (overdue_count_ == 0 || channel == nullptr) return;
+    if (overdue_count_ == 0 || !client_ || !is_connected()) return;
     const Instant deadline = silence_start_ + kCloseTimeout;
     if (executor_.get_time() < deadline) {
         close_timer_.start(deadline, [this] { close_if_silent(); });
     } else {
-        channel->close(make_error(StatusCode::kUnavailable, "no reply to {} overdue strip requests", overdue_count_));
+        channel_->close(make_error(StatusCode::kUnavailable, "no reply to {} overdue strip requests", overdue_count_));
     }
 }
 
@@ -90,6 +93,7 @@ void DriveLink::on_message(Channel& /*channel*/, const Message& message) {
 }
 
 void DriveLink::on_close(Channel& /*channel*/, const Status& /*reason*/) {
+    channel_ = nullptr;
     while (!pending_calls_.empty()) finish_call(pending_calls_.begin()->first, std::nullopt);
 }
 

@@ -11,7 +11,7 @@ namespace vdarray {
 class DriveCall;
 
 // A drive is judged by its overdue calls, so a paused drive is avoided exactly until it answers them.
-class DriveLink final : private ChannelHandler {
+class DriveLink final : public ChannelHandler {
 public:
     enum class State {
         kResponsive,
@@ -19,7 +19,13 @@ public:
         kUnavailable,  // Disconnected, silent, or at the limit of pending calls.
     };
 
+    // Request ids below this one are left to the owner of a shared channel.
+    static constexpr uint64_t kFirstRequestId = Channel::kFirstCallId / 2;
+
+    // Has a channel of its own.
     DriveLink(const Runtime& runtime, const Config& config, size_t drive, TrafficClass traffic_class);
+    // Shares a channel to the log port. Its owner passes on the handler calls, and closes it if the drive is silent.
+    explicit DriveLink(Executor& executor);
 
     State get_state() const;
     // True if the state is kResponsive, and has been for a time in proportion to the latest delay.
@@ -42,21 +48,24 @@ private:
     void mark_overdue(uint64_t request_id);
     void finish_call(uint64_t request_id, std::optional<Buffer> attachment);
     void close_if_silent();
+    bool is_connected() const { return channel_ != nullptr && channel_->is_open(); }
 
+    void on_open(Channel& channel) override { channel_ = &channel; }
     void on_message(Channel& channel, const Message& message) override;
     void on_close(Channel& channel, const Status& reason) override;
 
     Executor& executor_;
     const Duration silence_timeout_;
     absl::btree_map<uint64_t, PendingCall> pending_calls_;
-    uint64_t next_request_id_ = 1;
+    uint64_t next_request_id_ = kFirstRequestId;
     uint64_t pending_bytes_ = 0;
     size_t overdue_count_ = 0;
     Instant silence_start_;  // Valid while overdue_count_ > 0.
     Instant delay_start_;    // Valid while overdue_count_ > 0.
     Instant recovery_time_ = Instant::min();
     Timer close_timer_;
-    std::unique_ptr<ChannelClient> client_;
+    Channel* channel_ = nullptr;
+    std::unique_ptr<ChannelClient> client_;  // Null if the channel is shared.
 };
 
 // One request. Destroying it discards the reply.
@@ -69,7 +78,8 @@ public:
     template <typename Request>
     DriveCall(DriveLink& link, const Request& request, Buffer attachment, uint64_t transfer_size, Handler handler)
         : link_(link), handler_(std::move(handler)), request_id_(link.add_call(*this, transfer_size, attachment)) {
-        link.client_->get_channel()->send_pages(Request::kType, request, request_id_, {&attachment, 1});
+        attachment.empty() ? link.channel_->send_batched(Request::kType, request, request_id_)
+                           : link.channel_->send_pages(Request::kType, request, request_id_, {&attachment, 1});
     }
     DriveCall(const DriveCall&) = delete;
     ~DriveCall() {

@@ -8,6 +8,9 @@
 namespace vdarray {
 namespace {
 
+// A larger reply would delay the replies to appends behind it.
+constexpr uint64_t kMaxSharedLinkReadSize = 9 * kKiB;
+
 DriveLinks make_drive_links(const Runtime& runtime, const Config& config, TrafficClass traffic_class) {
     DriveLinks links;
     for (size_t drive = 0; drive < config.drives.size(); ++drive) {
@@ -18,11 +21,13 @@ DriveLinks make_drive_links(const Runtime& runtime, const Config& config, Traffi
 
 class StripedSegmentStorage final : public SegmentStorage {
 public:
-    StripedSegmentStorage(const Runtime& runtime, const Config& config, TrafficClass traffic_class)
+    StripedSegmentStorage(const Runtime& runtime, const Config& config, TrafficClass traffic_class,
+                          const DriveLinks* shared_links)
         : runtime_(runtime),
           group_count_(config.get_group_count()),
           links_(make_drive_links(runtime, config, traffic_class)),
           reader_(runtime, links_, traffic_class) {
+        if (shared_links != nullptr) small_reader_.emplace(runtime, *shared_links, traffic_class);
         if (traffic_class == TrafficClass::kBulk)
             writer_.emplace(runtime, make_drive_links(runtime, config, traffic_class));
     }
@@ -33,7 +38,8 @@ public:
 
     Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) override {
         const SegmentKeys keys = get_keys(shard, read.segment);
-        return reader_.read_strip(keys, std::move(read));
+        const bool is_small = small_reader_ && get_total_length(read.ranges) <= kMaxSharedLinkReadSize;
+        return (is_small ? *small_reader_ : reader_).read_strip(keys, std::move(read));
     }
 
     Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> segments) override {
@@ -79,14 +85,15 @@ private:
     size_t group_count_;
     DriveLinks links_;
     StripReader reader_;
+    std::optional<StripReader> small_reader_;
     std::optional<SegmentWriter> writer_;
 };
 
 }  // namespace
 
 std::unique_ptr<SegmentStorage> make_segment_storage(const Runtime& runtime, const Config& config,
-                                                     TrafficClass traffic_class) {
-    return std::make_unique<StripedSegmentStorage>(runtime, config, traffic_class);
+                                                     TrafficClass traffic_class, const DriveLinks* shared_links) {
+    return std::make_unique<StripedSegmentStorage>(runtime, config, traffic_class, shared_links);
 }
 
 }  // namespace vdarray

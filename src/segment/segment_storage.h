@@ -4,6 +4,7 @@
 #include "common/config.h"
 #include "format/strip_messages.h"
 #include "io/runtime.h"
+#include "segment/drive_link.h"
 #include "segment/segment_data.h"
 
 namespace vdarray {
@@ -41,8 +42,9 @@ public:
 };
 
 // kLowLatency suits a worker, which only reads, through the drives' log ports. kBulk suits a background thread.
-// `config` must outlive the result.
+// Small reads use `shared_links` if given. It and `config` must outlive the result.
 std::unique_ptr<SegmentStorage> make_segment_storage(const Runtime& runtime, const Config& config,
-                                                     TrafficClass traffic_class);
+                                                     TrafficClass traffic_class,
+                                                     const DriveLinks* shared_links = nullptr);
 
 }  // namespace vdarray

@@ -105,6 +105,27 @@ TEST_F(ChannelTest, PassesTheReplyToASendToTheHandler) {
     EXPECT_TRUE(simulation.run_until([&] { return client_handler.message_count == 1; }, 1s));
 }
 
+TEST_F(ChannelTest, BatchedFrameWaitsForAnotherFrameOrTheDeadline) {
+    Channel& channel = open_channel();
+    const auto count_messages_after = [&](Duration duration) {
+        simulation.run_for(duration);
+        return server_handler.message_count;
+    };
+    channel.send_batched(Echo::kType, Echo{"ignore"}, 1);
+    EXPECT_EQ(count_messages_after(100ms), 1);
+
+    channel.set_batch_deadline(simulation.get_runtime().executor.get_time() + 1s);
+    channel.send_batched(Echo::kType, Echo{"ignore"}, 2, make_random_buffer(5 * kKiB, 1));
+    EXPECT_EQ(count_messages_after(100ms), 1);
+    channel.send(Echo{"ignore"});
+    EXPECT_EQ(count_messages_after(100ms), 3);
+
+    channel.send_batched(Echo::kType, Echo{"ignore"}, 3);
+    channel.set_batch_deadline(Instant::max());
+    EXPECT_EQ(count_messages_after(700ms), 3);
+    EXPECT_EQ(count_messages_after(200ms), 4);
+}
+
 TEST_F(ChannelTest, FailsCallsWhenItClosesAndThenReconnects) {
     const std::shared_ptr<Channel> channel = open_channel().shared_from_this();
     auto call = channel->call(Echo{"ignore"});
