@@ -55,7 +55,7 @@ public:
     Task<Result<Buffer>> run() {
         const Duration hedge_delay = reader_.get_hedge_delay(size_);
         const Duration drive_timeout = hedge_delay + get_link(read_.strip_index).get_silence_timeout();
-        if (get_link(read_.strip_index).get_state() == DriveLink::State::kResponsive || !is_rebuild_faster()) {
+        if (is_responsive(read_.strip_index) || !is_rebuild_faster()) {
             start_drive_read(read_.strip_index);
             if (pending_count_ > 0) co_await wait_for_sources(hedge_delay);
             if (result_) co_return *std::move(result_);
@@ -69,13 +69,15 @@ public:
 
 private:
     DriveLink& get_link(size_t strip_index) const { return *reader_.links_[keys_[strip_index].drive]; }
+    bool is_responsive(size_t strip_index) const {
+        return get_link(strip_index).get_state() == DriveLink::State::kResponsive;
+    }
 
     // False under general overload, when a rebuild would only multiply the load.
     bool is_rebuild_faster() const {
         size_t responsive_count = 0;
         for (size_t index = 0; index < kGroupSize; ++index) {
-            responsive_count +=
-                index != read_.strip_index && get_link(index).get_state() == DriveLink::State::kResponsive;
+            responsive_count += index != read_.strip_index && is_responsive(index);
         }
         return responsive_count >= kDataStripCount;
     }
@@ -93,10 +95,13 @@ private:
         if (!result_ && pending_count_ > 0) reader_.hedge_count_.Increment();
     }
 
-    // Asks all 6, so that one more slow or damaged strip costs no further round trip.
+    // Asks only 5 at first, if that many are responsive. A read that is late already asks all 6.
     Task<> read_other_drives(Duration timeout) {
-        for (size_t index = 0; index < kGroupSize; ++index) {
-            if (index != read_.strip_index) start_drive_read(index);
+        const bool has_choice = pending_count_ == 0 && is_rebuild_faster();
+        for (size_t index = 0, count = 0; index < kGroupSize && (!has_choice || count < kDataStripCount); ++index) {
+            if (index == read_.strip_index || (has_choice && !is_responsive(index))) continue;
+            start_drive_read(index);
+            ++count;
         }
         if (can_drives_succeed()) {
             co_await wait_for_sources(reader_.get_hedge_delay(kDataStripCount * size_));
@@ -105,7 +110,9 @@ private:
                 if (call) call->mark_overdue();
             }
         }
-        if (!calls_[read_.strip_index]) start_drive_read(read_.strip_index);
+        for (size_t index = 0; index < kGroupSize; ++index) {
+            if (!calls_[index]) start_drive_read(index);
+        }
         if (can_drives_succeed()) co_await wait_for_sources(timeout);
     }
 

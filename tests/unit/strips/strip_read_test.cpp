@@ -79,6 +79,36 @@ TEST_F(StripReadTest, PermanentlySlowDriveAndAStoppedOneAreHidden) {
     EXPECT_LT(measure_slowest_read(), 2ms);
 }
 
+TEST_F(StripReadTest, RebuildAsksTheSixthDriveIfOneOfTheFiveIsSilentOrDamaged) {
+    crash_drive(keys[0].drive);
+    simulation.run_for(100ms);
+    drives[keys[1].drive]->get_process().pause();
+    EXPECT_LT(measure_read(0, 0), 5ms);
+    drives[keys[1].drive]->get_process().resume();
+    simulation.run_for(100ms);
+    flip_bit(get_file(keys[2]));
+    EXPECT_LT(measure_read(0, 0), 2ms);
+    EXPECT_EQ(get_object_read_count(), 0);
+}
+
+TEST_F(StripReadTest, SlowLocalDiskDoesNotCloseASharedChannel) {
+    const DriveNodeConfig& node = config.drives[keys[0].drive];
+    DriveLink link(get_executor());
+    const auto client = make_channel_client(controller->get_runtime(),
+                                            {{node.host, node.log_port}, node.name, config.array.secret}, link);
+    ASSERT_TRUE(simulation.run_until([&] { return link.get_state() == DriveLink::State::kResponsive; }));
+    const std::shared_ptr<Channel> channel = client->get_channel()->shared_from_this();
+
+    directories[keys[0].drive]->latency = {.minimum = 20s, .maximum = 20s};
+    DriveCall(link, ReadStrip{keys[0], {kBlock}}, {}, kBlock.length, [](const std::optional<Buffer>&) {
+    }).mark_overdue();
+    simulation.run_for(10s);
+    EXPECT_EQ(link.get_state(), DriveLink::State::kUnavailable);
+    simulation.run_for(11s);
+    EXPECT_EQ(link.get_state(), DriveLink::State::kResponsive);
+    EXPECT_TRUE(channel->is_open());
+}
+
 TEST_F(StripReadTest, SlowNetworkCausesNoHedging) {
     for (const Duration delay : {Duration(600us), Duration(10ms)}) {
         for (size_t drive = 0; drive < kGroupSize; ++drive) set_drive_delay(drive, delay);
