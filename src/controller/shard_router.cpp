@@ -107,6 +107,7 @@ void ShardRouter::start_pieces(Lane& lane) {
     auto& volumes = lane.backlogged_volumes;
     for (size_t skipped_count = 0; skipped_count < volumes.size();) {
         if (lane.pieces.size() >= (lane.is_mutation ? kMaxMutationSpan : kMaxReadSpan)) return;
+        if (!lane.is_mutation && !listener_->can_start_read()) return;
         VolumeQueue& queue = *volumes.front();
         volumes.pop_front();
         if (try_reserve_next_piece(lane, queue)) {
@@ -137,7 +138,7 @@ bool ShardRouter::try_reserve_next_piece(const Lane& lane, VolumeQueue& queue) {
     return true;
 }
 
-void ShardRouter::resume_bulk_requests() {
+void ShardRouter::resume_requests() {
     for (Lane* lane : {&mutations_, &reads_}) start_pieces(*lane);
 }
 

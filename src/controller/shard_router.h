@@ -24,8 +24,10 @@ public:
         // Delivers `piece` to the owner with epoch `piece.id.epoch`, or drops it if that owner is gone.
         // Must not call the router.
         virtual void send_piece(Piece piece) = 0;
-        // Returns when a piece of a bulk request may start. If that is later, calls resume_bulk_requests then.
+        // Returns when a piece of a bulk request may start. If that is later, calls resume_requests then.
         virtual Instant reserve_bulk_start_time(size_t piece_size) = 0;
+        // If this returns false, calls resume_requests later.
+        virtual bool can_start_read() const = 0;
         virtual void on_request_complete(const IoRequest& request, Duration latency) = 0;
     };
 
@@ -40,7 +42,7 @@ public:
     void set_owner(Epoch epoch);
     Epoch get_owner() const { return owner_epoch_; }
     void complete_piece(const PieceId& id, IoResult result);
-    void resume_bulk_requests();
+    void resume_requests();
 
     // Afterwards only the thread of `executor` may use the router. Passes each open request's callback to
     // `wrap_callback`.

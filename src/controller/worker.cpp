@@ -7,7 +7,7 @@ Worker::Worker(const Runtime& runtime, const WorkerContext& context, size_t inde
     : runtime_(runtime),
       context_(context),
       index_(index),
-      bulk_pacer_(runtime.executor, [this] { resume_bulk_requests(); }),
+      bulk_pacer_(runtime.executor, [this] { resume_requests(); }),
       limiter_(runtime.executor,
                [this](IoRequest request, Callback<IoResult> on_complete) {
                    const ShardId shard = request.shard;
@@ -22,6 +22,7 @@ Worker::Worker(const Runtime& runtime, const WorkerContext& context, size_t inde
                *this}),
       peer_(runtime, context.config, *this),
       gate_(runtime, context.config.array, [this] { return confirm_view(); }),
+      read_timer_(runtime.executor),
       topology_timer_(runtime.executor),
       tasks_(runtime.executor) {
     for (size_t shard = 0; shard < homes_.size(); ++shard) homes_[shard] = context.get_initial_home(shard);
@@ -74,7 +75,7 @@ void Worker::transfer_shard(ShardId shard, Worker& target) {
             target.shards_.record_epoch({shard, router->get_owner()});
             if (target.reset_count_ != reset_count) return;
             target.routers_[shard] = std::move(router);
-            target.routers_[shard]->resume_bulk_requests();
+            target.routers_[shard]->resume_requests();
         });
 }
 
@@ -86,9 +87,23 @@ ShardRouter& Worker::get_router(ShardId shard) {
     return *router;
 }
 
-void Worker::resume_bulk_requests() {
-    for (const std::unique_ptr<ShardRouter>& router : routers_) {
-        if (router) router->resume_bulk_requests();
+void Worker::count_started_read() {
+    ++started_read_count_;
+    if (can_start_read() || read_timer_.is_pending()) return;
+    read_timer_.start(0ns, [this] {
+        started_read_count_ = 0;
+        resume_requests();
+    });
+}
+
+// The router after the one that reaches the limit on reads comes first next time.
+void Worker::resume_requests() {
+    const ShardId first_shard = next_resumed_shard_;
+    for (size_t step = 0; step < routers_.size(); ++step) {
+        const ShardId shard = (first_shard + step) % routers_.size();
+        if (!routers_[shard]) continue;
+        if (can_start_read()) next_resumed_shard_ = shard + 1;
+        routers_[shard]->resume_requests();
     }
 }
 

@@ -90,6 +90,10 @@ public:
     void set_home(ShardId shard, size_t worker_index) { homes_[shard] = worker_index; }
 
 private:
+    // A backlog of reads waits in the routers. If all were started, their state would leave the CPU's cache, and the
+    // worker would be slowest when it is behind. See journal/read-path.md.
+    static constexpr size_t kMaxReadsPerIteration = 16;
+
     void on_peer_connect() override {}
     void on_peer_disconnect() override;
     void on_peer_message(Channel& channel, const Message& message) override;
@@ -99,6 +103,7 @@ private:
     void on_piece_result(const PieceId& id, IoResult result) override;
     void send_piece(Piece piece) override;
     Instant reserve_bulk_start_time(size_t piece_size) override { return bulk_pacer_.reserve_start_time(piece_size); }
+    bool can_start_read() const override { return started_read_count_ < kMaxReadsPerIteration; }
     void on_request_complete(const IoRequest& request, Duration latency) override {
         traffic_.record_request(request, latency);
         bulk_pacer_.record_request(request);
@@ -112,7 +117,8 @@ private:
     void run_on_home(ShardId shard, Function function);
     bool is_in_session(Epoch view) const;
     ShardRouter& get_router(ShardId shard);
-    void resume_bulk_requests();
+    void count_started_read();
+    void resume_requests();
     void deliver_to_owner(Piece piece);
     void receive_announcement(Channel& channel, const Message& message);
     void receive_piece(Channel& channel, const Message& message);
@@ -135,12 +141,15 @@ private:
     absl::flat_hash_map<uint64_t, Callback<IoResult>> remote_callbacks_;  // Of requests passed to other workers.
     uint64_t next_remote_callback_id_ = 0;
     std::array<std::unique_ptr<ShardRouter>, kMaxShardCount> routers_;
+    size_t started_read_count_ = 0;
+    ShardId next_resumed_shard_ = 0;
 
     BulkPacer bulk_pacer_;
     VolumeLimiter limiter_;
     ShardHost shards_;
     PeerLink peer_;
     SuspensionGate gate_;
+    Timer read_timer_;
     Timer topology_timer_;
     TaskScope tasks_;
 };

@@ -18,6 +18,7 @@ bool is_valid_request(const IoRequest& request) {
 }  // namespace
 
 void Worker::send_piece(Piece piece) {
+    if (!piece.id.is_mutation) count_started_read();
     if (piece.id.epoch.get_controller() == context_.controller.index) return deliver_to_owner(std::move(piece));
     if (session_view_ == Epoch{}) return;
     Buffer data = std::move(piece.request.data);

@@ -12,6 +12,7 @@ class ShardRouterTest : public testing::Test, ShardRouter::Listener {
 protected:
     void send_piece(Piece piece) override { pieces.push_back(std::move(piece)); }
     Instant reserve_bulk_start_time(size_t /*piece_size*/) override { return bulk_start_time; }
+    bool can_start_read() const override { return pieces.size() < read_limit; }
     void on_request_complete(const IoRequest& /*request*/, Duration /*latency*/) override {}
 
     void submit(IoRequest request) {
@@ -22,6 +23,7 @@ protected:
     }
 
     Instant bulk_start_time;
+    size_t read_limit = SIZE_MAX;
     Simulation simulation;
     std::vector<Piece> pieces;
     std::vector<IoResult> results;
@@ -52,8 +54,22 @@ TEST_F(ShardRouterTest, SmallWritePassesABulkWriteThatWaitsForItsStartTime) {
     ASSERT_EQ(pieces.size(), 1);
     EXPECT_EQ(pieces[0].request.volume, 2);
     simulation.run_for(1ms);
-    router.resume_bulk_requests();
+    router.resume_requests();
     EXPECT_EQ(pieces.size(), 3);
+}
+
+TEST_F(ShardRouterTest, ReadsBeyondTheListenersLimitWaitAndDoNotDelayWrites) {
+    router.set_owner(Epoch{1});
+    read_limit = 2;
+    for (VolumeId volume = 1; volume <= 5; ++volume) submit({IoOperation::kRead, 0, volume, 0, kBlockSize});
+    EXPECT_EQ(pieces.size(), 2);
+    submit(make_write(3, 0, kBlockSize));
+    ASSERT_EQ(pieces.size(), 3);
+    EXPECT_TRUE(pieces.back().id.is_mutation);
+    read_limit = SIZE_MAX;
+    router.resume_requests();
+    ASSERT_EQ(pieces.size(), 6);
+    EXPECT_EQ(pieces.back().request.volume, 5);
 }
 
 TEST_F(ShardRouterTest, ResendsOpenPiecesToANewOwnerAndIgnoresTheOldOwnersResults) {
