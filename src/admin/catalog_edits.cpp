@@ -28,12 +28,24 @@ public:
 
     void assign_shard(Volume& volume) {
         const auto group = group_shards_.find(volume.group);
-        volume.shard = group != group_shards_.end() ? group->second
-                                                    : std::ranges::min_element(volume_counts_) - volume_counts_.begin();
+        volume.shard = group != group_shards_.end() ? group->second : find_emptiest_shard();
         record_volume(volume);
     }
 
 private:
+    // Ties go in the order 0, 3, 2, 1, 4, 7, ..., so that each pair of new volumes uses both controllers and two drive
+    // groups.
+    ShardId find_emptiest_shard() const {
+        const auto get_rank = [this](size_t shard) {
+            return std::pair(volume_counts_[shard], shard ^ (shard % 2 * 2));
+        };
+        ShardId emptiest = 0;
+        for (size_t shard = 1; shard < volume_counts_.size(); ++shard) {
+            if (get_rank(shard) < get_rank(emptiest)) emptiest = shard;
+        }
+        return emptiest;
+    }
+
     void record_volume(const Volume& volume) {
         ++volume_counts_.at(volume.shard);
         if (!volume.group.empty()) group_shards_[volume.group] = volume.shard;

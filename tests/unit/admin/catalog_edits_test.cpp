@@ -25,12 +25,12 @@ protected:
     Catalog catalog{.shard_count = 4};
 };
 
-TEST_F(CatalogEditsTest, AssignsConsecutiveLeastLoadedShardsAndKeepsGroupsTogether) {
+TEST_F(CatalogEditsTest, AlternatesControllersAndDriveGroupsAndKeepsGroupsTogether) {
     create({"a"});
     create({"data", "wal"}, kGiB, "db");
     create({"b", "c", "d", "e"});
     create({"index"}, kGiB, "db");
-    EXPECT_THAT(list_shards(), ElementsAre(0, 1, 1, 2, 3, 0, 2, 1));
+    EXPECT_THAT(list_shards(), ElementsAre(0, 3, 3, 2, 1, 0, 2, 3));
 }
 
 TEST_F(CatalogEditsTest, RoundsSizesUpToSectorsOnly) {
