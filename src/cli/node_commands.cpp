@@ -135,7 +135,7 @@ void add_object_store_command(CLI::App& app) {
     command.add_option("--data-directory", options->server.directory, "Directory for the objects")->required();
     command.add_option("--port", options->server.address.port, "Port for HTTP requests")->required();
     command.add_option("--threads", options->server.thread_count, "Number of threads")->check(CLI::Range(1, 64));
-    command.add_option("--cpus", options->cpu_list, "CPUs of the threads, such as 0-3");
+    command.add_option("--cpus", options->cpu_list, "CPUs for the threads, one each in rotation, such as 0-3");
     set_action(command, [options] {
         const Result<Config> config = load_config_file(options->config_path);
         RETURN_IF_ERROR(config.status());

@@ -24,7 +24,8 @@ constexpr Duration kListenTimeout = 10min;  // A drive first writes or scans its
 constexpr Duration kServiceTimeout = 60s;
 constexpr Duration kHealthTimeout = 5s;
 // Its threads block in file operations, and one would fall seconds behind when the array drains its logs.
-constexpr int kObjectStoreThreadCount = 4;
+constexpr size_t kMinObjectStoreThreadCount = 4;
+constexpr size_t kMaxObjectStoreThreadCount = 8;
 
 Result<FileDescriptor> lock_directory(const fs::path& directory) {
     FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -58,10 +59,11 @@ std::vector<std::string> make_arguments(const ClusterPlan& plan, const ClusterNo
         const char* command = node.role == NodeRole::kController ? "controller" : "drive";
         return {command, "--config", plan.get_config_path(), "--name", node.name};
     }
+    const std::vector<int>& cpus = plan.config.controllers.front().background_cpus;
     std::vector<std::string> arguments = {
         "object-store", "--config=" + plan.get_config_path().string(), "--data-directory=" + node.data_directory,
-        fmt::format("--port={}", node.s3_port), fmt::format("--threads={}", kObjectStoreThreadCount)};
-    const std::vector<int>& cpus = plan.config.drives.front().background_cpus;
+        fmt::format("--port={}", node.s3_port),
+        fmt::format("--threads={}", std::clamp(cpus.size(), kMinObjectStoreThreadCount, kMaxObjectStoreThreadCount))};
     if (!cpus.empty()) arguments.push_back("--cpus=" + format_cpu_list(cpus));
     return arguments;
 }

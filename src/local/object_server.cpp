@@ -49,7 +49,9 @@ public:
 
     Status start() {
         do {
-            auto thread = ReactorThread::create({fmt::format("objects-{}", workers_.size()), options_.cpus});
+            ReactorThreadOptions thread_options{fmt::format("objects-{}", workers_.size())};
+            if (!options_.cpus.empty()) thread_options.cpus = {options_.cpus[workers_.size() % options_.cpus.size()]};
+            auto thread = ReactorThread::create(std::move(thread_options));
             RETURN_IF_ERROR(thread.status());
             workers_.push_back(std::make_unique<ServerWorker>(std::move(*thread), api_, options_.injection));
         } while (workers_.size() < options_.thread_count);

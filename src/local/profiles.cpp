@@ -115,6 +115,11 @@ std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus) {
     std::vector<int> client_cpus = take_cpus(
         std::min(kClientCpuCount, remaining_count * kClientCpuCount / (kClientCpuCount + kBackgroundCpuCount)));
     visit_nodes(config, [&](NodeConfig& node) { node.background_cpus = background_cpus; });
+    // A thread that changes its CPU loses its cache, so each drive prefers one, and they share the last for bursts.
+    for (size_t index = 0; is_pinned && index < config.drives.size(); ++index) {
+        config.drives[index].background_cpus = {background_cpus[index % (background_cpus.size() - 1)],
+                                                background_cpus.back()};
+    }
     config.io.poll_duration = is_pinned ? 1ms : 0ms;
     config.io.yield_when_idle = is_pinned;
     return client_cpus;

@@ -20,10 +20,12 @@ TEST(CpuLayoutTest, PartitionsTheAllowedCpus) {
     Config config = make_local_config(*find_profile("saltmarsh"));
     const std::vector<int> allowed_cpus = make_cpu_range(8, 32);
     std::vector<int> used_cpus = assign_cpus(config, allowed_cpus);
-    std::set<std::vector<int>> cpu_sets;
+    std::set<std::vector<int>> cpu_sets{config.controllers[0].background_cpus};
     visit_nodes(config, [&](const NodeConfig& node) {
         EXPECT_FALSE(node.foreground_cpus.empty());
-        cpu_sets.insert({node.foreground_cpus, node.background_cpus});
+        EXPECT_GE(node.background_cpus.size(), 2);
+        EXPECT_THAT(node.background_cpus, testing::IsSubsetOf(config.controllers[0].background_cpus));
+        cpu_sets.insert(node.foreground_cpus);
     });
     for (const std::vector<int>& cpus : cpu_sets) used_cpus.insert(used_cpus.end(), cpus.begin(), cpus.end());
     EXPECT_THAT(used_cpus, testing::UnorderedElementsAreArray(allowed_cpus));
@@ -33,11 +35,11 @@ TEST(CpuLayoutTest, PartitionsTheAllowedCpus) {
 TEST(CpuLayoutTest, DividesTheRemainingCpusInProportion) {
     Config config = make_local_config(*find_profile("saltmarsh"));
     EXPECT_EQ(assign_cpus(config, make_cpu_range(0, 32)).size(), 5);
-    EXPECT_EQ(config.drives[0].background_cpus.size(), 8);
+    EXPECT_EQ(config.controllers[0].background_cpus.size(), 8);
     EXPECT_EQ(assign_cpus(config, make_cpu_range(0, 28)).size(), 3);
-    EXPECT_EQ(config.drives[0].background_cpus.size(), 6);
+    EXPECT_EQ(config.controllers[0].background_cpus.size(), 6);
     EXPECT_EQ(assign_cpus(config, make_cpu_range(0, 24)).size(), 1);
-    EXPECT_EQ(config.drives[0].background_cpus.size(), 4);
+    EXPECT_EQ(config.controllers[0].background_cpus.size(), 4);
 }
 
 TEST(CpuLayoutTest, NeitherPinsNorPollsOnFewCpus) {
