@@ -14,9 +14,9 @@ constexpr unsigned kSubmissionEntryCount = 256;  // Small, as recent kernels cou
 constexpr unsigned kCompletionEntryCount = 1024;
 constexpr uint16_t kBufferGroup = 0;
 // The kernel uses the buffers in rotation, so a small pool stays in the cache. A size that is not a power of two
-// spreads their first pages over the cache sets.
+// spreads their first pages over the cache sets. An append that spans two buffers is copied once more.
 constexpr uint16_t kReceiveBufferCount = 128;
-constexpr size_t kReceiveBufferSize = 20 * kKiB;
+constexpr size_t kReceiveBufferSize = 52 * kKiB;
 
 // An operation's id is the index of its callback, and above that its deadline in milliseconds, or 0.
 constexpr int kIndexBitCount = 24;

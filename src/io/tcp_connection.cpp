@@ -9,6 +9,8 @@ namespace vdarray {
 namespace {
 
 constexpr size_t kMinPageSendSize = 64 * kKiB;  // Fewer bytes cost less to copy than three more system calls.
+// What a bulk connection receives before its handler has named a destination is copied twice.
+constexpr size_t kMaxBulkHeaderReceiveSize = 16 * kKiB;
 
 // The kernel copies the bytes during the reactor's system call, which delays all its other connections.
 size_t get_send_size_limit(TrafficClass traffic_class) {
@@ -163,7 +165,8 @@ void TcpConnection::start_receive() {
     io_uring_sqe* entry = ring_.prepare([shared = shared_](const Ring::Completion& completion) {
         if (shared->connection != nullptr) shared->connection->complete_receive(completion);
     });
-    io_uring_prep_recv(entry, stream_.socket.get(), buffer.data(), buffer.size(), 0);
+    const size_t size = is_bulk && buffer.empty() ? kMaxBulkHeaderReceiveSize : buffer.size();
+    io_uring_prep_recv(entry, stream_.socket.get(), buffer.data(), size, 0);
     if (buffer.empty()) Ring::select_receive_buffer(entry);
     if (!is_bulk) entry->ioprio |= IORING_RECV_MULTISHOT;
     receive_id_ = entry->user_data;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/bytes.h"
 #include "store/run_writer.h"
 
 namespace vdarray {
@@ -159,6 +160,10 @@ private:
         }
         for (size_t position = 0; position < chunks->size(); ++position) {
             if (position % kBlocksCopiedPerStep == 0) co_await relocation_.yield_thread();
+            if (position + 1 < chunks->size()) {
+                __builtin_prefetch(&blocks_[read.block_indexes[position + 1]]);
+                prefetch_bytes((*chunks)[position + 1].bytes);
+            }
             const Chunk& chunk = (*chunks)[position];
             LiveBlock& block = blocks_[read.block_indexes[position]];
             base_.mark_block_shadowed(block.location);

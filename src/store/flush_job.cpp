@@ -24,18 +24,26 @@ struct CompressionTotals {
     uint64_t output_bytes = 0;
 };
 
-// Payloads have left the CPU caches by now, so each block is fetched while the one before it is packed.
-void write_entries(const FlushInput& input, std::span<MapEntry> entries, RunWriter& writer, CompressionTotals& totals) {
-    std::vector<std::optional<BlockView>> views(entries.size() + 1);
+using OptionalView = std::optional<BlockView>;
+
+// Runs before packing evicts the memtable's index from the CPU's cache. The result has one extra element.
+std::vector<OptionalView> find_whole_blocks(const Memtable& memtable, std::span<const MapEntry> entries) {
+    std::vector<OptionalView> views(entries.size() + 1);
     for (size_t index = 0; index < entries.size(); ++index) {
-        if (!entries[index].is_tombstone()) views[index] = input.memtable->find_whole_block(entries[index].keys.begin);
+        if (!entries[index].is_tombstone()) views[index] = memtable.find_whole_block(entries[index].keys.begin);
     }
+    return views;
+}
+
+// Payloads have left the CPU caches by now, so each block is fetched while the one before it is packed.
+void write_entries(const FlushInput& input, std::span<MapEntry> entries, std::span<const OptionalView> views,
+                   RunWriter& writer, CompressionTotals& totals) {
     BlockEncoder encoder;
     for (size_t index = 0; index < entries.size(); ++index) {
         MapEntry& entry = entries[index];
-        if (const std::optional<BlockView>& next = views[index + 1]) prefetch_bytes(next->data);
+        if (const OptionalView& next = views[index + 1]) prefetch_bytes(next->data);
         if (!entry.is_tombstone()) {
-            const std::optional<BlockView>& view = views[index];
+            const OptionalView& view = views[index];
             const BlockImage image = view ? BlockImage() : assemble_block(input, entry.keys.begin);
             const EncodedBlock block = view ? encoder.encode_block(*view) : encoder.encode_block(image);
             entry.location = writer.write_block(entry.keys.begin, block.bytes, block.checksum);
@@ -52,20 +60,21 @@ Task<FlushOutput> write_memtable(const JobContext& context, const FlushInput& in
     input.memtable->prefetch_records();
     KeyRange keys = kAllKeys;
     EntryList entries = input.memtable->collect_entries(keys, std::numeric_limits<size_t>::max());
+    const std::vector<OptionalView> views = find_whole_blocks(*input.memtable, entries);
+    const uint64_t payload_bytes = input.memtable->get_payload_bytes();
+    const uint64_t absorbed_bytes = payload_bytes - input.memtable->count_surviving_payload_bytes();
     RunWriter writer(context, context.metrics.flush, {});
     CompressionTotals totals;
     for (size_t first = 0; first < entries.size(); first += kEntriesPerStep) {
         if (first > 0) co_await writer.yield_thread();
         write_entries(input, std::span(entries).subspan(first, std::min(kEntriesPerStep, entries.size() - first)),
-                      writer, totals);
+                      std::span(views).subspan(first), writer, totals);
     }
     std::vector<SegmentUsage> released_segments;
     FlushOutput output{.run = writer.finish_run(released_segments)};
     if (totals.input_bytes >= kMinCompressionSampleSize) {
         output.compression_ratio = static_cast<double>(totals.input_bytes) / totals.output_bytes;
     }
-    const uint64_t payload_bytes = input.memtable->get_payload_bytes();
-    const uint64_t absorbed_bytes = payload_bytes - input.memtable->count_surviving_payload_bytes();
     co_await writer.wait_until_written();
 
     context.metrics.user_bytes.Increment(payload_bytes);
