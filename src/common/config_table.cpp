@@ -98,7 +98,8 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                       "Time without a transferred byte after which a request is abandoned and retried."),
 
         bind_duration("io.poll_duration", config.io.poll_duration, 0us, 1h,
-                      "Time for which a foreground thread polls after its last event before it sleeps."),
+                      "Time for which a foreground thread polls after its last event before it sleeps. Under sustained "
+                      "load, 50 times as long."),
         bind_flag("io.yield_when_idle", config.io.yield_when_idle,
                   "Whether a polling thread yields when it finds no work. For threads that share a CPU."),
 

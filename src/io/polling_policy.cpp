@@ -10,10 +10,17 @@ bool PollingPolicy::is_polling() const {
     return busy_iteration_count_ >= kMinBusyIterationCount;
 }
 
+// In a sustained load, a gap means that another thread has stalled. Sleeping would add a wake-up at every later stage.
+Duration PollingPolicy::get_idle_limit() const {
+    constexpr uint64_t kSustainedIterationCount = 256;
+    constexpr int kSustainedLoadFactor = 50;
+    return options_.poll_duration * (busy_iteration_count_ >= kSustainedIterationCount ? kSustainedLoadFactor : 1);
+}
+
 void PollingPolicy::finish_iteration(Instant start_time, bool has_event) {
     // A polling thread that was descheduled has not been idle, and must not add a wake-up to the delay.
     const bool was_idle = !has_event || !is_polling();
-    if (was_idle && start_time - last_event_time_ >= options_.poll_duration) busy_iteration_count_ = 0;
+    if (was_idle && start_time - last_event_time_ >= get_idle_limit()) busy_iteration_count_ = 0;
     if (has_event) {
         last_event_time_ = start_time;
         ++busy_iteration_count_;

@@ -18,9 +18,11 @@ public:
     void finish_iteration(Instant start_time, bool has_event);
 
 private:
+    Duration get_idle_limit() const;
+
     const PollingOptions options_;
     Instant last_event_time_;
-    uint64_t busy_iteration_count_ = 0;  // Since the thread was last idle for poll_duration.
+    uint64_t busy_iteration_count_ = 0;  // Since the thread was last idle for get_idle_limit().
 };
 
 }  // namespace vdarray
