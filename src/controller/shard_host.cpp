@@ -5,11 +5,20 @@
 #include "io/retry.h"
 
 namespace vdarray {
+namespace {
 
-ShardHost::Group::Group(const Options& options, size_t index, const DriveLinks& strip_links)
+DriveLinks make_shared_links(Executor& executor, size_t drive_count) {
+    DriveLinks links(drive_count);
+    for (std::unique_ptr<DriveLink>& link : links) link = std::make_unique<DriveLink>(executor);
+    return links;
+}
+
+}  // namespace
+
+ShardHost::Group::Group(const Options& options, size_t index, const DriveLinks& shared_links)
     : drives(
           options.runtime, options.config, index,
-          [controller = options.controller.index] { return DriveHeartbeat{controller}; }, &strip_links),
+          [controller = options.controller.index] { return DriveHeartbeat{controller}; }, &shared_links),
       batcher(options.runtime.executor, drives, options.config.log.batch_interval) {}
 
 ShardHost::Shard::Shard(const Options& options, ShardId id, Group& group)
@@ -21,16 +30,13 @@ ShardHost::Shard::Shard(const Options& options, ShardId id, Group& group)
 
 ShardHost::ShardHost(const Options& options)
     : options_(options),
-      storage_(make_segment_storage(options.runtime, options.config, TrafficClass::kLowLatency, &strip_links_)),
-      groups_(options.config.get_group_count()) {
-    while (strip_links_.size() < options.config.drives.size()) {
-        strip_links_.push_back(std::make_unique<DriveLink>(options.runtime.executor));
-    }
-}
+      shared_links_(make_shared_links(options.runtime.executor, options.config.drives.size())),
+      storage_(make_segment_storage(options.runtime, options.config, TrafficClass::kLowLatency, &shared_links_)),
+      groups_(options.config.get_group_count()) {}
 
 ShardHost::Shard& ShardHost::get_shard(ShardId id) {
     const size_t group_index = get_shard_group(id, groups_.size());
-    if (!groups_[group_index]) groups_[group_index] = std::make_unique<Group>(options_, group_index, strip_links_);
+    if (!groups_[group_index]) groups_[group_index] = std::make_unique<Group>(options_, group_index, shared_links_);
     shards_.resize(std::max<size_t>(shards_.size(), id + 1));
     if (!shards_[id]) shards_[id] = std::make_unique<Shard>(options_, id, *groups_[group_index]);
     return *shards_[id];

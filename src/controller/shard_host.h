@@ -52,7 +52,7 @@ public:
 
 private:
     struct Group {
-        Group(const Options& options, size_t index, const DriveLinks& strip_links);
+        Group(const Options& options, size_t index, const DriveLinks& shared_links);
 
         DriveGroup drives;
         AppendBatcher batcher;
@@ -78,7 +78,7 @@ private:
 
     Options options_;
     Instant force_deadline_;
-    DriveLinks strip_links_;  // They share the connections of `groups_`.
+    DriveLinks shared_links_;  // For strip reads on the connections of `groups_`.
     std::unique_ptr<SegmentStorage> storage_;
     std::vector<std::unique_ptr<Group>> groups_;
     std::vector<std::unique_ptr<Shard>> shards_;  // By shard id. Null if never assigned here.

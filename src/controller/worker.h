@@ -141,7 +141,7 @@ private:
     absl::flat_hash_map<uint64_t, Callback<IoResult>> remote_callbacks_;  // Of requests passed to other workers.
     uint64_t next_remote_callback_id_ = 0;
     std::array<std::unique_ptr<ShardRouter>, kMaxShardCount> routers_;
-    size_t started_read_count_ = 0;
+    size_t started_read_count_ = 0;  // Reset in the iteration after it reaches the limit.
     ShardId next_resumed_shard_ = 0;
 
     BulkPacer bulk_pacer_;

@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/mutation.h"
+#include "format/strip_messages.h"
 
 namespace vdarray {
 namespace {
@@ -12,7 +13,6 @@ namespace {
 constexpr size_t kMaxConcurrentReads = 2;
 constexpr size_t kMaxWaitingRequests = 16384;
 constexpr size_t kMaxQueuedReplyBytes = 512 * kMiB;
-constexpr Duration kMaxStripReplyDelay = 300us;
 
 bool has_valid_ids(const DriveHeartbeat& request) { return request.controller < kControllerCount; }
 bool has_valid_ids(const Fence& request) { return is_valid_shard(request.promise.shard); }
@@ -132,19 +132,25 @@ void LogService::handle_append(Channel& channel, const Message& message) {
         return channel.send_reply(message.request_id, reply);
     }
     // The reads behind these checks wait for this append's reply, so their data can share a packet with a reply.
-    if (!request->epoch_checks.empty()) channel.set_batch_deadline(arrival_time + kMaxStripReplyDelay);
+    if (!request->epoch_checks.empty()) channel.set_batch_deadline(arrival_time + ReadStrip::kMaxBatchDelay);
     LogPosition first_position = FragmentIndex::kNoPosition;
     for (const FragmentView& fragment : selected_fragments_) {
         first_position = std::min(first_position, device_.store_fragment(fragment));
     }
-    device_.get_writer().notify_when_durable(first_position,
-                                             [this, caller = Caller{channel.shared_from_this(), message.request_id},
-                                              reply = std::move(reply), arrival_time] {
-                                                 caller.send_reply(reply);
-                                                 const Duration latency = executor_.get_time() - arrival_time;
-                                                 metrics_.record_append(latency);
-                                                 strips_.record_append_latency(latency);
-                                             });
+    device_.get_writer().notify_when_durable(
+        first_position, [this, caller = Caller{channel.shared_from_this(), message.request_id},
+                         reply = std::move(reply), arrival_time] { complete_append(caller, reply, arrival_time); });
+}
+
+void LogService::complete_append(const Caller& caller, const Append::Reply& reply, Instant arrival_time) {
+    caller.send_reply(reply);
+    // Unless a later append has moved the deadline, there may be no further reply to wait for.
+    if (caller.channel->get_batch_deadline() == arrival_time + ReadStrip::kMaxBatchDelay) {
+        caller.channel->set_batch_deadline(arrival_time);
+    }
+    const Duration latency = executor_.get_time() - arrival_time;
+    metrics_.record_append(latency);
+    strips_.record_append_latency(latency);
 }
 
 // Verifies the fragments in `input`, and puts those that pass the epoch check in `selected_fragments_`.

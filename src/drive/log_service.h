@@ -53,6 +53,7 @@ private:
     void handle_request(Caller caller, ReadRecords<Type> request);
 
     void handle_append(Channel& channel, const Message& message);
+    void complete_append(const Caller& caller, const Append::Reply& reply, Instant arrival_time);
     Status select_fragments(const Append& request, ByteSpan input, std::vector<ShardPromise>& rejections);
     bool has_space_for_selected(size_t attachment_size, bool can_use_reserve);
 

@@ -29,6 +29,8 @@ struct WriteStrip {
 struct ReadStrip {
     static constexpr MessageType kType = MessageType::kReadStrip;
     static constexpr uint64_t kMaxSize = 64 * kMiB;
+    // On the log port, the request and its reply each wait this long at most for another message's packet.
+    static constexpr Duration kMaxBatchDelay = 300us;
     using Reply = StripReply;
 
     StripKey key;

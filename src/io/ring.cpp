@@ -13,8 +13,8 @@ namespace {
 constexpr unsigned kSubmissionEntryCount = 256;  // Small, as recent kernels count rings toward RLIMIT_MEMLOCK.
 constexpr unsigned kCompletionEntryCount = 1024;
 constexpr uint16_t kBufferGroup = 0;
-// The kernel uses the buffers in rotation, so a small pool stays in the cache. A size that is not a power of two
-// spreads their first pages over the cache sets. An append that spans two buffers is copied once more.
+// An append that spans two buffers is copied once more. A size that is not a power of two spreads the buffers' first
+// pages, which are used most, over the cache sets.
 constexpr uint16_t kReceiveBufferCount = 128;
 constexpr size_t kReceiveBufferSize = 52 * kKiB;
 

@@ -170,7 +170,8 @@ std::array<Buffer, kGroupSize> AppendBatcher::encode_planned_records() {
 
 void AppendBatcher::send_requests(size_t slot, Buffer fragments) {
     // A client's read waits for the next batch's epoch check anyway, so its strip read can share that packet.
-    if (Channel* channel = drives_.get_channel(slot)) channel->set_batch_deadline(batch_time_ + batch_interval_);
+    if (Channel* channel = drives_.get_channel(slot))
+        channel->set_batch_deadline(batch_time_ + std::min(batch_interval_, ReadStrip::kMaxBatchDelay));
     Target& target = targets_[slot];
     auto& checks = target.next_check.runs;
     Append append{.may_use_reserve = has_slot(full_slots_, slot)};

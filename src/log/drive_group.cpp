@@ -6,8 +6,8 @@ namespace vdarray {
 
 class DriveGroup::Link final : public ChannelHandler {
 public:
-    Link(const Runtime& runtime, DriveGroup& group, size_t slot, ChannelHandler* strip_link)
-        : group_(group), slot_(slot), strip_link_(strip_link), silence_(group.config_.array) {
+    Link(const Runtime& runtime, DriveGroup& group, size_t slot, ChannelHandler* shared_link)
+        : group_(group), slot_(slot), shared_link_(shared_link), silence_(group.config_.array) {
         const DriveNodeConfig& drive = group.config_.drives[group.first_drive_ + slot];
         client =
             make_channel_client(runtime, {{drive.host, drive.log_port}, drive.name, group.config_.array.secret}, *this);
@@ -25,7 +25,7 @@ public:
     }
 
     void on_open(Channel& channel) override {
-        if (strip_link_ != nullptr) strip_link_->on_open(channel);
+        if (shared_link_ != nullptr) shared_link_->on_open(channel);
         ++connection_number;
         silence_.restart();
         send_heartbeat();
@@ -33,8 +33,8 @@ public:
 
     void on_message(Channel& channel, const Message& message) override {
         silence_.restart();
-        if (message.request_id >= DriveLink::kFirstRequestId && strip_link_ != nullptr) {
-            strip_link_->on_message(channel, message);
+        if (message.request_id >= DriveLink::kFirstRequestId && shared_link_ != nullptr) {
+            shared_link_->on_message(channel, message);
         } else if (message.type != MessageType::kReply) {
             channel.close(make_error(StatusCode::kUnavailable, "the drive refused a log request"));
         } else if (message.request_id != 0) {
@@ -49,7 +49,7 @@ public:
     }
 
     void on_close(Channel& channel, const Status& reason) override {
-        if (strip_link_ != nullptr) strip_link_->on_close(channel, reason);
+        if (shared_link_ != nullptr) shared_link_->on_close(channel, reason);
         group_.responding_slots_ &= ~get_slot_bit(slot_);
         if (group_.observer_ != nullptr) group_.observer_->on_disconnect(slot_);
         group_.changed_.notify_all();
@@ -63,19 +63,19 @@ public:
 private:
     DriveGroup& group_;
     size_t slot_;
-    ChannelHandler* strip_link_;
+    ChannelHandler* shared_link_;
     FailureTimer silence_;
 };
 
 DriveGroup::DriveGroup(const Runtime& runtime, const Config& config, size_t group_index,
-                       std::function<DriveHeartbeat()> make_heartbeat, const DriveLinks* strip_links)
+                       std::function<DriveHeartbeat()> make_heartbeat, const DriveLinks* shared_links)
     : config_(config),
       first_drive_(group_index * kGroupSize),
       make_heartbeat_(std::move(make_heartbeat)),
       tasks_(runtime.executor) {
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        DriveLink* strip_link = strip_links == nullptr ? nullptr : (*strip_links)[first_drive_ + slot].get();
-        links_[slot] = std::make_unique<Link>(runtime, *this, slot, strip_link);
+        DriveLink* shared_link = shared_links == nullptr ? nullptr : (*shared_links)[first_drive_ + slot].get();
+        links_[slot] = std::make_unique<Link>(runtime, *this, slot, shared_link);
     }
     tasks_.spawn(run_heartbeats());
 }

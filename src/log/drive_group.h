@@ -30,9 +30,9 @@ public:
         virtual void on_reply(size_t slot, Channel& channel, const Message& message) = 0;
     };
 
-    // The group's part of `strip_links`, if given, shares the connections, and must outlive this object.
+    // The group's part of `shared_links`, if given, shares the connections, and must outlive this object.
     DriveGroup(const Runtime& runtime, const Config& config, size_t group_index,
-               std::function<DriveHeartbeat()> make_heartbeat, const DriveLinks* strip_links = nullptr);
+               std::function<DriveHeartbeat()> make_heartbeat, const DriveLinks* shared_links = nullptr);
     ~DriveGroup();
 
     void set_observer(Observer* observer) { observer_ = observer; }

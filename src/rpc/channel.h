@@ -69,12 +69,14 @@ public:
     void send_pages(MessageType type, const auto& body, uint64_t request_id, std::span<const Buffer> pages) {
         send_page_frame(type, request_id, encode_body(body), pages);
     }
-    // Waits for the next frame that is sent in another way, so that they share a packet, but not beyond the deadline.
+    // The frame waits until the batch deadline at most. If another frame is sent meanwhile, it follows that one in the
+    // same packet. A waiting frame is not counted by get_queued_bytes.
     void send_batched(MessageType type, const auto& body, uint64_t request_id, Buffer attachment = {}) {
         send_batched_frame(type, request_id, encode_body(body), std::move(attachment));
     }
     // Does not apply to the frames that already wait. Initially the deadline is in the past.
-    virtual void set_batch_deadline(Instant deadline) = 0;
+    void set_batch_deadline(Instant deadline) { batch_deadline_ = deadline; }
+    Instant get_batch_deadline() const { return batch_deadline_; }
     virtual void send_error(uint64_t request_id, const Status& error) = 0;
 
     // Sends `request` now. The result is the reply, the peer's error, or kUnavailable if the channel closes first.
@@ -124,6 +126,7 @@ private:
     }
 
     Bytes encoded_body_;
+    Instant batch_deadline_ = Instant::min();
 };
 
 struct ChannelOptions {

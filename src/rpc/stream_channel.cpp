@@ -40,7 +40,7 @@ StreamChannel::StreamChannel(const Runtime& runtime, ChannelRole role, const Cha
       reader_(handler),
       handshake_(role, options, runtime.random),
       handshake_timer_(runtime.executor),
-      batch_timer_(runtime.executor) {
+      batch_deadline_timer_(runtime.executor) {
     handshake_timer_.start(kHandshakeTimeout, [this] {
         close(make_error(StatusCode::kDeadlineExceeded, "no handshake within {} ms", kHandshakeTimeout / 1ms));
     });
@@ -61,7 +61,7 @@ void StreamChannel::close(const Status& reason) {
     if (!connection_) return;
     connection_.reset();
     handshake_timer_.cancel();
-    batch_timer_.cancel();
+    batch_deadline_timer_.cancel();
     batched_frames_.clear();
     failure_.Update(reason.ok() ? absl::UnavailableError("the connection was closed") : reason);
     for (const auto& [request_id, promise] : calls_) promise.set_value(make_closed_error());
@@ -98,14 +98,15 @@ void StreamChannel::send_frame(MessageType type, uint64_t request_id, ByteSpan b
 void StreamChannel::send_batched_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) {
     if (!connection_) return;
     if (batched_frames_.empty()) {
-        if (executor_.get_time() >= batch_deadline_) return queue_frame(type, request_id, body, std::move(attachment));
-        batch_timer_.start(batch_deadline_, [this] { flush_batched_frames(); });
+        if (executor_.get_time() >= get_batch_deadline())
+            return queue_frame(type, request_id, body, std::move(attachment));
+        batch_deadline_timer_.start(get_batch_deadline(), [this] { flush_batched_frames(); });
     }
     batched_frames_.push_back({type, request_id, Bytes(body.begin(), body.end()), std::move(attachment)});
 }
 
 void StreamChannel::flush_batched_frames() {
-    batch_timer_.cancel();
+    batch_deadline_timer_.cancel();
     for (BatchedFrame& frame : batched_frames_) {
         queue_frame(frame.type, frame.request_id, frame.body, std::move(frame.attachment));
     }

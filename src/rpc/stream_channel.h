@@ -21,7 +21,6 @@ public:
     void shut_down();
     bool is_authenticated() const { return handshake_.is_complete(); }
 
-    void set_batch_deadline(Instant deadline) override { batch_deadline_ = deadline; }
     void send_error(uint64_t request_id, const Status& error) override;
     void close(const Status& reason) override;
     bool is_open() const override { return connection_ && is_authenticated(); }
@@ -63,8 +62,7 @@ private:
     Handshake handshake_;
     Timer handshake_timer_;
     std::vector<BatchedFrame> batched_frames_;
-    Instant batch_deadline_ = Instant::min();
-    Timer batch_timer_;
+    Timer batch_deadline_timer_;
     absl::btree_map<uint64_t, CallPromise> calls_;
     uint64_t next_call_id_ = kFirstCallId;
     size_t call_count_at_next_sweep_ = 0;

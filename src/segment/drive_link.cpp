@@ -10,7 +10,9 @@ constexpr Duration kCloseTimeout = 3s;
 // Writes avoid a drive for as long again as it was overdue, so that a permanently slow one delays few segments.
 constexpr Duration kMaxRecoveryDuration = 500ms;
 
-Duration get_silence_limit(TrafficClass traffic_class) { return traffic_class == TrafficClass::kBulk ? 1000ms : 100ms; }
+Duration choose_silence_timeout(TrafficClass traffic_class) {
+    return traffic_class == TrafficClass::kBulk ? 1000ms : 100ms;
+}
 
 ChannelOptions get_channel_options(const Config& config, size_t drive, TrafficClass traffic_class) {
     const DriveNodeConfig& node = config.drives[drive];
@@ -22,12 +24,14 @@ ChannelOptions get_channel_options(const Config& config, size_t drive, TrafficCl
 
 DriveLink::DriveLink(const Runtime& runtime, const Config& config, size_t drive, TrafficClass traffic_class)
     : executor_(runtime.executor),
-      silence_timeout_(get_silence_limit(traffic_class)),
+      silence_timeout_(choose_silence_timeout(traffic_class)),
       close_timer_(runtime.executor),
       client_(make_channel_client(runtime, get_channel_options(config, drive, traffic_class), *this)) {}
 
 DriveLink::DriveLink(Executor& executor)
-    : executor_(executor), silence_timeout_(get_silence_limit(TrafficClass::kLowLatency)), close_timer_(executor) {}
+    : executor_(executor),
+      silence_timeout_(choose_silence_timeout(TrafficClass::kLowLatency)),
+      close_timer_(executor) {}
 
 DriveLink::State DriveLink::get_state() const {
     if (!is_connected() || pending_calls_.size() >= kMaxPendingCallCount || pending_bytes_ >= kMaxPendingBytes) {
@@ -55,17 +59,23 @@ uint64_t DriveLink::add_call(DriveCall& call, uint64_t transfer_size, Buffer att
 void DriveLink::mark_overdue(uint64_t request_id) {
     if (std::exchange(pending_calls_.at(request_id).is_overdue, true) || overdue_count_++ > 0) return;
     silence_start_ = delay_start_ = executor_.get_time();
-    if (!close_timer_.is_pending()) close_if_silent();
+    if (!close_timer_.is_pending()) end_calls_if_silent();
 }
 
-void DriveLink::close_if_silent() {
-    if (overdue_count_ == 0 || !client_ || !is_connected()) return;
+void DriveLink::end_calls_if_silent() {
+    if (overdue_count_ == 0 || !is_connected()) return;
     const Instant deadline = silence_start_ + kCloseTimeout;
     if (executor_.get_time() < deadline) {
-        close_timer_.start(deadline, [this] { close_if_silent(); });
-    } else {
+        close_timer_.start(deadline, [this] { end_calls_if_silent(); });
+    } else if (client_) {
         channel_->close(make_error(StatusCode::kUnavailable, "no reply to {} overdue strip requests", overdue_count_));
+    } else {
+        fail_pending_calls();  // A slow local disk must not interrupt the log.
     }
+}
+
+void DriveLink::fail_pending_calls() {
+    while (!pending_calls_.empty()) finish_call(pending_calls_.begin()->first, std::nullopt);
 }
 
 void DriveLink::finish_call(uint64_t request_id, std::optional<Buffer> attachment) {
@@ -94,7 +104,7 @@ void DriveLink::on_message(Channel& /*channel*/, const Message& message) {
 
 void DriveLink::on_close(Channel& /*channel*/, const Status& /*reason*/) {
     channel_ = nullptr;
-    while (!pending_calls_.empty()) finish_call(pending_calls_.begin()->first, std::nullopt);
+    fail_pending_calls();
 }
 
 }  // namespace vdarray

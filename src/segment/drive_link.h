@@ -24,7 +24,7 @@ public:
 
     // Has a channel of its own.
     DriveLink(const Runtime& runtime, const Config& config, size_t drive, TrafficClass traffic_class);
-    // Shares a channel to the log port. Its owner passes on the handler calls, and closes it if the drive is silent.
+    // Shares a channel to the log port. The channel's owner passes on the handler calls. This object never closes it.
     explicit DriveLink(Executor& executor);
 
     State get_state() const;
@@ -32,6 +32,7 @@ public:
     bool has_recovered() const;
     // A drive with an overdue call is unavailable once it has sent nothing for this long.
     Duration get_silence_timeout() const { return silence_timeout_; }
+    uint64_t get_pending_bytes() const { return pending_bytes_; }
     void report_strip(const StripKey& key);
 
 private:
@@ -47,7 +48,8 @@ private:
     uint64_t add_call(DriveCall& call, uint64_t transfer_size, Buffer attachment);
     void mark_overdue(uint64_t request_id);
     void finish_call(uint64_t request_id, std::optional<Buffer> attachment);
-    void close_if_silent();
+    void end_calls_if_silent();
+    void fail_pending_calls();
     bool is_connected() const { return channel_ != nullptr && channel_->is_open(); }
 
     void on_open(Channel& channel) override { channel_ = &channel; }
@@ -78,8 +80,11 @@ public:
     template <typename Request>
     DriveCall(DriveLink& link, const Request& request, Buffer attachment, uint64_t transfer_size, Handler handler)
         : link_(link), handler_(std::move(handler)), request_id_(link.add_call(*this, transfer_size, attachment)) {
-        attachment.empty() ? link.channel_->send_batched(Request::kType, request, request_id_)
-                           : link.channel_->send_pages(Request::kType, request, request_id_, {&attachment, 1});
+        if (attachment.empty()) {
+            link.channel_->send_batched(Request::kType, request, request_id_);
+        } else {
+            link.channel_->send_pages(Request::kType, request, request_id_, {&attachment, 1});
+        }
     }
     DriveCall(const DriveCall&) = delete;
     ~DriveCall() {

@@ -8,8 +8,9 @@
 namespace vdarray {
 namespace {
 
-// A larger reply would delay the replies to appends behind it.
+// More would delay the replies to appends behind it.
 constexpr uint64_t kMaxSharedLinkReadSize = 9 * kKiB;
+constexpr uint64_t kMaxSharedLinkPendingBytes = 256 * kKiB;
 
 DriveLinks make_drive_links(const Runtime& runtime, const Config& config, TrafficClass traffic_class) {
     DriveLinks links;
@@ -26,8 +27,9 @@ public:
         : runtime_(runtime),
           group_count_(config.get_group_count()),
           links_(make_drive_links(runtime, config, traffic_class)),
+          shared_links_(shared_links),
           reader_(runtime, links_, traffic_class) {
-        if (shared_links != nullptr) small_reader_.emplace(runtime, *shared_links, traffic_class);
+        if (shared_links != nullptr) shared_link_reader_.emplace(runtime, *shared_links, traffic_class);
         if (traffic_class == TrafficClass::kBulk)
             writer_.emplace(runtime, make_drive_links(runtime, config, traffic_class));
     }
@@ -38,8 +40,8 @@ public:
 
     Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) override {
         const SegmentKeys keys = get_keys(shard, read.segment);
-        const bool is_small = small_reader_ && get_total_length(read.ranges) <= kMaxSharedLinkReadSize;
-        return (is_small ? *small_reader_ : reader_).read_strip(keys, std::move(read));
+        const bool is_shared = can_use_shared_link(keys[read.strip_index].drive, get_total_length(read.ranges));
+        return (is_shared ? *shared_link_reader_ : reader_).read_strip(keys, std::move(read));
     }
 
     Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> segments) override {
@@ -64,6 +66,11 @@ private:
         return get_segment_keys(shard.array_id, get_shard_group(shard.shard, group_count_), shard.shard, segment);
     }
 
+    bool can_use_shared_link(size_t drive, uint64_t size) const {
+        return shared_links_ != nullptr && size <= kMaxSharedLinkReadSize &&
+               (*shared_links_)[drive]->get_pending_bytes() < kMaxSharedLinkPendingBytes;
+    }
+
     SegmentWriter& get_writer() {
         ASSERT_INVARIANT(writer_.has_value(), "writes and deletions need traffic_class=kBulk");
         return *writer_;
@@ -84,8 +91,9 @@ private:
     Runtime runtime_;
     size_t group_count_;
     DriveLinks links_;
+    const DriveLinks* shared_links_;
     StripReader reader_;
-    std::optional<StripReader> small_reader_;
+    std::optional<StripReader> shared_link_reader_;
     std::optional<SegmentWriter> writer_;
 };
 

@@ -103,17 +103,20 @@ private:
             start_drive_read(index);
             ++count;
         }
-        if (can_drives_succeed()) {
-            co_await wait_for_sources(reader_.get_hedge_delay(kDataStripCount * size_));
-            if (result_) co_return;
-            for (std::optional<DriveCall>& call : calls_) {
-                if (call) call->mark_overdue();
-            }
-        }
+        if (can_drives_succeed()) co_await wait_for_pieces();
+        if (result_) co_return;
         for (size_t index = 0; index < kGroupSize; ++index) {
             if (!calls_[index]) start_drive_read(index);
         }
-        if (can_drives_succeed()) co_await wait_for_sources(timeout);
+        if (can_drives_succeed()) co_await wait_for_pieces();
+        if (!result_ && can_drives_succeed()) co_await wait_for_sources(timeout);
+    }
+
+    Task<> wait_for_pieces() {
+        co_await wait_for_sources(reader_.get_hedge_delay(kDataStripCount * size_));
+        for (std::optional<DriveCall>& call : calls_) {
+            if (call && !result_) call->mark_overdue();
+        }
     }
 
     bool can_drives_succeed() const {

@@ -102,10 +102,11 @@ TEST_F(StripReadTest, SlowLocalDiskDoesNotCloseASharedChannel) {
     directories[keys[0].drive]->latency = {.minimum = 20s, .maximum = 20s};
     DriveCall(link, ReadStrip{keys[0], {kBlock}}, {}, kBlock.length, [](const std::optional<Buffer>&) {
     }).mark_overdue();
-    simulation.run_for(10s);
+    simulation.run_for(2s);
     EXPECT_EQ(link.get_state(), DriveLink::State::kUnavailable);
-    simulation.run_for(11s);
+    simulation.run_for(2s);
     EXPECT_EQ(link.get_state(), DriveLink::State::kResponsive);
+    simulation.run_for(20s);
     EXPECT_TRUE(channel->is_open());
 }
 
