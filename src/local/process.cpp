@@ -91,7 +91,8 @@ Result<ProcessId> spawn_self(const std::vector<std::string>& arguments, const st
     posix_spawnattr_setsigmask(&attributes, &signals);
     sigfillset(&signals);
     posix_spawnattr_setsigdefault(&attributes, &signals);
-    posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+    // Linux makes each session a scheduling group, and sched_yield does not pass the CPU to another group.
+    posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
     std::vector<std::string> command = {std::filesystem::read_symlink("/proc/self/exe")};
     command.insert(command.end(), arguments.begin(), arguments.end());

@@ -8,7 +8,8 @@
 
 namespace vdarray {
 
-// Starts this program in a new session. Its output is appended to `log_path`, and it inherits no other descriptor.
+// Starts this program in a new process group. Its output is appended to `log_path`, and it inherits no other
+// descriptor.
 Result<ProcessId> spawn_self(const std::vector<std::string>& arguments, const std::filesystem::path& log_path);
 // Runs a program from PATH to completion.
 Status run_program(const std::vector<std::string>& arguments);
