@@ -50,7 +50,6 @@ void warn_if_file_system_is_small(const std::string& directory, uint64_t data_ca
         workers.push_back(
             process.add_foreground_thread(name, thread_index, config.controller.network_thread_count).runtime);
     }
-    if (config.io.spin_on_background_cpus) process.add_idle_spinner();
     const Runtime control = process.add_control_thread().runtime;
     const auto node = make_controller_node({.config = config,
                                             .index = index,

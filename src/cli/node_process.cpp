@@ -37,8 +37,7 @@ const NodeThread& NodeProcess::add_foreground_thread(const std::string& name, si
         if (node_.foreground_cpus.empty()) return std::vector<int>();
         return std::vector{node_.foreground_cpus.at(index * (1 + network_thread_count) + offset)};
     };
-    ReactorThreadOptions options{
-        name, get_cpus(0), {{config_.io.poll_duration, config_.io.yield_when_idle, &loaded_thread_count_}}};
+    ReactorThreadOptions options{name, get_cpus(0), {{config_.io.poll_duration, config_.io.yield_when_idle}}};
     for (size_t offset = 1; offset <= network_thread_count; ++offset) {
         options.reactor.network_thread_cpus.push_back(get_cpus(offset));
     }
@@ -55,8 +54,6 @@ const NodeThread& NodeProcess::add_thread(ReactorThreadOptions options, const No
     const Runtime runtime{reactor, thread->get_network(), *object_store, thread->get_random(), metrics_};
     return threads_.emplace_back(std::move(thread), std::move(object_store), runtime);
 }
-
-void NodeProcess::add_idle_spinner() { idle_spinner_.emplace(node_.background_cpus, loaded_thread_count_); }
 
 void NodeProcess::run() {
     for (NodeThread& entry : threads_) entry.thread->start();

@@ -4,7 +4,6 @@
 #include <deque>
 
 #include "admin/http_server.h"
-#include "io/idle_spinner.h"
 #include "io/reactor_thread.h"
 #include "io/runtime.h"
 
@@ -34,7 +33,6 @@ public:
     const NodeThread& add_background_thread(const std::string& name);
     // These send their S3 requests through the background threads, which must be added first.
     const NodeThread& add_control_thread();
-    void add_idle_spinner();
     const NodeThread& add_foreground_thread(const std::string& name, size_t index, size_t network_thread_count = 0);
 
     Metrics& get_metrics() { return metrics_; }
@@ -48,8 +46,6 @@ private:
 
     const Config& config_;
     const NodeConfig& node_;
-    std::atomic<int> loaded_thread_count_ = 0;
-    std::optional<IdleSpinner> idle_spinner_;
     Metrics metrics_;
     std::unique_ptr<HttpServer> admin_server_;
     std::deque<NodeThread> threads_;

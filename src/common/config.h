@@ -101,9 +101,6 @@ struct Config {
     struct Io {
         Duration poll_duration = 0us;  // A foreground thread polls for this long after its last event, then sleeps.
         bool yield_when_idle = false;  // For polling threads that share a CPU.
-        // Lowers the p99 by up to a quarter on a VM whose host is busy, and gains nothing on dedicated cores. Off,
-        // because it uses all idle time of those CPUs. See journal/scheduling.md.
-        bool spin_on_background_cpus = false;
     } io;
 
     // Claimed at start-up, so that the data path takes no page faults. See journal/preallocation.md.

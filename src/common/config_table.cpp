@@ -102,9 +102,6 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                       "load, 50 times as long."),
         bind_flag("io.yield_when_idle", config.io.yield_when_idle,
                   "Whether a polling thread yields when it finds no work. For threads that share a CPU."),
-        bind_flag("io.spin_on_background_cpus", config.io.spin_on_background_cpus,
-                  "While a controller's workers poll, lowest-priority threads keep its background_cpus from halting. "
-                  "For VMs on shared hosts."),
 
         bind_size("preallocation.controller_memory", config.preallocation.controller_memory, 0, kTiB,
                   "Heap that a controller claims at start-up, on huge pages. About twice the write buffer avoids page "

@@ -10,28 +10,20 @@ bool PollingPolicy::is_polling() const {
     return busy_iteration_count_ >= kMinBusyIterationCount;
 }
 
-bool PollingPolicy::is_load_sustained() const {
-    constexpr uint64_t kSustainedIterationCount = 256;
-    return busy_iteration_count_ >= kSustainedIterationCount;
-}
-
 // In a sustained load, a gap means that another thread has stalled. Sleeping would add a wake-up at every later stage.
 Duration PollingPolicy::get_idle_limit() const {
+    constexpr uint64_t kSustainedIterationCount = 256;
     constexpr int kSustainedLoadFactor = 50;
-    return options_.poll_duration * (is_load_sustained() ? kSustainedLoadFactor : 1);
+    return options_.poll_duration * (busy_iteration_count_ >= kSustainedIterationCount ? kSustainedLoadFactor : 1);
 }
 
 void PollingPolicy::finish_iteration(Instant start_time, bool has_event) {
-    const bool was_load_sustained = is_load_sustained();
     // A polling thread that was descheduled has not been idle, and must not add a wake-up to the delay.
     const bool was_idle = !has_event || !is_polling();
     if (was_idle && start_time - last_event_time_ >= get_idle_limit()) busy_iteration_count_ = 0;
     if (has_event) {
         last_event_time_ = start_time;
         ++busy_iteration_count_;
-    }
-    if (is_load_sustained() != was_load_sustained && options_.loaded_thread_count != nullptr) {
-        *options_.loaded_thread_count += was_load_sustained ? -1 : 1;
     }
     if (!has_event && is_polling() && options_.yield_when_idle) ::sched_yield();
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-
 #include "io/executor.h"
 
 namespace vdarray {
@@ -9,7 +7,6 @@ namespace vdarray {
 struct PollingOptions {
     Duration poll_duration{};      // The thread polls for this long after its last event, and then sleeps.
     bool yield_when_idle = false;  // Calls sched_yield between idle polls, for pollers that share a CPU.
-    std::atomic<int>* loaded_thread_count = nullptr;  // If set, counts the threads that are under sustained load.
 };
 
 // Decides whether an event loop polls or sleeps when it has no work.
@@ -21,7 +18,6 @@ public:
     void finish_iteration(Instant start_time, bool has_event);
 
 private:
-    bool is_load_sustained() const;
     Duration get_idle_limit() const;
 
     const PollingOptions options_;

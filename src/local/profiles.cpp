@@ -122,7 +122,6 @@ std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus) {
     }
     config.io.poll_duration = is_pinned ? 1ms : 0ms;
     config.io.yield_when_idle = is_pinned;
-    config.io.spin_on_background_cpus = is_pinned;
     return client_cpus;
 }
 

@@ -11,15 +11,13 @@ protected:
         for (int index = 0; index < count; ++index) policy.finish_iteration(time += interval, has_event);
     }
 
-    std::atomic<int> loaded_thread_count = 0;
-    PollingPolicy policy{{.poll_duration = 1ms, .loaded_thread_count = &loaded_thread_count}};
+    PollingPolicy policy{{.poll_duration = 1ms}};
     Instant time;
 };
 
 TEST_F(PollingPolicyTest, BurstPollsForPollDuration) {
     run_iterations(100, 10us, true);
     EXPECT_TRUE(policy.is_polling());
-    EXPECT_EQ(loaded_thread_count, 0);
     run_iterations(1, 1ms, false);
     EXPECT_FALSE(policy.is_polling());
 }
@@ -28,10 +26,8 @@ TEST_F(PollingPolicyTest, SustainedLoadPollsThroughAStallButNotFromOneHeartbeatT
     run_iterations(1000, 10us, true);
     run_iterations(20, 1ms, false);
     EXPECT_TRUE(policy.is_polling());
-    EXPECT_EQ(loaded_thread_count, 1);
     run_iterations(40, 1ms, false);
     EXPECT_FALSE(policy.is_polling());
-    EXPECT_EQ(loaded_thread_count, 0);
 }
 
 }  // namespace
