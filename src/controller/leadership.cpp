@@ -72,8 +72,8 @@ void Leadership::balance_controllers(const std::vector<ShardStatus>& statuses) {
         return movable_shards[shard.id];
     };
     for (const auto& move : balancer_.plan_moves(std::move(loads), filter, tasks_.get_executor().get_time())) {
-        spdlog::info("shard {}: moving to controller index {} for balance", move.id, move.host);
-        placements_[move.id].preferred_owner = move.host;
+        spdlog::info("shard {}: moving to controller index {} for balance", move.id, move.owner);
+        placements_[move.id].preferred_owner = move.owner;
         states_changed_.notify_all();
     }
 }

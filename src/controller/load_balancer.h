@@ -1,4 +1,4 @@
-// Chooses the shards to move so that the busiest hosts get less load. A host is a worker or a controller.
+// Chooses the shards to move so that the busiest owners get less load. An owner is a worker or a controller.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -15,7 +15,7 @@ class LoadBalancer {
 public:
     struct Shard {
         ShardId id = 0;
-        size_t host = 0;
+        size_t owner = 0;
         uint64_t load = 0;
     };
     // `shards` is the placement after the moves that are already planned.
@@ -25,14 +25,14 @@ public:
     static constexpr Duration kMoveInterval = 10s;
     static constexpr int kBurstMoveCount = 32;
 
-    // Hosts with a load below `min_load` are left alone. A `min_load` of 0 disables balancing.
-    LoadBalancer(size_t host_count, uint64_t min_load) : host_count_(host_count), min_load_(min_load) {}
+    // Owners with a load below `min_load` are left alone. A `min_load` of 0 disables balancing.
+    LoadBalancer(size_t owner_count, uint64_t min_load) : owner_count_(owner_count), min_load_(min_load) {}
 
-    // Returns the shards that should move, with their new hosts.
+    // Returns the shards that should move, with their new owners.
     std::vector<Shard> plan_moves(std::vector<Shard> shards, MoveFilter can_move, Instant now);
 
 private:
-    size_t host_count_;
+    size_t owner_count_;
     uint64_t min_load_;
     std::optional<Instant> budget_time_;  // The budget is what has accrued since this time. Absent: full.
 };

@@ -46,7 +46,7 @@ void ShardPlacement::balance_workers(const std::vector<ShardStatus>& statuses) {
         return can_move(shard.id, target, placement);
     };
     for (const auto& move : balancer_.plan_moves(std::move(loads), filter, moves_.get_executor().get_time())) {
-        moves_.spawn(move_shard(move.id, move.host));
+        moves_.spawn(move_shard(move.id, move.owner));
     }
 }
 
@@ -56,7 +56,7 @@ bool ShardPlacement::can_move(ShardId shard, size_t target, std::span<const Load
     const size_t group_count = context_.config.get_group_count();
     bool is_target_empty = true;
     for (const LoadBalancer::Shard& other : placement) {
-        if (other.host != target) continue;
+        if (other.owner != target) continue;
         if (get_shard_group(other.id, group_count) == get_shard_group(shard, group_count)) return true;
         is_target_empty = false;
     }
