@@ -2,25 +2,20 @@
 
 #include <algorithm>
 
+#include "store/group_space.h"
+
 namespace vdarray {
 namespace {
 
-// Fractions of a group's capacity.
+// Fractions of a group's capacity. They must stay below the limit for flush in group_space.cpp.
 constexpr double kGrowthTrackingStoredFraction = 0.6;
 constexpr double kOvercommitStoredFraction = 0.82;
-constexpr double kFullLiveFraction = 0.85;
-constexpr double kTargetStoredFraction = 0.965;     // On average, with the pipeline reserve.
-constexpr double kFlushLimitStoredFraction = 0.98;  // The rest is reserved for relocation.
-constexpr double kBackpressureStoredFraction = 1.02;
-constexpr double kStallStoredFraction = 1.06;
+constexpr double kTargetStoredFraction = 0.965;  // On average, with the pipeline reserve.
 
 // The pipeline reserve holds the segments that are being relocated or deleted. They are proportional to the write rate
 // and the storage latency, and by Little's law so are the unflushed bytes.
 constexpr double kReserveBytesPerUnflushedByte = 4;
 constexpr double kMaxReserveFraction = 0.2;  // Of the spare space. A reserve raises write amplification.
-
-// The reported free space is up to 2 heartbeat intervals old, so one interval may use half of it.
-constexpr double kFlushCreditGain = 0.5;
 
 // Busy shards overcommit the spare space that idle ones leave unused, which shows as a low stored fraction.
 constexpr double kOvercommitGain = 3;
@@ -44,10 +39,6 @@ constexpr uint64_t kMinCandidateBlockCount = 512 * 1024;  // Below this, every s
 // Upper runs need Bloom filters in the cache, and hide how much garbage there is.
 constexpr double kMaxUpperEntryFraction = 0.05;
 constexpr size_t kMinUpperSegmentCount = 64;
-
-double get_stored_fraction(const GroupSpace& group) {
-    return group.capacity_bytes == 0 ? 0 : static_cast<double>(group.usage.stored_bytes) / group.capacity_bytes;
-}
 
 double get_shard_share(const ShardSummary& shard, const GroupSpace& group) {
     const double weight = shard.live_bytes + kStoredBytesWeight * shard.stored_bytes;
@@ -162,29 +153,6 @@ double score_victim(const SegmentUsage& segment, size_t age) {
 
 bool is_discard_significant(uint64_t block_count, uint64_t stored_bytes) {
     return block_count > 0 && block_count >= kMinUrgentGain * stored_bytes / kBlockSize;
-}
-
-bool is_group_full(const GroupSpace& group) {
-    return group.capacity_bytes > 0 && group.usage.live_bytes >= kFullLiveFraction * group.capacity_bytes;
-}
-
-uint64_t get_flush_credit(const GroupSpace& group, uint64_t unflushed_bytes, uint64_t segment_size,
-                          bool is_log_nearly_full) {
-    // Waiting frees nothing in a full group, and the discards in the write buffer must be flushed.
-    if (is_group_full(group)) return group.capacity_bytes;
-    const double free_bytes = (kFlushLimitStoredFraction - get_stored_fraction(group)) * group.capacity_bytes;
-    // A full log would throttle every shard of the group.
-    const double gain = is_log_nearly_full ? 2 * kFlushCreditGain : kFlushCreditGain;
-    const double share = (unflushed_bytes + segment_size) /
-                         static_cast<double>(std::max(unflushed_bytes, group.usage.unflushed_bytes) + segment_size);
-    return std::max(0.0, gain * share * free_bytes);
-}
-
-double get_space_backpressure(const GroupSpace& group) {
-    // Waiting frees nothing in a full group: writes are refused, and discards must get through.
-    if (is_group_full(group)) return 0;
-    const double excess = get_stored_fraction(group) - kBackpressureStoredFraction;
-    return std::clamp(excess / (kStallStoredFraction - kBackpressureStoredFraction), 0.0, 1.0);
 }
 
 }  // namespace vdarray

@@ -1,5 +1,5 @@
-// When to collect garbage and how much, and how fast flush may use the space. docs/block-map.md explains the policy,
-// and journal/garbage-collection.md and journal/overload.md the measurements behind its constants.
+// When to collect garbage and how much. docs/block-map.md explains the policy, and journal/garbage-collection.md and
+// journal/overload.md the measurements behind its constants.
 #pragma once
 
 #include "store/run.h"
@@ -64,12 +64,5 @@ double score_victim(const SegmentUsage& segment, size_t age);
 
 // True if discarding `block_count` blocks could free enough of a shard of `stored_bytes` to justify a pass.
 bool is_discard_significant(uint64_t block_count, uint64_t stored_bytes);
-
-bool is_group_full(const GroupSpace& group);
-// Returns how many bytes a shard with `unflushed_bytes` may flush in the next heartbeat interval.
-uint64_t get_flush_credit(const GroupSpace& group, uint64_t unflushed_bytes, uint64_t segment_size,
-                          bool is_log_nearly_full);
-// Returns the Store::get_backpressure() for local disks that overflow although flush waits for space.
-double get_space_backpressure(const GroupSpace& group);
 
 }  // namespace vdarray

@@ -1,6 +1,7 @@
 #include "store/flusher.h"
 
 #include "store/collection_policy.h"
+#include "store/group_space.h"
 #include "store/segment_packer.h"
 
 namespace vdarray {

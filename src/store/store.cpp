@@ -2,6 +2,7 @@
 
 #include "store/compactor.h"
 #include "store/flusher.h"
+#include "store/group_space.h"
 
 namespace vdarray {
 namespace {
