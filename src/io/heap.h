@@ -1,8 +1,6 @@
 // Keeps page faults off the data path. Sanitizer builds use their own allocator, which these functions leave as it is.
 #pragma once
 
-#include <functional>
-
 #include "common/status.h"
 #include "common/types.h"
 
@@ -14,9 +12,5 @@ void retain_freed_memory();
 
 // Gives the allocator `size` bytes of resident huge pages, which it uses first. See journal/preallocation.md.
 Status preallocate_heap(uint64_t size);
-
-// Calls `allocate` with each index below `count`, on several threads, because page faults bound the rate of one.
-// Returns the first error.
-Status allocate_in_parallel(size_t count, const std::function<Status(size_t index)>& allocate);
 
 }  // namespace vdarray

@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <utility>
 
-#include "io/heap.h"
+#include "io/parallel_allocation.h"
 
 namespace vdarray {
 
