@@ -35,7 +35,7 @@ public:
     // object store. Retries transient failures. Gives kNotFound if the segment has been deleted, and kDataLoss if no
     // source yields valid bytes.
     virtual Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) = 0;
-    // Removes the segments from the drives and the object store, kDeletionBatchSize at a time. Retries until done.
+    // Removes 1 to kDeletionBatchSize segments from the drives and the object store. Retries until done.
     virtual Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> segments) = 0;
     // Returns every segment with at least one strip in the object store, or an error if any page failed.
     virtual Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard) = 0;

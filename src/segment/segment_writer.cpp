@@ -47,17 +47,17 @@ Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, GroupDeadline& dea
 }
 
 Task<> SegmentWriter::delete_segments(std::vector<SegmentKeys> segments) {
-    for (size_t first = 0; first < segments.size(); first += DeleteStrips::kMaxKeyCount) {
-        std::array<DeleteStrips, kGroupSize> requests;
-        for (size_t index = first; index < std::min(segments.size(), first + DeleteStrips::kMaxKeyCount); ++index) {
-            for (const StripKey& key : segments[index]) requests[key.drive % kGroupSize].keys.push_back(key);
-        }
-        GroupDeadline deadline(runtime_.executor, peak_latencies_, segments[0][0].drive / kGroupSize);
-        std::vector<Task<>> deletions;
-        deletions.reserve(kGroupSize);
-        for (DeleteStrips& request : requests) deletions.push_back(delete_strips(std::move(request), deadline));
-        co_await await_all(std::move(deletions));
+    ASSERT_INVARIANT(!segments.empty() && segments.size() <= SegmentStorage::kDeletionBatchSize, "segment_count={}",
+                     segments.size());
+    std::array<DeleteStrips, kGroupSize> requests;
+    for (const SegmentKeys& keys : segments) {
+        for (const StripKey& key : keys) requests[key.drive % kGroupSize].keys.push_back(key);
     }
+    GroupDeadline deadline(runtime_.executor, peak_latencies_, segments[0][0].drive / kGroupSize);
+    std::vector<Task<>> deletions;
+    deletions.reserve(kGroupSize);
+    for (DeleteStrips& request : requests) deletions.push_back(delete_strips(std::move(request), deadline));
+    co_await await_all(std::move(deletions));
 }
 
 Task<> SegmentWriter::delete_strips(DeleteStrips request, GroupDeadline& deadline) {

@@ -62,7 +62,7 @@ public:
         std::vector<SegmentId> segments =
             simulation.run_task(get_executor(), bulk_storage->list_segments(kShard)).value();
         std::erase_if(segments, [&](const SegmentId& segment) { return live_segments_.contains(segment.number); });
-        simulation.run_task(get_executor(), bulk_storage->delete_segments(kShard, segments));
+        simulation.run_task(get_executor(), delete_in_batches(segments));
     }
 
     const std::set<uint64_t>& get_live_segments() const { return live_segments_; }

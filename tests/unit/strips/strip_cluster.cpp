@@ -101,7 +101,14 @@ void StripCluster::write_segments(uint64_t first_number, uint64_t count) {
 void StripCluster::delete_segments(uint64_t first_number, uint64_t count) {
     std::vector<SegmentId> segments(count);
     for (uint64_t index = 0; index < count; ++index) segments[index] = get_segment_id(first_number + index);
-    simulation.run_task(get_executor(), bulk_storage->delete_segments(kShard, segments), 1h);
+    simulation.run_task(get_executor(), delete_in_batches(segments), 1h);
+}
+
+Task<> StripCluster::delete_in_batches(std::vector<SegmentId> segments) {
+    for (auto first = segments.begin(); first != segments.end();) {
+        const auto last = std::ranges::next(first, SegmentStorage::kDeletionBatchSize, segments.end());
+        co_await bulk_storage->delete_segments(kShard, std::vector(std::exchange(first, last), last));
+    }
 }
 
 Task<Result<Buffer>> StripCluster::start_read(uint64_t number, size_t strip_index, std::vector<ByteRange> ranges,

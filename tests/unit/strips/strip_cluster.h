@@ -53,6 +53,7 @@ public:
     Task<> start_write(uint64_t number);
     void write_segments(uint64_t first_number, uint64_t count);
     void delete_segments(uint64_t first_number, uint64_t count);
+    Task<> delete_in_batches(std::vector<SegmentId> segments);
     Task<Result<Buffer>> start_read(uint64_t number, size_t strip_index, std::vector<ByteRange> ranges = {kBlock},
                                     TrafficClass traffic_class = TrafficClass::kLowLatency);
     Status read_block(uint64_t number, size_t strip_index);
