@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/script.h"
+#include "simulation/storage_checks.h"
 
 namespace vdarray {
 namespace {
@@ -75,6 +76,29 @@ TEST(DirectedTest, RecordThatFindsTheLogsFullCommitsInTheReserve) {
         EXPECT_TRUE(history.get_operations().back().is_completed);
     };
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .log_size = kMiB})).violation, std::nullopt);
+}
+
+// The second write either joins the first in the write buffer, or arrives during or after the first one's checkpoint.
+TEST(DirectedTest, WriteToAQuietArrayIsRestorableFromTheBucketAfterOneMinuteByDefault) {
+    const Config defaults;
+    for (const Duration interval : {Duration(1s), defaults.store.flush_age, defaults.store.flush_age + 1s}) {
+        RunOptions options = make_run_options({[interval](Script& script) {
+            script.write(script.connect(0), 0);
+            script.wait_for(interval);
+            script.write(script.connect(1), 1);
+            const auto& writes = script.scenario.workloads.front().get_record().history.get_operations();
+            EXPECT_EQ(std::ranges::count_if(writes, &History::Operation::is_completed), 2);
+            script.wait_for(1min);
+            expect_restore(script.scenario, /*is_flushed=*/true);
+        }});
+        options.edit_tunables = [&defaults, configure = options.edit_tunables](Tunables& tunables) {
+            configure(tunables);
+            tunables.config.store = defaults.store;
+            tunables.config.log = defaults.log;
+            tunables.config.drive = defaults.drive;
+        };
+        EXPECT_EQ(run_seed(1, options).violation, std::nullopt) << "interval " << interval / 1s << " s";
+    }
 }
 
 uint64_t count_log_writes(const SimulatedArray& array) {
