@@ -15,12 +15,12 @@ public:
 
     // Adds the workload of the new volume to `workloads`, without starting it.
     Task<VolumeWorkload*> create_volume();
+    Task<> grow_volume(VolumeWorkload& workload);
     Task<> delete_volume(VolumeWorkload& workload);
     // Takes one volume through creation, use, growth and deletion.
     Task<> run_volume_life_cycle();
 
 private:
-    Task<> grow_volume(VolumeWorkload& workload);
     Task<CatalogSnapshot> read_catalog();
     // `update` must be idempotent.
     Task<CatalogSnapshot> update_catalog(CatalogUpdate update);

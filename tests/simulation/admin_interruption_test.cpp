@@ -1,0 +1,139 @@
+// Interrupts each administrative operation under load, at points from its start to its completion.
+#include <gtest/gtest.h>
+
+#include "simulation/script.h"
+#include "simulation/storage_checks.h"
+
+namespace vdarray {
+namespace {
+
+// `volume` has data and clients, and is not one of the permanent workloads.
+using AdminOperation = Task<> (*)(Scenario& scenario, VolumeWorkload& volume);
+
+enum class Interruption { kLeaderCrash, kFollowerCrash, kDriveRestart, kQuorumLoss };
+
+void interrupt_operation(Script& script, Interruption interruption) {
+    if (interruption == Interruption::kDriveRestart) return script.restart_drives({0});
+    if (interruption != Interruption::kQuorumLoss) {
+        script.crash_controller(interruption == Interruption::kLeaderCrash ? 0 : 1);
+        return;
+    }
+    constexpr Duration kOutageDuration = 3s;  // Long enough for the step in progress to time out.
+    for (const size_t drive : {0, 1, 2, 3}) {
+        script.injector.heal_after(script.injector.pause_drive(drive, ClockMode::kRunning), kOutageDuration);
+    }
+    script.wait_for(kOutageDuration);
+}
+
+void expect_both_controllers_to_accept_updates(Scenario& scenario) {
+    const auto update = [](ControllerNode& node) { return node.update_catalog([](Catalog&) { return Status(); }); };
+    for (SimulatedController& controller : scenario.array.controllers) {
+        const auto result = scenario.context.try_run_task(controller.call(update), 10s).value();
+        EXPECT_TRUE(result && result->ok()) << controller.get_host();
+    }
+}
+
+// Returns false if `operation` completed within `event_count` events, and so before the interruption.
+bool run_interrupted_operation(AdminOperation operation, Interruption interruption, uint64_t event_count) {
+    bool was_interrupted = false;
+    const auto steps = [&](Script& script) {
+        Scenario& scenario = script.scenario;
+        VolumeWorkload& volume = *script.context.try_run_task(scenario.admin.create_volume(), 10s).value();
+        volume.start();
+        scenario.start_load();
+        script.wait_for(1s);
+
+        scenario.start_burst();
+        TaskScope scope(script.context.client.executor);
+        const Future<> completion = start_task(scope, operation(scenario, volume));
+        scenario.wait_for_events(event_count);
+        was_interrupted = !completion.is_ready();
+        interrupt_operation(script, interruption);
+        scenario.expect_progress();  // A crashed controller is still down.
+        EXPECT_TRUE(script.context.wait_until([&] { return completion.is_ready(); }, 10s));
+
+        script.injector.heal_all();
+        scenario.expect_recovery();
+        scenario.expect_progress();
+        expect_both_controllers_to_accept_updates(scenario);
+        scenario.stop_load();
+        expect_clean_storage(scenario);
+    };
+    RunOptions options = make_run_options({.steps = steps, .shard_count = 2, .flush_age = 500ms});
+    options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
+        configure(tunables);
+        WorkloadOptions& workload = tunables.workload;
+        workload.hot_size = 4 * kBlockSize;
+        workload.host_count = kControllerCount;
+        workload.queue_depth = 1;
+        workload.burst_size = 4;
+        workload.think_time = 100ms;
+        workload.read_probability = 0.5;
+    };
+    EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
+    return was_interrupted;
+}
+
+// The stride grows, because the steps of an operation are densest at its start, and later events are mostly load.
+void sweep_interruptions(AdminOperation operation) {
+    using enum Interruption;
+    for (const Interruption interruption : {kLeaderCrash, kFollowerCrash, kDriveRestart, kQuorumLoss}) {
+        size_t run_count = 0;
+        for (uint64_t event_count = 1;; event_count += kGroupSize + event_count / 8, ++run_count) {
+            SCOPED_TRACE(fmt::format("interruption {} after {} events", static_cast<int>(interruption), event_count));
+            if (!run_interrupted_operation(operation, interruption, event_count) || testing::Test::HasFailure()) break;
+        }
+        ASSERT_GE(run_count, 10);
+    }
+}
+
+TEST(AdminInterruptionTest, VolumeCreation) {
+    sweep_interruptions([](Scenario& scenario, VolumeWorkload&) -> Task<> {
+        VolumeWorkload* created = co_await scenario.admin.create_volume();
+        co_await created->read_active_range(0);
+    });
+}
+
+TEST(AdminInterruptionTest, VolumeResize) {
+    sweep_interruptions([](Scenario& scenario, VolumeWorkload& volume) -> Task<> {
+        co_await scenario.admin.grow_volume(volume);
+        co_await volume.read_active_range(0);
+    });
+}
+
+TEST(AdminInterruptionTest, VolumeDeletion) {
+    sweep_interruptions(
+        [](Scenario& scenario, VolumeWorkload& volume) { return scenario.admin.delete_volume(volume); });
+}
+
+// Ends when one controller serves every shard. That is the drained one if its peer crashes.
+Task<> drain_controller(Scenario& scenario, ControllerIndex drained) {
+    scenario.injector.drain_controller(drained);
+    for (ControllerIndex index = 0;; index = 1 - index) {
+        co_await sleep_for(5ms);
+        const std::optional<ArrayStatus> status =
+            co_await scenario.array.controllers[index].call([](ControllerNode& node) { return node.get_status(); });
+        const auto is_served = [index](const ShardStatus& shard) { return shard.owner == index; };
+        if (status && !status->shards.empty() && std::ranges::all_of(status->shards, is_served)) co_return;
+    }
+}
+
+TEST(AdminInterruptionTest, LeaderDrain) {
+    sweep_interruptions([](Scenario& scenario, VolumeWorkload&) { return drain_controller(scenario, 0); });
+}
+
+TEST(AdminInterruptionTest, FollowerDrain) {
+    sweep_interruptions([](Scenario& scenario, VolumeWorkload&) { return drain_controller(scenario, 1); });
+}
+
+TEST(AdminInterruptionTest, DriveReplacement) {
+    sweep_interruptions([](Scenario& scenario, VolumeWorkload&) -> Task<> {
+        const auto fault = scenario.injector.crash_drive(0, CrashMode::kKill, LogDamage::kBlank);
+        scenario.array.drives[0].directory.files.clear();
+        scenario.injector.heal(fault);
+        while (!scenario.budget.list_failed_drives().empty()) co_await sleep_for(5ms);
+    });
+}
+
+}  // namespace
+}  // namespace vdarray
