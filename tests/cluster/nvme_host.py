@@ -1,27 +1,38 @@
 """A minimal NVMe/TCP host whose test decides when bytes are sent and whether notices are answered."""
 
+import re
 import select
 import socket
 import struct
 
+HOST_NQN = "nqn.2027-01.test:host"
 TIMEOUT_SECONDS = 30
-INITIALIZE_REQUEST, COMMAND, RESPONSE = 0, 4, 5
-WRITE, ASYNC_EVENT_REQUEST, FABRICS = 0x01, 0x0C, 0x7F
+INITIALIZE_REQUEST, COMMAND, RESPONSE, WRITE_DATA, READ_DATA, READY_TO_TRANSFER = 0, 4, 5, 6, 7, 9
+WRITE, READ, ASYNC_EVENT_REQUEST, FABRICS = 0x01, 0x02, 0x0C, 0x7F
 PROPERTY_SET, CONNECT = 0, 1
 CONFIGURATION_PROPERTY = 0x14
+LAST_PDU_FLAG = 0x04
 LBA_SIZE = 512
 
 
-def encode_command(opcode, namespace_id=0, dwords=(0, 0, 0), data=b""):
-    """Returns a command PDU. dwords are command dwords 10 to 12, and data travels in the capsule."""
+def encode_command(opcode, namespace_id=0, dwords=(0, 0, 0), data=b"", transfer_size=0):
+    """Returns a command PDU. dwords are command dwords 10 to 12.
+
+    Either data travels in the capsule, or transfer_size bytes travel in data PDUs.
+    """
     header = struct.pack("<BBBBI", COMMAND, 0, 72, 72 if data else 0, 72 + len(data))
-    sgl = struct.pack("<QI3xB", 0, len(data), 0x01 if data else 0x5A)
+    sgl = struct.pack("<QI3xB", 0, len(data) or transfer_size, 0x01 if data else 0x5A)
     return header + struct.pack("<BBHI16x16s3I12x", opcode, 0x40, 0, namespace_id, sgl, *dwords) + data
 
 
 def encode_write(volume_id, data):
     """Returns a write at offset 0."""
     return encode_command(WRITE, volume_id, (0, 0, len(data) // LBA_SIZE - 1), data)
+
+
+def encode_read(volume_id, size):
+    """Returns a read at offset 0."""
+    return encode_command(READ, volume_id, (0, 0, size // LBA_SIZE - 1), transfer_size=size)
 
 
 def receive_exactly(connection, size):
@@ -73,6 +84,14 @@ class Association:
             self.send_event_request()
         receive_result(self.io_queue)
 
+    def start_data_transfer(self, volume_id, size):
+        """Sends a write at offset 0 with its data outside the capsule, up to the first byte of that data."""
+        self.io_queue.sendall(encode_command(WRITE, volume_id, (0, 0, size // LBA_SIZE - 1), transfer_size=size))
+        pdu_type, tag, requested_size = struct.unpack("<B9xH4xI4x", receive_exactly(self.io_queue, 24))
+        assert (pdu_type, requested_size) == (READY_TO_TRANSFER, size)
+        header = struct.pack("<BBBBI", WRITE_DATA, LAST_PDU_FLAG, 24, 24, 24 + size)
+        self.io_queue.sendall(header + struct.pack("<2xH4xI4x", tag, size))
+
     def wait_for_input(self):
         """Returns a readable queue, and prefers the I/O queue."""
         readable, _, _ = select.select([self.io_queue, self.admin_queue], [], [], TIMEOUT_SECONDS)
@@ -87,3 +106,8 @@ class Association:
         data = struct.pack("<16xH238x256s256s256x", controller_id, *self._nqns)
         connection.sendall(encode_command(FABRICS, CONNECT, (queue_id << 16, 31, 0), data))
         return connection, receive_result(connection)
+
+
+def create_association(cluster, controller):
+    subsystem_nqn = re.search(r"--nqn=(\S+)", cluster.run_cli("host", "connect-command").stdout).group(1)
+    return Association(cluster.get_node(controller)["nvme_port"], subsystem_nqn, HOST_NQN)

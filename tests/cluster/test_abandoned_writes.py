@@ -1,16 +1,17 @@
 """A write that a host abandoned on one path never lands after the host's newer write on another."""
 
 import contextlib
-import re
+import socket
+import struct
 
 import nbd
 import pytest
 
 from harness import CONTROLLERS
-from nvme_host import Association, encode_write
+from nvme_host import TIMEOUT_SECONDS, create_association, encode_write
 
-HOST_NQN = "nqn.2027-01.test:host"
-INITIAL_DATA, ABANDONED_DATA, NEWER_DATA = (bytes([byte]) * 4096 for byte in (1, 2, 3))
+NBD_REQUEST_MAGIC, NBD_WRITE = 0x25609513, 1
+INITIAL_DATA, ABANDONED_DATA, NEWER_DATA, UNRELATED_DATA = (bytes([byte]) * 4096 for byte in (1, 2, 3, 4))
 # The two volumes of a test have different owners, so each path is tried as the owner's and as the forwarder's.
 PATHS = pytest.mark.parametrize("old_path, new_path", [(0, 1), (1, 0), (0, 0)])
 
@@ -19,11 +20,6 @@ def create_volume_on_each_controller(cluster, prefix):
     cluster.create_volumes(*(f"{prefix}-{index}" for index in range(4)))
     volumes = {volume["owner"]: volume for name, volume in cluster.list_volumes().items() if name.startswith(prefix)}
     return [volumes[name] for name in CONTROLLERS]
-
-
-def create_association(cluster, controller):
-    subsystem_nqn = re.search(r"--nqn=(\S+)", cluster.run_cli("host", "connect-command").stdout).group(1)
-    return Association(cluster.get_node(controller)["nvme_port"], subsystem_nqn, HOST_NQN)
 
 
 def assert_newer_data_remains(cluster, volumes):
@@ -45,6 +41,49 @@ def test_nvme_write_delivered_late_with_both_controllers_healthy(shared_cluster,
             old.io_queue.sendall(abandoned_write[early_size:])
             assert old.wait_for_input() is old.admin_queue, "expected a challenge, not a completion"
             assert_newer_data_remains(shared_cluster, [volume])
+    assert_newer_data_remains(shared_cluster, volumes)
+
+
+@contextlib.contextmanager
+def send_altered_payload(connection):
+    """Imitates a zero-copy send of NEWER_DATA that stalls during the block, after which its buffer has been reused."""
+    early_size = 2000
+    connection.sendall(NEWER_DATA[:early_size])
+    yield
+    connection.sendall(UNRELATED_DATA[early_size:])
+
+
+@PATHS
+@pytest.mark.parametrize("transfer", ["capsule", "r2t"])
+def test_nvme_payload_that_changes_after_the_retry_is_not_applied(shared_cluster, old_path, new_path, transfer):
+    volumes = create_volume_on_each_controller(shared_cluster, f"altered-{transfer}-{old_path}-{new_path}")
+    for volume in volumes:
+        with create_association(shared_cluster, old_path) as old, create_association(shared_cluster, new_path) as new:
+            old.write_data(volume["id"], INITIAL_DATA)
+            if transfer == "capsule":
+                old.io_queue.sendall(encode_write(volume["id"], NEWER_DATA).removesuffix(NEWER_DATA))
+            else:
+                old.start_data_transfer(volume["id"], len(NEWER_DATA))
+            with send_altered_payload(old.io_queue):
+                new.write_data(volume["id"], NEWER_DATA)
+            assert old.wait_for_input() is old.admin_queue, "expected a challenge, not a completion"
+    assert_newer_data_remains(shared_cluster, volumes)
+
+
+@PATHS
+def test_nbd_payload_that_changes_after_the_retry_is_not_applied(shared_cluster, old_path, new_path):
+    volumes = create_volume_on_each_controller(shared_cluster, f"altered-nbd-{old_path}-{new_path}")
+    for volume in volumes:
+        export = volume["name"] + "%3Fclient=host&generation="
+        with shared_cluster.open_volume(export + "1", old_path) as old:
+            old.pwrite(INITIAL_DATA, 0)
+            with socket.fromfd(old.aio_get_fd(), socket.AF_INET, socket.SOCK_STREAM) as connection:
+                connection.settimeout(TIMEOUT_SECONDS)
+                connection.sendall(struct.pack(">I2xH16xI", NBD_REQUEST_MAGIC, NBD_WRITE, len(NEWER_DATA)))
+                with contextlib.suppress(ConnectionError):
+                    with send_altered_payload(connection):
+                        shared_cluster.write_volume(export + "2", NEWER_DATA, controller=new_path)
+                    connection.recv(1, socket.MSG_PEEK)  # Waits until the write is answered or the connection closes.
     assert_newer_data_remains(shared_cluster, volumes)
 
 
