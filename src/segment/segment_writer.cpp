@@ -1,5 +1,6 @@
 #include "segment/segment_writer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "common/mutation.h"
@@ -8,7 +9,10 @@
 namespace vdarray {
 namespace {
 
-constexpr int kFailureCountForWarning = 3;  // Single failures are normal for an object store.
+constexpr int kFailureCountForOutage = 3;  // Single failures are normal for an object store.
+// In an outage, the other requests wait in order. If all were retried, they would share the link when it ends, and no
+// segment would be complete until nearly all are.
+constexpr size_t kMaxOutageRequestCount = 2 * kGroupSize;
 
 }  // namespace
 
@@ -90,13 +94,24 @@ Task<> SegmentWriter::change_object(StripKey key, Buffer strip) {
     const std::string name = format_object_key(key);
     ObjectStore& object_store = runtime_.object_store;
     int failure_count = 0;
+    bool is_outage_request = false;
+    const absl::Cleanup finish_outage_request = [&] {
+        if (!is_outage_request) return;
+        --outage_request_count_;
+        outage_request_finished_.notify_all();
+    };
     for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
+        if (failure_count == kFailureCountForOutage) {
+            while (outage_request_count_ == kMaxOutageRequestCount) co_await outage_request_finished_.wait();
+            ++outage_request_count_;
+            is_outage_request = true;
+        }
         Future<Status> attempt =
             strip.empty() ? object_store.delete_object(name) : object_store.put_object(name, strip);
         const Status status = co_await attempt;
         if (status.ok()) co_return;
         retry_count_.Increment();
-        if (++failure_count >= kFailureCountForWarning && warning_throttle_.try_acquire(runtime_.executor.get_time())) {
+        if (++failure_count >= kFailureCountForOutage && warning_throttle_.try_acquire(runtime_.executor.get_time())) {
             spdlog::warn("retrying {} of object {}: {}", strip.empty() ? "deletion" : "upload", name,
                          get_message(status));
         }
