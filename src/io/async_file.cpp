@@ -1,5 +1,6 @@
 #include "io/async_file.h"
 
+#include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -52,6 +53,26 @@ struct AsyncFile::Transfer {
 
 AsyncFile::AsyncFile(Reactor& reactor, FileDescriptor descriptor, bool is_inline)
     : reactor_(&reactor), descriptor_(std::make_shared<FileDescriptor>(std::move(descriptor))), is_inline_(is_inline) {}
+
+Future<Result<AsyncFile>> AsyncFile::open_for_reading(Reactor& reactor, std::string path) {
+    const Promise<Result<AsyncFile>> promise;
+    const auto shared_path = std::make_shared<const std::string>(std::move(path));
+    io_uring_sqe* entry =
+        reactor.get_ring().prepare([&reactor, promise, shared_path](const Ring::Completion& completion) {
+            if (completion.result < 0)
+                return promise.set_value(make_system_error(-completion.result, "cannot open {}", *shared_path));
+            promise.set_value(AsyncFile(reactor, FileDescriptor(completion.result), /*is_inline=*/false));
+        });
+    io_uring_prep_openat(entry, AT_FDCWD, shared_path->c_str(), O_RDONLY | O_CLOEXEC, 0);
+    return promise.get_future();
+}
+
+void AsyncFile::close_in_background() && {
+    if (descriptor_.use_count() > 1) return;
+    io_uring_sqe* entry = reactor_->get_ring().prepare([](const Ring::Completion&) {});
+    io_uring_prep_close(entry, descriptor_->release());
+    entry->flags |= IOSQE_ASYNC;
+}
 
 Future<Status> AsyncFile::write(uint64_t offset, Buffer data, WriteMode mode) const {
     return start_transfer({.write_mode = mode, .offset = offset, .remaining = std::move(data)});

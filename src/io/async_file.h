@@ -20,10 +20,14 @@ public:
     // With `is_inline`, operations are plain system calls. That is for tmpfs, where they never wait and io_uring would
     // hand each to a kernel thread.
     AsyncFile(Reactor& reactor, FileDescriptor descriptor, bool is_inline);
+    // A path look-up can wait for the disk, so it does not run on the reactor's thread.
+    static Future<Result<AsyncFile>> open_for_reading(Reactor& reactor, std::string path);
 
     Future<Status> write(uint64_t offset, Buffer data, WriteMode mode) const;
     // Fills `destination`, or fails with kOutOfRange at the end of the file.
     Future<Status> read(uint64_t offset, Buffer destination) const;
+    // Closing a removed file frees its blocks, which can wait for the disk too. Has no effect while a copy exists.
+    void close_in_background() &&;
 
     int get_descriptor() const { return descriptor_->get(); }
 

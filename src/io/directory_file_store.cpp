@@ -72,7 +72,7 @@ public:
     }
 
     Future<Status> remove_file(std::string name) override {
-        cached_files_.erase(name);
+        invalidate_cached_file(name);
         if (!spare_timer_.is_pending()) schedule_spare_release();
         return make_ready_future(files_->remove_file(name));
     }
@@ -118,24 +118,30 @@ private:
             co_return make_system_error(errno, "cannot write {}", get_path(name));
         }
         std::move(remove_temporary).Cancel();
-        cached_files_.erase(name);
+        invalidate_cached_file(name);
         co_return files_->install_file(name, std::move(temporary));
     }
 
-    Result<AsyncFile> open_for_reading(const std::string& name) {
-        if (const auto cached = cached_files_.find(name); cached != cached_files_.end()) return cached->second.file;
-        FileDescriptor descriptor(::open(get_path(name).c_str(), O_RDONLY | O_CLOEXEC));
-        if (!descriptor.is_valid()) return make_system_error(errno, "cannot open {}", get_path(name));
-        AsyncFile file(reactor_, std::move(descriptor), /*is_inline=*/false);
-        if (cached_files_.size() < kMaxCachedFileCount) {
-            CachedFile& cached = cached_files_.try_emplace(name, file, reactor_).first->second;
-            cached.expiry_timer.start(kCachedFileLifetime, [this, name] { cached_files_.erase(name); });
+    Task<Result<AsyncFile>> open_for_reading(const std::string& name) {
+        if (const auto cached = cached_files_.find(name); cached != cached_files_.end()) co_return cached->second.file;
+        const uint64_t change_count = change_count_;
+        const Result<AsyncFile> file = co_await AsyncFile::open_for_reading(reactor_, get_path(name));
+        if (file.ok() && cached_files_.size() < kMaxCachedFileCount && change_count == change_count_) {
+            CachedFile& cached = cached_files_.try_emplace(name, *file, reactor_).first->second;
+            cached.expiry_timer.start(kCachedFileLifetime, [this, name] {
+                std::move(cached_files_.extract(name).mapped().file).close_in_background();
+            });
         }
-        return file;
+        co_return file;
+    }
+
+    void invalidate_cached_file(const std::string& name) {
+        cached_files_.erase(name);
+        ++change_count_;
     }
 
     Task<Result<Buffer>> read_ranges(std::string name, std::vector<ByteRange> ranges) {
-        const Result<AsyncFile> file = open_for_reading(name);
+        const Result<AsyncFile> file = co_await open_for_reading(name);
         CO_RETURN_IF_ERROR(file.status());
         Buffer data = Buffer::allocate(get_total_length(ranges));
         std::vector<Future<Status>> reads;
@@ -173,6 +179,7 @@ private:
     const bool is_memory_backed_;
     const std::shared_ptr<MappedFiles> files_;
     absl::node_hash_map<std::string, CachedFile> cached_files_;
+    uint64_t change_count_ = 0;  // A file that was opened during a change may be the old one, and is not cached.
     Timer spare_timer_;
     TaskScope operations_;
 };

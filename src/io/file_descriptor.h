@@ -24,6 +24,7 @@ public:
     }
 
     int get() const { return value_; }
+    int release() { return std::exchange(value_, -1); }
     bool is_valid() const { return value_ >= 0; }
 
 private:
