@@ -9,6 +9,7 @@
 #include "common/files.h"
 #include "io/async_file.h"
 #include "io/mapped_files.h"
+#include "io/ring.h"
 
 namespace vdarray {
 namespace {
@@ -17,6 +18,8 @@ constexpr uint64_t kSpareCapacity = kGiB;  // Garbage collection removes files i
 constexpr size_t kMaxCachedFileCount = 512;
 // Bounds how long a cached descriptor hides a replacement, or holds the space of a file that another thread removed.
 constexpr Duration kCachedFileLifetime = 500ms;
+// Each can block one of the ring's kernel threads on a hung disk, and log writes may need the others.
+constexpr size_t kMaxPendingOpenCount = Ring::kMaxKernelThreadCount / 2;
 constexpr size_t kEntriesPerListingStep = 256;
 
 Status write_zeros(SpareFiles::File& file, uint64_t size) {
@@ -124,8 +127,12 @@ private:
 
     Task<Result<AsyncFile>> open_for_reading(const std::string& name) {
         if (const auto cached = cached_files_.find(name); cached != cached_files_.end()) co_return cached->second.file;
+        while (pending_open_count_ == kMaxPendingOpenCount) co_await open_finished_.wait();
+        ++pending_open_count_;
         const uint64_t change_count = change_count_;
         const Result<AsyncFile> file = co_await AsyncFile::open_for_reading(reactor_, get_path(name));
+        --pending_open_count_;
+        open_finished_.notify_all();
         if (file.ok() && cached_files_.size() < kMaxCachedFileCount && change_count == change_count_) {
             CachedFile& cached = cached_files_.try_emplace(name, *file, reactor_).first->second;
             cached.expiry_timer.start(kCachedFileLifetime, [this, name] {
@@ -180,6 +187,8 @@ private:
     const std::shared_ptr<MappedFiles> files_;
     absl::node_hash_map<std::string, CachedFile> cached_files_;
     uint64_t change_count_ = 0;  // A file that was opened during a change may be the old one, and is not cached.
+    size_t pending_open_count_ = 0;
+    Condition open_finished_;
     Timer spare_timer_;
     TaskScope operations_;
 };

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include <array>
 #include <thread>
 
 #include "common/assert.h"
@@ -144,6 +145,8 @@ void Ring::bind_to_thread() {
     ASSERT_INVARIANT(result == 0, "cannot enable an io_uring: errno={}", -result);
     submit();  // The affinity of kernel threads can be set only after a submission.
     confine_kernel_threads(ring_);
+    std::array thread_limits{kMaxKernelThreadCount, 0U};  // The default is 4 per CPU. 0 keeps the limit for sockets.
+    io_uring_register_iowq_max_workers(&ring_, thread_limits.data());
 }
 
 bool Ring::submit() {

@@ -25,6 +25,9 @@ public:
         ByteSpan received;    // The filled part of the receive buffer that the kernel selected. Valid during the call.
     };
 
+    // For file operations that block.
+    static constexpr unsigned kMaxKernelThreadCount = 128;
+
     enum class Submitter { kOwner, kOtherThread };
 
     // `wake_signal` ends the submitter's waits, and must outlive the ring.

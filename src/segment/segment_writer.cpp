@@ -10,9 +10,9 @@ namespace vdarray {
 namespace {
 
 constexpr int kFailureCountForOutage = 3;  // Single failures are normal for an object store.
-// In an outage, the other requests wait in order. If all were retried, they would share the link when it ends, and no
+// In an outage, the other uploads wait in order. If all were retried, they would share the link when it ends, and no
 // segment would be complete until nearly all are.
-constexpr size_t kMaxOutageRequestCount = 2 * kGroupSize;
+constexpr size_t kMaxOutageUploadCount = 2 * kGroupSize;
 
 }  // namespace
 
@@ -94,17 +94,18 @@ Task<> SegmentWriter::change_object(StripKey key, Buffer strip) {
     const std::string name = format_object_key(key);
     ObjectStore& object_store = runtime_.object_store;
     int failure_count = 0;
-    bool is_outage_request = false;
-    const absl::Cleanup finish_outage_request = [&] {
-        if (!is_outage_request) return;
-        --outage_request_count_;
-        outage_request_finished_.notify_all();
+    bool is_outage_upload = false;
+    const absl::Cleanup finish_outage_upload = [&] {
+        if (!is_outage_upload) return;
+        --outage_upload_count_;
+        outage_upload_finished_.notify_all();
     };
     for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
-        if (failure_count == kFailureCountForOutage) {
-            while (outage_request_count_ == kMaxOutageRequestCount) co_await outage_request_finished_.wait();
-            ++outage_request_count_;
-            is_outage_request = true;
+        // Deletions never wait for uploads, which in a full bucket wait for them.
+        if (failure_count == kFailureCountForOutage && !strip.empty()) {
+            while (outage_upload_count_ == kMaxOutageUploadCount) co_await outage_upload_finished_.wait();
+            ++outage_upload_count_;
+            is_outage_upload = true;
         }
         Future<Status> attempt =
             strip.empty() ? object_store.delete_object(name) : object_store.put_object(name, strip);

@@ -31,8 +31,8 @@ private:
     const DriveLinks links_;
     PeakLatencies peak_latencies_;
     std::vector<std::unique_ptr<DriveBacklog>> backlogs_;
-    size_t outage_request_count_ = 0;
-    Condition outage_request_finished_;
+    size_t outage_upload_count_ = 0;
+    Condition outage_upload_finished_;
     Throttle warning_throttle_;
     prometheus::Counter& written_bytes_;
     prometheus::Counter& direct_upload_count_;

@@ -42,6 +42,24 @@ TEST_F(RetryTest, UploadsBackOffWithJitter) {
     expect_backoff("PUT", 20ms, 2s);
 }
 
+TEST_F(RetryTest, OutageRetriesFourteenUploadsAndAllFinishAfterIt) {
+    bucket.faults.error = absl::UnavailableError("503");
+    TaskScope scope(get_executor());
+    for (uint64_t number = 0; number < 10; ++number) scope.spawn(start_write(number));
+    simulation.run_for(1s);
+    std::set<std::string> retried_keys;
+    bucket.on_request = [&](std::string_view method, const std::string& key) {
+        if (method == "PUT") retried_keys.insert(key);
+    };
+    simulation.run_for(20s);
+    bucket.on_request = nullptr;
+    EXPECT_EQ(retried_keys.size(), 14);
+
+    bucket.faults.error = {};
+    EXPECT_TRUE(simulation.run_until([&] { return scope.get_task_count() == 0; }, 2500ms));
+    expect_readable(0, 10);
+}
+
 TEST_F(RetryTest, DeletionsBackOffWithJitter) {
     write_segments(0, 1);
     TaskScope scope(get_executor());
