@@ -45,6 +45,16 @@ Ring& Reactor::select_ring(TrafficClass traffic_class) {
     return network_threads_[connection_count_++ % network_threads_.size()]->get_ring();
 }
 
+// A thread can fall behind because it has the busiest connections or a slower CPU. Its sends then go to another one, at
+// the cost of more cache misses.
+Ring& Reactor::select_send_ring(Ring& home_ring) {
+    constexpr size_t kMinBacklogDifference = 4;
+    if (&home_ring == ring_.get()) return home_ring;
+    Ring& idlest_ring = *std::ranges::min(std::span(rings_).subspan(1), {}, &Ring::get_pending_send_count);
+    const size_t difference = home_ring.get_pending_send_count() - idlest_ring.get_pending_send_count();
+    return difference >= kMinBacklogDifference ? idlest_ring : home_ring;
+}
+
 void Reactor::run() {
     run_until([this] { return is_stopped_; });
     cancel_operations();

@@ -59,6 +59,8 @@ public:
     Ring& get_ring() { return *ring_; }
     // Returns the ring for a new connection.
     Ring& select_ring(TrafficClass traffic_class);
+    // Returns the ring for a send of a connection whose ring is `home_ring`.
+    Ring& select_send_ring(Ring& home_ring);
     DescriptorPoller& get_poller() { return *poller_; }
 
 private:

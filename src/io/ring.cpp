@@ -19,9 +19,10 @@ constexpr uint16_t kBufferGroup = 0;
 constexpr uint16_t kReceiveBufferCount = 128;
 constexpr size_t kReceiveBufferSize = 52 * kKiB;
 
-// An operation's id is the index of its callback, and above that its deadline in milliseconds, or 0.
-constexpr int kIndexBitCount = 24;
-constexpr uint64_t kIndexMask = (uint64_t{1} << kIndexBitCount) - 1;
+// An operation's id is the index of its callback, a flag for a send, and above that its deadline in milliseconds, or 0.
+constexpr int kDeadlineShift = 24;
+constexpr uint64_t kSendFlag = uint64_t{1} << (kDeadlineShift - 1);
+constexpr uint64_t kIndexMask = kSendFlag - 1;
 
 uint64_t get_milliseconds(Instant time) { return time.time_since_epoch() / 1ms; }
 
@@ -101,7 +102,7 @@ void Ring::watch_wake_signal() {
     io_uring_prep_poll_multishot(entry, wake_signal_.get_descriptor().get(), POLLIN);
 }
 
-io_uring_sqe* Ring::prepare(Callback<const Completion&> on_complete, std::optional<Instant> deadline) {
+io_uring_sqe* Ring::prepare(Callback<const Completion&> on_complete) {
     const auto is_full = [this] { return ring_.sq.sqe_tail - known_head_ == kSubmissionEntryCount; };
     while (is_full()) {
         known_head_ = io_uring_smp_load_acquire(ring_.sq.khead);
@@ -116,7 +117,14 @@ io_uring_sqe* Ring::prepare(Callback<const Completion&> on_complete, std::option
     callbacks_[index] = std::move(on_complete);
     io_uring_sqe* entry = &ring_.sq.sqes[ring_.sq.sqe_tail++ % kSubmissionEntryCount];
     *entry = {};
-    entry->user_data = (deadline ? get_milliseconds(*deadline) << kIndexBitCount : 0) | index;
+    entry->user_data = index;
+    return entry;
+}
+
+io_uring_sqe* Ring::prepare_send(Callback<const Completion&> on_complete, std::optional<Instant> deadline) {
+    io_uring_sqe* entry = prepare(std::move(on_complete));
+    entry->user_data |= (deadline ? get_milliseconds(*deadline) << kDeadlineShift : 0) | kSendFlag;
+    ++pending_send_count_;
     return entry;
 }
 
@@ -180,7 +188,7 @@ void Ring::disable_overdue_entries(unsigned head, unsigned tail) const {
     const uint64_t now = get_milliseconds(std::chrono::steady_clock::now());
     for (; head != tail; ++head) {
         io_uring_sqe* entry = &ring_.sq.sqes[head % kSubmissionEntryCount];
-        const uint64_t deadline = entry->user_data >> kIndexBitCount;
+        const uint64_t deadline = entry->user_data >> kDeadlineShift;
         if (deadline != 0 && deadline < now) io_uring_prep_nop(entry);
     }
 }
@@ -207,6 +215,7 @@ void Ring::dispatch_completion(const io_uring_cqe& entry) {
     if (has_buffer && entry.res > 0) completion.received = ByteSpan(get_receive_buffer(buffer_index), entry.res);
 
     const uint32_t index = entry.user_data & kIndexMask;
+    if ((entry.user_data & kSendFlag) != 0) --pending_send_count_;
     if (!is_cancelling_) callbacks_[index](completion);
 
     if (has_buffer) provide_receive_buffer(buffer_index);

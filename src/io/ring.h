@@ -36,9 +36,12 @@ public:
     ~Ring();
 
     // Returns an entry to fill in, which the next publish_entries call passes to the submitter. Its user_data
-    // identifies the operation. `on_complete` must own the memory and the descriptor that the operation uses. An entry
-    // that is not submitted by its `deadline` does nothing, and completes with 0.
-    io_uring_sqe* prepare(Callback<const Completion&> on_complete, std::optional<Instant> deadline = std::nullopt);
+    // identifies the operation. `on_complete` must own the memory and the descriptor that the operation uses.
+    io_uring_sqe* prepare(Callback<const Completion&> on_complete);
+    // Like prepare, but the operation counts as a pending send until it completes. If it is not submitted by
+    // `deadline`, it does nothing, and completes with 0.
+    io_uring_sqe* prepare_send(Callback<const Completion&> on_complete, std::optional<Instant> deadline);
+    size_t get_pending_send_count() const { return pending_send_count_; }
     void cancel(uint64_t operation_id);
     // Makes a receive operation take its destination from the pool.
     static void select_receive_buffer(io_uring_sqe* entry);
@@ -76,6 +79,7 @@ private:
     Buffer receive_buffers_;
     std::deque<Callback<const Completion&>> callbacks_;  // Growth moves no element.
     std::vector<uint32_t> free_indexes_;
+    size_t pending_send_count_ = 0;
     unsigned published_tail_ = 0;
     unsigned known_head_ = 0;  // A lower bound, which spares the owner a read of the submitter's line.
     bool is_bound_ = false;

@@ -102,7 +102,7 @@ Future<std::unique_ptr<DetachedConnection>> TcpConnection::detach() {
     if (is_closed_) return make_ready_future(std::unique_ptr<DetachedConnection>());
     detachment_.emplace();
     cancel_receive();
-    if (send_id_) ring_.cancel(*send_id_);
+    if (send_id_) send_ring_->cancel(*send_id_);
     defer_state_change();
     return detachment_->get_future();
 }
@@ -132,7 +132,8 @@ void TcpConnection::start_send(std::optional<Instant> deadline) {
     auto on_complete = [shared = shared_](const Ring::Completion& completion) {
         if (shared->connection != nullptr) shared->connection->complete_send(completion.result);
     };
-    io_uring_sqe* entry = ring_.prepare(std::move(on_complete), deadline);
+    send_ring_ = &network_.get_reactor().select_send_ring(ring_);
+    io_uring_sqe* entry = send_ring_->prepare_send(std::move(on_complete), deadline);
     if (vectors.size() == 1) {
         io_uring_prep_send(entry, stream_.socket.get(), vectors[0].iov_base, vectors[0].iov_len, flags);
     } else {
@@ -144,6 +145,7 @@ void TcpConnection::start_send(std::optional<Instant> deadline) {
 
 // io_uring would hand a splice to a kernel thread, so it only waits for space in the socket.
 void TcpConnection::start_page_send() {
+    send_ring_ = &ring_;
     io_uring_sqe* entry = ring_.prepare([shared = shared_](const Ring::Completion& completion) {
         TcpConnection* connection = shared->connection;
         if (connection == nullptr) return;

@@ -79,6 +79,7 @@ private:
     const std::shared_ptr<SharedState> shared_;
     TcpStream& stream_;
     ConnectionHandler* handler_ = nullptr;
+    Ring* send_ring_ = nullptr;  // Of `send_id_`.
     std::optional<uint64_t> send_id_;
     std::optional<uint64_t> receive_id_;
     std::optional<Promise<std::unique_ptr<DetachedConnection>>> detachment_;
