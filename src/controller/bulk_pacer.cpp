@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kCountingPeriod = 10ms;
 // Small requests that arrive less often than this do not slow large ones.
 constexpr Duration kMaxSmallRequestInterval = 500us;
-constexpr Duration kPacedTimePerKiB = 3us;  // About 340 MB/s, which is a quarter to a third of a worker's time.
+constexpr Duration kPacedTimePerKiB = 6us;  // About 170 MB/s, which is a sixth of a worker's time.
 
 }  // namespace
 
