@@ -89,7 +89,9 @@ Result<ProcessId> spawn_self(const std::vector<std::string>& arguments, const st
     sigset_t signals;
     sigemptyset(&signals);
     posix_spawnattr_setsigmask(&attributes, &signals);
+    std::signal(SIGHUP, SIG_IGN);  // The node inherits this, and so outlives the terminal.
     sigfillset(&signals);
+    sigdelset(&signals, SIGHUP);
     posix_spawnattr_setsigdefault(&attributes, &signals);
     // Linux makes each session a scheduling group, and sched_yield does not pass the CPU to another group.
     posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import re
 import socket
 import subprocess
@@ -22,7 +23,9 @@ def test_up_describes_detached_nodes_with_private_files(cluster):
     assert list(nodes) == [*CONTROLLERS, *DRIVES, OBJECT_STORE]
     assert [nodes[name]["group"] for name in DRIVES] == [0] * 7 + [1] * 7
     assert Path(nodes["drive-00"]["log_path"]).is_file() and Path(nodes["drive-00"]["data_directory"]).is_dir()
-    assert all(os.getsid(pid) == pid for pid in get_pids(cluster).values())
+    assert all(os.getpgid(pid) == pid for pid in get_pids(cluster).values())
+    for pid in get_pids(cluster).values():
+        os.kill(pid, signal.SIGHUP)
     assert cluster.get_status()["health"] == "healthy"
     assert [path for path in cluster.directory.rglob("*") if path.stat().st_mode & 0o077] == []
 
