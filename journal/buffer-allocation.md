@@ -26,3 +26,13 @@ size classes are already aligned for multiples of 4 KiB, so `Buffer` calls `mall
 426 MB.
 
 Sanitizer builds do not link mimalloc, so ASan sees every buffer as a separate allocation.
+
+## The block that was freed last
+
+`operator new` was the largest function in a worker's profile of the read mix. mimalloc hands out a page's other free blocks before one
+that was just freed, and payloads replace a CPU's 1 MiB cache about every millisecond, so most allocations missed it. `AllocationCache`
+puts a stack per size in front of mimalloc, on reactor threads. At 250,000 writes/s, by [rapid alternation](read-path.md#method), workers
+needed 7.9 us per write instead of 8.6, log threads 16.7 instead of 17.4, and p50 fell from 625 to 605 us.
+
+tcmalloc and jemalloc reuse blocks in this order, and were not tried, because the [preallocated heap](preallocation.md) uses mimalloc's
+interface. A thread's stacks hold at most 100 MiB, if it has used all 575 sizes.

@@ -157,7 +157,7 @@ Reads do more of their work on the worker than writes do, and there are half as 
 mix, on a slow host without steal, the four workers were 100%, 84%, 70% and 73% busy, and requests queued for 3 s. The profile of
 the first is flat: 0.16 of its CPU starts reads, of which 0.11 is the map look-up, 0.16 handles the drives' replies, and 0.08
 allocates. 512-byte requests fell from 476,000 writes/s and 573,000 reads/s with 8 workers to 223,000 and 250,000, on different
-hosts. Not built: asking 5 drives instead of 6 for a rebuild, and moving a shard from the busiest worker to the other group's.
+hosts. [The read path](read-path.md) has the cause, and the fix.
 
 To see whether later changes had made this worse, aaa469e and 1d6f81e alternated three times on the slower VM. The medians are
 equal. The tails of the later commit are higher in two runs of three, and the ranges overlap, so that is not settled.

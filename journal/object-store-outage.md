@@ -61,3 +61,11 @@ reproduce the original one.
 - **The stall after a power cut is not fixed.** In the 200 s runs, the longest stall after every node was killed was 1.2
   to 1.8 s before the first change and 1.2 to 1.7 s with it. The 30-minute runs above were worse after the changes, on
   different VMs. The second stall on separate machines, which used MinIO, was not reproduced.
+
+## Retries share the link
+
+On 18 VMs, after the bucket had refused both controllers for 12 s, flush resumed only 5 to 7.5 s later, and writes stalled for 9.3 s.
+Every strip in flight was retried by itself. We inferred, without a trace, that they then share the link, so that no segment is complete
+until nearly all are. Each thread now retries 14 uploads, and the rest wait in order. That also ends the resending of up to 2.7 GB per
+controller every 1.5 s during an outage (computed for 8 MiB strips). The first version queued deletions too, which in a full bucket would
+have waited for the uploads that wait for them. [The promise check](promise-check.md) has the stall after the change.

@@ -111,8 +111,6 @@ wrote last. At 25,000 writes/s per worker, sends took 17 us per write, receives 
 
 - **On a slow host the workers had no spare time at 250,000 writes/s.** [Network threads](network-threads.md) solved that,
   and the background CPUs are now the first limit there.
-- **Strip reads use their own connections.** Sharing the log's would save about 2 of 8 sends per batch in the read mix
-  (computed), but a slow local disk must then not close that connection.
 - **NVMe/TCP requests cross threads twice,** with four allocations that another thread frees.
 - **A drive that runs 2 ms in every 20 raised p99 2.3-fold,** where a paused one cost nothing. With network threads,
   alternating phases gave 827 and 1,119 us against 779 and 931. A trace showed that it gets under 1% of its group's appends,
