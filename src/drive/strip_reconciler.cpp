@@ -66,6 +66,7 @@ Task<> StripReconciler::run_reconciliations() {
 Task<> StripReconciler::scan_directory() {
     index_.begin_comparison();
     const Result<std::vector<FileEntry>> files = co_await options_.background_files.list_files();
+    has_scan_failed_ = !files.ok();
     if (files.ok()) {
         for (size_t position = 0; position < files->size(); ++position) {
             const FileEntry& file = (*files)[position];
@@ -133,6 +134,7 @@ Task<> StripReconciler::run_periodic_checks() {
         expire_senders();
         request_listing_if_due();
         co_await probe_next_file();
+        co_await retry_failed_scan();
         co_await local_strips_.retry_failed_removals();
     }
 }
@@ -150,6 +152,13 @@ Task<> StripReconciler::probe_next_file() {
     probe_cursor_ = *key;
     const Result<Buffer> byte = co_await options_.background_files.read_file(format_file_name(*key), {{0, 1}});
     if (!byte.ok() && index_.get_stored_size(*key)) handle_report(*key);
+}
+
+// After a failed scan, the disk can hold files that the index lacks. The bucket is not listed while the disk still
+// fails.
+Task<> StripReconciler::retry_failed_scan() {
+    if (!has_scan_failed_ || is_requested_) co_return;
+    if ((co_await options_.background_files.list_files()).ok()) request_reconciliation();
 }
 
 // Scrub visits only stored strips, so it takes a listing to find an object that has no file.

@@ -32,6 +32,7 @@ private:
     Task<> run_periodic_checks();
     void expire_senders();
     Task<> probe_next_file();
+    Task<> retry_failed_scan();
     void request_listing_if_due();
 
     const DriveOptions& options_;
@@ -41,6 +42,7 @@ private:
     ArrayId array_id_ = 0;
     bool is_reconciled_ = false;
     bool is_bucket_suspect_ = false;
+    bool has_scan_failed_ = false;
     bool is_requested_ = false;
     Condition requested_;
     Instant last_listing_time_;

@@ -103,6 +103,20 @@ TEST_F(Refill, NoticesADirectoryThatIsWipedWhileItRuns) {
     EXPECT_TRUE(wait_until_in_sync(5s));
 }
 
+TEST_F(Refill, DiskThatCouldNotBeListedAtStartDropsDeletedStripsOnceItRecovers) {
+    write_segments(0, 10);
+    const std::map<std::string, Buffer> old_files = directories[0]->files;
+    delete_segments(0, 5);
+    crash_drive(0);
+    directories[0]->files = old_files;
+    directories[0]->error = absl::InternalError("EIO");
+    start_drive(0);
+    simulation.run_for(30s);
+    EXPECT_EQ(drives[0]->get_counter("strip_listings_total"), 1);
+    directories[0]->error = {};
+    EXPECT_TRUE(wait_until_in_sync());
+}
+
 TEST_F(Refill, RestartReplacesFilesThatACrashDamaged) {
     write_segments(0, 50);
     crash_drive(2, CrashMode::kPowerLoss);
