@@ -64,4 +64,25 @@ the CPU alone. It does not apply to the owner of forwarded reads.
 | Sends of at most 64 KiB instead of 256 | 1,665 in both | No |
 
 On a real disk the log thread opened strip files itself. The promise check showed it blocked in `openat` on a hung local disk, which
-stalled the log. Opens now go through io_uring. That change was not timed.
+stalled the log. Opens now go through io_uring. That change was not timed, and is not enough: io_uring starts a buffered read on the
+submitting thread, which waits once the hung disk's request queue is full. `IOSQE_ASYNC` should avoid that, at the cost of a wake-up per
+read, and was not tried.
+
+## All changes together
+
+Commits 4100720 and 6677a6a, which also differ in [scheduling](scheduling.md) and [allocation](buffer-allocation.md), alternated three
+times on the slower VM. The first run had 1.7 CPUs stolen in `reference`, and the other five at most 0.1. Latencies are in ms.
+
+| | Before | After |
+|---|---|---|
+| `reference`, p50 | 1.06, 0.73, 0.70 | 0.68, 0.63, 0.63 |
+| Its p99 | 18, 2.4, 2.2 | 1.26, 1.25, 1.30 |
+| `read-mix`, read p99 | 38, 1.13, 1.10 | 1.06, 0.81, 0.76 |
+| The same at 350,000 requests/s | 1,237, 1,327, 8.2 | 1.3, 1.3, 1.1 |
+| `slow-drive-reads`, read p99 | 3.4, 3.4, 2.7 | 1.2, 0.88, 0.80 |
+| `bulk-neighbors`, p99 | 506, 733, 54 | 1.6, 1.7, 1.1 |
+| `peak`, thousands of writes/s | 337, 379, 406 | 403, 403, 411 |
+| The same at depth 8,192 | 298, 363, 362 | 366, 385, 389 |
+
+The gain in the peak is within the noise. Not alternated, and not explained: the stall of `failover` rose from 0.15 s, in one run, to 0.30 s,
+and that of `controller-killed` from 1.9 to 2.3 s.

@@ -1,7 +1,7 @@
 # Scheduling on one VM
 
-The reference array has 24 polling CPUs, and about 30 threads that sleep on the other 8. Three schedulers' habits turned out to
-matter. Latencies are in us, at 250,000 writes/s, by [rapid alternation](read-path.md#method) unless stated.
+The reference array has 24 polling CPUs, and about 30 threads that sleep on the other 8. How they are scheduled affects
+both latency and the peak. Latencies are in us, at 250,000 writes/s, by [rapid alternation](read-path.md#method) unless stated.
 
 ## Sessions are scheduling groups
 
@@ -49,7 +49,7 @@ In their own session the spinning threads cost 23% of the peak, which is how we 
 Commit 6e2ef44 built them in, and the p99.9 rose to between 6 and 12 ms. With no idle CPU, Linux leaves other threads wherever they
 are, and a kernel thread that runs for 8 ms twice a second stayed on a polling CPU. The alternation had hidden that, because it
 left CPUs idle half of the time. With one CPU spared, phases of 10 s gave a p99 of 1,015, 1,119 and 1,103 against 1,215, 1,071 and 1,167.
-We removed them.
+With 1.3 CPUs stolen they gave 2.1, 3.6 and 2.2 ms against 3.9, 3.6 and 4.5. We removed them.
 
 ## Attempts on the polling threads
 
