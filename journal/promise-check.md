@@ -128,6 +128,40 @@ over NBD only. This is beyond the budget, so it breaks no promise.
 **Repeated pauses of about 1 s stalled writes for 2.3 s**, and 4.8 s over NVMe/TCP, in the run on disk of `8f4cdd2`. The other
 runs of both commits stayed at or below 1.8 and 3.5 s.
 
+## Findings on `6677a6a` and `74c7ce2`
+
+Small reads now share the connections of log appends. So the 18 VMs also served 4 read-heavy volumes, strips were evicted
+from the page cache during slow disks and throttled drive links, and 6 drives had their local disk on a separate loop device.
+Freezing its backing file system hangs that disk without touching the log device.
+
+**A failed scan of a local disk was not repeated (`6677a6a`, fixed in `74c7ce2`).** Seed 94747, the only failure of 1 to
+300,000, left an orphan file. The drive started while its disk was failing, so it never learned of that file. That cost
+space and no data. The whole check was repeated on the fix, except the run that wipes 4 log devices, which ran on neither commit.
+
+**A hung local disk blocks the log thread (not fixed).** In a rehearsal, the thread's kernel stack was in `openat`, and 3 hung
+disks per group stalled writes for 5.9 s of the 7 s. `d32e095` opens files through io_uring. The stall then started later, and
+lasted 2.7 s, again until the disks returned. On `6677a6a`, 4 of 6 log threads were in `io_submit_sqes`, `filemap_read` and
+`blk_mq_get_tag`: the inline attempt of a buffered read starts readahead, which waits once the disk's request queue is full.
+`IOSQE_ASYNC` should avoid that, and was not tried. With 2 hung disks per group, no volume stalled for over 1 s.
+
+**Wrong clocks gave the stall nearest to the limit:** 9.3 s in the rehearsal, where flush resumed 5 to 7 s after the clocks
+were right again, 8.5 s on `6677a6a` and 7.5 s on `74c7ce2`. The last two include `a5d2e8a`, which limits retried uploads, but
+single runs do not show its effect. The logs fill in about 10 s, so a longer jump would exceed the limit.
+
+**The fault record hid two scenarios from the stall check.** Three VMs were destroyed with the times of their last restarts,
+so an earlier power loss seemed to last until their replacement, and excused every stall in between. A longest stall of 0.00 s
+revealed it. The same history was checked again, with those faults ending when the restart was requested, and had no violation.
+
+These were not examined further:
+
+- On `74c7ce2`, one read-heavy volume acknowledged no write for 2.4 s, from 3 s after a controller and 4 drives were killed.
+  The takeover had taken 0.1 s, and the drives had rejoined. Such volumes get few writes.
+- After two consecutive power cuts, a volume acknowledged no write over NVMe/TCP for 4.1 s, against 0.6 s over NBD.
+- A partitioned controller logged `collection skips 1 segments with unreadable blocks` for a shard that its peer had taken
+  6 s before. Presumably the new owner had deleted that segment. No client read failed.
+- In the rehearsal, an NVMe/TCP client took 7.7 s to reconnect during the final reads of the 19 other volumes. The
+  read-heavy volumes now do their final read first.
+
 ## Earlier runs
 
 | Commit | Machines | Duration | Operations | Node faults | Violations |
@@ -154,9 +188,16 @@ runs of both commits stayed at or below 1.8 and 3.5 s.
 | `8f4cdd2` | 1, on disk | 30 min | 6,380,677 | 1,398 | 0 |
 | `8f4cdd2` | 1, on tmpfs | 30 min | 6,758,846 | 1,473 | 0 |
 | `8f4cdd2` | 18 | 24 min | 2,374,437 | 233 | 0 |
+| `1d6f81e` | 1, on disk | 30 min | 6,631,700 | 1,308 | 0 |
+| `1d6f81e` | 1, on tmpfs | 30 min | 6,976,619 | 1,435 | 0 |
+| `1d6f81e` | 18 | 22 min | 2,217,460 | 233 | 0 |
+| A rehearsal before `d32e095` | 18 | 11 min | 2,050,537 | 129 | 0 |
+| `6677a6a` | 1, on disk | 30 min | 6,470,184 | 1,060 | 0 |
+| `6677a6a` | 1, on tmpfs | 30 min | 6,712,209 | 1,438 | 0 |
+| `6677a6a` | 18, of which none was destroyed | 36 min, 19 with faults | 6,895,294 | 196 | 0 |
 
 On `e5aa9c5`, the longest stall was 7.8 s, and seed 101453 was the only failure in 180,000. Without log sync, the check
-reported 244 lost writes on that commit, and 1,099 on `8f4cdd2`.
+reported 244 lost writes on that commit, 1,099 on `8f4cdd2`, and 1,158 on `1d6f81e`.
 
 Simulator seeds 200,001 to 300,000 passed on `04f3657`. On `857e71c`, a takeover with 4 slow log devices stalled for 4.8 s.
 
