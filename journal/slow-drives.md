@@ -64,3 +64,10 @@ and downloaded 26 to 67 MB, and one made 3. The two with the new rule made 2 eac
 | Two drives down, on that array | about 250 | about 20 MB | none in the controllers |
 
 Collection kept running in each, with its reads rebuilt from parity.
+
+## A frozen drive behind saturated logs
+
+`SlowDriveTest` gives one log device 10% less bandwidth under saturation for 2 simulated minutes, and then freezes it. The p99 was 30.8 ms
+undisturbed, 31.2 with the slow drive and 31.3 with the frozen one. The test's first limit on the bytes queued for the frozen drive was a
+guess of 256 KiB, and it failed with 415 KB: the drive kept receiving fragments until `array.failure_timeout`. The likely cause is that the
+resend delay is capped at about 40 ms. The limit was raised to 640 KiB, derived from that timeout, and the product was not changed.
