@@ -5,10 +5,16 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-LAYERS = "common io format rpc s3 segment drive log store controller frontend admin local bench cli".split()
+LAYERS = """common io format rpc s3 segment drive log store controller controller/data_path controller/control_plane
+    frontend admin local bench cli""".split()
 # These layers may be included only by the layers that assemble a process.
 RESTRICTED_LAYERS = {"drive", "s3"}
 ASSEMBLING_LAYERS = {"local", "cli"}
+
+
+def get_layer(path: Path) -> str:
+    """Returns the innermost layer that contains `path`, which is relative to src/."""
+    return next((str(parent) for parent in path.parents if str(parent) in LAYERS), path.parts[0])
 
 
 def is_include_allowed(layer: str, included_layer: str) -> bool:
@@ -19,8 +25,9 @@ def is_include_allowed(layer: str, included_layer: str) -> bool:
 
 def find_violations(source_directory: Path) -> Iterator[str]:
     for path in sorted([*source_directory.rglob("*.h"), *source_directory.rglob("*.cpp")]):
-        layer = path.relative_to(source_directory).parts[0]
-        for included_layer in re.findall(r'^#include "(\w+)/', path.read_text(), re.MULTILINE):
+        layer = get_layer(path.relative_to(source_directory))
+        for include in re.findall(r'^#include "(.+)"', path.read_text(), re.MULTILINE):
+            included_layer = get_layer(Path(include))
             if not is_include_allowed(layer, included_layer):
                 yield f"{path}: {layer}/ must not include {included_layer}/"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/controller_node.h"
+#include "controller/control_plane/controller_node.h"
 #include "io/async.h"
 
 namespace vdarray {

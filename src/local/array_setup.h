@@ -1,9 +1,9 @@
-// Blocking forms of the operations in controller/array_format.h.
+// Blocking forms of the operations in controller/control_plane/array_format.h.
 #pragma once
 
 #include <filesystem>
 
-#include "controller/array_format.h"
+#include "controller/control_plane/array_format.h"
 
 namespace vdarray {
 

@@ -1,5 +1,5 @@
 // `array create` and `array restore` with interruptions and a faulty bucket.
-#include "controller/array_format.h"
+#include "controller/control_plane/array_format.h"
 
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>

@@ -1,13 +1,13 @@
 #include "simulation/scenario.h"
 
-#include "controller/load_meter.h"
+#include "controller/data_path/load_meter.h"
 
 #include <spdlog/spdlog.h>
 
 #include "admin/health.h"
 #include "bench/history_checker.h"
 #include "common/checksum.h"
-#include "controller/array_format.h"
+#include "controller/control_plane/array_format.h"
 #include "format/object_keys.h"
 
 namespace vdarray {

@@ -1,7 +1,7 @@
 // The production nodes, each in a simulated process.
 #pragma once
 
-#include "controller/controller_node.h"
+#include "controller/control_plane/controller_node.h"
 #include "drive/drive_node.h"
 #include "simulation/run_context.h"
 

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "bench/nbd_client.h"
-#include "controller/array_format.h"
+#include "controller/control_plane/array_format.h"
 #include "format/strip.h"
 
 namespace vdarray {

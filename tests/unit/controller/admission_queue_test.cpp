@@ -1,4 +1,4 @@
-#include "controller/admission_queue.h"
+#include "controller/data_path/admission_queue.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "controller/bulk_pacer.h"
+#include "controller/data_path/bulk_pacer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "controller/load_balancer.h"
+#include "controller/control_plane/load_balancer.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "controller/shard_router.h"
+#include "controller/data_path/shard_router.h"
 
 #include <gtest/gtest.h>
 

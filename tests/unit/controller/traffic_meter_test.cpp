@@ -1,4 +1,4 @@
-#include "controller/traffic_meter.h"
+#include "controller/data_path/traffic_meter.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "controller/volume_limiter.h"
+#include "controller/data_path/volume_limiter.h"
 
 #include <gmock/gmock.h>
 

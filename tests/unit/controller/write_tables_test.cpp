@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "controller/applied_piece_table.h"
-#include "controller/writer_table.h"
+#include "controller/data_path/applied_piece_table.h"
+#include "controller/data_path/writer_table.h"
 
 namespace vdarray {
 namespace {

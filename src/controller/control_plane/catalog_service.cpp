@@ -1,0 +1,170 @@
+#include "controller/control_plane/catalog_service.h"
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kMaxCatalogSize = kMaxCatalogRootSize - 4 * kKiB;
+constexpr int kMaxConflictCount = 64;
+constexpr size_t kMaxBatchSize = 32;  // Each edit copies the catalog, and heartbeats share this thread.
+
+Status make_role_error() { return make_error(StatusCode::kUnavailable, "the catalog is changing owner; try again"); }
+
+}  // namespace
+
+CatalogService::CatalogService(const Runtime& runtime, const Config& config, DriveGroup& drives, Takeover& takeover,
+                               PeerLink& peer, const WorkerPool& workers)
+    : runtime_(runtime),
+      config_(config),
+      takeover_(takeover),
+      peer_(peer),
+      workers_(workers),
+      batcher_(runtime.executor, drives, config.log.batch_interval),
+      commits_(runtime.executor),
+      updates_(runtime.executor) {}
+
+Status CatalogService::start_leading(RecoveredShard shard) {
+    Result<Catalog> catalog = decode<Catalog>(shard.root.checkpoint.state);
+    RETURN_IF_ERROR(catalog.status());
+    view_ = shard.root.epoch;
+    log_ = std::make_unique<ShardLog>(ShardLog::Options{runtime_, batcher_, takeover_}, std::move(shard),
+                                      static_cast<ShardLog::Listener&>(*this));
+    publish_catalog(*std::move(catalog));
+    return {};
+}
+
+void CatalogService::start_following(Epoch view) {
+    view_ = view;
+    changed_.notify_all();
+}
+
+void CatalogService::stop() {
+    commits_.cancel_all();
+    log_.reset();
+    start_following({});
+    stopped_.notify_all();
+}
+
+void CatalogService::publish_catalog(Catalog catalog) {
+    changed_.notify_all();
+    if (snapshot_ && catalog.version <= snapshot_->version) return;
+    snapshot_ = std::make_shared<const Catalog>(std::move(catalog));
+    workers_.post_to_all([snapshot = snapshot_](Worker& worker) { worker.set_catalog(snapshot); });
+}
+
+template <typename T>
+Task<Result<T>> CatalogService::limit_duration(Task<Result<T>> task) const {
+    auto result = co_await await_with_timeout(std::move(task), 3 * config_.array.failure_timeout);
+    if (result) co_return *std::move(result);
+    co_return make_error(StatusCode::kUnavailable, "the catalog is unavailable; `vdarray status` gives the cause");
+}
+
+Task<Result<CatalogSnapshot>> CatalogService::read() { return limit_duration(read_without_timeout()); }
+
+Task<Result<CatalogSnapshot>> CatalogService::read_without_timeout() {
+    while (true) {
+        const Epoch view = view_;
+        if (log_) {
+            if ((co_await confirm_leadership(view)).ok()) co_return snapshot_;
+        } else if (view != Epoch{}) {
+            auto reply = co_await peer_.call(ReadCatalog{view, snapshot_ ? snapshot_->version : 0});
+            if (reply.ok() && reply->catalog) publish_catalog(*std::move(reply->catalog));
+            if (reply.ok() && view_ == view && snapshot_) co_return snapshot_;
+        }
+        if (view_ == view) co_await changed_.wait_for(config_.array.heartbeat_interval);
+    }
+}
+
+Task<Status> CatalogService::confirm_leadership(Epoch view) {
+    if (!log_ || view != view_) co_return make_role_error();
+    // A log that is destroyed never answers, so the end of the role must end the wait.
+    const auto outcome = co_await await_with_timeout(await_either(log_->get_queue().confirm_epoch(), stopped_.wait()),
+                                                     config_.array.failure_timeout);
+    co_return outcome.has_value() && view == view_ ? Status() : make_role_error();
+}
+
+Task<Result<CatalogSnapshot>> CatalogService::update(CatalogUpdate edit) {
+    const Instant deadline = runtime_.executor.get_time() + 5 * config_.array.failure_timeout;
+    pending_updates_.push_back({std::move(edit), deadline});
+    Future<Result<CatalogSnapshot>> result = pending_updates_.back().result.get_future();
+    if (updates_.get_task_count() == 0) updates_.spawn(run_pending_updates());
+    co_return co_await result;
+}
+
+// One commit at a time leaves only the other controller's updates to conflict with. Batches matter after a failover,
+// when every NBD client records a new generation.
+Task<> CatalogService::run_pending_updates() {
+    while (!pending_updates_.empty()) {
+        std::vector<PendingUpdate> batch;
+        for (; !pending_updates_.empty() && batch.size() < kMaxBatchSize; pending_updates_.pop_front()) {
+            PendingUpdate& update = pending_updates_.front();
+            if (runtime_.executor.get_time() > update.deadline) {
+                update.result.set_value(make_role_error());
+            } else {
+                batch.push_back(std::move(update));
+            }
+        }
+        const Status commit_status = co_await commit_updates(batch);
+        for (const PendingUpdate& update : batch) {
+            const Status& status = commit_status.ok() ? update.edit_status : commit_status;
+            update.result.set_value(status.ok() ? Result<CatalogSnapshot>(snapshot_) : status);
+        }
+    }
+}
+
+Task<Status> CatalogService::commit_updates(std::span<PendingUpdate> updates) {
+    for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
+        const Result<CatalogSnapshot> current = co_await read();
+        CO_RETURN_IF_ERROR(current.status());
+        ReplaceCatalog request{view_, **current};
+        for (PendingUpdate& update : updates) {
+            if (update.result.is_abandoned()) continue;
+            Catalog edited = request.catalog;
+            update.edit_status = update.edit(edited);
+            if (update.edit_status.ok()) request.catalog = std::move(edited);
+        }
+        if (encode(request.catalog) == encode(**current)) co_return Status();
+        ++request.catalog.version;
+        const auto reply = co_await limit_duration(log_ ? replace_as_leader(request) : peer_.call(request));
+        if (absl::IsAborted(reply.status())) continue;
+        if (reply.ok()) publish_catalog(std::move(request.catalog));
+        co_return reply.status();
+    }
+    co_return make_error(StatusCode::kUnavailable, "the catalog changed {} times during the update; try again",
+                         kMaxConflictCount);
+}
+
+Task<Result<ReadCatalog::Reply>> CatalogService::serve(ReadCatalog request) {
+    CO_RETURN_IF_ERROR(co_await confirm_leadership(request.view));
+    if (snapshot_->version == request.known_version) co_return ReadCatalog::Reply{};
+    co_return ReadCatalog::Reply{*snapshot_};
+}
+
+Task<Result<ReplaceCatalog::Reply>> CatalogService::serve(ReplaceCatalog request) {
+    return limit_duration(replace_as_leader(std::move(request)));
+}
+
+Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog request) {
+    while (commits_.get_task_count() > 0) co_await changed_.wait();
+    if (!log_ || request.view != view_) co_return make_role_error();
+    const uint64_t version = request.catalog.version;
+    if (version != snapshot_->version + 1) co_return make_error(StatusCode::kAborted, "the catalog has changed");
+    if (const std::string stall = log_->describe_stall(); !stall.empty()) {
+        co_return make_error(StatusCode::kUnavailable, "{}", stall);
+    }
+    Bytes state = encode(request.catalog);
+    if (state.size() > kMaxCatalogSize) {
+        co_return make_error(StatusCode::kResourceExhausted, "the catalog would take {} bytes, and the limit is {}",
+                             state.size(), kMaxCatalogSize);
+    }
+    commits_.spawn(commit_catalog(std::move(request.catalog), std::move(state)));
+    while (request.view == view_ && snapshot_->version < version) co_await changed_.wait();
+    if (request.view != view_) co_return make_role_error();
+    co_return EmptyReply{};
+}
+
+Task<> CatalogService::commit_catalog(Catalog catalog, Bytes state) {
+    co_await log_->commit_checkpoint({.state = std::move(state)}, {});
+    publish_catalog(std::move(catalog));
+}
+
+}  // namespace vdarray

@@ -1,0 +1,71 @@
+// Reads and updates the catalog: from its shard on the leader, and through the leader on the follower.
+#pragma once
+
+#include <deque>
+
+#include "controller/control_plane/worker_pool.h"
+
+namespace vdarray {
+
+class CatalogService final : ShardLog::Listener {
+public:
+    CatalogService(const Runtime& runtime, const Config& config, DriveGroup& drives, Takeover& takeover, PeerLink& peer,
+                   const WorkerPool& workers);
+
+    Status start_leading(RecoveredShard shard);
+    void start_following(Epoch view);
+    // Ends either role.
+    void stop();
+
+    // These wait briefly for a role, and end within a few failure timeouts.
+    Task<Result<CatalogSnapshot>> read();
+    Task<Result<CatalogSnapshot>> update(CatalogUpdate edit);
+    // The leader's side of the follower's requests.
+    Task<Result<ReadCatalog::Reply>> serve(ReadCatalog request);
+    Task<Result<ReplaceCatalog::Reply>> serve(ReplaceCatalog request);
+
+    // The newest that was committed and posted to the workers, or null.
+    const CatalogSnapshot& get_snapshot() const { return snapshot_; }
+    // Notified when the snapshot or the role changes.
+    Condition& get_changed() { return changed_; }
+    // Null unless this controller leads.
+    const ShardLog* get_log() const { return log_.get(); }
+
+private:
+    struct PendingUpdate {
+        CatalogUpdate edit;
+        Instant deadline;
+        Promise<Result<CatalogSnapshot>> result;
+        Status edit_status;
+    };
+
+    void on_commit(Record /*record*/) override {}
+    void on_flush_request() override {}
+
+    template <typename T>
+    Task<Result<T>> limit_duration(Task<Result<T>> task) const;
+    Task<Result<CatalogSnapshot>> read_without_timeout();
+    Task<> run_pending_updates();
+    Task<Status> commit_updates(std::span<PendingUpdate> updates);
+    Task<Status> confirm_leadership(Epoch view);
+    Task<Result<EmptyReply>> replace_as_leader(ReplaceCatalog request);
+    Task<> commit_catalog(Catalog catalog, Bytes state);
+    void publish_catalog(Catalog catalog);
+
+    Runtime runtime_;
+    const Config& config_;
+    Takeover& takeover_;
+    PeerLink& peer_;
+    const WorkerPool& workers_;
+    AppendBatcher batcher_;
+    Epoch view_;  // Zero without a role.
+    CatalogSnapshot snapshot_;
+    std::deque<PendingUpdate> pending_updates_;
+    Condition changed_;
+    Condition stopped_;
+    std::unique_ptr<ShardLog> log_;
+    TaskScope commits_;  // At most one task.
+    TaskScope updates_;  // At most one task.
+};
+
+}  // namespace vdarray

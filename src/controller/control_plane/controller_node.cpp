@@ -1,0 +1,70 @@
+#include "controller/control_plane/controller_node.h"
+
+#include "controller/control_plane/coordinator.h"
+
+namespace vdarray {
+namespace {
+
+class Controller final : public ControllerNode {
+public:
+    explicit Controller(const ControllerOptions& options)
+        : control_tasks_(options.control.executor),
+          context_{options.config,
+                   {options.index, static_cast<uint32_t>(options.control.random.generate_uint64())},
+                   control_tasks_} {
+        for (const Runtime& runtime : options.background_threads) {
+            Background& thread = background_threads_.emplace_back(runtime, options.config);
+            context_.background_threads.push_back({&thread.tasks, thread.storage.get()});
+        }
+        FrontendOptions frontend_options{options.config, options.index};
+        for (const Runtime& runtime : options.workers) {
+            Worker& worker = workers_.emplace_back(runtime, context_, workers_.size());
+            context_.workers.push_back(&worker);
+            frontend_options.workers.push_back({runtime, worker});
+        }
+        frontend_options_.emplace(std::move(frontend_options));
+        for (const FrontendFactory& make_frontend : options.frontends) {
+            context_.frontends.push_back(frontends_.emplace_back(make_frontend(*frontend_options_)).get());
+        }
+        context_.control_plane = &coordinator_.emplace(options.control, context_, options.on_fatal_error);
+    }
+
+    // These tasks refer to the members that are destroyed before their scopes.
+    ~Controller() override {
+        control_tasks_.cancel_all();
+        for (Worker& worker : workers_) worker.get_tasks().cancel_all();
+    }
+
+    Task<ArrayStatus> get_status() override { return coordinator_->get_status(); }
+    Task<Result<CatalogSnapshot>> read_catalog() override { return coordinator_->read_catalog(); }
+    Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override {
+        return coordinator_->update_catalog(std::move(update));
+    }
+    Status set_draining(bool is_draining) override { return coordinator_->set_draining(is_draining); }
+    void force_takeover() override { coordinator_->force_takeover(); }
+
+private:
+    struct Background {
+        Background(const Runtime& runtime, const Config& config)
+            : storage(make_segment_storage(runtime, config, TrafficClass::kBulk)), tasks(runtime.executor) {}
+
+        std::unique_ptr<SegmentStorage> storage;
+        TaskScope tasks;
+    };
+
+    TaskScope control_tasks_;
+    WorkerContext context_;
+    std::deque<Background> background_threads_;
+    std::deque<Worker> workers_;
+    std::optional<FrontendOptions> frontend_options_;
+    std::vector<std::unique_ptr<Frontend>> frontends_;
+    std::optional<Coordinator> coordinator_;
+};
+
+}  // namespace
+
+std::unique_ptr<ControllerNode> make_controller_node(ControllerOptions options) {
+    return std::make_unique<Controller>(options);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,313 @@
+#include "controller/control_plane/coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/failure_timer.h"
+#include "common/mutation.h"
+#include "controller/control_plane/election.h"
+
+namespace vdarray {
+
+Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context,
+                         std::function<void(Status)> on_fatal_error)
+    : runtime_(runtime),
+      config_(context.config),
+      index_(context.controller.index),
+      on_fatal_error_(std::move(on_fatal_error)),
+      workers_(context),
+      placement_(runtime.executor, context, workers_),
+      drives_(runtime, config_, index_),
+      peer_(runtime, config_, *this),
+      catalog_takeover_(drives_.get_catalog_group(), config_, context.controller, kCatalogShard),
+      catalog_(runtime, config_, drives_.get_catalog_group(), catalog_takeover_, peer_, workers_),
+      collector_(runtime, config_, peer_, workers_),
+      role_tasks_(runtime.executor),
+      peer_requests_(runtime.executor),
+      tasks_(runtime.executor) {
+    state_.worker_count = config_.controller.worker_count;
+    state_.reserves_failover_workers = config_.controller.reserve_failover_workers;
+    tasks_.spawn(run_roles());
+    tasks_.spawn(run_health_checks());
+    tasks_.spawn(run_balancing());
+    tasks_.spawn(announce_catalog_versions());
+}
+
+Task<> Coordinator::run_roles() {
+    std::vector<Status> statuses = co_await workers_.run_on_all([](Worker& worker) { return worker.start(); });
+    statuses.push_back(peer_.start(index_, 0));
+    for (const Status& status : statuses) {
+        if (!status.ok()) co_return on_fatal_error_(status);
+    }
+    Instant election_start_time = runtime_.executor.get_time();
+    while (true) {
+        if (std::exchange(must_stand_by_, false)) enter_standby();
+        is_role_ending_ = false;
+        const bool is_peer_leading = peer_state_ && peer_state_->is_leader;
+        if (is_peer_leading && view_ != Epoch{} && peer_state_->view > view_) enter_standby();
+        if (is_peer_leading && view_ == Epoch{} && collector_.are_workers_linked_to_peer() && !should_yield_to_peer()) {
+            role_tasks_.spawn(follow_leader(peer_state_->view));
+        } else {
+            co_await run_election_round(election_start_time);
+            if (!leadership_) continue;
+        }
+        co_await hold_role();
+        election_start_time = runtime_.executor.get_time();
+    }
+}
+
+Task<> Coordinator::run_election_round(Instant start_time) {
+    const DriveSurvey survey = co_await drives_.take_survey();
+    const Duration elapsed = runtime_.executor.get_time() - start_time;
+    const bool has_waited = elapsed > 2 * config_.array.failure_timeout;
+    if (!survey.has_catalog_quorum) {
+        const DriveGroup& group = drives_.get_catalog_group();
+        catalog_problem_ = fmt::format("takeover needs {} of {} drives; waiting for {}", kFenceQuorum, kGroupSize,
+                                       group.get_drive_names(kAllSlots & ~group.get_responding_slots()));
+    } else if (survey.catalog_epoch == Epoch{}) {
+        catalog_problem_ = "the log devices hold no catalog; see `vdarray array create` and `vdarray array restore`";
+    }
+    switch (choose_action({index_, state_.is_eligible, view_, survey, has_waited})) {
+        case ElectionChoice::kStandBy:
+            co_return enter_standby();
+        case ElectionChoice::kLead:
+            co_await try_to_lead(survey);
+            if (leadership_) co_return;
+            break;
+        case ElectionChoice::kWait:
+            break;
+    }
+    // The random part keeps two controllers from fencing each other in step.
+    const Duration interval = config_.array.heartbeat_interval / (has_waited ? 1 : 5);
+    co_await changed_.wait_for(interval / 2 + Duration(runtime_.random.generate_below(interval.count() / 2 + 1)));
+}
+
+Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
+    change_state([](PeerState& state) { state.is_active = true; });
+    catalog_takeover_.record_promise({.epoch = survey.catalog_epoch});
+    Result<RecoveredShard> shard = co_await catalog_takeover_.try_to_acquire(survey.array_id, std::nullopt);
+    if (!shard.ok()) {
+        if (!absl::IsAborted(shard.status()) && catalog_problem_ != get_message(shard.status())) {
+            catalog_problem_ = get_message(shard.status());
+            spdlog::warn("the catalog is offline: {}", catalog_problem_);
+        }
+        change_state([this](PeerState& state) { state.is_active = view_ != Epoch{}; });
+        co_return;
+    }
+    if (catalog_takeover_.get_highest_peer_epoch() > view_) enter_standby();
+    view_ = shard->root.epoch;
+    if (const Status status = catalog_.start_leading(*std::move(shard)); !status.ok())
+        co_return on_fatal_error_(status);
+
+    spdlog::info("leading view {}", view_.get_counter());
+    catalog_problem_.clear();
+    is_role_ending_ = must_stand_by_ = false;
+    leadership_.emplace(
+        Leadership::Options{runtime_.executor, config_, index_, view_, catalog_, peer_, workers_, placement_});
+    change_state([this](PeerState& state) {
+        state.is_active = state.is_leader = true;
+        state.view = view_;
+    });
+    role_tasks_.spawn(forward_result(catalog_.get_log()->wait_until_lost(), [this](Unit) { end_role(); }));
+    role_tasks_.spawn(open_ports());
+    role_tasks_.spawn(admit_follower());
+}
+
+Task<> Coordinator::admit_follower() {
+    while (!peer_state_ || peer_state_->view != view_) co_await changed_.wait();
+    session_view_ = view_;
+    workers_.post_to_all([view = view_](Worker& worker) { worker.set_session(view); });
+    co_await workers_.synchronize();
+    is_follower_admitted_ = true;
+    update_leadership();
+}
+
+// The leader starts its side of the session only after this side's workers are ready for its announcements.
+Task<> Coordinator::follow_leader(Epoch view) {
+    session_view_ = view;
+    catalog_.start_following(view);
+    workers_.post_to_all([view](Worker& worker) { worker.set_session(view); });
+    if (!(co_await catalog_.read()).ok()) co_return end_role();
+    co_await workers_.synchronize();
+
+    spdlog::info("following view {}", view.get_counter());
+    catalog_problem_.clear();
+    view_ = view;
+    change_state([view](PeerState& state) {
+        state.is_active = true;
+        state.view = view;
+    });
+    co_await open_ports();
+    while (true) {
+        while (peer_state_ && peer_state_->catalog_version > catalog_.get_snapshot()->version) {
+            (co_await catalog_.read()).IgnoreError();
+        }
+        co_await changed_.wait();
+    }
+}
+
+// The shards and clients of this controller continue after its role, until the election decides.
+Task<> Coordinator::hold_role() {
+    while (!is_role_ending_) co_await changed_.wait();
+    role_tasks_.cancel_all();
+    leadership_.reset();
+    catalog_.stop();
+    session_view_ = {};
+    is_follower_admitted_ = false;
+    workers_.post_to_all([](Worker& worker) { worker.set_session({}); });
+    peer_state_.reset();
+    peer_.close(make_error(StatusCode::kUnavailable, "the session has ended"));
+    peer_requests_.cancel_all();
+    change_state([](PeerState& state) {
+        state.is_leader = false;
+        state.view = {};
+    });
+}
+
+void Coordinator::end_role() {
+    is_role_ending_ = true;
+    changed_.notify_all();
+}
+
+void Coordinator::enter_standby() {
+    if (view_ == Epoch{}) return;
+    spdlog::warn("leaving view {}: closing all client connections", view_.get_counter());
+    view_ = {};
+    change_state([](PeerState& state) { state.is_active = false; });
+    placement_.clear_assignments();
+    if (is_rule_enabled(Rule::kResetClientsWhenDeposed)) {
+        are_ports_open_ = false;
+        workers_.post_to_all([](Worker& worker) { worker.reset(); });
+    } else {
+        workers_.post_to_all([](Worker& worker) { worker.get_shards().release_all_without_flush(); });
+    }
+}
+
+Task<> Coordinator::open_ports() {
+    co_await workers_.synchronize();
+    if (std::exchange(are_ports_open_, true)) co_return;
+    workers_.post_to_all([this](Worker& worker) {
+        if (const Status status = worker.open_ports(); !status.ok()) on_fatal_error_(status);
+    });
+}
+
+Task<> Coordinator::announce_catalog_versions() {
+    while (true) {
+        while (!catalog_.get_snapshot() || catalog_.get_snapshot()->version == state_.catalog_version) {
+            co_await catalog_.get_changed().wait();
+        }
+        const uint64_t version = catalog_.get_snapshot()->version;
+        co_await workers_.synchronize();
+        change_state([version](PeerState& state) { state.catalog_version = version; });
+    }
+}
+
+Task<> Coordinator::run_balancing() {
+    while (true) {
+        co_await sleep_for(2 * config_.array.heartbeat_interval);
+        if (state_.view == Epoch{}) continue;
+        placement_.balance_workers(collector_.get_local_shards());
+        const std::optional<ControllerReport>& peer_report = collector_.get_peer_report();
+        if (!leadership_ || !peer_report) continue;
+        std::vector<ShardStatus> shards = collector_.get_local_shards();
+        shards.insert(shards.end(), peer_report->shards.begin(), peer_report->shards.end());
+        leadership_->balance_controllers(shards);
+    }
+}
+
+Task<> Coordinator::run_health_checks() {
+    // Drives have been silent for array.failure_timeout before this starts. It only has to last until the peer has
+    // noticed a failure of the same drives.
+    FailureTimer standby_timer(config_.array, config_.array.failure_timeout / 2);
+    Instant ineligible_until;
+    while (true) {
+        co_await sleep_for(config_.array.heartbeat_interval);
+        const Instant now = runtime_.executor.get_time();
+        change_state([&](PeerState& state) {
+            state.is_eligible = drives_.get_min_responding_count() >= kFenceQuorum &&
+                                collector_.are_workers_running() && !is_stalled_by_partition() &&
+                                now >= ineligible_until;
+        });
+        if (state_.view != Epoch{} && drives_.get_last_survey().catalog_epoch > state_.view) end_role();
+
+        const bool is_isolated = drives_.get_responding_count() == 0 && !peer_state_;
+        const bool should_stand_by = view_ != Epoch{} && (is_isolated || should_yield_to_peer());
+        standby_timer.count_interval();
+        if (!should_stand_by) standby_timer.restart();
+        if (!standby_timer.has_expired()) continue;
+        // Standing by hides the stall, so the peer needs time to take over before this controller competes again.
+        if (is_stalled_by_partition()) ineligible_until = now + 2 * config_.array.failure_timeout;
+        on_view_superseded(view_);
+    }
+}
+
+// A fence quorum of responding drives is not enough if some of them are blank or have restarted.
+bool Coordinator::is_stalled_by_partition() const {
+    const ShardLog* log = catalog_.get_log();
+    const bool is_catalog_stalled = log != nullptr ? !log->describe_stall().empty() : !catalog_problem_.empty();
+    if (!is_catalog_stalled && !collector_.has_stalled_shard()) return false;
+    const std::optional<ControllerPresence> peer = drives_.get_last_survey().peer;
+    return peer && peer->is_eligible && peer->responding_drive_count > drives_.get_responding_count();
+}
+
+bool Coordinator::should_yield_to_peer() const {
+    if (state_.is_eligible) return false;
+    return peer_state_ ? peer_state_->is_eligible
+                       : drives_.get_last_survey().peer.value_or(ControllerPresence{}).is_eligible;
+}
+
+void Coordinator::change_state(const std::function<void(PeerState&)>& edit) {
+    const PeerState previous = state_;
+    edit(state_);
+    if (state_ == previous) return;
+    peer_.send(state_);
+    if (state_.is_eligible != previous.is_eligible || state_.is_active != previous.is_active) {
+        drives_.set_presence({state_.is_eligible, state_.is_active});
+    }
+    update_leadership();
+}
+
+void Coordinator::update_leadership() {
+    if (leadership_)
+        leadership_->set_controller_states(state_.is_draining, is_follower_admitted_ ? peer_state_ : std::nullopt);
+}
+
+void Coordinator::on_session_failure(Epoch view) {
+    if (view == session_view_) end_role();
+}
+
+void Coordinator::on_view_superseded(Epoch view) {
+    if (view != view_) return;
+    must_stand_by_ = true;
+    end_role();
+}
+
+void Coordinator::on_peer_disconnect() {
+    peer_state_.reset();
+    peer_requests_.cancel_all();
+    if (session_view_ != Epoch{}) end_role();
+}
+
+Status Coordinator::set_draining(bool is_draining) {
+    const bool is_peer_up =
+        session_view_ != Epoch{} && peer_state_ && peer_state_->is_eligible && !peer_state_->is_draining;
+    if (is_draining && !is_peer_up) {
+        return make_error(StatusCode::kFailedPrecondition, "{} cannot be drained, because {} is not up",
+                          config_.controllers[index_].name, config_.controllers[1 - index_].name);
+    }
+    change_state([is_draining](PeerState& state) { state.is_draining = is_draining; });
+    return {};
+}
+
+void Coordinator::force_takeover() {
+    peer_.send(ForceTakeover{});
+    force_local_takeovers();
+}
+
+void Coordinator::force_local_takeovers() {
+    // It lasts a while, because the shards of a cold array are assigned only after the catalog is acquired.
+    const Instant deadline = runtime_.executor.get_time() + 10 * config_.array.failure_timeout;
+    catalog_takeover_.force_until(deadline);
+    workers_.post_to_all([deadline](Worker& worker) { worker.get_shards().force_takeovers_until(deadline); });
+}
+
+}  // namespace vdarray

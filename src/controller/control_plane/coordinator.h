@@ -1,0 +1,93 @@
+// The control thread of a controller: moves between standby, leading and following.
+//
+// Invariant: the clients that are connected were accepted under view_, or under earlier views that this controller led
+// or followed without a gap. If the other controller started a view without this one, it may have served those clients'
+// retries, so their connections and requests are discarded before this controller serves in any later view.
+#pragma once
+
+#include "controller/control_plane/controller_node.h"
+#include "controller/control_plane/drive_watcher.h"
+#include "controller/control_plane/leadership.h"
+#include "controller/control_plane/status_collector.h"
+
+namespace vdarray {
+
+class Coordinator final : public ControlPlane, PeerLink::Listener {
+public:
+    Coordinator(const Runtime& runtime, const WorkerContext& context, std::function<void(Status)> on_fatal_error);
+
+    Task<Result<CatalogSnapshot>> read_catalog() override { return catalog_.read(); }
+    Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override {
+        return catalog_.update(std::move(update));
+    }
+    void on_session_failure(Epoch view) override;
+    void on_view_superseded(Epoch view) override;
+
+    // See ControllerNode.
+    Task<ArrayStatus> get_status();
+    Status set_draining(bool is_draining);
+    void force_takeover();
+
+private:
+    void on_peer_connect() override { peer_.send(state_); }
+    void on_peer_disconnect() override;
+    void on_peer_message(Channel& channel, const Message& message) override;
+    void receive_peer_state(Channel& channel, const Message& message);
+    template <typename Request>
+    void serve_request(Channel& channel, const Message& message);
+    Task<Result<ControllerReport>> serve(GetReport request);
+    Task<Result<EmptyReply>> serve(AcquireShard request);
+    Task<Result<EmptyReply>> serve(ReleaseShard request);
+    auto serve(auto catalog_request) { return catalog_.serve(std::move(catalog_request)); }
+    Status check_shard_command(Epoch view, ShardId shard) const;
+
+    Task<> run_roles();
+    Task<> run_election_round(Instant start_time);
+    Task<> try_to_lead(const DriveSurvey& survey);
+    Task<> admit_follower();
+    Task<> follow_leader(Epoch view);
+    Task<> hold_role();
+    void end_role();
+    void enter_standby();
+    Task<> open_ports();
+    Task<> announce_catalog_versions();
+    void force_local_takeovers();
+
+    Task<> run_balancing();
+    Task<> run_health_checks();
+    bool is_stalled_by_partition() const;
+    bool should_yield_to_peer() const;
+    void change_state(const std::function<void(PeerState&)>& edit);
+    void update_leadership();
+
+    Runtime runtime_;
+    const Config& config_;
+    ControllerIndex index_;
+    std::function<void(Status)> on_fatal_error_;
+    WorkerPool workers_;
+    ShardPlacement placement_;
+    DriveWatcher drives_;
+    PeerLink peer_;
+    Takeover catalog_takeover_;
+    CatalogService catalog_;
+    StatusCollector collector_;
+
+    PeerState state_;
+    std::optional<PeerState> peer_state_;  // Absent without a connection.
+    Epoch view_;                           // Zero in standby. Unlike state_.view, it outlasts the role.
+    Epoch session_view_;                   // Zero unless a session has begun on this side.
+    bool is_follower_admitted_ = false;
+    bool is_role_ending_ = false;
+    bool must_stand_by_ = false;
+    bool are_ports_open_ = false;
+    bool has_reported_worker_mismatch_ = false;
+    std::string catalog_problem_;
+    Condition changed_;
+
+    std::optional<Leadership> leadership_;
+    TaskScope role_tasks_;  // Cancelled when the role ends.
+    TaskScope peer_requests_;
+    TaskScope tasks_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,118 @@
+// The coordinator's answers to the other controller and to the administrator.
+#include <spdlog/spdlog.h>
+
+#include "controller/control_plane/coordinator.h"
+
+namespace vdarray {
+
+void Coordinator::on_peer_message(Channel& channel, const Message& message) {
+    switch (message.type) {
+        case MessageType::kPeerState:
+            return receive_peer_state(channel, message);
+        case MessageType::kGetReport:
+            return serve_request<GetReport>(channel, message);
+        case MessageType::kReadCatalog:
+            return serve_request<ReadCatalog>(channel, message);
+        case MessageType::kReplaceCatalog:
+            return serve_request<ReplaceCatalog>(channel, message);
+        case MessageType::kAcquireShard:
+            return serve_request<AcquireShard>(channel, message);
+        case MessageType::kReleaseShard:
+            return serve_request<ReleaseShard>(channel, message);
+        case MessageType::kForceTakeover:
+            return force_local_takeovers();
+        default:
+            channel.close(make_error(StatusCode::kInvalidArgument, "unexpected message from the other controller"));
+    }
+}
+
+// With different workers there is no session. The controller that serves continues, and the other stays in standby.
+void Coordinator::receive_peer_state(Channel& channel, const Message& message) {
+    peer_state_ = channel.parse_body<PeerState>(message);
+    if (peer_state_ && (peer_state_->worker_count != state_.worker_count ||
+                        peer_state_->reserves_failover_workers != state_.reserves_failover_workers)) {
+        if (!std::exchange(has_reported_worker_mismatch_, true)) {
+            spdlog::error(
+                "controller.worker_count and controller.reserve_failover_workers are {} and {} here, but {} and {} on "
+                "{}; restart both controllers with the same values",
+                state_.worker_count, state_.reserves_failover_workers, peer_state_->worker_count,
+                peer_state_->reserves_failover_workers, config_.controllers[1 - index_].name);
+        }
+        peer_state_.reset();
+    }
+    update_leadership();
+    changed_.notify_all();
+}
+
+template <typename Request>
+void Coordinator::serve_request(Channel& channel, const Message& message) {
+    std::optional<Request> request = channel.parse_body<Request>(message);
+    if (!request) return;
+    peer_requests_.spawn(forward_result(serve(*std::move(request)),
+                                        [channel = channel.shared_from_this(), id = message.request_id](auto reply) {
+                                            if (!reply.ok()) return channel->send_error(id, reply.status());
+                                            channel->send_reply(id, *reply);
+                                        }));
+}
+
+Status Coordinator::check_shard_command(Epoch view, ShardId shard) const {
+    const bool is_following = !state_.is_leader && view == state_.view && view != Epoch{};
+    if (is_following && shard < catalog_.get_snapshot()->shard_count) return {};
+    return make_error(StatusCode::kUnavailable, "the session has ended");
+}
+
+Task<Result<EmptyReply>> Coordinator::serve(AcquireShard request) {
+    CO_RETURN_IF_ERROR(check_shard_command(request.view, request.shard));
+    placement_.acquire_shard(request.shard, request.view);
+    co_return EmptyReply{};
+}
+
+Task<Result<EmptyReply>> Coordinator::serve(ReleaseShard request) {
+    CO_RETURN_IF_ERROR(check_shard_command(request.view, request.shard));
+    co_await placement_.release_shard(request.shard);
+    co_return EmptyReply{};
+}
+
+Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
+    ControllerReport report = co_await collector_.collect_local_report();
+    ControllerStatus& controller = report.controller;
+    controller.state = view_ == Epoch{}        ? ControllerState::kStandby
+                       : !state_.is_draining   ? ControllerState::kUp
+                       : report.shards.empty() ? ControllerState::kDrained
+                                               : ControllerState::kDraining;
+    controller.is_leader = state_.is_leader;
+    report.is_balanced = leadership_ && leadership_->is_balanced() && (is_follower_admitted_ || !peer_state_);
+    if (const ShardLog* log = catalog_.get_log()) {
+        report.shards.push_back({kCatalogShard, index_, view_, log->get_live_members(), log->describe_stall()});
+    } else if (!catalog_problem_.empty()) {
+        report.shards.push_back({.shard = kCatalogShard, .problem = catalog_problem_});
+    }
+    co_return report;
+}
+
+Task<ArrayStatus> Coordinator::get_status() {
+    std::array<std::optional<ControllerReport>, kControllerCount> reports;
+    reports[1 - index_] = co_await collector_.collect_peer_report();
+    reports[index_] = *co_await serve(GetReport{});
+
+    ArrayStatus status{.drives = drives_.get_statuses(), .catalog_shard = {kCatalogShard}};
+    if (const auto peer = drives_.get_last_survey().peer) {
+        status.controllers[1 - index_].state =
+            peer->is_active && view_ == Epoch{} ? ControllerState::kUp : ControllerState::kStandby;
+    }
+    status.shards.resize(catalog_.get_snapshot() ? catalog_.get_snapshot()->shard_count : 0);
+    for (size_t shard = 0; shard < status.shards.size(); ++shard) status.shards[shard].shard = shard;
+    for (size_t index = 0; index < kControllerCount; ++index) {
+        if (!reports[index]) continue;
+        status.controllers[index] = reports[index]->controller;
+        status.is_balanced |= reports[index]->is_balanced;
+        for (const ShardStatus& shard : reports[index]->shards) {
+            if (shard.shard != kCatalogShard && shard.shard >= status.shards.size()) continue;
+            ShardStatus& merged = shard.shard == kCatalogShard ? status.catalog_shard : status.shards[shard.shard];
+            if (shard.epoch > merged.epoch || (!merged.owner && merged.problem.empty())) merged = shard;
+        }
+    }
+    co_return status;
+}
+
+}  // namespace vdarray

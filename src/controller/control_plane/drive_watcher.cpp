@@ -1,0 +1,103 @@
+#include "controller/control_plane/drive_watcher.h"
+
+namespace vdarray {
+
+DriveWatcher::DriveWatcher(const Runtime& runtime, const Config& config, ControllerIndex controller)
+    : config_(config), controller_(controller) {
+    for (size_t index = 0; index < config.get_group_count(); ++index) {
+        groups_.push_back(std::make_unique<DriveGroup>(runtime, config, index, [this] { return make_heartbeat(); }));
+    }
+}
+
+void DriveWatcher::set_presence(ControllerPresence presence) {
+    presence_ = presence;
+    get_catalog_group().send_heartbeats();
+}
+
+size_t DriveWatcher::get_min_responding_count() const {
+    size_t count = kGroupSize;
+    for (const auto& group : groups_) count = std::min(count, count_slots(group->get_responding_slots()));
+    return count;
+}
+
+uint32_t DriveWatcher::get_responding_count() const {
+    uint32_t count = 0;
+    for (const auto& group : groups_) count += count_slots(group->get_responding_slots());
+    return count;
+}
+
+DriveHeartbeat DriveWatcher::make_heartbeat() const {
+    DriveHeartbeat heartbeat{controller_, presence_};
+    heartbeat.presence->responding_drive_count = get_responding_count();
+    return heartbeat;
+}
+
+DriveSurvey DriveWatcher::get_last_survey() const {
+    const DriveGroup& group = get_catalog_group();
+    Reports reports;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (has_slot(group.get_responding_slots(), slot)) reports[slot] = group.get_report(slot);
+    }
+    return make_survey(reports);
+}
+
+Task<DriveSurvey> DriveWatcher::take_survey() {
+    Reports reports;
+    size_t reply_count = 0;
+    const Promise<> quorum;
+    const Promise<> completion;
+    TaskScope requests(co_await GetExecutor{});
+    size_t open_count = kGroupSize;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        requests.spawn(forward_result(get_catalog_group().call(slot, make_heartbeat()), [&, slot](auto response) {
+            if (response.ok()) reports[slot] = std::move(response->body);
+            reply_count += response.ok();
+            if (--open_count == 0) completion.set_value();
+            if (open_count == 0 || reply_count == kFenceQuorum) quorum.set_value();
+        }));
+    }
+    co_await await_with_timeout(quorum.get_future(), config_.array.failure_timeout);
+    co_await await_with_timeout(completion.get_future(), config_.array.heartbeat_interval / 10);
+    co_return make_survey(reports);
+}
+
+// Any two fence quorums share drives, so two controllers that could both lead always see each other here.
+DriveSurvey DriveWatcher::make_survey(const Reports& reports) const {
+    DriveSurvey survey;
+    std::map<ArrayId, size_t> drive_counts;
+    for (const auto& report : reports) {
+        if (report && report->array_id != 0) ++drive_counts[report->array_id];
+    }
+    const auto majority = std::ranges::max_element(drive_counts, {}, [](const auto& entry) { return entry.second; });
+    if (majority != drive_counts.end()) survey.array_id = majority->first;
+
+    size_t reply_count = 0;
+    Duration peer_age = config_.array.failure_timeout;
+    for (const auto& report : reports) {
+        if (!report) continue;
+        ++reply_count;
+        if (report->array_id == survey.array_id)
+            survey.catalog_epoch = std::max(survey.catalog_epoch, report->catalog_epoch);
+        const std::optional<ObservedPresence>& peer = report->controllers[1 - controller_];
+        if (!peer || peer->age >= peer_age) continue;
+        peer_age = peer->age;
+        survey.peer = peer->presence;
+    }
+    survey.has_catalog_quorum = reply_count >= kFenceQuorum;
+    return survey;
+}
+
+std::vector<DriveStatus> DriveWatcher::get_statuses() const {
+    std::vector<DriveStatus> statuses;
+    for (const auto& group : groups_) {
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            const bool is_responding = has_slot(group->get_responding_slots(), slot);
+            statuses.push_back({is_responding,
+                                std::string(is_responding ? "" : get_message(group->get_last_error(slot))),
+                                group->get_report(slot)});
+        }
+    }
+    return statuses;
+}
+
+}  // namespace vdarray

@@ -1,0 +1,36 @@
+// Which controller should lead, as pure functions. They affect only availability: fencing provides safety.
+#pragma once
+
+#include "controller/control_plane/drive_watcher.h"
+
+namespace vdarray {
+
+enum class ElectionChoice { kWait, kLead, kStandBy };
+
+struct ElectionInput {
+    ControllerIndex controller = 0;
+    bool is_eligible = false;
+    Epoch view;  // The view that this controller has just left, with its clients still connected. Zero in standby.
+    DriveSurvey survey;
+    bool has_waited_for_peer = false;  // The peer has had time to start a new view.
+};
+
+// For a controller that is neither leader nor follower.
+inline ElectionChoice choose_action(const ElectionInput& input) {
+    const DriveSurvey& survey = input.survey;
+    const bool is_in_standby = input.view == Epoch{};
+    const bool is_peer_active = survey.peer && survey.peer->is_active;
+    const bool has_peer_fenced =
+        survey.catalog_epoch > input.view && survey.catalog_epoch.get_controller() != input.controller;
+    const bool outranks_peer =
+        !survey.peer || (input.is_eligible == survey.peer->is_eligible ? input.controller == 0 : input.is_eligible);
+    if (!is_in_standby && is_peer_active && (has_peer_fenced || (!outranks_peer && input.has_waited_for_peer))) {
+        return ElectionChoice::kStandBy;
+    }
+    if (!survey.has_catalog_quorum || survey.catalog_epoch == Epoch{}) return ElectionChoice::kWait;
+    // A controller that has clients goes before one that has none.
+    const bool should_lead = is_in_standby ? outranks_peer && !is_peer_active : outranks_peer || !is_peer_active;
+    return should_lead ? ElectionChoice::kLead : ElectionChoice::kWait;
+}
+
+}  // namespace vdarray

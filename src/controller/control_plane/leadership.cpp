@@ -1,0 +1,143 @@
+#include "controller/control_plane/leadership.h"
+
+#include <spdlog/spdlog.h>
+
+namespace vdarray {
+
+namespace {
+
+// A shard moves to the other controller only if this much of its load follows. The rest would be forwarded.
+constexpr double kMinMultipathShare = 0.9;
+constexpr size_t kMaxRecentDeletionCount = 1024;
+
+// Reserved workers serve a fixed half of the shards, so a move would wake them. 0 disables balancing.
+uint64_t get_min_controller_load(const Config::Controller& settings) {
+    return settings.reserve_failover_workers ? 0 : uint64_t{settings.balance_threshold} * settings.worker_count;
+}
+
+}  // namespace
+
+Leadership::Leadership(const Options& options)
+    : controller_(options.controller),
+      view_(options.view),
+      catalog_(options.catalog),
+      peer_(options.peer),
+      workers_(options.workers),
+      local_shards_(options.local_shards),
+      balancer_(kControllerCount, get_min_controller_load(options.config.controller)),
+      placements_(catalog_.get_snapshot()->shard_count),
+      tasks_(options.executor) {
+    for (size_t shard = 0; shard < placements_.size(); ++shard) {
+        placements_[shard] = {controller_, static_cast<ControllerIndex>(shard % kControllerCount)};
+        tasks_.spawn(run_placement(shard));
+    }
+    tasks_.spawn(run_deletions());
+}
+
+void Leadership::set_controller_states(bool is_draining, std::optional<PeerState> follower) {
+    if (is_draining == is_draining_ && follower == follower_) return;
+    is_draining_ = is_draining;
+    follower_ = follower;
+    states_changed_.notify_all();
+}
+
+ControllerIndex Leadership::choose_owner(ShardId shard) const {
+    if (!follower_ || follower_->is_draining) return controller_;
+    if (!follower_->is_eligible) return placements_[shard].owner;
+    return is_draining_ ? 1 - controller_ : placements_[shard].preferred_owner;
+}
+
+bool Leadership::is_balanced() const {
+    if (follower_ && !follower_->is_eligible) return false;
+    for (size_t shard = 0; shard < placements_.size(); ++shard) {
+        if (placements_[shard].is_moving || placements_[shard].owner != choose_owner(shard)) return false;
+    }
+    return true;
+}
+
+void Leadership::balance_controllers(const std::vector<ShardStatus>& statuses) {
+    if (!follower_ || follower_->is_draining || is_draining_ || !is_balanced()) return;
+    std::vector<LoadBalancer::Shard> loads;
+    std::bitset<kMaxShardCount> movable_shards;
+    for (const ShardStatus& status : statuses) {
+        // A report can predate a move.
+        if (status.shard >= placements_.size() || !status.is_settled() ||
+            status.owner != placements_[status.shard].owner)
+            return;
+        loads.push_back({status.shard, placements_[status.shard].owner, status.load->total});
+        movable_shards[status.shard] = status.load->multipath >= kMinMultipathShare * status.load->total;
+    }
+    if (loads.size() != placements_.size()) return;
+    const auto filter = [&](const LoadBalancer::Shard& shard, size_t, auto) -> bool {
+        return movable_shards[shard.id];
+    };
+    for (const auto& move : balancer_.plan_moves(std::move(loads), filter, tasks_.get_executor().get_time())) {
+        spdlog::info("shard {}: moving to controller index {} for balance", move.id, move.owner);
+        placements_[move.id].preferred_owner = move.owner;
+        states_changed_.notify_all();
+    }
+}
+
+// A request to the follower fails only when the session ends, and the next view starts from scratch.
+Task<> Leadership::run_placement(ShardId shard) {
+    Placement& placement = placements_[shard];
+    while (true) {
+        if (placement.owner == controller_) {
+            local_shards_.acquire_shard(shard, view_);
+        } else if (!(co_await peer_.call(AcquireShard{view_, shard})).ok()) {
+            co_return;
+        }
+        placement.is_moving = false;
+        while (choose_owner(shard) == placement.owner) co_await states_changed_.wait();
+        placement.is_moving = true;
+        if (placement.owner == controller_) {
+            co_await local_shards_.release_shard(shard);
+        } else if (!(co_await peer_.call(ReleaseShard{view_, shard})).ok()) {
+            co_return;
+        }
+        placement.owner = choose_owner(shard);
+    }
+}
+
+Task<> Leadership::run_deletions() {
+    while (true) {
+        const CatalogSnapshot catalog = catalog_.get_snapshot();
+        if (catalog->must_repeat_deletions ||
+            std::ranges::any_of(catalog->volumes, [](const auto& entry) { return entry.second.is_deleting; })) {
+            co_await delete_volumes(catalog);
+        } else {
+            co_await catalog_.get_changed().wait();
+        }
+    }
+}
+
+Task<> Leadership::delete_volumes(CatalogSnapshot catalog) {
+    // Every owner must refuse writes to a volume before it is dropped, or they would occupy space for ever.
+    while (follower_ && follower_->catalog_version < catalog->version) co_await states_changed_.wait();
+    std::vector<DeletedVolume> deletions;
+    std::vector<Task<IoResult>> drops;
+    for (const auto& [id, volume] : catalog->volumes) {
+        if (volume.is_deleting) deletions.push_back({id, volume.shard});
+    }
+    const auto drop_volumes = [&](const std::vector<DeletedVolume>& volumes) {
+        for (const auto& [id, shard] : volumes) {
+            drops.push_back(workers_.submit({.operation = IoOperation::kDropVolume, .shard = shard, .volume = id}));
+        }
+    };
+    drop_volumes(deletions);
+    if (catalog->must_repeat_deletions) drop_volumes(catalog->recent_deletions);
+    co_await await_all(std::move(drops));
+    const CatalogUpdate remove_entries = [deletions](Catalog& updated) {
+        std::vector<DeletedVolume>& recent = updated.recent_deletions;
+        for (const DeletedVolume& volume : deletions) {
+            if (updated.volumes.erase(volume.id) > 0) recent.push_back(volume);
+            for (auto& [name, host] : updated.hosts) std::erase(host.granted_volumes, volume.id);
+        }
+        recent.erase(recent.begin(), recent.end() - std::min(recent.size(), kMaxRecentDeletionCount));
+        updated.must_repeat_deletions = false;
+        return Status();
+    };
+    while (!(co_await catalog_.update(remove_entries)).ok()) co_await sleep_for(100ms);
+}
+
+}  // namespace vdarray

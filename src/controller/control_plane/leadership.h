@@ -1,0 +1,58 @@
+// What the leader does during one view: it decides which controller owns each shard, and completes volume deletions.
+#pragma once
+
+#include "controller/control_plane/catalog_service.h"
+#include "controller/control_plane/shard_placement.h"
+
+namespace vdarray {
+
+class Leadership {
+public:
+    // The references outlive the leadership.
+    struct Options {
+        Executor& executor;
+        const Config& config;
+        ControllerIndex controller = 0;
+        Epoch view;
+        CatalogService& catalog;
+        PeerLink& peer;
+        const WorkerPool& workers;
+        ShardPlacement& local_shards;
+    };
+
+    // Starts by acquiring every shard.
+    explicit Leadership(const Options& options);
+
+    // `follower` is absent until the session has started.
+    void set_controller_states(bool is_draining, std::optional<PeerState> follower);
+    bool is_balanced() const;
+    // Starts moves that even out the load of the controllers. `statuses` come from the reports of both.
+    void balance_controllers(const std::vector<ShardStatus>& statuses);
+
+private:
+    struct Placement {
+        ControllerIndex owner = 0;
+        ControllerIndex preferred_owner = 0;  // While both controllers are up.
+        bool is_moving = false;
+    };
+
+    ControllerIndex choose_owner(ShardId shard) const;
+    Task<> run_placement(ShardId shard);
+    Task<> run_deletions();
+    Task<> delete_volumes(CatalogSnapshot catalog);
+
+    ControllerIndex controller_;
+    Epoch view_;
+    CatalogService& catalog_;
+    PeerLink& peer_;
+    const WorkerPool& workers_;
+    ShardPlacement& local_shards_;
+    LoadBalancer balancer_;
+    bool is_draining_ = false;
+    std::optional<PeerState> follower_;
+    std::vector<Placement> placements_;
+    Condition states_changed_;
+    TaskScope tasks_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,90 @@
+#include "controller/control_plane/shard_placement.h"
+
+#include <spdlog/spdlog.h>
+
+namespace vdarray {
+
+ShardPlacement::ShardPlacement(Executor& executor, const WorkerContext& context, const WorkerPool& workers)
+    : context_(context),
+      workers_(workers),
+      balancer_(context.config.controller.worker_count, context.config.controller.balance_threshold),
+      moves_(executor) {
+    for (size_t shard = 0; shard < shards_.size(); ++shard) shards_[shard].home = context.get_initial_home(shard);
+}
+
+void ShardPlacement::acquire_shard(ShardId shard, Epoch view) {
+    shards_[shard].view = view;
+    if (!shards_[shard].is_in_transit) post_acquisition(shard);
+}
+
+void ShardPlacement::post_acquisition(ShardId shard) const {
+    Worker& worker = *context_.workers[shards_[shard].home];
+    worker.get_tasks().get_executor().post(
+        [&worker, shard, view = *shards_[shard].view] { worker.get_shards().acquire(shard, view); });
+}
+
+Task<> ShardPlacement::release_shard(ShardId shard) {
+    while (shards_[shard].is_in_transit) co_await arrived_.wait();
+    shards_[shard].view.reset();
+    Worker& worker = *context_.workers[shards_[shard].home];
+    co_await run_task_on(worker.get_tasks(), [&worker, shard] { return worker.get_shards().release(shard); });
+}
+
+void ShardPlacement::clear_assignments() {
+    for (Shard& shard : shards_) shard.view.reset();
+}
+
+void ShardPlacement::balance_workers(const std::vector<ShardStatus>& statuses) {
+    if (moves_.get_task_count() > 0 || !std::ranges::all_of(statuses, &ShardStatus::is_settled)) return;
+    std::vector<LoadBalancer::Shard> loads;
+    loads.reserve(statuses.size());
+    for (const ShardStatus& status : statuses) {
+        if (status.worker != shards_[status.shard].home) return;  // The report predates a move.
+        loads.push_back({status.shard, status.worker, status.load->total});
+    }
+    const auto filter = [this](const LoadBalancer::Shard& shard, size_t target, auto placement) {
+        return can_move(shard.id, target, placement);
+    };
+    for (const auto& move : balancer_.plan_moves(std::move(loads), filter, moves_.get_executor().get_time())) {
+        moves_.spawn(move_shard(move.id, move.owner));
+    }
+}
+
+// A worker sends a batch to each group in which it has a shard, so a second group would double its messages.
+bool ShardPlacement::can_move(ShardId shard, size_t target, std::span<const LoadBalancer::Shard> placement) const {
+    if (context_.get_worker_set(target) != context_.get_worker_set(shards_[shard].home)) return false;
+    const size_t group_count = context_.config.get_group_count();
+    bool is_target_empty = true;
+    for (const LoadBalancer::Shard& other : placement) {
+        if (other.owner != target) continue;
+        if (get_shard_group(other.id, group_count) == get_shard_group(shard, group_count)) return true;
+        is_target_empty = false;
+    }
+    return is_target_empty;
+}
+
+// The other workers learn of the new home last. Until then they pass requests to the old one, which passes them on.
+Task<> ShardPlacement::move_shard(ShardId shard, size_t target_index) {
+    Shard& state = shards_[shard];
+    Worker& source = *context_.workers[state.home];
+    Worker& target = *context_.workers[target_index];
+    target.get_tasks().get_executor().post([&target, shard] { target.get_shards().connect_drives(shard); });
+    const std::optional<Unit> flushed = co_await await_with_timeout(
+        run_task_on(source.get_tasks(), [&source, shard] { return source.get_shards().flush(shard); }),
+        context_.config.array.failure_timeout);
+    if (!flushed || !state.view) co_return;
+
+    spdlog::info("shard {}: moving from worker {} to worker {} for balance", shard, state.home, target_index);
+    state.is_in_transit = true;
+    co_await run_on(source.get_tasks().get_executor(), [&source, &target, shard] {
+        source.transfer_shard(shard, target);
+        return Unit{};
+    });
+    state.is_in_transit = false;
+    state.home = target_index;
+    workers_.post_to_all([shard, target_index](Worker& worker) { worker.set_home(shard, target_index); });
+    if (state.view) post_acquisition(shard);
+    arrived_.notify_all();
+}
+
+}  // namespace vdarray

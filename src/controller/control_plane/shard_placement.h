@@ -1,0 +1,44 @@
+// Decides which worker of this controller is the home of each shard, and starts and stops the shard there.
+//
+// The home holds the shard's router, and its owner while the shard is assigned to this controller. A move transfers the
+// router with its open requests, and then runs an ordinary takeover on the new home.
+#pragma once
+
+#include "controller/control_plane/load_balancer.h"
+#include "controller/control_plane/worker_pool.h"
+
+namespace vdarray {
+
+class ShardPlacement {
+public:
+    ShardPlacement(Executor& executor, const WorkerContext& context, const WorkerPool& workers);
+
+    void acquire_shard(ShardId shard, Epoch view);
+    // Returns once the shard is flushed and closed.
+    Task<> release_shard(ShardId shard);
+    // Call before the workers are told to close all their shards.
+    void clear_assignments();
+
+    // Starts moves that even out the load of the workers. `statuses` are those of this controller's shards.
+    void balance_workers(const std::vector<ShardStatus>& statuses);
+
+private:
+    struct Shard {
+        size_t home = 0;
+        std::optional<Epoch> view;  // Present while the shard is assigned to this controller.
+        bool is_in_transit = false;
+    };
+
+    bool can_move(ShardId shard, size_t target, std::span<const LoadBalancer::Shard> placement) const;
+    Task<> move_shard(ShardId shard, size_t target);
+    void post_acquisition(ShardId shard) const;
+
+    const WorkerContext& context_;
+    const WorkerPool& workers_;
+    LoadBalancer balancer_;
+    std::array<Shard, kMaxShardCount> shards_;
+    Condition arrived_;
+    TaskScope moves_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,110 @@
+#include "controller/control_plane/status_collector.h"
+
+#include <set>
+
+namespace vdarray {
+
+StatusCollector::StatusCollector(const Runtime& runtime, const Config& config, PeerLink& peer,
+                                 const WorkerPool& workers)
+    : runtime_(runtime),
+      config_(config),
+      peer_(peer),
+      workers_(workers),
+      traffic_start_time_(runtime.executor.get_time()),
+      refreshes_(runtime.executor),
+      tasks_(runtime.executor) {
+    tasks_.spawn(run_local_collection());
+    tasks_.spawn(run_peer_collection());
+}
+
+Task<> StatusCollector::run_local_collection() {
+    while (true) {
+        co_await sleep_for(config_.array.heartbeat_interval);
+        ++missed_report_count_;
+        if (refreshes_.get_task_count() == 0) {
+            refreshes_.spawn(refresh_group_spaces());
+        } else {
+            distribute_group_spaces();
+        }
+
+        const Instant now = runtime_.executor.get_time();
+        if (now - traffic_start_time_ < 1s) continue;
+        traffic_.publish_metrics(runtime_.metrics);
+        local_report_.controller.traffic =
+            std::exchange(traffic_, {}).make_status(now - std::exchange(traffic_start_time_, now));
+    }
+}
+
+Task<> StatusCollector::run_peer_collection() {
+    while (true) {
+        co_await sleep_for(config_.array.heartbeat_interval);
+        co_await refresh_peer_report();
+    }
+}
+
+Task<ControllerReport> StatusCollector::collect_local_report() {
+    if (missed_report_count_ <= 1) {
+        co_await await_with_timeout(start_task(refreshes_, refresh_local_report()),
+                                    2 * config_.array.heartbeat_interval);
+    }
+    co_return local_report_;
+}
+
+Task<std::optional<ControllerReport>> StatusCollector::collect_peer_report() {
+    co_await await_with_timeout(refresh_peer_report(), 3 * config_.array.heartbeat_interval);
+    co_return peer_report_;
+}
+
+Task<> StatusCollector::refresh_group_spaces() {
+    co_await refresh_local_report();
+    distribute_group_spaces();
+}
+
+Task<> StatusCollector::refresh_local_report() {
+    const std::vector<WorkerReport> reports =
+        co_await workers_.run_on_all([](Worker& worker) { return worker.take_report(); });
+    missed_report_count_ = 0;
+    are_workers_linked_to_peer_ = std::ranges::all_of(reports, &WorkerReport::is_linked_to_peer);
+    local_report_.shards.clear();
+    std::set<VolumeId> attached_volumes;
+    for (const WorkerReport& report : reports) {
+        local_report_.shards.insert(local_report_.shards.end(), report.shards.begin(), report.shards.end());
+        attached_volumes.insert(report.attached_volumes.begin(), report.attached_volumes.end());
+        traffic_.merge(report.traffic);
+    }
+    local_report_.controller.attached_volumes.assign(attached_volumes.begin(), attached_volumes.end());
+    record_usage(local_report_.shards);
+}
+
+Task<> StatusCollector::refresh_peer_report() {
+    Result<ControllerReport> report = co_await peer_.call(GetReport{});
+    peer_report_.reset();
+    if (!report.ok()) co_return;
+    peer_report_ = *std::move(report);
+    record_usage(peer_report_->shards);
+}
+
+void StatusCollector::record_usage(const std::vector<ShardStatus>& shards) {
+    for (const ShardStatus& shard : shards) {
+        if (shard.owner) shard_usages_[shard.shard] = shard.usage;
+    }
+}
+
+void StatusCollector::distribute_group_spaces() const {
+    if (!are_workers_running()) return;
+    std::vector<double> write_buffer_fills;
+    write_buffer_fills.reserve(local_report_.shards.size());
+    for (const ShardStatus& shard : local_report_.shards) write_buffer_fills.push_back(shard.write_buffer_fill);
+    std::vector<GroupSpace> spaces(config_.get_group_count(),
+                                   {.capacity_bytes = config_.get_group_capacity(),
+                                    .write_buffer_scale = compute_write_buffer_scale(write_buffer_fills)});
+    for (const auto& [shard, usage] : shard_usages_) {
+        SpaceUsage& total = spaces[get_shard_group(shard, spaces.size())].usage;
+        total.stored_bytes += usage.stored_bytes;
+        total.live_bytes += usage.live_bytes;
+        total.unflushed_bytes += usage.unflushed_bytes;
+    }
+    workers_.post_to_all([spaces](Worker& worker) { worker.set_group_spaces(spaces); });
+}
+
+}  // namespace vdarray

@@ -1,0 +1,54 @@
+// Gathers the reports of this controller's workers and of the other controller.
+#pragma once
+
+#include "controller/control_plane/worker_pool.h"
+
+namespace vdarray {
+
+class StatusCollector {
+public:
+    StatusCollector(const Runtime& runtime, const Config& config, PeerLink& peer, const WorkerPool& workers);
+
+    // These ask again, and fall back on the last answer if that takes long.
+    Task<ControllerReport> collect_local_report();
+    // Absent while there is no connection to the other controller.
+    Task<std::optional<ControllerReport>> collect_peer_report();
+
+    // False once a worker has not answered for array.failure_timeout.
+    bool are_workers_running() const {
+        return missed_report_count_ * config_.array.heartbeat_interval < config_.array.failure_timeout;
+    }
+    // True if a shard that is assigned to this controller is offline or refuses to commit.
+    bool has_stalled_shard() const {
+        return std::ranges::any_of(local_report_.shards,
+                                   [](const ShardStatus& shard) { return !shard.problem.empty(); });
+    }
+    const std::vector<ShardStatus>& get_local_shards() const { return local_report_.shards; }
+    const std::optional<ControllerReport>& get_peer_report() const { return peer_report_; }
+    bool are_workers_linked_to_peer() const { return are_workers_linked_to_peer_; }
+
+private:
+    Task<> run_local_collection();
+    Task<> run_peer_collection();
+    Task<> refresh_group_spaces();
+    Task<> refresh_local_report();
+    Task<> refresh_peer_report();
+    void record_usage(const std::vector<ShardStatus>& shards);
+    void distribute_group_spaces() const;
+
+    Runtime runtime_;
+    const Config& config_;
+    PeerLink& peer_;
+    const WorkerPool& workers_;
+    ControllerReport local_report_;
+    std::optional<ControllerReport> peer_report_;
+    std::map<ShardId, SpaceUsage> shard_usages_;  // The last known, also of shards that are between owners.
+    int missed_report_count_ = 0;
+    bool are_workers_linked_to_peer_ = false;
+    TrafficMeter traffic_;
+    Instant traffic_start_time_;
+    TaskScope refreshes_;
+    TaskScope tasks_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,141 @@
+#include "controller/data_path/shard_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/retry.h"
+
+namespace vdarray {
+namespace {
+
+DriveLinks make_shared_links(Executor& executor, size_t drive_count) {
+    DriveLinks links(drive_count);
+    for (std::unique_ptr<DriveLink>& link : links) link = std::make_unique<DriveLink>(executor);
+    return links;
+}
+
+}  // namespace
+
+ShardHost::Group::Group(const Options& options, size_t index, const DriveLinks& shared_links)
+    : drives(
+          options.runtime, options.config, index,
+          [controller = options.controller.index] { return DriveHeartbeat{controller}; }, &shared_links),
+      batcher(options.runtime.executor, drives, options.config.log.batch_interval) {}
+
+ShardHost::Shard::Shard(const Options& options, ShardId id, Group& group)
+    : id(id),
+      group(group),
+      takeover(group.drives, options.config, options.controller, id),
+      flushes(options.runtime.executor),
+      ownership(options.runtime.executor) {}
+
+ShardHost::ShardHost(const Options& options)
+    : options_(options),
+      shared_links_(make_shared_links(options.runtime.executor, options.config.drives.size())),
+      storage_(make_segment_storage(options.runtime, options.config, TrafficClass::kLowLatency, &shared_links_)),
+      groups_(options.config.get_group_count()) {}
+
+ShardHost::Shard& ShardHost::get_shard(ShardId id) {
+    const size_t group_index = get_shard_group(id, groups_.size());
+    if (!groups_[group_index]) groups_[group_index] = std::make_unique<Group>(options_, group_index, shared_links_);
+    shards_.resize(std::max<size_t>(shards_.size(), id + 1));
+    if (!shards_[id]) shards_[id] = std::make_unique<Shard>(options_, id, *groups_[group_index]);
+    return *shards_[id];
+}
+
+void ShardHost::acquire(ShardId id, Epoch view) {
+    Shard& shard = get_shard(id);
+    shard.view = view;
+    shard.takeover.force_until(force_deadline_);
+    if (shard.ownership.get_task_count() == 0) shard.ownership.spawn(run_ownership(shard));
+}
+
+Task<> ShardHost::run_ownership(Shard& shard) {
+    Backoff backoff(options_.runtime.random, 1ms, options_.config.array.heartbeat_interval);
+    shard.problem.clear();
+    while (shard.takeover.get_highest_view() <= shard.view) {
+        Result<RecoveredShard> recovered =
+            co_await shard.takeover.try_to_acquire(options_.catalog->array_id, shard.view);
+        if (recovered.ok()) {
+            shard.problem.clear();
+            co_await serve_until_lost(shard, *std::move(recovered));
+            backoff.reset();
+            continue;
+        }
+        if (!absl::IsAborted(recovered.status()) && shard.problem != get_message(recovered.status())) {
+            shard.problem = get_message(recovered.status());
+            spdlog::warn("shard {} is offline: {}", shard.id, shard.problem);
+        }
+        co_await backoff.wait();
+    }
+    options_.listener.on_view_superseded(shard.view);
+}
+
+Task<> ShardHost::serve_until_lost(Shard& shard, RecoveredShard recovered) {
+    shard.owner = std::make_unique<ShardOwner>(
+        ShardOwner::Options{options_.runtime, options_.config, shard.group.batcher, shard.takeover, *storage_,
+                            options_.background_threads, options_.catalog, options_.listener},
+        std::move(recovered));
+    options_.listener.on_shard_open({shard.id, shard.owner->get_epoch()});
+    co_await shard.owner->wait_until_lost();
+    spdlog::warn("shard {}: lost epoch {}", shard.id, shard.owner->get_epoch().get_counter());
+    close(shard);
+}
+
+void ShardHost::close(Shard& shard) {
+    if (!shard.owner) return;
+    shard.flushes.cancel_all();
+    shard.owner.reset();
+    shard.closed.notify_all();
+    options_.listener.on_shard_close(shard.id);
+}
+
+Task<> ShardHost::flush(ShardId id) {
+    Shard& shard = get_shard(id);
+    // The second flush covers what arrived during the first, which may have had a long backlog.
+    for (int round = 0; round < 2 && shard.owner; ++round) {
+        co_await await_either(shard.closed.wait(), start_task(shard.flushes, shard.owner->flush()));
+    }
+}
+
+Task<> ShardHost::release(ShardId id) {
+    const Epoch view = get_shard(id).view;
+    co_await flush(id);
+    if (get_shard(id).view == view) release_without_flush(id);
+}
+
+void ShardHost::release_without_flush(ShardId id) {
+    Shard& shard = get_shard(id);
+    shard.ownership.cancel_all();
+    close(shard);
+}
+
+void ShardHost::release_all_without_flush() {
+    for (const auto& shard : shards_) {
+        if (shard) release_without_flush(shard->id);
+    }
+}
+
+void ShardHost::force_takeovers_until(Instant deadline) {
+    force_deadline_ = deadline;
+    for (const auto& shard : shards_) {
+        if (shard) shard->takeover.force_until(deadline);
+    }
+}
+
+void ShardHost::visit_owners(const std::function<void(ShardId, ShardOwner&)>& visitor) const {
+    for (const auto& shard : shards_) {
+        if (shard && shard->owner) visitor(shard->id, *shard->owner);
+    }
+}
+
+std::vector<ShardStatus> ShardHost::get_statuses() const {
+    std::vector<ShardStatus> statuses;
+    for (const auto& shard : shards_) {
+        if (!shard || shard->ownership.get_task_count() == 0) continue;
+        statuses.push_back(shard->owner ? shard->owner->get_status()
+                                        : ShardStatus{.shard = shard->id, .problem = shard->problem});
+    }
+    return statuses;
+}
+
+}  // namespace vdarray

@@ -1,0 +1,87 @@
+// The shards that are assigned to one worker: acquires each, serves it, and acquires it again if its epoch is lost.
+#pragma once
+
+#include "controller/data_path/shard_owner.h"
+
+namespace vdarray {
+
+class ShardHost {
+public:
+    class Listener : public ShardOwner::Listener {
+    public:
+        virtual void on_shard_open(ShardEpoch owner) = 0;
+        virtual void on_shard_close(ShardId shard) = 0;
+        // A drive has promised a view above `view`, so the other controller has declared this one failed.
+        virtual void on_view_superseded(Epoch view) = 0;
+    };
+
+    // The references outlive the host.
+    struct Options {
+        Runtime runtime;
+        const Config& config;
+        ControllerIdentity controller;
+        std::span<const BackgroundThread> background_threads;
+        const CatalogSnapshot& catalog;
+        Listener& listener;
+    };
+
+    explicit ShardHost(const Options& options);
+
+    // Starts to acquire `shard`. If it is already assigned here, only records `view` for later attempts.
+    void acquire(ShardId shard, Epoch view);
+    // These two make a later acquire() quicker.
+    void connect_drives(ShardId shard) { get_shard(shard); }
+    void record_epoch(ShardEpoch last_owner) {
+        get_shard(last_owner.shard).takeover.record_promise({.epoch = last_owner.epoch});
+    }
+    // Leaves the next owner little to replay. Also returns if the shard closes.
+    Task<> flush(ShardId shard);
+    // Flushes the shard and closes it.
+    Task<> release(ShardId shard);
+    void release_without_flush(ShardId shard);
+    void release_all_without_flush();
+    // See Takeover::force_until.
+    void force_takeovers_until(Instant deadline);
+
+    // Null unless the shard is open.
+    ShardOwner* find_owner(ShardId shard) const {
+        return shard < shards_.size() && shards_[shard] ? shards_[shard]->owner.get() : nullptr;
+    }
+    void visit_owners(const std::function<void(ShardId, ShardOwner&)>& visitor) const;
+    std::vector<ShardStatus> get_statuses() const;
+
+private:
+    struct Group {
+        Group(const Options& options, size_t index, const DriveLinks& shared_links);
+
+        DriveGroup drives;
+        AppendBatcher batcher;
+    };
+    struct Shard {
+        Shard(const Options& options, ShardId id, Group& group);
+
+        ShardId id;
+        Group& group;
+        Takeover takeover;
+        Epoch view;
+        std::string problem;
+        std::unique_ptr<ShardOwner> owner;
+        TaskScope flushes;  // Tasks that use `owner`.
+        Condition closed;
+        TaskScope ownership;  // Has a task while the shard is assigned here.
+    };
+
+    Shard& get_shard(ShardId id);
+    Task<> run_ownership(Shard& shard);
+    Task<> serve_until_lost(Shard& shard, RecoveredShard recovered);
+    void close(Shard& shard);
+
+    Options options_;
+    Instant force_deadline_;
+    DriveLinks shared_links_;  // For strip reads on the connections of `groups_`.
+    std::unique_ptr<SegmentStorage> storage_;
+    std::vector<std::unique_ptr<Group>> groups_;
+    std::vector<std::unique_ptr<Shard>> shards_;  // By shard id. Null if never assigned here.
+};
+
+}  // namespace vdarray

@@ -1,0 +1,215 @@
+#include "controller/data_path/shard_owner.h"
+
+#include <numeric>
+
+#include "common/mutation.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kRootBackupDelay = 2s;
+constexpr size_t kHeadersPerRead = 2048;
+
+// The tails of all of a group's shards must fit in the part of a log device that is reserved for repair.
+size_t compute_window_size(const Config& config, size_t shard_count) {
+    const size_t shards_per_group = divide_rounding_up(shard_count, config.get_group_count());
+    return std::min<size_t>(kMaxUncommittedFragmentBytes, config.log.device_size / 16 / shards_per_group);
+}
+
+RecordHeader make_header(const Piece& piece) {
+    const IoRequest& request = piece.request;
+    return {.offset = request.offset,
+            .length = request.length,
+            .origin_session = piece.id.session,
+            .origin_piece = piece.id.number,
+            .volume = request.volume,
+            .payload_checksum = piece.data_checksum,
+            .origin_open_piece_span = piece.open_piece_span,
+            .origin_controller = piece.id.controller,
+            .operation = request.operation == IoOperation::kWrite       ? Operation::kWrite
+                         : request.operation == IoOperation::kZeroRange ? Operation::kZeroRange
+                                                                        : Operation::kDropVolume};
+}
+
+}  // namespace
+
+ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
+    : executor_(options.runtime.executor),
+      catalog_(options.catalog),
+      listener_(options.listener),
+      applied_pieces_(shard.root.applied_pieces),
+      writers_(options.runtime.random),
+      load_(executor_, options.config.array.heartbeat_interval),
+      is_replaying_headers_(!shard.holders.slots.empty()),
+      next_header_sequence_(shard.holders.first_sequence),
+      admission_(executor_, *this),
+      log_({options.runtime, options.batcher, options.takeover,
+            compute_window_size(options.config, catalog_->shard_count), kRootBackupDelay},
+           std::move(shard), *this),
+      tasks_(executor_) {
+    const Root& root = log_.get_root();
+    const Config::Controller& limits = options.config.controller;
+    store_ = make_store(
+        {.runtime = options.runtime,
+         .config = options.config,
+         .log = *this,
+         .storage = options.storage,
+         .background_threads = options.background_threads,
+         .address = {root.array_id, root.shard},
+         .epoch = root.epoch,
+         .checkpoint = root.checkpoint,
+         .last_recovered_sequence = root.commit_sequence,
+         .write_buffer_size = limits.write_buffer_size / divide_rounding_up(catalog_->shard_count, kControllerCount),
+         .map_cache_size = limits.map_cache_size / catalog_->shard_count});
+    tasks_.spawn(deliver_early_results());
+}
+
+void ShardOwner::submit(Piece piece) {
+    load_.record_piece(piece);
+    if (!piece.id.is_mutation) {
+        tasks_.spawn(serve_read(std::move(piece)));
+    } else if (piece.is_retry && is_replaying_headers_) {
+        deferred_retries_.push_back(std::move(piece));
+    } else {
+        admission_.submit(std::move(piece));
+    }
+}
+
+void ShardOwner::discard_waiting_pieces(ControllerIndex controller) {
+    std::erase_if(deferred_retries_, [controller](const Piece& piece) { return piece.id.controller == controller; });
+    admission_.discard_pieces(controller);
+}
+
+double ShardOwner::get_backpressure() const {
+    // On a full array, the operations that free space must get through.
+    return std::max(log_.get_backpressure(), store_->is_full() ? 0 : store_->get_backpressure());
+}
+
+bool ShardOwner::try_to_admit(Piece& piece) {
+    std::optional<IoResult> result = find_early_result(piece);
+    if (!result) {
+        const RecordHeader header = make_header(piece);
+        if (!log_.get_queue().has_room_for(header)) return false;
+        // This check must be where the order of writes is decided.
+        const uint64_t token = writers_.admit_write(piece.request.volume, piece.request.writer);
+        if (token == 0 || !is_rule_enabled(Rule::kHoldAbandonedWrite)) {
+            log_.get_queue().append({header, std::move(piece.request.data)});
+            return true;
+        }
+        result = {.status = IoStatus::kNeedsProof, .proof_token = token};
+    }
+    early_results_.emplace_back(piece.id, *std::move(result));
+    early_result_added_.notify_all();
+    return true;
+}
+
+// A piece reaches each epoch once, so the original of a retry is in the recovered log, which is committed, or nowhere.
+std::optional<IoResult> ShardOwner::find_early_result(const Piece& piece) const {
+    const IoRequest& request = piece.request;
+    if (piece.is_retry && applied_pieces_.contains(piece.id) && is_rule_enabled(Rule::kApplyWriteOnce))
+        return IoResult{};
+    if (request.operation == IoOperation::kDropVolume) return std::nullopt;
+    if (is_volume_deleted(request.volume)) return IoResult{.status = IoStatus::kNoVolume};
+    if (request.operation == IoOperation::kWrite && store_->is_full()) return IoResult{.status = IoStatus::kNoSpace};
+    return std::nullopt;
+}
+
+// The other controller can know a new volume before this worker does.
+bool ShardOwner::is_volume_deleted(VolumeId volume) const {
+    if (std::exchange(checked_catalog_version_, catalog_->version) != catalog_->version) existing_volumes_.clear();
+    if (existing_volumes_.contains(volume)) return false;
+    if (catalog_->find_volume(volume) == nullptr) return volume < catalog_->next_volume_id;
+    existing_volumes_.insert(volume);
+    return false;
+}
+
+void ShardOwner::on_commit(Record record) {
+    const RecordHeader header = record.header;
+    if (is_replaying_headers_) {
+        deferred_headers_.push_back(header);
+    } else {
+        applied_pieces_.add_record(header);
+    }
+    store_->apply(std::move(record));
+    admission_.resume_admission();
+    listener_.on_piece_result(
+        {header.origin_controller, header.origin_session, header.shard, header.epoch, true, header.origin_piece}, {});
+}
+
+Task<> ShardOwner::serve_read(Piece piece) {
+    const IoRequest& request = piece.request;
+    Future<> confirmation = log_.get_queue().confirm_epoch();
+    IoResult result;
+    if (request.operation == IoOperation::kRead) {
+        Result<Buffer> data = co_await store_->read(request.volume, request.offset, request.length);
+        result = data.ok() ? IoResult{.data = *std::move(data)} : IoResult{IoStatus::kDataLoss};
+    } else {
+        auto extents = co_await store_->get_allocation(request.volume, request.offset, request.length);
+        result = extents.ok() ? IoResult{.extents = *std::move(extents)} : IoResult{IoStatus::kDataLoss};
+    }
+    if (is_rule_enabled(Rule::kConfirmEpochBeforeRead)) {
+        co_await confirmation;
+    } else {
+        co_await sleep_for(0ns);
+    }
+    if (is_volume_deleted(request.volume)) result = {.status = IoStatus::kNoVolume};
+    listener_.on_piece_result(piece.id, std::move(result));
+}
+
+// Runs within the executor's iteration. After a failover a host's whole backlog needs a proof, and one window of
+// refusals per iteration would hold up its first admitted write for over a second.
+Task<> ShardOwner::deliver_early_results() {
+    while (true) {
+        while (early_results_.empty()) co_await early_result_added_.wait();
+        for (auto& [id, result] : std::exchange(early_results_, {})) listener_.on_piece_result(id, std::move(result));
+    }
+}
+
+Task<std::vector<RecordHeader>> ShardOwner::read_next_headers() {
+    const Sequence end_sequence = log_.get_reader().get_holders().get_last_sequence() + 1;
+    std::vector<Sequence> sequences(std::min<size_t>(end_sequence - next_header_sequence_, kHeadersPerRead));
+    std::iota(sequences.begin(), sequences.end(), next_header_sequence_);
+    std::vector<RecordHeader> headers = co_await log_.get_reader().read_headers(std::move(sequences));
+    for (const RecordHeader& header : headers) applied_pieces_.add_record(header);
+    next_header_sequence_ += headers.size();
+    if (is_replaying_headers_ && next_header_sequence_ == end_sequence) finish_header_replay();
+    co_return headers;
+}
+
+void ShardOwner::finish_header_replay() {
+    is_replaying_headers_ = false;
+    for (const RecordHeader& header : std::exchange(deferred_headers_, {})) applied_pieces_.add_record(header);
+    for (Piece& piece : std::exchange(deferred_retries_, {})) submit(std::move(piece));
+}
+
+Task<std::vector<Record>> ShardOwner::read_records(std::vector<Sequence> sequences) {
+    return log_.get_reader().read_records(std::move(sequences));
+}
+
+Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
+    ASSERT_INVARIANT(!is_replaying_headers_, "checkpoint before header sequence={} was read", next_header_sequence_);
+    ASSERT_INVARIANT(checkpoint.state.size() <= kMaxCheckpointStateSize, "checkpoint state size={}",
+                     checkpoint.state.size());
+    co_await log_.commit_checkpoint(std::move(checkpoint), applied_pieces_.get_entries());
+}
+
+Task<> ShardOwner::confirm_epoch() { co_await log_.get_queue().confirm_epoch(); }
+
+ShardStatus ShardOwner::get_status() const {
+    const StoreStatus store = store_->get_status();
+    return {.shard = log_.get_root().shard,
+            .owner = get_epoch().get_controller(),
+            .epoch = get_epoch(),
+            .live_member_mask = log_.get_live_members(),
+            .problem = log_.describe_stall(),
+            .usage = store.usage,
+            .replay_remaining_bytes = store.replay_remaining_bytes,
+            .oldest_unflushed_age = store.oldest_unflushed_age,
+            .write_buffer_fill = store.write_buffer_fill,
+            .backpressure = std::max(log_.get_backpressure(), store_->get_backpressure()),
+            .is_full = store.is_full,
+            .has_inherited_records = log_.has_inherited_records(),
+            .load = load_.get_load()};
+}
+
+}  // namespace vdarray

@@ -1,0 +1,93 @@
+// Serves one shard under one epoch: orders its writes in the log, applies them to the store, and answers reads.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "controller/data_path/admission_queue.h"
+#include "controller/data_path/applied_piece_table.h"
+#include "controller/data_path/load_meter.h"
+#include "controller/data_path/writer_table.h"
+#include "log/shard_log.h"
+
+namespace vdarray {
+
+class ShardOwner final : ShardLog::Listener, StoreLog, AdmissionQueue::Listener {
+public:
+    class Listener {
+    public:
+        virtual ~Listener() = default;
+        // Never called from inside submit(). May call submit().
+        virtual void on_piece_result(const PieceId& id, IoResult result) = 0;
+    };
+
+    // The references outlive the owner.
+    struct Options {
+        Runtime runtime;
+        const Config& config;
+        AppendBatcher& batcher;
+        Takeover& takeover;
+        SegmentStorage& storage;
+        std::span<const BackgroundThread> background_threads;
+        const CatalogSnapshot& catalog;  // Not null. Changes as the worker receives newer ones.
+        Listener& listener;
+    };
+
+    ShardOwner(const Options& options, RecoveredShard shard);
+
+    Epoch get_epoch() const { return log_.get_root().epoch; }
+    // `piece.id.epoch` must be this owner's.
+    void submit(Piece piece);
+    // Drops the mutations of `controller` that are not in the log yet.
+    void discard_waiting_pieces(ControllerIndex controller);
+
+    Task<> flush() { return log_.flush(); }
+    Future<> wait_until_lost() const { return log_.wait_until_lost(); }
+    void set_group_space(const GroupSpace& space) { store_->set_group_space(space); }
+    ShardStatus get_status() const;
+
+private:
+    void on_commit(Record record) override;
+    void on_flush_request() override { store_->request_flush(); }
+
+    Task<std::vector<RecordHeader>> read_next_headers() override;
+    Task<std::vector<Record>> read_records(std::vector<Sequence> sequences) override;
+    Task<> commit_checkpoint(Checkpoint checkpoint) override;
+    Task<> wait_until_checkpoint_is_copied() override { return log_.get_backup().wait_until_copied(); }
+    Task<> confirm_epoch() override;
+    bool is_nearly_full() const override { return log_.get_backpressure() > 0; }
+
+    double get_backpressure() const override;
+    bool try_to_admit(Piece& piece) override;
+
+    void finish_header_replay();
+    std::optional<IoResult> find_early_result(const Piece& piece) const;
+    bool is_volume_deleted(VolumeId volume) const;
+    Task<> serve_read(Piece piece);
+    Task<> deliver_early_results();
+
+    Executor& executor_;
+    const CatalogSnapshot& catalog_;
+    Listener& listener_;
+    AppliedPieceTable applied_pieces_;
+    WriterTable writers_;
+    LoadMeter load_;
+    // A look-up in the catalog costs several cache misses.
+    mutable absl::flat_hash_set<VolumeId> existing_volumes_;
+    mutable uint64_t checked_catalog_version_ = 0;
+
+    // Until the recovered headers are in applied_pieces_, newer records and retried pieces wait.
+    bool is_replaying_headers_;
+    Sequence next_header_sequence_;
+    std::vector<RecordHeader> deferred_headers_;
+    std::vector<Piece> deferred_retries_;
+
+    AdmissionQueue admission_;
+    std::vector<std::pair<PieceId, IoResult>> early_results_;  // Of pieces that need no record.
+    Condition early_result_added_;
+
+    ShardLog log_;
+    std::unique_ptr<Store> store_;
+    TaskScope tasks_;
+};
+
+}  // namespace vdarray
