@@ -4,6 +4,7 @@
 
 #include <array>
 #include <bit>
+#include <concepts>
 #include <cstring>
 #include <map>
 #include <optional>
@@ -39,6 +40,7 @@ private:
 
     void write(const Scalar auto& value) { write_bytes(&value, sizeof(value)); }
     void write(const HasFields auto& value) { value.visit_fields(*this); }
+    void write(SinceVersion /*marker*/) {}
     void write(Duration value) { write(value.count()); }
     void write(const std::string& value) {
         write_count(value.size());
@@ -74,12 +76,19 @@ private:
 // Accepts any input. Memory use is proportional to the input size. Enum values are not range-checked.
 class Decoder {
 public:
-    explicit Decoder(ByteSpan input) : input_(input) {}
+    Decoder(ByteSpan input, uint32_t format_version) : input_(input), format_version_(format_version) {}
 
-    void operator()(auto&... values) { (read(values), ...); }
+    void operator()(auto&... values) { static_cast<void>((read_member(values) && ...)); }
     bool is_complete() const { return !has_failed_ && input_.empty(); }
 
 private:
+    // Returns false if the input has none of the struct's remaining members.
+    bool read_member(const std::same_as<SinceVersion> auto& marker) { return format_version_ >= marker.version; }
+    bool read_member(auto& value) {
+        read(value);
+        return true;
+    }
+
     void read_bytes(void* data, size_t size) {
         has_failed_ |= size > input_.size();
         if (has_failed_ || size == 0) return;
@@ -139,6 +148,7 @@ private:
     }
 
     ByteSpan input_;
+    uint32_t format_version_;
     bool has_failed_ = false;
 };
 
@@ -150,9 +160,9 @@ Bytes encode(const auto& value) {
 }
 
 template <typename T>
-Result<T> decode(ByteSpan input) {
+Result<T> decode(ByteSpan input, uint32_t format_version = kFormatVersion) {
     T value{};
-    Decoder decoder(input);
+    Decoder decoder(input, format_version);
     decoder(value);
     if (decoder.is_complete()) return value;
     return make_error(StatusCode::kDataLoss, "malformed encoding of {} bytes", input.size());

@@ -3,6 +3,33 @@
 #include <algorithm>
 
 namespace vdarray {
+namespace {
+
+// A catalog of version 1 has no header, and starts with its array id, which is never 0.
+struct CatalogHeader {
+    static constexpr size_t kEncodedSize = 9;
+
+    ArrayId zero = 0;
+    uint8_t format_version = kFormatVersion;
+
+    VDARRAY_FIELDS(zero, format_version)
+};
+
+}  // namespace
+
+Bytes encode_catalog(const Catalog& catalog) {
+    Bytes bytes;
+    Encoder encoder(bytes);
+    encoder(CatalogHeader{}, catalog);
+    return bytes;
+}
+
+Result<Catalog> decode_catalog(ByteSpan bytes) {
+    const auto header = decode<CatalogHeader>(bytes.first(std::min(bytes.size(), CatalogHeader::kEncodedSize)));
+    RETURN_IF_ERROR(header.status());
+    if (header->zero != 0) return decode<Catalog>(bytes, 1);
+    return decode<Catalog>(bytes.subspan(CatalogHeader::kEncodedSize), header->format_version);
+}
 
 bool HostAccess::is_volume_visible(VolumeId id) const {
     return is_unrestricted || std::ranges::binary_search(granted_volumes, id);

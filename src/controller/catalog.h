@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "common/types.h"
+#include "common/codec.h"
 
 namespace vdarray {
 
@@ -78,5 +78,9 @@ struct Catalog {
     VDARRAY_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts, recent_deletions,
                    must_repeat_deletions)
 };
+
+// The stored form, which has a format version.
+Bytes encode_catalog(const Catalog& catalog);
+Result<Catalog> decode_catalog(ByteSpan bytes);
 
 }  // namespace vdarray

@@ -55,15 +55,13 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
 
 // Errors: kNotFound (blank), kDataLoss (corrupt) and kFailedPrecondition (refused, and left unchanged).
 Task<Status> LogDevice::recover(uint32_t drive_index) {
-    const Result<Bytes> stored = co_await stored_superblock_.load_value();
-    if (!stored.ok() && co_await has_foreign_data()) {
+    Result<Superblock> superblock = co_await stored_superblock_.load_value<Superblock>();
+    if (!superblock.ok() && co_await has_foreign_data()) {
         co_return make_error(StatusCode::kFailedPrecondition,
                              "the log device holds data that is not a vdarray log; correct log_path, or if that data "
                              "is not needed, overwrite its first {} KiB with zeros",
                              kSignatureAreaSize / kKiB);
     }
-    CO_RETURN_IF_ERROR(stored.status());
-    Result<Superblock> superblock = decode<Superblock>(*stored);
     CO_RETURN_IF_ERROR(superblock.status());
     superblock_ = *std::move(superblock);
     CO_RETURN_IF_ERROR(validate_superblock(drive_index));
@@ -110,9 +108,8 @@ Status LogDevice::validate_superblock(uint32_t drive_index) const {
 Task<Status> LogDevice::load_shard(ShardId id) {
     Shard& shard = get_shard(id);
     if (shard.listing_generation) co_return make_error(StatusCode::kDataLoss, "shard {} is listed twice", id);
-    const Result<Bytes> stored = co_await shard.stored_metadata.load_value();
-    if (absl::IsFailedPrecondition(stored.status())) co_return stored.status();
-    Result<ShardMetadata> metadata = stored.ok() ? decode<ShardMetadata>(*stored) : stored.status();
+    Result<ShardMetadata> metadata = co_await shard.stored_metadata.load_value<ShardMetadata>();
+    if (absl::IsFailedPrecondition(metadata.status())) co_return metadata.status();
     if (!metadata.ok() || metadata->promise.shard != id) {
         co_return make_error(StatusCode::kDataLoss, "both copies of the promise and root of shard {} are damaged", id);
     }

@@ -5,8 +5,6 @@
 
 namespace vdarray {
 
-constexpr uint32_t kLogFormatVersion = 1;
-
 // Two adjacent copies of `copy_size` bytes each.
 struct MirroredRegion {
     uint64_t offset = 0;

@@ -68,7 +68,7 @@ std::optional<LogWriteHeader> LogRing::parse_header(LogPosition position, ByteSp
         header.checksum != compute_header_checksum(header)) {
         return std::nullopt;
     }
-    const bool is_well_formed = header.version == kLogFormatVersion && header.size % kBlockSize == 0 &&
+    const bool is_well_formed = is_supported_format_version(header.version) && header.size % kBlockSize == 0 &&
                                 header.get_stored_size() <= std::min<size_t>(header.size, kMaxLogWriteSize) &&
                                 header.size <= get_size() && header.durable_position <= position;
     return is_well_formed ? std::optional(header) : std::nullopt;

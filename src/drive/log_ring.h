@@ -15,7 +15,7 @@ constexpr uint64_t kLogWriteWindow = 16 * kMiB;
 // fragments is a filler, which covers unfinished writes of an earlier boot.
 struct LogWriteHeader {
     uint32_t checksum = 0;  // CRC32C of the rest of the header.
-    uint32_t version = kLogFormatVersion;
+    uint32_t version = kFormatVersion;
     uint64_t ring_key = 0;
     LogPosition position = 0;
     LogPosition durable_position = 0;  // Every write below this was complete when this one was issued.

@@ -14,7 +14,7 @@ constexpr std::array<char, 8> kMagic{'v', 'd', 'a', 'r', 'r', 'l', 'o', 'g'};
 struct ImageHeader {
     std::array<char, 8> magic = kMagic;
     uint32_t checksum = 0;  // CRC32C of the rest of the header and the value.
-    uint32_t version = kLogFormatVersion;
+    uint32_t version = kFormatVersion;
     uint64_t generation = 0;
     uint64_t value_size = 0;
 };
@@ -46,7 +46,7 @@ bool MirroredValue::contains_image(const Buffer& bytes) {
     return false;
 }
 
-Task<Result<Bytes>> MirroredValue::load_value() {
+Task<Result<MirroredValue::EncodedValue>> MirroredValue::load_encoded_value() {
     Status error = absl::NotFoundError("never written");
     for (const uint64_t offset : get_copy_offsets()) {
         Result<Buffer> image = co_await read_image(offset);
@@ -58,7 +58,7 @@ Task<Result<Bytes>> MirroredValue::load_value() {
     }
     if (durable_image_.empty()) co_return error;
     const ByteSpan value = get_value(durable_image_);
-    co_return Bytes(value.begin(), value.end());
+    co_return EncodedValue{Bytes(value.begin(), value.end()), get_header(durable_image_).version};
 }
 
 Task<Result<Buffer>> MirroredValue::read_image(uint64_t offset) {
@@ -72,11 +72,11 @@ Task<Result<Buffer>> MirroredValue::read_image(uint64_t offset) {
         if (!std::ranges::equal(get_object_bytes(header), image.get_span().first(sizeof(header)))) co_return damage;
     }
     if (compute_image_checksum(header, get_value(image)) != header.checksum) co_return damage;
-    if (header.version != kLogFormatVersion) {
+    if (!is_supported_format_version(header.version)) {
         co_return make_error(StatusCode::kFailedPrecondition,
-                             "the log device has format version {}, and this release supports version {}; run the "
+                             "the log device has format version {}, and this release supports up to {}; run the "
                              "release that wrote it",
-                             header.version, kLogFormatVersion);
+                             header.version, kFormatVersion);
     }
     co_return image;
 }

@@ -20,7 +20,12 @@ public:
 
     // Returns the newest intact copy. Errors: kNotFound (never written), kDataLoss (no intact copy) and
     // kFailedPrecondition (unsupported version). The result is not durable in both copies until repair_copies().
-    Task<Result<Bytes>> load_value();
+    template <typename T>
+    Task<Result<T>> load_value() {
+        const Result<EncodedValue> value = co_await load_encoded_value();
+        CO_RETURN_IF_ERROR(value.status());
+        co_return decode<T>(value->bytes, value->format_version);
+    }
     // Rewrites each copy that differs from the current value, and returns their number. Does nothing during a write.
     Task<size_t> repair_copies();
 
@@ -30,6 +35,12 @@ public:
     Task<> wait_until_durable(Generation generation);
 
 private:
+    struct EncodedValue {
+        Bytes bytes;
+        uint32_t format_version = 0;
+    };
+
+    Task<Result<EncodedValue>> load_encoded_value();
     Task<Result<Buffer>> read_image(uint64_t offset);
     Task<> write_pending_images();
     std::array<uint64_t, 2> get_copy_offsets() const { return {region_.offset, region_.offset + region_.copy_size}; }

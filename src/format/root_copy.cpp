@@ -6,10 +6,8 @@
 namespace vdarray {
 namespace {
 
-constexpr uint32_t kRootCopyVersion = 1;
-
 struct RootCopyHalf {
-    uint32_t version = kRootCopyVersion;
+    uint32_t version = kFormatVersion;
     uint32_t checksum = 0;  // CRC32C of `root`.
     Bytes root;
 
@@ -18,14 +16,15 @@ struct RootCopyHalf {
 
 Result<Root> decode_half(const std::string& key, ByteSpan bytes) {
     const Result<RootCopyHalf> half = decode<RootCopyHalf>(bytes);
-    if (half.ok() && half->version != kRootCopyVersion) {
-        return make_error(StatusCode::kFailedPrecondition, "object {} has format version {}, and this release reads {}",
-                          key, half->version, kRootCopyVersion);
+    if (half.ok() && !is_supported_format_version(half->version)) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "object {} has format version {}, and this release reads up to {}", key, half->version,
+                          kFormatVersion);
     }
     if (!half.ok() || compute_crc32c(half->root) != half->checksum) {
         return make_error(StatusCode::kDataLoss, "object {} is corrupt", key);
     }
-    return decode<Root>(half->root);
+    return decode<Root>(half->root, half->version);
 }
 
 }  // namespace

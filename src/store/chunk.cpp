@@ -73,7 +73,7 @@ Task<Status> read_batch(SegmentStorage& storage, StripBatch batch) {
 
 uint32_t compute_identity_checksum(ShardAddress shard, const ChunkIdentity& identity) {
     const ChunkAddress& address = identity.address;
-    const uint64_t position = uint64_t{kStoreFormatVersion} << 56 | uint64_t{shard.shard} << 40 |
+    const uint64_t position = uint64_t{kChunkIdentityVersion} << 56 | uint64_t{shard.shard} << 40 |
                               uint64_t{address.strip_index} << 32 | address.offset;
     const std::array<uint64_t, 5> words{shard.array_id, address.segment.epoch.value, address.segment.number, position,
                                         identity.key};

@@ -8,7 +8,7 @@
 
 namespace vdarray {
 
-constexpr uint8_t kStoreFormatVersion = 1;
+constexpr uint8_t kChunkIdentityVersion = 1;
 constexpr uint32_t kChunkTrailerSize = sizeof(uint32_t);
 constexpr uint32_t kMaxChunkLength = 128 * kKiB;
 constexpr BlockKey kMapChunkKey = 0;  // The key of every chunk that is not a block. No volume has id 0.

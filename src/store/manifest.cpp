@@ -11,11 +11,11 @@ constexpr Duration kOpenRetryDelay = 2s;
 
 Result<ManifestState> decode_state(ByteSpan bytes) {
     if (bytes.empty()) return ManifestState();
-    if (bytes.front() != kStoreFormatVersion) {
-        return make_error(StatusCode::kDataLoss, "store format version={} is not the supported version {}",
-                          bytes.front(), kStoreFormatVersion);
+    if (!is_supported_format_version(bytes.front())) {
+        return make_error(StatusCode::kDataLoss, "store format version={} is not between 1 and {}", bytes.front(),
+                          kFormatVersion);
     }
-    return decode<ManifestState>(bytes);
+    return decode<ManifestState>(bytes, bytes.front());
 }
 
 Task<Result<RunList>> load_runs(const JobContext& context, const Result<ManifestState>& state) {

@@ -9,7 +9,7 @@ namespace vdarray {
 
 // The contents of Checkpoint::state.
 struct ManifestState {
-    uint8_t version = kStoreFormatVersion;
+    uint8_t version = kFormatVersion;
     uint64_t stored_bytes = 0;
     uint64_t live_bytes = 0;
     std::vector<RunReference> runs;  // From newest to oldest.

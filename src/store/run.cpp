@@ -96,7 +96,7 @@ Task<Result<RunPointer>> load_run(const ChunkReader& reader, RunReference refere
         bytes = co_await read_concatenated_chunks(reader, *addresses);
     }
     CO_RETURN_IF_ERROR(bytes.status());
-    Result<RunFooter> footer = decode<RunFooter>(*bytes);
+    Result<RunFooter> footer = decode<RunFooter>(*bytes, reference.format_version);
     CO_RETURN_IF_ERROR(footer.status());
     if (footer->partitions.empty() || !is_index_well_formed(footer->partitions, *footer)) {
         co_return make_structure_error("footer", reference);
@@ -108,7 +108,7 @@ Task<Result<std::shared_ptr<Partition>>> load_partition(const ChunkReader& reade
     const ChunkAddress address = run.footer.get_address(run.footer.partitions[index].location);
     const Result<Bytes> bytes = co_await read_concatenated_chunks(reader, {&address, 1});
     CO_RETURN_IF_ERROR(bytes.status());
-    Result<Partition> partition = decode<Partition>(*bytes);
+    Result<Partition> partition = decode<Partition>(*bytes, run.reference.format_version);
     CO_RETURN_IF_ERROR(partition.status());
     if (!is_index_well_formed(partition->pages, run.footer) || !are_ranges_ascending(partition->tombstones)) {
         co_return make_structure_error("partition", run.reference);

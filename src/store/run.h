@@ -77,8 +77,9 @@ struct RunFooter {
 struct RunReference {
     ChunkAddress address;
     uint8_t depth = 0;
+    uint8_t format_version = 1;  // Of the run. Version 1 did not store it.
 
-    VDARRAY_FIELDS(address, depth)
+    VDARRAY_FIELDS(address, depth, kSinceVersion2, format_version)
 };
 
 struct RunUsage {

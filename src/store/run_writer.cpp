@@ -94,7 +94,7 @@ RunReference RunWriter::write_footer(std::vector<ChunkAddress>& footer_chunks) {
             remaining = remaining.subspan(part.size());
         }
         footer_chunks.insert(footer_chunks.end(), addresses.begin(), addresses.end());
-        if (addresses.size() == 1) return {addresses.front(), depth};
+        if (addresses.size() == 1) return {addresses.front(), depth, kFormatVersion};
         bytes = encode(addresses);
     }
 }

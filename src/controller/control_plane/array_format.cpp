@@ -119,7 +119,7 @@ private:
 
 // Adds the catalog's root, and an empty root for each data shard that has none.
 void complete_roots(const Catalog& catalog, Epoch epoch, std::map<ShardId, Root>& roots) {
-    roots[kCatalogShard].checkpoint.state = encode(catalog);
+    roots[kCatalogShard].checkpoint.state = encode_catalog(catalog);
     for (size_t shard = 0; shard < catalog.shard_count; ++shard) roots.try_emplace(shard);
     for (auto& [shard, root] : roots) {
         root.array_id = catalog.array_id;
@@ -182,7 +182,7 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
         co_return make_error(StatusCode::kNotFound, "the bucket holds no catalog of array {:016x}", *array_id);
     }
     CO_RETURN_IF_ERROR(co_await check_strip_placement(runtime, *array_id, config.get_group_count()));
-    Result<Catalog> catalog = decode<Catalog>(roots->at(kCatalogShard).checkpoint.state);
+    Result<Catalog> catalog = decode_catalog(roots->at(kCatalogShard).checkpoint.state);
     CO_RETURN_IF_ERROR(catalog.status());
     if (!options.discard_shards_without_root) {
         CO_RETURN_IF_ERROR(co_await check_root_copies(runtime, config, *catalog, *roots));

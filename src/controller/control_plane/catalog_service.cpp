@@ -23,7 +23,7 @@ CatalogService::CatalogService(const Runtime& runtime, const Config& config, Dri
       updates_(runtime.executor) {}
 
 Status CatalogService::start_leading(RecoveredShard shard) {
-    Result<Catalog> catalog = decode<Catalog>(shard.root.checkpoint.state);
+    Result<Catalog> catalog = decode_catalog(shard.root.checkpoint.state);
     RETURN_IF_ERROR(catalog.status());
     view_ = shard.root.epoch;
     log_ = std::make_unique<ShardLog>(ShardLog::Options{runtime_, batcher_, takeover_}, std::move(shard),
@@ -151,7 +151,7 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
     if (const std::string stall = log_->describe_stall(); !stall.empty()) {
         co_return make_error(StatusCode::kUnavailable, "{}", stall);
     }
-    Bytes state = encode(request.catalog);
+    Bytes state = encode_catalog(request.catalog);
     if (state.size() > kMaxCatalogSize) {
         co_return make_error(StatusCode::kResourceExhausted, "the catalog would take {} bytes, and the limit is {}",
                              state.size(), kMaxCatalogSize);

@@ -28,6 +28,20 @@ TEST(CodecTest, RejectsTruncatedAndOverlongInput) {
     EXPECT_FALSE(decode<Sample>(bytes).ok());
 }
 
+struct ExtendedSample {
+    uint16_t number = 0;
+    uint32_t addition = 9;
+
+    bool operator==(const ExtendedSample&) const = default;
+    VDARRAY_FIELDS(number, kSinceVersion2, addition)
+};
+
+TEST(CodecTest, KeepsTheDefaultsOfMembersThatAnOlderVersionLacks) {
+    using Samples = std::vector<ExtendedSample>;
+    EXPECT_EQ(*decode<Samples>(encode(std::vector<uint16_t>{1, 2}), 1), (Samples{{1, 9}, {2, 9}}));
+    EXPECT_EQ(*decode<Samples>(encode(Samples{{1, 3}, {2, 4}})), (Samples{{1, 3}, {2, 4}}));
+}
+
 TEST(ChecksumTest, MatchesTheCrc32cCheckValueWhenContinued) {
     const Bytes digits{'1', '2', '3', '4', '5', '6', '7', '8', '9'};
     EXPECT_EQ(compute_crc32c(digits), 0xe3069283);

@@ -171,12 +171,12 @@ TEST_F(LogRecoveryTest, RefusesTheDeviceOfAnotherSlot) {
 TEST_F(LogRecoveryTest, RefusesANewerFormat) {
     crash_drive();
     const Buffer block = Buffer::copy_from(device.contents.at(0));
-    block.data()[12] = kLogFormatVersion + 1;
+    block.data()[12] = kFormatVersion + 1;
     const uint32_t checksum = compute_crc32c(block.get_span().subspan(12, 20 + block.data()[24]));
     std::memcpy(block.data() + 8, &checksum, sizeof(checksum));
     device.contents[0] = block;
     EXPECT_FALSE(start_drive());
-    EXPECT_THAT(std::string(fatal_error.message()), HasSubstr("format version 2"));
+    EXPECT_THAT(std::string(fatal_error.message()), HasSubstr(fmt::format("format version {}", kFormatVersion + 1)));
 }
 
 TEST(LogDeviceSizeTest, RefusesADeviceThatIsTooSmall) {
