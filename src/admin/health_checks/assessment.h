@@ -1,0 +1,35 @@
+// The checks behind assess_health(), and the state that they share.
+#pragma once
+
+#include "admin/health.h"
+
+namespace vdarray {
+
+constexpr const char* kCapacityAction =
+    "Discard or delete data, or enlarge the local disks and raise drive.data_capacity.";
+
+struct HealthAssessment {
+    const Config& config;
+    const ArrayStatus& status;
+    HealthReport report;
+
+    // `action` must work in the state that `status` describes.
+    void add_problem(Health health, std::string description, std::string action);
+    // The shards whose logs are on the drive group, including the catalog shard.
+    std::vector<const ShardStatus*> list_drive_group_shards(size_t group) const;
+};
+
+// Sets report.drives, which later checks read.
+void check_membership(HealthAssessment& assessment);
+
+void check_controllers(HealthAssessment& assessment);
+
+void check_local_disks(HealthAssessment& assessment);
+
+void check_capacity(HealthAssessment& assessment);
+
+void check_shards(HealthAssessment& assessment);
+
+void check_flush(HealthAssessment& assessment);
+
+}  // namespace vdarray

@@ -1,0 +1,39 @@
+// The flush of the log to the object store.
+#include <fmt/format.h>
+
+#include "admin/health_checks/assessment.h"
+
+namespace vdarray {
+namespace {
+
+// Writes that wait for a shorter time than this are backpressure under load, and not a stall.
+constexpr Duration kStallAge = 5s;
+constexpr Duration kLagWarningMargin = 30s;
+constexpr double kFullLogFraction = 0.95;
+
+}  // namespace
+
+void check_flush(HealthAssessment& assessment) {
+    if (std::ranges::any_of(assessment.status.shards, &ShardStatus::has_inherited_records)) {
+        assessment.add_problem(Health::kDegraded, "the log that was inherited at takeover is being flushed",
+                               "Wait. Check the object store if this lasts.");
+    }
+    const auto is_blocked = [](const ShardStatus& shard) {
+        return shard.backpressure >= 1 && shard.oldest_unflushed_age > kStallAge;
+    };
+    const auto is_log_full = [](const DriveStatus& drive) {
+        return drive.is_responding && drive.report.log_used_bytes > kFullLogFraction * drive.report.log_capacity_bytes;
+    };
+    const Duration lag = assessment.report.object_store_lag;
+    const bool is_stalled =
+        std::ranges::any_of(assessment.status.shards, is_blocked) ||
+        (lag > kStallAge &&
+         std::cmp_greater_equal(std::ranges::count_if(assessment.status.drives, is_log_full), kWriteQuorum));
+    if (!is_stalled && lag < assessment.config.store.flush_age + kLagWarningMargin) return;
+    assessment.add_problem(
+        is_stalled ? Health::kStalled : Health::kHealthy,
+        fmt::format("{}flush is {} s behind", is_stalled ? "writes wait because " : "", lag / 1s),
+        fmt::format("Check that the nodes reach the object store at {}.", assessment.config.object_store.endpoint));
+}
+
+}  // namespace vdarray
