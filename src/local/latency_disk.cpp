@@ -8,46 +8,52 @@
 namespace vdarray {
 namespace {
 
-// A write waits for one of log_queue_depth slots. It then goes to the real disk, and completes once that has finished
-// and the later of its sampled latency and its transfer at log_bandwidth has elapsed.
+// A read or write waits for one of log_queue_depth slots. It then goes to the real disk, and completes once that has
+// finished and the later of its sampled latency and its transfer at log_bandwidth has elapsed.
 class LatencyDisk final : public Disk {
 public:
     LatencyDisk(std::unique_ptr<Disk> disk, Executor& executor, uint64_t seed, Config::Injection model)
-        : disk_(std::move(disk)), executor_(executor), random_(seed), model_(std::move(model)), writes_(executor) {}
+        : disk_(std::move(disk)), executor_(executor), random_(seed), model_(std::move(model)), requests_(executor) {}
 
     uint64_t get_size() const override { return disk_->get_size(); }
-    Future<Result<Buffer>> read(uint64_t offset, size_t length) override { return disk_->read(offset, length); }
+    Future<Result<Buffer>> read(uint64_t offset, size_t length) override {
+        return submit_request<Result<Buffer>>(length, [=, this] { return disk_->read(offset, length); });
+    }
 
     Future<Status> write_and_sync(uint64_t offset, Buffer data) override {
-        Future<Status> future = waiting_.emplace_back(offset, std::move(data)).promise.get_future();
-        start_waiting_write();
-        return future;
+        const size_t size = data.size();
+        return submit_request<Status>(size, [this, offset, data = std::move(data)]() mutable {
+            return disk_->write_and_sync(offset, std::move(data));
+        });
     }
 
 private:
-    struct Write {
-        uint64_t offset = 0;
-        Buffer data;
-        Promise<Status> promise;
-    };
-
-    void start_waiting_write() {
-        if (waiting_.empty() || (model_.log_queue_depth > 0 && in_flight_count_ == model_.log_queue_depth)) return;
-        Write write = std::move(waiting_.front());
-        waiting_.pop_front();
-        ++in_flight_count_;
-        writes_.spawn(run_write(std::move(write)));
+    template <typename Value>
+    Future<Value> submit_request(size_t size, auto start_operation) {
+        const Promise<Value> promise;
+        waiting_.push_back(run_request(size, std::move(start_operation), promise));
+        start_waiting_request();
+        return promise.get_future();
     }
 
-    Task<> run_write(Write write) {
+    void start_waiting_request() {
+        if (waiting_.empty() || (model_.log_queue_depth > 0 && in_flight_count_ == model_.log_queue_depth)) return;
+        Task<> request = std::move(waiting_.front());
+        waiting_.pop_front();
+        ++in_flight_count_;
+        requests_.spawn(std::move(request));
+    }
+
+    template <typename Value>
+    Task<> run_request(size_t size, auto start_operation, Promise<Value> promise) {
         const Promise<> elapsed;
         Timer timer(executor_);
-        timer.start(sample_completion_time(write.data.size()), [elapsed] { elapsed.set_value(); });
-        Status status = co_await disk_->write_and_sync(write.offset, std::move(write.data));
+        timer.start(sample_completion_time(size), [elapsed] { elapsed.set_value(); });
+        Value result = co_await start_operation();
         co_await elapsed.get_future();
-        write.promise.set_value(std::move(status));
+        promise.set_value(std::move(result));
         --in_flight_count_;
-        start_waiting_write();
+        start_waiting_request();
     }
 
     Instant sample_completion_time(size_t size) {
@@ -62,10 +68,10 @@ private:
     Executor& executor_;
     SeededRandom random_;
     const Config::Injection model_;
-    std::deque<Write> waiting_;
+    std::deque<Task<>> waiting_;
     uint32_t in_flight_count_ = 0;
     Instant transfer_end_time_;
-    TaskScope writes_;
+    TaskScope requests_;
 };
 
 }  // namespace

@@ -55,6 +55,21 @@ TEST_F(LatencyDiskTest, ConcurrentWritesShareTheBandwidth) {
                 testing::ElementsAre(match_duration(1s), match_duration(2s)));
 }
 
+TEST_F(LatencyDiskTest, ReadsPayTheLatencyAndShareBothLimitsWithWrites) {
+    for (const Config::Injection& injection :
+         {Config::Injection{.log_latency = 2s}, Config::Injection{.log_latency = 1s, .log_queue_depth = 1},
+          Config::Injection{.log_bandwidth = kMiB}}) {
+        const auto disk = inject_disk_latency(device.open(executor), executor, random, injection, "drive-00");
+        const Instant start = executor.get_time();
+        const auto write_and_read = [&]() -> Task<Duration> {
+            const Future<Status> write = disk->write_and_sync(0, data);
+            EXPECT_TRUE((co_await disk->read(0, kMiB)).ok());
+            co_return executor.get_time() - start;
+        };
+        EXPECT_THAT(simulation.run_task(executor, write_and_read()), match_duration(2s));
+    }
+}
+
 TEST_F(LatencyDiskTest, OnlyTheNamedDriveIsSlow) {
     EXPECT_THAT(measure_writes({.slow_drive = "drive-00", .slow_drive_latency = 1s}, 1)[0], match_duration(1s));
     EXPECT_LT(measure_writes({.slow_drive = "drive-01", .slow_drive_latency = 1s}, 1)[0], 1s);
