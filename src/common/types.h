@@ -80,11 +80,24 @@ struct Epoch {
     VDARRAY_FIELDS(value)
 };
 
-// Names a segment within its shard. An owner numbers its segments upward from 0.
+constexpr size_t kMaxDriveGroupCount = 256;
+
+// Names a segment within its shard, and the drive group that holds it. Ids ascend in the order of their allocation.
 struct SegmentId {
+    static constexpr uint64_t kDriveGroupFlag = uint64_t{1} << 63;
+
     Epoch epoch;
+    // kDriveGroupFlag, a counter (55 bits) that starts at 0 in each epoch, and the drive group (8 bits). In an id that
+    // format version 1 allocated, the counter alone.
     uint64_t number = 0;
 
+    static constexpr SegmentId make(Epoch epoch, uint64_t counter, size_t drive_group) {
+        return {epoch, kDriveGroupFlag | (counter * kMaxDriveGroupCount + drive_group)};
+    }
+    constexpr bool has_drive_group() const { return (number & kDriveGroupFlag) != 0; }
+    constexpr uint64_t get_counter() const {
+        return has_drive_group() ? (number & ~kDriveGroupFlag) / kMaxDriveGroupCount : number;
+    }
     auto operator<=>(const SegmentId&) const = default;
     template <typename Hash>
     friend Hash AbslHashValue(Hash hash, const SegmentId& id) {
@@ -92,6 +105,12 @@ struct SegmentId {
     }
     VDARRAY_FIELDS(epoch, number)
 };
+
+// `original_drive_group_count` is the number of drive groups that the array was created with.
+constexpr size_t get_segment_drive_group(ShardId shard, SegmentId segment, size_t original_drive_group_count) {
+    return segment.has_drive_group() ? segment.number % kMaxDriveGroupCount
+                                     : get_shard_group(shard, original_drive_group_count);
+}
 
 // A range of a volume, as reported by block status.
 struct AllocationExtent {

@@ -1,5 +1,7 @@
 #include "segment/segment_storage.h"
 
+#include <map>
+
 #include "io/object_listing.h"
 #include "io/retry.h"
 #include "segment/segment_writer.h"
@@ -25,7 +27,6 @@ public:
     StripedSegmentStorage(const Runtime& runtime, const Config& config, TrafficClass traffic_class,
                           const DriveLinks* shared_links)
         : runtime_(runtime),
-          group_count_(config.get_group_count()),
           links_(make_drive_links(runtime, config, traffic_class)),
           shared_links_(shared_links),
           reader_(runtime, links_, traffic_class) {
@@ -35,37 +36,40 @@ public:
     }
 
     Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) override {
-        return get_writer().write_segment(get_keys(shard, segment), std::move(data));
+        return get_writer().write_segment(shard.get_strip_keys(segment), std::move(data));
     }
 
     Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) override {
-        const SegmentKeys keys = get_keys(shard, read.segment);
+        const SegmentKeys keys = shard.get_strip_keys(read.segment);
         const bool is_shared = can_use_shared_link(keys[read.strip_index].drive, get_total_length(read.ranges));
         return (is_shared ? *shared_link_reader_ : reader_).read_strip(keys, std::move(read));
     }
 
     Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> segments) override {
-        std::vector<SegmentKeys> keys;
-        keys.reserve(segments.size());
-        for (const SegmentId& segment : segments) keys.push_back(get_keys(shard, segment));
-        return get_writer().delete_segments(std::move(keys));
+        std::map<size_t, std::vector<SegmentKeys>> keys_by_drive_group;
+        for (const SegmentId& segment : segments) {
+            keys_by_drive_group[shard.get_drive_group(segment)].push_back(shard.get_strip_keys(segment));
+        }
+        std::vector<Task<>> deletions;
+        deletions.reserve(keys_by_drive_group.size());
+        for (auto& [drive_group, keys] : keys_by_drive_group) {
+            deletions.push_back(get_writer().delete_segments(std::move(keys)));
+        }
+        co_await await_all(std::move(deletions));
     }
 
     Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard) override {
         absl::btree_set<SegmentId> segments;
         std::vector<Task<Status>> listings;
-        for (const StripKey& key : get_keys(shard, {})) {
-            listings.push_back(add_listed_segments(get_shard_prefix(key.array_id, key.drive, key.shard), segments));
+        listings.reserve(links_.size());
+        for (size_t drive = 0; drive < links_.size(); ++drive) {
+            listings.push_back(add_listed_segments(get_shard_prefix(shard.array_id, drive, shard.shard), segments));
         }
         for (const Status& status : co_await await_all(std::move(listings))) CO_RETURN_IF_ERROR(status);
         co_return std::vector<SegmentId>(segments.begin(), segments.end());
     }
 
 private:
-    SegmentKeys get_keys(ShardAddress shard, SegmentId segment) const {
-        return get_segment_keys(shard.array_id, get_shard_group(shard.shard, group_count_), shard.shard, segment);
-    }
-
     bool can_use_shared_link(size_t drive, uint64_t size) const {
         return shared_links_ != nullptr && size <= kMaxSharedLinkReadSize &&
                (*shared_links_)[drive]->get_pending_bytes() < kMaxSharedLinkPendingBytes;
@@ -89,7 +93,6 @@ private:
     }
 
     Runtime runtime_;
-    size_t group_count_;
     DriveLinks links_;
     const DriveLinks* shared_links_;
     StripReader reader_;

@@ -1,7 +1,8 @@
-// Immutable segments, each striped over one group of drives and the object store.
+// Immutable segments, each striped over one drive group and the object store.
 #pragma once
 
 #include "common/config.h"
+#include "format/strip.h"
 #include "format/strip_messages.h"
 #include "io/runtime.h"
 #include "segment/drive_link.h"
@@ -12,6 +13,14 @@ namespace vdarray {
 struct ShardAddress {
     ArrayId array_id = 0;
     ShardId shard = 0;
+    size_t original_drive_group_count = 1;
+
+    size_t get_drive_group(SegmentId segment) const {
+        return get_segment_drive_group(shard, segment, original_drive_group_count);
+    }
+    SegmentKeys get_strip_keys(SegmentId segment) const {
+        return get_segment_keys(array_id, get_drive_group(segment), shard, segment);
+    }
 };
 
 struct StripRead {
