@@ -51,8 +51,15 @@ const NodeThread& NodeProcess::add_thread(ReactorThreadOptions options, const No
         object_store_thread == nullptr ? get_value_or_exit(make_s3_client(reactor, config_.object_store, metrics_))
                                        : make_object_store_proxy(reactor, object_store_thread->runtime.executor,
                                                                  *object_store_thread->object_store);
-    const Runtime runtime{reactor, thread->get_network(), *object_store, thread->get_random(), metrics_};
-    return threads_.emplace_back(std::move(thread), std::move(object_store), runtime);
+    std::unique_ptr<ObjectStore> source;
+    if (const std::optional<Config::ObjectStore> settings = config_.get_source_object_store()) {
+        source = object_store_thread == nullptr
+                     ? get_value_or_exit(make_s3_client(reactor, *settings, source_metrics_))
+                     : make_object_store_proxy(reactor, object_store_thread->runtime.executor,
+                                               *object_store_thread->source_object_store);
+    }
+    const Runtime runtime{reactor, thread->get_network(), *object_store, thread->get_random(), metrics_, source.get()};
+    return threads_.emplace_back(std::move(thread), std::move(object_store), std::move(source), runtime);
 }
 
 void NodeProcess::run() {

@@ -21,6 +21,7 @@ T get_value_or_exit(Result<T> result) {
 struct NodeThread {
     std::unique_ptr<ReactorThread> thread;
     std::unique_ptr<ObjectStore> object_store;
+    std::unique_ptr<ObjectStore> source_object_store;
     Runtime runtime;
 };
 
@@ -47,6 +48,7 @@ private:
     const Config& config_;
     const NodeConfig& node_;
     Metrics metrics_;
+    Metrics source_metrics_;  // Not exported, so that the object store metrics describe the array's own bucket.
     std::unique_ptr<HttpServer> admin_server_;
     std::deque<NodeThread> threads_;
     size_t background_thread_count_ = 0;

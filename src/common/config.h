@@ -2,6 +2,7 @@
 // common/config_table.cpp describes each key and its range.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -98,6 +99,15 @@ struct Config {
         Duration request_timeout = 15s;
     } object_store;
 
+    // Where a restore reads its source. An empty member has the value that it has in `object_store`.
+    struct RestoreSource {
+        std::string endpoint;
+        std::string bucket;
+        std::string region;
+        std::string credentials_file;
+        std::string ca_file;
+    } restore_source;
+
     struct Io {
         Duration poll_duration = 0us;  // A foreground thread polls for this long after its last event, then sleeps.
         bool yield_when_idle = false;  // For polling threads that share a CPU.
@@ -136,6 +146,20 @@ struct Config {
 
     std::vector<ControllerNodeConfig> controllers;
     std::vector<DriveNodeConfig> drives;
+
+    // Returns nothing if every member of `restore_source` is empty.
+    std::optional<ObjectStore> get_source_object_store() const {
+        std::optional<ObjectStore> source;
+        const auto apply_value = [&](std::string ObjectStore::* member, const std::string& value) {
+            if (!value.empty()) (source ? *source : source.emplace(object_store)).*member = value;
+        };
+        apply_value(&ObjectStore::endpoint, restore_source.endpoint);
+        apply_value(&ObjectStore::bucket, restore_source.bucket);
+        apply_value(&ObjectStore::region, restore_source.region);
+        apply_value(&ObjectStore::credentials_file, restore_source.credentials_file);
+        apply_value(&ObjectStore::ca_file, restore_source.ca_file);
+        return source;
+    }
 
     size_t get_group_count() const { return drives.size() / kGroupSize; }
     // The bytes of data that one group holds, without parity.

@@ -96,6 +96,14 @@ std::vector<ConfigKey> bind_keys(Config& config) {
         bind_text("object_store.kms_key_id", config.object_store.kms_key_id, "Empty: the bucket's default key."),
         bind_duration("object_store.request_timeout", config.object_store.request_timeout, 10ms, 1h,
                       "Time without a transferred byte after which a request is abandoned and retried."),
+        bind_text("restore_source.endpoint", config.restore_source.endpoint,
+                  "S3 service from which a restore reads. Empty: object_store.endpoint."),
+        bind_text("restore_source.bucket", config.restore_source.bucket,
+                  "Bucket from which a restore reads. Empty: object_store.bucket."),
+        bind_text("restore_source.region", config.restore_source.region, "Empty: object_store.region."),
+        bind_text("restore_source.credentials_file", config.restore_source.credentials_file,
+                  "Credentials that may list and get the source's objects. Empty: those of object_store."),
+        bind_text("restore_source.ca_file", config.restore_source.ca_file, "Empty: object_store.ca_file."),
 
         bind_duration("io.poll_duration", config.io.poll_duration, 0us, 1h,
                       "Time for which a foreground thread polls after its last event before it sleeps. Under sustained "

@@ -66,7 +66,12 @@ struct Catalog {
     // Oldest first. A shard's root copy can predate their drop-volume records, so a restore has the leader repeat them.
     std::vector<DeletedVolume> recent_deletions;
     bool must_repeat_deletions = false;
+    ArrayId inherited_host_visible_id = 0;  // Set by a restore that keeps the identifiers of its source.
 
+    // The NVMe serial number, and the first half of each namespace's NGUID.
+    ArrayId get_host_visible_id() const {
+        return inherited_host_visible_id != 0 ? inherited_host_visible_id : array_id;
+    }
     // These omit volumes that are being deleted.
     const Volume* find_volume(VolumeId id) const;
     const Volume* find_volume(std::string_view name) const;
@@ -76,7 +81,7 @@ struct Catalog {
     bool is_volume_visible(const Volume& volume, const HostIdentity& identity) const;
 
     VDARRAY_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts, recent_deletions,
-                   must_repeat_deletions)
+                   must_repeat_deletions, kSinceVersion2, inherited_host_visible_id)
 };
 
 // The stored form, which has a format version.

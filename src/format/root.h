@@ -8,6 +8,7 @@
 #include "common/codec.h"
 #include "common/offset_bitmap.h"
 #include "common/types.h"
+#include "format/lineage.h"
 
 namespace vdarray {
 
@@ -49,8 +50,10 @@ struct Checkpoint {
     // For a data shard, the store's description of where its manifest is; empty for an empty store.
     // For the catalog shard, the whole catalog.
     Bytes state;
+    // Unix time. The checkpoint includes every write that was acknowledged before it. 0: unknown.
+    uint64_t restore_point_ms = 0;
 
-    VDARRAY_FIELDS(flushed_sequence, segment_floor, state)
+    VDARRAY_FIELDS(flushed_sequence, segment_floor, state, kSinceVersion2, restore_point_ms)
 };
 
 struct Root {
@@ -64,6 +67,7 @@ struct Root {
     Sequence commit_sequence = 0;
     std::array<AppliedPieces, kControllerCount> applied_pieces;
     Checkpoint checkpoint;
+    Lineage lineage;
 
     auto get_version() const { return std::tuple(epoch, revision); }
 
@@ -75,7 +79,8 @@ struct Root {
         return {};
     }
 
-    VDARRAY_FIELDS(array_id, shard, epoch, revision, view, members, ranges, commit_sequence, applied_pieces, checkpoint)
+    VDARRAY_FIELDS(array_id, shard, epoch, revision, view, members, ranges, commit_sequence, applied_pieces, checkpoint,
+                   kSinceVersion2, lineage)
 };
 
 }  // namespace vdarray

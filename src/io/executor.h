@@ -20,6 +20,8 @@ class Executor : public Clock {
 public:
     using TimerId = uint64_t;  // Never 0.
 
+    // The wall clock, for reports only. It can jump.
+    virtual uint64_t get_unix_time_ms() const = 0;
     // Runs `callback` after the current callback and before queued output is sent. Own thread only.
     virtual void defer(Callback<> callback) = 0;
     // Runs `callback` on this executor. Any thread. Callbacks from one thread run in the order posted.

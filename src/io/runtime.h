@@ -18,6 +18,8 @@ struct Runtime {
     ObjectStore& object_store;
     Random& random;
     Metrics& metrics;  // Shared by the threads of a node.
+    // The bucket of [restore_source], which is only read. Null if the configuration has none.
+    ObjectStore* source_object_store = nullptr;
 };
 
 }  // namespace vdarray

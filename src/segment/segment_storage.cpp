@@ -42,7 +42,7 @@ public:
     Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) override {
         const SegmentKeys keys = shard.get_strip_keys(read.segment);
         const bool is_shared = can_use_shared_link(keys[read.strip_index].drive, get_total_length(read.ranges));
-        return (is_shared ? *shared_link_reader_ : reader_).read_strip(keys, std::move(read));
+        return (is_shared ? *shared_link_reader_ : reader_).read_strip(keys, shard.lineage, std::move(read));
     }
 
     Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> segments) override {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/config.h"
+#include "format/lineage.h"
 #include "format/strip.h"
 #include "format/strip_messages.h"
 #include "io/runtime.h"
@@ -14,6 +15,7 @@ struct ShardAddress {
     ArrayId array_id = 0;
     ShardId shard = 0;
     size_t original_drive_group_count = 1;
+    Lineage lineage;
 
     size_t get_drive_group(SegmentId segment) const {
         return get_segment_drive_group(shard, segment, original_drive_group_count);

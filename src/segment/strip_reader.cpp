@@ -4,6 +4,7 @@
 
 #include "io/retry.h"
 #include "segment/parity_decoder.h"
+#include "segment/restore_source.h"
 
 namespace vdarray {
 namespace {
@@ -16,14 +17,15 @@ constexpr int kDataLossAttemptCount = 4;
 constexpr int kFailureCountForWarning = 3;  // Single failures are normal for an object store.
 
 // Reads the ranges of `request` with one GET. A short object gives kOutOfRange.
-Task<Result<Buffer>> read_object_ranges(ObjectStore& object_store, StripKey key, const ReadStrip& request) {
+Task<Result<Buffer>> read_object_ranges(const Runtime& runtime, const Lineage& lineage, StripKey key,
+                                        const ReadStrip& request) {
     uint32_t start = UINT32_MAX;
     uint32_t end = 0;
     for (const ByteRange& range : request.ranges) {
         start = std::min(start, range.offset);
         end = std::max(end, range.offset + range.length);
     }
-    const Result<Buffer> span = co_await object_store.get_object(format_object_key(key), ByteRange{start, end - start});
+    const Result<Buffer> span = co_await read_strip_object(runtime, lineage, key, ByteRange{start, end - start});
     CO_RETURN_IF_ERROR(span.status());
     if (span->size() != end - start) co_return make_error(StatusCode::kOutOfRange, "object ends before offset {}", end);
     Buffer bytes = Buffer::allocate(request.get_size());
@@ -40,10 +42,12 @@ Task<Result<Buffer>> read_object_ranges(ObjectStore& object_store, StripKey key,
 // A source that is late stays in use while the next one is asked, and the first valid result wins.
 class StripReader::Attempt {
 public:
-    Attempt(StripReader& reader, const SegmentKeys& keys, const StripRead& read, ReadStrip& request)
+    Attempt(StripReader& reader, const SegmentKeys& keys, const Lineage& lineage, const StripRead& read,
+            ReadStrip& request)
         : reader_(reader),
           executor_(reader.runtime_.executor),
           keys_(keys),
+          lineage_(lineage),
           read_(read),
           request_(request),
           size_(request.get_size()),
@@ -156,7 +160,7 @@ private:
     }
 
     void start_object_read(size_t strip_index) {
-        Task<Result<Buffer>> task = read_object_ranges(reader_.runtime_.object_store, keys_[strip_index], request_);
+        Task<Result<Buffer>> task = read_object_ranges(reader_.runtime_, lineage_, keys_[strip_index], request_);
         object_reads_.spawn(forward_result(std::move(task), [this, strip_index](Result<Buffer> bytes) {
             if (bytes.ok()) {
                 add_bytes(strip_index, *std::move(bytes));
@@ -199,6 +203,7 @@ private:
     StripReader& reader_;
     Executor& executor_;
     const SegmentKeys& keys_;
+    const Lineage& lineage_;
     const StripRead& read_;
     ReadStrip& request_;
     const uint64_t size_;
@@ -226,13 +231,13 @@ StripReader::StripReader(const Runtime& runtime, const DriveLinks& links, Traffi
       invalid_read_count_(runtime.metrics.get_counter("segment_invalid_reads_total",
                                                       "Damaged ranges that reads detected and reported")) {}
 
-Task<Result<Buffer>> StripReader::read_strip(SegmentKeys keys, StripRead read) {
+Task<Result<Buffer>> StripReader::read_strip(SegmentKeys keys, Lineage lineage, StripRead read) {
     ReadStrip request{.ranges = std::move(read.ranges)};
     if (request.get_size() == 0) co_return Buffer();
     int data_loss_count = 0;
     int failure_count = 0;
     for (Backoff backoff(runtime_.random, 20ms, 500ms);; co_await backoff.wait()) {
-        Attempt attempt(*this, keys, read, request);
+        Attempt attempt(*this, keys, lineage, read, request);
         Result<Buffer> result = co_await attempt.run();
         if (result.ok() || absl::IsNotFound(result.status())) co_return result;
         if (absl::IsDataLoss(result.status()) && ++data_loss_count == kDataLossAttemptCount) co_return result;

@@ -12,7 +12,7 @@ class StripReader {
 public:
     StripReader(const Runtime& runtime, const DriveLinks& links, TrafficClass traffic_class);
 
-    Task<Result<Buffer>> read_strip(SegmentKeys keys, StripRead read);
+    Task<Result<Buffer>> read_strip(SegmentKeys keys, Lineage lineage, StripRead read);
 
 private:
     class Attempt;

@@ -71,12 +71,12 @@ Task<Status> read_batch(SegmentStorage& storage, StripBatch batch) {
 
 }  // namespace
 
-uint32_t compute_identity_checksum(ShardAddress shard, const ChunkIdentity& identity) {
+uint32_t compute_identity_checksum(const ShardAddress& shard, const ChunkIdentity& identity) {
     const ChunkAddress& address = identity.address;
     const uint64_t position = uint64_t{kChunkIdentityVersion} << 56 | uint64_t{shard.shard} << 40 |
                               uint64_t{address.strip_index} << 32 | address.offset;
-    const std::array<uint64_t, 5> words{shard.array_id, address.segment.epoch.value, address.segment.number, position,
-                                        identity.key};
+    const std::array<uint64_t, 5> words{shard.lineage.get_origin_id(shard.array_id), address.segment.epoch.value,
+                                        address.segment.number, position, identity.key};
     return compute_crc32c(get_object_bytes(words));
 }
 

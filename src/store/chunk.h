@@ -31,7 +31,7 @@ struct ChunkIdentity {
 
 // The trailer is the CRC32C of the chunk's bytes XOR this value, so a misplaced or stale chunk fails its check, and a
 // chunk can be moved without computing the CRC32C of its bytes again.
-uint32_t compute_identity_checksum(ShardAddress shard, const ChunkIdentity& identity);
+uint32_t compute_identity_checksum(const ShardAddress& shard, const ChunkIdentity& identity);
 
 struct Chunk {
     Buffer bytes;

@@ -14,6 +14,7 @@ public:
         : scheduler_(scheduler), origin_(scheduler.get_random().generate_duration(1h, 1000h)) {}
 
     Instant get_time() const override { return frozen_time_.value_or(origin_ + scheduler_.get_elapsed_time()); }
+    uint64_t get_unix_time_ms() const { return 1'800'000'000'000 + scheduler_.get_elapsed_time() / 1ms; }
     void freeze() { frozen_time_ = get_time(); }
     void unfreeze() {
         origin_ = get_time() - scheduler_.get_elapsed_time();
@@ -33,6 +34,7 @@ public:
         : scheduler_(scheduler), clock_(clock), name_(std::move(name)) {}
 
     Instant get_time() const override { return clock_.get_time(); }
+    uint64_t get_unix_time_ms() const override { return clock_.get_unix_time_ms(); }
     void defer(Callback<> callback) override;
     void post(Callback<> callback) override;
     TimerId add_timer(Instant deadline, Callback<> callback) override;

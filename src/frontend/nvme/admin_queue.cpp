@@ -159,11 +159,11 @@ void AdminQueue::execute_identify(CommandIndex index) {
             return send_page(make_active_namespace_page(namespaces_, id));
         case IdentifyPage::kNamespace:
             if (id == 0 || id > kMaxNamespaceId) return complete_command(index, CommandStatus::kInvalidNamespace);
-            return send_page(is_active ? make_namespace_page(catalog_->array_id, *entry->second)
+            return send_page(is_active ? make_namespace_page(catalog_->get_host_visible_id(), *entry->second)
                                        : Bytes(kIdentifySize));
         case IdentifyPage::kNamespaceDescriptors:
             if (!is_active) return complete_command(index, CommandStatus::kInvalidNamespace);
-            return send_page(make_namespace_descriptor_page(catalog_->array_id, id));
+            return send_page(make_namespace_descriptor_page(catalog_->get_host_visible_id(), id));
     }
     complete_command(index, CommandStatus::kInvalidField);
 }

@@ -54,22 +54,22 @@ void store_io_controller_fields(Bytes& page, uint32_t shard_count) {
 Bytes make_controller_page(const Catalog& catalog, std::string_view subsystem_nqn, uint16_t controller_id) {
     const bool is_discovery = subsystem_nqn == kDiscoveryNqn;
     Bytes page(kIdentifySize);
-    store_text(page, 4, 20, fmt::format("{:016x}", catalog.array_id), ' ');  // SN
-    store_text(page, 24, 40, "vdarray", ' ');                                // MN
-    store_text(page, 64, 8, VDARRAY_VERSION, ' ');                           // FR
-    store_field<uint8_t>(page, 77, encode_transfer_limit(kMaxDataSize));     // MDTS
-    store_field<uint16_t>(page, 78, controller_id);                          // CNTLID
-    store_field<uint32_t>(page, 80, kVersion);                               // VER
-    store_field<uint32_t>(page, 96, 0x01);                                   // CTRATT: 128-bit host identifiers.
-    store_field<uint8_t>(page, 111, is_discovery ? 2 : 1);                   // CNTRLTYPE
-    store_field<uint8_t>(page, 261, 0x04);                                   // LPA: offsets in Get Log Page.
-    store_field<uint16_t>(page, 320, 1);                                     // KAS, in units of 100 ms.
-    store_field<uint8_t>(page, 512, 0x66);                                   // SQES
-    store_field<uint8_t>(page, 513, 0x44);                                   // CQES
-    store_field<uint16_t>(page, 514, kMaxQueueSize);                         // MAXCMD
-    store_field<uint32_t>(page, 536, 0x300001);                              // SGLS: kSglInCapsule and kSglTransport.
-    store_text(page, 768, 256, subsystem_nqn, '\0');                         // SUBNQN
-    store_field<uint8_t>(page, 1803, 1);                                     // MSDBD
+    store_text(page, 4, 20, fmt::format("{:016x}", catalog.get_host_visible_id()), ' ');  // SN
+    store_text(page, 24, 40, "vdarray", ' ');                                             // MN
+    store_text(page, 64, 8, VDARRAY_VERSION, ' ');                                        // FR
+    store_field<uint8_t>(page, 77, encode_transfer_limit(kMaxDataSize));                  // MDTS
+    store_field<uint16_t>(page, 78, controller_id);                                       // CNTLID
+    store_field<uint32_t>(page, 80, kVersion);                                            // VER
+    store_field<uint32_t>(page, 96, 0x01);                  // CTRATT: 128-bit host identifiers.
+    store_field<uint8_t>(page, 111, is_discovery ? 2 : 1);  // CNTRLTYPE
+    store_field<uint8_t>(page, 261, 0x04);                  // LPA: offsets in Get Log Page.
+    store_field<uint16_t>(page, 320, 1);                    // KAS, in units of 100 ms.
+    store_field<uint8_t>(page, 512, 0x66);                  // SQES
+    store_field<uint8_t>(page, 513, 0x44);                  // CQES
+    store_field<uint16_t>(page, 514, kMaxQueueSize);        // MAXCMD
+    store_field<uint32_t>(page, 536, 0x300001);             // SGLS: kSglInCapsule and kSglTransport.
+    store_text(page, 768, 256, subsystem_nqn, '\0');        // SUBNQN
+    store_field<uint8_t>(page, 1803, 1);                    // MSDBD
     if (!is_discovery) store_io_controller_fields(page, catalog.shard_count);
     return page;
 }
