@@ -1,0 +1,14 @@
+#pragma once
+
+#include <set>
+
+#include "store/run.h"
+
+namespace vdarray {
+
+// Returns the volumes that have a block in one of `segments`. Reads the whole block map. After an error, any volume of
+// the shard can be affected.
+Task<Result<std::set<VolumeId>>> find_volumes_in_segments(const ChunkReader& reader, const RunList& runs,
+                                                          const std::set<SegmentId>& segments);
+
+}  // namespace vdarray
