@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "io/disk.h"
@@ -8,13 +9,26 @@ namespace vdarray {
 
 struct ObjectListing {
     std::vector<FileEntry> objects;  // Whole keys, in ascending order.
-    bool is_truncated = false;
+    bool is_truncated = false;       // Implies that `objects` is not empty.
 };
+
+enum class ObjectOperation : uint8_t { kGet, kPut, kDelete, kList };
+constexpr std::array kObjectOperations = {ObjectOperation::kGet, ObjectOperation::kPut, ObjectOperation::kDelete,
+                                          ObjectOperation::kList};
+
+inline std::string_view get_name(ObjectOperation operation) {
+    return std::array{"GET", "PUT", "DELETE", "LIST"}.at(static_cast<size_t>(operation));
+}
+
+// True if `key` has only the characters that an array uses.
+inline bool has_array_key_characters(std::string_view key) {
+    return key.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789/_-") == std::string_view::npos;
+}
 
 // One thread's client of the bucket. Each call is one attempt with a timeout, and a failed call may have taken effect.
 // Errors: kNotFound (no such key), kPermissionDenied (credentials), kFailedPrecondition (no such bucket, or another
 // permanent refusal), kOutOfRange (the object ends before the range does) and kUnavailable (retry). Keys use the
-// characters [a-z0-9/_-].
+// characters [a-z0-9/_-], and listings omit all others.
 class ObjectStore {
 public:
     virtual ~ObjectStore() = default;

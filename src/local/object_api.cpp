@@ -1,5 +1,6 @@
 #include "local/object_api.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
@@ -9,12 +10,27 @@
 #include <pugixml.hpp>
 
 #include "common/bytes.h"
+#include "s3/url_encoding.h"
 
 namespace vdarray {
 namespace {
 
 std::pair<std::string, std::string> split_once(absl::string_view text, char delimiter) {
     return absl::StrSplit(text, absl::MaxSplits(delimiter, 1));
+}
+
+std::string escape_xml(std::string_view text) {
+    return absl::StrReplaceAll(std::string(text), {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}});
+}
+
+// Not a digest, which would cost a pass over the object. The suffix says so to clients, as for a multipart upload.
+std::string make_etag_header(const Buffer& object) { return fmt::format("ETag: \"{:032x}-1\"\r\n", object.size()); }
+
+ObjectResponse make_denial_response(DenialEffect effect) {
+    if (effect == DenialEffect::kHang) return {.is_withheld = true};
+    return effect == DenialEffect::kExpire
+               ? make_error_response(400, "ExpiredToken", "a rule expires these credentials")
+               : make_error_response(403, "AccessDenied", "a rule denies this request");
 }
 
 ObjectResponse make_xml_response(int status_code, const std::string& document) {
@@ -30,26 +46,27 @@ ObjectResponse make_range_response(const Buffer& object, const std::string& rang
         return make_error_response(416, "InvalidRange", "expected bytes=FIRST-LAST, with FIRST inside the object");
     }
     last = std::min(last, object.size() - 1);
-    return {206, fmt::format("Content-Range: bytes {}-{}/{}\r\n", first, last, object.size()),
+    return {206,
+            make_etag_header(object) + fmt::format("Content-Range: bytes {}-{}/{}\r\n", first, last, object.size()),
             object.get_slice(first, last - first + 1)};
 }
 
 }  // namespace
 
 ObjectResponse make_error_response(int status_code, std::string_view error_code, std::string_view message) {
-    const std::string escaped = absl::StrReplaceAll(std::string(message), {{"&", "&amp;"}, {"<", "&lt;"}});
-    return make_xml_response(status_code,
-                             fmt::format("<Error><Code>{}</Code><Message>{}</Message></Error>", error_code, escaped));
+    return make_xml_response(status_code, fmt::format("<Error><Code>{}</Code><Message>{}</Message></Error>", error_code,
+                                                      escape_xml(message)));
 }
 
 ObjectResponse ObjectApi::execute_request(const ObjectRequest& request) const {
+    if (request.method == "PUT" && request.target == "/?denials") return replace_denials(request.upload);
     const auto [path, query] = split_once(request.target, '?');
     const auto [bucket, key] = split_once(absl::StripPrefix(path, "/"), '/');
     if (bucket != bucket_) return make_error_response(404, "NoSuchBucket", "this server has only bucket " + bucket_);
-    if (key.empty() && request.is_listing()) return list_objects(query);
-    if (key.empty() && request.method == "POST" && query.starts_with("delete")) return delete_objects(request.upload);
+    if (key.empty() && request.is_listing()) return list_objects(request, query);
+    if (key.empty() && request.method == "POST" && query.starts_with("delete")) return delete_objects(request);
 
-    Result<ObjectResponse> response = execute_object_request(request, key);
+    Result<ObjectResponse> response = execute_object_request(request, decode_url_component(key));
     if (response.ok()) return std::move(*response);
     const std::string_view message = get_message(response.status());
     if (absl::IsInvalidArgument(response.status())) return make_error_response(400, "InvalidRequest", message);
@@ -60,11 +77,16 @@ ObjectResponse ObjectApi::execute_request(const ObjectRequest& request) const {
 
 Result<ObjectResponse> ObjectApi::execute_object_request(const ObjectRequest& request, const std::string& key) const {
     if (!ObjectDirectory::is_valid_key(key))
-        return absl::InvalidArgumentError("a key must match [A-Za-z0-9/_-]{1,255}");
+        return absl::InvalidArgumentError("a key must have 1 to 255 bytes after percent-encoding");
+    const ObjectOperation operation = request.method == "PUT"      ? ObjectOperation::kPut
+                                      : request.method == "DELETE" ? ObjectOperation::kDelete
+                                                                   : ObjectOperation::kGet;
+    if (const auto effect = denials_.find_effect(request.access_key_id, operation, key))
+        return make_denial_response(*effect);
     if (request.method == "PUT") {
         RETURN_IF_ERROR(request.upload.status());
         RETURN_IF_ERROR(directory_.commit_upload(key, *request.upload));
-        return ObjectResponse{};
+        return ObjectResponse{.headers = make_etag_header(*request.upload)};
     }
     if (request.method == "DELETE") {
         RETURN_IF_ERROR(directory_.delete_object(key));
@@ -73,11 +95,13 @@ Result<ObjectResponse> ObjectApi::execute_object_request(const ObjectRequest& re
     if (request.method != "GET") return make_error_response(501, "NotImplemented", "use PUT, GET or DELETE");
     const Result<Buffer> object = directory_.get_object(key);
     RETURN_IF_ERROR(object.status());
-    return request.range.empty() ? ObjectResponse{.body = *object} : make_range_response(*object, request.range);
+    return request.range.empty() ? ObjectResponse{200, make_etag_header(*object), *object}
+                                 : make_range_response(*object, request.range);
 }
 
 // Always answers as in quiet mode, with the failed keys only.
-ObjectResponse ObjectApi::delete_objects(const Result<Buffer>& body) const {
+ObjectResponse ObjectApi::delete_objects(const ObjectRequest& request) const {
+    const Result<Buffer>& body = request.upload;
     pugi::xml_document document;
     if (!body.ok() || !document.load_buffer(body->data(), body->size()) || !document.child("Delete")) {
         return make_error_response(400, "MalformedXML", "expected a Delete element");
@@ -85,24 +109,56 @@ ObjectResponse ObjectApi::delete_objects(const Result<Buffer>& body) const {
     std::string errors;
     for (const pugi::xml_node object : document.child("Delete").children("Object")) {
         const std::string key = object.child_value("Key");
-        if (!ObjectDirectory::is_valid_key(key) || directory_.delete_object(key).ok()) continue;
-        errors += fmt::format("<Error><Key>{}</Key><Code>InternalError</Code></Error>", key);
+        const auto effect = denials_.find_effect(request.access_key_id, ObjectOperation::kDelete, key);
+        if (effect && effect != DenialEffect::kDeny) return make_denial_response(*effect);
+        if (!effect && (!ObjectDirectory::is_valid_key(key) || directory_.delete_object(key).ok())) continue;
+        errors += fmt::format("<Error><Key>{}</Key><Code>{}</Code></Error>", escape_xml(key),
+                              effect ? "AccessDenied" : "InternalError");
     }
     return make_xml_response(200, "<DeleteResult>" + errors + "</DeleteResult>");
 }
 
-ObjectResponse ObjectApi::list_objects(const std::string& query) const {
+// A continuation token is the last key of the previous page, in Base64.
+ObjectResponse ObjectApi::list_objects(const ObjectRequest& request, const std::string& query) const {
     std::map<std::string, std::string> parameters;
     for (const absl::string_view parameter : absl::StrSplit(query, '&')) {
         const auto [name, value] = split_once(parameter, '=');
-        parameters[name] = absl::StrReplaceAll(value, {{"%2F", "/"}, {"%2f", "/"}});
+        parameters[name] = decode_url_component(absl::StrReplaceAll(value, {{"+", " "}}));
     }
-    const ObjectListing listing = directory_.list_objects(parameters["prefix"], parameters["start-after"], page_size_);
+    const std::string& prefix = parameters["prefix"];
+    if (const auto effect = denials_.find_effect(request.access_key_id, ObjectOperation::kList, prefix))
+        return make_denial_response(*effect);
+    std::string start_after = parameters["start-after"];
+    if (parameters.contains("continuation-token") &&
+        !absl::Base64Unescape(parameters["continuation-token"], &start_after)) {
+        return make_error_response(400, "InvalidArgument", "continuation-token is not from this server");
+    }
+    size_t max_key_count = page_size_;
+    if (parameters.contains("max-keys") &&
+        (!absl::SimpleAtoi(parameters["max-keys"], &max_key_count) || max_key_count == 0)) {
+        return make_error_response(400, "InvalidArgument", "max-keys is not a positive integer");
+    }
+    const ObjectListing listing = directory_.list_objects(prefix, start_after, std::min(max_key_count, page_size_));
+    const bool is_encoded = parameters["encoding-type"] == "url";
     std::string document = fmt::format("<ListBucketResult><IsTruncated>{}</IsTruncated>", listing.is_truncated);
     for (const FileEntry& object : listing.objects) {
-        document += fmt::format("<Contents><Key>{}</Key><Size>{}</Size></Contents>", object.name, object.size);
+        const std::string key =
+            is_encoded ? absl::StrReplaceAll(encode_url_component(object.name), {{"%2F", "/"}, {"%20", "+"}})
+                       : escape_xml(object.name);
+        document += fmt::format("<Contents><Key>{}</Key><Size>{}</Size></Contents>", key, object.size);
+    }
+    if (is_encoded) document += "<EncodingType>url</EncodingType>";
+    if (listing.is_truncated) {
+        document += fmt::format("<NextContinuationToken>{}</NextContinuationToken>",
+                                absl::Base64Escape(listing.objects.back().name));
     }
     return make_xml_response(200, document + "</ListBucketResult>");
+}
+
+ObjectResponse ObjectApi::replace_denials(const Result<Buffer>& body) const {
+    const Status status = body.ok() ? denials_.replace_rules(get_bytes_as_text(*body)) : body.status();
+    return status.ok() ? ObjectResponse{.status_code = 204}
+                       : make_error_response(400, "InvalidRequest", get_message(status));
 }
 
 }  // namespace vdarray

@@ -1,6 +1,5 @@
 #include "local/object_directory.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <sys/file.h>
@@ -9,13 +8,16 @@
 
 #include "common/files.h"
 #include "io/async_file.h"
+#include "s3/url_encoding.h"
 
 namespace vdarray {
 namespace {
 
 constexpr uint64_t kSpareCapacity = 16 * kGiB;
 
-std::string get_file_name(const std::string& key) { return absl::StrReplaceAll(key, {{"/", "+"}}); }
+std::string get_file_name(std::string_view key) {
+    return absl::StrReplaceAll(encode_url_component(key), {{"%2F", "+"}, {".", "%2E"}, {"~", "%7E"}});
+}
 
 }  // namespace
 
@@ -33,17 +35,16 @@ Result<std::unique_ptr<ObjectDirectory>> ObjectDirectory::open(const std::string
     RETURN_IF_ERROR(opened->files_.initialize(preallocation));
     std::error_code error;
     for (std::filesystem::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
-        const std::string key = absl::StrReplaceAll(entry->path().filename().native(), {{"+", "/"}});
-        if (is_valid_key(key) && entry->is_regular_file(error)) opened->sizes_[key] = entry->file_size(error);
+        const std::string name = entry->path().filename();
+        const std::string key = decode_url_component(absl::StrReplaceAll(name, {{"+", "/"}}));
+        if (get_file_name(key) == name && entry->is_regular_file(error)) opened->sizes_[key] = entry->file_size(error);
     }
     if (error) return make_system_error(error.value(), "cannot list {}", directory);
     return opened;
 }
 
 bool ObjectDirectory::is_valid_key(std::string_view key) {
-    return !key.empty() && key.size() <= NAME_MAX && std::ranges::all_of(key, [](char character) {
-        return absl::ascii_isalnum(character) || character == '/' || character == '_' || character == '-';
-    });
+    return !key.empty() && get_file_name(key).size() <= NAME_MAX;
 }
 
 // On tmpfs, receiving into the file's mapping saves a copy. On a disk, it would cost a write fault for every page.

@@ -10,8 +10,9 @@
 
 namespace vdarray {
 
-// The objects of the stand-in: one file each, named by its key with '+' for '/'. A body goes to a temporary file,
-// which is renamed when complete, so a killed process leaves no partial object. Nothing is synced. Thread-safe.
+// The objects of the stand-in: one file each, named by its percent-encoded key with '+' for '/'. A body goes to a
+// temporary file, which is renamed when complete, so a killed process leaves no partial object. Nothing is synced.
+// Thread-safe.
 class ObjectDirectory {
 public:
     static Result<std::unique_ptr<ObjectDirectory>> open(const std::string& directory,

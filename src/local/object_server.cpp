@@ -42,7 +42,7 @@ public:
     ThreadedObjectServer(const ObjectServerOptions& options, std::unique_ptr<ObjectDirectory> directory)
         : options_(options),
           directory_(std::move(directory)),
-          api_(*directory_, options.bucket, std::max(options.injection.object_page_size, 1U)) {}
+          api_(*directory_, denials_, options.bucket, std::max(options.injection.object_page_size, 1U)) {}
     ~ThreadedObjectServer() override {
         for (const auto& worker : workers_) worker->get_thread().stop();
     }
@@ -83,6 +83,7 @@ private:
 
     const ObjectServerOptions options_;
     const std::unique_ptr<ObjectDirectory> directory_;
+    ObjectDenials denials_;
     const ObjectApi api_;
     std::vector<std::unique_ptr<ServerWorker>> workers_;
     size_t accepted_count_ = 0;

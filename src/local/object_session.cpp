@@ -1,7 +1,5 @@
 #include "local/object_session.h"
 
-#include <absl/strings/match.h>
-
 #include "common/bytes.h"
 #include "local/latency_model.h"
 
@@ -9,6 +7,14 @@ namespace vdarray {
 namespace {
 
 constexpr uint64_t kMaxObjectSize = kGiB;
+
+std::string parse_access_key_id(std::string_view authorization) {
+    constexpr std::string_view kLabel = "Credential=";
+    const size_t offset = authorization.find(kLabel);
+    if (offset == std::string_view::npos) return {};
+    authorization.remove_prefix(offset + kLabel.size());
+    return std::string(authorization.substr(0, authorization.find('/')));
+}
 
 }  // namespace
 
@@ -29,12 +35,12 @@ const http_parser_settings& ObjectSession::get_parser_settings() {
             },
         .on_header_field =
             [](http_parser* parser, const char* text, size_t size) {
-                get_session(parser).append_header_name({text, size});
+                get_session(parser).headers_.append_name({text, size});
                 return 0;
             },
         .on_header_value =
             [](http_parser* parser, const char* text, size_t size) {
-                get_session(parser).append_header_value({text, size});
+                get_session(parser).headers_.append_value({text, size});
                 return 0;
             },
         .on_headers_complete =
@@ -64,26 +70,13 @@ void ObjectSession::on_receive(ByteSpan bytes) {
 
 void ObjectSession::on_close(const Status&) { context_.destroy_session(*this); }
 
-// The parser reports a name or a value in several parts if it spans several receives.
-void ObjectSession::append_header_name(std::string_view text) {
-    if (!std::exchange(is_in_header_name_, true)) headers_.emplace_back();
-    headers_.back().first += text;
-}
-
-void ObjectSession::append_header_value(std::string_view text) {
-    is_in_header_name_ = false;
-    if (!headers_.empty()) headers_.back().second += text;
-}
-
 void ObjectSession::start_body() {
     sent_body_.confirm_receipt();
     request_.method = http_method_str(static_cast<http_method>(parser_.method));
-    is_in_header_name_ = false;
-    for (const auto& [name, value] : std::exchange(headers_, {})) {
-        if (absl::EqualsIgnoreCase(name, "range")) request_.range = value;
-        if (absl::EqualsIgnoreCase(name, "expect"))
-            connection_->send_copy(get_text_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
-    }
+    std::map<std::string, std::string> headers = headers_.take_headers();
+    request_.range = headers["range"];
+    request_.access_key_id = parse_access_key_id(headers["authorization"]);
+    if (headers.contains("expect")) connection_->send_copy(get_text_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
     const bool is_put = parser_.method == HTTP_PUT;
     if ((!is_put && parser_.method != HTTP_POST) || (parser_.flags & F_CONTENTLENGTH) == 0) return;
     if (parser_.content_length > kMaxObjectSize) {
@@ -111,6 +104,7 @@ void ObjectSession::handle_request() {
     if (sample_event(injection.object_timeout_probability)) return;
 
     ObjectResponse response = execute_or_fail(request);
+    if (response.is_withheld) return;
     if (request.method != "GET" && sample_event(injection.object_lost_reply_probability)) {
         return connection_->close_after_send();
     }

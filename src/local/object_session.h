@@ -5,6 +5,7 @@
 #include "io/network.h"
 #include "io/random.h"
 #include "local/object_api.h"
+#include "s3/header_collector.h"
 
 namespace vdarray {
 
@@ -30,8 +31,6 @@ private:
     static const http_parser_settings& get_parser_settings();
     static ObjectSession& get_session(http_parser* parser) { return *static_cast<ObjectSession*>(parser->data); }
 
-    void append_header_name(std::string_view text);
-    void append_header_value(std::string_view text);
     void start_body();
     void append_body(ByteSpan bytes);
     void handle_request();
@@ -43,8 +42,7 @@ private:
     const std::unique_ptr<Connection> connection_;
     http_parser parser_{};
     ObjectRequest request_;
-    std::vector<std::pair<std::string, std::string>> headers_;
-    bool is_in_header_name_ = false;
+    HeaderCollector headers_;
     Buffer unfilled_body_;
     uint64_t body_size_ = 0;
     SentPages sent_body_;  // Until the next request.

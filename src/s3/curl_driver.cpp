@@ -1,6 +1,7 @@
 #include "s3/curl_driver.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 
 #include <array>
 
@@ -29,6 +30,15 @@ StatusCode classify_transport_error(CURLcode code) {
     const bool is_permanent = code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_SSL_CACERT_BADFILE ||
                               code == CURLE_URL_MALFORMAT || code == CURLE_UNSUPPORTED_PROTOCOL;
     return is_permanent ? StatusCode::kFailedPrecondition : StatusCode::kUnavailable;
+}
+
+std::map<std::string, std::string> get_response_headers(CURL* handle) {
+    std::map<std::string, std::string> headers;
+    for (curl_header* header = curl_easy_nextheader(handle, CURLH_HEADER, -1, nullptr); header != nullptr;
+         header = curl_easy_nextheader(handle, CURLH_HEADER, -1, header)) {
+        headers[absl::AsciiStrToLower(header->name)] = header->value;
+    }
+    return headers;
 }
 
 }  // namespace
@@ -83,7 +93,7 @@ Task<Result<HttpResponse>> CurlDriver::send_request(HttpRequest request) {
     }
     long status_code = 0;
     curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status_code);
-    co_return HttpResponse{static_cast<int>(status_code), exchange.get_response_body()};
+    co_return HttpResponse{static_cast<int>(status_code), get_response_headers(handle), exchange.get_response_body()};
 }
 
 void CurlDriver::configure_handle(CURL* handle) const {

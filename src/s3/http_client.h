@@ -20,7 +20,11 @@ struct HttpRequest {
 
 struct HttpResponse {
     int status_code = 0;
+    std::map<std::string, std::string> headers;  // By lower-case name.
     Buffer body;
+
+    // Empty if the header is absent.
+    std::string get_header(const std::string& name) const { return headers.contains(name) ? headers.at(name) : ""; }
 };
 
 // One thread's pool of keep-alive connections to object_store.endpoint.

@@ -22,6 +22,16 @@ Future<Result<HttpResponse>> HttpConnection::send_request(std::string_view head,
 const http_parser_settings& HttpConnection::get_parser_settings() {
     static constexpr http_parser_settings kSettings{
         .on_message_begin = [](http_parser* parser) { return get_self(parser).response_ ? 0 : -1; },
+        .on_header_field =
+            [](http_parser* parser, const char* text, size_t size) {
+                get_self(parser).response_headers_.append_name({text, size});
+                return 0;
+            },
+        .on_header_value =
+            [](http_parser* parser, const char* text, size_t size) {
+                get_self(parser).response_headers_.append_value({text, size});
+                return 0;
+            },
         .on_headers_complete = [](http_parser* parser) { return get_self(parser).start_body(); },
         .on_body =
             [](http_parser* parser, const char* text, size_t size) {
@@ -64,11 +74,11 @@ int HttpConnection::start_body() {
 
 void HttpConnection::complete_response() {
     has_content_length_ = false;
-    Buffer body = std::exchange(response_body_, {}).get_filled_part();
+    HttpResponse response{static_cast<int>(parser_.status_code), response_headers_.take_headers(),
+                          std::exchange(response_body_, {}).get_filled_part()};
     if (parser_.status_code < HTTP_STATUS_OK) return;  // The final response follows.
     request_body_.confirm_receipt();
-    std::exchange(response_, std::nullopt)
-        ->set_value(HttpResponse{static_cast<int>(parser_.status_code), std::move(body)});
+    std::exchange(response_, std::nullopt)->set_value(std::move(response));
     // A server can refuse a request before it has read the body.
     if (http_should_keep_alive(&parser_) == 0 || connection_->get_queued_bytes() > 0) connection_.reset();
 }

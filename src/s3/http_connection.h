@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "s3/header_collector.h"
 #include "s3/response_body.h"
 
 namespace vdarray {
@@ -38,6 +39,7 @@ private:
     http_parser parser_{};
     std::optional<Promise<Result<HttpResponse>>> response_;  // Set while a request is in flight.
     SentPages request_body_;
+    HeaderCollector response_headers_;
     ResponseBody response_body_;
     bool has_response_started_ = false;
     bool has_content_length_ = false;

@@ -3,17 +3,21 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
-#include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "common/config_validation.h"
+#include "io/retry.h"
+#include "io/system_random.h"
 #include "s3/credentials.h"
 #include "s3/curl_driver.h"
 #include "s3/deletion_batcher.h"
 #include "s3/plain_http_client.h"
 #include "s3/request_signature.h"
 #include "s3/s3_response.h"
+#include "s3/url_encoding.h"
 
 namespace vdarray {
 namespace {
@@ -22,8 +26,7 @@ constexpr Duration kStartUpCheckTimeout = 1s;
 
 struct MethodMetrics {
     MethodMetrics(Metrics& metrics, const std::string& method)
-        : method(method),
-          requests(metrics.get_counter("object_store_requests_total", "Requests sent to the object store.",
+        : requests(metrics.get_counter("object_store_requests_total", "Requests sent to the object store.",
                                        {{"method", method}})),
           errors(metrics.get_counter("object_store_errors_total",
                                      "Object store requests that failed, except for a missing key.",
@@ -31,14 +34,10 @@ struct MethodMetrics {
           bytes(metrics.get_counter(fmt::format("object_store_{}_bytes_total", absl::AsciiStrToLower(method)),
                                     fmt::format("Body bytes of successful {} requests.", method))) {}
 
-    std::string method;
     prometheus::Counter& requests;
     prometheus::Counter& errors;
     prometheus::Counter& bytes;
 };
-
-// '/' is the only character of a key that a query string must encode.
-std::string encode_query_value(const std::string& key) { return absl::StrReplaceAll(key, {{"/", "%2F"}}); }
 
 // These are the variables that libcurl reads for an http:// URL. A proxy cannot reach this machine's loopback
 // interface.
@@ -64,14 +63,12 @@ public:
           credentials_(std::move(credentials)),
           credentials_reload_interval_(credentials_reload_interval),
           credentials_time_(reactor.get_time()),
-          put_metrics_(metrics, "PUT"),
-          get_metrics_(metrics, "GET"),
-          delete_metrics_(metrics, "DELETE"),
-          list_metrics_(metrics, "LIST"),
           http_client_(make_http_client(reactor, config_)),
-          deletions_(reactor, bucket_url_,
-                     [this](HttpRequest request) { return send_request(std::move(request), delete_metrics_); }),
-          requests_(reactor) {}
+          deletions_(reactor, bucket_url_, [this](HttpRequest request) { return run_deletion(std::move(request)); }),
+          requests_(reactor) {
+        for (const ObjectOperation operation : kObjectOperations)
+            metrics_.emplace_back(metrics, std::string(get_name(operation)));
+    }
 
     Future<Status> put_object(std::string key, Buffer data) override {
         return start_task(requests_, run_put(std::move(key), std::move(data)));
@@ -86,6 +83,7 @@ public:
 
 private:
     Task<Status> run_put(std::string key, Buffer data) {
+        const size_t size = data.size();
         HttpRequest request{"PUT", bucket_url_ + '/' + key, {}, std::move(data)};
         if (!config_.server_side_encryption.empty()) {
             request.headers["x-amz-server-side-encryption"] = config_.server_side_encryption;
@@ -93,7 +91,10 @@ private:
         if (!config_.kms_key_id.empty()) {
             request.headers["x-amz-server-side-encryption-aws-kms-key-id"] = config_.kms_key_id;
         }
-        co_return (co_await send_request(std::move(request), put_metrics_)).status();
+        const Result<HttpResponse> response = co_await send_request(ObjectOperation::kPut, std::move(request));
+        CO_RETURN_IF_ERROR(response.status());
+        if (!response->headers.contains("etag")) co_return co_await confirm_object(ObjectOperation::kPut, key, size);
+        co_return Status();
     }
 
     Task<Result<Buffer>> run_get(std::string key, std::optional<ByteRange> range) {
@@ -103,47 +104,129 @@ private:
             request.headers["range"] =
                 fmt::format("bytes={}-{}", range->offset, uint64_t{range->offset} + range->length - 1);
         }
-        Result<Buffer> body = co_await send_request(std::move(request), get_metrics_);
-        if (body.ok() && range && body->size() != range->length) {
-            co_return make_error(StatusCode::kOutOfRange, "GET {} with offset={} length={} returned {} bytes", key,
-                                 range->offset, range->length, body->size());
+        const Result<HttpResponse> response = co_await send_request(ObjectOperation::kGet, std::move(request));
+        // S3 denies a GET of an absent key to a caller that may not list the whole bucket.
+        if (absl::StrContains(response.status().message(), "403 AccessDenied")) {
+            const Result<uint64_t> size = co_await find_listed_size(key);
+            if (absl::IsNotFound(size.status())) co_return size.status();
         }
-        co_return body;
+        CO_RETURN_IF_ERROR(response.status());
+        // A body without a length ends with its connection, and so can be incomplete.
+        const bool is_delimited =
+            response->headers.contains("content-length") || response->headers.contains("transfer-encoding");
+        const bool is_whole = response->status_code == 200;
+        if (is_whole ? !response->headers.contains("etag") || !is_delimited : !range) {
+            CO_RETURN_IF_ERROR(co_await confirm_object(ObjectOperation::kGet, key, response->body.size()));
+        }
+        if (!range) co_return response->body;
+        Result<Buffer> part = extract_range(*response, *range);
+        co_return part.ok() ? std::move(part) : record_error(ObjectOperation::kGet, key, part.status());
     }
 
-    // The parameters are in the order that sign_request requires.
+    Task<Result<Buffer>> run_deletion(HttpRequest request) {
+        const Result<HttpResponse> response = co_await send_request(ObjectOperation::kDelete, std::move(request));
+        CO_RETURN_IF_ERROR(response.status());
+        co_return response->body;
+    }
+
+    Task<Result<uint64_t>> find_listed_size(std::string key) {
+        const Result<ObjectListing> listing = co_await run_list(key, "");
+        CO_RETURN_IF_ERROR(listing.status());
+        if (!listing->objects.empty() && listing->objects.front().name == key) co_return listing->objects.front().size;
+        co_return make_error(StatusCode::kNotFound, "the bucket lists no key {}", key);
+    }
+
+    // S3 sends an ETag with every object that it stores or returns. A response without one can be a proxy's.
+    Task<Status> confirm_object(ObjectOperation operation, std::string key, uint64_t expected_size) {
+        const Result<uint64_t> size = co_await find_listed_size(key);
+        if (size.ok() && *size == expected_size) co_return Status();
+        co_return record_error(
+            operation, key,
+            make_error(StatusCode::kUnavailable,
+                       "the response lacks the headers of S3, and a listing does not confirm size={}: {}",
+                       expected_size, size.ok() ? fmt::format("it has size={}", *size) : get_message(size.status())));
+    }
+
+    // Reads pages until one has a key to return. Any page can be empty, or have only keys of other programs.
     Task<Result<ObjectListing>> run_list(std::string prefix, std::string start_after) {
-        std::string url = bucket_url_ + "?list-type=2&prefix=" + encode_query_value(prefix);
-        if (!start_after.empty()) url += "&start-after=" + encode_query_value(start_after);
-        const Result<Buffer> body = co_await send_request({"GET", std::move(url)}, list_metrics_);
-        CO_RETURN_IF_ERROR(body.status());
-        co_return parse_object_listing(*body, start_after);
+        std::set<std::string> requested_urls;
+        for (std::string url = make_listing_url(prefix, start_after, ""); requested_urls.insert(url).second;) {
+            // The caller's retry would start again from the first page.
+            Task<Result<ListingPage>> request = requested_urls.size() == 1
+                                                    ? read_page(url, prefix)
+                                                    : retry_request(random_, [&] { return read_page(url, prefix); });
+            Result<ListingPage> page = co_await std::move(request);
+            CO_RETURN_IF_ERROR(page.status());
+            std::erase_if(page->objects, [&](const FileEntry& object) { return object.name <= start_after; });
+            if (!page->objects.empty() || !page->is_truncated)
+                co_return ObjectListing{std::move(page->objects), page->is_truncated};
+            url = make_listing_url(prefix, std::max(page->last_key, start_after), page->continuation_token);
+        }
+        co_return record_error(
+            ObjectOperation::kList, prefix,
+            absl::UnavailableError("a truncated page has neither a new continuation token nor a new key"));
     }
 
-    // Returns the body of a 2xx response. The wait for a connection precedes the signature, which expires, and has no
-    // timeout, as each request in flight either makes progress or times out.
-    Task<Result<Buffer>> send_request(HttpRequest request, MethodMetrics& metrics) {
+    // The parameters are in the order that sign_request requires. Keys can have characters that XML cannot express.
+    std::string make_listing_url(const std::string& prefix, const std::string& start_after,
+                                 const std::string& token) const {
+        std::string url = bucket_url_ + '?';
+        if (!token.empty()) url += "continuation-token=" + encode_url_component(token) + '&';
+        url += "encoding-type=url&list-type=2&prefix=" + encode_url_component(prefix);
+        if (token.empty() && !start_after.empty()) url += "&start-after=" + encode_url_component(start_after);
+        return url;
+    }
+
+    Task<Result<ListingPage>> read_page(std::string url, std::string prefix) {
+        const Result<HttpResponse> response = co_await send_request(ObjectOperation::kList, {"GET", url});
+        CO_RETURN_IF_ERROR(response.status());
+        Result<ListingPage> page = parse_listing_page(response->body, prefix);
+        co_return page.ok() ? std::move(page) : record_error(ObjectOperation::kList, url, page.status());
+    }
+
+    // Returns a response that passes check_response. The wait for a connection precedes the signature, which expires,
+    // and has no timeout, as each request in flight either makes progress or times out.
+    Task<Result<HttpResponse>> send_request(ObjectOperation operation, HttpRequest request) {
         while (active_count_ >= HttpClient::kMaxConnectionCount) co_await request_finished_.wait();
         ++active_count_;
         const absl::Cleanup finish_request = [this] {
             --active_count_;
             request_finished_.notify_all();
         };
+        Result<HttpResponse> response = co_await sign_and_send(operation, request);
+        if (response.ok() && adopt_server_time(*response)) response = co_await sign_and_send(operation, request);
+        const Status status = response.ok() ? check_response(operation, *response) : response.status();
+        if (!status.ok()) co_return record_error(operation, request.url, status);
+        get_metrics(operation).bytes.Increment(static_cast<double>(request.body.size() + response->body.size()));
+        co_return response;
+    }
+
+    Task<Result<HttpResponse>> sign_and_send(ObjectOperation operation, HttpRequest request) {
         reload_credentials_if_due();
-        if (!credentials_.access_key_id.empty())
-            sign_request(request, credentials_, config_.region, std::time(nullptr));
-        const std::string url = request.url;
-        const size_t request_size = request.body.size();
-        metrics.requests.Increment();
-        Result<HttpResponse> response = co_await http_client_->send_request(std::move(request));
-        if (response.ok() && response->status_code / 100 == 2) {
-            metrics.bytes.Increment(static_cast<double>(request_size + response->body.size()));
-            co_return std::move(response->body);
+        if (!credentials_.access_key_id.empty()) {
+            sign_request(request, credentials_, config_.region, std::time(nullptr) + clock_offset_);
         }
-        const Status error =
-            response.ok() ? make_response_error(response->status_code, response->body) : response.status();
-        if (!absl::IsNotFound(error)) metrics.errors.Increment();
-        co_return make_error(error.code(), "{} {}: {}", metrics.method, url, get_message(error));
+        get_metrics(operation).requests.Increment();
+        return http_client_->send_request(std::move(request));
+    }
+
+    // Returns true if `response` rejects the request's time and gives the server's.
+    bool adopt_server_time(const HttpResponse& response) {
+        if (response.status_code != 403 || get_s3_error_code(response) != "RequestTimeTooSkewed") return false;
+        const std::time_t server_time = curl_getdate(response.get_header("date").c_str(), nullptr);
+        if (server_time < 0) return false;
+        clock_offset_ = server_time - std::time(nullptr);
+        spdlog::warn("the object store's clock is {:+} s from this node's; signing requests with its time",
+                     clock_offset_);
+        return true;
+    }
+
+    MethodMetrics& get_metrics(ObjectOperation operation) { return metrics_[static_cast<size_t>(operation)]; }
+
+    // Returns `error` with the request in its message.
+    Status record_error(ObjectOperation operation, const std::string& target, const Status& error) {
+        if (!absl::IsNotFound(error)) get_metrics(operation).errors.Increment();
+        return make_error(error.code(), "{} {}: {}", get_name(operation), target, get_message(error));
     }
 
     void reload_credentials_if_due() {
@@ -160,10 +243,9 @@ private:
     S3Credentials credentials_;
     const Duration credentials_reload_interval_;
     Instant credentials_time_;
-    MethodMetrics put_metrics_;
-    MethodMetrics get_metrics_;
-    MethodMetrics delete_metrics_;
-    MethodMetrics list_metrics_;
+    std::time_t clock_offset_ = 0;  // The server's time minus this node's, once the server has rejected the latter.
+    std::vector<MethodMetrics> metrics_;  // By ObjectOperation.
+    SystemRandom random_;
     const std::unique_ptr<HttpClient> http_client_;
     size_t active_count_ = 0;
     Condition request_finished_;
@@ -193,8 +275,13 @@ Status check_bucket_access(const Config::ObjectStore& config) {
     const Status status = listing ? listing->status()
                                   : make_error(StatusCode::kUnavailable, "{} did not respond within {} ms",
                                                config.endpoint, kStartUpCheckTimeout / 1ms);
-    if (absl::IsUnavailable(status)) spdlog::warn("starting without the object store: {}", get_message(status));
-    if (status.ok() || absl::IsUnavailable(status)) return {};
+    // A policy can limit valid credentials to a prefix, and both it and an expired token can change without a restart.
+    const bool has_credentials =
+        !load_s3_credentials(config.credentials_file).value_or(S3Credentials{}).access_key_id.empty();
+    const bool is_tolerated = absl::IsUnavailable(status) || absl::StrContains(status.message(), " ExpiredToken") ||
+                              (has_credentials && absl::StrContains(status.message(), " AccessDenied"));
+    if (is_tolerated) spdlog::warn("continuing although the object store check failed: {}", get_message(status));
+    if (status.ok() || is_tolerated) return {};
     if (absl::StrContains(status.message(), "RequestTimeTooSkewed")) {
         return make_error(status.code(), "this node's clock differs from the object store's. Synchronize it. {}",
                           get_message(status));

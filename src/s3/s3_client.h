@@ -15,7 +15,8 @@ Result<std::unique_ptr<ObjectStore>> make_s3_client(Reactor& reactor, const Conf
                                                     Metrics& metrics, Duration credentials_reload_interval = 10s);
 
 // The start-up check. Returns an error that names the fix if the settings, the credentials or the bucket are wrong.
-// An unreachable server only logs a warning, as the array must start without it. Blocks for at most one second.
+// An unreachable server, an expired token or a denial by policy only logs a warning, as the array must start without
+// the bucket. Blocks for at most one second.
 Status check_bucket_access(const Config::ObjectStore& config);
 
 }  // namespace vdarray

@@ -15,6 +15,7 @@ import socket
 import subprocess
 import tempfile
 import time
+import tomllib
 import urllib.request
 from pathlib import Path
 
@@ -78,6 +79,11 @@ def reserve_port_block():
         except OSError:
             reservation.close()
     raise RuntimeError("no block of ports is free; lower VDARRAY_TEST_BASE_PORT")
+
+
+def make_credentials_environment(access_key_id):
+    """Returns an environment in which a command, and each node that it starts, signs requests as access_key_id."""
+    return os.environ | {"AWS_ACCESS_KEY_ID": access_key_id, "AWS_SECRET_ACCESS_KEY": "test-secret"}
 
 
 def create_scratch_directory():
@@ -190,6 +196,15 @@ class Cluster:
         # The status of a shard can be a few heartbeats old.
         time.sleep(0.3)
         return self.wait_for_status(is_flushed, "all writes are flushed", timeout)
+
+    def get_bucket_settings(self):
+        """Returns the object_store table of the configuration file."""
+        return tomllib.loads(self.config_path.read_text())["object_store"]
+
+    def set_bucket_denials(self, rules):
+        """Replaces the stand-in's access rules, which docs/object-store.md describes."""
+        url = self.get_bucket_settings()["endpoint"] + "/?denials"
+        HTTP_OPENER.open(urllib.request.Request(url, json.dumps(rules).encode(), method="PUT"), timeout=10).close()
 
     def get_admin_url(self, name):
         return f"http://127.0.0.1:{self.get_node(name)['admin_port']}"

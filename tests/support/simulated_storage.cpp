@@ -209,11 +209,11 @@ void SimulatedDirectory::damage_files(double probability) {
 
 class SimulatedBucket::Handle final : public ObjectStore {
 public:
-    Handle(SimulatedBucket& bucket, SimulatedExecutor& executor) : bucket_(bucket), executor_(executor) {}
+    Handle(SimulatedBucket& bucket, SimulatedExecutor& executor, std::string host)
+        : bucket_(bucket), executor_(executor), host_(std::move(host)) {}
 
     Future<Status> put_object(std::string key, Buffer data) override {
-        ASSERT_INVARIANT(key.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789/_-") == std::string::npos,
-                         "key={} has a character outside [a-z0-9/_-]", key);
+        ASSERT_INVARIANT(has_array_key_characters(key), "key={} has a character outside [a-z0-9/_-]", key);
         return run_request<Status>("PUT", key, [&bucket = bucket_, key, data] {
             if (bucket.faults.is_full) return make_error(StatusCode::kFailedPrecondition, "the quota is exceeded");
             if (bucket.on_change) bucket.on_change(key, &data);
@@ -263,6 +263,12 @@ private:
         };
         const Status unavailable = make_error(StatusCode::kUnavailable, "injected object store failure");
         if (faults.is_unreachable) return fail(bucket_.timeout, unavailable);
+        for (const Denial& denial : faults.denials) {
+            if ((!denial.host.empty() && denial.host != host_) || !key.starts_with(denial.prefix)) continue;
+            if (denial.operation && get_name(*denial.operation) != method) continue;
+            if (denial.is_silent) return fail(bucket_.timeout, unavailable);
+            return fail(latency, make_error(StatusCode::kPermissionDenied, "{} {}: injected denial", method, key));
+        }
         if (!faults.error.ok()) return fail(latency, faults.error);
         if (random.generate_bool(faults.error_probability)) return fail(latency, unavailable);
         const bool is_late = random.generate_bool(faults.late_effect_probability);
@@ -277,10 +283,11 @@ private:
 
     SimulatedBucket& bucket_;
     SimulatedExecutor& executor_;
+    std::string host_;
 };
 
-std::unique_ptr<ObjectStore> SimulatedBucket::open(SimulatedExecutor& executor) {
-    return std::make_unique<Handle>(*this, executor);
+std::unique_ptr<ObjectStore> SimulatedBucket::open(SimulatedExecutor& executor, std::string host) {
+    return std::make_unique<Handle>(*this, executor, std::move(host));
 }
 
 }  // namespace vdarray

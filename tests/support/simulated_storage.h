@@ -74,6 +74,13 @@ private:
 
 class SimulatedBucket {
 public:
+    // Matching requests fail with kPermissionDenied, or after `timeout` if `is_silent`.
+    struct Denial {
+        std::string host;                          // Empty: every host.
+        std::optional<ObjectOperation> operation;  // Absent: every operation.
+        std::string prefix;
+        bool is_silent = false;
+    };
     struct Faults {
         double error_probability = 0;        // The call fails without effect.
         double lost_reply_probability = 0;   // The call takes effect, then fails after `timeout`.
@@ -82,11 +89,12 @@ public:
         bool is_full = false;                // Every PUT fails.
         Status error;                        // If not OK, every call returns it.
         std::string unreadable_key;          // Every GET of this key fails.
+        std::vector<Denial> denials;
     };
 
     explicit SimulatedBucket(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-    std::unique_ptr<ObjectStore> open(SimulatedExecutor& executor);
+    std::unique_ptr<ObjectStore> open(SimulatedExecutor& executor, std::string host = "");
 
     std::map<std::string, Buffer> objects;
     LatencyModel latency{.minimum = 1ms, .maximum = 10ms, .spike_maximum = 1s};

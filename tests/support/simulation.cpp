@@ -5,7 +5,7 @@ namespace vdarray {
 SimulatedThread::SimulatedThread(Simulation& simulation, SimulatedProcess& process, size_t index)
     : executor(simulation.get_scheduler(), process.clock_, fmt::format("{}/{}", process.get_host(), index)),
       network(simulation.get_network(), executor, process.get_host()),
-      object_store(simulation.get_bucket().open(executor)),
+      object_store(simulation.get_bucket().open(executor, process.get_host())),
       random(simulation.get_random().generate_uint64()),
       runtime{executor, network, *object_store, random, process.get_metrics()} {}
 

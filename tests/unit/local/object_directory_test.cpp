@@ -83,12 +83,17 @@ TEST_P(ObjectDirectoryTest, KilledProcessLeavesNoPartialObject) {
 
 TEST_P(ObjectDirectoryTest, DirectoryIsExclusive) { EXPECT_FALSE(ObjectDirectory::open(path).ok()); }
 
-INSTANTIATE_TEST_SUITE_P(FileSystems, ObjectDirectoryTest, testing::Values("/dev/shm", "/var/tmp"));
-
-TEST(ObjectKeyTest, KeysCannotNameOtherFiles) {
-    EXPECT_TRUE(ObjectDirectory::is_valid_key("a/b-c_0"));
-    for (const char* key : {"", "..", ".temporary-0", "a+b", "a<b"}) EXPECT_FALSE(ObjectDirectory::is_valid_key(key));
+TEST_P(ObjectDirectoryTest, KeysCannotNameOtherFiles) {
+    const std::vector<std::string> keys = {"..", "../a", ".temporary-0", "a+b", "a/b", "a%2Fb", "a<b"};
+    for (size_t index = 0; index < keys.size(); ++index) put_object(keys[index], data.get_slice(index, 100));
+    reopen_directory();
+    for (size_t index = 0; index < keys.size(); ++index)
+        EXPECT_TRUE(has_object(keys[index], data.get_slice(index, 100))) << keys[index];
+    EXPECT_EQ(count_files(), keys.size());
+    EXPECT_FALSE(ObjectDirectory::is_valid_key(""));
 }
+
+INSTANTIATE_TEST_SUITE_P(FileSystems, ObjectDirectoryTest, testing::Values("/dev/shm", "/var/tmp"));
 
 }  // namespace
 }  // namespace vdarray

@@ -3,10 +3,13 @@
 
 #include <gmock/gmock.h>
 
+#include "common/bytes.h"
+#include "io/object_listing.h"
 #include "io/object_store_proxy.h"
 #include "io/reactor_thread.h"
 #include "local/object_server.h"
-#include "s3/http_client.h"
+#include "s3/plain_http_client.h"
+#include "s3/url_encoding.h"
 #include "support/system_test.h"
 #include "support/test_data.h"
 
@@ -41,6 +44,12 @@ protected:
     }
     void expect_object(const std::string& key, const Buffer& expected) {
         EXPECT_TRUE(get_text(get_object(key).value()) == get_text(expected)) << key;
+    }
+    // Returns the HTTP status code.
+    int set_denials(std::string_view rules) {
+        const auto http_client = make_plain_http_client(reactor->get_network(), config);
+        const HttpRequest request{"PUT", config.endpoint + "?denials", {}, Buffer::copy_from(get_text_bytes(rules))};
+        return wait_for_result(http_client->send_request(request)).value().status_code;
     }
 
     const TemporaryDirectory directory;
@@ -95,6 +104,45 @@ TEST_P(S3ClientTest, ListingIsPagedAndLimitedToThePrefix) {
                 FieldsAre(ElementsAre(FieldsAre("b/3", 7), FieldsAre("b/4", 7)), false));
 }
 
+TEST_P(S3ClientTest, ListingSkipsWholePagesOfForeignKeys) {
+    for (const char* key : {"a", "b c", "b%2F", "b&<", "b+", "b.txt", "b\x01", "b\xc3\xa9", "c", "d e", "d f", "d g"}) {
+        put_object(encode_url_component(key), data.get_slice(0, 7));
+    }
+    restart_server({.object_page_size = 2});
+    SeededRandom random(1);
+    EXPECT_THAT(wait_for_result(list_all_objects(*client, random, "")).value(),
+                ElementsAre(FieldsAre("a", 7), FieldsAre("c", 7)));
+}
+
+TEST_P(S3ClientTest, DenialOfOneKeyInABatchFailsOnlyItsDeletion) {
+    for (const char* key : {"kept/a", "other"}) put_object(key, data);
+    ASSERT_EQ(set_denials(R"([{"operations": ["PUT", "DELETE"], "prefix": "kept/"}])"), 204);
+    std::vector<Future<Status>> deletions;
+    for (const char* key : {"kept/a", "other"}) deletions.emplace_back(client->delete_object(key));
+    EXPECT_THAT(wait_for_result(await_all(std::move(deletions))),
+                ElementsAre(testing::Truly(absl::IsPermissionDenied), Status()));
+    EXPECT_TRUE(absl::IsPermissionDenied(wait_for_result(client->put_object("kept/a", {}))));
+    expect_object("kept/a", data);
+    EXPECT_TRUE(absl::IsNotFound(get_object("other").status()));
+}
+
+TEST_P(S3ClientTest, DeniedGetMeansAMissingKeyOnlyIfAListingAgrees) {
+    put_object("ab", data);
+    ASSERT_EQ(set_denials(R"([{"operations": ["GET"]}])"), 204);
+    EXPECT_TRUE(absl::IsPermissionDenied(get_object("ab").status()));
+    EXPECT_TRUE(absl::IsNotFound(get_object("a").status()));
+    ASSERT_EQ(set_denials("[{}]"), 204);
+    EXPECT_TRUE(absl::IsPermissionDenied(get_object("a").status()));
+}
+
+TEST_P(S3ClientTest, InvalidOrUnrelatedDenialsHaveNoEffect) {
+    for (const char* rules : {"", "{}", "[1]", R"([{"effect": "x"}])", R"([{"operations": ["put"]}])"}) {
+        EXPECT_EQ(set_denials(rules), 400) << rules;
+    }
+    ASSERT_EQ(set_denials(R"([{"access_key_id": "other"}])"), 204);
+    put_object("a", data);
+}
+
 TEST_P(S3ClientTest, RequestsBeyondTheConnectionLimitAreQueued) {
     std::vector<Future<Status>> puts;
     puts.reserve(300);
@@ -139,7 +187,7 @@ TEST_P(S3ClientTest, SlowTransferOutlastsTheTimeoutInBothDirections) {
         received.append(bytes.data(),
                         std::max<ssize_t>(::recv(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT), 0));
     }
-    for (const char byte : std::string_view("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nab")) {
+    for (const char byte : std::string_view("HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: 0\r\n\r\n")) {
         ASSERT_FALSE(put.is_ready());
         ASSERT_EQ(::send(socket.get(), &byte, 1, MSG_NOSIGNAL), 1);
         wait_for_result(sleep_for(25ms));

@@ -1,6 +1,7 @@
-// The S3 client against a server that records one request and sends a fixed response.
+// The S3 client against a server that records requests and sends fixed responses.
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <future>
 
 #include "common/bytes.h"
@@ -12,8 +13,24 @@
 namespace vdarray {
 namespace {
 
+using testing::ElementsAre;
 using testing::FieldsAre;
 using testing::HasSubstr;
+
+std::string make_response(int status_code, std::string_view body, std::string_view headers = "ETag: 1\r\n") {
+    return fmt::format("HTTP/1.1 {} X\r\n{}Connection: close\r\nContent-Length: {}\r\n\r\n{}", status_code, headers,
+                       body.size(), body);
+}
+
+// The page is truncated if it has a `token`. Every object has size 2.
+std::string make_page(const std::vector<std::string>& keys, std::string_view token = "") {
+    std::string body = fmt::format(
+        "<ListBucketResult><EncodingType>url</EncodingType><IsTruncated>{}</IsTruncated>"
+        "<NextContinuationToken>{}</NextContinuationToken>",
+        !token.empty(), token);
+    for (const std::string& key : keys) body += fmt::format("<Contents><Key>{}</Key><Size>2</Size></Contents>", key);
+    return make_response(200, body + "</ListBucketResult>");
+}
 
 class S3ProtocolTest : public ReactorFixture, public ConnectionHandler {
 protected:
@@ -29,14 +46,12 @@ protected:
     void on_receive(ByteSpan bytes) override {
         request += get_text(bytes);
         if (!request.ends_with("\r\n\r\n")) return;
-        connection->send_copy(get_text_bytes(response));
+        connection->send_copy(get_text_bytes(first_responses.empty() ? response : first_responses.front()));
+        if (!first_responses.empty()) first_responses.pop_front();
         connection->close_after_send();
     }
     void on_close(const Status&) override {}
-    void set_response(int status_code, const std::string& body) {
-        response = fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}", status_code,
-                               body.size(), body);
-    }
+    void set_response(int status_code, const std::string& body) { response = make_response(status_code, body); }
     StatusCode get_error_code(int status_code, const std::string& error_code) {
         set_response(status_code, error_code.empty() ? "<html>" : "<Error><Code>" + error_code + "</Code></Error>");
         return wait_for_result(client->get_object("a", {})).status().code();
@@ -51,6 +66,7 @@ protected:
                                      .server_side_encryption = "aws:kms",
                                      .kms_key_id = "key-1"};
     std::string request;
+    std::deque<std::string> first_responses;  // Each is sent once, before `response` applies.
     std::string response;
     std::unique_ptr<Connection> connection;
     const Result<std::unique_ptr<Listener>> listener =
@@ -96,6 +112,91 @@ TEST_F(S3ProtocolTest, ErrorsAreClassified) {
     EXPECT_EQ(get_error_code(400, "RequestTimeout"), StatusCode::kUnavailable);
     EXPECT_EQ(get_error_code(429, ""), StatusCode::kUnavailable);
     EXPECT_EQ(get_error_code(502, ""), StatusCode::kUnavailable);
+    EXPECT_EQ(get_error_code(200, "NoSuchKey"), StatusCode::kUnavailable);
+    EXPECT_EQ(get_error_code(307, "TemporaryRedirect"), StatusCode::kUnavailable);
+    EXPECT_EQ(get_error_code(400, "TokenRefreshRequired"), StatusCode::kPermissionDenied);
+    EXPECT_EQ(get_error_code(403, "InvalidObjectState"), StatusCode::kFailedPrecondition);
+}
+
+TEST_F(S3ProtocolTest, Status200WithAnErrorOrAForeignBodyFailsEveryOperation) {
+    for (const std::string& text :
+         {make_response(200, " \n<?xml version=\"1.0\"?><Error><Code>InternalError</Code></Error>"),
+          make_response(200, "<Error><Code>Slow"), make_response(200, "<html>Maintenance</html>"),
+          make_response(200, R"({"error": 1})", ""), make_response(202, "")}) {
+        response = text;
+        EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->put_object("a", {})))) << text;
+        EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->get_object("a", {})).status())) << text;
+        EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->get_object("a", ByteRange{0, 1})).status())) << text;
+        EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->delete_object("a")))) << text;
+        EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->list_objects("", "")).status())) << text;
+    }
+    EXPECT_EQ(metrics.get_counter("object_store_errors_total", "", {{"method", "PUT"}}).Value(), 5);
+}
+
+TEST_F(S3ProtocolTest, ResponseWithoutAnETagCountsOnlyIfAListingConfirmsIt) {
+    response = make_page({"a"});
+    first_responses = {make_response(200, "", "")};
+    EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->put_object("a", {}))));
+    first_responses = {make_response(200, "", "")};
+    EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->get_object("a", {})).status()));
+    first_responses = {make_response(200, "ab", "")};
+    EXPECT_EQ(get_text(wait_for_result(client->get_object("a", {})).value()), "ab");
+}
+
+TEST_F(S3ProtocolTest, VolumeDataThatResemblesAnErrorIsReturned) {
+    const std::string text = "<Error><Code>NoSuchKey</Code></Error>";
+    set_response(200, text + '\0');
+    EXPECT_EQ(get_text(wait_for_result(client->get_object("a", {})).value()), text + '\0');
+    response = make_response(206, text, "Content-Range: bytes 0-36/100\r\n");
+    EXPECT_EQ(get_text(wait_for_result(client->get_object("a", ByteRange{0, 37})).value()), text);
+}
+
+TEST_F(S3ProtocolTest, IgnoredOrAlteredRangeNeverGivesOtherBytes) {
+    const auto get_range = [&](ByteRange range) { return wait_for_result(client->get_object("a", range)); };
+    set_response(200, "abcd");
+    EXPECT_EQ(get_text(get_range({1, 2}).value()), "bc");
+    EXPECT_TRUE(absl::IsOutOfRange(get_range({1, 4}).status()));
+    response = make_response(206, "ab", "Content-Range: bytes 0-1/4\r\n");
+    for (const ByteRange range : {ByteRange{1, 2}, ByteRange{0, 3}, ByteRange{0, 1}}) {
+        EXPECT_TRUE(absl::IsUnavailable(get_range(range).status()));
+    }
+    EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->get_object("a", {})).status()));
+}
+
+TEST_F(S3ProtocolTest, ListingFollowsTokensThroughEmptyAndFailedPages) {
+    first_responses = {make_page({}, "1+/="), make_response(503, ""), make_page({"p%2Fa+b"}, "2"),
+                       make_page({"p%2Fc"})};
+    EXPECT_THAT(wait_for_result(client->list_objects("p/", "")).value(),
+                FieldsAre(ElementsAre(FieldsAre("p/c", 2)), false));
+    EXPECT_THAT(request, HasSubstr("?continuation-token=1%2B%2F%3D&encoding-type=url&list-type=2&prefix=p%2F "));
+}
+
+TEST_F(S3ProtocolTest, ListingThatRepeatsATokenOrIgnoresThePrefixFails) {
+    for (const std::string& page : {make_page({}, "same"), make_page({"other"})}) {
+        response = page;
+        EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->list_objects("p/", "")).status()));
+    }
+}
+
+TEST_F(S3ProtocolTest, MissingBucketIsNeverTakenForAMissingKey) {
+    set_response(404, "<Error><Code>NoSuchBucket</Code></Error>");
+    EXPECT_TRUE(absl::IsFailedPrecondition(wait_for_result(client->delete_object("a"))));
+    set_response(404, "<Error><Code>NoSuchKey</Code></Error>");
+    EXPECT_TRUE(absl::IsFailedPrecondition(wait_for_result(client->list_objects("", "")).status()));
+}
+
+TEST_F(S3ProtocolTest, RedirectNamesTheRegionOfTheBucket) {
+    response = make_response(301, "<Error><Code>PermanentRedirect</Code></Error>", "x-amz-bucket-region: region-2\r\n");
+    EXPECT_THAT(get_message(wait_for_result(client->put_object("a", {}))),
+                AllOf(HasSubstr("object_store.region"), HasSubstr("region-2")));
+}
+
+TEST_F(S3ProtocolTest, SkewedRequestIsSignedAgainWithTheTimeOfTheServer) {
+    first_responses = {make_response(403, "<Error><Code>RequestTimeTooSkewed</Code></Error>",
+                                     "Date: Fri, 24 May 2013 12:00:00 GMT\r\n")};
+    set_response(200, "");
+    EXPECT_EQ(wait_for_result(client->put_object("a", {})), Status());
+    EXPECT_THAT(request, HasSubstr("x-amz-date: 20130524T12"));
 }
 
 TEST_F(S3ProtocolTest, StartUpCheckAttributesASkewedRequestTimeToTheClock) {
@@ -107,33 +208,39 @@ TEST_F(S3ProtocolTest, StartUpCheckAttributesASkewedRequestTimeToTheClock) {
 }
 
 TEST_F(S3ProtocolTest, ChunkedBodyIsAcceptedOnlyWhenComplete) {
-    response = "HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n5\r\nbcdef\r\n";
+    response =
+        "HTTP/1.1 200 OK\r\nETag: 1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n5\r\nbcdef\r\n";
     EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->get_object("a", {})).status()));
     response += "0\r\n\r\n";
     EXPECT_EQ(get_text(wait_for_result(client->get_object("a", {})).value()), "abcdef");
 }
 
 TEST_F(S3ProtocolTest, InterimResponseIsSkipped) {
-    response = "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nab";
+    response = "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: 2\r\n\r\nab";
     EXPECT_EQ(get_text(wait_for_result(client->get_object("a", {})).value()), "ab");
 }
 
 TEST_F(S3ProtocolTest, RequestIsResentIfTheServerClosedItsIdleConnection) {
-    response = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nab";
+    response = "HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: 2\r\n\r\nab";
     for (int index = 0; index < 3; ++index) EXPECT_EQ(wait_for_result(client->get_object("a", {})).status(), Status());
 }
 
 TEST_F(S3ProtocolTest, MalformedOrOversizedResponseIsRetryable) {
-    for (const char* text : {"", "not HTTP\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 99999999999\r\n\r\na"}) {
+    for (const char* text :
+         {"", "not HTTP\r\n\r\n", "HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: 99999999999\r\n\r\na"}) {
         response = text;
         EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->get_object("a", {})).status())) << text;
     }
 }
 
 TEST_F(S3ProtocolTest, DamagedListingIsNeverTakenForAShortOne) {
-    const std::string start = "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>b</Key></Contents>";
-    for (const std::string& body : {std::string(), std::string("<html></html>"), start,
-                                    start + "<Contents><Key>a</Key></Contents></ListBucketResult>"}) {
+    const std::string start =
+        "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>b</Key><Size>1</Size></Contents>";
+    for (const std::string& body :
+         {std::string(), std::string("<html></html>"), start,
+          start + "<Contents><Key>a</Key><Size>1</Size></Contents></ListBucketResult>",
+          start + "<Contents><Key>c</Key></Contents></ListBucketResult>", start + "<Error/></ListBucketResult>",
+          std::string("<ListBucketResult><IsTruncated/></ListBucketResult>")}) {
         set_response(200, body);
         EXPECT_FALSE(wait_for_result(client->list_objects("", "")).ok()) << body;
     }
