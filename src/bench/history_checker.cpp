@@ -114,7 +114,6 @@ private:
     std::optional<RegisterViolation> find_torn_write(uint64_t offset, size_t observation_index,
                                                      const std::vector<RegisterAccess>& accesses) const {
         const Observation& found = observations_[observation_index];
-        if (!is_atomic(operations_[found.read])) return std::nullopt;
         size_t index = observation_index;
         while (index > 0 && observations_[index - 1].read == found.read) --index;
         for (; index < observations_.size() && observations_[index].read == found.read; ++index) {

@@ -32,6 +32,7 @@ enum class Rule {
     kRejectEndedSession,
     kApplyWriteOnce,
     kHoldAbandonedWrite,
+    kRereadInconsistentPieces,
     // Store.
     kUploadAllStripsBeforeRoot,
     kDeleteOnlyBelowSegmentFloor,

@@ -55,13 +55,24 @@ enum class IoStatus : uint8_t {
     kCancelled,  // By VolumeService::cancel_requests.
 };
 
+// Tells whether the results of two adjacent reads can be joined. See data_path/split_read.h.
+struct ReadVersion {
+    Sequence included_sequence = 0;  // The data includes every record up to this one.
+    // The data includes no later atomic record that crosses that end of the range.
+    Sequence start_crossing_sequence = 0;
+    Sequence end_crossing_sequence = 0;
+
+    VDARRAY_FIELDS(included_sequence, start_crossing_sequence, end_crossing_sequence)
+};
+
 struct IoResult {
     IoStatus status = IoStatus::kOk;
     uint64_t proof_token = 0;
     std::vector<AllocationExtent> extents;  // For kGetAllocation: a non-empty prefix of the range.
     Buffer data;                            // For kRead.
+    ReadVersion version;                    // For a piece of a kRead.
 
-    VDARRAY_FIELDS(status, proof_token, extents)
+    VDARRAY_FIELDS(status, proof_token, extents, version)
 };
 
 using CatalogSnapshot = std::shared_ptr<const Catalog>;

@@ -88,7 +88,7 @@ public:
     // reads: a write that covers part of a block is merged when it is read or flushed.
     virtual void apply(Record record) = 0;
     // The result includes every record applied before the task started, and each record wholly or not at all.
-    // `length` is at most 1 MiB. The only error is kDataLoss.
+    // `length` is at most kMaxTransferSize. The only error is kDataLoss.
     virtual Task<Result<Buffer>> read(VolumeId volume, uint64_t offset, uint32_t length) = 0;
     // Describes a non-empty prefix of the range, with bounded work.
     virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(VolumeId volume, uint64_t offset,

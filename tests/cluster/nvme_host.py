@@ -30,9 +30,8 @@ def encode_write(volume_id, data):
     return encode_command(WRITE, volume_id, (0, 0, len(data) // LBA_SIZE - 1), data)
 
 
-def encode_read(volume_id, size):
-    """Returns a read at offset 0."""
-    return encode_command(READ, volume_id, (0, 0, size // LBA_SIZE - 1), transfer_size=size)
+def encode_read(volume_id, size, offset=0):
+    return encode_command(READ, volume_id, (offset // LBA_SIZE, 0, size // LBA_SIZE - 1), transfer_size=size)
 
 
 def receive_exactly(connection, size):
@@ -83,6 +82,14 @@ class Association:
             receive_result(self.admin_queue)
             self.send_event_request()
         receive_result(self.io_queue)
+
+    def read_data(self, volume_id, size, offset):
+        self.io_queue.sendall(encode_read(volume_id, size, offset))
+        pdu_type, data_size = struct.unpack("<B15xI4x", receive_exactly(self.io_queue, 24))
+        assert (pdu_type, data_size) == (READ_DATA, size)
+        data = receive_exactly(self.io_queue, size)
+        receive_result(self.io_queue)
+        return data
 
     def start_data_transfer(self, volume_id, size):
         """Sends a write at offset 0 with its data outside the capsule, up to the first byte of that data."""

@@ -99,8 +99,6 @@ class HistoryCheck:
         for (write, offset, length), (other, other_offset, other_length) in itertools.permutations(extents, 2):
             if write is other or not is_atomic(write) or not overlaps_range(write, other_offset, other_length):
                 continue
-            if not is_atomic(read) and max(self._end_times[write.id], self._end_times[other.id]) > read.send_time:
-                continue
             is_other_older = self._end_times[other.id] < write.send_time
             if is_other_older or (is_atomic(other) and overlaps_range(other, offset, length)):
                 self._report("torn write", other_offset, write, other, read)

@@ -39,6 +39,7 @@ ZEROED_WRITE = [create_write(1, 0, 1), create_write(2, 2, 3, kind="zero")]
     ("torn write", [*UNANSWERED_OVERWRITE, create_read(4, 5, [2, 1])]),
     ("torn write", [create_write(1, 0, 3), create_write(2, 1, 3), create_read(4, 5, [1, 2])]),
     ("torn write", [create_write(1, 0, 1), create_read(4, 5, [1, ZERO_ID])]),
+    ("torn write", [create_write(1, 0, 1, 256), create_write(2, 3, 6), create_read(4, 5, [2] + [1] * 255)]),
     ("stale read", [*UNANSWERED_OVERWRITE, create_read(4, 5, [2]), create_read(6, 7, [1], first_sector=1)]),
     ("resurrected write", [*RESENT_WRITE, create_read(4, 5, [1, 1])]),
     ("resurrected write", [*RESENT_WRITE, create_write(3, 4, 5), create_read(6, 7, [1, 1])]),

@@ -305,6 +305,18 @@ RuleSchedule make_random(Rule rule, std::string name, std::string check) {
 
 }  // namespace
 
+RunOptions make_large_read_options() {
+    return {.edit_tunables = [](Tunables& tunables) {
+        tunables.config.drive.data_capacity = kGiB;
+        // Slower links cannot carry this load within the clients' request timeout.
+        tunables.network.latency = {.minimum = 5us, .maximum = 200us};
+        tunables.workload.active_size = 2 * kMiB;
+        tunables.workload.hot_size = 16 * kKiB;
+        tunables.workload.queue_depth = 4;
+        tunables.workload.large_probability = 0.6;
+    }};
+}
+
 #define RULE(name) Rule::k##name, #name
 
 std::vector<RuleSchedule> list_rule_schedules() {
@@ -340,6 +352,7 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(RejectEndedSession), linearizability, {forward_a_write_after_the_session_ended}),
         make_directed(RULE(ApplyWriteOnce), linearizability, {retry_a_forwarded_write_that_was_overwritten}),
         make_random(RULE(HoldAbandonedWrite), "fencing"),
+        {RULE(RereadInconsistentPieces), linearizability, make_large_read_options(), kRandomSeedCount},
         make_random(RULE(UploadAllStripsBeforeRoot), "I/O error"),
         make_random(RULE(DeleteOnlyBelowSegmentFloor), "I/O error"),
         make_directed(RULE(CopyRootBeforeDelete), "restore",

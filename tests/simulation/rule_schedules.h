@@ -17,4 +17,7 @@ struct RuleSchedule {
 // Has an entry for every Rule.
 std::vector<RuleSchedule> list_rule_schedules();
 
+// Random faults under reads of many pieces, and writes that cross the boundaries between them.
+RunOptions make_large_read_options();
+
 }  // namespace vdarray

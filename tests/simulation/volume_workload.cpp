@@ -1,11 +1,21 @@
 #include "simulation/volume_workload.h"
 
+#include "controller/data_path/split_read.h"
+
 namespace vdarray {
 namespace {
 
-constexpr uint32_t kMaxRequestSize = kMaxRecordPayload + 32 * kKiB;
+constexpr uint32_t kMaxWriteSize = kMaxRecordPayload + 32 * kKiB;
 constexpr double kSwitchProbability = 0.02;
 constexpr double kAbandonedRequestProbability = 0.1;
+
+// Centers the hot range on the last boundary at which reads are split, so that writes cross it during large reads.
+uint64_t compute_hot_offset(uint64_t active_offset, const WorkloadOptions& options) {
+    const uint64_t boundary =
+        (active_offset + options.active_size - options.hot_size) / kReadPieceSize * kReadPieceSize;
+    const uint64_t lower_size = options.hot_size / 2 / kBlockSize * kBlockSize;
+    return boundary < active_offset + lower_size ? 0 : boundary - lower_size - active_offset;
+}
 
 }  // namespace
 
@@ -14,6 +24,7 @@ VolumeWorkload::VolumeWorkload(RunContext& context, StallMonitor& stall_monitor,
       options_(context.tunables.workload),
       random_(context.random),
       active_offset_(record_.volume.size_bytes - options_.active_size),
+      hot_offset_(compute_hot_offset(active_offset_, options_)),
       tasks_(context.client.executor) {}
 
 MultipathHost& VolumeWorkload::add_host(ControllerIndex controller, bool has_client_id) {
@@ -64,12 +75,13 @@ BlockRequest VolumeWorkload::generate_request() {
         request.operation = BlockOperation::kZero;
     }
     const uint32_t unit = random_.generate_bool(0.7) ? kBlockSize : kSectorSize;
-    const uint32_t max_length = random_.generate_bool(options_.large_probability)
-                                    ? kMaxRequestSize
-                                    : random_.choose_from({1, 1, 3}) * kBlockSize;
     const uint64_t active_size = record_.volume.size_bytes - active_offset_;
-    const uint64_t offset =
-        random_.generate_below((random_.generate_bool(0.5) ? options_.hot_size : active_size) / unit) * unit;
+    const uint64_t large_length = request.operation == BlockOperation::kRead ? active_size : kMaxWriteSize;
+    const uint64_t max_length =
+        random_.generate_bool(options_.large_probability) ? large_length : random_.choose_from({1, 1, 3}) * kBlockSize;
+    const bool is_hot = random_.generate_bool(0.5);
+    uint64_t offset = random_.generate_below((is_hot ? options_.hot_size : active_size) / unit) * unit;
+    if (is_hot) offset += hot_offset_;
     request.offset = active_offset_ + offset;
     request.length = std::min(random_.generate_between(1, max_length / unit) * unit, active_size - offset);
     return request;

@@ -35,6 +35,7 @@ private:
     const WorkloadOptions& options_;
     SimulationRandom& random_;
     uint64_t active_offset_;
+    uint64_t hot_offset_;  // Within the active range.
     std::deque<MultipathHost> hosts_;
     std::vector<RecordedConnection*> deposed_connections_;
     Duration deposition_time_{};

@@ -39,6 +39,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
       listener_(options.listener),
       applied_pieces_(shard.root.applied_pieces),
       writers_(options.runtime.random),
+      crossing_writes_(shard.root.commit_sequence),
       load_(executor_, options.config.array.heartbeat_interval),
       is_replaying_headers_(!shard.holders.slots.empty()),
       next_header_sequence_(shard.holders.first_sequence),
@@ -130,6 +131,7 @@ void ShardOwner::on_commit(Record record) {
     } else {
         applied_pieces_.add_record(header);
     }
+    crossing_writes_.add_record(header);
     store_->apply(std::move(record));
     admission_.resume_admission();
     listener_.on_piece_result(
@@ -141,8 +143,10 @@ Task<> ShardOwner::serve_read(Piece piece) {
     Future<> confirmation = log_.get_queue().confirm_epoch();
     IoResult result;
     if (request.operation == IoOperation::kRead) {
+        const Sequence start_sequence = crossing_writes_.get_last_sequence();
         Result<Buffer> data = co_await store_->read(request.volume, request.offset, request.length);
         result = data.ok() ? IoResult{.data = *std::move(data)} : IoResult{IoStatus::kDataLoss};
+        result.version = crossing_writes_.get_read_version(request, start_sequence);
     } else {
         auto extents = co_await store_->get_allocation(request.volume, request.offset, request.length);
         result = extents.ok() ? IoResult{.extents = *std::move(extents)} : IoResult{IoStatus::kDataLoss};

@@ -6,6 +6,7 @@
 #include "controller/data_path/admission_queue.h"
 #include "controller/data_path/applied_piece_table.h"
 #include "controller/data_path/load_meter.h"
+#include "controller/data_path/split_read.h"
 #include "controller/data_path/writer_table.h"
 #include "log/shard_log.h"
 
@@ -70,6 +71,7 @@ private:
     Listener& listener_;
     AppliedPieceTable applied_pieces_;
     WriterTable writers_;
+    CrossingWriteTable crossing_writes_;
     LoadMeter load_;
     // A look-up in the catalog costs several cache misses.
     mutable absl::flat_hash_set<VolumeId> existing_volumes_;

@@ -22,7 +22,7 @@ constexpr size_t kMaxPartialWriteCount = 4096;
 
 // Large transfers are split at multiples of this size, so that no aligned page is torn.
 uint64_t get_piece_size(const IoRequest& request) {
-    return request.operation == IoOperation::kWrite ? kMaxRecordPayload : kMaxReadPieceSize;
+    return request.operation == IoOperation::kWrite ? kMaxRecordPayload : kReadPieceSize;
 }
 
 uint32_t count_pieces(const IoRequest& request) {
@@ -31,14 +31,21 @@ uint32_t count_pieces(const IoRequest& request) {
     return divide_rounding_up(request.offset + request.length, size) - request.offset / size;
 }
 
-// Returns the offset of piece `index` within the request.
-uint64_t get_piece_start(const IoRequest& request, uint32_t piece_count, uint32_t index) {
-    if (index == 0) return 0;
-    if (index == piece_count) return request.length;
-    return index * get_piece_size(request) - request.offset % get_piece_size(request);
+}  // namespace
+
+SplitRead::Range ShardRouter::ClientRequest::get_piece_range(uint32_t index) const {
+    if (split_read) return split_read->get_round_ranges()[index];
+    if (piece_count == 1) return {request.offset, request.length};
+    const uint64_t aligned_offset = (request.offset / kMaxRecordPayload + index) * kMaxRecordPayload;
+    const uint64_t offset = std::max(aligned_offset, request.offset);
+    return {offset, std::min(aligned_offset + kMaxRecordPayload, request.offset + request.length) - offset};
 }
 
-}  // namespace
+ShardRouter::VolumeQueue& ShardRouter::get_backlogged_queue(Lane& lane, VolumeId volume) {
+    VolumeQueue& queue = lane.volumes[volume];
+    if (queue.requests.empty()) lane.backlogged_volumes.push_back(&queue);
+    return queue;
+}
 
 ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, Listener& listener)
     : executor_(&runtime.executor),
@@ -51,10 +58,12 @@ ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, Lis
 
 void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
     Lane& lane = is_mutation(request.operation) ? mutations_ : reads_;
-    VolumeQueue& queue = lane.volumes[request.volume];
-    if (queue.requests.empty()) lane.backlogged_volumes.push_back(&queue);
+    VolumeQueue& queue = get_backlogged_queue(lane, request.volume);
     ClientRequest& client_request = *queue.requests.emplace_back(std::make_shared<ClientRequest>());
     client_request.piece_count = count_pieces(request);
+    if (!lane.is_mutation && client_request.piece_count > 1) {
+        client_request.split_read = std::make_unique<SplitRead>(request.offset, request.length);
+    }
     client_request.request = std::move(request);
     client_request.on_complete = std::move(on_complete);
     client_request.arrival_time = executor_->get_time();
@@ -152,10 +161,7 @@ void ShardRouter::start_next_piece(Lane& lane, VolumeQueue& queue) {
     skip_applied_pieces();
     const uint32_t index = parent.started_count++;
     skip_applied_pieces();
-    const uint32_t size = get_data_size(parent.request) > 0
-                              ? get_piece_start(parent.request, parent.piece_count, index + 1) -
-                                    get_piece_start(parent.request, parent.piece_count, index)
-                              : kBlockSize;
+    const uint32_t size = get_data_size(parent.request) > 0 ? parent.get_piece_range(index).length : kBlockSize;
     lane.pieces.push_back({queue.requests.front(), &queue, index, size});
     lane.open_size += size;
     queue.open_size += size;
@@ -173,11 +179,10 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
                 .is_retry = std::exchange(open_piece.was_sent, true),
                 .request = parent.request};
     IoRequest& request = piece.request;
-    if (parent.piece_count > 1) {
-        const uint64_t start = get_piece_start(parent.request, parent.piece_count, open_piece.index);
-        request.offset += start;
-        request.length = open_piece.size;
-        if (lane.is_mutation) request.data = request.data.get_slice(start, request.length);
+    if (const auto [offset, length] = parent.get_piece_range(open_piece.index); length != request.length) {
+        if (lane.is_mutation) request.data = request.data.get_slice(offset - request.offset, length);
+        request.offset = offset;
+        request.length = length;
     }
     piece.data_checksum = compute_crc32c(request.data);
     listener_->send_piece(std::move(piece));
@@ -209,21 +214,33 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
 
     merge_result(*piece.parent, piece.index, std::move(result));
+    const bool is_complete =
+        ++piece.parent->completed_count == piece.parent->piece_count && !try_queue_next_read_round(piece.parent);
     start_pieces(lane);
-    if (++piece.parent->completed_count == piece.parent->piece_count) complete_request(*piece.parent);
+    if (is_complete) complete_request(*piece.parent);
 }
 
 void ShardRouter::merge_result(ClientRequest& parent, uint32_t index, IoResult result) {
-    if (parent.piece_count == 1 || result.status != IoStatus::kOk) {
-        parent.result = std::move(result);
-    } else if (parent.request.operation == IoOperation::kWrite) {
+    if (result.status == IoStatus::kOk && parent.split_read) {
+        parent.split_read->add_result(index, result);
+    } else if (result.status == IoStatus::kOk && parent.piece_count > 1) {
         parent.applied_pieces[index] = true;
-    } else if (parent.result.status == IoStatus::kOk) {
-        if (parent.result.data.empty()) parent.result.data = Buffer::allocate(parent.request.length);
-        const uint64_t start = get_piece_start(parent.request, parent.piece_count, index);
-        std::copy_n(result.data.data(), std::min(result.data.size(), parent.request.length - start),
-                    parent.result.data.data() + start);
+    } else {
+        parent.result = std::move(result);
     }
+}
+
+bool ShardRouter::try_queue_next_read_round(const std::shared_ptr<ClientRequest>& parent) {
+    if (!parent->split_read || parent->result.status != IoStatus::kOk) return false;
+    if (!parent->split_read->plan_next_round()) {
+        parent->result.data = parent->split_read->take_data();
+        return false;
+    }
+    parent->piece_count = parent->split_read->get_round_ranges().size();
+    parent->started_count = parent->completed_count = 0;
+    VolumeQueue& queue = get_backlogged_queue(reads_, parent->request.volume);
+    queue.requests.push_front(parent);
+    return true;
 }
 
 void ShardRouter::complete_request(ClientRequest& client_request) {

@@ -10,11 +10,10 @@
 
 #include <deque>
 
+#include "controller/data_path/split_read.h"
 #include "controller/piece.h"
 
 namespace vdarray {
-
-constexpr uint64_t kMaxReadPieceSize = 128 * kKiB;
 
 class ShardRouter {
 public:
@@ -58,7 +57,10 @@ private:
         uint32_t piece_count = 0;
         uint32_t started_count = 0;
         uint32_t completed_count = 0;
-        std::vector<bool> applied_pieces;  // For a write of several pieces.
+        std::vector<bool> applied_pieces;       // For a write of several pieces.
+        std::unique_ptr<SplitRead> split_read;  // For a read of several pieces. The counts are of its round.
+
+        SplitRead::Range get_piece_range(uint32_t index) const;
     };
     struct VolumeQueue {
         std::deque<std::shared_ptr<ClientRequest>> requests;  // Those with pieces that have not started.
@@ -89,12 +91,14 @@ private:
         std::vector<bool> applied_pieces;
     };
 
+    static VolumeQueue& get_backlogged_queue(Lane& lane, VolumeId volume);
     void start_pieces(Lane& lane);
     bool is_window_closed(const Lane& lane, const VolumeQueue& queue) const;
     bool try_reserve_next_piece(const Lane& lane, VolumeQueue& queue);
     void start_next_piece(Lane& lane, VolumeQueue& queue);
     void send_piece(Lane& lane, size_t position);
     static void merge_result(ClientRequest& parent, uint32_t index, IoResult result);
+    bool try_queue_next_read_round(const std::shared_ptr<ClientRequest>& parent);
     void complete_request(ClientRequest& client_request);
     void suspend_partial_write(ClientRequest& client_request);
     void resume_partial_write(ClientRequest& client_request);

@@ -8,7 +8,7 @@ namespace {
 
 bool is_valid_request(const IoRequest& request) {
     const uint64_t max_length = request.operation == IoOperation::kWrite  ? kMaxRecordPayload
-                                : request.operation == IoOperation::kRead ? kMaxReadPieceSize
+                                : request.operation == IoOperation::kRead ? kMaxTransferSize
                                                                           : UINT64_MAX - request.offset;
     return request.operation <= IoOperation::kDropVolume && request.length <= max_length &&
            request.offset % kSectorSize == 0 && request.length % kSectorSize == 0 &&

@@ -140,6 +140,12 @@ TEST_F(HistoryCheckerTest, DetectsTornWriteWithinOneRead) {
     EXPECT_THAT(get_violation(), HasSubstr("torn write"));
 }
 
+TEST_F(HistoryCheckerTest, DetectsTornWriteWithinAReadAboveTheAtomicSize) {
+    apply_write(begin_write(0, 2 * kBlockSize), kBlockSize);
+    execute_read(0, kMaxRecordPayload + kSectorSize);
+    EXPECT_THAT(get_violation(), HasSubstr("torn write"));
+}
+
 TEST_F(HistoryCheckerTest, DetectsTornWriteAcrossReads) {
     apply_write(begin_write(0, kMaxRecordPayload), kBlockSize);
     execute_read(0);

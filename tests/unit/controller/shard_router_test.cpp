@@ -46,6 +46,30 @@ TEST_F(ShardRouterTest, SplitsALargeWriteAtAlignedOffsets) {
     EXPECT_EQ(pieces[2].request.data.data(), write.data.data() + 68 * kKiB);
 }
 
+TEST_F(ShardRouterTest, ReadsAgainAsOnePieceWhenAWriteCrossedTheBoundaryBetweenTwo) {
+    router.set_owner(Epoch{1});
+    submit({IoOperation::kRead, 0, 1, 0, 2 * kReadPieceSize});
+    const Buffer stale_data = make_random_buffer(kReadPieceSize, 1);
+    router.complete_piece(PieceId(pieces.at(0).id), {.data = stale_data, .version = {.included_sequence = 6}});
+    router.complete_piece(PieceId(pieces.at(1).id),
+                          {.data = stale_data, .version = {.included_sequence = 7, .start_crossing_sequence = 7}});
+    ASSERT_TRUE(results.empty());
+    router.set_owner(Epoch{2});
+    ASSERT_EQ(pieces.size(), 4);
+    EXPECT_EQ(pieces[3].request.length, 2 * kReadPieceSize);
+    const Buffer expected_data = make_random_buffer(2 * kReadPieceSize, 2);
+    router.complete_piece(PieceId(pieces[3].id), {.data = expected_data, .version = {.included_sequence = 9}});
+    EXPECT_TRUE(std::ranges::equal(results.at(0).data, expected_data));
+}
+
+TEST_F(ShardRouterTest, AFailedPieceFailsTheWholeRead) {
+    router.set_owner(Epoch{1});
+    submit({IoOperation::kRead, 0, 1, 0, 2 * kReadPieceSize});
+    router.complete_piece(PieceId(pieces.at(0).id), {.status = IoStatus::kDataLoss});
+    router.complete_piece(PieceId(pieces.at(1).id), {.data = make_random_buffer(kReadPieceSize, 1)});
+    EXPECT_EQ(results.at(0).status, IoStatus::kDataLoss);
+}
+
 TEST_F(ShardRouterTest, SmallWritePassesABulkWriteThatWaitsForItsStartTime) {
     router.set_owner(Epoch{1});
     bulk_start_time = simulation.get_runtime().executor.get_time() + 1ms;
