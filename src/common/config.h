@@ -29,6 +29,8 @@ struct ControllerNodeConfig : NodeConfig {
     uint16_t nbd_port = 10809;
     uint16_t nvme_port = 4420;
     uint16_t peer_port = 7400;  // Worker `index` also listens on peer_port + 1 + index.
+
+    VDARRAY_FIELDS(name, host, admin_port, nbd_port, nvme_port, peer_port)  // What other nodes need.
 };
 
 struct DriveNodeConfig : NodeConfig {
@@ -36,6 +38,8 @@ struct DriveNodeConfig : NodeConfig {
     uint16_t bulk_port = 7501;  // Strip transfers.
     std::string log_path;
     std::string data_directory;
+
+    VDARRAY_FIELDS(name, host, admin_port, log_port, bulk_port)  // What other nodes need.
 };
 
 struct Config {

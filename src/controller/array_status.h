@@ -36,6 +36,7 @@ struct ShardStatus {
     bool has_inherited_records = false;
     uint32_t worker = 0;            // Of the owner.
     std::optional<ShardLoad> load;  // Absent until the owner has measured it.
+    uint32_t log_drive_group = 0;   // From the catalog. Not sent to the peer.
 
     // True if the shard's load is known and a takeover would be quick.
     bool is_settled() const { return load && problem.empty() && !has_inherited_records; }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/codec.h"
+#include "format/topology.h"
 
 namespace vdarray {
 
@@ -67,6 +68,7 @@ struct Catalog {
     std::vector<DeletedVolume> recent_deletions;
     bool must_repeat_deletions = false;
     ArrayId inherited_host_visible_id = 0;  // Set by a restore that keeps the identifiers of its source.
+    Topology topology;
 
     // The NVMe serial number, and the first half of each namespace's NGUID.
     ArrayId get_host_visible_id() const {
@@ -81,7 +83,7 @@ struct Catalog {
     bool is_volume_visible(const Volume& volume, const HostIdentity& identity) const;
 
     VDARRAY_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts, recent_deletions,
-                   must_repeat_deletions, kSinceVersion2, inherited_host_visible_id)
+                   must_repeat_deletions, kSinceVersion2, inherited_host_visible_id, topology)
 };
 
 // The stored form, which has a format version.

@@ -146,6 +146,18 @@ Task<Status> check_root_copies(Runtime runtime, const Config& config, const Cata
                          get_roots_prefix(catalog.array_id), fmt::join(shards, ", "));
 }
 
+// The logs of a restored array are empty, so they start where those of a new array do.
+Status replace_topology(const Config& config, Catalog& catalog) {
+    const Topology source =
+        std::exchange(catalog.topology, make_initial_topology(config, catalog.shard_count, config.get_group_count()));
+    if (source.drives.empty()) return {};
+    catalog.topology.original_drive_group_count = source.original_drive_group_count;
+    if (source.drives.size() == config.drives.size()) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "array {:016x} has {} drives, and the configuration file lists {}", catalog.array_id,
+                      source.drives.size(), config.drives.size());
+}
+
 }  // namespace
 
 Task<Result<ArrayId>> create_array(Runtime runtime, const Config& config) {
@@ -155,7 +167,8 @@ Task<Result<ArrayId>> create_array(Runtime runtime, const Config& config) {
     if (formatter.has_restored_roots()) {
         co_return make_error(StatusCode::kAlreadyExists, "the drives hold a restore of array {:016x}", *started_id);
     }
-    const Catalog catalog{*started_id != 0 ? *started_id : runtime.random.generate_id(), 1, config.array.shard_count};
+    Catalog catalog{*started_id != 0 ? *started_id : runtime.random.generate_id(), 1, config.array.shard_count};
+    catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_group_count());
     std::map<ShardId, Root> roots;
     complete_roots(catalog, kCreationEpoch, roots);
     CO_RETURN_IF_ERROR(co_await formatter.store_roots(std::move(roots)));
@@ -187,6 +200,7 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     if (!options.discard_shards_without_root) {
         CO_RETURN_IF_ERROR(co_await check_root_copies(runtime, config, *catalog, *roots));
     }
+    CO_RETURN_IF_ERROR(replace_topology(config, *catalog));
     catalog->next_volume_id += kRestoredVolumeIdGap;
     catalog->must_repeat_deletions = !catalog->recent_deletions.empty();
     ++catalog->version;

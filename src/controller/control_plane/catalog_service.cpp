@@ -22,14 +22,11 @@ CatalogService::CatalogService(const Runtime& runtime, const Config& config, Dri
       commits_(runtime.executor),
       updates_(runtime.executor) {}
 
-Status CatalogService::start_leading(RecoveredShard shard) {
-    Result<Catalog> catalog = decode_catalog(shard.root.checkpoint.state);
-    RETURN_IF_ERROR(catalog.status());
+void CatalogService::start_leading(RecoveredShard shard, Catalog catalog) {
     view_ = shard.root.epoch;
     log_ = std::make_unique<ShardLog>(ShardLog::Options{runtime_, batcher_, takeover_}, std::move(shard),
                                       static_cast<ShardLog::Listener&>(*this));
-    publish_catalog(*std::move(catalog));
-    return {};
+    publish_catalog(std::move(catalog));
 }
 
 void CatalogService::start_following(Epoch view) {

@@ -12,7 +12,8 @@ public:
     CatalogService(const Runtime& runtime, const Config& config, DriveGroup& drives, Takeover& takeover, PeerLink& peer,
                    const WorkerPool& workers);
 
-    Status start_leading(RecoveredShard shard);
+    // `catalog` is the one in the root of `shard`, with its topology filled in.
+    void start_leading(RecoveredShard shard, Catalog catalog);
     void start_following(Epoch view);
     // Ends either role.
     void stop();

@@ -5,6 +5,7 @@
 #include "common/failure_timer.h"
 #include "common/mutation.h"
 #include "controller/control_plane/election.h"
+#include "controller/control_plane/topology_discovery.h"
 
 namespace vdarray {
 
@@ -85,9 +86,10 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     change_state([](PeerState& state) { state.is_active = true; });
     catalog_takeover_.record_promise({.epoch = survey.catalog_epoch});
     Result<RecoveredShard> shard = co_await catalog_takeover_.try_to_acquire(survey.array_id, std::nullopt);
-    if (!shard.ok()) {
-        if (!absl::IsAborted(shard.status()) && catalog_problem_ != get_message(shard.status())) {
-            catalog_problem_ = get_message(shard.status());
+    Result<Catalog> catalog = shard.ok() ? co_await load_catalog(shard->root) : shard.status();
+    if (!catalog.ok()) {
+        if (!absl::IsAborted(catalog.status()) && catalog_problem_ != get_message(catalog.status())) {
+            catalog_problem_ = get_message(catalog.status());
             spdlog::warn("the catalog is offline: {}", catalog_problem_);
         }
         change_state([this](PeerState& state) { state.is_active = view_ != Epoch{}; });
@@ -95,8 +97,7 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     }
     if (catalog_takeover_.get_highest_peer_epoch() > view_) enter_standby();
     view_ = shard->root.epoch;
-    if (const Status status = catalog_.start_leading(*std::move(shard)); !status.ok())
-        co_return on_fatal_error_(status);
+    catalog_.start_leading(*std::move(shard), *std::move(catalog));
 
     spdlog::info("leading view {}", view_.get_counter());
     catalog_problem_.clear();
@@ -110,6 +111,18 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     role_tasks_.spawn(forward_result(catalog_.get_log()->wait_until_lost(), [this](Unit) { end_role(); }));
     role_tasks_.spawn(open_ports());
     role_tasks_.spawn(admit_follower());
+}
+
+Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
+    Result<Catalog> catalog = decode_catalog(root.checkpoint.state);
+    if (!catalog.ok()) {
+        on_fatal_error_(catalog.status());
+    } else if (catalog->topology.drives.empty()) {
+        auto topology = co_await discover_topology(config_, drives_.get_catalog_group(), root, catalog->shard_count);
+        CO_RETURN_IF_ERROR(topology.status());
+        catalog->topology = *std::move(topology);
+    }
+    co_return catalog;
 }
 
 Task<> Coordinator::admit_follower() {

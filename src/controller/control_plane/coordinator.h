@@ -44,6 +44,7 @@ private:
     Task<> run_roles();
     Task<> run_election_round(Instant start_time);
     Task<> try_to_lead(const DriveSurvey& survey);
+    Task<Result<Catalog>> load_catalog(const Root& root);
     Task<> admit_follower();
     Task<> follow_leader(Epoch view);
     Task<> hold_role();

@@ -112,6 +112,9 @@ Task<ArrayStatus> Coordinator::get_status() {
             if (shard.epoch > merged.epoch || (!merged.owner && merged.problem.empty())) merged = shard;
         }
     }
+    for (ShardStatus& shard : status.shards) {
+        shard.log_drive_group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
+    }
     co_return status;
 }
 

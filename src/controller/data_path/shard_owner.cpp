@@ -56,7 +56,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
          .log = *this,
          .storage = options.storage,
          .background_threads = options.background_threads,
-         .address = {root.array_id, root.shard, options.config.get_group_count(), root.lineage},
+         .address = {root.array_id, root.shard, catalog_->topology.original_drive_group_count, root.lineage},
          .epoch = root.epoch,
          .checkpoint = root.checkpoint,
          .last_recovered_sequence = root.commit_sequence,

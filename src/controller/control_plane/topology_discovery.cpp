@@ -1,0 +1,46 @@
+#include "controller/control_plane/topology_discovery.h"
+
+namespace vdarray {
+namespace {
+
+// With N drive groups, the first shard after 0 and 1 on the catalog's drive group is 2N. If there is none, each pair of
+// shards has its own drive group, and further drive groups have never held anything.
+Task<Result<size_t>> count_drive_groups(DriveGroup& drives, size_t slot, size_t shard_count) {
+    size_t count = 1;
+    for (; count * kControllerCount < shard_count; ++count) {
+        const auto response = co_await drives.call(slot, QueryShard{static_cast<ShardId>(count * kControllerCount)});
+        CO_RETURN_IF_ERROR(response.status());
+        if (response->body.root) break;
+    }
+    co_return count;
+}
+
+}  // namespace
+
+// A replaced drive can lack a root, which only raises its count, so the lowest count of a write quorum is right.
+Task<Result<Topology>> discover_topology(const Config& config, DriveGroup& catalog_drives, const Root& catalog_root,
+                                         size_t shard_count) {
+    std::vector<Task<Result<size_t>>> queries;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (has_slot(catalog_drives.get_live_members(catalog_root.members), slot)) {
+            queries.push_back(count_drive_groups(catalog_drives, slot, shard_count));
+        }
+    }
+    std::vector<size_t> counts;
+    for (const Result<size_t>& count : co_await await_all(std::move(queries))) {
+        if (count.ok()) counts.push_back(*count);
+    }
+    if (counts.size() < kWriteQuorum) {
+        co_return make_error(StatusCode::kUnavailable, "only {} of the {} required drives listed their shards",
+                             counts.size(), kWriteQuorum);
+    }
+    const size_t drive_group_count = std::ranges::min(counts);
+    if (drive_group_count > config.get_group_count()) {
+        co_return make_error(StatusCode::kFailedPrecondition,
+                             "the array has {} drives, and the configuration file lists {}",
+                             drive_group_count * kGroupSize, config.drives.size());
+    }
+    co_return make_initial_topology(config, shard_count, drive_group_count);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,44 @@
+// The drives of an array, and the drive group of each shard's log. The catalog stores it, and it overrides the
+// configuration file.
+#pragma once
+
+#include "common/config.h"
+
+namespace vdarray {
+
+constexpr size_t kMaxDriveCount = 32 * kGroupSize;
+constexpr size_t kCatalogDriveGroup = 0;
+
+struct LogLocation {
+    uint8_t drive_group = 0;
+    // The epoch under which the log last moved, or zero. Its records of lower epochs are flushed or void.
+    Epoch move_epoch;
+
+    VDARRAY_FIELDS(drive_group, move_epoch)
+};
+
+struct Topology {
+    // At the array's creation. It locates the segments of format version 1, whose ids name no drive group.
+    uint32_t original_drive_group_count = 0;
+    std::vector<DriveNodeConfig> drives;  // Empty in a catalog of format version 1.
+    std::vector<LogLocation> logs;        // By shard id.
+
+    size_t get_drive_group_count() const { return drives.size() / kGroupSize; }
+    size_t get_log_drive_group(ShardId shard) const {
+        return shard == kCatalogShard ? kCatalogDriveGroup : logs[shard].drive_group;
+    }
+
+    VDARRAY_FIELDS(original_drive_group_count, drives, logs)
+};
+
+// The topology of an array that was created on the first `drive_group_count` drive groups of `config`.
+inline Topology make_initial_topology(const Config& config, size_t shard_count, size_t drive_group_count) {
+    Topology topology{static_cast<uint32_t>(drive_group_count), config.drives};
+    topology.drives.resize(drive_group_count * kGroupSize);
+    for (size_t shard = 0; shard < shard_count; ++shard) {
+        topology.logs.push_back({static_cast<uint8_t>(get_shard_group(shard, drive_group_count))});
+    }
+    return topology;
+}
+
+}  // namespace vdarray
