@@ -62,9 +62,14 @@ Result<Json> Benchmark::prefill_volumes(const ConnectionOptions& connection) {
                 {"prefill_seconds", *seconds}};
 }
 
-Result<Json> Benchmark::run_phase(const LoadPhase& phase, const ConnectionOptions& connection,
-                                  const std::atomic<bool>& is_interrupted) {
+Result<Json> Benchmark::run_phase(LoadPhase phase, const VolumeFilter& active_volumes,
+                                  const ConnectionOptions& connection, const std::atomic<bool>& is_interrupted) {
     RETURN_IF_ERROR(connect_volumes(connection));
+    for (size_t index = 0; index < volumes_.size(); ++index) {
+        const bool has_other_owner = active_volumes.owner && volumes_[index].owner != active_volumes.owner;
+        if (index >= active_volumes.count || has_other_owner) phase.idle_volumes.insert(index);
+    }
+    if (connection.is_shared) phase.shared_rate = phase.rate;
     const ServerSample before = sample_servers(admin_, options_.directory);
     const Instant start = SteadyClock::now() + kPhaseStartDelay;
     PhaseResult result{.phase = phase, .start_time = std::chrono::system_clock::now() + kPhaseStartDelay};
@@ -73,7 +78,8 @@ Result<Json> Benchmark::run_phase(const LoadPhase& phase, const ConnectionOption
     StealSample steal = sample_steal_time();
     const auto parts = wait_for_results(std::move(*futures), start, [&](size_t second_index) {
         for (LoadThread& thread : threads_) {
-            if (is_interrupted) thread.call_generator(&LoadGenerator::end_phase);
+            if (is_interrupted)
+                thread.call_generator([](LoadGenerator& generator) { generator.get_dispatcher().end_phase(); });
         }
         const StealSample previous_steal = std::exchange(steal, sample_steal_time());
         result.stolen_cpus[second_index] = compute_stolen_cpus(previous_steal, steal);
@@ -85,7 +91,7 @@ Result<Json> Benchmark::run_phase(const LoadPhase& phase, const ConnectionOption
     const uint64_t answered_count =
         statistics.read_latency.get_count() + statistics.write_latency.get_count() - statistics.unsent_count;
     result.server_usage = describe_server_usage(before, sample_servers(admin_, options_.directory), answered_count);
-    return describe_phase(result, options_.workload.request_size);
+    return describe_phase(result, options_.workload);
 }
 
 Result<Json> Benchmark::verify_volumes(const ConnectionOptions& connection) {
@@ -93,7 +99,7 @@ Result<Json> Benchmark::verify_volumes(const ConnectionOptions& connection) {
     const Result<double> seconds = sweep_slots("verify", &LoadGenerator::verify_slots);
     RETURN_IF_ERROR(seconds.status());
     return Json{{"verify_seconds", *seconds},
-                {"verified_bytes", slot_count_ * options_.workload.request_size},
+                {"verified_bytes", slot_count_ * options_.workload.get_slot_size()},
                 {"is_history_checked", options_.should_check_history}};
 }
 
@@ -111,7 +117,7 @@ Status Benchmark::select_volumes() {
 
 Status Benchmark::start_threads() {
     const std::vector<double> shares = compute_zipf_shares(volumes_.size(), options_.workload.skew);
-    std::vector<std::vector<PlannedVolume>> plans(std::min(options_.thread_count, volumes_.size()));
+    std::vector<std::vector<LoadVolume>> plans(std::min(options_.thread_count, volumes_.size()));
     const std::vector<size_t> thread_indexes = assign_threads(shares, plans.size());
     for (size_t index = 0; index < volumes_.size(); ++index) {
         const auto layout = VolumeLayout::create(options_.workload, shares[index], volumes_[index].size_bytes);
@@ -119,12 +125,27 @@ Status Benchmark::start_threads() {
         plans[thread_indexes[index]].push_back({index, volumes_[index].name, *layout});
         slot_count_ += layout->get_slot_count();
     }
-    if (!options_.cpus.empty()) RETURN_IF_ERROR(preallocate_heap(plans.size() * kHeapSizePerThread));
-    for (std::vector<PlannedVolume>& plan : plans) {
-        auto reactor_thread = create_reactor_thread(threads_.size(), plans.size(), options_.cpus);
-        RETURN_IF_ERROR(reactor_thread.status());
-        threads_.emplace_back(std::move(*reactor_thread), std::move(plan),
-                              LoadGeneratorOptions{options_.workload, options_.timeout}, options_.should_check_history);
+    const size_t thread_count = plans.size() + options_.bulk_thread_count;
+    if (!options_.cpus.empty())
+        RETURN_IF_ERROR(preallocate_heap(thread_count * kHeapSizePerThread + slot_count_ * kVerifierBytesPerSlot));
+    const LoadGeneratorOptions generator_options{options_.workload, options_.timeout};
+    std::vector<LoadVolume> all_volumes(volumes_.size());
+    for (size_t index = 0; index < thread_count; ++index) {
+        auto thread = create_reactor_thread(index, thread_count, options_.cpus);
+        RETURN_IF_ERROR(thread.status());
+        if (index >= plans.size()) {
+            threads_.emplace_back(std::move(*thread), all_volumes, generator_options,
+                                  fmt::format("-bulk{}", index - plans.size()));
+            continue;
+        }
+        for (LoadVolume& volume : plans[index]) {
+            const uint64_t seed = (*thread)->get_random().generate_uint64();
+            volume.verifier = options_.should_check_history
+                                  ? make_history_verifier(options_.workload, (*thread)->get_reactor(), seed)
+                                  : make_version_verifier(options_.workload, volume.layout.get_slot_count(), seed);
+            all_volumes[volume.index] = volume;
+        }
+        threads_.emplace_back(std::move(*thread), std::move(plans[index]), generator_options, "");
     }
     return {};
 }
@@ -147,7 +168,9 @@ Result<double> Benchmark::sweep_slots(std::string_view name, Task<Status> (LoadG
     progress_.show_text(name);
     std::vector<std::future<Status>> futures;
     futures.reserve(threads_.size());
-    for (LoadThread& thread : threads_) futures.push_back(thread.start_generator_task(sweep));
+    for (size_t index = 0; index < get_foreground_thread_count(); ++index) {
+        futures.push_back(threads_[index].start_generator_task(sweep));
+    }
     const auto show_progress = [&](size_t /*second_index*/) {
         poll_array();
         uint64_t count = 0;
@@ -159,14 +182,13 @@ Result<double> Benchmark::sweep_slots(std::string_view name, Task<Status> (LoadG
 }
 
 Result<Benchmark::PhaseFutures> Benchmark::start_phase(const LoadPhase& phase, Instant start) {
-    std::vector<std::vector<uint64_t>> slot_counts;
-    for (const LoadThread& thread : threads_) {
-        std::vector<uint64_t>& counts = slot_counts.emplace_back();
-        for (const PlannedVolume& volume : thread.get_volumes()) {
-            if (volume.index < phase.active_volume_count) counts.push_back(volume.layout.get_slot_count());
+    std::vector<uint64_t> slot_counts(get_foreground_thread_count());
+    for (size_t index = 0; index < slot_counts.size(); ++index) {
+        for (const LoadVolume& volume : threads_[index].get_volumes()) {
+            if (!phase.idle_volumes.contains(volume.index)) slot_counts[index] += volume.layout.get_slot_count();
         }
     }
-    const Result<std::vector<LoadPhase>> parts = divide_phase(phase, slot_counts);
+    const Result<std::vector<LoadPhase>> parts = divide_phase(phase, slot_counts, options_.bulk_thread_count);
     RETURN_IF_ERROR(parts.status());
     PhaseFutures futures;
     for (size_t index = 0; index < threads_.size(); ++index) {
@@ -179,7 +201,9 @@ Result<Benchmark::PhaseFutures> Benchmark::start_phase(const LoadPhase& phase, I
 void Benchmark::monitor_phase(size_t second_index, PhaseResult& result) {
     SecondStatistics second;
     for (LoadThread& thread : threads_) {
-        const auto take_progress = [=](LoadGenerator& generator) { return generator.take_progress(second_index); };
+        const auto take_progress = [=](LoadGenerator& generator) {
+            return generator.get_dispatcher().take_progress(second_index);
+        };
         second.merge(thread.call_generator(take_progress).get());
     }
     const std::optional<uint64_t> unflushed_bytes = poll_array();

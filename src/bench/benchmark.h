@@ -17,9 +17,16 @@ struct BenchmarkOptions {
     Workload workload;
     bool should_check_history = false;
     Duration timeout = 30s;
-    size_t thread_count = 1;  // An upper limit: each thread needs a volume.
-    std::vector<int> cpus;    // Threads are pinned to these and poll. Empty: they are not pinned, and sleep.
-    std::string directory;    // Of a local array. Empty otherwise.
+    size_t thread_count = 1;       // An upper limit: each thread needs a volume.
+    size_t bulk_thread_count = 0;  // Further threads, for the checkpoints and backups of a database mix.
+    std::vector<int> cpus;         // Threads are pinned to these and poll. Empty: they are not pinned, and sleep.
+    std::string directory;         // Of a local array. Empty otherwise.
+};
+
+// Selects the volumes that get requests in a phase.
+struct VolumeFilter {
+    size_t count = SIZE_MAX;  // Only the first volumes.
+    std::optional<ControllerIndex> owner;
 };
 
 // Call prefill_volumes, then run_phase any number of times, then verify_volumes. Each prints progress to stderr, and
@@ -30,7 +37,7 @@ public:
 
     Result<Json> prefill_volumes(const ConnectionOptions& connection);
     // Ends the phase within a second of `is_interrupted` becoming true.
-    Result<Json> run_phase(const LoadPhase& phase, const ConnectionOptions& connection,
+    Result<Json> run_phase(LoadPhase phase, const VolumeFilter& active_volumes, const ConnectionOptions& connection,
                            const std::atomic<bool>& is_interrupted);
     Result<Json> verify_volumes(const ConnectionOptions& connection);
 
@@ -39,6 +46,7 @@ private:
 
     Status select_volumes();
     Status start_threads();
+    size_t get_foreground_thread_count() const { return std::min(options_.thread_count, volumes_.size()); }
     Status connect_volumes(const ConnectionOptions& connection);
     // Returns the seconds that the sweep took.
     Result<double> sweep_slots(std::string_view name, Task<Status> (LoadGenerator::*sweep)());
@@ -53,7 +61,8 @@ private:
     std::vector<VolumeDescription> volumes_;
     uint64_t slot_count_ = 0;
     bool is_multipath_ = false;
-    std::deque<LoadThread> threads_;
+    std::deque<LoadThread>
+        threads_;  // The foreground threads, and then the bulk threads, each of which has all volumes.
 };
 
 }  // namespace vdarray

@@ -1,18 +1,21 @@
 // Supplies the data that is written to one volume, and checks the data that is read.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "bench/block_client.h"
 #include "bench/sector_pattern.h"
+#include "bench/workload.h"
 
 namespace vdarray {
 
-// One transmission of a request for a whole slot of a VolumeLayout.
+// One transmission of a request for whole, consecutive slots of a VolumeLayout.
 struct Attempt {
-    uint64_t slot = 0;
+    uint64_t slot = 0;  // The first.
     BlockRequest request;
     // Private to the verifier.
     uint32_t id = 0;
-    WriteTag oldest_valid_tag = kZeroTag;
+    absl::InlinedVector<WriteTag, 4> oldest_valid_tags;  // Of a read, by slot.
 };
 
 // A slot must be written before it is read. Wrong data gives kDataLoss.
@@ -30,10 +33,12 @@ public:
     virtual Status finish_checks() const = 0;
 };
 
-// Uses 16 bytes per slot and checks each read at once. Of a chain of writes to a slot that overlap in time, it accepts
-// any as the last.
-std::unique_ptr<DataVerifier> make_version_verifier(uint64_t slot_count, uint64_t seed);
+constexpr uint64_t kVerifierBytesPerSlot = 16;
+
+// Uses kVerifierBytesPerSlot and checks each read at once. Of a chain of writes to a slot that overlap in time, it
+// accepts any as the last. It is thread-safe.
+std::unique_ptr<DataVerifier> make_version_verifier(const Workload& workload, uint64_t slot_count, uint64_t seed);
 // Records every request, and checks the whole history exactly in finish_checks.
-std::unique_ptr<DataVerifier> make_history_verifier(const Clock& clock, uint64_t seed);
+std::unique_ptr<DataVerifier> make_history_verifier(const Workload& workload, const Clock& clock, uint64_t seed);
 
 }  // namespace vdarray

@@ -35,7 +35,8 @@ public:
     };
 
     // `seed` must differ between volumes, so that data of another volume is detected.
-    History(const Clock& clock, uint64_t seed) : clock_(clock), pattern_(seed) {}
+    History(const Clock& clock, uint64_t seed, bool is_compressible = false)
+        : clock_(clock), pattern_(seed, is_compressible) {}
 
     // Call before sending `request`. Sets request.data for a write.
     OperationId begin_operation(BlockRequest& request);

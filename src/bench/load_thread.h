@@ -8,21 +8,16 @@
 
 namespace vdarray {
 
-struct PlannedVolume {
-    size_t index = 0;  // Into the benchmark's list of volumes.
-    std::string name;
-    VolumeLayout layout;
-};
-
 // A LoadGenerator on a thread of its own. Methods are called from another thread, and do not block.
 class LoadThread {
 public:
-    // `volumes` are in ascending order of index.
-    LoadThread(std::unique_ptr<ReactorThread> thread, std::vector<PlannedVolume> volumes,
-               const LoadGeneratorOptions& options, bool should_check_history);
+    // `volumes` are in ascending order of index. `client_suffix` is appended to the host NQN and to the NBD client id.
+    // Threads that write to the same volume need different ones, or else the array takes each switch for a failover.
+    LoadThread(std::unique_ptr<ReactorThread> thread, std::vector<LoadVolume> volumes,
+               const LoadGeneratorOptions& options, std::string client_suffix);
     ~LoadThread() { thread_->stop(); }
 
-    const std::vector<PlannedVolume>& get_volumes() const { return volumes_; }
+    const std::vector<LoadVolume>& get_volumes() const { return volumes_; }
 
     // Must succeed before the generator runs a task. Keeps the connections if they are open and the arguments are those
     // of the previous call. `descriptions` is the benchmark's list of volumes.
@@ -53,11 +48,11 @@ private:
         });
         return promise->get_future();
     }
-    void create_generator(const LoadGeneratorOptions& options, bool should_check_history);
     Task<Status> open_clients(std::vector<VolumeDescription> descriptions, ConnectionOptions options, ArrayPorts ports);
 
     const std::unique_ptr<ReactorThread> thread_;
-    const std::vector<PlannedVolume> volumes_;
+    const std::vector<LoadVolume> volumes_;
+    const std::string client_suffix_;
     std::vector<VolumeDescription> connected_descriptions_;
     ConnectionOptions connection_options_;
     std::optional<VolumeConnector> connector_;

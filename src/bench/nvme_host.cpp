@@ -69,7 +69,9 @@ public:
     }
 
     NvmeQueue& get_admin_queue() { return *queues_.front(); }
-    NvmeQueue& select_io_queue() { return *queues_[1 + request_count_++ % options_.io_queue_count]; }
+    NvmeQueue& select_io_queue(VolumeId volume) {
+        return *queues_[1 + (options_.has_queue_affinity ? volume : request_count_++) % options_.io_queue_count];
+    }
 
 private:
     Task<> run_association() {
@@ -102,11 +104,13 @@ private:
         const Result<NvmeReply> connected = co_await add_queue(nvme::kDynamicControllerId);
         CO_RETURN_IF_ERROR(connected.status());
         const uint32_t last_queue_index = options_.io_queue_count - 1;
-        const std::array requests = {
-            make_enable_request(),
-            make_feature_request(nvme::Feature::kQueueCount, last_queue_index << 16 | last_queue_index),
-            make_feature_request(nvme::Feature::kAsyncEventConfiguration, nvme::kEnableAnaNotice)};
-        for (const NvmeRequest& request : requests) CO_RETURN_IF_ERROR(co_await execute_admin_request(request));
+        CO_RETURN_IF_ERROR(co_await execute_admin_request(make_enable_request()));
+        const Result<NvmeReply> granted = co_await get_admin_queue().execute(
+            make_feature_request(nvme::Feature::kQueueCount, last_queue_index << 16 | last_queue_index));
+        CO_RETURN_IF_ERROR(granted.status());
+        options_.io_queue_count = 1 + std::min<uint32_t>(last_queue_index, granted->result & UINT16_MAX);
+        CO_RETURN_IF_ERROR(co_await execute_admin_request(
+            make_feature_request(nvme::Feature::kAsyncEventConfiguration, nvme::kEnableAnaNotice)));
         while (queues_.size() <= options_.io_queue_count) {
             CO_RETURN_IF_ERROR((co_await add_queue(static_cast<uint16_t>(connected->result))).status());
         }
@@ -129,7 +133,7 @@ private:
     }
 
     Network& network_;
-    const NvmeHostOptions options_;
+    NvmeHostOptions options_;
     std::vector<std::unique_ptr<NvmeQueue>> queues_;  // By queue id.
     Status status_;
     bool is_ready_ = false;
@@ -151,7 +155,7 @@ public:
     void submit(BlockRequest request, Callback<BlockResult> on_complete) override {
         const size_t id = pending_->add(std::move(on_complete));
         if (is_disconnected_) return failure_timer_.start(0ns, [this] { fail_requests(); });
-        association_->select_io_queue().submit(
+        association_->select_io_queue(volume_).submit(
             make_io_request(volume_, std::move(request)),
             [weak_pending = std::weak_ptr(pending_), id](Result<NvmeReply> reply) {
                 const auto pending = weak_pending.lock();

@@ -12,6 +12,7 @@ struct NvmeHostOptions {
     std::string subsystem_nqn;
     std::string host_nqn;
     uint16_t io_queue_count = 4;
+    bool has_queue_affinity = false;  // Each namespace uses one queue. Otherwise requests use the queues in rotation.
 };
 
 // One path of an NVMe/TCP host. Its clients share an association. As in a kernel host, the only way to abandon a

@@ -13,6 +13,33 @@ Json describe_latency(const LatencyHistogram& latency) {
             {"max", latency.get_maximum_us()}};
 }
 
+int64_t compute_rate(uint64_t count, Duration duration) {
+    return duration > 0s ? std::llround(count / (duration / 1.0s)) : 0;
+}
+
+Json describe_database_streams(const PhaseResult& result) {
+    using enum DatabaseStream;
+    const auto describe_stream = [&](const std::set<DatabaseStream>& streams, std::optional<BulkJob> job = {}) {
+        StreamStatistics total;
+        for (const auto& [key, statistics] : result.statistics.streams) {
+            if (streams.contains(key.first) && (!job || key.second == *job)) total.merge(statistics);
+        }
+        return Json{{"bytes_per_second", compute_rate(total.transferred_bytes, result.statistics.duration)},
+                    {"latency_us", describe_latency(total.latency)}};
+    };
+    Json streams = {{"small_commits", describe_stream({kSmallCommit})},
+                    {"large_commits", describe_stream({kLargeCommit})},
+                    {"commits_in_checkpoint", describe_stream({kSmallCommit, kLargeCommit}, BulkJob::kCheckpoint)},
+                    {"commits_in_backup", describe_stream({kSmallCommit, kLargeCommit}, BulkJob::kBackup)},
+                    {"page_reads", describe_stream({kPageRead})},
+                    {"page_reads_in_backup", describe_stream({kPageRead}, BulkJob::kBackup)},
+                    {"checkpoints", describe_stream({kCheckpoint})},
+                    {"backups", describe_stream({kBackup})}};
+    streams["checkpoints"]["job_count"] = result.phase.database.checkpoints.concurrent_count;
+    streams["backups"]["job_count"] = result.phase.database.backups.concurrent_count;
+    return streams;
+}
+
 Json find_sample(const auto& samples, size_t second_index) {
     return samples.contains(second_index) ? Json(samples.at(second_index)) : Json();
 }
@@ -92,6 +119,11 @@ std::string format_phase(const Json& phase) {
                         phase.at("resent_count").dump());
     text += format_latency("writes", phase.at("write_latency_us"));
     text += format_latency("reads", phase.at("read_latency_us"));
+    for (const auto& [name, stream] : phase.at("database").items()) {
+        const std::string label =
+            fmt::format("  {:<22}{:>8} MB/s, ", name, format_figure(stream.at("bytes_per_second"), 1e-6));
+        text += format_latency(label, stream.at("latency_us"));
+    }
     text += format_latency("send delay", phase.at("send_delay_us"));
     text += fmt::format("  worst p99       {} us in one second, {} us on volume {}\n  longest stall   {} ms\n",
                         phase.at("worst_second_p99_us").dump(), phase.at("worst_volume").at("p99_us").dump(),
@@ -105,16 +137,17 @@ std::string format_phase(const Json& phase) {
 }  // namespace
 
 Json describe_workload(const Workload& workload) {
-    return {{"request_size", workload.request_size},
+    return {{"request_size", workload.is_database ? Json() : Json(workload.request_size)},
             {"working_set_bytes", workload.working_set_size},
             {"skew", workload.skew},
-            {"is_sequential", workload.is_sequential}};
+            {"is_sequential", workload.is_sequential},
+            {"is_compressible", workload.is_compressible},
+            {"is_database", workload.is_database}};
 }
 
-Json describe_phase(const PhaseResult& result, uint32_t request_size) {
+Json describe_phase(const PhaseResult& result, const Workload& workload) {
     const PhaseStatistics& statistics = result.statistics;
     const double duration = statistics.duration / 1.0s;
-    const double achieved_rate = duration > 0 ? statistics.reply_count / duration : 0;
     const bool is_open_loop = result.phase.rate > 0;
     return {{"offered_rate", is_open_loop ? Json(std::llround(result.phase.rate)) : Json()},
             {"queue_depth", is_open_loop ? Json() : Json(result.phase.queue_depth)},
@@ -123,8 +156,8 @@ Json describe_phase(const PhaseResult& result, uint32_t request_size) {
             {"repeat_share", result.phase.mix.repeat_share},
             {"start_unix_time", result.start_time.time_since_epoch() / 1.0s},
             {"duration_seconds", duration},
-            {"achieved_rate", std::llround(achieved_rate)},
-            {"bytes_per_second", std::llround(achieved_rate * request_size)},
+            {"achieved_rate", compute_rate(statistics.reply_count, statistics.duration)},
+            {"bytes_per_second", compute_rate(statistics.transferred_bytes, statistics.duration)},
             {"unsent_count", statistics.unsent_count},
             {"resent_count", statistics.resent_count},
             {"write_latency_us", describe_latency(statistics.write_latency)},
@@ -133,6 +166,8 @@ Json describe_phase(const PhaseResult& result, uint32_t request_size) {
             {"worst_second_p99_us", find_worst_second_p99(statistics)},
             {"worst_volume", describe_worst_volume(statistics)},
             {"longest_stall_seconds", statistics.longest_stall / 1.0s},
+            {"last_stall_end_seconds", statistics.last_stall_end / 1.0s},
+            {"database", workload.is_database ? describe_database_streams(result) : Json()},
             {"server", result.server_usage},
             {"unflushed_bytes_per_second", compute_trend(result.unflushed_bytes)},
             {"timeline", describe_timeline(result)}};

@@ -17,7 +17,7 @@ struct PhaseResult {
 };
 
 Json describe_workload(const Workload& workload);
-Json describe_phase(const PhaseResult& result, uint32_t request_size);
+Json describe_phase(const PhaseResult& result, const Workload& workload);
 std::string format_report(const Json& report);
 
 }  // namespace vdarray

@@ -65,10 +65,10 @@ ControllerIndex VolumeConnector::select_controller(const VolumeDescription& volu
 
 Task<BlockClientResult> VolumeConnector::open_path(VolumeDescription volume, size_t client_index,
                                                    ControllerIndex controller) {
-    const std::string suffix = client_index == 0 ? "" : "-peer";
+    const std::string suffix = options_.client_suffix + (client_index == 0 ? "" : "-peer");
     if (options_.protocol == ClientProtocol::kNvme) {
         const NvmeHostOptions host{ports_.nvme[controller], ports_.subsystem_nqn, options_.host_nqn + suffix,
-                                   options_.nvme_queue_count};
+                                   options_.nvme_queue_count, options_.is_shared};
         const auto entry = nvme_hosts_.try_emplace({client_index, controller}, network_, host).first;
         return entry->second.open_namespace(volume.id);
     }

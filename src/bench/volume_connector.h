@@ -19,6 +19,8 @@ struct ConnectionOptions {
     Duration path_timeout = 1s;
     std::string host_nqn = "nqn.2027-01.org.vdarray:bench";  // The second client of kBoth appends "-peer".
     uint16_t nvme_queue_count = 4;
+    bool is_shared = false;  // All streams of a volume use one NBD connection or NVMe queue at a time.
+    std::string client_suffix;
 
     bool operator==(const ConnectionOptions&) const = default;
 };

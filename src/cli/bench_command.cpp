@@ -47,7 +47,8 @@ Result<Json> run_listed_phases(const AdminClient& admin, const BenchArguments& a
     (*report)["phases"] = Json::array();
     for (const LoadPhase& phase : *phases) {
         if (is_interrupted) break;
-        const Result<Json> result = benchmark.run_phase(phase, connection, is_interrupted);
+        const Result<Json> result =
+            benchmark.run_phase(phase, arguments.phases.active_volumes, connection, is_interrupted);
         RETURN_IF_ERROR(result.status());
         (*report)["phases"].push_back(*result);
     }
@@ -74,7 +75,8 @@ Status run_interactive_phases(const AdminClient& admin, const BenchArguments& ar
         RETURN_IF_ERROR(phases.status());
         for (const LoadPhase& phase : *phases) {
             install_interrupt_handler();
-            RETURN_IF_ERROR(print_json_line(benchmark.run_phase(phase, parsed->connection, is_interrupted)));
+            RETURN_IF_ERROR(print_json_line(
+                benchmark.run_phase(phase, parsed->active_volumes, parsed->connection, is_interrupted)));
         }
     }
     return print_json_line(benchmark.verify_volumes(arguments.phases.connection));
@@ -87,7 +89,13 @@ Status run_bench_command(const CLI::App& command, BenchArguments arguments) {
     const Result<AdminClient> admin = make_admin_client(arguments.target);
     RETURN_IF_ERROR(admin.status());
     arguments.options.cpus = *cpus;
-    arguments.options.thread_count = select_thread_count(arguments, cpus->size());
+    size_t& bulk_thread_count = arguments.options.bulk_thread_count;
+    if (arguments.options.workload.is_database) {
+        if (command.count("--read-share") == 0) arguments.phases.mix.read_share = kDefaultPageReadShare;
+        bulk_thread_count = arguments.bulk_thread_count.value_or(std::max<size_t>(cpus->size() / 2, 1));
+    }
+    arguments.options.thread_count =
+        select_thread_count(arguments, cpus->size() - std::min(cpus->size(), bulk_thread_count));
     arguments.options.directory = arguments.target.directory;
 
     install_interrupt_handler();

@@ -10,6 +10,7 @@ namespace {
 constexpr double kDefaultRate = 2000;
 constexpr Duration kDefaultDuration = 10s;
 constexpr uint32_t kMaxQueueDepth = 65536;
+constexpr const char* kDatabaseOptionHeading = "Database mix";
 
 void add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& description) {
     command
@@ -36,6 +37,11 @@ void add_choice_option(CLI::App& command, const std::string& name, Value& value,
         ->check(CLI::IsMember(choices));
 }
 
+void add_controller_option(CLI::App& command, const std::string& name, std::optional<ControllerIndex>& value,
+                           const std::string& description) {
+    add_choice_option(command, name, value, {{"controller-0", 0}, {"controller-1", 1}}, description);
+}
+
 void add_load_options(CLI::App& command, PhaseArguments& arguments) {
     command.option_defaults()->group("Load");
     CLI::Option* rate =
@@ -60,15 +66,76 @@ void add_load_options(CLI::App& command, PhaseArguments& arguments) {
     add_share("--repeat-share", arguments.mix.repeat_share,
               "Share of requests for the previous range; 1 rewrites one block");
     command
-        .add_option("--active-volumes", arguments.active_volume_count,
+        .add_option("--active-volumes", arguments.active_volumes.count,
                     "Send requests to the first N volumes only [all]")
         ->check(CLI::Range(size_t{1}, kMaxVolumeCount));
+    add_controller_option(command, "--active-owner", arguments.active_volumes.owner,
+                          "Send requests only to the volumes that this controller owns at the start of the phase");
+}
+
+void add_distribution_option(CLI::App& command, const std::string& name, SizeDistribution& value,
+                             const std::string& default_text) {
+    const auto parse = [&value, name](const std::string& text) {
+        Result<SizeDistribution> parsed = SizeDistribution::parse(text);
+        if (!parsed.ok()) throw CLI::ValidationError(name, std::string(get_message(parsed.status())));
+        value = *std::move(parsed);
+    };
+    command.add_option_function<std::string>(name, parse, "Request sizes")
+        ->type_name("SIZE[-SIZE][:WEIGHT],...")
+        ->default_str(default_text);
+}
+
+void add_bulk_job_options(CLI::App& command, const std::string& prefix, BulkJobMix& mix,
+                          const std::string& default_sizes) {
+    command.add_option(prefix + "s", mix.concurrent_count, "Concurrent jobs, each on another volume")
+        ->check(CLI::Range(0, 256))
+        ->capture_default_str();
+    command.add_option(prefix + "-depth", mix.queue_depth, "Pending requests per job")
+        ->check(CLI::Range(1, 1024))
+        ->capture_default_str();
+    add_distribution_option(command, prefix + "-sizes", mix.sizes, default_sizes);
+    command.add_option(prefix + "-coverage", mix.coverage, "Share of a volume's pages that a job transfers")
+        ->check(CLI::Range(0.001, 1.0))
+        ->capture_default_str();
+    add_duration_option(command, prefix + "-pause", mix.pause, "Time between a job and its successor");
+}
+
+void add_database_options(CLI::App& command, PhaseArguments& arguments) {
+    command.option_defaults()->group(kDatabaseOptionHeading);
+    DatabaseMix& mix = arguments.database;
+    add_distribution_option(command, "--commit-sizes", mix.commit_sizes, kDefaultCommitSizes);
+    add_size_option(command, "--log-block-size", mix.log_block_size, "Alignment of commits");
+    command.get_option("--log-block-size")->check(CLI::IsMember({512, 1024, 2048, 4096, 8192}));
+    command
+        .add_option("--rewrite-share", mix.rewrite_share,
+                    "Share of commits that start in the previous one's last block")
+        ->check(CLI::Range(0.0, 1.0))
+        ->capture_default_str();
+    command.add_option("--log-share", mix.log_share, "Share of a volume's working set that is its log")
+        ->check(CLI::Range(0.01, 0.9))
+        ->capture_default_str();
+    add_distribution_option(command, "--page-sizes", mix.page_sizes, kDefaultPageSizes);
+    add_bulk_job_options(command, "--checkpoint", mix.checkpoints, kDefaultCheckpointSizes);
+    add_bulk_job_options(command, "--backup", mix.backups, kDefaultBackupSizes);
+    command.add_flag("--shared-connection", arguments.connection.is_shared,
+                     "Send all streams of a volume over one NBD connection or NVMe queue");
+    for (CLI::Option* option : command.get_options()) {
+        if (option->get_group() != kDatabaseOptionHeading) continue;
+        option->each([&arguments, option](const std::string& /*value*/) {
+            arguments.database_option_name = option->get_name();
+        });
+    }
 }
 
 void add_generator_options(CLI::App& command, BenchArguments& arguments) {
     command.option_defaults()->group("Load generator");
-    command.add_option("--threads", arguments.thread_count, "Load threads [one per CPU of --cpus, or 1]")
+    command.add_option("--threads", arguments.thread_count, "Load threads [one per remaining CPU of --cpus, or 1]")
         ->check(CLI::Range(1, 256));
+    command
+        .add_option("--bulk-threads", arguments.bulk_thread_count,
+                    "Further threads for checkpoints and backups [half of --cpus, or 1]")
+        ->check(CLI::Range(1, 16))
+        ->needs("--database");
     command
         .add_option("--cpus", arguments.cpu_list,
                     "CPUs on which the threads poll, or none [client_cpus of a local array]")
@@ -87,8 +154,8 @@ void add_workload_options(CLI::App& command, BenchmarkOptions& options) {
         .add_option("--prefix", options.volume_set.name_prefix,
                     "Volumes are PREFIX000 and so on. Their data is overwritten")
         ->capture_default_str();
-    add_choice_option(command, "--owned-by", options.owner, {{"controller-0", 0}, {"controller-1", 1}},
-                      "Use only the volumes that this controller owns at the start");
+    add_controller_option(command, "--owned-by", options.owner,
+                          "Use only the volumes that this controller owns at the start");
     add_size_option(command, "--volume-size", options.volume_set.size_bytes, "Size of the volumes that are created");
     add_size_option(command, "--working-set", workload.working_set_size, "Bytes written first, and then addressed");
     add_size_option(command, "--size", workload.request_size, "Request size");
@@ -96,6 +163,11 @@ void add_workload_options(CLI::App& command, BenchmarkOptions& options) {
         ->check(CLI::Range(0.0, 4.0))
         ->capture_default_str();
     command.add_flag("--sequential", workload.is_sequential, "Address each volume in ascending order");
+    command.add_flag("--compressible", workload.is_compressible, "Write data that LZ4 compresses 2:1");
+    command
+        .add_flag("--database", workload.is_database,
+                  "Send commits and page reads at --rate, beside checkpoints and backups")
+        ->excludes("--size", "--sequential", "--check-history");
 }
 
 void add_connection_options(CLI::App& command, ConnectionOptions& connection) {
@@ -130,6 +202,7 @@ void add_bench_options(CLI::App& command, BenchArguments& arguments) {
     add_target_options(command, arguments.target);
     add_load_options(command, arguments.phases);
     add_workload_options(command, arguments.options);
+    add_database_options(command, arguments.phases);
     add_connection_options(command, arguments.phases.connection);
     add_generator_options(command, arguments);
 }
@@ -144,9 +217,10 @@ void apply_history_defaults(const CLI::App& command, PhaseArguments& arguments) 
 }
 
 Result<PhaseArguments> parse_phase_line(const std::string& line, const PhaseArguments& defaults) {
-    PhaseArguments arguments{.mix = defaults.mix, .connection = defaults.connection};
+    PhaseArguments arguments{.mix = defaults.mix, .database = defaults.database, .connection = defaults.connection};
     CLI::App parser;
     add_load_options(parser, arguments);
+    add_database_options(parser, arguments);
     add_connection_options(parser, arguments.connection);
     try {
         parser.parse(line);
@@ -167,9 +241,16 @@ Status validate_arguments(const Workload& workload, const PhaseArguments& argume
         return make_error(StatusCode::kInvalidArgument, "--read-share {} plus --zero-share {} exceeds 1",
                           arguments.mix.read_share, arguments.mix.zero_share);
     }
-    if (workload.working_set_size / workload.request_size > kMaxSlotCount) {
-        return make_error(StatusCode::kInvalidArgument, "--working-set {} exceeds {} times --size",
-                          format_size(workload.working_set_size), kMaxSlotCount);
+    if (!workload.is_database && !arguments.database_option_name.empty()) {
+        return make_error(StatusCode::kInvalidArgument, "{} requires --database", arguments.database_option_name);
+    }
+    if (workload.is_database &&
+        (!arguments.queue_depths.empty() || arguments.mix.zero_share + arguments.mix.repeat_share > 0)) {
+        return absl::InvalidArgumentError("--database excludes --queue-depth, --zero-share and --repeat-share");
+    }
+    if (workload.working_set_size / workload.get_slot_size() > kMaxSlotCount) {
+        return make_error(StatusCode::kInvalidArgument, "--working-set {} exceeds {} times {} bytes",
+                          format_size(workload.working_set_size), kMaxSlotCount, workload.get_slot_size());
     }
     return {};
 }
@@ -190,7 +271,7 @@ Result<std::vector<LoadPhase>> make_phases(const Workload& workload, const Phase
     for (size_t index = 0; index < phases.size(); ++index) {
         phases[index].duration = durations.empty() ? kDefaultDuration : Duration(durations[index % durations.size()]);
         phases[index].mix = arguments.mix;
-        phases[index].active_volume_count = arguments.active_volume_count;
+        phases[index].database = arguments.database;
     }
     return phases;
 }

@@ -17,6 +17,7 @@ SHORT_RUN = ("--duration=300ms", "--working-set=4MiB")
         "--protocol=nvme --path=peer --size=256KiB --sequential --rate=100 --read-share=0.5",
         "--check-history --repeat-share=1 --threads=2",
         "--multipath --owned-by=controller-1 --zero-share=0.3",
+        "--compressible --check-history --active-owner=controller-0",
     ],
 )
 def test_workload_is_verified(shared_cluster, options):
@@ -25,6 +26,19 @@ def test_workload_is_verified(shared_cluster, options):
     for phase in report["phases"]:
         assert phase["write_latency_us"]["count"] > 0
         assert phase["server"]["cpu_us_per_request"] is not None
+
+
+@pytest.mark.parametrize("protocol", ["nbd", "nvme"])
+@pytest.mark.parametrize("option", ["--multipath", "--shared-connection"])
+def test_database_mix_reports_each_stream(shared_cluster, protocol, option):
+    options = ["--database", "--working-set=16MiB", "--duration=1s", "--bulk-threads=2", "--checkpoint-pause=20ms"]
+    report = shared_cluster.run_json("bench", *options, f"--protocol={protocol}", option)
+    assert report["verified_bytes"] == pytest.approx(16 * MIB, rel=0.1)
+    (phase,) = report["phases"]
+    counts = {name: stream["latency_us"]["count"] for name, stream in phase["database"].items()}
+    assert all(counts.values()), counts
+    assert counts["small_commits"] + counts["large_commits"] == phase["write_latency_us"]["count"]
+    assert counts["page_reads"] == phase["read_latency_us"]["count"]
 
 
 def test_wrong_data_fails_the_run(shared_cluster):
@@ -43,6 +57,8 @@ def test_wrong_data_fails_the_run(shared_cluster):
         ("--size=1000", "multiple of 512"),
         ("--read-share=0.8 --zero-share=0.3", "exceeds 1"),
         ("--rate=1,2,3 --duration=1s,2s", "one per phase"),
+        ("--checkpoints=2", "--checkpoints requires --database"),
+        ("--database --queue-depth=4", "--database excludes --queue-depth"),
         ("--prefix=small --volume-size=1MiB", "lower --working-set"),
     ],
 )
