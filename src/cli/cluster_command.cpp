@@ -44,6 +44,8 @@ void add_up_command(CLI::App& group) {
                     fmt::format("First of {} consecutive ports per {} drives. By default, a free range", kPortBlockSize,
                                 kDefaultDriveCount))
         ->check(CLI::Range(1, UINT16_MAX));
+    command.add_flag("--https", options->is_https,
+                     "Put the object store stand-in behind TLS from now on, with a generated certificate");
     command
         .add_option("--set", options->settings,
                     "Store a setting; see `vdarray config keys`. A running node reads it when it restarts")

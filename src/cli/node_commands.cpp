@@ -134,6 +134,9 @@ void add_object_store_command(CLI::App& app) {
     add_config_option(command, options->config_path);
     command.add_option("--data-directory", options->server.directory, "Directory for the objects")->required();
     command.add_option("--port", options->server.address.port, "Port for HTTP requests")->required();
+    command.add_option("--certificate-file", options->server.certificate_file, "PEM certificate chain. Enables HTTPS");
+    command.add_option("--key-file", options->server.key_file, "PEM private key of that certificate")
+        ->needs("--certificate-file");
     command.add_option("--threads", options->server.thread_count, "Number of threads")->check(CLI::Range(1, 64));
     command.add_option("--cpus", options->cpu_list, "CPUs for the threads, one each in rotation, such as 0-3");
     set_action(command, [options] {

@@ -139,6 +139,8 @@ struct Config {
         // These apply to the object store stand-in.
         Duration object_latency = 0us;
         Duration object_jitter = 0us;
+        double object_stall_probability = 0;
+        Duration object_stall_duration = 0us;
         uint64_t object_bandwidth = 0;                // Bytes per second and connection.
         double object_error_probability = 0;          // A request is answered with 503.
         double object_timeout_probability = 0;        // A request is never answered.

@@ -43,6 +43,8 @@ struct ClusterFile {
 constexpr std::string_view kClusterFileName = "cluster.json";
 constexpr std::string_view kClusterConfigName = "vdarray.toml";
 constexpr std::string_view kClusterLogDirectoryName = "logs";
+constexpr std::string_view kStandInCertificateName = "object-store.pem";
+constexpr std::string_view kStandInKeyName = "object-store.key";
 
 Result<ClusterFile> read_cluster_file(const std::filesystem::path& directory);
 Status write_cluster_file(const std::filesystem::path& directory, const ClusterFile& cluster);

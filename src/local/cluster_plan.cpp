@@ -12,7 +12,9 @@ namespace fs = std::filesystem;
 
 constexpr const char* kObjectStoreName = "object-store";
 
-std::string get_stand_in_url(uint16_t port) { return fmt::format("http://{}:{}", kLoopbackHost, port); }
+std::string get_stand_in_url(uint16_t port, bool is_https) {
+    return fmt::format("{}://{}:{}", is_https ? "https" : "http", kLoopbackHost, port);
+}
 
 // Derives cluster.nodes from the configuration, and keeps the processes.
 void update_nodes(ClusterPlan& plan, uint16_t s3_port) {
@@ -50,9 +52,10 @@ uint16_t get_s3_port(const ClusterPlan& plan) {
 
 void move_ports(ClusterPlan& plan, uint16_t base_port) {
     std::string& endpoint = plan.config.object_store.endpoint;
-    const bool is_stand_in_used = endpoint.empty() || endpoint == get_stand_in_url(get_s3_port(plan));
+    const bool is_https = plan.is_stand_in_https();
+    const bool is_stand_in_used = endpoint.empty() || endpoint == get_stand_in_url(get_s3_port(plan), is_https);
     update_nodes(plan, assign_ports(plan.config, base_port));
-    if (is_stand_in_used) endpoint = get_stand_in_url(get_s3_port(plan));
+    if (is_stand_in_used) endpoint = get_stand_in_url(get_s3_port(plan), is_https);
 }
 
 std::vector<NodePort> list_stopped_node_ports(ClusterPlan& plan) {
@@ -87,6 +90,19 @@ Status choose_ports(ClusterPlan& plan, std::optional<uint16_t> base_port, bool i
     RETURN_IF_ERROR(range.status());
     move_ports(plan, range->base_port);
     plan.port_reservations = std::move(range->reservations);
+    return {};
+}
+
+Status enable_https(ClusterPlan& plan, bool is_running) {
+    if (plan.is_stand_in_https()) return {};
+    if (is_running) return make_running_error("the object store to HTTPS");
+    Config::ObjectStore& store = plan.config.object_store;
+    if (store.endpoint != get_stand_in_url(get_s3_port(plan), false)) {
+        return make_error(StatusCode::kFailedPrecondition, "the array uses {} and not the stand-in; omit --https",
+                          store.endpoint);
+    }
+    store.endpoint = get_stand_in_url(get_s3_port(plan), true);
+    store.ca_file = kStandInCertificateName;
     return {};
 }
 
@@ -145,6 +161,10 @@ Result<ClusterPlan> make_initial_plan(const ClusterOptions& options) {
 
 }  // namespace
 
+bool ClusterPlan::is_stand_in_https() const {
+    return config.object_store.endpoint == get_stand_in_url(get_s3_port(*this), true);
+}
+
 std::vector<NodePort> ClusterPlan::list_node_ports(const ClusterNode& node) const {
     std::vector<NodePort> ports = {{node.name, {kLoopbackHost, node.s3_port}}};
     visit_nodes(config, [&](const auto& candidate) {
@@ -186,6 +206,7 @@ Result<ClusterPlan> make_cluster_plan(const ClusterOptions& options) {
     }
     const bool is_running = plan->list_stopped_nodes().size() < plan->cluster.nodes.size();
     RETURN_IF_ERROR(choose_ports(*plan, options.base_port, is_running));
+    if (options.is_https) RETURN_IF_ERROR(enable_https(*plan, is_running));
     RETURN_IF_ERROR(configure_nodes(*plan, options.settings, is_running));
     RETURN_IF_ERROR(check_ports_are_free(list_stopped_node_ports(*plan)));
     return plan;

@@ -14,6 +14,7 @@ struct ClusterOptions {
     std::optional<size_t> drive_count;
     std::optional<uint16_t> base_port;
     std::vector<std::string> settings;  // For apply_setting.
+    bool is_https = false;
 };
 
 struct ClusterPlan {
@@ -23,6 +24,7 @@ struct ClusterPlan {
     std::vector<FileDescriptor> port_reservations;
 
     std::filesystem::path get_config_path() const { return directory / kClusterConfigName; }
+    bool is_stand_in_https() const;
     std::vector<NodePort> list_node_ports(const ClusterNode& node) const;
     std::vector<ClusterNode*> list_stopped_nodes();
 };

@@ -13,6 +13,7 @@
 #include "io/system_random.h"
 #include "local/array_setup.h"
 #include "local/process.h"
+#include "local/tls_connection.h"
 #include "local/wait.h"
 
 namespace vdarray {
@@ -47,6 +48,9 @@ Status save_plan(const ClusterPlan& plan) {
     RETURN_IF_ERROR(write_cluster_file(plan.directory, plan.cluster));
     RETURN_IF_ERROR(create_missing_secret(plan.directory / plan.config.array.secret_file));
     RETURN_IF_ERROR(create_missing_secret(plan.directory / plan.config.admin.token_file));
+    if (const fs::path path = plan.directory / kStandInCertificateName; plan.is_stand_in_https() && !fs::exists(path)) {
+        RETURN_IF_ERROR(create_certificate(kLoopbackHost, path, plan.directory / kStandInKeyName));
+    }
     return write_whole_file(plan.get_config_path(), format_config(plan.config));
 }
 
@@ -65,6 +69,10 @@ std::vector<std::string> make_arguments(const ClusterPlan& plan, const ClusterNo
         fmt::format("--port={}", node.s3_port),
         fmt::format("--threads={}", std::clamp(cpus.size(), kMinObjectStoreThreadCount, kMaxObjectStoreThreadCount))};
     if (!cpus.empty()) arguments.push_back("--cpus=" + format_cpu_list(cpus));
+    if (plan.is_stand_in_https()) {
+        arguments.insert(arguments.end(), {"--certificate-file", plan.directory / kStandInCertificateName, "--key-file",
+                                           plan.directory / kStandInKeyName});
+    }
     return arguments;
 }
 

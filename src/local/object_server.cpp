@@ -6,6 +6,7 @@
 
 #include "io/reactor_thread.h"
 #include "local/object_session.h"
+#include "local/tls_connection.h"
 
 namespace vdarray {
 namespace {
@@ -21,10 +22,11 @@ public:
     ReactorThread& get_thread() { return *thread_; }
 
     // Any thread.
-    void adopt_connection(std::unique_ptr<DetachedConnection> connection) {
-        thread_->get_reactor().post([this, connection = std::move(connection)]() mutable {
-            auto session =
-                std::make_unique<ObjectSession>(context_, thread_->get_network().attach(std::move(connection)));
+    void adopt_connection(std::unique_ptr<DetachedConnection> connection, const TlsContext& tls) {
+        thread_->get_reactor().post([this, tls, connection = std::move(connection)]() mutable {
+            std::unique_ptr<Connection> stream = thread_->get_network().attach(std::move(connection));
+            if (tls) stream = accept_tls(tls, std::move(stream));
+            auto session = std::make_unique<ObjectSession>(context_, std::move(stream));
             const ObjectSession* key = session.get();
             sessions_.emplace(key, std::move(session));
         });
@@ -48,6 +50,8 @@ public:
     }
 
     Status start() {
+        if (!options_.certificate_file.empty()) tls_ = load_tls_context(options_.certificate_file, options_.key_file);
+        RETURN_IF_ERROR(tls_.status());
         do {
             ReactorThreadOptions thread_options{fmt::format("objects-{}", workers_.size())};
             if (!options_.cpus.empty()) thread_options.cpus = {options_.cpus[workers_.size() % options_.cpus.size()]};
@@ -70,7 +74,7 @@ public:
 private:
     Task<> assign_connection(std::unique_ptr<Connection> connection) {
         if (std::unique_ptr<DetachedConnection> detached = co_await connection->detach()) {
-            workers_[accepted_count_++ % workers_.size()]->adopt_connection(std::move(detached));
+            workers_[accepted_count_++ % workers_.size()]->adopt_connection(std::move(detached), *tls_);
         }
     }
 
@@ -86,6 +90,7 @@ private:
     ObjectDenials denials_;
     const ObjectApi api_;
     std::vector<std::unique_ptr<ServerWorker>> workers_;
+    Result<TlsContext> tls_ = TlsContext();
     size_t accepted_count_ = 0;
     Result<std::unique_ptr<Listener>> listener_;
     std::optional<TaskScope> tasks_;

@@ -1,4 +1,4 @@
-// The object store stand-in: the subset of S3 that the array uses, over HTTP, for local arrays and tests.
+// The object store stand-in: the subset of S3 that the array uses, over HTTP or HTTPS, for local arrays and tests.
 #pragma once
 
 #include <memory>
@@ -17,6 +17,8 @@ struct ObjectServerOptions {
     std::vector<int> cpus;  // Shared by the threads. Empty: not pinned.
     Config::Injection injection;
     FilePreallocation preallocation;
+    std::string certificate_file;  // Empty: plain HTTP.
+    std::string key_file;
 };
 
 // Destruction stops the server.

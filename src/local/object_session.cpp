@@ -108,7 +108,8 @@ void ObjectSession::handle_request() {
     if (request.method != "GET" && sample_event(injection.object_lost_reply_probability)) {
         return connection_->close_after_send();
     }
-    const Duration delay = injection.object_latency + sample_jitter(context_.random, injection.object_jitter) +
+    const Duration stall = sample_event(injection.object_stall_probability) ? injection.object_stall_duration : 0s;
+    const Duration delay = injection.object_latency + stall + sample_jitter(context_.random, injection.object_jitter) +
                            get_transfer_duration(request_size + response.body.size(), injection.object_bandwidth);
     response_timer_.start(delay, [this, response = std::move(response)] { send_response(response); });
 }

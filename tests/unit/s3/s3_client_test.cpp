@@ -8,6 +8,7 @@
 #include "io/object_store_proxy.h"
 #include "io/reactor_thread.h"
 #include "local/object_server.h"
+#include "local/tls_connection.h"
 #include "s3/plain_http_client.h"
 #include "s3/url_encoding.h"
 #include "support/system_test.h"
@@ -33,7 +34,16 @@ class S3ClientTest : public ReactorFixture, public testing::WithParamInterface<s
 protected:
     void restart_server(const Config::Injection& injection = {}) {
         server.reset();
-        server = start_object_server({address, directory.get_path("objects"), "bucket", 2, {}, injection}).value();
+        server = start_object_server({address,
+                                      directory.get_path("objects"),
+                                      "bucket",
+                                      2,
+                                      {},
+                                      injection,
+                                      {},
+                                      config.ca_file,
+                                      directory.get_path("key")})
+                     .value();
     }
     void SetUp() override { restart_server(); }
     void put_object(const std::string& key, const Buffer& body) {
@@ -60,6 +70,19 @@ protected:
     std::unique_ptr<ObjectServer> server;
     std::unique_ptr<ObjectStore> client = make_s3_client(*reactor, config, metrics).value();
 };
+
+TEST_P(S3ClientTest, StandInServesHttpsAndStallsRequests) {
+    config.endpoint = fmt::format("https://{}:{}", address.host, address.port);
+    config.ca_file = directory.get_path("certificate");
+    ASSERT_EQ(create_certificate(address.host, config.ca_file, directory.get_path("key")), Status());
+    restart_server({.object_stall_probability = 1, .object_stall_duration = 50ms});
+    EXPECT_FALSE(get_object("plain-http").ok());
+    client = make_s3_client(*reactor, config, metrics).value();
+    const auto start = std::chrono::steady_clock::now();
+    put_object("key", data);
+    expect_object("key", data);
+    EXPECT_GE(std::chrono::steady_clock::now() - start, 100ms);
+}
 
 TEST_P(S3ClientTest, ObjectsOfAnySizeSurviveARestart) {
     const std::vector<size_t> sizes{0, 1, kBlockSize, 2 * kMiB, 9 * kMiB + 1};
