@@ -1,25 +1,23 @@
-"""Scenarios that run the reference load for a long time, or on a fuller or larger array."""
+"""Scenarios that run the reference load for a long time, on a fuller array, over HTTPS or on fewer CPUs."""
 
 import statistics
 import time
 from collections.abc import Iterator
 
-from bench_session import Json
+from bench_session import BenchOptions, Json
 from bucket import Bucket
 from local_array import LocalArray
-from results import Result
+from performance import TARGET_P99_US
+from results import Result, compute_p99_ratios
 from scenario import Request, Scenario
-from testbed import GIB, MIB, Setup
+from testbed import GIB, Setup
 
 INTERVAL_COUNT = 10
 CAPACITY_BYTES = 15 * GIB  # Of the saltmarsh profile.
 FULL_WORKING_SET = CAPACITY_BYTES * 3 // 4
-# The total capacity and memory are those of 14 drives.
-HALF_SIZES = {
-    "log.device_size": GIB,
-    "drive.data_capacity": 768 * MIB,
-    "preallocation.local_disk": 768 * MIB,
-}
+FILL_75_SETUP = Setup({"working-set": FULL_WORKING_SET})
+MAX_QUIET_STOLEN_CPUS = 0.1
+NVME: BenchOptions = {"protocol": "nvme"}
 
 
 def sample_resources(array: LocalArray) -> Json:
@@ -45,31 +43,42 @@ def measure_endurance(request: Request) -> Iterator[Result]:
     intervals = [p99_values[start:][:length] for start in range(0, len(p99_values), length)]
     figures["median_p99"] = [statistics.median_high(interval) for interval in intervals]
     figures["worst_p99"] = [max(interval) for interval in intervals]
-    yield Result(request.name, phase, figures)
+    quiet_seconds = [second for second in phase["timeline"] if (second["stolen_cpus"] or 0) <= MAX_QUIET_STOLEN_CPUS]
+    met_count = sum(second["p99_us"] < TARGET_P99_US for second in quiet_seconds)
+    shares = {"quiet_seconds": len(quiet_seconds), "share_under_1ms": round(met_count / max(len(quiet_seconds), 1), 3)}
+    yield Result(request.name, phase, shares | figures)
 
 
-def define_steady_state(description: str, setup: Setup) -> Scenario:
-    """A first phase lets the distribution of garbage converge, which write amplification depends on."""
+def define_steady_state(description: str, setup: Setup, overrides: BenchOptions | None = None) -> Scenario:
+    """`ratio` compares p99 with the latest run of fill-53 that had the same server binary and rate."""
 
     def measure_steady_state(request: Request) -> Iterator[Result]:
-        _, session = request.testbed.acquire_array(setup)
-        session.run_phase(request.make_options())
-        phase = session.run_phase(request.make_options())
-        yield Result(request.name, phase, {"requests_per_gb": round(phase["server"]["object_requests_per_gb"] or 0)})
+        _, session = request.acquire_warm_array(overrides or {}, setup)
+        phase = session.run_phase(request.make_options(overrides))
+        figures = {"requests_per_gb": round(phase["server"]["object_requests_per_gb"] or 0)}
+        references, key = request.testbed.reference_phases, (request.testbed.server_binary, request.rate)
+        if setup == Setup():
+            references[key] = phase
+        elif key in references:
+            figures |= compute_p99_ratios(phase, references[key])
+        yield Result(request.name, phase, figures)
 
     return Scenario(description, measure_steady_state)
 
 
 SCENARIOS = {
     "endurance": Scenario("memory, local disks, bucket and latency in each tenth of the phase", measure_endurance),
-    "fill-53": define_steady_state("the reference benchmark after a warm-up of the same duration", Setup()),
-    "fill-75": define_steady_state("fill-53 with live data at 75%", Setup({"working-set": FULL_WORKING_SET})),
+    "fill-53": define_steady_state("the reference benchmark after a warm-up", Setup()),
+    "fill-75": define_steady_state("fill-53 with live data at 75%", FILL_75_SETUP),
+    "fill-80": define_steady_state("fill-53 with live data at 80%", Setup({"working-set": CAPACITY_BYTES * 4 // 5})),
     "fill-53-uniform": define_steady_state("fill-53 with equal volumes", Setup({"skew": 0})),
-    "fill-75-uniform": define_steady_state(
-        "fill-75 with equal volumes", Setup({"working-set": FULL_WORKING_SET, "skew": 0})
+    "fill-75-uniform": define_steady_state("fill-75 with equal volumes", Setup(FILL_75_SETUP.workload | {"skew": 0})),
+    "https": define_steady_state("fill-53 over NVMe/TCP and HTTPS", Setup(up_arguments=["--https"]), NVME),
+    "https-fill-75": define_steady_state(
+        "fill-75 over NVMe/TCP and HTTPS", Setup(FILL_75_SETUP.workload, up_arguments=["--https"]), NVME
     ),
-    "4000-volumes": define_steady_state("fill-53 with 4,000 volumes", Setup({"volumes": 4000})),
-    "28-drives": define_steady_state(
-        "fill-53 with 28 drives of half the size", Setup(sizes=HALF_SIZES, up_arguments=["--drive-count=28"])
-    ),
+    **{
+        f"{count}-cpus": define_steady_state(f"fill-53 on {count} CPUs in all", Setup(cpu_count=count))
+        for count in (24, 20)
+    },
 }

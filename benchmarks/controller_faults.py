@@ -1,38 +1,38 @@
 """Scenarios in which a controller is dead, fails or returns."""
 
+import contextlib
+import math
 import signal
 import time
 from collections.abc import Iterator
 
-from bench_session import BenchOptions, Json
+from bench_session import BenchOptions, BenchSession, Json
+from local_array import OBJECT_STORE, LocalArray
 from results import Result
 from scenario import EventLog, Request, Scenario
-from testbed import GIB, MIB, VOLUME_BYTES, VOLUME_COUNT, VOLUME_PREFIX, Setup
+from testbed import BLOCK_BYTES, GIB, Setup
 
 FAILED_CONTROLLER = "controller-0"
-OBJECT_STORE = "object-store"
 UNDISTURBED_SECONDS = 3
+RECOVERY_SECONDS = 3  # After a failure, the full rate is expected from this time on.
+MIN_STORE_PAUSE_SECONDS = 5  # After the failure.
+BACKLOG_BYTES = 8 * 10**9
+MAX_BACKLOG_PHASE_COUNT = 8
 TAKEOVER_SETUP = Setup(
-    workload={"owned-by": FAILED_CONTROLLER, "working-set": 8 * 10**9, "skew": 0},
     sizes={
         "controller.write_buffer_size": 16 * GIB,
         "preallocation.controller_memory": 10 * GIB,
         "log.device_size": 3 * GIB,
-        "drive.data_capacity": 1536 * MIB,
     },
 )
-CHECKED_HISTORY: BenchOptions = {
-    "check-history": True,
-    "multipath": True,
-    "path": "owner",
-    "read-share": 0,
-    "repeat-share": 0,
-}
+
+
+def is_taken_over(status: Json) -> bool:
+    return bool(status["controllers"][1]["shard_count"] == len(status["shards"]))
 
 
 def is_replayed(status: Json) -> bool:
-    survivor = status["controllers"][1]
-    return bool(survivor["shard_count"] == len(status["shards"]) and survivor["replay_remaining_bytes"] == 0)
+    return is_taken_over(status) and status["controllers"][1]["replay_remaining_bytes"] == 0
 
 
 def make_result(request: Request, phase: Json, events: EventLog, figures: Json) -> Result:
@@ -46,20 +46,42 @@ def measure_one_controller(request: Request) -> Iterator[Result]:
     array.wait_for_status(is_replayed)
     array.wait_for_backlog()
     yield Result(request.name, session.run_phase(request.make_options()))
-    array.restart_nodes(FAILED_CONTROLLER)
+
+
+def wait_for_replay(array: LocalArray, events: EventLog, failure_time: float) -> Json:
+    array.wait_for_status(is_replayed)
+    return {"replay_s": round(events.record_event("replayed") - failure_time, 1)}
+
+
+def get_recovery_figures(phase: Json, failure_time: float) -> Json:
+    """Describes the worst whole seconds that start RECOVERY_SECONDS or more after the failure."""
+    first_index = math.ceil(failure_time + RECOVERY_SECONDS - phase["start_unix_time"])
+    seconds = phase["timeline"][: int(phase["duration_seconds"])][first_index:]
+    return {
+        "rate_after_3s": min((second["reply_count"] for second in seconds), default=None),
+        "p99_after_3s": max((second["p99_us"] for second in seconds), default=None),
+    }
+
+
+def run_failover(
+    request: Request, array: LocalArray, session: BenchSession, condition: contextlib.AbstractContextManager[None]
+) -> Result:
+    """`condition` holds from the start of the phase until the replay has ended."""
+    events = EventLog()
+    with condition:
+        session.start_phase(request.make_options({"multipath": True}))
+        time.sleep(UNDISTURBED_SECONDS)
+        array.signal_nodes(signal.SIGKILL, FAILED_CONTROLLER)
+        failure_time = events.record_event("killed")
+        array.wait_for_status(is_taken_over)
+        figures = {"takeover_s": round(time.time() - failure_time, 1)} | wait_for_replay(array, events, failure_time)
+    phase = session.wait_for_report()
+    return make_result(request, phase, events, figures | get_recovery_figures(phase, failure_time))
 
 
 def measure_failover(request: Request) -> Iterator[Result]:
     array, session = request.testbed.acquire_array()
-    events = EventLog()
-    session.start_phase(request.make_options({"multipath": True}))
-    time.sleep(UNDISTURBED_SECONDS)
-    array.signal_nodes(signal.SIGKILL, FAILED_CONTROLLER)
-    events.record_event("killed")
-    array.wait_for_status(is_replayed)
-    events.record_event("replayed")
-    yield make_result(request, session.wait_for_report(), events, {})
-    array.restart_nodes(FAILED_CONTROLLER)
+    yield run_failover(request, array, session, contextlib.nullcontext())
 
 
 def measure_failback(request: Request) -> Iterator[Result]:
@@ -74,31 +96,48 @@ def measure_failback(request: Request) -> Iterator[Result]:
     yield make_result(request, session.wait_for_report(), events, {})
 
 
+def get_backlog_bytes(array: LocalArray) -> int:
+    return int(array.get_status()["controllers"][0]["unflushed_bytes"])
+
+
+def build_backlog(array: LocalArray, session: BenchSession, size: float, options: BenchOptions) -> None:
+    """Sends the load to the volumes of FAILED_CONTROLLER alone, until it has `size` unflushed bytes."""
+    for _ in range(MAX_BACKLOG_PHASE_COUNT):
+        if (missing_bytes := size - get_backlog_bytes(array)) <= 0:
+            return
+        seconds = missing_bytes / BLOCK_BYTES / options["rate"] + 0.1
+        session.run_phase(options | {"active-owner": FAILED_CONTROLLER, "duration": f"{seconds:.3f}s"})
+    raise SystemExit(f"{FAILED_CONTROLLER} has {get_backlog_bytes(array)} unflushed bytes, expected {size:.0f}")
+
+
 def define_takeover(
     description: str, signal_number: int, lost_drives: tuple[str, ...] = (), is_store_paused: bool = False
 ) -> Scenario:
-    """The object store is paused during the prefill, so that all of it is unflushed when the controller fails."""
-
     def measure_takeover(request: Request) -> Iterator[Result]:
-        array = request.testbed.create_array(TAKEOVER_SETUP)
-        array.create_volumes(VOLUME_PREFIX, VOLUME_COUNT, VOLUME_BYTES)
+        array, session = request.testbed.acquire_array(TAKEOVER_SETUP)
+        options = request.make_options({"multipath": True})
         array.signal_nodes(signal.SIGSTOP, OBJECT_STORE)
-        session = request.testbed.start_bench(array, TAKEOVER_SETUP.workload | CHECKED_HISTORY)
+        # The controller gets about half of the load in the second before it fails.
+        build_backlog(
+            array, session, BACKLOG_BYTES * request.testbed.scale - 0.3 * options["rate"] * BLOCK_BYTES, options
+        )
         events = EventLog()
-        session.start_phase(request.make_options({"read-share": 0.1 if is_store_paused else 0}))
+        session.start_phase(options)
         time.sleep(1)
-        unflushed_bytes = array.get_status()["controllers"][0]["unflushed_bytes"]
+        figures = {"unflushed_gb": round(get_backlog_bytes(array) / 1e9, 1)}
         array.signal_nodes(signal.SIGKILL, *lost_drives)
         array.signal_nodes(signal_number, FAILED_CONTROLLER)
         failure_time = events.record_event("failed")
         if not is_store_paused:
             array.signal_nodes(signal.SIGCONT, OBJECT_STORE)
-        array.wait_for_status(is_replayed)
-        replay_seconds = events.record_event("replayed") - failure_time
-        array.signal_nodes(signal.SIGCONT, OBJECT_STORE)
-        figures = {"unflushed_gb": round(unflushed_bytes / 1e9, 1), "replay_s": round(replay_seconds, 1)}
-        yield make_result(request, session.wait_for_report(), events, figures)
-        request.testbed.verify_data(session)
+        figures |= wait_for_replay(array, events, failure_time)
+        if is_store_paused:
+            time.sleep(max(0, failure_time + MIN_STORE_PAUSE_SECONDS - time.time()))
+            array.signal_nodes(signal.SIGCONT, OBJECT_STORE)
+            events.record_event("resumed")
+        phase = session.wait_for_report()
+        yield make_result(request, phase, events, figures | get_recovery_figures(phase, failure_time))
+        array.run_cli("cluster", "stop-node", FAILED_CONTROLLER)
 
     return Scenario(description, measure_takeover)
 
@@ -113,6 +152,6 @@ SCENARIOS = {
         "controller-killed, and two drives of a group die too", signal.SIGKILL, lost_drives=("drive-00", "drive-01")
     ),
     "controller-and-store": define_takeover(
-        "controller-killed with 10% reads; the object store stays paused", signal.SIGKILL, is_store_paused=True
+        "controller-killed; the object store stays paused until the replay ends", signal.SIGKILL, is_store_paused=True
     ),
 }

@@ -1,7 +1,6 @@
 """Scenarios in which drives are dead, paused, slow or refilled. Each compares p99 with an undisturbed phase."""
 
 import itertools
-import re
 import signal
 import time
 from collections.abc import Callable, Iterator
@@ -11,7 +10,7 @@ from pathlib import Path
 from bench_session import BenchOptions, Json
 from bucket import Bucket
 from local_array import LocalArray, is_healthy
-from results import Result
+from results import Result, compute_p99_ratios
 from scenario import EventLog, Request, Scenario
 from testbed import GIB, MIB, Setup
 
@@ -27,16 +26,16 @@ READ_MIX: BenchOptions = {"read-share": 0.7}
 Fault = Callable[[LocalArray, EventLog, int], Json]
 
 
-def pause_drive(array: LocalArray, seconds: float) -> None:
-    array.signal_nodes(signal.SIGSTOP, DRIVE)
+def pause_drives(array: LocalArray, seconds: float, drives: tuple[str, ...]) -> None:
+    array.signal_nodes(signal.SIGSTOP, *drives)
     time.sleep(seconds)
-    array.signal_nodes(signal.SIGCONT, DRIVE)
+    array.signal_nodes(signal.SIGCONT, *drives)
 
 
 def define_single_pause(pause_seconds: float) -> Fault:
     def pause_once(array: LocalArray, events: EventLog, _duration: int) -> Json:
         events.record_event("paused")
-        pause_drive(array, pause_seconds)
+        pause_drives(array, pause_seconds, (DRIVE,))
         events.record_event("resumed")
         time.sleep(CATCH_UP_SECONDS)
         return {}
@@ -44,11 +43,11 @@ def define_single_pause(pause_seconds: float) -> Fault:
     return pause_once
 
 
-def define_repeated_pauses(pause_seconds: float, run_seconds: float) -> Fault:
+def define_repeated_pauses(pause_seconds: float, run_seconds: float, drives: tuple[str, ...] = (DRIVE,)) -> Fault:
     def pause_repeatedly(array: LocalArray, events: EventLog, duration: int) -> Json:
         end_time = events.record_event("pauses") + duration
         while time.time() < end_time:
-            pause_drive(array, pause_seconds)
+            pause_drives(array, pause_seconds, drives)
             time.sleep(run_seconds)
         return {}
 
@@ -79,26 +78,27 @@ def replace_drive(array: LocalArray) -> None:
     for name in ("log", "data"):
         (array.directory / DRIVE / name).rename(array.directory / REPLACEMENT / f"old-{name}")
         (array.directory / REPLACEMENT / name).rename(array.directory / DRIVE / name)
-    config_path = array.directory / "vdarray.toml"
-    text = changed_text = config_path.read_text()
-    for key, value in (("drive.data_capacity", "1TiB"), ("preallocation.local_disk", f"{file_count}MiB")):
-        changed_text = re.sub(rf"(?m)^{key} = .*$", f'{key} = "{value}"', changed_text)
-    config_path.write_text(changed_text)
-    array.run_cli("cluster", "start-node", DRIVE)
-    config_path.write_text(text)
+    array.start_modified_node(DRIVE, {"drive.data_capacity": "1TiB", "preallocation.local_disk": f"{file_count}MiB"})
+
+
+def wait_for_refill(array: LocalArray, on_start: Callable[[], None] = lambda: None) -> None:
+    array.wait_for_status(lambda status: bool(status["drives"][0]["activity"] == "refilling") or is_healthy(status))
+    on_start()
+    array.wait_for_status(lambda status: bool(status["drives"][0]["refill_remaining_bytes"] == 0))
 
 
 def define_refill(*lost_drives: str) -> Fault:
     """The time includes the drive's admission and its listing. The bytes exclude strips that were deleted meanwhile."""
 
     def refill_drive(array: LocalArray, events: EventLog, _duration: int) -> Json:
+        def kill_drives() -> None:
+            for name in lost_drives:
+                array.signal_nodes(signal.SIGKILL, name)
+                events.record_event(f"{name}-killed")
+
         replace_drive(array)
         start_time = events.record_event("replaced")
-        array.wait_for_status(lambda status: bool(status["drives"][0]["activity"] == "refilling"))
-        for name in lost_drives:
-            array.signal_nodes(signal.SIGKILL, name)
-            events.record_event(f"{name}-killed")
-        array.wait_for_status(lambda status: bool(status["drives"][0]["refill_remaining_bytes"] == 0))
+        wait_for_refill(array, kill_drives)
         seconds = events.record_event("refilled") - start_time
         size = array.get_status()["drives"][0]["disk_used_bytes"]
         return {"refill_gb": round(size / 1e9, 1), "refill_mb_per_s": round(size / seconds / 1e6)}
@@ -111,15 +111,10 @@ def ensure_undisturbed_phase(request: Request, overrides: BenchOptions, setup: S
         yield Result("undisturbed", request.run_undisturbed_phase(overrides, setup))
 
 
-def compute_p99_ratios(request: Request, overrides: BenchOptions, disturbed: Json) -> Json:
+def compare_with_undisturbed(request: Request, overrides: BenchOptions, disturbed: Json) -> Json:
     undisturbed = request.find_undisturbed_phase(overrides)
     assert undisturbed
-    keys = {"ratio": "write_latency_us", "read_ratio": "read_latency_us"}
-    return {
-        name: round(disturbed[key]["p99"] / undisturbed[key]["p99"], 2)
-        for name, key in keys.items()
-        if disturbed[key]["count"] > 0
-    }
+    return compute_p99_ratios(disturbed, undisturbed)
 
 
 def measure_two_drives_down(request: Request) -> Iterator[Result]:
@@ -128,8 +123,7 @@ def measure_two_drives_down(request: Request) -> Iterator[Result]:
     array.kill_nodes(DRIVE, SECOND_DRIVE)
     array.wait_for_backlog()
     phase = session.run_phase(request.make_options())
-    yield Result(request.name, phase, compute_p99_ratios(request, {}, phase))
-    array.restart_nodes(DRIVE, SECOND_DRIVE)
+    yield Result(request.name, phase, compare_with_undisturbed(request, {}, phase))
 
 
 def measure_fault(request: Request, fault: Fault, overrides: BenchOptions, setup: Setup = Setup()) -> Iterator[Result]:
@@ -142,7 +136,7 @@ def measure_fault(request: Request, fault: Fault, overrides: BenchOptions, setup
     figures = fault(array, events, request.duration)
     figures["memory_growth_mb"] = array.measure_memory_mb() - initial_memory_mb
     phase = session.end_phase()
-    ratios = compute_p99_ratios(request, overrides, phase)
+    ratios = compare_with_undisturbed(request, overrides, phase)
     yield Result(request.name, phase, ratios | figures | events.get_figures(phase))
 
 
@@ -170,6 +164,10 @@ def define_refill_scenario(description: str, fault: Fault, has_load: bool = True
 
 PAUSES = {
     "pause-200ms": ("a drive pauses for 200 ms in every second", define_repeated_pauses(0.2, 0.8)),
+    "pause-two-drives": (
+        "two drives of a drive group pause together for 200 ms in every second",
+        define_repeated_pauses(0.2, 0.8, (DRIVE, SECOND_DRIVE)),
+    ),
     "pause-5s": ("a drive pauses for 5 s, and catches up", define_single_pause(5)),
     "pause-60s": ("a drive pauses for 60 s, and catches up", define_single_pause(60)),
     "slow-drive": ("a drive runs for 2 ms in every 20 ms", define_repeated_pauses(0.018, 0.002)),

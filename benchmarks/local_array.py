@@ -1,10 +1,11 @@
 """Starts a temporary local array, observes it and injects faults."""
 
+import collections
 import contextlib
+import http.client
 import json
 import os
 import re
-import shutil
 import signal
 import subprocess
 import tempfile
@@ -15,10 +16,12 @@ from pathlib import Path
 from typing import Any
 
 from bench_session import BenchOptions, BenchSession, Json
+from memory_reserve import MemoryReserve, remove_directory
 
 BINARY = os.environ.get("VDARRAY_BINARY", str(Path(__file__).resolve().parents[1] / "build/release/vdarray"))
-BENCH_BINARY = os.environ.get("VDARRAY_BENCH_BINARY", BINARY)
-ALL_CPUS = os.sched_getaffinity(0)
+ALL_CPUS = sorted(os.sched_getaffinity(0))
+HOST = "127.0.0.1"
+OBJECT_STORE = "object-store"
 STATUS_POLL_SECONDS = 0.2
 SETTLE_SECONDS = 10
 
@@ -27,26 +30,37 @@ def is_healthy(status: Json) -> bool:
     return bool(status["health"] == "healthy")
 
 
+def get_down_names(status: Json) -> set[str]:
+    return {node["name"] for node in status["controllers"] + status["drives"] if node["state"] == "down"}
+
+
+def get_admin_url(node: Json) -> str:
+    return f"http://{HOST}:{node['admin_port']}"
+
+
 def make_volume_names(prefix: str, count: int) -> list[str]:
     """Returns the names that `vdarray bench` uses."""
     return [f"{prefix}{index:03}" for index in range(count)]
 
 
 class LocalArray:
-    def __init__(self, directory: Path, cleanup: contextlib.ExitStack) -> None:
+    def __init__(self, directory: Path, binary: str, cpus: list[int], cleanup: contextlib.ExitStack) -> None:
         self.directory = directory
         self.start_seconds = 0.0
-        self._cleanup = cleanup
+        self.binary = binary
+        self.cleanup = cleanup
+        self._cpus = cpus
 
     def run_cli(self, *arguments: str) -> str:
-        result = subprocess.run([BINARY, *arguments, f"--directory={self.directory}"], capture_output=True, text=True)
+        command = [self.binary, *arguments, f"--directory={self.directory}"]
+        result = subprocess.run(command, capture_output=True, text=True)
         if result.returncode != 0:
             raise SystemExit(f"vdarray {' '.join(arguments)} exited with {result.returncode}: {result.stderr}")
         return result.stdout
 
     def start_nodes(self, *arguments: str) -> None:
         """Afterwards this process and its children stay off the CPUs on which nodes and load threads poll."""
-        os.sched_setaffinity(0, ALL_CPUS)
+        os.sched_setaffinity(0, self._cpus)
         start_time = time.monotonic()
         self.run_cli("cluster", "up", *arguments)
         self.start_seconds = time.monotonic() - start_time
@@ -55,18 +69,45 @@ class LocalArray:
             subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
 
     def start_bench(self, options: BenchOptions) -> BenchSession:
-        """Returns after the prefill."""
-        session = BenchSession([BENCH_BINARY, "bench", f"--directory={self.directory}"], options)
-        self._cleanup.callback(session.kill)
+        """Returns after the prefill. The load generator does not read the configuration, whose keys vary by version."""
+        cluster = self.read_cluster_file()
+        endpoints = [f"--endpoint={get_admin_url(node)}" for node in cluster["nodes"] if node["role"] == "controller"]
+        defaults = {
+            "token-file": self.directory / "admin.token",
+            "cpus": ",".join(map(str, cluster["client_cpus"])) or "none",
+        }
+        session = BenchSession([BINARY, "bench", *endpoints], defaults | options)
+        self.cleanup.callback(session.kill)
         session.wait_for_report()
         return session
+
+    def read_cluster_file(self) -> Json:
+        return dict(json.loads((self.directory / "cluster.json").read_text()))
+
+    def _fetch_metrics(self, name_prefix: str) -> dict[str, float]:
+        headers = {"Authorization": "Bearer " + (self.directory / "admin.token").read_text().strip()}
+        totals: dict[str, float] = collections.defaultdict(float)
+        for node in self.read_cluster_file()["nodes"]:
+            if node["name"].startswith(name_prefix):
+                with contextlib.closing(http.client.HTTPConnection(HOST, node["admin_port"])) as connection:
+                    connection.request("GET", "/metrics", headers=headers)
+                    text = connection.getresponse().read().decode()
+                for name, value in re.findall(r"(?m)^vdarray_(.+) (\S+)$", text):
+                    totals[name] += float(value)
+        return totals
+
+    @contextlib.contextmanager
+    def measure_counters(self, name_prefix: str) -> Iterator[dict[str, float]]:
+        """After the context, the result has each metric's increase, summed over the nodes named `name_prefix`*."""
+        initial, increases = self._fetch_metrics(name_prefix), dict[str, float]()
+        yield increases
+        increases |= {name: value - initial[name] for name, value in self._fetch_metrics(name_prefix).items()}
 
     def read_config(self) -> Json:
         return tomllib.loads((self.directory / "vdarray.toml").read_text())
 
     def get_pids(self) -> dict[str, int]:
-        nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
-        return {node["name"]: node["pid"] for node in nodes}
+        return {node["name"]: node["pid"] for node in self.read_cluster_file()["nodes"]}
 
     def signal_nodes(self, signal_number: int, *names: str) -> None:
         pids = self.get_pids()
@@ -110,11 +151,20 @@ class LocalArray:
         """Returns when the array serves I/O without the nodes."""
 
         def is_serving_degraded(status: Json) -> bool:
-            down_names = {node["name"] for node in status["controllers"] + status["drives"] if node["state"] == "down"}
-            return status["health"] == "degraded" and down_names == set(names)
+            return status["health"] == "degraded" and get_down_names(status) == set(names)
 
         self.signal_nodes(signal.SIGKILL, *names)
         self.wait_for_status(is_serving_degraded)
+
+    def start_modified_node(self, name: str, settings: dict[str, str | None], *arguments: str) -> None:
+        """Starts only this node with other settings. Their keys are regular expressions, and None is the default."""
+        config_path = self.directory / "vdarray.toml"
+        text = changed_text = config_path.read_text()
+        for key, value in settings.items():
+            changed_text = re.sub(rf"(?m)^({key}) = .*$", "" if value is None else rf'\1 = "{value}"', changed_text)
+        config_path.write_text(changed_text)
+        self.run_cli("cluster", "start-node", name, *arguments)
+        config_path.write_text(text)
 
     def restart_nodes(self, *names: str) -> None:
         """Returns when the array is healthy."""
@@ -128,19 +178,33 @@ def set_termination_handler(handler: Any) -> None:
         signal.signal(signal_number, handler)
 
 
+def remove_array(array: LocalArray, reserve: MemoryReserve | None) -> None:
+    os.sched_setaffinity(0, ALL_CPUS)
+    with reserve.reclaim_memory(array.directory) if reserve else contextlib.nullcontext():
+        subprocess.run([array.binary, "cluster", "down", f"--directory={array.directory}"], capture_output=True)
+    if not reserve:
+        remove_directory(array.directory)
+
+
 @contextlib.contextmanager
-def create_array(parent_directory: Path, up_arguments: list[str]) -> Iterator[LocalArray]:
-    """Stops and removes the array on exit, also after SIGINT, SIGTERM or SIGHUP."""
+def create_array(
+    parent_directory: Path,
+    binary: str,
+    cpu_count: int | None,
+    reserve: MemoryReserve | None,
+    prepare: Callable[[contextlib.ExitStack], list[str]],
+) -> Iterator[LocalArray]:
+    """`prepare` returns the arguments of `cluster up`. Removes the array on exit, also after a termination signal."""
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(set_termination_handler, signal.default_int_handler)
         set_termination_handler(signal.default_int_handler)
+        up_arguments = prepare(cleanup)
         directory = Path(tempfile.mkdtemp(prefix="vdarray-bench-", dir=parent_directory))
-        cleanup.callback(shutil.rmtree, directory)
-        down_command = [BINARY, "cluster", "down", f"--directory={directory}"]
-        cleanup.callback(lambda: subprocess.run(down_command, capture_output=True))
-        array = LocalArray(directory, cleanup)
+        array = LocalArray(directory, binary, ALL_CPUS[:cpu_count], cleanup)
+        cleanup.callback(remove_array, array, reserve)
         try:
-            array.start_nodes(*up_arguments)
+            with reserve.supply_memory() if reserve else contextlib.nullcontext():
+                array.start_nodes(*up_arguments)
             yield array
         finally:
             # An interrupted removal would leave tens of gigabytes in memory.

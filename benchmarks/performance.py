@@ -8,15 +8,14 @@ from collections.abc import Iterator
 from bench_session import BenchOptions
 from results import Result
 from scenario import Request, Scenario
-from testbed import GIB, MIB, VOLUME_BYTES, VOLUME_COUNT, Setup
+from testbed import GIB, MIB, NEIGHBOR_WORKLOAD, VOLUME_BYTES, VOLUME_COUNT, Setup
 
 TARGET_P99_US = 1000
 RATE_STEP = 50_000
 PEAK_QUEUE_DEPTH = 2048
 RECOVERY_SECONDS = 8
 SEND_GRACE_SECONDS = 1  # A load generator that is behind its schedule goes on sending for this long.
-# A load beside the shared working set. The polling CPUs belong to the measured load.
-NEIGHBOR: BenchOptions = {"volumes": 4, "working-set": GIB // 4, "sequential": True, "cpus": "none"}
+MAX_SUSTAINED_TREND_SHARE = 0.01  # Of the written bytes. A smaller slope of unflushed bytes is noise.
 DEPTH_1: BenchOptions = {"queue-depth": 1, "active-volumes": 1}
 
 
@@ -33,7 +32,10 @@ def measure_highest_rate(request: Request) -> Iterator[Result]:
 
     def measure_rate(rate: int) -> tuple[Result, bool]:
         phase = request.run_undisturbed_phase({"rate": rate})
-        return Result(request.name, phase), phase["write_latency_us"]["p99"] < TARGET_P99_US
+        max_trend = MAX_SUSTAINED_TREND_SHARE * phase["bytes_per_second"]
+        is_sustained = (phase["unflushed_bytes_per_second"] or 0) <= max_trend
+        is_met = is_sustained and phase["write_latency_us"]["p99"] < TARGET_P99_US
+        return Result(request.name, phase, {"met": int(is_met)}), is_met
 
     rate = request.rate
     result, is_first_met = measure_rate(rate)
@@ -50,29 +52,27 @@ def measure_highest_rate(request: Request) -> Iterator[Result]:
 def measure_sector_writes(request: Request) -> Iterator[Result]:
     array, _ = request.testbed.acquire_array()
     cpu = max(os.sched_getaffinity(0))  # The threads of the shared session poll on the client CPUs.
-    workload: BenchOptions = {"prefix": "sector", "volumes": 1, "size": 512, "working-set": 64 * MIB, "cpus": cpu}
-    session = request.testbed.start_bench(array, workload)
-    yield Result(request.name, session.run_phase(request.make_options(DEPTH_1)))
-    request.testbed.verify_data(session)
-    array.delete_volumes("sector", 1)
+    with request.testbed.open_neighbor(
+        array, "sector", 1, {"size": 512, "working-set": 64 * MIB, "cpus": cpu}
+    ) as session:
+        yield Result(request.name, session.run_phase(request.make_options(DEPTH_1)))
 
 
 def measure_bulk_neighbors(request: Request) -> Iterator[Result]:
     array, session = request.testbed.acquire_array()
-    backup = request.testbed.start_bench(array, NEIGHBOR | {"prefix": "backup", "size": MIB})
-    checkpoint = request.testbed.start_bench(array, NEIGHBOR | {"prefix": "checkpoint", "size": MIB // 4})
-    array.wait_for_backlog()
-    backup.start_phase(request.make_options({"rate": 200, "read-share": 1}))
-    checkpoint.start_phase(request.make_options({"rate": 400}))
-    phase = session.run_phase(request.make_options())
-    figures = {
-        "backup_p99": backup.wait_for_report()["read_latency_us"]["p99"],
-        "checkpoint_p99": checkpoint.wait_for_report()["write_latency_us"]["p99"],
-    }
-    yield Result(request.name, phase, figures)
-    for prefix, neighbor in (("backup", backup), ("checkpoint", checkpoint)):
-        request.testbed.verify_data(neighbor)
-        array.delete_volumes(prefix, NEIGHBOR["volumes"])
+    with (
+        request.testbed.open_neighbor(array, "backup", 4, {"size": MIB, "sequential": True}) as backup,
+        request.testbed.open_neighbor(array, "checkpoint", 4, {"size": MIB // 4, "sequential": True}) as checkpoint,
+    ):
+        array.wait_for_backlog()
+        backup.start_phase(request.make_options({"rate": 200, "read-share": 1}))
+        checkpoint.start_phase(request.make_options({"rate": 400}))
+        phase = session.run_phase(request.make_options())
+        figures = {
+            "backup_p99": backup.wait_for_report()["read_latency_us"]["p99"],
+            "checkpoint_p99": checkpoint.wait_for_report()["write_latency_us"]["p99"],
+        }
+        yield Result(request.name, phase, figures)
 
 
 def measure_overload(request: Request) -> Iterator[Result]:
@@ -107,12 +107,13 @@ def time_command(*command: str) -> float:
 
 def measure_discard(request: Request) -> Iterator[Result]:
     array, session = request.testbed.acquire_array()
-    workload: BenchOptions = {"prefix": "sparse", "volumes": 1, "working-set": GIB // 4, "cpus": "none"}
-    request.testbed.verify_data(request.testbed.start_bench(array, workload))
-    array.wait_for_backlog()
     controller = array.get_status()["controllers"][0]
     url = f"nbd://{controller['host']}:{controller['nbd_port']}/sparse000"
     discards = [f"--cmd=discard {start} {min(GIB, VOLUME_BYTES - start)}" for start in range(0, VOLUME_BYTES, GIB)]
+    request.testbed.verify_data(
+        request.testbed.start_bench(array, NEIGHBOR_WORKLOAD | {"prefix": "sparse", "volumes": 1})
+    )
+    array.wait_for_backlog()
     session.start_phase(request.make_options())
     time.sleep(1)
     figures = {
@@ -160,7 +161,9 @@ SCENARIOS = {
     "curve": define_phases(
         "one phase at each of 50,000 to 500,000 writes/s", *({"rate": step * RATE_STEP} for step in range(1, 11))
     ),
-    "highest-rate": Scenario("searches from RATE for the highest rate with p99 under 1 ms", measure_highest_rate),
+    "highest-rate": Scenario(
+        "searches from RATE for the highest sustained rate with p99 under 1 ms", measure_highest_rate
+    ),
     "nvme": define_phases("over NVMe/TCP", {"protocol": "nvme"}),
     "forwarded": define_phases("through the controller that is not the owner", {"path": "peer"}),
     "peak": define_phases("closed loops", {"queue-depth": PEAK_QUEUE_DEPTH}, {"queue-depth": 4 * PEAK_QUEUE_DEPTH}),

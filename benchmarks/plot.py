@@ -53,7 +53,7 @@ def draw_timelines(results: list[dict[str, str]]) -> Any:
         rate_axes.set(xlabel="seconds", ylabel="thousands of replies/s", ylim=0)
         latency_axes.set_title(run["scenario"], loc="left")
         latency_axes.set_xlabel("seconds")
-        for index, event in enumerate(run["events"].split(",")):
+        for index, event in enumerate(run["events"].split(",") if "events" in run else []):
             name, offset = event.split("@")
             latency_axes.axvline(float(offset), color="black", linewidth=0.5)
             position = (float(offset), 0.93 - 0.08 * index)

@@ -21,6 +21,15 @@ def get_latency(phase: Json) -> Json:
     return dict(phase["write_latency_us" if phase["write_latency_us"]["count"] else "read_latency_us"])
 
 
+def compute_p99_ratios(phase: Json, undisturbed: Json) -> Json:
+    keys = {"ratio": "write_latency_us", "read_ratio": "read_latency_us"}
+    return {
+        name: round(phase[key]["p99"] / undisturbed[key]["p99"], 2)
+        for name, key in keys.items()
+        if phase[key]["count"] > 0 and undisturbed[key]["count"] > 0
+    }
+
+
 def scale_value(value: float | None, factor: float, digit_count: int | None = None) -> float | None:
     return None if value is None else round(value * factor, digit_count)
 
@@ -47,7 +56,13 @@ def get_exceptional_figures(phase: Json) -> Json:
     figures = {"unsent": phase["unsent_count"]} if phase["unsent_count"] else {}
     if phase["write_latency_us"]["count"] and phase["read_latency_us"]["count"]:
         figures |= {f"read_{name}": phase["read_latency_us"][name] for name in ("p50", "p99")}
-    return figures
+    return figures | ({"profile": phase["profile"]} if phase.get("profile") else {})
+
+
+def get_thread_figures(phase: Json) -> Json:
+    """Returns the CPUs that each thread role used, as USER+SYSTEM."""
+    roles = sorted(phase.get("thread_cpus", {}).items())
+    return {role: f"{cpus['user']:.2f}+{cpus['system']:.2f}" for role, cpus in roles if sum(cpus.values()) >= 0.02}
 
 
 def get_timeline_figures(phase: Json) -> Json:
@@ -68,12 +83,13 @@ def format_value(value: object) -> str:
     return MISSING_VALUE if value is None else str(value)
 
 
-def format_result(result: Result, has_timeline: bool) -> str:
-    """`has_timeline` adds the figures of each second to a result that has events."""
+def format_result(result: Result, has_timeline: bool = False, has_threads: bool = False) -> str:
     values, figures = [], result.figures
     if result.phase:
         values, figures = get_column_values(result.phase), get_exceptional_figures(result.phase) | figures
-        if has_timeline and "events" in figures:
+        if has_threads:
+            figures |= get_thread_figures(result.phase)
+        if has_timeline:
             figures |= get_timeline_figures(result.phase)
     pairs = [f"{name}={format_value(value)}" for name, value in figures.items()]
     return " ".join([result.name, *map(format_value, values), *pairs])

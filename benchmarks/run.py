@@ -14,13 +14,20 @@ from pathlib import Path
 
 import capacity
 import controller_faults
+import database
+import disks
 import drive_faults
 import performance
+import scaling
+import store_faults
+from bench_session import BenchOptions
+from local_array import BINARY
 from results import HEADER, Result, format_result
 from scenario import Request
-from testbed import Testbed
+from testbed import REFERENCE_RATE, Testbed, TestbedOptions
 
-SCENARIOS = performance.SCENARIOS | controller_faults.SCENARIOS | drive_faults.SCENARIOS | capacity.SCENARIOS
+MODULES = (performance, database, controller_faults, drive_faults, store_faults, disks, capacity, scaling)
+SCENARIOS = {name: scenario for module in MODULES for name, scenario in module.SCENARIOS.items()}
 
 
 def make_parser() -> argparse.ArgumentParser:
@@ -30,8 +37,16 @@ def make_parser() -> argparse.ArgumentParser:
     )
     parser.add_argument("requests", nargs="+", metavar="SCENARIO[:SECONDS][@RATE]", help="SCENARIO may contain *")
     parser.add_argument("--duration", type=int, default=60, help="the default SECONDS of each phase [60]")
-    parser.add_argument("--rate", type=int, default=250_000, help="the default RATE, in requests per second [250000]")
-    parser.add_argument("--timeline", action="store_true", help="print each second of a fault scenario, for plot.py")
+    parser.add_argument("--rate", type=int, default=REFERENCE_RATE, help="the default RATE, per second [250000]")
+    parser.add_argument("--timeline", action="store_true", help="print the rate and p99 of each second, for plot.py")
+    parser.add_argument("--threads", action="store_true", help="print the CPUs of each thread role, as USER+SYSTEM")
+    parser.add_argument("--perf", type=Path, metavar="DIRECTORY", help="record a CPU profile of each phase there")
+    parser.add_argument("--warm-up", type=int, help="seconds of load before a steady-state phase [SECONDS]")
+    parser.add_argument("--server-binary", action="append", metavar="PATH", help="runs the array; several alternate")
+    parser.add_argument("--repeat", type=int, default=1, metavar="COUNT", help="run everything on COUNT new arrays")
+    for name, scope in (("workload", "the shared working set"), ("load", "every phase")):
+        description = f"an option of `vdarray bench` for {scope}"
+        parser.add_argument(f"--{name}", action="append", default=[], metavar="NAME[=VALUE]", help=description)
     parser.add_argument("--output", type=Path, help="file for the whole report of every phase, as JSON")
     parser.add_argument("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--profile", default="saltmarsh")
@@ -41,11 +56,26 @@ def make_parser() -> argparse.ArgumentParser:
     return parser
 
 
+def parse_bench_options(assignments: list[str]) -> BenchOptions:
+    return {name: value or True for name, _, value in (text.partition("=") for text in assignments)}
+
+
 def make_testbed(arguments: argparse.Namespace) -> Testbed:
     up_arguments = [f"--profile={arguments.profile}", *(f"--set={setting}" for setting in arguments.settings)]
     if arguments.base_port is not None:
         up_arguments.append(f"--base-port={arguments.base_port}")
-    return Testbed(arguments.parent_directory, up_arguments, arguments.scale)
+    if arguments.perf:
+        arguments.perf.mkdir(parents=True, exist_ok=True)
+    options = TestbedOptions(
+        parent_directory=arguments.parent_directory,
+        up_arguments=up_arguments,
+        workload=parse_bench_options(arguments.workload),
+        load=parse_bench_options(arguments.load),
+        scale=arguments.scale,
+        warm_up_seconds=arguments.warm_up,
+        profile_directory=arguments.perf,
+    )
+    return Testbed(options)
 
 
 def parse_requests(arguments: argparse.Namespace, testbed: Testbed) -> list[Request]:
@@ -65,17 +95,22 @@ def main() -> None:
     requests = parse_requests(arguments, testbed)
     results: list[Result] = []
     try:
-        for request in requests:
-            for result in SCENARIOS[request.name].measure(request):
+        for binary in (arguments.server_binary or [BINARY]) * arguments.repeat:
+            testbed.server_binary = binary
+            for result in (result for request in requests for result in SCENARIOS[request.name].measure(request)):
+                if arguments.server_binary:
+                    result.figures["server"] = binary
                 results.append(result)
-                print(format_result(result, has_timeline=False), file=sys.stderr)
-        testbed.release_array()
+                print(format_result(result), file=sys.stderr)
+            testbed.release_array()
     finally:
         testbed.remove_array()
-        print(HEADER, *(format_result(result, arguments.timeline) for result in results), sep="\n", flush=True)
+        lines = [format_result(result, arguments.timeline, arguments.threads) for result in results]
+        print(HEADER, *lines, sep="\n", flush=True)
         if arguments.output:
             arguments.output.write_text(json.dumps([dataclasses.asdict(result) for result in results]))
-    print(f"verified_bytes={testbed.verified_bytes}")
+    overheads = [f"{stage}_s={seconds:.1f}" for stage, seconds in testbed.overhead_seconds.items()]
+    print(f"verified_bytes={testbed.verified_bytes}", *overheads)
 
 
 if __name__ == "__main__":

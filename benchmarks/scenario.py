@@ -5,7 +5,8 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from bench_session import BenchOptions, Json
+from bench_session import BenchOptions, BenchSession, Json
+from local_array import LocalArray
 from results import Result
 from testbed import Setup, Testbed
 
@@ -22,6 +23,7 @@ class Request:
     def make_options(self, overrides: BenchOptions | None = None) -> BenchOptions:
         """Returns the options of a phase. A queue depth replaces the rate, and the testbed's scale multiplies it."""
         options: BenchOptions = {"rate": self.rate, "duration": f"{self.duration}s", **(overrides or {})}
+        options |= self.testbed.options.load
         rate = max(1, round(options["rate"] * self.testbed.scale))
         return options | {"rate": None if "queue-depth" in options else rate}
 
@@ -29,6 +31,16 @@ class Request:
         _, session = self.testbed.acquire_array(setup)
         phase = self.testbed.baselines[self._make_load_key(overrides)] = session.run_phase(self.make_options(overrides))
         return phase
+
+    def acquire_warm_array(self, overrides: BenchOptions, setup: Setup) -> tuple[LocalArray, BenchSession]:
+        """Lets the distribution of garbage converge, which write amplification depends on. Earlier phases count."""
+        array, session = self.testbed.acquire_array(setup)
+        seconds = (
+            self.duration if self.testbed.options.warm_up_seconds is None else self.testbed.options.warm_up_seconds
+        )
+        if (missing_seconds := round(seconds - session.load_seconds)) > 0:
+            session.run_phase(self.make_options(overrides) | {"duration": f"{missing_seconds}s"})
+        return array, session
 
     def find_undisturbed_phase(self, overrides: BenchOptions) -> Json | None:
         """Returns the latest result of run_undisturbed_phase on the shared array for the same load."""

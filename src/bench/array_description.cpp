@@ -1,6 +1,7 @@
 #include "bench/array_description.h"
 
 #include "frontend/nvme/host_setup.h"
+#include "io/socket.h"
 
 namespace vdarray {
 namespace {
@@ -10,6 +11,8 @@ void add_volumes(const Json& listing, std::map<std::string, VolumeDescription>& 
         volumes[volume.at("name")] = {volume.at("name"), volume.at("id"), volume.at("shard"), volume.at("size_bytes")};
     }
 }
+
+bool is_local_address(const Json& address) { return open_listening_socket({address, 0}).ok(); }
 
 }  // namespace
 
@@ -35,6 +38,27 @@ Result<std::vector<VolumeDescription>> ensure_volumes(const AdminClient& admin, 
     volumes.reserve(names.size());
     for (const std::string& name : names) volumes.push_back(existing.at(name));
     return volumes;
+}
+
+Status check_volume_grants(const AdminClient& admin, const std::vector<VolumeDescription>& volumes,
+                           std::string_view host_nqn) {
+    const Result<Json> hosts = admin.call("GET", "/v1/hosts");
+    RETURN_IF_ERROR(hosts.status());
+    for (const Json& host : *hosts) {
+        if (host.at("nqn").get<std::string>().starts_with(host_nqn) ||
+            std::ranges::any_of(host.at("addresses"), is_local_address)) {
+            continue;
+        }
+        const std::set<std::string> granted_names = host.at("volumes");
+        for (const VolumeDescription& volume : volumes) {
+            if (!granted_names.contains(volume.name)) continue;
+            return make_error(
+                StatusCode::kFailedPrecondition,
+                "volume {} is granted to host {}, and the benchmark would overwrite it; use another --prefix",
+                volume.name, host.at("name").get<std::string>());
+        }
+    }
+    return {};
 }
 
 ArrayPorts get_array_ports(const Json& status) {

@@ -15,6 +15,10 @@ struct VolumeSet {
 
 // Creates the volumes that do not exist, and returns all of them in order.
 Result<std::vector<VolumeDescription>> ensure_volumes(const AdminClient& admin, const VolumeSet& volume_set);
+// Fails if one of `volumes` is granted to a host that has neither an NQN that starts with `host_nqn` nor an address of
+// this machine.
+Status check_volume_grants(const AdminClient& admin, const std::vector<VolumeDescription>& volumes,
+                           std::string_view host_nqn);
 
 // `status` is the body of GET /v1/status.
 ArrayPorts get_array_ports(const Json& status);

@@ -52,6 +52,7 @@ Result<std::unique_ptr<ReactorThread>> create_reactor_thread(size_t index, size_
 
 Result<Json> Benchmark::prefill_volumes(const ConnectionOptions& connection) {
     RETURN_IF_ERROR(select_volumes());
+    RETURN_IF_ERROR(check_volume_grants(admin_, volumes_, connection.host_nqn));
     RETURN_IF_ERROR(start_threads());
     RETURN_IF_ERROR(connect_volumes(connection));
     const Result<double> seconds = sweep_slots("prefill", &LoadGenerator::prefill_slots);

@@ -38,7 +38,7 @@ void add_up_command(CLI::App& group) {
         .add_option("--drive-count", options->drive_count,
                     fmt::format("Drives of a new array [{}]", kDefaultDriveCount))
         ->type_name("COUNT")
-        ->check(CLI::IsMember({7, 14, 21, 28}));
+        ->check(CLI::IsMember({7, 14, 21, 28, 35, 42, 49, 56}));
     command
         .add_option("--base-port", options->base_port,
                     fmt::format("First of {} consecutive ports per {} drives. By default, a free range", kPortBlockSize,

@@ -41,6 +41,21 @@ def test_database_mix_reports_each_stream(shared_cluster, protocol, option):
     assert counts["page_reads"] == phase["read_latency_us"]["count"]
 
 
+def test_volume_of_another_host_is_not_overwritten(cluster):
+    cluster.create_volumes("ledger000")
+    cluster.write_volume("ledger000", b"x" * 512)
+    options = ["--prefix=ledger", "--volumes=1", "--sequential", "--working-set=64KiB", "--duration=100ms"]
+    cluster.run_cli("host", "add", "ledger-host", "--nqn=nqn.2027-01.test:ledger")
+    cluster.run_cli("host", "grant", "ledger-host", "ledger000")
+    result = cluster.run_cli("bench", *options, check=False)
+    assert result.returncode == 1 and "ledger000 is granted to host ledger-host" in result.stderr
+    cluster.run_cli("host", "revoke", "ledger-host", "ledger000")
+    cluster.run_cli("host", "add", "bench-host", "--address=127.0.0.1")
+    cluster.run_cli("host", "grant", "bench-host", "ledger000")
+    assert cluster.read_volume("ledger000", 512) == b"x" * 512
+    cluster.run_cli("bench", *options)
+
+
 def test_wrong_data_fails_the_run(shared_cluster):
     options = ["--prefix=damaged", "--volumes=1", "--sequential", "--read-share=1", "--working-set=64KiB"]
     command = [BINARY, "bench", "--directory", shared_cluster.directory, *options]
@@ -89,3 +104,17 @@ def test_script_prints_one_line_per_scenario_and_cleans_up(make_cluster):
     assert [(row["scenario"], row["offered"]) for row in rows] == [("reference", "500"), ("one-controller", "200")]
     assert all(int(row["p99"]) > 0 for row in rows) and verification[0].startswith("verified_bytes=")
     assert not list(unstarted.scratch_directory.iterdir())
+
+
+def test_script_runs_the_database_mix_and_a_bucket_behind_https(make_cluster):
+    unstarted = make_cluster()
+    options = ["--profile=dev", "--scale=0.002", f"--base-port={unstarted.base_port}", "--warm-up=0", "--threads"]
+    options += [
+        "--workload=volumes=8",
+        "--set=store.flush_age=100ms",
+        f"--parent-directory={unstarted.scratch_directory}",
+    ]
+    result = run_command(sys.executable, REPOSITORY / "benchmarks/run.py", "database:1", "https:1", *options)
+    _, database, https, verification = result.stdout.splitlines()
+    assert "commit_in_checkpoint=" in database and "controller/worker=" in database
+    assert https.startswith("https 500 ") and verification.startswith("verified_bytes=")

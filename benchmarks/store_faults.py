@@ -1,0 +1,122 @@
+"""Scenarios in which the object store is paused or slow."""
+
+import contextlib
+import signal
+import time
+from collections.abc import Iterator
+
+from bench_session import Json
+from capacity import FILL_75_SETUP
+from local_array import OBJECT_STORE, LocalArray
+from results import Result
+from scenario import EventLog, Request, Scenario
+from testbed import BLOCK_BYTES, REFERENCE_RATE, Setup
+
+LEAD_IN_SECONDS = 3
+CATCH_UP_TIMEOUT_SECONDS = 40
+STALL_TIMEOUT_SECONDS = 90
+STALL_SECONDS = 3
+STALLED_RATE_SHARE = 0.02
+READER_VOLUME_COUNT = 64
+SLOW_STORE_SETTINGS = {"latency": "190ms", "jitter": "10ms", "stall_probability": 0.01, "stall_duration": "2.8s"}
+SLOW_STORE_SETUP = Setup(
+    up_arguments=[f"--set=injection.object_{key}={value}" for key, value in SLOW_STORE_SETTINGS.items()]
+)
+
+
+def get_unflushed_bytes(status: Json) -> int:
+    return sum(controller["unflushed_bytes"] for controller in status["controllers"])
+
+
+@contextlib.contextmanager
+def pause_object_store(array: LocalArray) -> Iterator[None]:
+    array.signal_nodes(signal.SIGSTOP, OBJECT_STORE)
+    yield
+    array.signal_nodes(signal.SIGCONT, OBJECT_STORE)
+
+
+def wait_for_write_stall(array: LocalArray, rate: int) -> None:
+    """Returns when the array accepts almost none of `rate` writes per second. The object store must be paused."""
+    previous_bytes = get_unflushed_bytes(array.get_status())
+    for second in range(STALL_TIMEOUT_SECONDS):
+        time.sleep(1)
+        unflushed_bytes = get_unflushed_bytes(array.get_status())
+        if second > 0 and unflushed_bytes - previous_bytes < STALLED_RATE_SHARE * rate * BLOCK_BYTES:
+            return
+        previous_bytes = unflushed_bytes
+    raise SystemExit(f"{rate} writes/s did not fill the logs within {STALL_TIMEOUT_SECONDS} s; raise RATE")
+
+
+def define_pause(pause_seconds: int, rate_share: float) -> Scenario:
+    def measure_pause(request: Request) -> Iterator[Result]:
+        array, session = request.testbed.acquire_array()
+        events = EventLog()
+        session.start_phase(request.make_options({"rate": request.rate * rate_share, "duration": "24h"}))
+        time.sleep(LEAD_IN_SECONDS)
+        initial_bytes, initial_memory_mb = get_unflushed_bytes(array.get_status()), array.measure_memory_mb()
+        with pause_object_store(array):
+            events.record_event("paused")
+            time.sleep(pause_seconds)
+            peak_bytes, memory_mb = get_unflushed_bytes(array.get_status()), array.measure_memory_mb()
+        resume_time = events.record_event("resumed")
+        target_bytes = initial_bytes + (peak_bytes - initial_bytes) / 10
+        is_caught_up = array.poll_status(
+            lambda status: get_unflushed_bytes(status) <= target_bytes, CATCH_UP_TIMEOUT_SECONDS
+        )
+        figures = {
+            "unflushed_gb": round(peak_bytes / 1e9, 1),
+            "catch_up_s": round(events.record_event("caught-up") - resume_time, 1) if is_caught_up else None,
+            "memory_growth_mb": max(memory_mb, array.measure_memory_mb()) - initial_memory_mb,
+        }
+        time.sleep(1)
+        phase = session.end_phase()
+        yield Result(request.name, phase, figures | events.get_figures(phase))
+
+    return Scenario(f"the object store pauses for {pause_seconds} s at {rate_share:.0%} of RATE", measure_pause)
+
+
+def measure_outage(request: Request) -> Iterator[Result]:
+    array, session = request.testbed.acquire_array(FILL_75_SETUP)
+    events = EventLog()
+    with request.testbed.open_neighbor(array, "reader", READER_VOLUME_COUNT, {}) as reader:
+        options = request.make_options({"duration": "24h"})
+        session.start_phase(options)
+        reader.start_phase({"rate": 2000, "read-share": 1, "duration": "24h"})
+        time.sleep(LEAD_IN_SECONDS)
+        with pause_object_store(array):
+            events.record_event("paused")
+            wait_for_write_stall(array, options["rate"])
+            events.record_event("stalled")
+            time.sleep(STALL_SECONDS)
+        resume_time = events.record_event("resumed")
+        time.sleep(request.duration)
+        reads, phase = reader.end_phase(), session.end_phase()
+    figures = {
+        "resume_s": round(phase["start_unix_time"] + phase["last_stall_end_seconds"] - resume_time, 1),
+        "read_p99": reads["read_latency_us"]["p99"],
+        "read_max": reads["read_latency_us"]["max"],
+    }
+    yield Result(request.name, phase, figures | events.get_figures(phase))
+
+
+def measure_slow_store(request: Request) -> Iterator[Result]:
+    array, session = request.acquire_warm_array({}, SLOW_STORE_SETUP)
+    session.start_phase(request.make_options())
+    statuses, end_time = [], time.monotonic() + request.duration
+    while time.monotonic() < end_time:
+        statuses.append(array.get_status())
+        time.sleep(0.5)
+    drives = [drive for status in statuses for drive in status["drives"] if drive["disk_capacity_bytes"]]
+    figures = {
+        "peak_unflushed_gb": round(max(map(get_unflushed_bytes, statuses)) / 1e9, 1),
+        "peak_disk_share": round(max(drive["disk_used_bytes"] / drive["disk_capacity_bytes"] for drive in drives), 2),
+    }
+    yield Result(request.name, session.wait_for_report(), figures)
+
+
+SCENARIOS = {
+    "store-pause-5s": define_pause(5, 1),
+    "store-pause-60s": define_pause(60, 20_000 / REFERENCE_RATE),
+    "store-outage": Scenario("a pause that outlasts the logs at 75% fill, and SECONDS of recovery", measure_outage),
+    "store-slow": Scenario("requests take 200 ms, and 1% take 3 s", measure_slow_store),
+}
