@@ -15,12 +15,14 @@ from testbed import BLOCK_BYTES, GIB, Setup
 FAILED_CONTROLLER = "controller-0"
 UNDISTURBED_SECONDS = 3
 RECOVERY_SECONDS = 3  # After a failure, the full rate is expected from this time on.
-MIN_STORE_PAUSE_SECONDS = 5  # After the failure.
+MIN_STORE_PAUSE_SECONDS = 4.2  # After the failure.
 BACKLOG_BYTES = 8 * 10**9
 MAX_BACKLOG_PHASE_COUNT = 8
 TAKEOVER_SETUP = Setup(
+    workload={"timeout": "25s"},  # Ends the run if the array cannot hold the backlog.
+    up_arguments=["--set=store.flush_age=2s"],  # Empties the logs of an idle array. Under load, segments fill sooner.
     sizes={
-        "controller.write_buffer_size": 16 * GIB,
+        "controller.write_buffer_size": 24 * GIB,
         "preallocation.controller_memory": 10 * GIB,
         "log.device_size": 3 * GIB,
     },
@@ -96,6 +98,11 @@ def measure_failback(request: Request) -> Iterator[Result]:
     yield make_result(request, session.wait_for_report(), events, {})
 
 
+def are_logs_empty(status: Json) -> bool:
+    """One old unflushed record holds the ring space of all later ones, up to a quarter of a log."""
+    return all(drive["log_used_bytes"] <= 0.03 * drive["log_capacity_bytes"] for drive in status["drives"])
+
+
 def get_backlog_bytes(array: LocalArray) -> int:
     return int(array.get_status()["controllers"][0]["unflushed_bytes"])
 
@@ -116,6 +123,7 @@ def define_takeover(
     def measure_takeover(request: Request) -> Iterator[Result]:
         array, session = request.testbed.acquire_array(TAKEOVER_SETUP)
         options = request.make_options({"multipath": True})
+        array.wait_for_status(are_logs_empty, timeout=30)
         array.signal_nodes(signal.SIGSTOP, OBJECT_STORE)
         # The controller gets about half of the load in the second before it fails.
         build_backlog(
@@ -123,7 +131,7 @@ def define_takeover(
         )
         events = EventLog()
         session.start_phase(options)
-        time.sleep(1)
+        time.sleep(0.9)
         figures = {"unflushed_gb": round(get_backlog_bytes(array) / 1e9, 1)}
         array.signal_nodes(signal.SIGKILL, *lost_drives)
         array.signal_nodes(signal_number, FAILED_CONTROLLER)
