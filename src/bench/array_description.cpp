@@ -1,5 +1,7 @@
 #include "bench/array_description.h"
 
+#include <set>
+
 #include "frontend/nvme/host_setup.h"
 #include "io/socket.h"
 

@@ -24,6 +24,12 @@ protected:
         EXPECT_EQ(co_await disk.write_and_sync(0, data.get_slice(0, size)), device.write_error);
         co_return executor.get_time() - start;
     }
+    Task<Duration> measure_read_behind_write(Disk& disk) {
+        const Instant start = executor.get_time();
+        const Future<Status> write = disk.write_and_sync(0, data);
+        EXPECT_TRUE((co_await disk.read(0, kMiB)).ok());
+        co_return executor.get_time() - start;
+    }
     // The simulator adds a small delay to each event.
     static auto match_duration(Duration expected) {
         return testing::AllOf(testing::Ge(expected), testing::Lt(expected * 1.1));
@@ -60,13 +66,7 @@ TEST_F(LatencyDiskTest, ReadsPayTheLatencyAndShareBothLimitsWithWrites) {
          {Config::Injection{.log_latency = 2s}, Config::Injection{.log_latency = 1s, .log_queue_depth = 1},
           Config::Injection{.log_bandwidth = kMiB}}) {
         const auto disk = inject_disk_latency(device.open(executor), executor, random, injection, "drive-00");
-        const Instant start = executor.get_time();
-        const auto write_and_read = [&]() -> Task<Duration> {
-            const Future<Status> write = disk->write_and_sync(0, data);
-            EXPECT_TRUE((co_await disk->read(0, kMiB)).ok());
-            co_return executor.get_time() - start;
-        };
-        EXPECT_THAT(simulation.run_task(executor, write_and_read()), match_duration(2s));
+        EXPECT_THAT(simulation.run_task(executor, measure_read_behind_write(*disk)), match_duration(2s));
     }
 }
 
