@@ -1,27 +1,63 @@
-# Example alert rules. Scrape /metrics on the admin port of every node, in one job per array whose name starts with
+# Alert rules. Scrape /metrics on the admin port of every node, in one job per array whose name starts with
 # "vdarray". Both controllers report the array-wide gauges; only those of a serving controller are current.
 groups:
   - name: vdarray
     rules:
       - alert: VdarrayStalled
-        expr: max by (job) (vdarray_array_health{health="stalled"} and on (instance) vdarray_array_serving == 1) == 1
+        expr: max by (job) (vdarray_array_health{health="stalled"} and on (job, instance) vdarray_array_serving == 1) == 1
         for: 15s
         labels: {severity: page}
         annotations: {summary: "Some volumes accept no writes. Run `vdarray status`."}
       - alert: VdarrayNoControllerServing
-        expr: absent(vdarray_array_serving == 1)
+        expr: count by (job) (up{job=~"vdarray.*"}) unless on (job) vdarray_array_serving == 1
         for: 15s
         labels: {severity: page}
         annotations: {summary: "No controller serves I/O."}
+      - alert: VdarrayDegraded
+        expr: >-
+          max by (job) (vdarray_array_health{health="degraded"} and on (job, instance) vdarray_array_serving == 1) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The array is degraded. Run `vdarray status`."}
       - alert: VdarrayDriveBudgetExhausted
-        expr: min by (job) (vdarray_array_tolerable_drive_failures and on (instance) vdarray_array_serving == 1) == 0
+        expr: min by (job) (vdarray_array_tolerable_drive_failures and on (job, instance) vdarray_array_serving == 1) == 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "One more drive failure in a group stalls its writes."}
-      - alert: VdarrayObjectStoreLagging
-        expr: max by (job) (vdarray_array_object_store_lag_seconds) > 60
+      - alert: VdarrayObjectStoreUnavailable
+        expr: >-
+          min by (job) (vdarray_array_seconds_until_stall
+          and on (job, instance) vdarray_array_object_store_unavailable == 1
+          and on (job, instance) vdarray_array_serving == 1)
         labels: {severity: page}
-        annotations: {summary: "Flush is {{ $value | humanizeDuration }} behind. Check the object store."}
+        annotations:
+          summary: >-
+            The object store is unavailable.{{ if lt $value 1e9 }}
+            Writes stall in {{ $value | humanizeDuration }}.{{ end }}
+      - alert: VdarrayObjectStoreLagging
+        expr: >-
+          max by (job) (vdarray_array_object_store_lag_seconds
+          and on (job, instance) vdarray_array_restore_point_stale == 1
+          and on (job, instance) vdarray_array_serving == 1)
+        labels: {severity: page}
+        annotations: {summary: "A restore would lack the last {{ $value | humanizeDuration }}. Run `vdarray status`."}
+      - alert: VdarrayNodeObjectStoreFailing
+        expr: >-
+          max by (job, node) (vdarray_array_node_object_store_failing
+          and on (job, instance) vdarray_array_object_store_unavailable == 0
+          and on (job, instance) vdarray_array_serving == 1) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Object store requests of {{ $labels.node }} keep failing. Run `vdarray status`."}
+      - alert: VdarrayObjectStoreErrors
+        expr: rate(vdarray_object_store_errors_total[5m]) / rate(vdarray_object_store_requests_total[5m]) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 5% of the {{ $labels.method }} requests of {{ $labels.instance }} fail."}
+      - alert: VdarrayBucketExpiresObjects
+        expr: max by (job) (vdarray_object_store_expiration_rule) == 1
+        labels: {severity: page}
+        annotations: {summary: "A lifecycle rule will delete objects of the array. Remove it."}
       - alert: VdarrayLogFilling
         expr: max by (job, node) (vdarray_array_drive_log_used_bytes / vdarray_array_drive_log_capacity_bytes) > 0.85
         for: 30s
@@ -45,7 +81,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The local disk of {{ $labels.instance }} is full or broken. Run `vdarray status`."}
       - alert: VdarrayNodeDown
-        expr: min by (job, node) (vdarray_array_node_up and on (instance) vdarray_array_serving == 1) == 0
+        expr: min by (job, node) (vdarray_array_node_up and on (job, instance) vdarray_array_serving == 1) == 0
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} is not in service."}

@@ -8,11 +8,10 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     HealthAssessment assessment{config, status, {}};
     HealthReport& report = assessment.report;
     report.drives.resize(status.drives.size());
-    for (const ShardStatus& shard : status.shards) {
-        report.object_store_lag = std::max(report.object_store_lag, shard.oldest_unflushed_age);
-    }
     // Problems of equal severity are listed in this order.
+    check_object_store(assessment);
     check_controllers(assessment);
+    check_fitness(assessment);
     check_membership(assessment);
     check_local_disks(assessment);
     check_capacity(assessment);

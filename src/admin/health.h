@@ -26,7 +26,9 @@ struct HealthReport {
     std::vector<DriveHealth> drives;
     size_t tolerable_drive_failures = 0;  // In the group with the fewest members.
     size_t tolerable_controller_failures = 0;
-    Duration object_store_lag{};  // The age of the oldest write that is not in the bucket.
+    Duration restore_point_age{};  // Of the oldest acknowledged change that a restore from the bucket would lack.
+    bool is_restore_point_stale = false;
+    bool is_object_store_unavailable = false;  // For every controller that serves.
 };
 
 HealthReport assess_health(const Config& config, const ArrayStatus& status);

@@ -17,7 +17,13 @@ constexpr StatusGauge kArrayGauges[] = {
     {"used_bytes", "/capacity/used_bytes", "Flushed data after compression, with garbage that awaits collection."},
     {"live_bytes", "/capacity/live_bytes", "The part of the used bytes that garbage collection last found live."},
     {"provisioned_bytes", "/capacity/provisioned_bytes", "Sum of the volume sizes."},
-    {"object_store_lag_seconds", "/object_store/lag_seconds", "Age of the oldest write that is not in the bucket."},
+    {"object_store_lag_seconds", "/object_store/lag_seconds", "Age of the oldest change that a restore would lack."},
+    {"restore_point_stale", "/object_store/is_restore_point_stale", "1 if the lag is well above store.flush_age."},
+    {"object_store_unavailable", "/object_store/is_unavailable", "1 if no serving controller can use the bucket."},
+    {"seconds_until_stall", "/object_store/seconds_until_stall", "How long writes could continue without flush."},
+};
+constexpr StatusGauge kNodeGauges[] = {
+    {"node_object_store_failing", "/object_store/is_failing", "1 while the node's object store requests keep failing."},
 };
 constexpr StatusGauge kControllerGauges[] = {
     {"controller_shards", "/shard_count", "Shards that the controller owns."},
@@ -34,7 +40,9 @@ void export_gauges(std::span<const StatusGauge> gauges, const Json& source, cons
     for (const StatusGauge& gauge : gauges) {
         const Json& value = source.at(Json::json_pointer(gauge.json_pointer));
         metrics.get_gauge(std::string("array_") + gauge.name, gauge.help, labels)
-            .Set(value.is_boolean() ? value.get<bool>() : value.get<double>());
+            .Set(value.is_null()      ? std::numeric_limits<double>::infinity()
+                 : value.is_boolean() ? value.get<bool>()
+                                      : value.get<double>());
     }
 }
 
@@ -42,6 +50,7 @@ void export_nodes(std::span<const StatusGauge> gauges, const Json& nodes, Metric
     for (const Json& node : nodes) {
         const Metrics::Labels labels = {{"node", node["name"]}};
         metrics.get_gauge("array_node_up", "1 if the node's state is up.", labels).Set(node["state"] == "up");
+        export_gauges(kNodeGauges, node, labels, metrics);
         export_gauges(gauges, node, labels, metrics);
     }
 }

@@ -4,13 +4,12 @@
 
 #include "admin/endpoints.h"
 #include "admin/health.h"
+#include "admin/stall_estimate.h"
 #include "common/units.h"
 #include "frontend/nvme/host_setup.h"
 
 namespace vdarray {
 namespace {
-
-uint64_t subtract_saturating(uint64_t value, uint64_t amount) { return value - std::min(value, amount); }
 
 Json get_owner_name(const Config& config, const ShardStatus& shard) {
     return shard.owner ? Json(config.controllers.at(*shard.owner).name) : Json();
@@ -20,6 +19,10 @@ uint64_t sum_unflushed_bytes(const ArrayStatus& status, ControllerIndex owner) {
     uint64_t total = 0;
     for (const ShardStatus& shard : status.shards) total += shard.owner == owner ? shard.usage.unflushed_bytes : 0;
     return total;
+}
+
+Json describe_bucket_access(const ObjectStoreStatus& status) {
+    return {{"is_failing", !status.error.empty()}, {"error", status.error}, {"error_count", status.error_count}};
 }
 
 Json describe_controller(const Config& config, const ArrayStatus& status, ControllerIndex index) {
@@ -34,6 +37,7 @@ Json describe_controller(const Config& config, const ArrayStatus& status, Contro
             {"shard_count", std::ranges::count(status.shards, index, &ShardStatus::owner)},
             {"unflushed_bytes", sum_unflushed_bytes(status, index)},
             {"replay_remaining_bytes", replay_remaining_bytes},
+            {"object_store", describe_bucket_access(status.controllers[index].object_store)},
             {"host", node.host},
             {"nbd_port", node.nbd_port},
             {"nvme_port", node.nvme_port},
@@ -66,6 +70,7 @@ Json describe_drive(const Config& config, size_t index, const DriveStatus& drive
         {"refill_remaining_bytes", disk.refill_remaining_bytes},
         {"refill_remaining_seconds",
          has_estimate ? Json(divide_rounding_up(disk.refill_remaining_bytes, disk.refill_bytes_per_second)) : Json()},
+        {"object_store", describe_bucket_access(drive.is_responding ? drive.report.object_store : ObjectStoreStatus{})},
         {"repaired_strip_count", disk.repaired_strip_count},
         {"admin_url", get_admin_url(config, config.drives[index])}};
 }
@@ -138,60 +143,12 @@ Json describe_traffic(const TrafficStatus& traffic, const Catalog& catalog) {
             {"busiest_volumes", busiest_volumes}};
 }
 
-double get_write_rate(const ShardStatus& shard) { return shard.load.value_or(ShardLoad{}).write_bytes; }
-
-// True if one of the shards of `owner` would reach its write buffer limit within `seconds` without flush.
-bool is_write_buffer_full_after(const Config& config, const ArrayStatus& status, ControllerIndex owner,
-                                uint64_t seconds) {
-    const uint64_t share_size =
-        config.controller.write_buffer_size / divide_rounding_up(status.shards.size(), kControllerCount);
-    std::vector<double> fills;
-    double highest_growing_fill = 0;
-    for (const ShardStatus& shard : status.shards) {
-        if (shard.owner != owner) continue;
-        fills.push_back(shard.write_buffer_fill + get_write_rate(shard) * seconds / share_size);
-        if (get_write_rate(shard) > 0) highest_growing_fill = std::max(highest_growing_fill, fills.back());
-    }
-    return highest_growing_fill >= compute_write_buffer_scale(fills);
-}
-
-// Absent if the group receives no writes.
-std::optional<uint64_t> estimate_seconds_until_logs_fill(const Config& config, const ArrayStatus& status,
-                                                         size_t group) {
-    constexpr double kLogBytesPerWrittenByte = (kWriteQuorum + 1.0) / kDataFragmentCount;
-    double write_rate = 0;
-    for (const ShardStatus& shard : status.shards) {
-        if (get_shard_group(shard.shard, config.get_group_count()) == group) write_rate += get_write_rate(shard);
-    }
-    if (write_rate == 0) return std::nullopt;
-    uint64_t free_bytes = 0;
-    for (const DriveStatus& drive : std::span(status.drives).subspan(group * kGroupSize, kGroupSize)) {
-        if (!drive.is_responding) continue;
-        free_bytes += subtract_saturating(drive.report.log_capacity_bytes, drive.report.log_used_bytes);
-    }
-    return static_cast<uint64_t>(free_bytes / (kLogBytesPerWrittenByte * write_rate));
-}
-
-// How long it would take the first shard to stall if flush stopped now and every shard kept its write rate.
-Json estimate_seconds_until_stall(const Config& config, const ArrayStatus& status) {
-    std::optional<uint64_t> limit;
-    for (size_t group = 0; group < config.get_group_count(); ++group) {
-        const std::optional<uint64_t> seconds = estimate_seconds_until_logs_fill(config, status, group);
-        if (seconds && (!limit || seconds < limit)) limit = seconds;
-    }
-    if (!limit) return nullptr;
-    // A binary search, because a shard's limit depends on the fills of the others.
-    uint64_t low = 0;
-    for (uint64_t high = *limit; low < high;) {
-        const uint64_t middle = std::midpoint(low, high);
-        if (is_write_buffer_full_after(config, status, 0, middle) ||
-            is_write_buffer_full_after(config, status, 1, middle)) {
-            high = middle;
-        } else {
-            low = middle + 1;
-        }
-    }
-    return low;
+Json describe_object_store(const Config& config, const ArrayStatus& status, const HealthReport& report) {
+    const std::optional<uint64_t> seconds = estimate_seconds_until_stall(config, status);
+    return {{"lag_seconds", convert_to_seconds(report.restore_point_age)},
+            {"is_restore_point_stale", report.is_restore_point_stale},
+            {"is_unavailable", report.is_object_store_unavailable},
+            {"seconds_until_stall", seconds ? Json(*seconds) : Json()}};
 }
 
 Json describe_problems(const HealthReport& report) {
@@ -221,9 +178,7 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         {"tolerable_failures",
          {{"controllers", report.tolerable_controller_failures}, {"drives", report.tolerable_drive_failures}}},
         {"capacity", describe_capacity(config, status, catalog)},
-        {"object_store",
-         {{"lag_seconds", convert_to_seconds(report.object_store_lag)},
-          {"seconds_until_stall", estimate_seconds_until_stall(config, status)}}},
+        {"object_store", describe_object_store(config, status, report)},
         {"traffic", describe_traffic(traffic, catalog)},
         {"controllers", {describe_controller(config, status, 0), describe_controller(config, status, 1)}},
         {"connect_commands", make_connect_commands(config, "")},

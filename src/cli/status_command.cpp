@@ -39,7 +39,7 @@ void print_summary(const Json& status) {
                                  format_size_cell(capacity.at("live_bytes")))},
         {"Provisioned", fmt::format("{} in {} volume(s)", format_size_cell(capacity.at("provisioned_bytes")),
                                     format_cell(capacity.at("volume_count")))},
-        {"Object store", format_lag(status.at("object_store"))},
+        {"Restore point", format_lag(status.at("object_store"))},
         {"Writes", format_traffic(status.at("traffic"), "write")},
         {"Reads", format_traffic(status.at("traffic"), "read")},
     });

@@ -33,6 +33,15 @@ enum class Rule {
     kApplyWriteOnce,
     kHoldAbandonedWrite,
     kRereadInconsistentPieces,
+    // Controller fitness and the health of the bucket.
+    kProbeBucketAccess,
+    kHandOverWithoutBucket,
+    kHandOverNeedsNoFlush,
+    kHandOverOnlyIfPeerIsBetter,
+    kBackOffFailback,
+    kRelayCatalogCopy,
+    kBypassDrivesWithoutBucket,
+    kInheritRestorePointAge,
     // Store.
     kUploadAllStripsBeforeRoot,
     kDeleteOnlyBelowSegmentFloor,

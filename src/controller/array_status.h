@@ -29,6 +29,7 @@ struct ShardStatus {
     SpaceUsage usage;
     uint64_t replay_remaining_bytes = 0;
     Duration oldest_unflushed_age{};
+    Duration restore_point_age{};  // Of the oldest acknowledged change that a restore from the bucket would lack.
     double write_buffer_fill = 0;
     double backpressure = 0;  // 0 to 1. At 1, writes wait.
     bool is_full = false;
@@ -42,7 +43,7 @@ struct ShardStatus {
     bool is_settled() const { return load && problem.empty() && !has_inherited_records; }
 
     VDARRAY_FIELDS(shard, owner, epoch, live_member_mask, problem, usage, replay_remaining_bytes, oldest_unflushed_age,
-                   write_buffer_fill, backpressure, is_full, has_inherited_records, worker, load)
+                   restore_point_age, write_buffer_fill, backpressure, is_full, has_inherited_records, worker, load)
 };
 
 constexpr size_t kBusiestVolumeCount = 10;
@@ -65,8 +66,11 @@ struct ControllerStatus {
     bool is_leader = false;
     TrafficStatus traffic;
     std::vector<VolumeId> attached_volumes;
+    Fitness fitness = Fitness::kFit;
+    Duration failback_delay{};  // Until it may own shards again, if no further fault occurs.
+    ObjectStoreStatus object_store;
 
-    VDARRAY_FIELDS(state, is_leader, traffic, attached_volumes)
+    VDARRAY_FIELDS(state, is_leader, traffic, attached_volumes, fitness, failback_delay, object_store)
 };
 
 struct DriveStatus {

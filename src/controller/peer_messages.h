@@ -18,13 +18,20 @@ struct PeerHeartbeat : EmptyReply {
     static constexpr MessageType kType = MessageType::kPeerHeartbeat;
 };
 
+enum class ControllerRole : uint8_t {
+    kStandby,    // It has no clients and no shards.
+    kCandidate,  // It is acquiring the catalog, or keeps the clients of an ended role until the election decides.
+    kFollower,
+    kLeader,
+};
+
 // Sent on the control connection whenever it changes. The messages up to ForceTakeover also use that connection.
 struct PeerState {
     static constexpr MessageType kType = MessageType::kPeerState;
 
-    bool is_eligible = false;
-    bool is_active = false;
-    bool is_leader = false;
+    ControllerRole role = ControllerRole::kStandby;
+    Fitness fitness = Fitness::kUnavailable;
+    bool is_handing_over = false;  // Its shards must move to the peer, without a flush.
     bool is_draining = false;
     Epoch view;                    // The view that the sender leads or follows, or zero.
     uint64_t catalog_version = 0;  // Every worker of the sender has this version or a later one.
@@ -33,8 +40,10 @@ struct PeerState {
     uint32_t worker_count = 0;
     bool reserves_failover_workers = false;
 
+    bool is_active() const { return role != ControllerRole::kStandby; }
+    bool is_leader() const { return role == ControllerRole::kLeader; }
     bool operator==(const PeerState&) const = default;
-    VDARRAY_FIELDS(is_eligible, is_active, is_leader, is_draining, view, catalog_version, worker_count,
+    VDARRAY_FIELDS(role, fitness, is_handing_over, is_draining, view, catalog_version, worker_count,
                    reserves_failover_workers)
 };
 
@@ -77,7 +86,7 @@ struct ReplaceCatalog {
     VDARRAY_FIELDS(view, catalog)
 };
 
-// To the follower. AcquireShard is answered at once. ReleaseShard is answered once the shard is flushed and closed.
+// To the follower. AcquireShard is answered at once. ReleaseShard is answered once the shard is closed.
 template <MessageType Type>
 struct ShardCommand {
     static constexpr MessageType kType = Type;
@@ -85,11 +94,31 @@ struct ShardCommand {
 
     Epoch view;
     ShardId shard = 0;
+    bool should_flush = false;  // Before a release.
 
-    VDARRAY_FIELDS(view, shard)
+    VDARRAY_FIELDS(view, shard, should_flush)
 };
 using AcquireShard = ShardCommand<MessageType::kAcquireShard>;
 using ReleaseShard = ShardCommand<MessageType::kReleaseShard>;
+
+// The receiver makes the request to the bucket, and returns its result or error.
+struct RelayObjectRequest {
+    static constexpr MessageType kType = MessageType::kRelayObjectRequest;
+    struct Reply {
+        Bytes data;
+        std::map<std::string, uint64_t> listed_sizes;  // By key.
+        bool is_truncated = false;
+
+        VDARRAY_FIELDS(data, listed_sizes, is_truncated)
+    };
+
+    ObjectOperation operation = ObjectOperation::kGet;
+    std::string key;  // For a listing, the prefix.
+    std::string start_after;
+    Bytes data;
+
+    VDARRAY_FIELDS(operation, key, start_after, data)
+};
 
 struct ForceTakeover : EmptyReply {
     static constexpr MessageType kType = MessageType::kForceTakeover;

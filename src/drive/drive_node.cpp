@@ -10,8 +10,9 @@ namespace {
 
 class RunningDrive final : public DriveNode {
 public:
-    explicit RunningDrive(DriveOptions options)
-        : options_(std::move(options)),
+    explicit RunningDrive(const DriveOptions& options)
+        : bucket_access_(options),
+          options_(bucket_access_.observe_requests(options)),
           metrics_(options_.foreground.metrics),
           disk_(options_.foreground.executor, options_.log_device,
                 [this](Status error) { leave_service(std::move(error)); }),
@@ -36,7 +37,7 @@ private:
         spdlog::info("opened log device {:016x} of array {:016x} in {} ms: {} of {} bytes in use", device_.get_log_id(),
                      device_.get_array_id(), (runtime.executor.get_time() - start_time) / 1ms, device_.get_used_bytes(),
                      device_.get_capacity_bytes());
-        service_.emplace(runtime, options_.index, device_, metrics_, **strips_);
+        service_.emplace(runtime, options_.index, device_, metrics_, **strips_, bucket_access_);
 
         const DriveNodeConfig& node = options_.config.drives[options_.index];
         Result<std::unique_ptr<ChannelServer>> server = make_channel_server(
@@ -54,6 +55,7 @@ private:
         });
     }
 
+    DriveBucketAccess bucket_access_;
     DriveOptions options_;
     LogMetrics metrics_;
     FailStopDisk disk_;
@@ -67,8 +69,8 @@ private:
 
 }  // namespace
 
-std::unique_ptr<DriveNode> make_drive_node(DriveOptions options) {
-    return std::make_unique<RunningDrive>(std::move(options));
+std::unique_ptr<DriveNode> make_drive_node(const DriveOptions& options) {
+    return std::make_unique<RunningDrive>(options);
 }
 
 }  // namespace vdarray

@@ -24,6 +24,6 @@ public:
     virtual ~DriveNode() = default;
 };
 
-std::unique_ptr<DriveNode> make_drive_node(DriveOptions options);
+std::unique_ptr<DriveNode> make_drive_node(const DriveOptions& options);
 
 }  // namespace vdarray

@@ -41,13 +41,14 @@ void close_with_warning(Channel& channel, const Status& error) {
 }  // namespace
 
 LogService::LogService(const Runtime& runtime, size_t drive_index, LogDevice& device, LogMetrics& metrics,
-                       StripService& strips)
+                       StripService& strips, DriveBucketAccess& bucket_access)
     : executor_(runtime.executor),
       slot_(drive_index % kGroupSize),
       member_{device.get_log_id(), runtime.random.generate_id()},
       device_(device),
       metrics_(metrics),
       strips_(strips),
+      bucket_access_(bucket_access),
       readers_(runtime.executor),
       pending_replies_(runtime.executor) {
     if (device.get_array_id() != 0) strips.set_array_id(device.get_array_id());
@@ -196,6 +197,7 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
         if (const auto& received = presences_[index])
             reply.controllers[index] = {received->presence, now - received->time};
     }
+    bucket_access_.complete_heartbeat(reply);
     caller.send_reply(reply);
     metrics_.publish_totals(reply.log_used_bytes, reply.log_capacity_bytes);
 }

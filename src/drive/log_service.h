@@ -1,5 +1,6 @@
 #pragma once
 
+#include "drive/drive_bucket_access.h"
 #include "drive/log_device.h"
 #include "drive/record_reader.h"
 #include "drive/strip_service.h"
@@ -10,8 +11,8 @@ namespace vdarray {
 // to `strips`.
 class LogService final : public ChannelHandler {
 public:
-    LogService(const Runtime& runtime, size_t drive_index, LogDevice& device, LogMetrics& metrics,
-               StripService& strips);
+    LogService(const Runtime& runtime, size_t drive_index, LogDevice& device, LogMetrics& metrics, StripService& strips,
+               DriveBucketAccess& bucket_access);
 
     void on_message(Channel& channel, const Message& message) override;
     void on_close(Channel& channel, const Status& reason) override;
@@ -71,6 +72,7 @@ private:
     LogDevice& device_;
     LogMetrics& metrics_;
     StripService& strips_;
+    DriveBucketAccess& bucket_access_;
     std::array<std::optional<ReceivedPresence>, kControllerCount> presences_;
     std::vector<FragmentView> selected_fragments_;  // Of the current append. A member, to reuse its memory.
     std::deque<QueuedRead> queued_reads_;

@@ -1,7 +1,9 @@
 // Requests from a controller to a drive's log port.
 #pragma once
 
+#include "format/controller_fitness.h"
 #include "format/message_type.h"
+#include "format/object_store_status.h"
 #include "format/root.h"
 
 namespace vdarray {
@@ -17,11 +19,12 @@ struct ShardPromise {
 
 // What a controller says about itself, for its peer to read through the drives.
 struct ControllerPresence {
-    bool is_eligible = false;  // It reaches a fence quorum in every group, and its workers run.
-    bool is_active = false;    // It serves clients, or is acquiring the catalog in order to.
+    Fitness fitness = Fitness::kUnavailable;
+    bool is_handing_over = false;  // Its peer has better access to the bucket.
+    bool is_active = false;        // It serves clients, or is acquiring the catalog in order to.
     uint32_t responding_drive_count = 0;
 
-    VDARRAY_FIELDS(is_eligible, is_active, responding_drive_count)
+    VDARRAY_FIELDS(fitness, is_handing_over, is_active, responding_drive_count)
 };
 
 struct ObservedPresence {
@@ -58,9 +61,10 @@ struct DriveHeartbeat {
         // Absent if the controller sent no presence, or if the connection that carried its last one has closed.
         std::array<std::optional<ObservedPresence>, kControllerCount> controllers;
         LocalDiskStatus local_disk;
+        ObjectStoreStatus object_store;
 
         VDARRAY_FIELDS(member, array_id, catalog_epoch, log_capacity_bytes, log_used_bytes, shards_to_flush,
-                       controllers, local_disk)
+                       controllers, local_disk, object_store)
     };
 
     ControllerIndex controller = 0;

@@ -43,6 +43,7 @@ enum class MessageType : uint16_t {
     kShardAnnouncement = 88,
     kForwardedPiece = 89,
     kForwardedResult = 90,
+    kRelayObjectRequest = 110,
 };
 
 }  // namespace vdarray

@@ -29,6 +29,8 @@ struct StripKey {
 std::string get_array_prefix(ArrayId array_id);
 // "ARRAY/marker": an empty object, whose absence shows that the bucket has lost objects or is the wrong one.
 std::string get_marker_key(ArrayId array_id);
+// "ARRAY/probes/NODE": an empty object with which a node tests its access. The controllers precede the drives.
+std::string get_probe_key(ArrayId array_id, size_t node_index);
 // "ARRAY/roots/"
 std::string get_roots_prefix(ArrayId array_id);
 // "ARRAY/strips/"

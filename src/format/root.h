@@ -68,6 +68,8 @@ struct Root {
     std::array<AppliedPieces, kControllerCount> applied_pieces;
     Checkpoint checkpoint;
     Lineage lineage;
+    // Unix time of the oldest acknowledged change that the copies in the bucket lack. 0: none. Only for reports.
+    uint64_t oldest_uncopied_change_ms = 0;
 
     auto get_version() const { return std::tuple(epoch, revision); }
 
@@ -80,7 +82,7 @@ struct Root {
     }
 
     VDARRAY_FIELDS(array_id, shard, epoch, revision, view, members, ranges, commit_sequence, applied_pieces, checkpoint,
-                   kSinceVersion2, lineage)
+                   kSinceVersion2, lineage, oldest_uncopied_change_ms)
 };
 
 }  // namespace vdarray

@@ -25,6 +25,11 @@ inline bool has_array_key_characters(std::string_view key) {
     return key.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789/_-") == std::string_view::npos;
 }
 
+// Returns the first two components of `key`, such as "ARRAY/strips".
+inline std::string_view get_key_directory(std::string_view key) {
+    return key.substr(0, key.find('/', key.find('/') + 1));
+}
+
 // One thread's client of the bucket. Each call is one attempt with a timeout, and a failed call may have taken effect.
 // Errors: kNotFound (no such key), kPermissionDenied (credentials), kFailedPrecondition (no such bucket, or another
 // permanent refusal), kOutOfRange (the object ends before the range does) and kUnavailable (retry). Keys use the

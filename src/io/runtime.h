@@ -20,6 +20,10 @@ struct Runtime {
     Metrics& metrics;  // Shared by the threads of a node.
     // The bucket of [restore_source], which is only read. Null if the configuration has none.
     ObjectStore* source_object_store = nullptr;
+
+    Runtime replace_object_store(ObjectStore& store) const {
+        return {executor, network, store, random, metrics, source_object_store};
+    }
 };
 
 }  // namespace vdarray

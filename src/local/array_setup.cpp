@@ -1,5 +1,6 @@
 #include "local/array_setup.h"
 
+#include "bucket/bucket_check.h"
 #include "common/config_file.h"
 #include "common/files.h"
 #include "io/reactor.h"
@@ -23,6 +24,11 @@ Result<T> run_with_runtime(const Config& config, absl::FunctionRef<Task<Result<T
         start_operation({reactor, reactor.get_network(), **object_store, random, metrics}));
 }
 
+Task<Result<ArrayId>> check_bucket_and_create_array(Runtime runtime, const Config& config) {
+    CO_RETURN_IF_ERROR(co_await check_bucket_for_new_array(runtime));
+    co_return co_await create_array(runtime, config);
+}
+
 }  // namespace
 
 Result<Config> load_node_config(const std::filesystem::path& path) {
@@ -36,7 +42,8 @@ Result<Config> load_node_config(const std::filesystem::path& path) {
 }
 
 Result<ArrayId> run_create_array(const Config& config) {
-    return run_with_runtime<ArrayId>(config, [&](Runtime runtime) { return create_array(runtime, config); });
+    return run_with_runtime<ArrayId>(config,
+                                     [&](Runtime runtime) { return check_bucket_and_create_array(runtime, config); });
 }
 
 Result<RestoredArray> run_restore_array(const Config& config, const RestoreOptions& options) {

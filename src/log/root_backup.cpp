@@ -21,11 +21,18 @@ std::string format_root_key(const Root& root) {
     return fmt::format("{}{:016x}-{:016x}", get_shard_roots_prefix(root), root.epoch.value, root.revision);
 }
 
+// Roots with equal results need only one copy.
+Bytes encode_content(Root root) {
+    root.revision = root.oldest_uncopied_change_ms = 0;
+    return encode(root);
+}
+
 }  // namespace
 
-RootBackup::RootBackup(const Runtime& runtime, RootWriter& roots, Duration delay)
+RootBackup::RootBackup(const Runtime& runtime, RootWriter& roots, RestorePointTracker& restore_point, Duration delay)
     : runtime_(runtime),
       roots_(roots),
+      restore_point_(restore_point),
       delay_(delay),
       repair_count_(runtime.metrics.get_counter("root_copy_repairs_total",
                                                 "Damaged or absent root copies that were uploaded again")),
@@ -43,18 +50,30 @@ Task<> RootBackup::wait_until_copied() {
 
 Task<> RootBackup::run_copies() {
     Backoff backoff(runtime_.random);
+    bool is_retry = false;
     while (true) {
         while (roots_.get_root().revision == copied_revision_) co_await roots_.get_committed().wait();
-        if (awaited_revision_ <= copied_revision_) co_await awaited_.wait_for(delay_);
-        const uint64_t revision = roots_.get_root().revision;
-        const std::string key = format_root_key(roots_.get_root());
-        const Buffer object = encode_root_copy(roots_.get_root());
+        if (encode_content(roots_.get_root()) == copied_content_) {
+            copied_revision_ = roots_.get_root().revision;
+            restore_point_.record_copy(roots_.get_root());
+            copied_.notify_all();
+            continue;
+        }
+        if (awaited_revision_ <= copied_revision_ && !std::exchange(is_retry, false))
+            co_await awaited_.wait_for(delay_);
+        Root root = roots_.get_root();
+        root.oldest_uncopied_change_ms = 0;  // An array that is restored from the copy has no such change.
+        const std::string key = format_root_key(root);
+        const Buffer object = encode_root_copy(root);
         if (!(co_await runtime_.object_store.put_object(key, object)).ok()) {
             co_await backoff.wait();
+            is_retry = true;
             continue;
         }
         backoff.reset();
-        copied_revision_ = revision;
+        restore_point_.record_copy(root);
+        copied_revision_ = root.revision;
+        copied_content_ = encode_content(std::move(root));
         copied_key_ = key;
         copied_object_ = object;
         copied_.notify_all();
@@ -64,11 +83,10 @@ Task<> RootBackup::run_copies() {
 // Listing also finds the copies of earlier owners, and those whose PUT was applied without a reply.
 Task<> RootBackup::run_deletions() {
     constexpr Duration kDeletionInterval = 1s;
-    uint64_t cleaned_revision = 0;
+    std::string cleaned_key;
     while (true) {
-        while (copied_revision_ == cleaned_revision) co_await copied_.wait();
+        while (copied_key_ == cleaned_key) co_await copied_.wait();
         co_await sleep_for(kDeletionInterval);
-        const uint64_t revision = copied_revision_;
         const std::string newest_key = copied_key_;
         const auto objects = co_await list_all_objects(runtime_.object_store, runtime_.random,
                                                        get_shard_roots_prefix(roots_.get_root()));
@@ -77,7 +95,7 @@ Task<> RootBackup::run_deletions() {
         for (const FileEntry& object : *objects) {
             if (object.name < newest_key) deletions.push_back(runtime_.object_store.delete_object(object.name));
         }
-        if (std::ranges::all_of(co_await await_all(std::move(deletions)), &Status::ok)) cleaned_revision = revision;
+        if (std::ranges::all_of(co_await await_all(std::move(deletions)), &Status::ok)) cleaned_key = newest_key;
     }
 }
 

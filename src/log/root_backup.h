@@ -2,7 +2,7 @@
 #pragma once
 
 #include "io/runtime.h"
-#include "log/root_writer.h"
+#include "log/restore_point_tracker.h"
 
 namespace vdarray {
 
@@ -10,7 +10,7 @@ namespace vdarray {
 class RootBackup {
 public:
     // A root is copied within `delay` of its commit, or at once if a task waits for it.
-    RootBackup(const Runtime& runtime, RootWriter& roots, Duration delay);
+    RootBackup(const Runtime& runtime, RootWriter& roots, RestorePointTracker& restore_point, Duration delay);
 
     // Returns once the root that is committed now, or a later one, is in the bucket.
     Task<> wait_until_copied();
@@ -23,9 +23,11 @@ private:
 
     Runtime runtime_;
     RootWriter& roots_;
+    RestorePointTracker& restore_point_;
     Duration delay_;
     uint64_t copied_revision_ = 0;
     uint64_t awaited_revision_ = 0;
+    Bytes copied_content_;
     std::string copied_key_;
     Buffer copied_object_;
     prometheus::Counter& repair_count_;

@@ -23,7 +23,8 @@ ShardLog::ShardLog(const Options& options, RecoveredShard shard, Listener& liste
       queue_(options.batcher, shard.root, options.window_size, *this),
       reader_(drives_, shard.root.epoch, shard.root, std::move(shard.holders),
               [this](const ShardPromise& promise) { on_rejection(promise); }),
-      backup_(runtime_, roots_, options.backup_delay),
+      restore_point_(runtime_.executor, roots_),
+      backup_(runtime_, roots_, restore_point_, options.backup_delay),
       tasks_(runtime_.executor) {
     tasks_.spawn(run_drive_monitor());
     tasks_.spawn(run_member_replacement());
@@ -36,6 +37,8 @@ Future<> ShardLog::commit_checkpoint(Checkpoint checkpoint,
             root.checkpoint = std::move(checkpoint);
             root.applied_pieces = std::move(applied_pieces);
             root.commit_sequence = queue_.get_commit_sequence();
+            if (root.shard == kCatalogShard) restore_point_.record_root_change(root);
+            restore_point_.set_change_time(root);
             while (root.ranges.size() > 1 && root.ranges[1].first_sequence <= root.checkpoint.flushed_sequence + 1) {
                 root.ranges.erase(root.ranges.begin());
             }

@@ -32,6 +32,7 @@ public:
     RecordReader& get_reader() { return reader_; }
     RootBackup& get_backup() { return backup_; }
     const Root& get_root() const { return roots_.get_root(); }
+    Duration get_restore_point_age() const { return restore_point_.get_age(); }
     SlotMask get_live_members() const { return queue_.get_voters(); }
 
     bool has_inherited_records() const {
@@ -51,7 +52,10 @@ public:
     std::string describe_stall() const;
 
 private:
-    void on_commit(Record record) override { listener_.on_commit(std::move(record)); }
+    void on_commit(Record record) override {
+        restore_point_.record_commit(record.header.sequence);
+        listener_.on_commit(std::move(record));
+    }
     void on_rejection(const ShardPromise& promise) override;
 
     Task<> run_drive_monitor();
@@ -71,6 +75,7 @@ private:
     RootWriter roots_;
     RecordQueue queue_;
     RecordReader reader_;
+    RestorePointTracker restore_point_;
     RootBackup backup_;
     TaskScope tasks_;
 };

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "common/config_validation.h"
+#include "io/bucket_setting_gauges.h"
 #include "io/retry.h"
 #include "io/system_random.h"
 #include "s3/credentials.h"
@@ -63,6 +64,7 @@ public:
           credentials_(std::move(credentials)),
           credentials_reload_interval_(credentials_reload_interval),
           credentials_time_(reactor.get_time()),
+          registry_(metrics),
           http_client_(make_http_client(reactor, config_)),
           deletions_(reactor, bucket_url_, [this](HttpRequest request) { return run_deletion(std::move(request)); }),
           requests_(reactor) {
@@ -93,8 +95,18 @@ private:
         }
         const Result<HttpResponse> response = co_await send_request(ObjectOperation::kPut, std::move(request));
         CO_RETURN_IF_ERROR(response.status());
+        record_bucket_settings(key, *response);
         if (!response->headers.contains("etag")) co_return co_await confirm_object(ObjectOperation::kPut, key, size);
         co_return Status();
+    }
+
+    // The headers need no permission to read the bucket's configuration, and reflect the filters of its rules.
+    void record_bucket_settings(std::string_view key, const HttpResponse& response) {
+        const std::string directory(get_key_directory(key).substr(key.find('/') + 1));
+        const BucketSettingGauges& gauges = setting_gauges_.try_emplace(directory, registry_, directory).first->second;
+        const std::string version_id = response.get_header("x-amz-version-id");
+        gauges.expiration.Set(response.headers.contains("x-amz-expiration"));
+        gauges.versioning.Set(!version_id.empty() && version_id != "null");
     }
 
     Task<Result<Buffer>> run_get(std::string key, std::optional<ByteRange> range) {
@@ -245,6 +257,8 @@ private:
     Instant credentials_time_;
     std::time_t clock_offset_ = 0;  // The server's time minus this node's, once the server has rejected the latter.
     std::vector<MethodMetrics> metrics_;  // By ObjectOperation.
+    Metrics& registry_;
+    std::map<std::string, BucketSettingGauges> setting_gauges_;
     SystemRandom random_;
     const std::unique_ptr<HttpClient> http_client_;
     size_t active_count_ = 0;

@@ -67,11 +67,11 @@ def run_checked_load(cluster, *options, max_latency_seconds=MAX_LATENCY_SECONDS)
     assert max_latency_seconds is None or load.get_max_latency_seconds() < max_latency_seconds
 
 
-def wait_until_sole_owner(cluster, controller):
+def wait_until_sole_owner(cluster, controller, timeout=60):
     def is_sole_owner(status):
         return status["health"] == "degraded" and {shard["owner"] for shard in status["shards"]} == {controller}
 
-    return cluster.wait_for_status(is_sole_owner, f"{controller} owns every shard")
+    return cluster.wait_for_status(is_sole_owner, f"{controller} owns every shard", timeout)
 
 
 def wait_until_balanced(cluster):

@@ -6,8 +6,9 @@ target_link_libraries(simulator PUBLIC test_support)
 add_executable(vdarray_simulator main.cpp)
 target_link_libraries(vdarray_simulator PRIVATE simulator)
 
-add_executable(simulation_test simulation_test.cpp admin_interruption_test.cpp array_format_test.cpp balance_test.cpp
-               directed_test.cpp full_storage_test.cpp regression_test.cpp slow_drive_test.cpp)
+file(GLOB simulation_test_sources CONFIGURE_DEPENDS *_test.cpp)
+list(FILTER simulation_test_sources EXCLUDE REGEX "/mutation_test\\.cpp$")
+add_executable(simulation_test ${simulation_test_sources})
 target_link_libraries(simulation_test PRIVATE simulator GTest::gmock_main)
 target_compile_definitions(simulation_test PRIVATE VDARRAY_SIMULATOR_PATH="$<TARGET_FILE:vdarray_simulator>")
 add_dependencies(simulation_test vdarray_simulator)

@@ -118,6 +118,26 @@ FaultInjector::FaultId FaultInjector::corrupt_log_device(size_t index) {
     return last_id_;
 }
 
+FaultInjector::FaultId FaultInjector::deny_controller_access(ControllerIndex index, SimulatedBucket::Denial denial) {
+    denial.host = array_.controllers[index].get_host();
+    add_denial(add_controller_fault(index, "no bucket access"), denial);
+    return last_id_;
+}
+
+FaultInjector::FaultId FaultInjector::deny_drive_access(size_t index, SimulatedBucket::Denial denial) {
+    denial.host = array_.drives[index].get_host();
+    add_denial(add_fault(denial.host + ": no bucket access"), denial);
+    return last_id_;
+}
+
+void FaultInjector::add_denial(Fault& fault, const SimulatedBucket::Denial& denial) {
+    std::vector<SimulatedBucket::Denial>& denials = context_.simulation.get_bucket().faults.denials;
+    spdlog::warn("denying {} to {}, is_silent={}", denial.operation ? get_name(*denial.operation) : "all", denial.host,
+                 denial.is_silent);
+    denials.push_back(denial);
+    fault.undo_steps.emplace_back([&denials, denial] { denials.erase(std::ranges::find(denials, denial)); });
+}
+
 FaultInjector::FaultId FaultInjector::add_transient_fault(std::string description, Callback<> undo) {
     Fault& fault = add_fault(std::move(description));
     fault.is_transient = true;

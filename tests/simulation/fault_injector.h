@@ -36,6 +36,10 @@ public:
     FaultId corrupt_log_device(size_t index);
     void save_log_device(size_t index) { saved_logs_[index] = array_.drives[index].device.contents; }
 
+    // A controller without access counts as failed. A drive without access uses none of the budget.
+    FaultId deny_controller_access(ControllerIndex index, SimulatedBucket::Denial denial);
+    FaultId deny_drive_access(size_t index, SimulatedBucket::Denial denial);
+
     // A fault that uses none of the budget, but can delay I/O while it lasts. The caller has applied it.
     FaultId add_transient_fault(std::string description, Callback<> undo);
     FaultId partition_clients(ControllerIndex index, LinkDirection direction);
@@ -67,6 +71,7 @@ private:
     void restart(SimulatedNode& node);
     void block_links(Fault& fault, const std::string& host, const std::vector<std::string>& others,
                      LinkDirection direction);
+    void add_denial(Fault& fault, const SimulatedBucket::Denial& denial);
     void damage_log(size_t index, LogDamage damage);
 
     RunContext& context_;

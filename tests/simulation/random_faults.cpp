@@ -13,15 +13,15 @@ RandomFaults::RandomFaults(Scenario& scenario)
       budget_(scenario.budget),
       injector_(scenario.injector) {
     const std::initializer_list<std::pair<Generator, size_t>> weights = {
-        {&RandomFaults::crash_controller, 4},     {&RandomFaults::pause_controller, 4},
-        {&RandomFaults::partition_controller, 4}, {&RandomFaults::drain_controller, 1},
-        {&RandomFaults::crash_drive, 5},          {&RandomFaults::pause_drive, 2},
-        {&RandomFaults::partition_drive, 2},      {&RandomFaults::break_log_device, 1},
-        {&RandomFaults::fail_many_drives, 2},     {&RandomFaults::cut_power, 2},
-        {&RandomFaults::reset_connections, 2},    {&RandomFaults::delay_link, 2},
-        {&RandomFaults::partition_clients, 1},    {&RandomFaults::slow_down_thread, 1},
-        {&RandomFaults::break_local_disk, 1},     {&RandomFaults::break_object_store, 2},
-        {&RandomFaults::slow_down_log_devices, 2}};
+        {&RandomFaults::crash_controller, 4},      {&RandomFaults::pause_controller, 4},
+        {&RandomFaults::partition_controller, 4},  {&RandomFaults::drain_controller, 1},
+        {&RandomFaults::crash_drive, 5},           {&RandomFaults::pause_drive, 2},
+        {&RandomFaults::partition_drive, 2},       {&RandomFaults::break_log_device, 1},
+        {&RandomFaults::fail_many_drives, 2},      {&RandomFaults::cut_power, 2},
+        {&RandomFaults::reset_connections, 2},     {&RandomFaults::delay_link, 2},
+        {&RandomFaults::partition_clients, 1},     {&RandomFaults::slow_down_thread, 1},
+        {&RandomFaults::break_local_disk, 1},      {&RandomFaults::break_object_store, 2},
+        {&RandomFaults::slow_down_log_devices, 2}, {&RandomFaults::deny_bucket_access, 3}};
     while (generators_.empty()) {
         for (const auto& [generator, weight] : weights) {
             if (random_.generate_bool(0.5)) generators_.insert(generators_.end(), weight, generator);
@@ -194,11 +194,34 @@ RandomFaults::FaultIds RandomFaults::break_object_store() {
     faults = {.error_probability = random_.choose_from({0.0, 0.2, 1.0}),
               .lost_reply_probability = random_.choose_from({0.0, 0.1}),
               .late_effect_probability = random_.choose_from({0.0, 0.2}),
-              .is_unreachable = random_.generate_bool(0.3)};
+              .is_unreachable = random_.generate_bool(0.3),
+              .denials = faults.denials};
     const std::string description = fmt::format(
         "object store: errors {}, lost replies {}, late effects {}, unreachable {}", faults.error_probability,
         faults.lost_reply_probability, faults.late_effect_probability, faults.is_unreachable);
-    return {injector_.add_transient_fault(description, [&faults] { faults = {}; })};
+    return {injector_.add_transient_fault(description, [&faults] { faults = {.denials = faults.denials}; })};
+}
+
+RandomFaults::FaultIds RandomFaults::deny_bucket_access() {
+    SimulatedBucket::Denial denial{.is_silent = random_.generate_bool(0.5)};
+    if (random_.generate_bool(0.7))
+        denial.operation = kObjectOperations[random_.generate_below(kObjectOperations.size())];
+    if (random_.generate_bool(0.2)) {
+        auto& denials = context_.simulation.get_bucket().faults.denials;
+        denials.push_back(denial);
+        return {injector_.add_transient_fault(
+            "every node: no bucket access", [&denials, denial] { denials.erase(std::ranges::find(denials, denial)); })};
+    }
+    if (random_.generate_bool(0.6)) {
+        const auto index = choose_controller();
+        if (!index) return {};
+        return {injector_.deny_controller_access(*index, denial)};
+    }
+    FaultIds ids;
+    for (int count = random_.choose_from({1, 8}); count > 0; --count) {
+        ids.push_back(injector_.deny_drive_access(random_.generate_below(array_.drives.size()), denial));
+    }
+    return ids;
 }
 
 std::optional<ControllerIndex> RandomFaults::choose_controller() {

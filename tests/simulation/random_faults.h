@@ -35,6 +35,7 @@ private:
     FaultIds slow_down_thread();
     FaultIds break_local_disk();
     FaultIds break_object_store();
+    FaultIds deny_bucket_access();
 
     std::optional<ControllerIndex> choose_controller();
     std::optional<size_t> choose_drive();

@@ -1,5 +1,6 @@
 #include "simulation/random_schedule.h"
 
+#include "admin/health.h"
 #include "simulation/random_faults.h"
 #include "simulation/storage_checks.h"
 
@@ -8,6 +9,8 @@ namespace {
 
 // Longer than the time that StallMonitor allows for the detection of silent drives.
 constexpr Duration kMaxOutageDuration = 3s;
+// Longer than for an outage, because a single operation without responses resembles a saturated link at first.
+constexpr Duration kDenialReportTimeout = 6s;
 constexpr Duration kRootBackupTimeout = 3s;
 
 void wait_for_fault_time(Scenario& scenario) {
@@ -40,6 +43,27 @@ void inject_rapid_faults(Scenario& scenario, RandomFaults& faults) {
     }
 }
 
+// A drive probes an operation that it does not use only every 10 s.
+void expect_reported_denials(Scenario& scenario) {
+    RunContext& context = scenario.context;
+    const auto has_denial = [&] {
+        return std::ranges::any_of(context.simulation.get_bucket().faults.denials, [](const auto& denial) {
+            return denial.host.starts_with("controller") ||
+                   denial.operation.value_or(ObjectOperation::kGet) == ObjectOperation::kGet;
+        });
+    };
+    if (!has_denial()) return;
+    context.wait_for(kDenialReportTimeout);
+    for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
+        const std::optional<ArrayStatus> status = scenario.get_status(controller);
+        if (status && has_denial() && assess_health(context.config, *status).health == Health::kHealthy) {
+            context.abort_run("truthful status",
+                              fmt::format("controller {} reports healthy during a denial", controller));
+        }
+    }
+    scenario.expect_progress();
+}
+
 void run_round(Scenario& scenario, RandomFaults& faults) {
     RunContext& context = scenario.context;
     SimulationRandom& random = context.random;
@@ -48,6 +72,7 @@ void run_round(Scenario& scenario, RandomFaults& faults) {
     scenario.injector.heal_transient_faults();
     if (scenario.budget.is_progress_required()) {
         scenario.expect_progress();
+        expect_reported_denials(scenario);
     } else {
         context.wait_for(random.generate_duration(0ns, kMaxOutageDuration));
     }

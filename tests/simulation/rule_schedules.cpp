@@ -2,6 +2,7 @@
 
 #include "drive/log_layout.h"
 #include "format/object_keys.h"
+#include "simulation/bucket_access_schedules.h"
 #include "simulation/storage_checks.h"
 
 namespace vdarray {
@@ -353,6 +354,15 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(ApplyWriteOnce), linearizability, {retry_a_forwarded_write_that_was_overwritten}),
         make_random(RULE(HoldAbandonedWrite), "fencing"),
         {RULE(RereadInconsistentPieces), linearizability, make_large_read_options(), kRandomSeedCount},
+        make_directed(RULE(ProbeBucketAccess), "truthful status", make_common_denial_schedule({.is_silent = true})),
+        make_directed(RULE(HandOverWithoutBucket), "hand-over", make_controller_denial_schedule(0, {})),
+        make_directed(RULE(HandOverNeedsNoFlush), "hand-over", make_controller_denial_schedule(1, {})),
+        make_directed(RULE(HandOverOnlyIfPeerIsBetter), "stability", make_common_denial_schedule({})),
+        make_directed(RULE(BackOffFailback), "stability", make_intermittent_denial_schedule()),
+        make_directed(RULE(RelayCatalogCopy), "restore point", make_controller_denial_schedule(0, {})),
+        make_directed(RULE(BypassDrivesWithoutBucket), "restore point",
+                      make_drive_denial_schedule({.is_silent = true})),
+        make_directed(RULE(InheritRestorePointAge), "truthful status", make_restore_point_schedule()),
         make_random(RULE(UploadAllStripsBeforeRoot), "I/O error"),
         make_random(RULE(DeleteOnlyBelowSegmentFloor), "I/O error"),
         make_directed(RULE(CopyRootBeforeDelete), "restore",

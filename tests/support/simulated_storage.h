@@ -80,6 +80,8 @@ public:
         std::optional<ObjectOperation> operation;  // Absent: every operation.
         std::string prefix;
         bool is_silent = false;
+
+        bool operator==(const Denial&) const = default;
     };
     struct Faults {
         double error_probability = 0;        // The call fails without effect.

@@ -66,7 +66,7 @@ function renderSummary({ tolerable_failures: tolerable, traffic, capacity, objec
       `${formatSize(capacity.provisioned_bytes)} provisioned in ${formatCount(capacity.volume_count)} volumes`,
     ),
     makeSummaryCard(
-      "Object store lag",
+      "Restore point age",
       formatSeconds(objectStore.lag_seconds),
       secondsUntilStall === null ? "no writes" : `buffers would last ${formatSeconds(secondsUntilStall)} without flush`,
     ),

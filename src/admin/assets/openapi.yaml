@@ -232,7 +232,9 @@ components:
         object_store:
           type: object
           properties:
-            lag_seconds: {type: number, description: The age of the oldest write that is not in the bucket.}
+            lag_seconds: {type: number, description: The age of the oldest change that a restore would lack.}
+            is_restore_point_stale: {type: boolean, description: Whether the lag is well above store.flush_age.}
+            is_unavailable: {type: boolean, description: Whether no serving controller can use the bucket.}
             seconds_until_stall:
               type: [integer, "null"]
               description: How long the current writes could continue without flush until the first shard stalls.
@@ -253,6 +255,12 @@ components:
         controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
         drives: {type: array, items: {$ref: "#/components/schemas/Drive"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+    ObjectStoreAccess:
+      type: object
+      properties:
+        is_failing: {type: boolean, description: Whether some of the node's requests keep failing.}
+        error: {type: string, description: Empty unless is_failing.}
+        error_count: {type: integer, description: Failed requests since the node started.}
     Controller:
       type: object
       properties:
@@ -265,6 +273,7 @@ components:
         host: {type: string}
         nbd_port: {type: integer}
         nvme_port: {type: integer}
+        object_store: {$ref: "#/components/schemas/ObjectStoreAccess"}
         admin_url: {type: string}
     Drive:
       type: object
@@ -283,6 +292,7 @@ components:
         disk_capacity_bytes: {type: integer}
         refill_remaining_bytes: {type: integer}
         refill_remaining_seconds: {type: [integer, "null"]}
+        object_store: {$ref: "#/components/schemas/ObjectStoreAccess"}
         repaired_strip_count: {type: integer}
         admin_url: {type: string}
     Shard:

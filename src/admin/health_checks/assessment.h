@@ -30,6 +30,11 @@ void check_capacity(HealthAssessment& assessment);
 
 void check_shards(HealthAssessment& assessment);
 
+// Sets the members of the report that concern the object store.
+void check_object_store(HealthAssessment& assessment);
+
+void check_fitness(HealthAssessment& assessment);
+
 void check_flush(HealthAssessment& assessment);
 
 }  // namespace vdarray

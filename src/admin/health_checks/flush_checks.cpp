@@ -8,7 +8,6 @@ namespace {
 
 // Writes that wait for a shorter time than this are backpressure under load, and not a stall.
 constexpr Duration kStallAge = 5s;
-constexpr Duration kLagWarningMargin = 30s;
 constexpr double kFullLogFraction = 0.95;
 
 }  // namespace
@@ -24,15 +23,15 @@ void check_flush(HealthAssessment& assessment) {
     const auto is_log_full = [](const DriveStatus& drive) {
         return drive.is_responding && drive.report.log_used_bytes > kFullLogFraction * drive.report.log_capacity_bytes;
     };
-    const Duration lag = assessment.report.object_store_lag;
+    Duration lag{};
+    for (const ShardStatus& shard : assessment.status.shards) lag = std::max(lag, shard.oldest_unflushed_age);
     const bool is_stalled =
         std::ranges::any_of(assessment.status.shards, is_blocked) ||
         (lag > kStallAge &&
          std::cmp_greater_equal(std::ranges::count_if(assessment.status.drives, is_log_full), kWriteQuorum));
-    if (!is_stalled && lag < assessment.config.store.flush_age + kLagWarningMargin) return;
+    if (!is_stalled) return;
     assessment.add_problem(
-        is_stalled ? Health::kStalled : Health::kHealthy,
-        fmt::format("{}flush is {} s behind", is_stalled ? "writes wait because " : "", lag / 1s),
+        Health::kStalled, fmt::format("writes wait because flush is {} s behind", lag / 1s),
         fmt::format("Check that the nodes reach the object store at {}.", assessment.config.object_store.endpoint));
 }
 

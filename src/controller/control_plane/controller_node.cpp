@@ -8,17 +8,19 @@ namespace {
 class Controller final : public ControllerNode {
 public:
     explicit Controller(const ControllerOptions& options)
-        : control_tasks_(options.control.executor),
+        : bucket_access_(options.control, options.index, AccessMonitor::kProbeInterval),
+          control_tasks_(options.control.executor),
           context_{options.config,
                    {options.index, static_cast<uint32_t>(options.control.random.generate_uint64())},
                    control_tasks_} {
         for (const Runtime& runtime : options.background_threads) {
-            Background& thread = background_threads_.emplace_back(runtime, options.config);
+            Background& thread =
+                background_threads_.emplace_back(bucket_access_.observe_requests(runtime), options.config);
             context_.background_threads.push_back({&thread.tasks, thread.storage.get()});
         }
         FrontendOptions frontend_options{options.config, options.index};
         for (const Runtime& runtime : options.workers) {
-            Worker& worker = workers_.emplace_back(runtime, context_, workers_.size());
+            Worker& worker = workers_.emplace_back(bucket_access_.observe_requests(runtime), context_, workers_.size());
             context_.workers.push_back(&worker);
             frontend_options.workers.push_back({runtime, worker});
         }
@@ -26,7 +28,8 @@ public:
         for (const FrontendFactory& make_frontend : options.frontends) {
             context_.frontends.push_back(frontends_.emplace_back(make_frontend(*frontend_options_)).get());
         }
-        context_.control_plane = &coordinator_.emplace(options.control, context_, options.on_fatal_error);
+        context_.control_plane = &coordinator_.emplace(bucket_access_.observe_requests(options.control), context_,
+                                                       bucket_access_, options.on_fatal_error);
     }
 
     // These tasks refer to the members that are destroyed before their scopes.
@@ -52,6 +55,7 @@ private:
         TaskScope tasks;
     };
 
+    AccessMonitor bucket_access_;
     TaskScope control_tasks_;
     WorkerContext context_;
     std::deque<Background> background_threads_;

@@ -9,18 +9,22 @@
 
 namespace vdarray {
 
-Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context,
+Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, AccessMonitor& bucket_access,
                          std::function<void(Status)> on_fatal_error)
     : runtime_(runtime),
       config_(context.config),
       index_(context.controller.index),
       on_fatal_error_(std::move(on_fatal_error)),
+      bucket_access_(bucket_access),
+      fitness_(config_.array),
       workers_(context),
       placement_(runtime.executor, context, workers_),
       drives_(runtime, config_, index_),
       peer_(runtime, config_, *this),
+      catalog_store_(runtime, peer_),
       catalog_takeover_(drives_.get_catalog_group(), config_, context.controller, kCatalogShard),
-      catalog_(runtime, config_, drives_.get_catalog_group(), catalog_takeover_, peer_, workers_),
+      catalog_(runtime.replace_object_store(catalog_store_), config_, drives_.get_catalog_group(), catalog_takeover_,
+               peer_, workers_),
       collector_(runtime, config_, peer_, workers_),
       role_tasks_(runtime.executor),
       peer_requests_(runtime.executor),
@@ -41,9 +45,8 @@ Task<> Coordinator::run_roles() {
     }
     Instant election_start_time = runtime_.executor.get_time();
     while (true) {
-        if (std::exchange(must_stand_by_, false)) enter_standby();
-        is_role_ending_ = false;
-        const bool is_peer_leading = peer_state_ && peer_state_->is_leader;
+        if (std::exchange(pending_change_, RoleChange::kNone) == RoleChange::kStandBy) enter_standby();
+        const bool is_peer_leading = peer_state_ && peer_state_->is_leader();
         if (is_peer_leading && view_ != Epoch{} && peer_state_->view > view_) enter_standby();
         if (is_peer_leading && view_ == Epoch{} && collector_.are_workers_linked_to_peer() && !should_yield_to_peer()) {
             role_tasks_.spawn(follow_leader(peer_state_->view));
@@ -67,7 +70,8 @@ Task<> Coordinator::run_election_round(Instant start_time) {
     } else if (survey.catalog_epoch == Epoch{}) {
         catalog_problem_ = "the log devices hold no catalog; see `vdarray array create` and `vdarray array restore`";
     }
-    switch (choose_action({index_, state_.is_eligible, view_, survey, has_waited})) {
+    switch (
+        choose_action({index_, is_eligible(state_.fitness) && !state_.is_handing_over, view_, survey, has_waited})) {
         case ElectionChoice::kStandBy:
             co_return enter_standby();
         case ElectionChoice::kLead:
@@ -83,7 +87,7 @@ Task<> Coordinator::run_election_round(Instant start_time) {
 }
 
 Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
-    change_state([](PeerState& state) { state.is_active = true; });
+    change_state([](PeerState& state) { state.role = ControllerRole::kCandidate; });
     catalog_takeover_.record_promise({.epoch = survey.catalog_epoch});
     Result<RecoveredShard> shard = co_await catalog_takeover_.try_to_acquire(survey.array_id, std::nullopt);
     Result<Catalog> catalog = shard.ok() ? co_await load_catalog(shard->root) : shard.status();
@@ -92,7 +96,7 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
             catalog_problem_ = get_message(catalog.status());
             spdlog::warn("the catalog is offline: {}", catalog_problem_);
         }
-        change_state([this](PeerState& state) { state.is_active = view_ != Epoch{}; });
+        if (view_ == Epoch{}) change_state([](PeerState& state) { state.role = ControllerRole::kStandby; });
         co_return;
     }
     if (catalog_takeover_.get_highest_peer_epoch() > view_) enter_standby();
@@ -101,11 +105,11 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
 
     spdlog::info("leading view {}", view_.get_counter());
     catalog_problem_.clear();
-    is_role_ending_ = must_stand_by_ = false;
+    pending_change_ = RoleChange::kNone;
     leadership_.emplace(
         Leadership::Options{runtime_.executor, config_, index_, view_, catalog_, peer_, workers_, placement_});
     change_state([this](PeerState& state) {
-        state.is_active = state.is_leader = true;
+        state.role = ControllerRole::kLeader;
         state.view = view_;
     });
     role_tasks_.spawn(forward_result(catalog_.get_log()->wait_until_lost(), [this](Unit) { end_role(); }));
@@ -128,15 +132,17 @@ Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
 Task<> Coordinator::admit_follower() {
     while (!peer_state_ || peer_state_->view != view_) co_await changed_.wait();
     session_view_ = view_;
+    session_state_ = SessionState::kStarting;
     workers_.post_to_all([view = view_](Worker& worker) { worker.set_session(view); });
     co_await workers_.synchronize();
-    is_follower_admitted_ = true;
+    session_state_ = SessionState::kFollowerAdmitted;
     update_leadership();
 }
 
 // The leader starts its side of the session only after this side's workers are ready for its announcements.
 Task<> Coordinator::follow_leader(Epoch view) {
     session_view_ = view;
+    session_state_ = SessionState::kStarting;
     catalog_.start_following(view);
     workers_.post_to_all([view](Worker& worker) { worker.set_session(view); });
     if (!(co_await catalog_.read()).ok()) co_return end_role();
@@ -145,8 +151,9 @@ Task<> Coordinator::follow_leader(Epoch view) {
     spdlog::info("following view {}", view.get_counter());
     catalog_problem_.clear();
     view_ = view;
+    session_state_ = SessionState::kFollowerAdmitted;
     change_state([view](PeerState& state) {
-        state.is_active = true;
+        state.role = ControllerRole::kFollower;
         state.view = view;
     });
     co_await open_ports();
@@ -160,24 +167,24 @@ Task<> Coordinator::follow_leader(Epoch view) {
 
 // The shards and clients of this controller continue after its role, until the election decides.
 Task<> Coordinator::hold_role() {
-    while (!is_role_ending_) co_await changed_.wait();
+    while (pending_change_ == RoleChange::kNone) co_await changed_.wait();
     role_tasks_.cancel_all();
     leadership_.reset();
     catalog_.stop();
     session_view_ = {};
-    is_follower_admitted_ = false;
+    session_state_ = SessionState::kNone;
     workers_.post_to_all([](Worker& worker) { worker.set_session({}); });
     peer_state_.reset();
     peer_.close(make_error(StatusCode::kUnavailable, "the session has ended"));
     peer_requests_.cancel_all();
     change_state([](PeerState& state) {
-        state.is_leader = false;
+        if (state.is_active()) state.role = ControllerRole::kCandidate;
         state.view = {};
     });
 }
 
 void Coordinator::end_role() {
-    is_role_ending_ = true;
+    pending_change_ = std::max(pending_change_, RoleChange::kEndRole);
     changed_.notify_all();
 }
 
@@ -185,7 +192,7 @@ void Coordinator::enter_standby() {
     if (view_ == Epoch{}) return;
     spdlog::warn("leaving view {}: closing all client connections", view_.get_counter());
     view_ = {};
-    change_state([](PeerState& state) { state.is_active = false; });
+    change_state([](PeerState& state) { state.role = ControllerRole::kStandby; });
     placement_.clear_assignments();
     if (is_rule_enabled(Rule::kResetClientsWhenDeposed)) {
         are_ports_open_ = false;
@@ -235,11 +242,7 @@ Task<> Coordinator::run_health_checks() {
     while (true) {
         co_await sleep_for(config_.array.heartbeat_interval);
         const Instant now = runtime_.executor.get_time();
-        change_state([&](PeerState& state) {
-            state.is_eligible = drives_.get_min_responding_count() >= kFenceQuorum &&
-                                collector_.are_workers_running() && !is_stalled_by_partition() &&
-                                now >= ineligible_until;
-        });
+        assess_fitness(/*may_serve=*/now >= ineligible_until);
         if (state_.view != Epoch{} && drives_.get_last_survey().catalog_epoch > state_.view) end_role();
 
         const bool is_isolated = drives_.get_responding_count() == 0 && !peer_state_;
@@ -253,19 +256,39 @@ Task<> Coordinator::run_health_checks() {
     }
 }
 
+void Coordinator::assess_fitness(bool may_serve) {
+    bucket_access_.set_array_id(catalog_.get_snapshot() ? catalog_.get_snapshot()->array_id
+                                                        : drives_.get_last_survey().array_id);
+    fitness_.add_observation({.is_available = may_serve && drives_.get_min_responding_count() >= kFenceQuorum &&
+                                              collector_.are_workers_running() && !is_stalled_by_partition(),
+                              .bucket_access = bucket_access_.get_status().access,
+                              .peer_fitness = get_peer_fitness()});
+    change_state([this](PeerState& state) {
+        state.fitness = fitness_.get_fitness();
+        state.is_handing_over = fitness_.is_handing_over();
+    });
+    const bool has_yielded =
+        state_.is_handing_over || (state_.fitness == Fitness::kRecovering && get_peer_fitness() == Fitness::kFit);
+    catalog_store_.set_relaying(has_yielded && peer_state_ && is_rule_enabled(Rule::kRelayCatalogCopy));
+}
+
+Fitness Coordinator::get_peer_fitness() const {
+    return peer_state_ ? peer_state_->fitness : drives_.get_last_survey().peer.value_or(ControllerPresence{}).fitness;
+}
+
 // A fence quorum of responding drives is not enough if some of them are blank or have restarted.
 bool Coordinator::is_stalled_by_partition() const {
     const ShardLog* log = catalog_.get_log();
     const bool is_catalog_stalled = log != nullptr ? !log->describe_stall().empty() : !catalog_problem_.empty();
     if (!is_catalog_stalled && !collector_.has_stalled_shard()) return false;
     const std::optional<ControllerPresence> peer = drives_.get_last_survey().peer;
-    return peer && peer->is_eligible && peer->responding_drive_count > drives_.get_responding_count();
+    return peer && is_eligible(peer->fitness) && peer->responding_drive_count > drives_.get_responding_count();
 }
 
+// Without a connection between the controllers only one of them can serve, so a hand-over needs an election.
 bool Coordinator::should_yield_to_peer() const {
-    if (state_.is_eligible) return false;
-    return peer_state_ ? peer_state_->is_eligible
-                       : drives_.get_last_survey().peer.value_or(ControllerPresence{}).is_eligible;
+    return (!is_eligible(state_.fitness) || (state_.is_handing_over && !peer_state_)) &&
+           is_eligible(get_peer_fitness());
 }
 
 void Coordinator::change_state(const std::function<void(PeerState&)>& edit) {
@@ -273,15 +296,18 @@ void Coordinator::change_state(const std::function<void(PeerState&)>& edit) {
     edit(state_);
     if (state_ == previous) return;
     peer_.send(state_);
-    if (state_.is_eligible != previous.is_eligible || state_.is_active != previous.is_active) {
-        drives_.set_presence({state_.is_eligible, state_.is_active});
+    if (state_.fitness != previous.fitness || state_.is_active() != previous.is_active() ||
+        state_.is_handing_over != previous.is_handing_over) {
+        drives_.set_presence(
+            {.fitness = state_.fitness, .is_handing_over = state_.is_handing_over, .is_active = state_.is_active()});
     }
     update_leadership();
 }
 
 void Coordinator::update_leadership() {
     if (leadership_)
-        leadership_->set_controller_states(state_.is_draining, is_follower_admitted_ ? peer_state_ : std::nullopt);
+        leadership_->set_controller_states(
+            state_, session_state_ == SessionState::kFollowerAdmitted ? peer_state_ : std::nullopt);
 }
 
 void Coordinator::on_session_failure(Epoch view) {
@@ -290,21 +316,26 @@ void Coordinator::on_session_failure(Epoch view) {
 
 void Coordinator::on_view_superseded(Epoch view) {
     if (view != view_) return;
-    must_stand_by_ = true;
+    pending_change_ = RoleChange::kStandBy;
     end_role();
 }
 
 void Coordinator::on_peer_disconnect() {
     peer_state_.reset();
     peer_requests_.cancel_all();
-    if (session_view_ != Epoch{}) end_role();
+    if (session_state_ != SessionState::kNone) end_role();
 }
 
 Status Coordinator::set_draining(bool is_draining) {
-    const bool is_peer_up =
-        session_view_ != Epoch{} && peer_state_ && peer_state_->is_eligible && !peer_state_->is_draining;
+    const bool is_peer_up = session_state_ != SessionState::kNone && peer_state_ && is_eligible(peer_state_->fitness) &&
+                            !peer_state_->is_draining;
     if (is_draining && !is_peer_up) {
         return make_error(StatusCode::kFailedPrecondition, "{} cannot be drained, because {} is not up",
+                          config_.controllers[index_].name, config_.controllers[1 - index_].name);
+    }
+    if (is_draining && peer_state_->fitness < std::min(state_.fitness, Fitness::kUntested)) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "{} cannot be drained, because object store requests fail on {}",
                           config_.controllers[index_].name, config_.controllers[1 - index_].name);
     }
     change_state([is_draining](PeerState& state) { state.is_draining = is_draining; });

@@ -5,16 +5,20 @@
 // retries, so their connections and requests are discarded before this controller serves in any later view.
 #pragma once
 
+#include "bucket/access_monitor.h"
 #include "controller/control_plane/controller_node.h"
 #include "controller/control_plane/drive_watcher.h"
+#include "controller/control_plane/fitness_assessor.h"
 #include "controller/control_plane/leadership.h"
+#include "controller/control_plane/object_store_relay.h"
 #include "controller/control_plane/status_collector.h"
 
 namespace vdarray {
 
 class Coordinator final : public ControlPlane, PeerLink::Listener {
 public:
-    Coordinator(const Runtime& runtime, const WorkerContext& context, std::function<void(Status)> on_fatal_error);
+    Coordinator(const Runtime& runtime, const WorkerContext& context, AccessMonitor& bucket_access,
+                std::function<void(Status)> on_fatal_error);
 
     Task<Result<CatalogSnapshot>> read_catalog() override { return catalog_.read(); }
     Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override {
@@ -29,6 +33,9 @@ public:
     void force_takeover();
 
 private:
+    enum class RoleChange { kNone, kEndRole, kStandBy };  // Each implies the previous one.
+    enum class SessionState { kNone, kStarting, kFollowerAdmitted };
+
     void on_peer_connect() override { peer_.send(state_); }
     void on_peer_disconnect() override;
     void on_peer_message(Channel& channel, const Message& message) override;
@@ -38,6 +45,7 @@ private:
     Task<Result<ControllerReport>> serve(GetReport request);
     Task<Result<EmptyReply>> serve(AcquireShard request);
     Task<Result<EmptyReply>> serve(ReleaseShard request);
+    auto serve(RelayObjectRequest request) { return catalog_store_.serve(std::move(request)); }
     auto serve(auto catalog_request) { return catalog_.serve(std::move(catalog_request)); }
     Status check_shard_command(Epoch view, ShardId shard) const;
 
@@ -56,6 +64,8 @@ private:
 
     Task<> run_balancing();
     Task<> run_health_checks();
+    void assess_fitness(bool may_serve);
+    Fitness get_peer_fitness() const;
     bool is_stalled_by_partition() const;
     bool should_yield_to_peer() const;
     void change_state(const std::function<void(PeerState&)>& edit);
@@ -65,10 +75,13 @@ private:
     const Config& config_;
     ControllerIndex index_;
     std::function<void(Status)> on_fatal_error_;
+    AccessMonitor& bucket_access_;
+    FitnessAssessor fitness_;
     WorkerPool workers_;
     ShardPlacement placement_;
     DriveWatcher drives_;
     PeerLink peer_;
+    ObjectStoreRelay catalog_store_;
     Takeover catalog_takeover_;
     CatalogService catalog_;
     StatusCollector collector_;
@@ -77,9 +90,8 @@ private:
     std::optional<PeerState> peer_state_;  // Absent without a connection.
     Epoch view_;                           // Zero in standby. Unlike state_.view, it outlasts the role.
     Epoch session_view_;                   // Zero unless a session has begun on this side.
-    bool is_follower_admitted_ = false;
-    bool is_role_ending_ = false;
-    bool must_stand_by_ = false;
+    SessionState session_state_ = SessionState::kNone;
+    RoleChange pending_change_ = RoleChange::kNone;
     bool are_ports_open_ = false;
     bool has_reported_worker_mismatch_ = false;
     std::string catalog_problem_;

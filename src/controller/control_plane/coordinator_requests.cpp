@@ -19,6 +19,8 @@ void Coordinator::on_peer_message(Channel& channel, const Message& message) {
             return serve_request<AcquireShard>(channel, message);
         case MessageType::kReleaseShard:
             return serve_request<ReleaseShard>(channel, message);
+        case MessageType::kRelayObjectRequest:
+            return serve_request<RelayObjectRequest>(channel, message);
         case MessageType::kForceTakeover:
             return force_local_takeovers();
         default:
@@ -56,7 +58,7 @@ void Coordinator::serve_request(Channel& channel, const Message& message) {
 }
 
 Status Coordinator::check_shard_command(Epoch view, ShardId shard) const {
-    const bool is_following = !state_.is_leader && view == state_.view && view != Epoch{};
+    const bool is_following = !state_.is_leader() && view == state_.view && view != Epoch{};
     if (is_following && shard < catalog_.get_snapshot()->shard_count) return {};
     return make_error(StatusCode::kUnavailable, "the session has ended");
 }
@@ -69,7 +71,7 @@ Task<Result<EmptyReply>> Coordinator::serve(AcquireShard request) {
 
 Task<Result<EmptyReply>> Coordinator::serve(ReleaseShard request) {
     CO_RETURN_IF_ERROR(check_shard_command(request.view, request.shard));
-    co_await placement_.release_shard(request.shard);
+    co_await placement_.release_shard(request.shard, request.should_flush);
     co_return EmptyReply{};
 }
 
@@ -80,10 +82,15 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
                        : !state_.is_draining   ? ControllerState::kUp
                        : report.shards.empty() ? ControllerState::kDrained
                                                : ControllerState::kDraining;
-    controller.is_leader = state_.is_leader;
-    report.is_balanced = leadership_ && leadership_->is_balanced() && (is_follower_admitted_ || !peer_state_);
+    controller.is_leader = state_.is_leader();
+    controller.fitness = state_.fitness;
+    controller.failback_delay = fitness_.get_failback_delay();
+    controller.object_store = bucket_access_.get_status();
+    report.is_balanced = leadership_ && leadership_->is_balanced() &&
+                         (session_state_ == SessionState::kFollowerAdmitted || !peer_state_);
     if (const ShardLog* log = catalog_.get_log()) {
         report.shards.push_back({kCatalogShard, index_, view_, log->get_live_members(), log->describe_stall()});
+        report.shards.back().restore_point_age = log->get_restore_point_age();
     } else if (!catalog_problem_.empty()) {
         report.shards.push_back({.shard = kCatalogShard, .problem = catalog_problem_});
     }
@@ -114,6 +121,7 @@ Task<ArrayStatus> Coordinator::get_status() {
     }
     for (ShardStatus& shard : status.shards) {
         shard.log_drive_group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
+        if (!shard.owner) shard.restore_point_age = collector_.estimate_restore_point_age(shard.shard);
     }
     co_return status;
 }

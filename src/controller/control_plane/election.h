@@ -20,10 +20,11 @@ inline ElectionChoice choose_action(const ElectionInput& input) {
     const DriveSurvey& survey = input.survey;
     const bool is_in_standby = input.view == Epoch{};
     const bool is_peer_active = survey.peer && survey.peer->is_active;
+    const bool is_peer_eligible = survey.peer && is_eligible(survey.peer->fitness) && !survey.peer->is_handing_over;
     const bool has_peer_fenced =
         survey.catalog_epoch > input.view && survey.catalog_epoch.get_controller() != input.controller;
     const bool outranks_peer =
-        !survey.peer || (input.is_eligible == survey.peer->is_eligible ? input.controller == 0 : input.is_eligible);
+        !survey.peer || (input.is_eligible == is_peer_eligible ? input.controller == 0 : input.is_eligible);
     if (!is_in_standby && is_peer_active && (has_peer_fenced || (!outranks_peer && input.has_waited_for_peer))) {
         return ElectionChoice::kStandBy;
     }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/mutation.h"
+
 namespace vdarray {
 
 namespace {
@@ -34,21 +36,29 @@ Leadership::Leadership(const Options& options)
     tasks_.spawn(run_deletions());
 }
 
-void Leadership::set_controller_states(bool is_draining, std::optional<PeerState> follower) {
-    if (is_draining == is_draining_ && follower == follower_) return;
-    is_draining_ = is_draining;
+void Leadership::set_controller_states(const PeerState& leader, std::optional<PeerState> follower) {
+    if (leader == leader_ && follower == follower_) return;
+    leader_ = leader;
     follower_ = follower;
     states_changed_.notify_all();
 }
 
 ControllerIndex Leadership::choose_owner(ShardId shard) const {
-    if (!follower_ || follower_->is_draining) return controller_;
-    if (!follower_->is_eligible) return placements_[shard].owner;
-    return is_draining_ ? 1 - controller_ : placements_[shard].preferred_owner;
+    if (!follower_) return controller_;
+    const Placement& placement = placements_[shard];
+    const ControllerIndex other = 1 - placement.owner;
+    const PeerState& source = get_state(placement.owner);
+    const PeerState& target = get_state(other);
+    if (!is_eligible(target.fitness) || target.is_handing_over) return placement.owner;
+    if (source.is_handing_over) return other;  // Even to a drained controller, because the shard would stall here.
+    if (source.is_draining && target.is_draining) return controller_;
+    if (source.is_draining || target.is_draining) return source.is_draining ? other : placement.owner;
+    const bool can_move = target.fitness == Fitness::kFit && source.fitness >= Fitness::kUntested;
+    return can_move ? placement.preferred_owner : placement.owner;
 }
 
 bool Leadership::is_balanced() const {
-    if (follower_ && !follower_->is_eligible) return false;
+    if (follower_ && (!is_eligible(follower_->fitness) || follower_->fitness == Fitness::kUntested)) return false;
     for (size_t shard = 0; shard < placements_.size(); ++shard) {
         if (placements_[shard].is_moving || placements_[shard].owner != choose_owner(shard)) return false;
     }
@@ -56,7 +66,8 @@ bool Leadership::is_balanced() const {
 }
 
 void Leadership::balance_controllers(const std::vector<ShardStatus>& statuses) {
-    if (!follower_ || follower_->is_draining || is_draining_ || !is_balanced()) return;
+    if (!follower_ || follower_->is_draining || leader_.is_draining || !is_balanced()) return;
+    if (leader_.fitness != Fitness::kFit || follower_->fitness != Fitness::kFit) return;
     std::vector<LoadBalancer::Shard> loads;
     std::bitset<kMaxShardCount> movable_shards;
     for (const ShardStatus& status : statuses) {
@@ -90,13 +101,32 @@ Task<> Leadership::run_placement(ShardId shard) {
         placement.is_moving = false;
         while (choose_owner(shard) == placement.owner) co_await states_changed_.wait();
         placement.is_moving = true;
-        if (placement.owner == controller_) {
-            co_await local_shards_.release_shard(shard);
-        } else if (!(co_await peer_.call(ReleaseShard{view_, shard})).ok()) {
-            co_return;
+        Status status = absl::CancelledError();
+        if (!must_skip_flush(placement.owner)) {
+            co_await await_either(release_shard(shard, /*should_flush=*/true, status),
+                                  wait_for_hand_over(placement.owner));
         }
+        if (!status.ok()) co_await release_shard(shard, /*should_flush=*/false, status);
+        if (!status.ok()) co_return;
         placement.owner = choose_owner(shard);
     }
+}
+
+Task<> Leadership::release_shard(ShardId shard, bool should_flush, Status& status) {
+    if (placements_[shard].owner == controller_) {
+        co_await local_shards_.release_shard(shard, should_flush);
+        status = {};
+    } else {
+        status = (co_await peer_.call(ReleaseShard{view_, shard, should_flush})).status();
+    }
+}
+
+bool Leadership::must_skip_flush(ControllerIndex owner) const {
+    return follower_ && get_state(owner).is_handing_over && is_rule_enabled(Rule::kHandOverNeedsNoFlush);
+}
+
+Task<> Leadership::wait_for_hand_over(ControllerIndex owner) {
+    while (!must_skip_flush(owner)) co_await states_changed_.wait();
 }
 
 Task<> Leadership::run_deletions() {

@@ -24,7 +24,7 @@ public:
     explicit Leadership(const Options& options);
 
     // `follower` is absent until the session has started.
-    void set_controller_states(bool is_draining, std::optional<PeerState> follower);
+    void set_controller_states(const PeerState& leader, std::optional<PeerState> follower);
     bool is_balanced() const;
     // Starts moves that even out the load of the controllers. `statuses` come from the reports of both.
     void balance_controllers(const std::vector<ShardStatus>& statuses);
@@ -37,6 +37,13 @@ private:
     };
 
     ControllerIndex choose_owner(ShardId shard) const;
+    // Requires a follower unless `controller` is the leader.
+    const PeerState& get_state(ControllerIndex controller) const {
+        return controller == controller_ ? leader_ : *follower_;
+    }
+    Task<> release_shard(ShardId shard, bool should_flush, Status& status);
+    bool must_skip_flush(ControllerIndex owner) const;
+    Task<> wait_for_hand_over(ControllerIndex owner);
     Task<> run_placement(ShardId shard);
     Task<> run_deletions();
     Task<> delete_volumes(CatalogSnapshot catalog);
@@ -48,7 +55,7 @@ private:
     const WorkerPool& workers_;
     ShardPlacement& local_shards_;
     LoadBalancer balancer_;
-    bool is_draining_ = false;
+    PeerState leader_;
     std::optional<PeerState> follower_;
     std::vector<Placement> placements_;
     Condition states_changed_;

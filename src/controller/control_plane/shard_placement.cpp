@@ -23,11 +23,12 @@ void ShardPlacement::post_acquisition(ShardId shard) const {
         [&worker, shard, view = *shards_[shard].view] { worker.get_shards().acquire(shard, view); });
 }
 
-Task<> ShardPlacement::release_shard(ShardId shard) {
+Task<> ShardPlacement::release_shard(ShardId shard, bool should_flush) {
     while (shards_[shard].is_in_transit) co_await arrived_.wait();
     shards_[shard].view.reset();
     Worker& worker = *context_.workers[shards_[shard].home];
-    co_await run_task_on(worker.get_tasks(), [&worker, shard] { return worker.get_shards().release(shard); });
+    co_await run_task_on(worker.get_tasks(),
+                         [&worker, shard, should_flush] { return worker.get_shards().release(shard, should_flush); });
 }
 
 void ShardPlacement::clear_assignments() {

@@ -14,8 +14,8 @@ public:
     ShardPlacement(Executor& executor, const WorkerContext& context, const WorkerPool& workers);
 
     void acquire_shard(ShardId shard, Epoch view);
-    // Returns once the shard is flushed and closed.
-    Task<> release_shard(ShardId shard);
+    // Returns once the shard is closed.
+    Task<> release_shard(ShardId shard, bool should_flush);
     // Call before the workers are told to close all their shards.
     void clear_assignments();
 

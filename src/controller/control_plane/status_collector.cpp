@@ -74,6 +74,7 @@ Task<> StatusCollector::refresh_local_report() {
     }
     local_report_.controller.attached_volumes.assign(attached_volumes.begin(), attached_volumes.end());
     record_usage(local_report_.shards);
+    record_restore_points(local_report_.shards);
 }
 
 Task<> StatusCollector::refresh_peer_report() {
@@ -82,6 +83,22 @@ Task<> StatusCollector::refresh_peer_report() {
     if (!report.ok()) co_return;
     peer_report_ = *std::move(report);
     record_usage(peer_report_->shards);
+    record_restore_points(peer_report_->shards);
+}
+
+void StatusCollector::record_restore_points(const std::vector<ShardStatus>& shards) {
+    for (const ShardStatus& shard : shards) {
+        if (shard.restore_point_age > 0s) {
+            oldest_uncopied_change_times_[shard.shard] = runtime_.executor.get_time() - shard.restore_point_age;
+        } else if (shard.owner) {
+            oldest_uncopied_change_times_.erase(shard.shard);
+        }
+    }
+}
+
+Duration StatusCollector::estimate_restore_point_age(ShardId shard) const {
+    const auto entry = oldest_uncopied_change_times_.find(shard);
+    return entry == oldest_uncopied_change_times_.end() ? 0s : runtime_.executor.get_time() - entry->second;
 }
 
 void StatusCollector::record_usage(const std::vector<ShardStatus>& shards) {

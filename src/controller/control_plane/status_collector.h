@@ -25,6 +25,8 @@ public:
     }
     const std::vector<ShardStatus>& get_local_shards() const { return local_report_.shards; }
     const std::optional<ControllerReport>& get_peer_report() const { return peer_report_; }
+    // For a shard that is between owners, from the report of the last one.
+    Duration estimate_restore_point_age(ShardId shard) const;
     bool are_workers_linked_to_peer() const { return are_workers_linked_to_peer_; }
 
 private:
@@ -34,6 +36,7 @@ private:
     Task<> refresh_local_report();
     Task<> refresh_peer_report();
     void record_usage(const std::vector<ShardStatus>& shards);
+    void record_restore_points(const std::vector<ShardStatus>& shards);
     void distribute_group_spaces() const;
 
     Runtime runtime_;
@@ -43,6 +46,7 @@ private:
     ControllerReport local_report_;
     std::optional<ControllerReport> peer_report_;
     std::map<ShardId, SpaceUsage> shard_usages_;  // The last known, also of shards that are between owners.
+    std::map<ShardId, Instant> oldest_uncopied_change_times_;
     int missed_report_count_ = 0;
     bool are_workers_linked_to_peer_ = false;
     TrafficMeter traffic_;

@@ -97,9 +97,9 @@ Task<> ShardHost::flush(ShardId id) {
     }
 }
 
-Task<> ShardHost::release(ShardId id) {
+Task<> ShardHost::release(ShardId id, bool should_flush) {
     const Epoch view = get_shard(id).view;
-    co_await flush(id);
+    if (should_flush) co_await flush(id);
     if (get_shard(id).view == view) release_without_flush(id);
 }
 

@@ -36,8 +36,8 @@ public:
     }
     // Leaves the next owner little to replay. Also returns if the shard closes.
     Task<> flush(ShardId shard);
-    // Flushes the shard and closes it.
-    Task<> release(ShardId shard);
+    // Closes the shard.
+    Task<> release(ShardId shard, bool should_flush);
     void release_without_flush(ShardId shard);
     void release_all_without_flush();
     // See Takeover::force_until.

@@ -209,6 +209,7 @@ ShardStatus ShardOwner::get_status() const {
             .usage = store.usage,
             .replay_remaining_bytes = store.replay_remaining_bytes,
             .oldest_unflushed_age = store.oldest_unflushed_age,
+            .restore_point_age = log_.get_restore_point_age(),
             .write_buffer_fill = store.write_buffer_fill,
             .backpressure = std::max(log_.get_backpressure(), store_->get_backpressure()),
             .is_full = store.is_full,

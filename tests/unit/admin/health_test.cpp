@@ -130,14 +130,14 @@ TEST_F(HealthTest, AShardWithoutAnOwnerIsStalled) {
     EXPECT_EQ(get_report().health, Health::kStalled);
 }
 
-TEST_F(HealthTest, FlushLagIsAWarningUntilWritesWait) {
+TEST_F(HealthTest, StaleRestorePointDegradesHealthUntilWritesWait) {
     status.shards[0].backpressure = 1;
     EXPECT_TRUE(get_report().problems.empty());
-    status.shards[0].oldest_unflushed_age = 2min;
+    status.shards[0].oldest_unflushed_age = status.shards[0].restore_point_age = 2min;
     EXPECT_EQ(get_report().health, Health::kStalled);
     status.shards[0].backpressure = 0;
-    EXPECT_EQ(get_report().health, Health::kHealthy);
-    EXPECT_THAT(get_report().problems.at(0).description, HasSubstr("120 s behind"));
+    EXPECT_EQ(get_report().health, Health::kDegraded);
+    EXPECT_THAT(get_report().problems.at(0).description, HasSubstr("the last 120 s"));
     for (DriveStatus& drive : status.drives) drive.report.log_used_bytes = kGiB;
     EXPECT_EQ(get_report().health, Health::kStalled);
 }

@@ -1,0 +1,107 @@
+// Each node's access to the bucket, and the age of the restore point.
+#include <fmt/format.h>
+
+#include "admin/health_checks/assessment.h"
+#include "admin/stall_estimate.h"
+
+namespace vdarray {
+namespace {
+
+// Beyond store.flush_age, for the flush itself and the copy of the root.
+constexpr Duration kRestorePointMargin = 15s;
+
+struct NodeAccess {
+    std::string_view name;
+    const ObjectStoreStatus& status;
+};
+
+std::vector<NodeAccess> list_responding_nodes(const Config& config, const ArrayStatus& status) {
+    std::vector<NodeAccess> nodes;
+    nodes.reserve(kControllerCount + status.drives.size());
+    for (size_t index = 0; index < kControllerCount; ++index)
+        nodes.push_back({config.controllers[index].name, status.controllers[index].object_store});
+    for (size_t index = 0; index < status.drives.size(); ++index) {
+        if (status.drives[index].is_responding)
+            nodes.push_back({config.drives[index].name, status.drives[index].report.object_store});
+    }
+    return nodes;
+}
+
+bool is_unavailable(const ArrayStatus& status) {
+    const auto has_lost_access = [](const ControllerStatus& node) {
+        return node.object_store.access == BucketAccess::kLost;
+    };
+    return std::ranges::any_of(status.controllers, has_lost_access) &&
+           std::ranges::all_of(status.controllers, [&](const ControllerStatus& node) {
+               return !is_serving(node.state) || has_lost_access(node);
+           });
+}
+
+std::string describe_outage(const HealthAssessment& assessment) {
+    const std::optional<uint64_t> seconds = estimate_seconds_until_stall(assessment.config, assessment.status);
+    if (!seconds) return "the object store is unavailable: ";
+    return fmt::format("the object store is unavailable, and at their current rate writes stall in {} s: ", *seconds);
+}
+
+void check_access(HealthAssessment& assessment, const std::vector<NodeAccess>& nodes) {
+    assessment.report.is_object_store_unavailable = is_unavailable(assessment.status);
+    std::vector<std::string_view> names;
+    std::string_view first_error;
+    for (const NodeAccess& node : nodes) {
+        if (node.status.error.empty()) continue;
+        if (names.empty()) first_error = node.status.error;
+        names.push_back(node.name);
+    }
+    if (names.empty()) return;
+    if (names.size() == nodes.size()) names = {"every node"};
+    const Config::ObjectStore& settings = assessment.config.object_store;
+    assessment.add_problem(
+        Health::kDegraded,
+        fmt::format("{}requests fail on {}: {}",
+                    assessment.report.is_object_store_unavailable ? describe_outage(assessment) : "object store ",
+                    fmt::join(names, ", "), first_error),
+        fmt::format("Check the object store at {}, the path to it, and the credentials, permissions and quota for "
+                    "bucket {}. Recovery needs no restart.",
+                    settings.endpoint, settings.bucket));
+}
+
+void check_bucket_settings(HealthAssessment& assessment) {
+    const auto& controllers = assessment.status.controllers;
+    const std::string& bucket = assessment.config.object_store.bucket;
+    if (std::ranges::any_of(controllers, &ObjectStoreStatus::has_expiration_rule, &ControllerStatus::object_store)) {
+        assessment.add_problem(Health::kDegraded,
+                               fmt::format("a lifecycle rule of bucket {} will delete the array's objects", bucket),
+                               "Remove the rule.");
+    }
+    if (std::ranges::any_of(controllers, &ObjectStoreStatus::has_versioning, &ControllerStatus::object_store)) {
+        assessment.add_problem(
+            Health::kHealthy, fmt::format("bucket {} has versioning, so deleted objects keep using space", bucket),
+            "Suspend versioning, or let a lifecycle rule remove noncurrent versions and delete markers.");
+    }
+}
+
+void check_restore_point(HealthAssessment& assessment) {
+    HealthReport& report = assessment.report;
+    report.restore_point_age = assessment.status.catalog_shard.restore_point_age;
+    for (const ShardStatus& shard : assessment.status.shards)
+        report.restore_point_age = std::max(report.restore_point_age, shard.restore_point_age);
+    report.is_restore_point_stale =
+        report.restore_point_age > assessment.config.store.flush_age + kRestorePointMargin ||
+        assessment.status.catalog_shard.restore_point_age > kRestorePointMargin;
+    if (!report.is_restore_point_stale) return;
+    assessment.add_problem(
+        Health::kDegraded,
+        fmt::format("the restore point is stale: a restore would lack changes of the last {} s",
+                    report.restore_point_age / 1s),
+        "Resolve the other problems, or reduce the write load. Until then the log devices hold the only copies.");
+}
+
+}  // namespace
+
+void check_object_store(HealthAssessment& assessment) {
+    check_access(assessment, list_responding_nodes(assessment.config, assessment.status));
+    check_bucket_settings(assessment);
+    check_restore_point(assessment);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,200 @@
+"""The object store misbehaves, or nodes lose their access to it."""
+
+import os
+import time
+import tomllib
+
+import pytest
+from bucket_proxy import HANG, Request, Response, make_error_response, run_bucket_proxy
+from checked_load import MAX_LATENCY_SECONDS, run_checked_load, wait_until_balanced, wait_until_sole_owner
+from harness import CONTROLLERS, DRIVES, KIB, MIB, REPOSITORY, make_credentials_environment, run_vdarray, wait_until
+
+EXAMPLE_CONFIG = REPOSITORY / "packaging/vdarray.example.toml"
+BUCKET = tomllib.loads(EXAMPLE_CONFIG.read_text())["object_store"]["bucket"]
+REPORT_TIMEOUT_SECONDS = 3
+DENIAL = make_error_response(403, "AccessDenied")
+
+
+@pytest.fixture
+def proxy(tmp_path):
+    with run_bucket_proxy(EXAMPLE_CONFIG, tmp_path / "objects") as bucket_proxy:
+        yield bucket_proxy
+
+
+@pytest.fixture
+def settings(proxy):
+    return {"object_store.endpoint": proxy.endpoint, "object_store.bucket": BUCKET, "store.flush_age": "200ms"}
+
+
+@pytest.fixture
+def cluster(settings, make_cluster):
+    return make_cluster().start(settings)
+
+
+def restart_with_credentials(cluster, names, access_key_id):
+    for name in names:
+        cluster.kill_nodes(name)
+        cluster.start_node(name, env=make_credentials_environment(access_key_id))
+        cluster.wait_until_healthy()
+
+
+def write_new_volume(cluster):
+    data = os.urandom(MIB)
+    cluster.create_volumes("volume")
+    cluster.write_volume("volume", data)
+    return data
+
+
+def get_lag(status):
+    return status["object_store"]["lag_seconds"]
+
+
+def get_problems(status):
+    return " ".join(problem["description"] for problem in status["problems"])
+
+
+def wait_for_restore_point(cluster, timeout=60):
+    cluster.wait_until_flushed(timeout)
+    cluster.wait_for_status(lambda status: get_lag(status) == 0, "the restore point is current", timeout)
+
+
+def restore_onto_blank_drives(cluster):
+    cluster.stop()
+    for name in DRIVES:
+        cluster.start_node(name, wipe=True)
+    run_vdarray("array", "restore", "--config", cluster.config_path)
+    cluster.start()
+
+
+@pytest.mark.parametrize("response", [make_error_response(200, "InternalError"), Response(200)], ids=["error", "empty"])
+def test_put_that_a_proxy_answers_with_status_200_is_not_stored(proxy, cluster, response):
+    proxy.set_fault(lambda request: request.method == "PUT" and "/strips/" in request.target and response)
+    data = write_new_volume(cluster)
+    cluster.wait_for_status(lambda status: get_lag(status) > 2 and "PUT" in get_problems(status), "PUTs fail", 15)
+    proxy.set_fault(None)
+    wait_for_restore_point(cluster)
+    restore_onto_blank_drives(cluster)
+    assert cluster.read_volume("volume", len(data)) == data
+
+
+def test_refill_and_restore_follow_empty_truncated_pages(proxy, cluster):
+    def insert_empty_page(request):
+        if request.operation != "LIST":
+            return None
+        token = request.parameters.get("continuation-token", "")
+        if token.startswith("+/="):
+            return proxy.forward_request(Request("GET", bytes.fromhex(token[3:]).decode()))
+        return Response(200, b"<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>+/=%s"
+                        b"</NextContinuationToken></ListBucketResult>" % request.target.encode().hex().encode())
+
+    data = write_new_volume(cluster)
+    wait_for_restore_point(cluster)
+    proxy.set_fault(insert_empty_page)
+    drive = max(cluster.get_status()["drives"], key=lambda node: node["disk_used_bytes"])
+    cluster.kill_nodes(drive["name"])
+    cluster.start_node(drive["name"], wipe=True)
+    assert cluster.wait_until_healthy(20)["drives"][DRIVES.index(drive["name"])]["disk_used_bytes"] > 0
+    restore_onto_blank_drives(cluster)
+    assert cluster.read_volume("volume", len(data)) == data
+
+
+@pytest.mark.parametrize("index, operation, response, expected_text", [
+    pytest.param(0, None, make_error_response(400, "ExpiredToken"), "ExpiredToken", id="leader_expired"),
+    pytest.param(1, None, HANG, "no response", id="follower_partitioned"),
+    pytest.param(1, "PUT", DENIAL, "AccessDenied", id="follower_put_denied"),
+    pytest.param(0, "DELETE", DENIAL, "AccessDenied", id="leader_delete_denied"),
+])
+def test_peer_takes_over_from_a_controller_without_access(proxy, settings, make_cluster, index, operation, response,
+                                                          expected_text):
+    cluster = make_cluster().start(settings | {"store.flush_age": "1s"})
+    restart_with_credentials(cluster, [CONTROLLERS[index]], "faulty")
+    if index == 0:
+        restart_with_credentials(cluster, CONTROLLERS[1:], "valid")  # Controller 0 leads again.
+    with run_checked_load(cluster) as load:
+        cluster.kill_nodes(DRIVES[0])
+        proxy.set_fault(
+            lambda request: request.access_key_id == "faulty" and operation in (None, request.operation) and response)
+        start_time = time.monotonic()
+        status = wait_until_sole_owner(cluster, CONTROLLERS[1 - index], MAX_LATENCY_SECONDS)
+        print(f"hand-over after {time.monotonic() - start_time:.1f} s")
+        assert f"fail on {CONTROLLERS[index]}" in get_problems(status)
+        assert [node["object_store"]["is_failing"] for node in status["controllers"]] == [index == 0, index == 1]
+        assert expected_text in cluster.read_log(CONTROLLERS[index])
+        series = f'vdarray_array_node_object_store_failing{{node="{CONTROLLERS[index]}"}}'
+        wait_until(lambda: cluster.get_metrics(CONTROLLERS[1 - index])[series] == 1, f"{series} is 1")
+
+        cluster.create_volumes("late")
+        creation_time = time.monotonic()
+        cluster.wait_for_status(lambda status: get_lag(status) < time.monotonic() - creation_time - 1,
+                                "the restore point has passed the catalog change")
+        load.wait_for_service()
+        proxy.set_fault(None)
+        cluster.start_node(DRIVES[0])
+        wait_until_balanced(cluster)
+
+
+def test_flush_continues_while_most_drives_of_a_drive_group_get_no_response(proxy, cluster):
+    restart_with_credentials(cluster, DRIVES[:4], "faulty")
+    volumes = [f"volume{index}" for index in range(4)]
+    cluster.create_volumes(*volumes)
+    proxy.set_fault(lambda request: request.access_key_id == "faulty" and HANG)
+    for volume in volumes:
+        cluster.write_volume(volume, os.urandom(64 * KIB))
+    wait_for_restore_point(cluster, MAX_LATENCY_SECONDS)
+    assert f"fail on {', '.join(DRIVES[:4])}:" in get_problems(cluster.get_status())
+    proxy.set_fault(None)
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("response", [HANG, make_error_response(503, "SlowDown")], ids=["hanging", "refusing"])
+def test_outage_shows_on_an_idle_array_and_moves_no_shard(proxy, cluster, response):
+    wait_for_restore_point(cluster)
+    owners = [(shard["owner"], shard["epoch"]) for shard in cluster.get_status()["shards"]]
+    proxy.set_fault(lambda request: response)
+    time.sleep(REPORT_TIMEOUT_SECONDS)
+    assert "degraded: the object store is unavailable" in cluster.run_cli("status").stdout
+    time.sleep(REPORT_TIMEOUT_SECONDS)
+    proxy.set_fault(None)
+    assert [(shard["owner"], shard["epoch"]) for shard in cluster.wait_until_healthy()["shards"]] == owners
+
+
+def test_restore_point_age_counts_uncopied_roots_across_restarts(proxy, cluster):
+    cluster.create_volumes("volume")
+    wait_for_restore_point(cluster)
+    proxy.set_fault(lambda request: request.method == "PUT" and "/roots/" in request.target and DENIAL)
+    earliest_time = time.monotonic()
+    cluster.write_volume("volume", os.urandom(4 * KIB))
+    latest_time = time.monotonic()
+    cluster.wait_until_flushed()
+    for names in (CONTROLLERS[:1], CONTROLLERS):
+        cluster.kill_nodes(*names)
+        time.sleep(1)
+        cluster.start()
+        min_age = time.monotonic() - latest_time
+        status = cluster.wait_until_flushed()
+        assert min_age - 0.3 <= get_lag(status) <= time.monotonic() - earliest_time + 0.3
+
+
+@pytest.mark.parametrize("operation", ["PUT", "GET", "DELETE"])
+def test_array_is_not_created_without_a_permission(proxy, settings, make_cluster, operation):
+    proxy.set_fault(lambda request: request.operation == operation and DENIAL)
+    cluster = make_cluster()
+    with pytest.raises(AssertionError, match=f"cannot hold an array: {operation} .*AccessDenied"):
+        cluster.start(settings)
+    cluster.allow_exit(*cluster.get_nodes())
+
+
+def test_expiration_rule_is_reported_and_refused(proxy, settings, cluster, make_cluster):
+    def add_headers(request):
+        response = proxy.forward_request(request)
+        response.headers |= {"x-amz-expiration": 'expiry-date="Fri, 01 Jan 2100 00:00:00 GMT"', "x-amz-version-id": "1"}
+        return response
+
+    proxy.set_fault(add_headers)
+    status = cluster.wait_for_status(lambda status: "lifecycle rule" in get_problems(status), "the rule shows", 15)
+    assert status["health"] == "degraded" and "versioning" in get_problems(status)
+    cluster.stop()
+    new_cluster = make_cluster()
+    with pytest.raises(AssertionError, match="a lifecycle rule would delete"):
+        new_cluster.start(settings)
+    new_cluster.allow_exit(*new_cluster.get_nodes())

@@ -1,0 +1,98 @@
+#include <gtest/gtest.h>
+
+#include "simulation/bucket_access_schedules.h"
+
+namespace vdarray {
+namespace {
+
+// The parameters are the denied operation, or all of them, and whether its requests get no response.
+class BucketAccessTest : public testing::TestWithParam<std::tuple<std::optional<ObjectOperation>, bool>> {
+protected:
+    const SimulatedBucket::Denial denial{.operation = std::get<0>(GetParam()), .is_silent = std::get<1>(GetParam())};
+};
+
+TEST_P(BucketAccessTest, PeerTakesOverFromAControllerWithoutAccess) {
+    for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
+        EXPECT_EQ(run_seed(1, make_run_options(make_controller_denial_schedule(controller, denial))).violation,
+                  std::nullopt)
+            << +controller;
+    }
+}
+
+TEST_P(BucketAccessTest, NoShardMovesIfEveryNodeLacksAccess) {
+    EXPECT_EQ(run_seed(1, make_run_options(make_common_denial_schedule(denial))).violation, std::nullopt);
+}
+
+TEST_P(BucketAccessTest, FlushContinuesIfEveryDriveLacksAccess) {
+    EXPECT_EQ(run_seed(1, make_run_options(make_drive_denial_schedule(denial))).violation, std::nullopt);
+}
+
+INSTANTIATE_TEST_SUITE_P(Denials, BucketAccessTest,
+                         testing::Combine(testing::Values(std::nullopt, ObjectOperation::kGet, ObjectOperation::kPut,
+                                                          ObjectOperation::kDelete, ObjectOperation::kList),
+                                          testing::Bool()));
+
+TEST(HandOverTest, FailbackBacksOffAfterRepeatedDenials) {
+    EXPECT_EQ(run_seed(1, make_run_options(make_intermittent_denial_schedule())).violation, std::nullopt);
+}
+
+TEST(HandOverTest, RestorePointAgeSurvivesATakeoverAndAPowerCut) {
+    EXPECT_EQ(run_seed(1, make_run_options(make_restore_point_schedule())).violation, std::nullopt);
+}
+
+TEST(HandOverTest, DrainedOrPartitionedPeerTakesOver) {
+    for (const bool is_partitioned : {false, true}) {
+        const auto steps = [is_partitioned](Script& script) {
+            is_partitioned ? script.partition_controllers() : script.injector.drain_controller(1);
+            expect_sole_owner(script, 0, 10s);
+            auto& denials = script.context.simulation.get_bucket().faults.denials;
+            denials = {{.host = "controller-0"}};
+            expect_sole_owner(script, 1, 10s);
+            script.wait_for(20s);
+            expect_sole_owner(script, 1, 0s);
+            denials.clear();
+        };
+        EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 2})).violation, std::nullopt)
+            << is_partitioned;
+    }
+}
+
+// Probes succeed, so only the requests of the owner reveal the fault.
+TEST(HandOverTest, DenialOfAPrefixMovesTheShardsOnce) {
+    for (const char* host : {"controller-0", ""}) {
+        const auto steps = [host](Script& script) {
+            SimulatedBucket& bucket = script.context.simulation.get_bucket();
+            const std::string& key = bucket.objects.begin()->first;
+            script.wait_for(5s);
+            bucket.faults.denials = {{host, ObjectOperation::kPut, key.substr(0, key.find('/')) + "/roots/"}};
+            script.write(script.connect(0));
+            expect_sole_owner(script, 1, 10s);
+            EXPECT_EQ(count_takeovers(script, [&] { script.wait_for(2min); }), 0);
+            bucket.faults.denials.clear();
+            script.scenario.expect_recovery();
+        };
+        EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 2, .flush_age = 200ms})).violation,
+                  std::nullopt)
+            << host;
+    }
+}
+
+// As on a path that drops large packets.
+TEST(HandOverTest, FailuresThatProbesDoNotReproduceMoveTheShardsOnce) {
+    const auto steps = [](Script& script) {
+        SimulatedBucket& bucket = script.context.simulation.get_bucket();
+        const std::string& key = bucket.objects.begin()->first;
+        bucket.faults.denials = {
+            {"", ObjectOperation::kPut, key.substr(0, key.find('/')) + "/strips/", /*is_silent=*/true}};
+        script.write(script.connect(0));
+        expect_sole_owner(script, 1, 10s);
+        EXPECT_EQ(count_takeovers(script, [&] { script.wait_for(2min); }), 0);
+        bucket.faults.denials.clear();
+        script.scenario.expect_recovery();
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 2, .flush_age = 200ms})).violation,
+              std::nullopt);
+}
+
+}  // namespace
+}  // namespace vdarray
