@@ -140,7 +140,12 @@ public:
         return make_empty_reply(controller_.set_draining(IsDraining));
     }
 
-    Result<Json> force_takeover(const ApiRequest& /*request*/) {
+    Result<Json> force_takeover(const ApiRequest& request) {
+        // The command lasts for some seconds, so it would otherwise apply to a failure that has not happened yet.
+        if (get_status(request)->at("can_force_takeover") == false) {
+            return make_error(StatusCode::kFailedPrecondition,
+                              "a forced takeover would bring no shard back; `vdarray status` shows the next action");
+        }
         spdlog::warn("admin API: forcing the takeovers that wait for all 7 drives");
         controller_.force_takeover();
         return Json::object();

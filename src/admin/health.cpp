@@ -18,6 +18,9 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     check_shards(assessment);
     check_flush(assessment);
     if (!report.problems.empty()) report.health = report.problems.front().health;
+    report.is_redundant = std::ranges::all_of(report.problems, [](const Problem& problem) {
+        return problem.health == Health::kHealthy || problem.action == kCapacityAction;
+    });
     return report;
 }
 

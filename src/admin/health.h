@@ -16,8 +16,9 @@ struct Problem {
 };
 
 struct DriveHealth {
-    bool is_member = false;  // Of every shard in its group, so it counts toward their quorums.
-    bool can_stop = false;   // Its group would stay within the failure budget without it.
+    bool is_member = false;            // Of every shard in its group, so it counts toward their quorums.
+    bool can_stop = false;             // Its group would stay within the failure budget without it.
+    std::string replacement_obstacle;  // Why `drive replace` refuses it. Empty if it does not.
 };
 
 struct HealthReport {
@@ -29,6 +30,9 @@ struct HealthReport {
     Duration restore_point_age{};  // Of the oldest acknowledged change that a restore from the bucket would lack.
     bool is_restore_point_stale = false;
     bool is_object_store_unavailable = false;  // For every controller that serves.
+    // Nothing but a lack of capacity makes it unhealthy, so the next node of a rolling restart can stop.
+    bool is_redundant = false;
+    bool can_force_takeover = false;  // That would bring a shard back.
 };
 
 HealthReport assess_health(const Config& config, const ArrayStatus& status);

@@ -9,6 +9,8 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kPollInterval = 50ms;
+// Within this time a takeover has finished, or has reported what it waits for.
+constexpr Duration kTakeoverReportTimeout = 6s;
 
 // `role` is "controller" or "drive".
 Result<Json> get_node_status(const AdminClient& client, const std::string& role, const std::string& name) {
@@ -50,13 +52,20 @@ Status drain_controller(const AdminClient& client, const std::string& name) {
 }
 
 Status force_takeover(const AdminClient& client) {
-    const Result<Json> status = client.get_status();
+    Result<Json> status;
+    const auto is_decided = [&] {
+        status = client.get_status();
+        return !status.ok() || status->at("health") != "stalled" || status->at("can_force_takeover") == true;
+    };
+    wait_until(is_decided, kTakeoverReportTimeout, kPollInterval);
     RETURN_IF_ERROR(status.status());
     Status result = make_error(StatusCode::kUnavailable, "no controller accepted the request; start one and repeat it");
     for (const Json& node : status->at("controllers")) {
-        if (!client.restrict_to(node.at("admin_url")).call("POST", "/v1/controller/force-takeover").ok()) continue;
+        const Status reply =
+            client.restrict_to(node.at("admin_url")).call("POST", "/v1/controller/force-takeover").status();
+        if (!result.ok() && !absl::IsUnavailable(reply)) result = reply;
+        if (!reply.ok()) continue;
         fmt::print("{} proceeds with 5 drives per group.\n", format_cell(node.at("name")));
-        result = {};
     }
     return result;
 }
@@ -77,18 +86,30 @@ void follow_replacement(const AdminClient& client, const std::string& name, cons
     }
 }
 
+// Waits for shards that are moving, because they report no members.
+Result<Json> get_settled_drive_status(const AdminClient& client, const std::string& name) {
+    const auto is_settled = [&] {
+        const Result<Json> status = client.get_status();
+        const auto has_owner = [](const Json& shard) { return !shard.at("owner").is_null(); };
+        return !status.ok() || status->at("health") == "stalled" ||
+               std::ranges::all_of(status->at("shards"), has_owner);
+    };
+    wait_until(is_settled, kTakeoverReportTimeout, kPollInterval);
+    return get_node_status(client, "drive", name);
+}
+
 Status check_failure_budget(const Json& drive) {
     if (drive.at("can_stop") == true) return {};
-    return make_error(StatusCode::kFailedPrecondition,
-                      "without {}, group {} would exceed the failure budget of 2 drives; first restore the drives that "
-                      "`vdarray status` lists",
-                      format_cell(drive.at("name")), format_cell(drive.at("group")));
+    return make_error(StatusCode::kFailedPrecondition, "{}; first restore the drives that `vdarray status` lists",
+                      format_cell(drive.at("replacement_obstacle")));
 }
 
 Status replace_drive(const AdminClient& client, const ArrayTarget& target, const std::string& name) {
-    const Result<Json> drive = get_node_status(client, "drive", name);
+    const Result<Json> drive = get_settled_drive_status(client, name);
     RETURN_IF_ERROR(drive.status());
-    RETURN_IF_ERROR(check_failure_budget(*drive));
+    if (const std::string obstacle = drive->at("replacement_obstacle"); !obstacle.empty()) {
+        return make_error(StatusCode::kFailedPrecondition, "{}; `vdarray status` shows the next action", obstacle);
+    }
     if (target.directory.empty()) {
         fmt::print(stderr,
                    "{0} can be replaced. Stop it, then start {0} at the same address with a blank log device.\n"
@@ -135,7 +156,7 @@ void add_drive_maintenance_commands(CLI::App& group) {
     CLI::App& check = *group.add_subcommand("can-stop", "Succeed if stopping a drive stays within the failure budget");
     set_api_action(check, [name = add_value<std::string>(check, "name", "NAME", "Name of the drive")](
                               const AdminClient& client, const ArrayTarget&) {
-        const Result<Json> drive = get_node_status(client, "drive", *name);
+        const Result<Json> drive = get_settled_drive_status(client, *name);
         return drive.ok() ? check_failure_budget(*drive) : drive.status();
     });
 

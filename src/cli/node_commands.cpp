@@ -6,6 +6,7 @@
 #include "admin/node_log.h"
 #include "admin/node_routes.h"
 #include "cli/command.h"
+#include "cli/drive_storage_checks.h"
 #include "cli/node_process.h"
 #include "common/config_file.h"
 #include "common/units.h"
@@ -69,10 +70,12 @@ void warn_if_file_system_is_small(const std::string& directory, uint64_t data_ca
     const NodeThread& background = process.add_background_thread("strips");
     const NodeThread& foreground = process.add_foreground_thread("log", 0);
     Reactor& log_reactor = foreground.thread->get_reactor();
+    if (const Status status = check_log_device_is_durable(config, drive); !status.ok()) exit_with_error(status);
     const uint64_t log_size = config.log.device_size / kBlockSize * kBlockSize;
     const std::unique_ptr<Disk> log_device =
         inject_disk_latency(get_value_or_exit(open_file_disk(log_reactor, drive.log_path, log_size)), log_reactor,
                             foreground.runtime.random, config.injection, drive.name);
+    const FileDescriptor directory_lock = get_value_or_exit(lock_data_directory(drive.data_directory));
     const auto file_stores =
         get_value_or_exit(open_file_stores({&log_reactor, &background.thread->get_reactor()}, drive.data_directory,
                                            plan_strip_files(config, config.preallocation.local_disk)));

@@ -79,11 +79,12 @@ void print_status(const Json& status) {
     print_drives(status.at("drives"));
 }
 
-Result<Json> wait_until_healthy(const AdminClient& client, Duration timeout) {
+Result<Json> wait_for_status_field(const AdminClient& client, const char* field, const Json& expected,
+                                   Duration timeout) {
     Result<Json> status;
     const auto has_finished = [&] {
         status = client.get_status();
-        return status.ok() ? status->at("health") == "healthy" : !absl::IsUnavailable(status.status());
+        return status.ok() ? status->at(field) == expected : !absl::IsUnavailable(status.status());
     };
     if (wait_until(has_finished, timeout, 100ms) || !status.ok()) return status;
     return make_error(StatusCode::kDeadlineExceeded, "the array is still {} after {}: {}",
@@ -99,8 +100,13 @@ void add_status_command(CLI::App& app) {
         add_value<std::optional<uint64_t>>(command, "--wait-until-healthy", "TIMEOUT",
                                            "Fail unless the array becomes healthy within this time, such as 10m");
     command.get_option("--wait-until-healthy")->transform(make_duration_parser());
-    const auto request = [timeout](const AdminClient& client) {
-        return *timeout ? wait_until_healthy(client, Duration(**timeout)) : client.get_status();
+    const auto redundancy_timeout = add_value<std::optional<uint64_t>>(
+        command, "--wait-until-redundant", "TIMEOUT", "The same, but accept a lack of capacity. For rolling restarts");
+    command.get_option("--wait-until-redundant")->transform(make_duration_parser())->excludes("--wait-until-healthy");
+    const auto request = [timeout, redundancy_timeout](const AdminClient& client) {
+        if (*redundancy_timeout)
+            return wait_for_status_field(client, "is_redundant", true, Duration(**redundancy_timeout));
+        return *timeout ? wait_for_status_field(client, "health", "healthy", Duration(**timeout)) : client.get_status();
     };
     set_api_request(command, request, print_status);
 }

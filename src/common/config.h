@@ -77,6 +77,9 @@ struct Config {
     struct Log {
         uint64_t device_size = 16 * kGiB;
         Duration batch_interval = 120us;
+        // Lets a benchmark on several machines keep its logs in memory. Off, because a power failure then loses
+        // acknowledged writes. See journal/enforced-caveats.md.
+        bool allow_volatile_device = false;
     } log;
 
     struct Drive {

@@ -67,6 +67,8 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                   "Size of each drive's log device. At least 512KiB for each shard of its group."),
         bind_duration("log.batch_interval", config.log.batch_interval, 0us, 10ms,
                       "Minimum time between two sends from a worker to a drive."),
+        bind_flag("log.allow_volatile_device", config.log.allow_volatile_device,
+                  "Whether drives on several machines accept log devices in memory. For benchmarks only."),
 
         bind_size("drive.data_capacity", config.drive.data_capacity, 16 * kMiB, 1024 * kTiB,
                   "Space for strips on each drive's local disk."),

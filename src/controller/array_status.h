@@ -5,6 +5,7 @@
 #include <string>
 
 #include "format/log_messages.h"
+#include "log/shard_outage.h"
 #include "store/store.h"
 
 namespace vdarray {
@@ -38,12 +39,14 @@ struct ShardStatus {
     uint32_t worker = 0;            // Of the owner.
     std::optional<ShardLoad> load;  // Absent until the owner has measured it.
     uint32_t log_drive_group = 0;   // From the catalog. Not sent to the peer.
+    ShardOutage outage;             // Meaningful while `problem` is not empty.
 
     // True if the shard's load is known and a takeover would be quick.
     bool is_settled() const { return load && problem.empty() && !has_inherited_records; }
 
-    VDARRAY_FIELDS(shard, owner, epoch, live_member_mask, problem, usage, replay_remaining_bytes, oldest_unflushed_age,
-                   restore_point_age, write_buffer_fill, backpressure, is_full, has_inherited_records, worker, load)
+    VDARRAY_FIELDS(shard, owner, epoch, live_member_mask, problem, outage, usage, replay_remaining_bytes,
+                   oldest_unflushed_age, restore_point_age, write_buffer_fill, backpressure, is_full,
+                   has_inherited_records, worker, load)
 };
 
 constexpr size_t kBusiestVolumeCount = 10;

@@ -46,17 +46,6 @@ private:
     TaskScope reads_;
 };
 
-Status lock_exclusively(int descriptor, const std::string& path) {
-    for (Duration waited{}; ::flock(descriptor, LOCK_EX | LOCK_NB) != 0; waited += kLockRetryDelay) {
-        if (errno != EWOULDBLOCK) return make_system_error(errno, "cannot lock the log device {}", path);
-        if (waited >= kLockTimeout) {
-            return make_error(StatusCode::kFailedPrecondition, "the log device {} is in use by another process", path);
-        }
-        std::this_thread::sleep_for(kLockRetryDelay);
-    }
-    return {};
-}
-
 // Writes every block, so that later writes allocate nothing and need no metadata sync. The size is set first: if this
 // is interrupted, the file still has its full size.
 Status initialize_file(int descriptor, const std::string& path, uint64_t size) {
@@ -78,13 +67,24 @@ Status initialize_file(int descriptor, const std::string& path, uint64_t size) {
 
 }  // namespace
 
+Status lock_exclusively(int descriptor, const std::string& description) {
+    for (Duration waited{}; ::flock(descriptor, LOCK_EX | LOCK_NB) != 0; waited += kLockRetryDelay) {
+        if (errno != EWOULDBLOCK) return make_system_error(errno, "cannot lock {}", description);
+        if (waited >= kLockTimeout) {
+            return make_error(StatusCode::kFailedPrecondition, "{} is in use by another process", description);
+        }
+        std::this_thread::sleep_for(kLockRetryDelay);
+    }
+    return {};
+}
+
 Result<std::unique_ptr<Disk>> open_file_disk(Reactor& reactor, const std::string& path, uint64_t size) {
     // O_EXCL makes the kernel refuse a block device that is mounted.
     std::error_code error;
     const bool is_block_device = std::filesystem::is_block_file(path, error);
     FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC | (is_block_device ? O_EXCL : O_CREAT), 0600));
     if (!file.is_valid()) return make_system_error(errno, "cannot open the log device {}", path);
-    RETURN_IF_ERROR(lock_exclusively(file.get(), path));
+    RETURN_IF_ERROR(lock_exclusively(file.get(), "the log device " + path));
 
     const bool is_direct = !is_memory_backed(path);
     if (is_direct && ::fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {

@@ -33,7 +33,7 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
     }
     if (count_slots(replied) < kFenceQuorum && is_rule_enabled(Rule::kFenceQuorum) &&
         is_rule_enabled(Rule::kTakeoverOnFenceQuorumOfSlots)) {
-        return make_error(StatusCode::kUnavailable, "takeover needs {} of {} drives", kFenceQuorum, kGroupSize);
+        return make_error(StatusCode::kUnavailable, "{}", kTakeoverCondition);
     }
     const size_t needed_count = is_rule_enabled(Rule::kFenceQuorum) ? kFenceQuorum - (vacant != 0 ? 1 : 0) : 2;
     if (count_slots(plan.replied_members) >= needed_count) return {};
@@ -50,8 +50,10 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
     }
     const size_t intact_count = count_slots(plan.replied_members | restarted);
     if (intact_count < needed_count) {
-        return make_error(StatusCode::kUnavailable, "only {} of the {} required log devices are present and intact",
-                          intact_count, needed_count);
+        return make_error(
+            StatusCode::kUnavailable,
+            "takeover needs all {} drives, at least {} of them with intact log devices, and has {} such devices",
+            kGroupSize, needed_count, intact_count);
     }
     if (replied != kAllSlots && !is_forced && is_rule_enabled(Rule::kRestartedMembersNeedAllSlots)) {
         return make_error(StatusCode::kUnavailable,
@@ -102,7 +104,8 @@ void find_record_holders(const FenceReports& reports, RecoveryPlan& plan) {
 
 Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced) {
     const Root* root = find_highest_root(reports);
-    if (root == nullptr) return make_error(StatusCode::kNotFound, "no drive that answered has a root for the shard");
+    if (root == nullptr)
+        return make_error(StatusCode::kNotFound, "{}; none that answered has a root for the shard", kTakeoverCondition);
     RecoveryPlan plan{*root};
     RETURN_IF_ERROR(find_fence_quorum(reports, is_forced, plan));
     find_record_holders(reports, plan);

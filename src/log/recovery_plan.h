@@ -2,6 +2,7 @@
 #pragma once
 
 #include "log/record_reader.h"
+#include "log/shard_outage.h"
 
 namespace vdarray {
 

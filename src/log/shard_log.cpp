@@ -88,9 +88,25 @@ double ShardLog::compute_backpressure() const {
 std::string ShardLog::describe_stall() const {
     const SlotMask voters = queue_.get_voters();
     if (count_slots(voters) >= kFenceQuorum) return {};
-    return fmt::format("writes need {} of {} drives; waiting for {}", kFenceQuorum, kGroupSize,
-                       drives_.get_drive_names(kAllSlots & ~voters));
+    const ShardOutage outage = get_outage();
+    if (outage.cause == OutageCause::kAdmission) {
+        return fmt::format("writes need {} members; waiting for the admission of {}", kFenceQuorum,
+                           drives_.get_drive_names(kAllSlots & ~voters & ~outage.silent_slots));
+    }
+    const std::string condition =
+        can_admit_drives() ? fmt::format("writes need {} of {} drives", kFenceQuorum, kGroupSize) : kTakeoverCondition;
+    return fmt::format("{}; waiting for {}", condition, drives_.get_drive_names(outage.silent_slots));
 }
+
+ShardOutage ShardLog::get_outage() const {
+    const SlotMask responding = drives_.get_slots_of_array(get_root().array_id);
+    const bool is_admitting = can_admit_drives() && count_slots(responding) >= kFenceQuorum;
+    return {is_admitting ? OutageCause::kAdmission : OutageCause::kSilentDrives,
+            static_cast<SlotMask>(kAllSlots & ~responding)};
+}
+
+// An admission commits roots.
+bool ShardLog::can_admit_drives() const { return count_slots(queue_.get_voters()) >= kWriteQuorum; }
 
 SlotMask ShardLog::get_vacant_slots() const {
     SlotMask slots = 0;

@@ -50,6 +50,8 @@ public:
     double get_backpressure() const { return backpressure_; }
     // Empty unless writes are stalled.
     std::string describe_stall() const;
+    // Meaningful while describe_stall() is not empty.
+    ShardOutage get_outage() const;
 
 private:
     void on_commit(Record record) override {
@@ -60,6 +62,7 @@ private:
 
     Task<> run_drive_monitor();
     double compute_backpressure() const;
+    bool can_admit_drives() const;
     SlotMask get_vacant_slots() const;
     // The slots whose drive responds but is not the member.
     SlotMask get_candidate_slots() const;

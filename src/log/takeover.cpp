@@ -58,6 +58,7 @@ private:
     void start_step() {
         step_timer_.start(2 * takeover_.config_.array.failure_timeout, [this] {
             if (reader_) takeover_.damaged_slots_ = reader_->get_damaged_slots();
+            takeover_.outage_ = classify_timeout();
             outcome_.set_value(make_timeout_error());
         });
     }
@@ -98,7 +99,7 @@ private:
         start_step();
         for (size_t slot = 0; slot < kGroupSize; ++slot) tasks_.spawn(fence_drive(slot));
         while (true) {
-            Result<RecoveryPlan> plan = plan_recovery(reports_, executor_.get_time() < takeover_.force_deadline_);
+            Result<RecoveryPlan> plan = plan_recovery(reports_, is_forced());
             if (plan.ok()) co_return *std::move(plan);
             timeout_cause_ = plan.status();
             co_await progress_.wait();
@@ -171,11 +172,26 @@ private:
         return [this](const ShardPromise& promise) { handle_rejection(promise); };
     }
 
+    SlotMask get_silent_slots() const {
+        SlotMask slots = 0;
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            if (!reports_[slot]) slots |= get_slot_bit(slot);
+        }
+        return slots;
+    }
+
+    ShardOutage classify_timeout() const {
+        if (plan_recovery(reports_, is_forced()).ok()) return {OutageCause::kSlowDrives};
+        if (get_silent_slots() == 0) return {OutageCause::kLostLogs};
+        return {OutageCause::kSilentDrives, get_silent_slots(), plan_recovery(reports_, /*is_forced=*/true).ok()};
+    }
+
+    bool is_forced() const { return executor_.get_time() < takeover_.force_deadline_; }
+
     Status make_timeout_error() const {
-        SlotMask silent_slots = 0;
+        const SlotMask silent_slots = get_silent_slots();
         SlotMask blank_slots = 0;
         for (size_t slot = 0; slot < kGroupSize; ++slot) {
-            if (!reports_[slot]) silent_slots |= get_slot_bit(slot);
             if (reports_[slot] && !reports_[slot]->reply.root) blank_slots |= get_slot_bit(slot);
         }
         std::string message(get_message(timeout_cause_));

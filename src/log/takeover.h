@@ -29,6 +29,8 @@ public:
     void force_until(Instant deadline) { force_deadline_ = deadline; }
     void record_promise(const ShardPromise& promise);
 
+    // Why the last attempt that timed out did so.
+    const ShardOutage& get_outage() const { return outage_; }
     // The highest view that a drive has reported in a rejection.
     Epoch get_highest_view() const { return highest_view_; }
     // The highest epoch of the other controller in any root that an attempt has seen.
@@ -46,6 +48,7 @@ private:
     Epoch highest_peer_epoch_;
     SlotMask damaged_slots_ = 0;  // Drives that could not deliver a tail record count as blank in the next attempt.
     Instant force_deadline_;
+    ShardOutage outage_;
 };
 
 }  // namespace vdarray

@@ -60,6 +60,9 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
         body = request_bodies.get(operation["operationId"], {}) if "requestBody" in operation else None
         assert send_request(cluster, method, path, node=node, token="wrong", body=body)[0] == 401
         http_status, text = send_request(cluster, method, path, body, node)
+        if operation["operationId"] == "forceTakeover":  # test_runbooks.py has the state in which it is accepted.
+            assert http_status == 409 and json.loads(text)["error"]
+            continue
         assert http_status == 200, (method, path, text)
         schema = operation["responses"]["200"]["content"]["application/json"]["schema"]
         jsonschema.validate(json.loads(text), make_strict({**schema, "components": document["components"]}))

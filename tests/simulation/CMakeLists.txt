@@ -14,6 +14,12 @@ target_compile_definitions(simulation_test PRIVATE VDARRAY_SIMULATOR_PATH="$<TAR
 add_dependencies(simulation_test vdarray_simulator)
 add_test(NAME simulation COMMAND simulation_test)
 
+foreach(name advice large_read)
+  add_executable(${name}_test ${name}_test.cpp)
+  target_link_libraries(${name}_test PRIVATE simulator GTest::gmock_main)
+  add_test(NAME ${name} COMMAND ${name}_test)
+endforeach()
+
 if(VDARRAY_RULE_MUTATIONS)
   add_executable(mutation_tests mutation_test.cpp)
   target_link_libraries(mutation_tests PRIVATE simulator GTest::gmock_main)

@@ -126,6 +126,7 @@ paths:
     post:
       operationId: forceTakeover
       summary: Proceed with 5 restarted drives per group. Loses acknowledged writes if one has an old log device.
+      description: Refused unless the status has can_force_takeover.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses
   /v1/config:
@@ -206,6 +207,8 @@ components:
         version: {type: string}
         reported_by: {type: string}
         is_serving: {type: boolean, description: Whether the reporting controller accepts clients.}
+        is_redundant: {type: boolean, description: Whether nothing but a lack of capacity makes the array unhealthy.}
+        can_force_takeover: {type: boolean, description: Whether a forced takeover would bring a shard back.}
         problems:
           type: array
           description: The most severe first.
@@ -285,6 +288,7 @@ components:
         group: {type: integer}
         is_member: {type: boolean, description: Whether it counts toward the quorum of every shard in its group.}
         can_stop: {type: boolean, description: Whether its group stays within the failure budget without it.}
+        replacement_obstacle: {type: string, description: Why `drive replace` refuses it. Empty if it does not.}
         log_id: {type: string, description: Changes when the log device is blank.}
         log_used_bytes: {type: integer}
         log_capacity_bytes: {type: integer}

@@ -5,8 +5,11 @@
 
 namespace vdarray {
 
+// A problem with this action does not hold up the rolling restart that adds the capacity.
 constexpr const char* kCapacityAction =
     "Discard or delete data, or enlarge the local disks and raise drive.data_capacity.";
+
+constexpr const char* kAdmissionAction = "Wait. Admission needs a flush, so check the object store if this lasts.";
 
 struct HealthAssessment {
     const Config& config;

@@ -8,16 +8,29 @@
 namespace vdarray {
 namespace {
 
-void check_drive(HealthAssessment& assessment, size_t index) {
+void check_drive(HealthAssessment& assessment, size_t index, size_t member_count) {
     const DriveStatus& drive = assessment.status.drives[index];
+    const DriveHealth& health = assessment.report.drives[index];
     const std::string& name = assessment.config.drives[index].name;
     if (!drive.is_responding) {
+        const std::string action_if_lost =
+            health.replacement_obstacle.empty()
+                ? fmt::format("If it is lost, run `vdarray drive replace {}`.", name)
+                : fmt::format("Keep its log device; only if that is destroyed, start {} with a blank one.", name);
         assessment.add_problem(Health::kDegraded, fmt::format("{} is down: {}", name, drive.problem),
-                               fmt::format("Start {0}, or run `vdarray drive replace {0}` if it is lost.", name));
-    } else if (!assessment.report.drives[index].is_member) {
-        assessment.add_problem(Health::kDegraded, fmt::format("{} is joining its group", name),
-                               "Wait. Admission needs a flush, so check the object store if this lasts.");
+                               fmt::format("Start {}, or make it reachable if it runs. {}", name, action_if_lost));
+    } else if (!health.is_member) {
+        assessment.add_problem(Health::kDegraded, fmt::format("{} is joining its drive group", name),
+                               member_count >= kWriteQuorum
+                                   ? kAdmissionAction
+                                   : "Start the other drives of its drive group: too few members run to admit it.");
     }
+}
+
+std::string find_replacement_obstacle(const HealthAssessment& assessment, size_t index) {
+    if (assessment.report.drives[index].can_stop) return "";
+    return fmt::format("without {}, drive group {} would exceed the failure budget of 2 drives, or is not serving",
+                       assessment.config.drives[index].name, index / kGroupSize);
 }
 
 void check_members(HealthAssessment& assessment, size_t group) {
@@ -37,7 +50,8 @@ void check_members(HealthAssessment& assessment, size_t group) {
         const size_t index = group * kGroupSize + slot;
         const size_t other_count = members.count() - members[slot];
         assessment.report.drives[index] = {members[slot], is_group_owned && other_count >= kFenceQuorum};
-        check_drive(assessment, index);
+        assessment.report.drives[index].replacement_obstacle = find_replacement_obstacle(assessment, index);
+        check_drive(assessment, index, members.count());
     }
 }
 

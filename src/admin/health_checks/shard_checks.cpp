@@ -8,6 +8,12 @@
 namespace vdarray {
 namespace {
 
+constexpr const char* kLostLogAction =
+    "Restart the drives that have blank or old log devices with their original ones. If those are destroyed, the "
+    "unflushed writes are lost: follow \"Every VM and log device is lost\" in docs/operations.md.";
+
+bool is_blank(const DriveStatus& drive) { return drive.is_responding && drive.report.array_id == 0; }
+
 // A planned move leaves a shard without an owner for some milliseconds, which is not a stall.
 bool is_moving_shards(const HealthAssessment& assessment) {
     return !assessment.status.is_balanced &&
@@ -23,21 +29,83 @@ std::string get_outage_reason(const HealthAssessment& assessment, const ShardSta
     return "";
 }
 
+// Empty if the drives have returned since the last attempt at takeover, or if only this controller reaches them.
+std::vector<std::string> list_awaited_drives(const HealthAssessment& assessment, const ShardStatus& shard) {
+    std::vector<std::string> names;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        const size_t index = shard.log_drive_group * kGroupSize + slot;
+        if (std::bitset<kGroupSize>(shard.outage.silent_slots)[slot] &&
+            !assessment.status.drives[index].is_responding) {
+            names.push_back(assessment.config.drives[index].name);
+        }
+    }
+    return names;
+}
+
+// An owner that has lost its quorum makes no takeover, so forcing one would leave its shard stalled.
+bool can_force_takeover(const HealthAssessment& assessment, const ShardStatus& shard) {
+    const auto would_serve = [](const ShardStatus* other) {
+        return other->problem.empty() || other->outage.can_force_takeover;
+    };
+    return !shard.problem.empty() && !list_awaited_drives(assessment, shard).empty() &&
+           std::ranges::all_of(assessment.list_drive_group_shards(shard.log_drive_group), would_serve);
+}
+
+std::string get_silent_drive_action(const HealthAssessment& assessment, const ShardStatus& shard) {
+    const std::vector<std::string> names = list_awaited_drives(assessment, shard);
+    if (names.empty())
+        return "Wait. If this lasts, check those drives' log devices, and their links to both controllers.";
+    std::string action = fmt::format(
+        "Start {}, or make them reachable. Keep their log devices, and use a blank one only in place of one that is "
+        "destroyed. Service resumes unaided.",
+        fmt::join(names, ", "));
+    if (!can_force_takeover(assessment, shard)) return action;
+    return action +
+           " If they cannot run at all, and no log device was restored from a copy, run "
+           "`vdarray controller force-takeover --accept-data-loss`.";
+}
+
+std::string get_outage_action(const HealthAssessment& assessment, const ShardStatus& shard) {
+    switch (shard.problem.empty() ? OutageCause::kUnknown : shard.outage.cause) {
+        case OutageCause::kSilentDrives:
+            return get_silent_drive_action(assessment, shard);
+        case OutageCause::kSlowDrives:
+            return "Wait. If this lasts, find the slow log devices in vdarray_drive_append_latency_seconds, and repair "
+                   "them.";
+        case OutageCause::kAdmission:
+            return kAdmissionAction;
+        case OutageCause::kLostLogs:
+            return kLostLogAction;
+        case OutageCause::kNoArray:
+            if (!std::ranges::all_of(assessment.status.drives, is_blank)) return kLostLogAction;
+            return fmt::format("For a new array, run `vdarray array create`. Otherwise: {}", kLostLogAction);
+        default:
+            return "Wait, and start any nodes that are down.";
+    }
+}
+
 }  // namespace
 
 void check_shards(HealthAssessment& assessment) {
-    std::map<std::string, std::vector<std::string>> shards_by_reason;
-    shards_by_reason[get_outage_reason(assessment, assessment.status.catalog_shard)].emplace_back("catalog");
+    std::map<std::pair<std::string, std::string>, std::vector<std::string>> shards_by_advice;
+    const auto check_shard = [&](const ShardStatus& shard, std::string name) {
+        std::string reason = get_outage_reason(assessment, shard);
+        if (reason.empty()) return;
+        shards_by_advice[{std::move(reason), get_outage_action(assessment, shard)}].push_back(std::move(name));
+        assessment.report.can_force_takeover |= can_force_takeover(assessment, shard);
+    };
+    const ShardStatus& catalog_shard = assessment.status.catalog_shard;
+    check_shard(catalog_shard, "catalog");
     for (const ShardStatus& shard : assessment.status.shards) {
-        shards_by_reason[get_outage_reason(assessment, shard)].push_back(std::to_string(shard.shard));
+        const bool awaits_leader = !shard.owner && shard.problem.empty() && !catalog_shard.owner;
+        check_shard(awaits_leader ? catalog_shard : shard, std::to_string(shard.shard));
     }
-    shards_by_reason.erase("");
-    for (const auto& [reason, shards] : shards_by_reason) {
-        assessment.add_problem(
-            Health::kStalled, fmt::format("shards {} accept no writes: {}", fmt::join(shards, ", "), reason),
-            "Start any nodes that are down, and do not wipe their log devices. Service resumes unaided.");
+    for (const auto& [advice, shards] : shards_by_advice) {
+        const auto& [reason, action] = advice;
+        assessment.add_problem(Health::kStalled,
+                               fmt::format("shards {} accept no writes: {}", fmt::join(shards, ", "), reason), action);
     }
-    if (!shards_by_reason.empty()) return;
+    if (!shards_by_advice.empty()) return;
     if (assessment.status.shards.empty()) {
         assessment.add_problem(Health::kStalled, "the catalog has not been read", "Wait for start-up to finish.");
     } else if (is_moving_shards(assessment)) {

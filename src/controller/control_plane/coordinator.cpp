@@ -63,12 +63,17 @@ Task<> Coordinator::run_election_round(Instant start_time) {
     const DriveSurvey survey = co_await drives_.take_survey();
     const Duration elapsed = runtime_.executor.get_time() - start_time;
     const bool has_waited = elapsed > 2 * config_.array.failure_timeout;
-    if (!survey.has_catalog_quorum) {
+    if (!survey.has_catalog_quorum || survey.catalog_epoch == Epoch{}) {
         const DriveGroup& group = drives_.get_catalog_group();
-        catalog_problem_ = fmt::format("takeover needs {} of {} drives; waiting for {}", kFenceQuorum, kGroupSize,
-                                       group.get_drive_names(kAllSlots & ~group.get_responding_slots()));
-    } else if (survey.catalog_epoch == Epoch{}) {
-        catalog_problem_ = "the log devices hold no catalog; see `vdarray array create` and `vdarray array restore`";
+        const SlotMask silent_slots = kAllSlots & ~group.get_responding_slots();
+        if (silent_slots != 0) {
+            catalog_outage_ = {OutageCause::kSilentDrives, silent_slots};
+            catalog_problem_ =
+                fmt::format("{}; waiting for {}", kTakeoverCondition, group.get_drive_names(silent_slots));
+        } else if (survey.is_complete) {
+            catalog_outage_ = {OutageCause::kNoArray};
+            catalog_problem_ = "the log devices hold no catalog";
+        }
     }
     switch (
         choose_action({index_, is_eligible(state_.fitness) && !state_.is_handing_over, view_, survey, has_waited})) {
@@ -92,6 +97,9 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     Result<RecoveredShard> shard = co_await catalog_takeover_.try_to_acquire(survey.array_id, std::nullopt);
     Result<Catalog> catalog = shard.ok() ? co_await load_catalog(shard->root) : shard.status();
     if (!catalog.ok()) {
+        if (!absl::IsAborted(catalog.status())) {
+            catalog_outage_ = shard.ok() ? ShardOutage{} : catalog_takeover_.get_outage();
+        }
         if (!absl::IsAborted(catalog.status()) && catalog_problem_ != get_message(catalog.status())) {
             catalog_problem_ = get_message(catalog.status());
             spdlog::warn("the catalog is offline: {}", catalog_problem_);

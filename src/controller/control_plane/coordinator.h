@@ -95,6 +95,7 @@ private:
     bool are_ports_open_ = false;
     bool has_reported_worker_mismatch_ = false;
     std::string catalog_problem_;
+    ShardOutage catalog_outage_;
     Condition changed_;
 
     std::optional<Leadership> leadership_;

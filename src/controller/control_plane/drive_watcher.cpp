@@ -83,6 +83,7 @@ DriveSurvey DriveWatcher::make_survey(const Reports& reports) const {
         peer_age = peer->age;
         survey.peer = peer->presence;
     }
+    survey.is_complete = reply_count == kGroupSize;
     survey.has_catalog_quorum = reply_count >= kFenceQuorum;
     return survey;
 }

@@ -8,6 +8,7 @@ namespace vdarray {
 
 // What the drives know at one moment.
 struct DriveSurvey {
+    bool is_complete = false;                // Every drive of the catalog's drive group answered.
     bool has_catalog_quorum = false;         // A fence quorum of the catalog's group answered.
     ArrayId array_id = 0;                    // The one that most drives report.
     Epoch catalog_epoch;                     // The highest promised.

@@ -132,8 +132,10 @@ std::vector<ShardStatus> ShardHost::get_statuses() const {
     std::vector<ShardStatus> statuses;
     for (const auto& shard : shards_) {
         if (!shard || shard->ownership.get_task_count() == 0) continue;
-        statuses.push_back(shard->owner ? shard->owner->get_status()
-                                        : ShardStatus{.shard = shard->id, .problem = shard->problem});
+        statuses.push_back(
+            shard->owner
+                ? shard->owner->get_status()
+                : ShardStatus{.shard = shard->id, .problem = shard->problem, .outage = shard->takeover.get_outage()});
     }
     return statuses;
 }

@@ -214,7 +214,8 @@ ShardStatus ShardOwner::get_status() const {
             .backpressure = std::max(log_.get_backpressure(), store_->get_backpressure()),
             .is_full = store.is_full,
             .has_inherited_records = log_.has_inherited_records(),
-            .load = load_.get_load()};
+            .load = load_.get_load(),
+            .outage = log_.get_outage()};
 }
 
 }  // namespace vdarray

@@ -1,0 +1,57 @@
+#include "cli/drive_storage_checks.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/sysmacros.h>
+
+#include "common/files.h"
+#include "io/file_disk.h"
+#include "io/socket.h"
+
+namespace vdarray {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A path that cannot be examined is reported when it is opened.
+bool is_in_memory(const fs::path& path) {
+    struct stat file_status{};
+    struct statfs file_system{};
+    if (::stat(path.c_str(), &file_status) != 0 || ::statfs(path.c_str(), &file_system) != 0) return false;
+    const bool is_block_device = S_ISBLK(file_status.st_mode);
+    if (!is_block_device && (file_system.f_type == TMPFS_MAGIC || file_system.f_type == RAMFS_MAGIC)) return true;
+    const dev_t device = is_block_device ? file_status.st_rdev : file_status.st_dev;
+    std::error_code error;
+    const std::string device_name =
+        fs::read_symlink(fmt::format("/sys/dev/block/{}:{}", major(device), minor(device)), error).filename();
+    return device_name.starts_with("ram") || device_name.starts_with("zram");
+}
+
+bool runs_on_this_machine(const DriveNodeConfig& drive) { return open_listening_socket({drive.host, 0}).ok(); }
+
+}  // namespace
+
+Status check_log_device_is_durable(const Config& config, const DriveNodeConfig& drive) {
+    std::error_code error;
+    const fs::path path = fs::absolute(drive.log_path);
+    if (config.log.allow_volatile_device || !is_in_memory(fs::exists(path, error) ? path : path.parent_path()) ||
+        std::ranges::all_of(config.drives, runs_on_this_machine)) {
+        return {};
+    }
+    return make_error(StatusCode::kFailedPrecondition,
+                      "log_path={} is in memory, so a power failure would lose acknowledged writes; check that its "
+                      "disk is present and mounted, or, for a benchmark, set log.allow_volatile_device",
+                      drive.log_path);
+}
+
+Result<FileDescriptor> lock_data_directory(const std::string& directory) {
+    RETURN_IF_ERROR(create_private_directory(directory));
+    FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!descriptor.is_valid()) return make_system_error(errno, "cannot open data_directory={}", directory);
+    RETURN_IF_ERROR(lock_exclusively(descriptor.get(), "data_directory=" + directory));
+    return descriptor;
+}
+
+}  // namespace vdarray

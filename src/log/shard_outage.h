@@ -1,0 +1,28 @@
+// Why a shard accepts no writes, in the form from which `status` derives its advice.
+#pragma once
+
+#include "common/codec.h"
+
+namespace vdarray {
+
+enum class OutageCause : uint8_t {
+    kUnknown,
+    kSilentDrives,
+    kSlowDrives,  // Enough drives answer, but their log devices do not finish a step of takeover in time.
+    kAdmission,   // Enough drives answer, but they become members only after a flush.
+    kLostLogs,    // Every drive answers, and too few of them have the shard's log.
+    kNoArray,     // Every drive answers, and all are blank.
+};
+
+struct ShardOutage {
+    OutageCause cause = OutageCause::kUnknown;
+    uint8_t silent_slots = 0;
+    bool can_force_takeover = false;  // A forced takeover would proceed with the drives that answer.
+
+    VDARRAY_FIELDS(cause, silent_slots, can_force_takeover)
+};
+
+// Holds whether or not the silent drives turn out to have restarted.
+constexpr const char* kTakeoverCondition = "takeover needs all 7 drives, or 5 members that have not restarted";
+
+}  // namespace vdarray

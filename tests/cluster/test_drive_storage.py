@@ -1,0 +1,44 @@
+"""A drive refuses storage on which it would lose data."""
+
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import BINARY, run_vdarray
+
+
+def get_start_error(config_path, name):
+    result = run_vdarray("drive", "--config", config_path, "--name", name, check=False, timeout=20)
+    assert result.returncode == 1
+    return result.stderr
+
+
+@pytest.mark.parametrize("key", ["log_path", "data_directory"])
+def test_storage_of_another_drive_is_refused(cluster, key):
+    cluster.kill_nodes("drive-01")
+    own_path = Path(cluster.get_node("drive-01")[key])
+    own_path.rename(cluster.scratch_directory / "original")
+    own_path.symlink_to(cluster.get_node("drive-00")[key])
+    assert f"{own_path.name} is in use by another process" in get_start_error(cluster.config_path, "drive-01")
+
+
+def test_log_device_in_memory_is_refused_on_separate_machines(isolated_network, cluster):
+    cluster.stop()
+    config_path = cluster.directory / "separate.toml"
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory_directory:
+        drive_directory = Path(cluster.get_node("drive-00")["log_path"]).parent
+        drive_directory.rename(cluster.scratch_directory / "original")
+        drive_directory.symlink_to(memory_directory)
+        config = cluster.config_path.read_text().replace('name = "drive-13"', 'name = "drive-13"\nhost = "192.0.2.1"')
+        config_path.write_text(config)
+        assert "is in memory" in get_start_error(config_path, "drive-00")
+        assert not any(drive_directory.iterdir())
+
+        config_path.write_text("log.allow_volatile_device = true\n" + config)
+        command = [BINARY, "drive", "--config", config_path, "--name", "drive-00"]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            has_started = any("opened log device" in line for line in process.stderr)
+            process.kill()
+        assert has_started
