@@ -93,7 +93,6 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The refill of {{ $labels.node }} makes no progress."}
       - alert: VdarrayCapacityLow
-        expr: max by (job) (vdarray_array_live_bytes / vdarray_array_capacity_bytes) > 0.75
-        for: 10m
+        expr: max by (job) (vdarray_array_capacity_low) == 1
         labels: {severity: ticket}
-        annotations: {summary: "The array is {{ $value | humanizePercentage }} full."}
+        annotations: {summary: "The array is nearly full. It refuses writes when it is 85% full."}

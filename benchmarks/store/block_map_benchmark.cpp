@@ -54,7 +54,7 @@ public:
             simulation_, storage_,
             StoreSettings{.strip_size = kStripSize, .write_buffer_size = 256 * kMiB, .map_cache_size = kMapCacheSize},
             checkpoint);
-        harness_->group_capacity = decode<ManifestState>(checkpoint.state)->stored_bytes / kStoredFraction;
+        harness_->pool_capacity = decode<ManifestState>(checkpoint.state)->stored_bytes / kStoredFraction;
         measure_updates(std::max<uint64_t>(update_fraction * get_entry_count(), kMinUpdateCount));
         measure_reads(read_count);
         const long peak_kib = get_peak_resident_kib();
@@ -89,7 +89,7 @@ private:
         }
         const JobContext context{.executor = simulation_.get_executor(),
                                  .reader = {storage_, {.array_id = 1}},
-                                 .next_segment_number = std::make_shared<std::atomic<uint64_t>>(segment_count),
+                                 .allocator = std::make_shared<SegmentAllocator>(Epoch(), 0),
                                  .strip_size = kStripSize,
                                  .metrics = StoreMetrics(simulation_.get_runtime().metrics)};
         RunWriter writer(context, context.metrics.map, {kBottomTier, true, std::move(segments)});
@@ -153,7 +153,7 @@ private:
 
     // Doubles the capacity so that no pass starts, and adds the upper runs that accumulate between two passes.
     void measure_reads(size_t read_count) {
-        harness_->group_capacity *= 2;
+        harness_->pool_capacity *= 2;
         for (uint64_t count = 0; count < get_entry_count() / 100; count += kWritesPerMillisecond) {
             write_random_blocks(kWritesPerMillisecond);
             simulation_.run_for(1ms);

@@ -1,5 +1,6 @@
-// Overwrites the shards of one group at random, in simulated time, and reports what collection costs.
+// Overwrites the shards of an array at random, in simulated time, and reports what collection costs.
 #include <CLI/CLI.hpp>
+#include <numeric>
 
 #include "payload_free_storage.h"
 #include "support/store_harness.h"
@@ -7,28 +8,31 @@
 namespace vdarray {
 namespace {
 
-// One group of the reference configuration.
-constexpr size_t kShardCount = 16;
+// The reference configuration.
+constexpr size_t kShardCount = 32;
+constexpr size_t kVolumeCount = 400;
+constexpr double kVolumeSizeExponent = -0.8;
 constexpr uint64_t kStripSize = 1 * kMiB;
-constexpr uint64_t kCapacity = 3 * kGiB / 2 * kDataStripCount;
-constexpr double kShardSizeExponent = -0.6;  // The largest shard is 5 times the smallest.
+constexpr uint64_t kCapacity = 3 * kGiB * kDataStripCount;
 constexpr Duration kTick = 1ms;
 constexpr size_t kTicksPerHeartbeat = 100;
 
 struct Options {
     double fill = 0.53;
     double hot_traffic_fraction = 0.5;  // Goes to the first 1 - hot_traffic_fraction of each shard.
-    uint64_t rate = 125'000;
+    uint64_t rate = 250'000;
     double overwrite_count = 4;
 };
 
 class WriteAmplificationBenchmark {
 public:
     explicit WriteAmplificationBenchmark(const Options& options) : options_(options) {
-        double weight_sum = 0;
-        for (size_t index = 0; index < kShardCount; ++index) weight_sum += std::pow(index + 1, kShardSizeExponent);
+        std::array<double, kShardCount> weights{};
+        for (size_t index = 0; index < kVolumeCount; ++index) {
+            weights[index % kShardCount] += std::pow(index + 1, kVolumeSizeExponent);
+        }
         for (ShardId index = 0; index < kShardCount; ++index) {
-            const double share = std::pow(index + 1, kShardSizeExponent) / weight_sum;
+            const double share = weights[index] / std::reduce(weights.begin(), weights.end());
             const StoreSettings settings{.strip_size = kStripSize,
                                          .write_buffer_size = 128 * kMiB,
                                          .map_cache_size = 128 * kMiB,
@@ -52,6 +56,7 @@ public:
                    stored_bytes / user_bytes, get_increase(&Totals::flush_bytes) / user_bytes,
                    get_increase(&Totals::collection_bytes) / user_bytes, get_increase(&Totals::map_bytes) / user_bytes,
                    kGroupSize * get_increase(&Totals::segment_count) * 1e9 / user_bytes);
+        fmt::print("drive groups differ by at most {:.1f} points, ", 100 * samples.peak_fill_spread);
         fmt::print("disk use mean {:.1f}% peak {:.1f}%, unflushed peak {} MiB, backpressure in {:.2f}% of the time\n",
                    100 * samples.stored_sum / samples.tick_count / kCapacity, 100.0 * samples.peak_stored / kCapacity,
                    samples.peak_unflushed / kMiB,
@@ -79,6 +84,7 @@ private:
         double stored_sum = 0;
         uint64_t peak_stored = 0;
         uint64_t peak_unflushed = 0;
+        double peak_fill_spread = 0;
     };
 
     Totals get_totals() {
@@ -103,19 +109,17 @@ private:
         return hot_count + random_.generate_below(shard.block_count - hot_count);
     }
 
-    GroupSpace exchange_group_space() {
-        GroupSpace space{.capacity_bytes = kCapacity};
+    PoolSpace exchange_pool_space() {
+        SpaceUsage usage;
         std::vector<double> fills;
         for (const Shard& shard : shards_) {
             const StoreStatus status = shard.harness->get_store().get_status();
-            const SpaceUsage& usage = status.usage;
             fills.push_back(status.write_buffer_fill);
-            space.usage.stored_bytes += usage.stored_bytes;
-            space.usage.live_bytes += usage.live_bytes;
-            space.usage.unflushed_bytes += usage.unflushed_bytes;
+            usage.add_usage(status.usage);
         }
+        PoolSpace space = PoolSpace::make({{kCapacity / 2}, {kCapacity / 2}}, usage);
         space.write_buffer_scale = compute_write_buffer_scale(fills);
-        for (const Shard& shard : shards_) shard.harness->group_space = space;
+        for (const Shard& shard : shards_) shard.harness->pool_space = space;
         return space;
     }
 
@@ -123,7 +127,9 @@ private:
         Samples samples;
         for (uint64_t write_count = 0; write_count < total_write_count; simulation_.run_for(kTick)) {
             if (samples.tick_count++ % kTicksPerHeartbeat == 0) {
-                samples.peak_unflushed = std::max(samples.peak_unflushed, exchange_group_space().usage.unflushed_bytes);
+                const PoolSpace pool = exchange_pool_space();
+                samples.peak_unflushed = std::max(samples.peak_unflushed, pool.usage.unflushed_bytes);
+                samples.peak_fill_spread = std::max(samples.peak_fill_spread, get_fill_spread(pool));
             }
             samples.stored_sum += storage_.get_stored_bytes();
             samples.peak_stored = std::max(samples.peak_stored, storage_.get_stored_bytes());
@@ -151,7 +157,7 @@ private:
 
 int main(int argc, char** argv) {
     vdarray::Options options;
-    CLI::App app("Measures write amplification in one group of the reference configuration.");
+    CLI::App app("Measures write amplification in the reference configuration.");
     app.option_defaults()->always_capture_default();
     app.add_option("--fill", options.fill, "Live data as a share of capacity")->check(CLI::Range(0.05, 0.84));
     app.add_option("--hot-traffic", options.hot_traffic_fraction,

@@ -6,6 +6,7 @@
 #include "admin/health.h"
 #include "admin/stall_estimate.h"
 #include "common/units.h"
+#include "controller/pool_status.h"
 #include "frontend/nvme/host_setup.h"
 
 namespace vdarray {
@@ -91,10 +92,12 @@ Json describe_shard(const Config& config, const ShardStatus& shard) {
 }
 
 Json describe_capacity(const Config& config, const ArrayStatus& status, const Catalog& catalog) {
-    SpaceUsage usage;
-    for (const ShardStatus& shard : status.shards) {
-        usage.live_bytes += shard.usage.live_bytes;
-        usage.stored_bytes += shard.usage.stored_bytes;
+    const PoolSpace pool = make_pool_space(config, status);
+    const SpaceUsage& usage = pool.usage;
+    Json drive_groups = Json::array();
+    for (size_t index = 0; index < pool.drive_groups.size(); ++index) {
+        drive_groups.push_back({{"total_bytes", pool.drive_groups[index].capacity_bytes},
+                                {"used_bytes", usage.drive_group_bytes.get_bytes(index)}});
     }
     size_t volume_count = 0;
     uint64_t provisioned_bytes = 0;
@@ -103,11 +106,10 @@ Json describe_capacity(const Config& config, const ArrayStatus& status, const Ca
         ++volume_count;
         provisioned_bytes += volume.size_bytes;
     }
-    return {{"total_bytes", config.get_group_capacity() * config.get_group_count()},
-            {"used_bytes", usage.stored_bytes},
-            {"live_bytes", usage.live_bytes},
-            {"provisioned_bytes", provisioned_bytes},
-            {"volume_count", volume_count}};
+    return {{"total_bytes", pool.capacity_bytes},     {"used_bytes", usage.stored_bytes},
+            {"live_bytes", usage.live_bytes},         {"is_low", is_pool_nearly_full(pool)},
+            {"drive_groups", drive_groups},           {"rebalance_remaining_bytes", usage.rebalance_remaining_bytes},
+            {"provisioned_bytes", provisioned_bytes}, {"volume_count", volume_count}};
 }
 
 // The latencies are the higher of the two controllers' values.
@@ -195,9 +197,14 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
 }
 
 Json describe_volume(const Config& config, const ArrayStatus& status, const Volume& volume) {
+    const VolumeUsage usage = volume.shard < status.shards.size()
+                                  ? find_volume_usage(status.shards[volume.shard].volumes, volume.id)
+                                  : VolumeUsage();
     return {
         {"name", volume.name},
         {"size_bytes", volume.size_bytes},
+        {"allocated_bytes", usage.block_count * kBlockSize},
+        {"stored_bytes", usage.stored_bytes},
         {"owner", volume.shard < status.shards.size() ? get_owner_name(config, status.shards[volume.shard]) : Json()},
         {"id", volume.id},
         {"shard", volume.shard},

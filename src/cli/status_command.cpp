@@ -11,6 +11,16 @@ std::string format_fill(const Json& used, const Json& capacity) {
     return fmt::format("{:.0f}% of {}", 100 * used.get<double>() / capacity.get<double>(), format_size_cell(capacity));
 }
 
+std::string format_drive_group_fills(const Json& capacity) {
+    std::string text;
+    for (const Json& drive_group : capacity.at("drive_groups")) {
+        text += (text.empty() ? "" : ", ") + format_fill(drive_group.at("used_bytes"), drive_group.at("total_bytes"));
+    }
+    const Json& remaining_bytes = capacity.at("rebalance_remaining_bytes");
+    if (remaining_bytes != 0) text += fmt::format("; rebalancing, {} to move", format_size_cell(remaining_bytes));
+    return text;
+}
+
 std::string format_traffic(const Json& traffic, const std::string& operation) {
     return fmt::format("{}/s, {}/s, p99 {:.2f} ms", format_cell(traffic.at(operation + "s_per_second")),
                        format_size_cell(traffic.at(operation + "_bytes_per_second")),
@@ -37,6 +47,7 @@ void print_summary(const Json& status) {
                                  format_size_cell(capacity.at("used_bytes")),
                                  format_fill(capacity.at("used_bytes"), capacity.at("total_bytes")),
                                  format_size_cell(capacity.at("live_bytes")))},
+        {"Drive groups", format_drive_group_fills(capacity)},
         {"Provisioned", fmt::format("{} in {} volume(s)", format_size_cell(capacity.at("provisioned_bytes")),
                                     format_cell(capacity.at("volume_count")))},
         {"Restore point", format_lag(status.at("object_store"))},

@@ -6,11 +6,14 @@ namespace vdarray {
 namespace {
 
 void print_volumes(const Json& volumes) {
-    Table table = {{"NAME", "SIZE", "OWNER", "GROUP", "ATTACHED", "IOPS LIMIT", "BANDWIDTH LIMIT"}};
+    Table table = {
+        {"NAME", "SIZE", "ALLOCATED", "STORED", "OWNER", "GROUP", "ATTACHED", "IOPS LIMIT", "BANDWIDTH LIMIT"}};
     for (const Json& volume : volumes) {
         const uint64_t bandwidth_limit = volume.at("bandwidth_limit");
-        table.push_back({volume.at("name"), format_size(volume.at("size_bytes")), format_cell(volume.at("owner")),
-                         format_cell(volume.at("group")), volume.at("is_attached") == true ? "yes" : "no",
+        table.push_back({volume.at("name"), format_size(volume.at("size_bytes")),
+                         format_size_cell(volume.at("allocated_bytes")), format_size_cell(volume.at("stored_bytes")),
+                         format_cell(volume.at("owner")), format_cell(volume.at("group")),
+                         volume.at("is_attached") == true ? "yes" : "no",
                          volume.at("iops_limit") == 0 ? "-" : format_cell(volume.at("iops_limit")),
                          bandwidth_limit == 0 ? "-" : format_size(bandwidth_limit) + "/s"});
     }

@@ -28,6 +28,7 @@ struct ShardStatus {
     uint8_t live_member_mask = 0;  // Slots whose drive responds and is a member of the root.
     std::string problem;           // Why the shard is offline or stalled, naming the drives that it needs.
     SpaceUsage usage;
+    std::vector<VolumeUsage> volumes;  // See StoreStatus.
     uint64_t replay_remaining_bytes = 0;
     Duration oldest_unflushed_age{};
     Duration restore_point_age{};  // Of the oldest acknowledged change that a restore from the bucket would lack.
@@ -44,7 +45,7 @@ struct ShardStatus {
     // True if the shard's load is known and a takeover would be quick.
     bool is_settled() const { return load && problem.empty() && !has_inherited_records; }
 
-    VDARRAY_FIELDS(shard, owner, epoch, live_member_mask, problem, outage, usage, replay_remaining_bytes,
+    VDARRAY_FIELDS(shard, owner, epoch, live_member_mask, problem, outage, usage, volumes, replay_remaining_bytes,
                    oldest_unflushed_age, restore_point_age, write_buffer_fill, backpressure, is_full,
                    has_inherited_records, worker, load)
 };

@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMinPageShareDivisor = 8;
 constexpr size_t kItemOverhead = 128;  // Bookkeeping and allocator rounding.
 constexpr size_t kMaxEvictionsPerQuery = 64;
+constexpr size_t kMaxEvictionsPerResize = 512;
 
 }  // namespace
 
@@ -16,7 +17,7 @@ BlockMap::BlockMap(ChunkReader reader, size_t cache_size, const StoreMetrics& me
     : reader_(reader), cache_size_(cache_size), metrics_(metrics) {}
 
 Task<Result<std::optional<ChunkAddress>>> BlockMap::find_block(const RunList& runs, BlockKey key) {
-    evict_items(runs);
+    evict_items(runs, kMaxEvictionsPerQuery);
     const BloomFilter::Probe probe(key);
     for (const RunPointer& run : runs) {
         const size_t partition_count = count_index_entries_up_to(run->footer.partitions, key);
@@ -46,7 +47,7 @@ Task<Result<std::optional<ChunkAddress>>> BlockMap::find_block(const RunList& ru
 }
 
 Task<Result<MapScan>> BlockMap::scan_entries(const RunList& runs, KeyRange range) {
-    evict_items(runs);
+    evict_items(runs, kMaxEvictionsPerQuery);
     std::vector<EntryList> lists;
     for (const RunPointer& run : runs) {
         Result<MapScan> scan = co_await scan_run(run, range);
@@ -86,7 +87,7 @@ Task<Result<std::shared_ptr<Partition>>> BlockMap::get_partition(const RunPointe
     if (loaded.ok() && !cached) {
         cached = *loaded;
         partitions_.push_item({run, static_cast<uint32_t>(index), 0, cached->get_memory_size() + kItemOverhead});
-        has_cache_grown_ = true;
+        may_exceed_capacity_ = true;
     }
     co_return loaded;
 }
@@ -106,19 +107,24 @@ Task<Result<Buffer>> BlockMap::get_page(const RunPointer& run, size_t partition_
         cached->cached_pages.push_back({page_index, page});
         pages_.push_item({run, static_cast<uint32_t>(partition_index), static_cast<uint32_t>(page_index),
                           page.size() + kItemOverhead});
-        has_cache_grown_ = true;
+        may_exceed_capacity_ = true;
     }
     co_return page;
 }
 
-void BlockMap::evict_items(const RunList& runs) {
-    if (!has_cache_grown_) return;
+void BlockMap::set_cache_size(const RunList& runs, size_t size) {
+    may_exceed_capacity_ |= size < std::exchange(cache_size_, size);
+    evict_items(runs, kMaxEvictionsPerResize);
+}
+
+void BlockMap::evict_items(const RunList& runs, size_t max_count) {
+    if (!may_exceed_capacity_) return;
     size_t resident_bytes = 0;
     for (const RunPointer& run : runs) resident_bytes += run->resident_bytes;
     const size_t capacity = cache_size_ - std::min(resident_bytes, cache_size_ / 2);
-    for (size_t count = 0; count < kMaxEvictionsPerQuery; ++count) {
-        has_cache_grown_ = partitions_.size + pages_.size > capacity;
-        if (!has_cache_grown_) return;
+    for (size_t count = 0; count < max_count; ++count) {
+        may_exceed_capacity_ = partitions_.size + pages_.size > capacity;
+        if (!may_exceed_capacity_) return;
         const bool is_page = pages_.size > capacity / kMinPageShareDivisor;
         const CacheItem item = is_page ? pages_.pop_item() : partitions_.pop_item();
         const RunPointer run = item.run.lock();

@@ -22,6 +22,8 @@ public:
     Task<Result<std::optional<ChunkAddress>>> find_block(const RunList& runs, BlockKey key);
     // Covers a non-empty prefix of `range` and reads at most one page of each run. Locations are not usable.
     Task<Result<MapScan>> scan_entries(const RunList& runs, KeyRange range);
+    // Each call evicts a bounded number of items, so that an idle shard shrinks over several calls.
+    void set_cache_size(const RunList& runs, size_t size);
 
 private:
     // Identifies one cached partition or page.
@@ -44,14 +46,14 @@ private:
     Task<Result<Buffer>> get_page(const RunPointer& run, size_t partition_index, const Partition& partition,
                                   size_t page_index);
     Task<Result<MapScan>> scan_run(const RunPointer& run, KeyRange range);
-    void evict_items(const RunList& runs);
+    void evict_items(const RunList& runs, size_t max_count);
 
     const ChunkReader reader_;
-    const size_t cache_size_;
+    size_t cache_size_;
     const StoreMetrics& metrics_;
     CacheQueue partitions_;
     CacheQueue pages_;
-    bool has_cache_grown_ = false;
+    bool may_exceed_capacity_ = false;
 };
 
 }  // namespace vdarray

@@ -66,6 +66,10 @@ BlockReader::BlockReader(const StoreOptions& options, const StoreMetrics& metric
       chunk_reader_{options.storage, options.address},
       map_(chunk_reader_, options.map_cache_size, metrics) {}
 
+void BlockReader::set_map_cache_size(size_t size) {
+    if (manifest_.is_open()) map_.set_cache_size(*manifest_.get_runs(), size);
+}
+
 Task<Result<Buffer>> BlockReader::read_range(VolumeRange range) {
     const BlockImages images = co_await read_blocks(range, std::numeric_limits<Sequence>::max());
     if (!is_complete(images)) co_return make_data_loss_error(range);

@@ -22,6 +22,7 @@ public:
     // See Store::read and Store::get_allocation.
     Task<Result<Buffer>> read_range(VolumeRange range);
     Task<Result<std::vector<AllocationExtent>>> get_allocation(VolumeRange range);
+    void set_map_cache_size(size_t size);
 
 private:
     Task<Status> fill_from_segments(const RunList& runs, BlockKey first_key, std::span<BlockImage> images);

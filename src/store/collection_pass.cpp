@@ -4,6 +4,7 @@
 
 #include "common/bytes.h"
 #include "store/run_writer.h"
+#include "store/victim_selection.h"
 
 namespace vdarray {
 namespace {
@@ -21,13 +22,15 @@ public:
           merger_(context.reader, input.runs),
           base_(context, context.metrics.map,
                 {.tier = kBottomTier, .is_base = true, .inherited_segments = merger_.get_uncounted_segments()}),
-          relocation_(context, context.metrics.collection, {.tier = kBottomTier}),
+          relocation_(context, context.metrics.collection,
+                      {.tier = kBottomTier,
+                       .placement = input.plan.is_rebalancing() ? Placement::kRebalancing : Placement::kProportional}),
           candidate_blocks_(merger_.get_segments().size()),
           output_{.unreadable_segments = input.unreadable_segments} {}
 
     Task<Result<PassOutput>> run_pass() {
         CO_RETURN_IF_ERROR(co_await mark_live_blocks(select_candidates()));
-        co_await relocate_victims(select_victims());
+        co_await relocate_victims(select_marked_victims());
         co_await write_relocation_run();
         MergeOutput& merge = output_.merge;
         merge.relocation_run = relocation_.finish_run(merge.released_segments);
@@ -52,29 +55,18 @@ private:
         return segment.live_block_count > 0 && !output_.unreadable_segments.contains(segment.id);
     }
 
-    // Returns the indexes of the collectable `segments`, with the best victim first.
-    std::vector<uint32_t> rank_segments(std::span<const SegmentUsage> segments) const {
-        std::vector<uint32_t> indexes;
-        for (uint32_t index = 0; index < segments.size(); ++index) {
-            if (is_collectable(segments[index])) indexes.push_back(index);
-        }
-        std::ranges::sort(indexes, std::greater(), [&](uint32_t index) { return segments[index].id; });
-        std::vector<double> scores(segments.size());
-        for (size_t age = 0; age < indexes.size(); ++age)
-            scores[indexes[age]] = score_victim(segments[indexes[age]], age);
-        std::ranges::sort(indexes, std::greater(), [&](uint32_t index) { return std::pair(scores[index], index); });
-        return indexes;
-    }
-
     // Uses the counts of earlier merges, which are upper bounds.
     std::vector<bool> select_candidates() const {
         const std::vector<SegmentUsage>& segments = merger_.get_segments();
         std::vector<bool> is_candidate(segments.size());
+        const std::vector<uint32_t> ranking = rank_segments(segments, input_.unreadable_segments);
         uint64_t block_count = 0;
-        for (const uint32_t index : rank_segments(segments)) {
-            if (block_count >= input_.plan.max_candidate_block_count) break;
-            block_count += segments[index].live_block_count;
-            is_candidate[index] = true;
+        for (const auto& indexes : {select_victims(context_.reader.shard, input_.plan, segments, ranking), ranking}) {
+            for (const uint32_t index : indexes) {
+                if (block_count >= input_.plan.max_candidate_block_count) break;
+                if (!is_candidate[index]) block_count += segments[index].live_block_count;
+                is_candidate[index] = true;
+            }
         }
         return is_candidate;
     }
@@ -95,33 +87,12 @@ private:
         co_return Status();
     }
 
-    // Uses the exact counts of this merge. Segments without live blocks are released at no cost and do not count.
-    std::vector<uint32_t> select_victims() const {
+    // Uses the exact counts of this merge.
+    std::vector<uint32_t> select_marked_victims() const {
         const auto segments = std::span(base_.get_footer().segments).first(candidate_blocks_.size());
-        uint64_t live_bytes = 0;
-        uint64_t garbage_bytes = 0;
-        for (const SegmentUsage& segment : segments) {
-            live_bytes += segment.live_bytes;
-            if (segment.live_block_count > 0) garbage_bytes += segment.get_garbage_bytes();
-        }
-        const CollectionPlan& plan = input_.plan;
-        const uint64_t bytes_to_reclaim = plan.get_bytes_to_reclaim(garbage_bytes, live_bytes);
-        std::vector<uint32_t> victims;
-        uint64_t reclaimed_bytes = 0;
-        uint64_t relocated_bytes = 0;
-        for (const uint32_t index : rank_segments(segments)) {
-            if (reclaimed_bytes >= bytes_to_reclaim) break;
-            if (candidate_blocks_[index].empty() || segments[index].get_live_fraction() > plan.max_victim_live_fraction)
-                continue;
-            // The first victim is always taken, so that collection continues without free space.
-            if (!victims.empty() && relocated_bytes + segments[index].live_bytes > plan.max_relocated_bytes) break;
-            victims.push_back(index);
-            reclaimed_bytes += segments[index].get_garbage_bytes();
-            relocated_bytes += segments[index].live_bytes;
-        }
-        // Blocks of similar age tend to be overwritten at a similar rate, so they are kept together.
-        std::ranges::sort(victims, {}, [&](uint32_t index) { return segments[index].id; });
-        return victims;
+        std::vector<uint32_t> candidates = rank_segments(segments, input_.unreadable_segments);
+        std::erase_if(candidates, [this](uint32_t index) { return candidate_blocks_[index].empty(); });
+        return select_victims(context_.reader.shard, input_.plan, segments, candidates);
     }
 
     Task<> relocate_victims(std::vector<uint32_t> victims) {
@@ -187,8 +158,7 @@ private:
         const ShardSummary before = ShardSummary::make(input_.runs);
         const ShardSummary after = ShardSummary::make(runs);
         CollectionHistory history{
-            .relocated_bytes = output_.merge.relocation_run ? output_.merge.relocation_run->usage.stored_bytes : 0,
-            .is_growing = after.live_bytes >= before.live_bytes + before.upper_stored_bytes / 2};
+            .relocated_bytes = output_.merge.relocation_run ? output_.merge.relocation_run->usage.stored_bytes : 0};
         // A pass that had nothing new to merge and gained nothing would only repeat itself.
         if (before.upper_stored_bytes == 0 && after.stored_bytes >= before.stored_bytes) return history;
         for (const RunPointer& run : runs) {

@@ -2,13 +2,11 @@
 
 #include <algorithm>
 
-#include "store/group_space.h"
-
 namespace vdarray {
 namespace {
 
-// Fractions of a group's capacity. They must stay below the limit for flush in group_space.cpp.
-constexpr double kGrowthTrackingStoredFraction = 0.6;
+// Fractions of the pool's capacity. They must stay below the limit for flush in pool_space.cpp.
+constexpr double kGrowthTrackingLiveFraction = 0.7;
 constexpr double kOvercommitStoredFraction = 0.82;
 constexpr double kTargetStoredFraction = 0.965;  // On average, with the pipeline reserve.
 
@@ -22,7 +20,7 @@ constexpr double kOvercommitGain = 3;
 constexpr double kStoredBytesWeight = 1.0 / 8;  // Gives a share to a shard whose live bytes are not known yet.
 // The garbage that accumulates between passes, as a mean fraction of the allowance. Each pass merges the whole map.
 constexpr double kPassGarbageFraction = 0.18;
-// A shard with a larger share of its group makes smaller passes, because the other shards cannot average them out.
+// A shard with a larger share of the pool makes smaller passes, because the other shards cannot average them out.
 constexpr double kMaxPassShare = 0.25;
 // A running pass counts as stored, so only the passes that start within one heartbeat divide the same free space.
 constexpr double kRelocationOvercommit = 2;
@@ -40,26 +38,30 @@ constexpr uint64_t kMinCandidateBlockCount = 512 * 1024;  // Below this, every s
 constexpr double kMaxUpperEntryFraction = 0.05;
 constexpr size_t kMinUpperSegmentCount = 64;
 
-double get_shard_share(const ShardSummary& shard, const GroupSpace& group) {
+// Small segments are combined when they exceed this count plus this fraction of the full segments that the shard needs.
+constexpr size_t kMinSmallSegmentCount = 16;
+constexpr double kMaxSmallSegmentFraction = 1.0 / 16;
+
+double get_shard_share(const ShardSummary& shard, const PoolSpace& pool) {
     const double weight = shard.live_bytes + kStoredBytesWeight * shard.stored_bytes;
-    return weight / std::max(weight, group.usage.live_bytes + kStoredBytesWeight * group.usage.stored_bytes);
+    return weight / std::max(weight, pool.usage.live_bytes + kStoredBytesWeight * pool.usage.stored_bytes);
 }
 
-// Returns the garbage that the group may hold on average. In steady state the result must not follow the group's stored
+// Returns the garbage that the pool may hold on average. In steady state the result must not follow the pool's stored
 // bytes, which jump during passes: that would make all the shards start their passes at the same time.
-double get_group_garbage_allowance(const CollectionInput& input) {
-    const GroupSpace& group = input.group;
+double get_pool_garbage_allowance(const CollectionInput& input) {
+    const PoolSpace& pool = input.pool;
     const double overcommit_fraction =
-        kOvercommitGain * std::max(0.0, kOvercommitStoredFraction - get_stored_fraction(group));
+        kOvercommitGain * std::max(0.0, kOvercommitStoredFraction - get_stored_fraction(pool));
     const double spare_bytes =
-        std::max(0.0, (kTargetStoredFraction + overcommit_fraction) * group.capacity_bytes - group.usage.live_bytes);
-    return spare_bytes - std::min(kReserveBytesPerUnflushedByte * input.mean_group_unflushed_bytes,
-                                  kMaxReserveFraction * spare_bytes);
+        std::max(0.0, (kTargetStoredFraction + overcommit_fraction) * pool.capacity_bytes - pool.usage.live_bytes);
+    return spare_bytes -
+           std::min(kReserveBytesPerUnflushedByte * input.mean_pool_unflushed_bytes, kMaxReserveFraction * spare_bytes);
 }
 
-// Survivors are stored twice until their victims are deleted, so passes divide the group's free space among them.
-uint64_t get_relocation_budget(const ShardSummary& shard, const GroupSpace& group, double share) {
-    const double free_bytes = std::max(0.0, 1 - get_stored_fraction(group)) * group.capacity_bytes;
+// Survivors are stored twice until their victims are deleted, so passes divide the pool's free space among them.
+uint64_t get_relocation_budget(const ShardSummary& shard, const PoolSpace& pool, double share) {
+    const double free_bytes = std::max(0.0, 1 - get_stored_fraction(pool)) * pool.capacity_bytes;
     return std::max(std::min(kRelocationOvercommit * share, kMaxRelocationShare) * free_bytes,
                     kMinRelocationBudget * shard.stored_bytes);
 }
@@ -71,10 +73,11 @@ bool is_merge_due(const CollectionInput& input) {
     const bool has_large_upper_runs =
         shard.upper_entry_count >= kMaxUpperEntryFraction * shard.bottom_entry_count &&
         (shard.upper_entry_count >= min_block_count || shard.upper_stored_bytes >= min_block_count * kBlockSize);
-    // is_group_full() sees new data only after a pass.
-    const bool has_untracked_growth = input.history.is_growing &&
-                                      shard.upper_stored_bytes >= kMinOptionalGain * shard.stored_bytes &&
-                                      get_stored_fraction(input.group) >= kGrowthTrackingStoredFraction;
+    // Only a pass tells new data, which is_pool_full() must see, from overwrites, which must not raise a warning.
+    const SpaceUsage& usage = input.pool.usage;
+    const bool has_untracked_growth =
+        shard.upper_stored_bytes >= kMinOptionalGain * shard.stored_bytes &&
+        usage.live_bytes + usage.unmerged_bytes >= kGrowthTrackingLiveFraction * input.pool.capacity_bytes;
     return has_large_upper_runs || has_untracked_growth;
 }
 
@@ -108,22 +111,36 @@ uint64_t CollectionPlan::get_bytes_to_reclaim(uint64_t garbage_bytes, uint64_t l
 }
 
 std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
-    const auto& [shard, history, group, mean_group_unflushed_bytes, segment_block_capacity, pending_deletion_bytes,
-                 is_idle, is_cooldown_over, jitter] = input;
-    if (shard.stored_bytes == 0 || group.capacity_bytes == 0) return std::nullopt;
+    const auto& [shard, history, pool, mean_pool_unflushed_bytes, segment_block_capacity, pending_deletion_bytes,
+                 is_idle, is_cooldown_over, jitter, small_segment_count, bytes_to_move] = input;
+    if (shard.stored_bytes == 0 || pool.capacity_bytes == 0) return std::nullopt;
     const auto is_gain = [&](uint64_t bytes, double fraction) { return bytes >= fraction * shard.stored_bytes; };
     const uint64_t entry_count = shard.bottom_entry_count + shard.upper_entry_count;
-    const double share = get_shard_share(shard, group);
+    const double share = get_shard_share(shard, pool);
     const double pass_scale = std::min(1.0, kMaxPassShare / share);
-    const double mean_garbage_bytes = share * get_group_garbage_allowance(input);
+    const double mean_garbage_bytes = share * get_pool_garbage_allowance(input);
     const double pass_garbage_bytes = pass_scale * kPassGarbageFraction * mean_garbage_bytes;
     CollectionPlan plan{
         .garbage_allowance = static_cast<uint64_t>(mean_garbage_bytes - pass_garbage_bytes / 2),
-        .max_relocated_bytes = get_relocation_budget(shard, group, share),
+        .max_relocated_bytes = get_relocation_budget(shard, pool, share),
         .max_candidate_block_count = std::max<uint64_t>(kMaxCandidateFraction * entry_count, kMinCandidateBlockCount)};
 
     // Waiting for the deletions would allow a much larger pass.
     if (plan.max_relocated_bytes < pending_deletion_bytes / 4) return std::nullopt;
+
+    // The smallest pass, which writes one victim and the map, exceeds the free space only if none is about to be freed.
+    const uint64_t segment_size = segment_block_capacity * kBlockSize;
+    if (pending_deletion_bytes > 0 &&
+        pool.usage.stored_bytes + plan.max_relocated_bytes + segment_size > pool.capacity_bytes) {
+        return std::nullopt;
+    }
+
+    const bool has_many_small_segments =
+        small_segment_count >= kMinSmallSegmentCount + kMaxSmallSegmentFraction * shard.stored_bytes / segment_size;
+    if (has_many_small_segments) {
+        plan.min_segment_live_bytes = get_small_segment_size(segment_block_capacity);
+        plan.max_relocated_bytes = std::max(plan.max_relocated_bytes, segment_size);
+    }
 
     // Until a pass has merged them, upper runs are assumed to consist of overwrites.
     const uint64_t garbage_bytes = shard.stored_bytes - shard.live_bytes;
@@ -135,20 +152,16 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     if (is_idle && is_cooldown_over &&
         (has_discards || is_gain(shard.upper_stored_bytes + history.idle_reclaimable_bytes, kMinOptionalGain))) {
         plan.garbage_allowance = 0;
-        plan.max_relocated_bytes /= 2 * kRelocationOvercommit;  // The shards of a group tend to become idle together.
+        plan.max_relocated_bytes /= 2 * kRelocationOvercommit;  // The shards of the pool tend to become idle together.
         plan.max_victim_live_fraction = kMaxIdleVictimLiveFraction;
         return plan;
     }
     const bool has_excess_garbage =
         history.reclaimable_bytes > (1 + kPassGarbageFraction) * kMaxGarbagePerLiveByte * shard.live_bytes;
-    if (is_merge_due(input) || (is_cooldown_over && (has_discards || has_excess_garbage))) return plan;
+    if (is_cooldown_over && (has_discards || has_excess_garbage || has_many_small_segments)) return plan;
+    plan.bytes_to_move = bytes_to_move;
+    if (is_merge_due(input) || (is_cooldown_over && plan.is_rebalancing())) return plan;
     return std::nullopt;
-}
-
-// Bytes gained per byte read and written, times age: a young segment still loses blocks quickly, so waiting pays.
-double score_victim(const SegmentUsage& segment, size_t age) {
-    const double live_fraction = segment.get_live_fraction();
-    return (1 - live_fraction) / (1 + live_fraction) * (age + 1);
 }
 
 bool is_discard_significant(uint64_t block_count, uint64_t stored_bytes) {

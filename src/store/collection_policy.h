@@ -19,7 +19,6 @@ struct CollectionHistory {
     uint64_t reclaimable_bytes = 0;       // Garbage in the segments up to kMaxVictimLiveFraction.
     uint64_t idle_reclaimable_bytes = 0;  // Garbage in the segments up to kMaxIdleVictimLiveFraction.
     uint64_t relocated_bytes = 0;         // The estimate for the next pass, until it has written more.
-    bool is_growing = true;               // Most of the data that it merged was new, not overwritten.
 };
 
 // What is known about a shard between passes. "Upper" runs are those that no pass has merged yet.
@@ -37,30 +36,36 @@ struct ShardSummary {
 struct CollectionInput {
     ShardSummary shard;
     CollectionHistory history;
-    GroupSpace group;
-    double mean_group_unflushed_bytes = 0;  // Over the last seconds.
+    PoolSpace pool;
+    double mean_pool_unflushed_bytes = 0;  // Over the last seconds.
     size_t segment_block_capacity = 0;
     uint64_t pending_deletion_bytes = 0;
-    bool is_idle = false;           // No record has arrived for a while.
-    bool is_cooldown_over = false;  // Enough time has passed since the last pass to start one that is not urgent.
-    double jitter = 0;              // Between 0 and 1, and drawn again after each pass, to keep shards out of phase.
+    bool is_idle = false;            // No record has arrived for a while.
+    bool is_cooldown_over = false;   // Enough time has passed since the last pass to start one that is not urgent.
+    double jitter = 0;               // Between 0 and 1, and drawn again after each pass, to keep shards out of phase.
+    size_t small_segment_count = 0;  // Readable segments with fewer live bytes than get_small_segment_size().
+    DriveGroupBytes bytes_to_move;   // Empty unless rebalancing is due.
 };
 
 struct CollectionPlan {
     // Returns how much of `garbage_bytes` to reclaim from a shard with `live_bytes`.
     uint64_t get_bytes_to_reclaim(uint64_t garbage_bytes, uint64_t live_bytes) const;
+    bool is_rebalancing() const { return bytes_to_move.get_total() > 0; }
 
     uint64_t garbage_allowance = 0;  // The garbage that may remain after the pass.
     double max_victim_live_fraction = kMaxVictimLiveFraction;
     uint64_t max_relocated_bytes = 0;
     uint64_t max_candidate_block_count = 0;  // Bounds the memory of the pass.
+    uint64_t min_segment_live_bytes = 0;     // A segment with fewer is a victim whatever its garbage.
+    DriveGroupBytes bytes_to_move;           // If not empty, the only victims are this many bytes of each drive group.
 };
+
+constexpr uint64_t get_small_segment_size(size_t segment_block_capacity) {
+    return segment_block_capacity * kBlockSize / 2;
+}
 
 // Returns nullopt if no pass is due.
 std::optional<CollectionPlan> plan_collection(const CollectionInput& input);
-
-// A higher score makes a better victim. `age` is the number of newer segments in the shard.
-double score_victim(const SegmentUsage& segment, size_t age);
 
 // True if discarding `block_count` blocks could free enough of a shard of `stored_bytes` to justify a pass.
 bool is_discard_significant(uint64_t block_count, uint64_t stored_bytes);

@@ -23,6 +23,7 @@ Compactor::Compactor(const StoreOptions& options, JobRunner& jobs, Manifest& man
       deleter_(deleter),
       shard_(options.address.shard),
       segment_block_capacity_(get_segment_block_capacity(options.config.store.strip_size)),
+      rebalancer_(random_, kDataStripCount * options.config.store.strip_size),
       last_activity_time_(options.runtime.executor.get_time()),
       scope_(options.runtime.executor) {}
 
@@ -34,16 +35,21 @@ void Compactor::start_compacting() {
     scope_.spawn(schedule_merges());
 }
 
-void Compactor::update_conditions(const GroupSpace& group, Sequence applied_sequence) {
-    group_ = group;
-    other_stored_bytes_ = group.usage.stored_bytes - std::min(group.usage.stored_bytes, get_stored_bytes());
-    mean_unflushed_bytes_ += kUnflushedBytesSmoothing * (group.usage.unflushed_bytes - mean_unflushed_bytes_);
+void Compactor::update_conditions(const PoolSpace& pool, Sequence applied_sequence) {
+    pool_ = pool;
+    other_stored_bytes_ = pool.usage.stored_bytes - std::min(pool.usage.stored_bytes, get_usage().stored_bytes);
+    mean_unflushed_bytes_ += kUnflushedBytesSmoothing * (pool.usage.unflushed_bytes - mean_unflushed_bytes_);
     if (std::exchange(applied_sequence_, applied_sequence) != applied_sequence) last_activity_time_ = get_time();
+    rebalancer_.update_conditions(pool, manifest_.get_drive_group_bytes(), get_time());
     manifest_.get_change_condition().notify_all();
 }
 
-uint64_t Compactor::get_stored_bytes() const {
-    return manifest_.get_usage().stored_bytes + manifest_.get_pinned_bytes() + deleter_.get_pending_bytes();
+SpaceUsage Compactor::get_usage() const {
+    SpaceUsage usage = manifest_.get_usage_with_jobs();
+    usage.stored_bytes += deleter_.get_pending_bytes().get_total();
+    usage.drive_group_bytes.add_bytes(deleter_.get_pending_bytes());
+    usage.rebalance_remaining_bytes = rebalancer_.get_remaining_bytes();
+    return usage;
 }
 
 Task<> Compactor::schedule_merges() {
@@ -60,17 +66,28 @@ Task<> Compactor::schedule_merges() {
 std::optional<CollectionPlan> Compactor::plan_next_pass() const {
     const Instant now = get_time();
     if (newest_collected_run_ || now < retry_time_) return std::nullopt;
-    GroupSpace group = group_;
-    group.usage.stored_bytes = other_stored_bytes_ + get_stored_bytes();
+    PoolSpace pool = pool_;
+    pool.usage.stored_bytes = other_stored_bytes_ + get_usage().stored_bytes;
     return plan_collection({.shard = ShardSummary::make(*manifest_.get_runs()),
                             .history = history_,
-                            .group = group,
-                            .mean_group_unflushed_bytes = mean_unflushed_bytes_,
+                            .pool = pool,
+                            .mean_pool_unflushed_bytes = mean_unflushed_bytes_,
                             .segment_block_capacity = segment_block_capacity_,
-                            .pending_deletion_bytes = deleter_.get_pending_bytes(),
+                            .pending_deletion_bytes = deleter_.get_pending_bytes().get_total(),
                             .is_idle = now - last_activity_time_ >= kIdleDelay,
                             .is_cooldown_over = now >= cooldown_end_time_,
-                            .jitter = jitter_});
+                            .jitter = jitter_,
+                            .small_segment_count = count_small_segments(),
+                            .bytes_to_move = rebalancer_.get_bytes_to_move(now)});
+}
+
+size_t Compactor::count_small_segments() const {
+    size_t count = 0;
+    for (const RunPointer& run : *manifest_.get_runs()) {
+        count += std::ranges::lower_bound(run->live_sizes, get_small_segment_size(segment_block_capacity_)) -
+                 run->live_sizes.begin();
+    }
+    return count - std::min(count, unreadable_segments_.size());
 }
 
 // Returns the longest series of adjacent runs of one tier.
@@ -103,6 +120,7 @@ Task<> Compactor::merge_tier(RunList runs) {
 
 Task<> Compactor::collect_garbage(CollectionPlan plan) {
     const Instant start_time = get_time();
+    if (plan.is_rebalancing()) rebalancer_.record_pass_start(start_time);
     const PassInput input{*manifest_.get_runs(), plan, unreadable_segments_};
     newest_collected_run_ = input.runs.front();
     Result<PassOutput> output;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/collection_pass.h"
+#include "store/rebalancer.h"
 #include "store/segment_deleter.h"
 
 namespace vdarray {
@@ -14,13 +15,14 @@ public:
     // Requires an open manifest, and a log that accepts checkpoints.
     void start_compacting();
     // Also serves as the periodic tick. `applied_sequence` tells whether the shard is idle.
-    void update_conditions(const GroupSpace& group, Sequence applied_sequence);
-    // Returns the shard's SpaceUsage::stored_bytes.
-    uint64_t get_stored_bytes() const;
+    void update_conditions(const PoolSpace& pool, Sequence applied_sequence);
+    // Leaves SpaceUsage::unflushed_bytes at 0.
+    SpaceUsage get_usage() const;
 
 private:
     Task<> schedule_merges();
     std::optional<CollectionPlan> plan_next_pass() const;
+    size_t count_small_segments() const;
     RunList select_tier() const;
     Task<> merge_tier(RunList runs);
     Task<> collect_garbage(CollectionPlan plan);
@@ -34,9 +36,10 @@ private:
     SegmentDeleter& deleter_;
     const ShardId shard_;
     const size_t segment_block_capacity_;
-    GroupSpace group_;
-    uint64_t other_stored_bytes_ = 0;  // Of the other shards in `group_`.
-    double mean_unflushed_bytes_ = 0;  // Of the group.
+    Rebalancer rebalancer_;
+    PoolSpace pool_;
+    uint64_t other_stored_bytes_ = 0;  // Of the other shards in `pool_`.
+    double mean_unflushed_bytes_ = 0;  // Of the pool.
     Sequence applied_sequence_ = 0;
     Instant last_activity_time_;
     Instant cooldown_end_time_;  // Passes that are not urgent wait until then.

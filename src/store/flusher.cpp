@@ -1,7 +1,6 @@
 #include "store/flusher.h"
 
 #include "store/collection_policy.h"
-#include "store/group_space.h"
 #include "store/segment_packer.h"
 
 namespace vdarray {
@@ -36,8 +35,8 @@ void Flusher::request_flush(Sequence sequence) {
     buffer_.get_change_condition().notify_all();
 }
 
-void Flusher::set_group_space(const GroupSpace& group) {
-    const uint64_t credit = get_flush_credit(group, buffer_.get_size(), segment_size_, log_.is_nearly_full());
+void Flusher::set_pool_space(const PoolSpace& pool) {
+    const uint64_t credit = get_flush_credit(pool, buffer_.get_size(), segment_size_, log_.is_nearly_full());
     const uint64_t min_credit = flushes_.empty() ? segment_size_ / kMaxHeartbeatsPerFlush : 0;
     space_credit_ = std::min<int64_t>(space_credit_, 0) + std::max(credit, min_credit);
     buffer_.get_change_condition().notify_all();

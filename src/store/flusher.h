@@ -15,7 +15,7 @@ public:
     // Flushes the records up to `sequence` without waiting for a full memtable.
     void request_flush(Sequence sequence);
     // Sets how much may be flushed until the next call.
-    void set_group_space(const GroupSpace& group);
+    void set_pool_space(const PoolSpace& pool);
 
 private:
     struct Flush {

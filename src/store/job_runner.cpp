@@ -11,12 +11,12 @@ constexpr size_t kResidentRunSizeDivisor = 32;
 JobRunner::JobRunner(const StoreOptions& options)
     : random_(options.runtime.random), threads_(options.background_threads) {
     const StoreMetrics metrics(options.runtime.metrics);
-    const auto next_segment_number = std::make_shared<std::atomic<uint64_t>>(0);
+    const auto allocator = std::make_shared<SegmentAllocator>(
+        options.epoch, get_shard_group(options.address.shard, options.address.original_drive_group_count));
     for (const BackgroundThread& thread : threads_) {
         contexts_.push_back({.executor = thread.tasks->get_executor(),
                              .reader = {*thread.storage, options.address},
-                             .epoch = options.epoch,
-                             .next_segment_number = next_segment_number,
+                             .allocator = allocator,
                              .strip_size = options.config.store.strip_size,
                              .max_resident_run_size = options.map_cache_size / kResidentRunSizeDivisor,
                              .metrics = metrics});

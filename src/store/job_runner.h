@@ -1,30 +1,43 @@
 // Runs a store's jobs on the background threads.
 #pragma once
 
-#include <atomic>
+#include <mutex>
 
 #include "io/async.h"
 #include "store/chunk.h"
+#include "store/segment_placement.h"
 #include "store/store.h"
 #include "store/store_metrics.h"
 
 namespace vdarray {
 
-// The bytes of the segments that a job has started to write.
-using WrittenByteCount = std::shared_ptr<std::atomic<uint64_t>>;
+// The bytes of the segments that a job has started to write. Thread-safe.
+class WrittenBytes {
+public:
+    void add_bytes(size_t drive_group, uint64_t size) {
+        const std::lock_guard lock(mutex_);
+        bytes_.add_bytes(drive_group, size);
+    }
+    DriveGroupBytes get_bytes() const {
+        const std::lock_guard lock(mutex_);
+        return bytes_;
+    }
+
+private:
+    mutable std::mutex mutex_;
+    DriveGroupBytes bytes_;
+};
+using WrittenByteCount = std::shared_ptr<WrittenBytes>;
 
 // What a job may use besides its own inputs. A job can outlive its store, so nothing here refers to the store.
 struct JobContext {
     Executor& executor;
     ChunkReader reader;
-    Epoch epoch;
-    std::shared_ptr<std::atomic<uint64_t>> next_segment_number;
+    std::shared_ptr<SegmentAllocator> allocator;
     size_t strip_size = 0;
     size_t max_resident_run_size = 0;
     StoreMetrics metrics;
     WrittenByteCount written_bytes;  // May be null.
-
-    SegmentId allocate_segment_id() const { return {epoch, next_segment_number->fetch_add(1)}; }
 };
 
 class JobRunner {
@@ -46,7 +59,9 @@ public:
         contexts_[select_thread()].executor.post([value = std::move(value)] {});
     }
     // A job that starts after this call writes no segment with a lower id.
-    SegmentId get_next_segment_id() const { return {contexts_.front().epoch, *contexts_.front().next_segment_number}; }
+    SegmentId get_next_segment_id() const { return contexts_.front().allocator->get_next_id(); }
+    void set_pool_space(const PoolSpace& pool) { contexts_.front().allocator->set_pool_space(pool); }
+    const ShardAddress& get_address() const { return contexts_.front().reader.shard; }
     const StoreMetrics& get_metrics() const { return contexts_.front().metrics; }
 
 private:

@@ -45,6 +45,8 @@ Manifest::Manifest(const StoreOptions& options, JobRunner& jobs)
 Task<> Manifest::open_runs(Bytes encoded_state) {
     const Result<ManifestState> state = decode_state(encoded_state);
     if (state.ok()) state_ = *state;
+    if (state_.version == 1)
+        state_.drive_group_bytes.add_bytes(jobs_.get_address().get_drive_group({}), state_.stored_bytes);
     for (;;) {
         Result<RunList> runs = co_await jobs_.run_job([state](auto& context) { return load_runs(context, state); });
         if (runs.ok()) co_return set_runs(*std::move(runs));
@@ -63,25 +65,39 @@ Task<> Manifest::wait_until_open() {
     while (!is_open()) co_await changed_.wait();
 }
 
-uint64_t Manifest::get_pinned_bytes() const {
-    uint64_t size = 0;
-    for (const auto& [first_segment, job] : pins_) size += std::max(job.expected_bytes, job.written_bytes->load());
-    return size;
+SpaceUsage Manifest::get_usage_with_jobs() const {
+    SpaceUsage usage{.stored_bytes = state_.stored_bytes,
+                     .live_bytes = state_.live_bytes,
+                     .unmerged_bytes = unmerged_bytes_,
+                     .drive_group_bytes = state_.drive_group_bytes};
+    for (const auto& [first_segment, job] : pins_) {
+        const DriveGroupBytes written_bytes = job.written_bytes->get_bytes();
+        usage.drive_group_bytes.add_bytes(written_bytes);
+        usage.stored_bytes += std::max(job.expected_bytes, written_bytes.get_total());
+    }
+    return usage;
 }
 
 void Manifest::set_runs(RunList runs) {
     std::erase(runs, nullptr);
     state_ = {};
+    unmerged_bytes_ = 0;
     for (const RunPointer& run : runs) {
         state_.runs.push_back(run->reference);
         state_.stored_bytes += run->usage.stored_bytes;
-        if (run->footer.tier == kBottomTier) state_.live_bytes += run->usage.live_bytes;
+        state_.drive_group_bytes.add_bytes(run->drive_group_bytes);
+        if (run->footer.tier == kBottomTier) {
+            state_.live_bytes += run->usage.live_bytes;
+        } else {
+            unmerged_bytes_ += run->usage.stored_bytes;
+        }
     }
     runs_ = std::make_shared<const RunList>(std::move(runs));
     changed_.notify_all();
 }
 
 void Manifest::add_flushed_run(RunPointer run, Sequence flushed_sequence) {
+    if (run && flush_observer_) flush_observer_(*run);
     RunList runs{std::move(run)};
     runs.insert(runs.end(), runs_->begin(), runs_->end());
     flushed_sequence_ = flushed_sequence;

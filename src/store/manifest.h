@@ -1,6 +1,7 @@
 // The runs of a shard, and through them its segments, as they change from checkpoint to checkpoint.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "store/run_merger.h"
@@ -13,13 +14,14 @@ struct ManifestState {
     uint64_t stored_bytes = 0;
     uint64_t live_bytes = 0;
     std::vector<RunReference> runs;  // From newest to oldest.
+    DriveGroupBytes drive_group_bytes;
 
-    VDARRAY_FIELDS(version, stored_bytes, live_bytes, runs)
+    VDARRAY_FIELDS(version, stored_bytes, live_bytes, runs, kSinceVersion2, drive_group_bytes)
 };
 
 struct JobSize {
     uint64_t expected_bytes = 0;
-    WrittenByteCount written_bytes = std::make_shared<std::atomic<uint64_t>>(0);
+    WrittenByteCount written_bytes = std::make_shared<WrittenBytes>();
 };
 
 // Changes take effect in memory at once, and reach the root by group commit.
@@ -53,10 +55,12 @@ public:
     Task<> wait_until_open();
     // Notified when an attempt to open ends, and when the runs change.
     Condition& get_change_condition() { return changed_; }
+    void set_flush_observer(std::function<void(const Run&)> observer) { flush_observer_ = std::move(observer); }
     // Returns the size of the segments that the runs hold, and of the live chunks at the last collection pass.
     RunUsage get_usage() const { return {state_.stored_bytes, state_.live_bytes}; }
-    // Returns the size of the segments that running jobs have written or expect to write.
-    uint64_t get_pinned_bytes() const;
+    const DriveGroupBytes& get_drive_group_bytes() const { return state_.drive_group_bytes; }
+    // Returns the usage of the runs, and of the segments that running jobs have written or expect to write.
+    SpaceUsage get_usage_with_jobs() const;
 
     // The remaining methods require is_open().
     std::shared_ptr<const RunList> get_runs() const { return runs_; }
@@ -83,6 +87,7 @@ private:
     JobRunner& jobs_;
     const ShardId shard_;
     ManifestState state_;
+    uint64_t unmerged_bytes_ = 0;
     std::shared_ptr<const RunList> runs_;
     bool has_open_failed_ = false;
     Sequence flushed_sequence_;
@@ -91,6 +96,7 @@ private:
     uint64_t requested_commit_number_ = 0;
     uint64_t completed_commit_number_ = 0;
     SegmentId committed_floor_;
+    std::function<void(const Run&)> flush_observer_;
     Condition changed_;
     Condition commit_requested_;
     Condition committed_;

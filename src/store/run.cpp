@@ -73,7 +73,8 @@ ChunkLocation RunFooter::register_chunk(const ChunkAddress& address) {
     return {static_cast<uint32_t>(segments.size() - 1), address.offset, address.length, address.strip_index};
 }
 
-Run::Run(RunReference reference, RunFooter stored_footer, std::span<const ChunkAddress> footer_chunks)
+Run::Run(const ShardAddress& shard, RunReference reference, RunFooter stored_footer,
+         std::span<const ChunkAddress> footer_chunks)
     : reference(reference), footer(std::move(stored_footer)), cached_partitions(footer.partitions.size()) {
     for (const ChunkAddress& address : footer_chunks) {
         footer.register_chunk(address);
@@ -82,7 +83,10 @@ Run::Run(RunReference reference, RunFooter stored_footer, std::span<const ChunkA
     for (const SegmentUsage& segment : footer.segments) {
         usage.stored_bytes += segment.stored_bytes;
         usage.live_bytes += segment.live_bytes;
+        drive_group_bytes.add_bytes(shard.get_drive_group(segment.id), segment.stored_bytes);
+        if (segment.live_block_count > 0) live_sizes.push_back(segment.live_bytes);
     }
+    std::ranges::sort(live_sizes);
 }
 
 Task<Result<RunPointer>> load_run(const ChunkReader& reader, RunReference reference) {
@@ -101,7 +105,7 @@ Task<Result<RunPointer>> load_run(const ChunkReader& reader, RunReference refere
     if (footer->partitions.empty() || !is_index_well_formed(footer->partitions, *footer)) {
         co_return make_structure_error("footer", reference);
     }
-    co_return std::make_shared<const Run>(reference, *std::move(footer), footer_chunks);
+    co_return std::make_shared<const Run>(reader.shard, reference, *std::move(footer), footer_chunks);
 }
 
 Task<Result<std::shared_ptr<Partition>>> load_partition(const ChunkReader& reader, const Run& run, size_t index) {

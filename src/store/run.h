@@ -9,6 +9,7 @@
 #include "store/bloom_filter.h"
 #include "store/chunk.h"
 #include "store/map_entry.h"
+#include "store/pool_space.h"
 
 namespace vdarray {
 
@@ -63,6 +64,7 @@ struct RunFooter {
     uint64_t tombstone_block_count = 0;
     std::vector<SegmentUsage> segments;
     std::vector<IndexEntry> partitions;
+    std::vector<VolumeUsage> volumes;  // Ascending.
 
     // Adds the chunk's segment to `segments` unless it is the last one, and extends its stored_bytes over the chunk.
     ChunkLocation register_chunk(const ChunkAddress& address);
@@ -70,7 +72,7 @@ struct RunFooter {
         return {segments[location.segment_index].id, location.strip_index, location.offset, location.length};
     }
 
-    VDARRAY_FIELDS(tier, entry_count, tombstone_block_count, segments, partitions)
+    VDARRAY_FIELDS(tier, entry_count, tombstone_block_count, segments, partitions, kSinceVersion2, volumes)
 };
 
 // A footer that exceeds one chunk is split, and the list of its chunks is stored in the same way, `depth` times over.
@@ -90,13 +92,16 @@ struct RunUsage {
 struct Run {
     // `footer_chunks` holds the chunks that `reference` leads to, in the order written. A stored footer cannot
     // account for them itself.
-    Run(RunReference reference, RunFooter footer, std::span<const ChunkAddress> footer_chunks);
+    Run(const ShardAddress& shard, RunReference reference, RunFooter footer,
+        std::span<const ChunkAddress> footer_chunks);
 
     bool is_resident() const { return resident_bytes > 0; }
 
     RunReference reference;
     RunFooter footer;
     RunUsage usage;
+    DriveGroupBytes drive_group_bytes;
+    std::vector<uint32_t> live_sizes;  // Ascending: the live bytes of each segment that has live blocks.
     size_t resident_bytes = 0;
     // Parallel to footer.partitions. In a resident run, every partition and page is present and never changes, so any
     // thread may use them. In other runs, they belong to the BlockMap on the shard's worker.

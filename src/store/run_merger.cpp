@@ -33,6 +33,15 @@ RunMerger::RunMerger(const ChunkReader& reader, const RunList& runs) : reader_(r
     }
 }
 
+void RunMerger::set_key_range(KeyRange keys) {
+    position_ = keys.begin;
+    end_ = keys.end;
+    for (Cursor& cursor : cursors_) {
+        const size_t count = count_index_entries_up_to(cursor.run->footer.partitions, keys.begin);
+        if (count > cursor.next_partition_index) cursor.next_partition_index = count - 1;
+    }
+}
+
 std::vector<SegmentUsage> RunMerger::get_uncounted_segments() const {
     std::vector<SegmentUsage> segments;
     segments.reserve(segments_.size());
@@ -59,9 +68,9 @@ Task<Status> RunMerger::read_next_partition(Cursor& cursor) {
 }
 
 Task<Result<EntryList>> RunMerger::read_next_entries() {
-    KeyRange window{position_, kAllKeys.end};
+    KeyRange window{position_, end_};
     for (Cursor& cursor : cursors_) {
-        if (cursor.next_partition_index == 0 || cursor.get_next_partition_key() <= position_) {
+        if (cursor.get_next_partition_key() <= position_) {
             CO_RETURN_IF_ERROR(co_await read_next_partition(cursor));
         }
         window.end = std::min(window.end, cursor.get_next_partition_key());

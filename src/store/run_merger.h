@@ -11,11 +11,13 @@ public:
     // `reader` and `runs` must outlive the merger.
     RunMerger(const ChunkReader& reader, const RunList& runs);
 
+    // Restricts the merge to `keys`, which must not begin before the entries read so far end.
+    void set_key_range(KeyRange keys);
     // Returns the unreleased segments of all the runs. The merged entries refer to this table.
     const std::vector<SegmentUsage>& get_segments() const { return segments_; }
     // Returns get_segments() with no live chunks counted.
     std::vector<SegmentUsage> get_uncounted_segments() const;
-    bool is_finished() const { return position_ == kAllKeys.end; }
+    bool is_finished() const { return position_ == end_; }
     // Returns the next entries, which may be none.
     Task<Result<EntryList>> read_next_entries();
 
@@ -35,6 +37,7 @@ private:
     std::vector<SegmentUsage> segments_;
     std::vector<Cursor> cursors_;
     BlockKey position_ = kAllKeys.begin;
+    BlockKey end_ = kAllKeys.end;
 };
 
 // The runs that replace the inputs of a merge.

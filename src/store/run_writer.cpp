@@ -13,7 +13,8 @@ constexpr size_t kMaxPartitionTombstoneCount = 128;
 }  // namespace
 
 RunWriter::RunWriter(const JobContext& context, const SegmentCounters& counters, Options options)
-    : packer_(context, counters),
+    : packer_(context, counters, options.placement),
+      shard_(context.reader.shard),
       is_base_(options.is_base),
       max_resident_bytes_(context.max_resident_run_size),
       footer_{.tier = options.tier, .segments = std::move(options.inherited_segments)} {}
@@ -25,6 +26,7 @@ ChunkLocation RunWriter::write_block(BlockKey key, ByteSpan bytes, uint32_t chec
 void RunWriter::add_entry(const MapEntry& entry) {
     if (entry.is_tombstone() && is_base_) return;
     if (!partition_first_key_) partition_first_key_ = entry.keys.begin;
+    count_volume_entry(entry, footer_.volumes);
     if (entry.is_tombstone()) {
         add_tombstone(entry.keys);
     } else {
@@ -111,7 +113,7 @@ RunPointer RunWriter::finish_run(std::vector<SegmentUsage>& released) {
     std::vector<ChunkAddress> footer_chunks;
     const RunReference reference = write_footer(footer_chunks);
     packer_.seal_segment();
-    const auto run = std::make_shared<Run>(reference, std::move(footer_), footer_chunks);
+    const auto run = std::make_shared<Run>(shard_, reference, std::move(footer_), footer_chunks);
     if (!resident_partitions_.empty()) {
         run->cached_partitions = std::move(resident_partitions_);
         run->resident_bytes = resident_bytes_;

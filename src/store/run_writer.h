@@ -15,6 +15,7 @@ public:
         bool is_base = false;  // No older run exists, so tombstones and filters are omitted.
         // The segments of the merged runs, with no live chunks counted. Entries may refer to them by index.
         std::vector<SegmentUsage> inherited_segments;
+        Placement placement = Placement::kProportional;
     };
 
     RunWriter(const JobContext& context, const SegmentCounters& counters, Options options);
@@ -41,6 +42,7 @@ private:
     RunReference write_footer(std::vector<ChunkAddress>& footer_chunks);
 
     SegmentPacker packer_;
+    const ShardAddress& shard_;
     const bool is_base_;
     const size_t max_resident_bytes_;
     RunFooter footer_;

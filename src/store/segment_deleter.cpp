@@ -44,7 +44,9 @@ void SegmentDeleter::schedule_deletion(std::vector<SegmentUsage> segments, RunLi
 }
 
 Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunList retired_runs) {
-    for (const SegmentUsage& segment : segments) pending_bytes_ += segment.stored_bytes;
+    for (const SegmentUsage& segment : segments) {
+        pending_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), segment.stored_bytes);
+    }
     co_await manifest_.commit_changes();
     if (!segments.empty()) {
         const SegmentId highest_id = std::ranges::max(segments, {}, &SegmentUsage::id).id;
@@ -67,7 +69,7 @@ Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunLi
 Task<> SegmentDeleter::delete_batch(std::span<const SegmentUsage> segments) {
     std::vector<SegmentId> ids;
     for (const SegmentUsage& segment : segments) {
-        pending_bytes_ -= segment.stored_bytes;
+        pending_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), -int64_t{segment.stored_bytes});
         ids.push_back(segment.id);
     }
     co_await jobs_.run_job([ids = std::move(ids)](const JobContext& context) {

@@ -17,7 +17,7 @@ public:
     void schedule_deletion(std::vector<SegmentUsage> segments, RunList retired_runs);
     // Lists the bucket at increasing intervals, because a deposed owner can go on uploading. Never returns.
     Task<> sweep_orphans();
-    uint64_t get_pending_bytes() const { return pending_bytes_; }
+    const DriveGroupBytes& get_pending_bytes() const { return pending_bytes_; }
 
 private:
     Task<> delete_segments(std::vector<SegmentUsage> segments, RunList retired_runs);
@@ -28,7 +28,7 @@ private:
     JobRunner& jobs_;
     Manifest& manifest_;
     const ShardId shard_;
-    uint64_t pending_bytes_ = 0;
+    DriveGroupBytes pending_bytes_;
     TaskScope scope_;
 };
 

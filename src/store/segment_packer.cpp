@@ -24,8 +24,8 @@ size_t get_segment_pipeline_depth(size_t strip_size) {
     return std::clamp<size_t>(kPipelineBytes / (kDataStripCount * strip_size), 3, 20);
 }
 
-SegmentPacker::SegmentPacker(const JobContext& context, const SegmentCounters& counters)
-    : context_(context), counters_(counters), scope_(context.executor) {}
+SegmentPacker::SegmentPacker(const JobContext& context, const SegmentCounters& counters, Placement placement)
+    : context_(context), counters_(counters), placement_(placement), scope_(context.executor) {}
 
 ChunkAddress SegmentPacker::append_chunk(BlockKey key, ByteSpan bytes, uint32_t checksum) {
     ASSERT_INVARIANT(bytes.size() <= get_max_chunk_length(), "a chunk of {} bytes exceeds store.strip_size={}",
@@ -49,7 +49,7 @@ void SegmentPacker::select_strip(size_t size) {
         seal_segment();
     }
     segment_.emplace(context_.strip_size);
-    segment_id_ = context_.allocate_segment_id();
+    segment_id_ = context_.allocator->allocate_id(placement_);
 }
 
 void SegmentPacker::seal_segment() {
@@ -60,7 +60,9 @@ void SegmentPacker::seal_segment() {
 Task<> SegmentPacker::write_segment(SegmentId id, SegmentData data) {
     const size_t size = kDataStripCount * std::ranges::max(data.get_sizes());
     ++in_flight_count_;
-    if (context_.written_bytes) *context_.written_bytes += size;
+    const size_t drive_group = context_.reader.shard.get_drive_group(id);
+    context_.allocator->refund_space(drive_group, placement_, 1 - 1.0 * size / (kDataStripCount * context_.strip_size));
+    if (context_.written_bytes) context_.written_bytes->add_bytes(drive_group, size);
     co_await context_.reader.storage.write_segment(context_.reader.shard, id, std::move(data));
     --in_flight_count_;
     counters_.segments.Increment();

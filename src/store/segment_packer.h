@@ -13,7 +13,8 @@ size_t get_segment_pipeline_depth(size_t strip_size);
 // common length, so they are filled evenly.
 class SegmentPacker {
 public:
-    SegmentPacker(const JobContext& context, const SegmentCounters& counters);
+    SegmentPacker(const JobContext& context, const SegmentCounters& counters,
+                  Placement placement = Placement::kProportional);
 
     // `checksum` is the CRC32C of `bytes`, which must not exceed get_max_chunk_length().
     ChunkAddress append_chunk(BlockKey key, ByteSpan bytes, uint32_t checksum);
@@ -32,6 +33,7 @@ private:
 
     const JobContext& context_;
     const SegmentCounters& counters_;
+    const Placement placement_;
     std::optional<SegmentData> segment_;
     SegmentId segment_id_;
     uint8_t strip_index_ = 0;

@@ -2,15 +2,20 @@
 
 #include "store/compactor.h"
 #include "store/flusher.h"
-#include "store/group_space.h"
+#include "store/volume_usage_tracker.h"
 
 namespace vdarray {
 namespace {
+
+// This part of the map cache is divided equally among all shards, and the rest among the owned ones by their size.
+constexpr double kEqualMapCacheFraction = 1.0 / 8;
 
 class ShardStore final : public Store {
 public:
     explicit ShardStore(const StoreOptions& options)
         : applied_sequence_(options.last_recovered_sequence),
+          equal_map_cache_size_(options.map_cache_size),
+          total_map_cache_size_(options.config.controller.map_cache_size),
           jobs_(options),
           buffer_(options, jobs_),
           replay_(options, buffer_),
@@ -19,6 +24,7 @@ public:
           deleter_(options, jobs_, manifest_),
           flusher_(options, jobs_, buffer_, manifest_, reader_),
           compactor_(options, jobs_, manifest_, deleter_),
+          volume_usage_(options, jobs_, manifest_),
           scope_(options.runtime.executor) {
         scope_.spawn(run_background_work());
     }
@@ -40,21 +46,23 @@ public:
 
     double get_backpressure() const override { return std::max(buffer_.get_backpressure(), space_backpressure_); }
     bool is_full() const override { return is_full_; }
-    void set_group_space(const GroupSpace& space) override {
-        is_full_ = is_group_full(space);
+    void set_pool_space(const PoolSpace& space) override {
+        is_full_ = is_pool_full(space);
         space_backpressure_ = get_space_backpressure(space);
-        buffer_.set_capacity_scale(space.write_buffer_scale);
-        flusher_.set_group_space(space);
+        buffer_.set_pool_space(space);
+        if (space.controller_stored_bytes > 0) resize_map_cache(space.controller_stored_bytes);
+        jobs_.set_pool_space(space);
+        flusher_.set_pool_space(space);
         compactor_.update_conditions(space, applied_sequence_);
     }
 
     StoreStatus get_status() const override {
-        StoreStatus status{.usage = {.stored_bytes = compactor_.get_stored_bytes(),
-                                     .live_bytes = manifest_.get_usage().live_bytes,
-                                     .unflushed_bytes = buffer_.get_size() + replay_.estimate_unindexed_bytes()},
+        StoreStatus status{.usage = compactor_.get_usage(),
                            .replay_remaining_bytes = replay_.get_remaining_bytes(),
                            .write_buffer_fill = buffer_.get_fill(),
-                           .is_full = is_full_};
+                           .is_full = is_full_,
+                           .volumes = volume_usage_.get_usages()};
+        status.usage.unflushed_bytes = buffer_.get_size() + replay_.estimate_unindexed_bytes();
         if (const auto& memtables = buffer_.get_memtables(); !memtables.empty()) {
             status.oldest_unflushed_age = scope_.get_executor().get_time() - memtables.front()->get_creation_time();
         }
@@ -62,6 +70,12 @@ public:
     }
 
 private:
+    void resize_map_cache(uint64_t controller_stored_bytes) {
+        const double share = std::min(1.0, 1.0 * manifest_.get_usage().stored_bytes / controller_stored_bytes);
+        reader_.set_map_cache_size(
+            std::lerp(share * total_map_cache_size_, equal_map_cache_size_, kEqualMapCacheFraction));
+    }
+
     Task<> run_background_work() {
         co_await replay_.wait_for_headers();
         flusher_.start_flushing();
@@ -71,6 +85,8 @@ private:
     }
 
     Sequence applied_sequence_;
+    const uint64_t equal_map_cache_size_;
+    const uint64_t total_map_cache_size_;
     bool is_full_ = false;
     double space_backpressure_ = 0;
     JobRunner jobs_;
@@ -81,6 +97,7 @@ private:
     SegmentDeleter deleter_;
     Flusher flusher_;
     Compactor compactor_;
+    VolumeUsageTracker volume_usage_;
     TaskScope scope_;
 };
 

@@ -7,6 +7,8 @@
 #include "format/record.h"
 #include "format/root.h"
 #include "segment/segment_storage.h"
+#include "store/pool_space.h"
+#include "store/volume_usage.h"
 
 namespace vdarray {
 
@@ -39,28 +41,13 @@ struct BackgroundThread {
     SegmentStorage* storage = nullptr;
 };
 
-// Sizes count data strips only, without parity.
-struct SpaceUsage {
-    uint64_t stored_bytes = 0;  // Segments from the start of their writing to the start of their deletion.
-    uint64_t live_bytes = 0;    // The store's estimate of what collection could not reclaim.
-    uint64_t unflushed_bytes = 0;
-
-    VDARRAY_FIELDS(stored_bytes, live_bytes, unflushed_bytes)
-};
-
-struct GroupSpace {
-    uint64_t capacity_bytes = 0;  // drive.data_capacity * kDataStripCount.
-    SpaceUsage usage;             // Sum over the group's shards on both controllers.
-    // The shard may use this multiple of StoreOptions::write_buffer_size. See compute_write_buffer_scale().
-    double write_buffer_scale = 1;
-};
-
 struct StoreStatus {
     SpaceUsage usage;
     uint64_t replay_remaining_bytes = 0;  // Recovered payloads that are neither in memory nor flushed.
     Duration oldest_unflushed_age{};
     double write_buffer_fill = 0;  // In multiples of StoreOptions::write_buffer_size, without a recovered backlog.
     bool is_full = false;
+    std::vector<VolumeUsage> volumes;  // Ascending. Omits the volumes without flushed data.
 };
 
 // The references outlive the store and its background tasks, except `log`, which outlives only the store.
@@ -101,7 +88,7 @@ public:
     // Cheap. While true, the owner refuses Operation::kWrite with ENOSPC, and admits the other operations.
     virtual bool is_full() const = 0;
     // Called about every heartbeat interval.
-    virtual void set_group_space(const GroupSpace& space) = 0;
+    virtual void set_pool_space(const PoolSpace& space) = 0;
     virtual StoreStatus get_status() const = 0;
 };
 

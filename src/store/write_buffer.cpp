@@ -13,9 +13,11 @@ constexpr size_t kMinMemtableCount = 3;     // One fills while two are flushed.
 constexpr double kCompressionRatioMargin = 0.92;
 constexpr double kMaxCompressionRatio = 4;
 
-// Multiples of a shard's share. The maximum bounds the backlog that one takeover has to replay.
+// Multiples of a shard's share.
 constexpr double kMinCapacityScale = 0.25;
-constexpr double kMaxCapacityScale = 4;
+// Beyond this, a shard borrows only from shards without unflushed data, so that a bulk writer does not use up the
+// memory with which the others outlast a bucket outage, and only if the pool has room for that much new data.
+constexpr double kBurstCapacityScale = 4;
 constexpr double kCapacityScaleStep = 1.0 / 16;
 // A falling limit raises a shard's fill to at most this fraction of it, which throttles its writes without a stall.
 constexpr double kMaxFillAfterShrinking = 0.85;
@@ -28,8 +30,9 @@ constexpr double kReturnedShareOfFlush = 0.5;
 // Every shard keeps room to double before the next heartbeat. A throttled shard is above half of the limit, so the
 // limit does not follow its size, and the loop through the heartbeats cannot oscillate.
 double compute_write_buffer_scale(std::span<const double> fills) {
-    double scale = kMaxCapacityScale;
-    for (; scale > kMinCapacityScale; scale -= kCapacityScaleStep) {
+    const double active_count = std::ranges::count_if(fills, [](double fill) { return fill > 0; });
+    double scale = std::max(kBurstCapacityScale, fills.size() - std::max(0.0, active_count - 1));
+    for (; scale > kMinCapacityScale; scale -= kCapacityScaleStep * std::ceil(scale / kBurstCapacityScale)) {
         double total = 0;
         for (const double fill : fills) {
             total += std::max(fill / kMaxFillAfterShrinking, std::min(scale, 2 * fill + kMinCapacityScale));
@@ -56,9 +59,10 @@ void WriteBuffer::set_compression_ratio(double ratio) {
     limits_.size = std::min(2 * limits_.block_count * kBlockSize, capacity_ / kMinMemtableCount);
 }
 
-void WriteBuffer::set_capacity_scale(double scale) {
-    granted_scale_ = scale;
-    capacity_scale_ = std::max(scale, std::min(capacity_scale_, get_fill() / kMaxFillAfterShrinking));
+void WriteBuffer::set_pool_space(const PoolSpace& pool) {
+    const double free_bytes = 1.0 * pool.capacity_bytes - pool.usage.live_bytes - pool.usage.unmerged_bytes;
+    granted_scale_ = std::min(pool.write_buffer_scale, std::max(kBurstCapacityScale, free_bytes / capacity_));
+    capacity_scale_ = std::max(granted_scale_, std::min(capacity_scale_, get_fill() / kMaxFillAfterShrinking));
 }
 
 void WriteBuffer::add_record(Record record) {

@@ -38,7 +38,7 @@ public:
     void remove_oldest_memtable();
     // Sizes the next memtables so that they fill a segment at this ratio of input to output bytes.
     void set_compression_ratio(double ratio);
-    void set_capacity_scale(double scale);
+    void set_pool_space(const PoolSpace& pool);
 
     // Notified when a memtable is created, frozen by its limits, given its last payload or given a discard.
     Condition& get_change_condition() { return changed_; }

@@ -12,7 +12,7 @@ from checked_load import run_checked_load, wait_until_balanced, wait_until_sole_
 from harness import CONTROLLERS, DRIVES, KIB, MIB, OBJECT_STORE, wait_until
 
 DRIVE_CAPACITY = 32 * MIB
-GROUP_CAPACITY = 5 * DRIVE_CAPACITY
+ARRAY_CAPACITY = 10 * DRIVE_CAPACITY
 SMALL_ARRAY = {"drive.data_capacity": DRIVE_CAPACITY, "store.strip_size": "128KiB", "store.flush_age": "200ms"}
 PARITY_FACTOR = 7 / 5
 
@@ -93,33 +93,60 @@ def test_discard_of_ten_terabytes_leaves_other_volumes_alone(make_cluster):
 def test_overwrites_run_at_three_quarters_fill(make_cluster):
     cluster = make_cluster().start(SMALL_ARRAY)
     cluster.create_volumes("data")
-    expected = bytearray(os.urandom(GROUP_CAPACITY * 3 // 4))
+    expected = bytearray(os.urandom(ARRAY_CAPACITY * 3 // 4))
     write_and_flush(cluster, "data", expected)
 
     generator = random.Random(1)
     with cluster.open_volume("data") as handle:
-        for _ in range(GROUP_CAPACITY // (64 * KIB)):
+        for _ in range(ARRAY_CAPACITY // (64 * KIB)):
             offset = generator.randrange(len(expected) // (64 * KIB)) * 64 * KIB
             expected[offset:offset + 64 * KIB] = data = generator.randbytes(64 * KIB)
             handle.pwrite(data, offset)
-    wait_until_space_at_most(cluster, GROUP_CAPACITY)
+    wait_until_space_at_most(cluster, ARRAY_CAPACITY)
     assert cluster.read_volume("data", len(expected), controller=1) == expected
     cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("shares", [[1], [0.57, 0.04, 0.02, 0.37]], ids=["one-volume", "uneven-volumes"])
+def test_any_mix_of_volumes_fills_the_drive_groups_evenly(make_cluster, shares):
+    cluster = make_cluster().start(SMALL_ARRAY)
+    contents = {}
+    for index, share in enumerate(shares):
+        name = f"volume-{index}"
+        contents[name] = os.urandom(int(0.81 * share * ARRAY_CAPACITY) // MIB * MIB)
+        cluster.create_volumes(name)
+        cluster.write_volume(name, contents[name])
+    capacity = cluster.wait_until_flushed()["capacity"]
+    assert capacity["total_bytes"] == ARRAY_CAPACITY
+    assert capacity["is_low"]
+
+    nodes = cluster.get_nodes()
+    fills = [measure_directory(nodes[name]["data_directory"]) / DRIVE_CAPACITY for name in DRIVES]
+    assert max(fills) - min(fills) < 0.03
+    expected_sizes = {name: (len(data), len(data)) for name, data in contents.items()}
+
+    def get_volume_sizes():
+        volumes = cluster.list_volumes()
+        return {name: (volume["allocated_bytes"], volume["stored_bytes"]) for name, volume in volumes.items()}
+
+    wait_until(lambda: get_volume_sizes() == expected_sizes, "each volume reports its size")
+    for name, data in contents.items():
+        assert cluster.read_volume(name, len(data)) == data
 
 
 def fill_volume(cluster, volume, data):
     """Appends data repeatedly until it is refused. Returns the bytes written, and whether status warned first."""
     has_warned = False
     with cluster.open_volume(volume) as handle:
-        for offset in range(0, 2 * GROUP_CAPACITY, len(data)):
+        for offset in range(0, 2 * ARRAY_CAPACITY, len(data)):
             try:
                 handle.pwrite(data, offset)
             except nbd.Error as error:
                 assert error.errnum == errno.ENOSPC
                 return offset, has_warned
-            if offset >= 0.7 * GROUP_CAPACITY:
+            if offset >= 0.7 * ARRAY_CAPACITY:
                 has_warned |= has_problem(cluster.wait_until_flushed(), r"is \d+% full")
-    pytest.fail(f"{2 * GROUP_CAPACITY} bytes were accepted")
+    pytest.fail(f"{2 * ARRAY_CAPACITY} bytes were accepted")
 
 
 def is_write_accepted(cluster, volume):
@@ -138,7 +165,7 @@ def test_full_array_refuses_writes_until_space_is_freed(make_cluster, remedy):
     data = os.urandom(4 * MIB)
     size, has_warned = fill_volume(cluster, "filler", data)
     assert has_warned
-    assert 0.8 * GROUP_CAPACITY <= size <= GROUP_CAPACITY
+    assert 0.8 * ARRAY_CAPACITY <= size <= ARRAY_CAPACITY
     assert has_problem(cluster.wait_until_flushed(), "is full")
 
     owner = cluster.list_volumes()["filler"]["owner"]

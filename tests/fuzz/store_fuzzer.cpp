@@ -80,7 +80,7 @@ void run_fuzz_input(const FuzzInput& chunks) {
     simulation.try_run_task(harness.get_executor(), store.get_allocation(kVolume, 0, kGiB), 2s);
 
     // More runs and little space start merging and collection. A partial block is merged with the stored one.
-    harness.group_capacity = 64 * kKiB;
+    harness.pool_capacity = 64 * kKiB;
     for (uint64_t round = 0; round < 6; ++round) {
         harness.write(kVolume, round * kBlockSize, Buffer::allocate_zeroed(kSectorSize));
         store.request_flush();

@@ -157,7 +157,7 @@ StoreHarness::StoreHarness(Simulation& simulation, SegmentStorage& storage, Stor
             {&background_scopes_.emplace_back(process_.get_runtime(index).executor), &storage});
     }
     depose_owner();
-    scope_.spawn(report_group_space());
+    scope_.spawn(report_pool_space());
 }
 
 void StoreHarness::depose_owner() {
@@ -214,12 +214,13 @@ double StoreHarness::get_counter(const std::string& name, const Metrics::Labels&
     return process_.get_metrics().get_counter(name, "", labels).Value();
 }
 
-Task<> StoreHarness::report_group_space() {
+Task<> StoreHarness::report_pool_space() {
     for (;;) {
         co_await sleep_for(config_.array.heartbeat_interval);
         for (const Owner& owner : owners_) {
-            owner.store->set_group_space(
-                group_space.value_or(GroupSpace{group_capacity, owner.store->get_status().usage}));
+            owner.store->set_pool_space(pool_space.value_or(
+                PoolSpace::make(drive_groups.empty() ? std::vector{DriveGroupCapacity{pool_capacity}} : drive_groups,
+                                owner.store->get_status().usage)));
         }
     }
 }

@@ -103,9 +103,11 @@ public:
     DurableShardState& get_durable_state() { return state_; }
     double get_counter(const std::string& name, const Metrics::Labels& labels = {});
 
-    // Without this, each owner is told every heartbeat interval that it is alone in a group of `group_capacity`.
-    std::optional<GroupSpace> group_space;
-    uint64_t group_capacity = 1024 * kGiB;
+    // Without this, each owner is told every heartbeat interval that it is alone in a pool of `drive_groups`, or if
+    // that is empty, of one drive group of `pool_capacity`.
+    std::optional<PoolSpace> pool_space;
+    std::vector<DriveGroupCapacity> drive_groups;
+    uint64_t pool_capacity = 1024 * kGiB;
 
 private:
     struct Owner {
@@ -113,7 +115,7 @@ private:
         std::unique_ptr<Store> store;
     };
 
-    Task<> report_group_space();
+    Task<> report_pool_space();
 
     Simulation& simulation_;
     SimulatedProcess& process_;

@@ -181,6 +181,8 @@ components:
       properties:
         name: {$ref: "#/components/schemas/Name"}
         size_bytes: {type: integer}
+        allocated_bytes: {type: integer, description: Flushed blocks that have not been discarded.}
+        stored_bytes: {type: integer, description: "Those blocks after compression, without parity."}
         owner: {type: [string, "null"], description: The controller that owns its shard. Null during takeover.}
         id: {type: integer, description: Never reused.}
         shard: {type: integer}
@@ -230,6 +232,15 @@ components:
             total_bytes: {type: integer}
             used_bytes: {type: integer, description: "Flushed data after compression, including garbage."}
             live_bytes: {type: integer, description: The part that garbage collection last found live.}
+            is_low: {type: boolean, description: "The array is nearly full, or full."}
+            drive_groups:
+              type: array
+              items:
+                type: object
+                properties:
+                  total_bytes: {type: integer}
+                  used_bytes: {type: integer}
+            rebalance_remaining_bytes: {type: integer, description: Data that is due to move to emptier drive groups.}
             provisioned_bytes: {type: integer}
             volume_count: {type: integer}
         object_store:

@@ -2,33 +2,23 @@
 #include <fmt/format.h>
 
 #include "admin/health_checks/assessment.h"
+#include "controller/pool_status.h"
 
 namespace vdarray {
-namespace {
-
-constexpr double kCapacityWarningFraction = 0.75;
-
-void check_drive_group_capacity(HealthAssessment& assessment, size_t group) {
-    uint64_t live_bytes = 0;
-    bool is_full = false;
-    for (const ShardStatus* shard : assessment.list_drive_group_shards(group)) {
-        live_bytes += shard->usage.live_bytes;
-        is_full |= shard->is_full;
-    }
-    const double fraction = static_cast<double>(live_bytes) / assessment.config.get_group_capacity();
-    if (!is_full && fraction < kCapacityWarningFraction) return;
-    assessment.add_problem(is_full ? Health::kDegraded : Health::kHealthy,
-                           is_full ? fmt::format("group {} is full and refuses writes", group)
-                                   : fmt::format("group {} is {:.0f}% full", group, 100 * fraction),
-                           kCapacityAction);
-}
-
-}  // namespace
 
 void check_capacity(HealthAssessment& assessment) {
-    for (size_t group = 0; group < assessment.config.get_group_count(); ++group) {
-        check_drive_group_capacity(assessment, group);
+    if (std::ranges::any_of(assessment.status.shards, &ShardStatus::is_full)) {
+        assessment.add_problem(Health::kDegraded, "the array is full and refuses writes", kCapacityAction);
+        return;
     }
+    const PoolSpace pool = make_pool_space(assessment.config, assessment.status);
+    if (!is_pool_nearly_full(pool)) return;
+    const long percentage = std::lround(100.0 * pool.usage.live_bytes / pool.capacity_bytes);
+    const long max_percentage = std::lround(100 * get_max_live_fraction(pool));
+    std::string description = fmt::format("the array is {}% full", percentage);
+    if (max_percentage > percentage)
+        description += fmt::format(", or {}% if the latest writes are new data", max_percentage);
+    assessment.add_problem(Health::kHealthy, description, kCapacityAction);
 }
 
 }  // namespace vdarray

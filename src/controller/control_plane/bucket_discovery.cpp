@@ -81,7 +81,8 @@ Task<Status> check_strip_placement(Runtime runtime, ArrayId array_id, size_t gro
         start_after = page->objects.front().name;
         const std::optional<StripKey> key = parse_object_key(start_after);
         if (!key) continue;
-        if (key->drive / kGroupSize != get_shard_group(key->shard, group_count)) {
+        if (key->drive / kGroupSize >= group_count ||
+            key->drive / kGroupSize != get_segment_drive_group(key->shard, key->segment, group_count)) {
             co_return make_error(StatusCode::kFailedPrecondition,
                                  "array {:016x} did not have {} drives, as the bucket holds shard {} under drive index "
                                  "{}; list as many drives as that array had",
@@ -95,8 +96,7 @@ Task<Status> check_strip_placement(Runtime runtime, ArrayId array_id, size_t gro
 }
 
 Task<Result<bool>> has_shard_strips(Runtime runtime, ArrayId array_id, ShardId shard, size_t group_count) {
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        const uint16_t drive = get_shard_group(shard, group_count) * kGroupSize + slot;
+    for (size_t drive = 0; drive < group_count * kGroupSize; ++drive) {
         const Result<ObjectListing> page = co_await list_page(runtime, get_shard_prefix(array_id, drive, shard), "");
         CO_RETURN_IF_ERROR(page.status());
         if (!page->objects.empty()) co_return true;

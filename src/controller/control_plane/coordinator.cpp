@@ -25,7 +25,7 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       catalog_takeover_(drives_.get_catalog_group(), config_, context.controller, kCatalogShard),
       catalog_(runtime.replace_object_store(catalog_store_), config_, drives_.get_catalog_group(), catalog_takeover_,
                peer_, workers_),
-      collector_(runtime, config_, peer_, workers_),
+      collector_(runtime, config_, peer_, workers_, drives_),
       role_tasks_(runtime.executor),
       peer_requests_(runtime.executor),
       tasks_(runtime.executor) {

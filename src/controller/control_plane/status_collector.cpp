@@ -2,14 +2,17 @@
 
 #include <set>
 
+#include "controller/pool_status.h"
+
 namespace vdarray {
 
 StatusCollector::StatusCollector(const Runtime& runtime, const Config& config, PeerLink& peer,
-                                 const WorkerPool& workers)
+                                 const WorkerPool& workers, const DriveWatcher& drives)
     : runtime_(runtime),
       config_(config),
       peer_(peer),
       workers_(workers),
+      drives_(drives),
       traffic_start_time_(runtime.executor.get_time()),
       refreshes_(runtime.executor),
       tasks_(runtime.executor) {
@@ -22,9 +25,9 @@ Task<> StatusCollector::run_local_collection() {
         co_await sleep_for(config_.array.heartbeat_interval);
         ++missed_report_count_;
         if (refreshes_.get_task_count() == 0) {
-            refreshes_.spawn(refresh_group_spaces());
+            refreshes_.spawn(refresh_pool_space());
         } else {
-            distribute_group_spaces();
+            distribute_pool_space();
         }
 
         const Instant now = runtime_.executor.get_time();
@@ -55,9 +58,9 @@ Task<std::optional<ControllerReport>> StatusCollector::collect_peer_report() {
     co_return peer_report_;
 }
 
-Task<> StatusCollector::refresh_group_spaces() {
+Task<> StatusCollector::refresh_pool_space() {
     co_await refresh_local_report();
-    distribute_group_spaces();
+    distribute_pool_space();
 }
 
 Task<> StatusCollector::refresh_local_report() {
@@ -107,21 +110,18 @@ void StatusCollector::record_usage(const std::vector<ShardStatus>& shards) {
     }
 }
 
-void StatusCollector::distribute_group_spaces() const {
+void StatusCollector::distribute_pool_space() const {
     if (!are_workers_running()) return;
+    SpaceUsage total;
+    for (const auto& [shard, usage] : shard_usages_) total.add_usage(usage);
+    PoolSpace pool = make_pool_space(config_, drives_.get_statuses(), std::move(total));
     std::vector<double> write_buffer_fills;
-    write_buffer_fills.reserve(local_report_.shards.size());
-    for (const ShardStatus& shard : local_report_.shards) write_buffer_fills.push_back(shard.write_buffer_fill);
-    std::vector<GroupSpace> spaces(config_.get_group_count(),
-                                   {.capacity_bytes = config_.get_group_capacity(),
-                                    .write_buffer_scale = compute_write_buffer_scale(write_buffer_fills)});
-    for (const auto& [shard, usage] : shard_usages_) {
-        SpaceUsage& total = spaces[get_shard_group(shard, spaces.size())].usage;
-        total.stored_bytes += usage.stored_bytes;
-        total.live_bytes += usage.live_bytes;
-        total.unflushed_bytes += usage.unflushed_bytes;
+    for (const ShardStatus& shard : local_report_.shards) {
+        write_buffer_fills.push_back(shard.write_buffer_fill);
+        pool.controller_stored_bytes += shard.usage.stored_bytes;
     }
-    workers_.post_to_all([spaces](Worker& worker) { worker.set_group_spaces(spaces); });
+    pool.write_buffer_scale = compute_write_buffer_scale(write_buffer_fills);
+    workers_.post_to_all([pool](Worker& worker) { worker.set_pool_space(pool); });
 }
 
 }  // namespace vdarray

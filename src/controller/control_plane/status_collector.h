@@ -1,13 +1,15 @@
 // Gathers the reports of this controller's workers and of the other controller.
 #pragma once
 
+#include "controller/control_plane/drive_watcher.h"
 #include "controller/control_plane/worker_pool.h"
 
 namespace vdarray {
 
 class StatusCollector {
 public:
-    StatusCollector(const Runtime& runtime, const Config& config, PeerLink& peer, const WorkerPool& workers);
+    StatusCollector(const Runtime& runtime, const Config& config, PeerLink& peer, const WorkerPool& workers,
+                    const DriveWatcher& drives);
 
     // These ask again, and fall back on the last answer if that takes long.
     Task<ControllerReport> collect_local_report();
@@ -32,17 +34,18 @@ public:
 private:
     Task<> run_local_collection();
     Task<> run_peer_collection();
-    Task<> refresh_group_spaces();
+    Task<> refresh_pool_space();
     Task<> refresh_local_report();
     Task<> refresh_peer_report();
     void record_usage(const std::vector<ShardStatus>& shards);
     void record_restore_points(const std::vector<ShardStatus>& shards);
-    void distribute_group_spaces() const;
+    void distribute_pool_space() const;
 
     Runtime runtime_;
     const Config& config_;
     PeerLink& peer_;
     const WorkerPool& workers_;
+    const DriveWatcher& drives_;
     ControllerReport local_report_;
     std::optional<ControllerReport> peer_report_;
     std::map<ShardId, SpaceUsage> shard_usages_;  // The last known, also of shards that are between owners.

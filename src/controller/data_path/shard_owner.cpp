@@ -207,6 +207,7 @@ ShardStatus ShardOwner::get_status() const {
             .live_member_mask = log_.get_live_members(),
             .problem = log_.describe_stall(),
             .usage = store.usage,
+            .volumes = store.volumes,
             .replay_remaining_bytes = store.replay_remaining_bytes,
             .oldest_unflushed_age = store.oldest_unflushed_age,
             .restore_point_age = log_.get_restore_point_age(),

@@ -43,7 +43,7 @@ public:
 
     Task<> flush() { return log_.flush(); }
     Future<> wait_until_lost() const { return log_.wait_until_lost(); }
-    void set_group_space(const GroupSpace& space) { store_->set_group_space(space); }
+    void set_pool_space(const PoolSpace& space) { store_->set_pool_space(space); }
     ShardStatus get_status() const;
 
 private:

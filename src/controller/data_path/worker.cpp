@@ -186,10 +186,8 @@ Attachment Worker::attach_volume(VolumeId volume) {
     return attachment;
 }
 
-void Worker::set_group_spaces(const std::vector<GroupSpace>& spaces) {
-    shards_.visit_owners([&](ShardId shard, ShardOwner& owner) {
-        owner.set_group_space(spaces[get_shard_group(shard, spaces.size())]);
-    });
+void Worker::set_pool_space(const PoolSpace& pool) {
+    shards_.visit_owners([&](ShardId /*shard*/, ShardOwner& owner) { owner.set_pool_space(pool); });
 }
 
 WorkerReport Worker::take_report() {

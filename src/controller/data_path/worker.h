@@ -83,7 +83,7 @@ public:
     void set_catalog(CatalogSnapshot catalog);
     // Starts the session with the peer in `view`, or with the zero epoch, ends it.
     void set_session(Epoch view);
-    void set_group_spaces(const std::vector<GroupSpace>& spaces);
+    void set_pool_space(const PoolSpace& pool);
     WorkerReport take_report();
     // Closes the shard, and makes `target` its home. The router continues there, with its open requests.
     void transfer_shard(ShardId shard, Worker& target);

@@ -106,9 +106,9 @@ TEST_F(HealthTest, SecondsUntilStallAreThoseOfTheFirstShardToStall) {
     for (ShardId shard = 4; shard < 32; ++shard) status.shards.push_back({.shard = shard, .owner = shard % 2});
     EXPECT_EQ(get_seconds_until_stall(), nullptr);
     status.shards[3].load = {.write_bytes = kMiB};
-    EXPECT_EQ(get_seconds_until_stall(), 32);  // One busy shard borrows up to 4 shares.
+    EXPECT_EQ(get_seconds_until_stall(), 84);  // The only busy shard borrows up to 10.5 shares.
     status.shards[3].write_buffer_fill = 3;
-    EXPECT_EQ(get_seconds_until_stall(), 8);
+    EXPECT_EQ(get_seconds_until_stall(), 60);
 
     status.shards[3].write_buffer_fill = 0;
     for (size_t index = kGroupSize; index < 2 * kGroupSize; ++index)

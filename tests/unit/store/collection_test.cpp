@@ -26,18 +26,18 @@ protected:
 };
 
 TEST_F(Collection, StaysWithinCapacityAtThreeQuartersFill) {
-    harness->group_capacity = kDataSize / 0.75;
+    harness->pool_capacity = kDataSize / 0.75;
     for (int round = 0; round < 200; ++round) {
         overwrite_blocks(kBlockCount, 50);
         simulation.run_for(100ms);
         ASSERT_FALSE(get_store().is_full());
-        ASSERT_LE(storage.get_stored_bytes(), harness->group_capacity);
+        ASSERT_LE(storage.get_stored_bytes(), harness->pool_capacity);
     }
     expect_blocks(0, kBlockCount);
 }
 
 TEST_F(Collection, StaysWithinCapacityWhileABacklogDrains) {
-    harness->group_capacity = kDataSize / 0.6;
+    harness->pool_capacity = kDataSize / 0.6;
     storage.is_object_store_paused = true;
     for (size_t count = 0; count < 3 * kBlockCount; ++count)
         write_block(simulation.get_random().generate_below(kBlockCount));
@@ -50,7 +50,7 @@ TEST_F(Collection, StaysWithinCapacityWhileABacklogDrains) {
             return get_usage().unflushed_bytes == 0;
         },
         1min));
-    EXPECT_LE(peak_stored_bytes, harness->group_capacity);
+    EXPECT_LE(peak_stored_bytes, harness->pool_capacity);
     expect_blocks(0, kBlockCount);
 }
 
@@ -93,7 +93,7 @@ TEST_F(Collection, FreesADroppedVolumeWhileAnotherIsBusy) {
 }
 
 TEST_F(Collection, IsFullOnlyWhileLiveDataFillsTheGroup) {
-    harness->group_capacity = kDataSize;
+    harness->pool_capacity = kDataSize;
     simulation.run_for(5s);
     EXPECT_TRUE(get_store().is_full());
     write_blocks(kBlockCount, kBlockCount + 100);
@@ -109,13 +109,14 @@ TEST_F(Collection, IsFullOnlyWhileLiveDataFillsTheGroup) {
 }
 
 TEST_F(Collection, DeletesNothingUntilTheCheckpointIsCopied) {
-    harness->group_capacity = kDataSize / 0.6;
+    harness->pool_capacity = kDataSize / 0.6;
     harness->get_durable_state().is_copy_paused = true;
     const auto segments = storage.segments;
     write_blocks(0, kBlockCount);
     simulation.run_for(30s);
+    EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 1; }, 30s));
     for (const auto& [id, strips] : segments) EXPECT_TRUE(storage.segments.contains(id));
-    EXPECT_EQ(get_store().get_backpressure(), 1);
+    EXPECT_LT(storage.get_stored_bytes(), 1.07 * harness->pool_capacity);
     EXPECT_FALSE(get_store().is_full());
     harness->get_durable_state().is_copy_paused = false;
     EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 0; }, 10s));

@@ -120,14 +120,20 @@ TEST(WriteBufferScale, LendsUnusedMemoryAndKeepsTheTotalBounded) {
     EXPECT_EQ(compute_write_buffer_scale(std::vector(16, 0.7)), 1);
 }
 
+TEST(WriteBufferScale, LendsMostOfTheMemoryToTheOnlyActiveShard) {
+    std::vector<double> fills(16, 0);
+    fills[0] = 8;
+    EXPECT_GE(compute_write_buffer_scale(fills), 12);
+}
+
 TEST_F(Flush, BorrowsWriteBufferMemory) {
     start_store({.strip_size = kMiB, .write_buffer_size = kMiB});
     storage.is_object_store_paused = true;
     write_blocks(0, 256);
     EXPECT_EQ(get_store().get_backpressure(), 1);
-    get_store().set_group_space({.capacity_bytes = kGiB, .write_buffer_scale = 2});
+    get_store().set_pool_space({.capacity_bytes = kGiB, .write_buffer_scale = 2});
     EXPECT_EQ(get_store().get_backpressure(), 0);
-    get_store().set_group_space({.capacity_bytes = kGiB, .write_buffer_scale = 0.5});
+    get_store().set_pool_space({.capacity_bytes = kGiB, .write_buffer_scale = 0.5});
     EXPECT_GT(get_store().get_backpressure(), 0);
     EXPECT_LT(get_store().get_backpressure(), 1);
 }
@@ -135,8 +141,8 @@ TEST_F(Flush, BorrowsWriteBufferMemory) {
 TEST_F(Flush, BackloggedShardReturnsBorrowedMemory) {
     start_store({.write_buffer_size = 4 * kMiB});
     const auto write_at_scale = [this](double scale, uint64_t first_index) {
-        harness->group_space = {.capacity_bytes = kGiB, .write_buffer_scale = scale};
-        get_store().set_group_space(*harness->group_space);
+        harness->pool_space = {.capacity_bytes = kGiB, .write_buffer_scale = scale};
+        get_store().set_pool_space(*harness->pool_space);
         for (uint64_t index = first_index; index < first_index + 8192; ++index) {
             while (get_store().get_backpressure() > 0.6) simulation.run_for(100us);
             write_block(index);
@@ -149,7 +155,7 @@ TEST_F(Flush, BackloggedShardReturnsBorrowedMemory) {
 
 TEST_F(Flush, SlowsDownButContinuesWhileTheGroupHasNoFreeSpace) {
     start_store({.write_buffer_size = 16 * kMiB});
-    harness->group_space = {.capacity_bytes = kGiB, .usage = {.stored_bytes = kGiB, .live_bytes = kGiB / 2}};
+    harness->pool_space = {.capacity_bytes = kGiB, .usage = {.stored_bytes = kGiB, .live_bytes = kGiB / 2}};
     simulation.run_for(1s);
     write_blocks(0, 20 * segment_block_count);
     simulation.run_for(5s);

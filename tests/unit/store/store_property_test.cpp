@@ -32,7 +32,7 @@ using Step = std::pair<Action, uint32_t>;
 class StoreChecker {
 public:
     explicit StoreChecker(uint64_t seed) : simulation_(seed), harness_(simulation_, storage_, generate_settings()) {
-        harness_.group_capacity = simulation_.get_random().choose_from({2 * kMiB, 4 * kMiB, kGiB});
+        harness_.pool_capacity = simulation_.get_random().choose_from({2 * kMiB, 4 * kMiB, kGiB});
     }
 
     void run_step(Action action, uint32_t seed) {

@@ -1,0 +1,37 @@
+#include "controller/pool_status.h"
+
+namespace vdarray {
+namespace {
+
+DriveGroupCapacity get_drive_group_capacity(const Config& config, std::span<const DriveStatus> drives,
+                                            uint64_t stored_bytes) {
+    std::vector<uint64_t> capacities;
+    size_t responding_count = 0;
+    for (const DriveStatus& drive : drives) {
+        if (drive.report.array_id == 0 || drive.report.local_disk.capacity_bytes == 0) continue;
+        capacities.push_back(drive.report.local_disk.capacity_bytes);
+        responding_count += drive.is_responding;
+    }
+    // No drive has answered since this controller started, or the drive group has not been formatted.
+    if (capacities.empty()) return {stored_bytes == 0 ? 0 : std::max(stored_bytes, config.get_group_capacity()), false};
+    return {kDataStripCount * std::ranges::min(capacities), responding_count >= kDataStripCount};
+}
+
+}  // namespace
+
+PoolSpace make_pool_space(const Config& config, std::span<const DriveStatus> drives, SpaceUsage usage) {
+    std::vector<DriveGroupCapacity> drive_groups(drives.size() / kGroupSize);
+    for (size_t index = 0; index < drive_groups.size(); ++index) {
+        drive_groups[index] = get_drive_group_capacity(config, drives.subspan(index * kGroupSize, kGroupSize),
+                                                       usage.drive_group_bytes.get_bytes(index));
+    }
+    return PoolSpace::make(std::move(drive_groups), std::move(usage));
+}
+
+PoolSpace make_pool_space(const Config& config, const ArrayStatus& status) {
+    SpaceUsage usage;
+    for (const ShardStatus& shard : status.shards) usage.add_usage(shard.usage);
+    return make_pool_space(config, status.drives, std::move(usage));
+}
+
+}  // namespace vdarray

@@ -1,0 +1,76 @@
+// The local disks of all drive groups form one pool. See docs/block-map.md and journal/capacity-pool.md.
+#pragma once
+
+#include <vector>
+
+#include "common/types.h"
+
+namespace vdarray {
+
+// A byte count for each drive group.
+struct DriveGroupBytes {
+    uint64_t get_bytes(size_t drive_group) const { return drive_group < sizes.size() ? sizes[drive_group] : 0; }
+    uint64_t get_total() const;
+    void add_bytes(size_t drive_group, int64_t size);
+    void add_bytes(const DriveGroupBytes& other);
+
+    std::vector<uint64_t> sizes;
+
+    VDARRAY_FIELDS(sizes)
+};
+
+// Of a shard or of the pool. Sizes count data strips only, without parity.
+struct SpaceUsage {
+    void add_usage(const SpaceUsage& other);
+
+    uint64_t stored_bytes = 0;  // Segments from the start of their job to the start of their deletion.
+    uint64_t live_bytes = 0;    // What the last collection pass could not reclaim.
+    uint64_t unflushed_bytes = 0;
+    uint64_t unmerged_bytes = 0;  // Flushed since the last pass: either new data or overwrites.
+    uint64_t rebalance_remaining_bytes = 0;
+    DriveGroupBytes drive_group_bytes;  // `stored_bytes`, without the segments that jobs have yet to write.
+
+    VDARRAY_FIELDS(stored_bytes, live_bytes, unflushed_bytes, unmerged_bytes, rebalance_remaining_bytes,
+                   drive_group_bytes)
+};
+
+struct DriveGroupCapacity {
+    uint64_t capacity_bytes = 0;  // 0 if the drive group is not in use.
+    bool is_available = true;     // False beyond its failure budget, when its segments are read from the bucket.
+};
+
+// What each store is told about the pool and about the other shards of its controller.
+struct PoolSpace {
+    static PoolSpace make(std::vector<DriveGroupCapacity> drive_groups, SpaceUsage usage);
+
+    uint64_t capacity_bytes = 0;
+    SpaceUsage usage;  // Sum over the shards of both controllers.
+    std::vector<DriveGroupCapacity> drive_groups;
+    // The shard may use this multiple of StoreOptions::write_buffer_size. See compute_write_buffer_scale().
+    double write_buffer_scale = 1;
+    uint64_t controller_stored_bytes = 0;  // Of the shards that divide controller.map_cache_size. 0 if unknown.
+};
+
+// These return 0 for a capacity of 0.
+double get_stored_fraction(const PoolSpace& pool);
+double get_stored_fraction(const PoolSpace& pool, size_t drive_group);
+// Returns how much the stored fraction of `drive_group` exceeds that of all drive groups together.
+double get_fill_deviation(const PoolSpace& pool, size_t drive_group);
+// Returns the highest minus the lowest stored fraction among the drive groups in use.
+double get_fill_spread(const PoolSpace& pool);
+
+// While true, writes are refused.
+bool is_pool_full(const PoolSpace& pool);
+// Returns the live fraction if every write since the last passes was new data. It follows each write, whereas
+// SpaceUsage::live_bytes jumps with each pass.
+double get_max_live_fraction(const PoolSpace& pool);
+// Becomes true at least 5% of the capacity in writes before is_pool_full().
+bool is_pool_nearly_full(const PoolSpace& pool);
+
+// Returns how many bytes a shard with `unflushed_bytes` may flush in the next heartbeat interval.
+uint64_t get_flush_credit(const PoolSpace& pool, uint64_t unflushed_bytes, uint64_t segment_size,
+                          bool is_log_nearly_full);
+// Returns the Store::get_backpressure() for local disks that overflow although flush waits for space.
+double get_space_backpressure(const PoolSpace& pool);
+
+}  // namespace vdarray

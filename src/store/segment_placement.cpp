@@ -1,0 +1,100 @@
+#include "store/segment_placement.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace vdarray {
+namespace {
+
+// A drive group that is 1 percentage point emptier than the pool gets 25% more than its share. The limit keeps a new
+// drive group from receiving the writes of the whole array.
+constexpr double kBiasGain = 25;
+constexpr double kMaxBias = 1.0 / 3;
+// Below this free fraction, a drive group's weight falls with its free space.
+constexpr double kLowFreeFraction = 0.05;
+// A segment on an unavailable drive group is read from the bucket until the drives return, and one that does not fit on
+// the local disks until space is freed.
+constexpr double kUnavailableWeight = 1e-3;
+constexpr double kOverflowWeight = 1e-6;
+// Keeps the credit that a drive group earned earlier from outweighing a share that has fallen to nearly 0.
+constexpr double kMinCreditDeficit = 0.1;
+
+}  // namespace
+
+std::vector<double> compute_placement_shares(const PoolSpace& pool, Placement placement) {
+    if (pool.capacity_bytes == 0) return {};
+    // The unflushed bytes may all be placed before the fills are next updated, and must not overcorrect them.
+    const double gain = std::min(kBiasGain, 0.25 * pool.capacity_bytes / (pool.usage.unflushed_bytes + 1));
+    std::vector<double> shares;
+    for (const DriveGroupCapacity& drive_group : pool.drive_groups) {
+        const double fill = get_stored_fraction(pool, shares.size());
+        const double deficit = -get_fill_deviation(pool, shares.size());
+        const double bias = placement == Placement::kRebalancing ? std::max(deficit, kOverflowWeight)
+                                                                 : 1 + std::clamp(gain * deficit, -kMaxBias, kMaxBias);
+        shares.push_back(drive_group.capacity_bytes * bias *
+                         std::clamp((1 - fill) / kLowFreeFraction, kOverflowWeight, 1.0) *
+                         (drive_group.is_available ? 1 : kUnavailableWeight));
+    }
+    const double total = std::reduce(shares.begin(), shares.end());
+    for (double& share : shares) share /= total;
+    return shares;
+}
+
+DriveGroupBytes compute_excess_bytes(const PoolSpace& pool, const DriveGroupBytes& shard_bytes, uint64_t segment_size) {
+    DriveGroupBytes excess;
+    if (pool.capacity_bytes == 0) return excess;
+    const double shard_fill = static_cast<double>(shard_bytes.get_total()) / pool.capacity_bytes;
+    for (size_t index = 0; index < pool.drive_groups.size(); ++index) {
+        const double size = shard_bytes.get_bytes(index) - shard_fill * pool.drive_groups[index].capacity_bytes;
+        if (size >= segment_size && get_fill_deviation(pool, index) > 0) {
+            excess.add_bytes(index, size);
+        }
+    }
+    return excess;
+}
+
+void SegmentAllocator::Rotation::charge_drive_group(size_t drive_group, double segment_count) {
+    if (drive_group >= credits.size()) return;
+    for (size_t index = 0; index < credits.size(); ++index) credits[index] += shares[index] * segment_count;
+    credits[drive_group] -= segment_count;
+}
+
+void SegmentAllocator::set_pool_space(const PoolSpace& pool) {
+    for (const Placement placement : {Placement::kProportional, Placement::kRebalancing}) {
+        std::vector<double> shares = compute_placement_shares(pool, placement);
+        const std::lock_guard lock(mutex_);
+        Rotation& rotation = rotations_[static_cast<size_t>(placement)];
+        rotation.credits.resize(shares.size());
+        rotation.shares.swap(shares);
+    }
+}
+
+SegmentId SegmentAllocator::allocate_id(Placement placement) {
+    const std::lock_guard lock(mutex_);
+    Rotation& rotation = rotations_[static_cast<size_t>(placement)];
+    // Selects the drive group whose credit would first reach one segment. Shards break ties differently.
+    size_t selected = initial_drive_group_;
+    double min_delay = std::numeric_limits<double>::infinity();
+    for (size_t offset = 0; offset < rotation.shares.size(); ++offset) {
+        const size_t index = (initial_drive_group_ + offset) % rotation.shares.size();
+        if (rotation.shares[index] == 0) continue;
+        const double delay = std::max(kMinCreditDeficit, 1 - rotation.credits[index]) / rotation.shares[index];
+        if (delay >= min_delay) continue;
+        min_delay = delay;
+        selected = index;
+    }
+    rotation.charge_drive_group(selected, 1);
+    return SegmentId::make(epoch_, next_counter_++, selected);
+}
+
+void SegmentAllocator::refund_space(size_t drive_group, Placement placement, double unused_fraction) {
+    const std::lock_guard lock(mutex_);
+    rotations_[static_cast<size_t>(placement)].charge_drive_group(drive_group, -unused_fraction);
+}
+
+SegmentId SegmentAllocator::get_next_id() const {
+    const std::lock_guard lock(mutex_);
+    return SegmentId::make(epoch_, next_counter_, 0);
+}
+
+}  // namespace vdarray

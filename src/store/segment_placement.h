@@ -1,0 +1,53 @@
+// Which drive group gets each new segment, and which segments should move. See journal/capacity-pool.md.
+#pragma once
+
+#include <array>
+#include <mutex>
+
+#include "store/pool_space.h"
+
+namespace vdarray {
+
+enum class Placement : uint8_t {
+    kProportional,  // By capacity, with a bias toward the emptier drive groups.
+    kRebalancing,   // Only to the drive groups that are emptier than the pool.
+};
+
+// Returns each drive group's share of the new bytes, or an empty vector if `pool` has no capacity.
+std::vector<double> compute_placement_shares(const PoolSpace& pool, Placement placement);
+
+// Returns the bytes that a shard with `shard_bytes` should move off each drive group: what it holds there beyond the
+// drive group's share of the capacity, if that drive group is fuller than the pool. Amounts below `segment_size` are 0.
+DriveGroupBytes compute_excess_bytes(const PoolSpace& pool, const DriveGroupBytes& shard_bytes, uint64_t segment_size);
+
+// Allocates the segment ids of one store, by weighted round robin over the drive groups. Thread-safe.
+class SegmentAllocator {
+public:
+    // Uses `initial_drive_group` until set_pool_space() is called.
+    SegmentAllocator(Epoch epoch, size_t initial_drive_group)
+        : epoch_(epoch), initial_drive_group_(initial_drive_group) {}
+
+    void set_pool_space(const PoolSpace& pool);
+    // Accounts for a full segment.
+    SegmentId allocate_id(Placement placement);
+    // Corrects the account of allocate_id() for a segment that was sealed with `unused_fraction` of its size left.
+    void refund_space(size_t drive_group, Placement placement, double unused_fraction);
+    // No later allocation returns a lower id.
+    SegmentId get_next_id() const;
+
+private:
+    struct Rotation {
+        void charge_drive_group(size_t drive_group, double segment_count);
+
+        std::vector<double> shares;
+        std::vector<double> credits;  // In segments: each drive group's share so far, minus what it received.
+    };
+
+    const Epoch epoch_;
+    const size_t initial_drive_group_;
+    mutable std::mutex mutex_;
+    uint64_t next_counter_ = 0;
+    std::array<Rotation, 2> rotations_;  // By Placement.
+};
+
+}  // namespace vdarray

@@ -1,0 +1,72 @@
+#include "store/victim_selection.h"
+
+namespace vdarray {
+namespace {
+
+// Bytes gained per byte read and written, times age: a young segment still loses blocks quickly, so waiting pays.
+// `age` is the number of newer segments in the shard.
+double score_victim(const SegmentUsage& segment, size_t age) {
+    const double live_fraction = segment.get_live_fraction();
+    return (1 - live_fraction) / (1 + live_fraction) * (age + 1);
+}
+
+// Segments without live blocks are released at no cost and do not count.
+int64_t get_bytes_to_reclaim(const CollectionPlan& plan, std::span<const SegmentUsage> segments) {
+    uint64_t live_bytes = 0;
+    uint64_t garbage_bytes = 0;
+    for (const SegmentUsage& segment : segments) {
+        live_bytes += segment.live_bytes;
+        if (segment.live_block_count > 0) garbage_bytes += segment.get_garbage_bytes();
+    }
+    return plan.get_bytes_to_reclaim(garbage_bytes, live_bytes);
+}
+
+}  // namespace
+
+std::vector<uint32_t> rank_segments(std::span<const SegmentUsage> segments,
+                                    const std::set<SegmentId>& unreadable_segments) {
+    std::vector<uint32_t> indexes;
+    for (uint32_t index = 0; index < segments.size(); ++index) {
+        if (segments[index].live_block_count > 0 && !unreadable_segments.contains(segments[index].id)) {
+            indexes.push_back(index);
+        }
+    }
+    std::ranges::sort(indexes, std::greater(), [&](uint32_t index) { return segments[index].id; });
+    std::vector<double> scores(segments.size());
+    for (size_t age = 0; age < indexes.size(); ++age) scores[indexes[age]] = score_victim(segments[indexes[age]], age);
+    std::ranges::sort(indexes, std::greater(), [&](uint32_t index) { return std::pair(scores[index], index); });
+    return indexes;
+}
+
+std::vector<uint32_t> select_victims(const ShardAddress& shard, const CollectionPlan& plan,
+                                     std::span<const SegmentUsage> segments, std::vector<uint32_t> candidates) {
+    const auto get_id = [&](uint32_t index) { return segments[index].id; };
+    // Moving young segments has no lasting effect, because their blocks are soon overwritten.
+    if (plan.is_rebalancing()) std::ranges::sort(candidates, {}, get_id);
+    int64_t bytes_to_reclaim = get_bytes_to_reclaim(plan, segments);
+    DriveGroupBytes moved_bytes;
+    uint64_t relocated_bytes = 0;
+    std::vector<uint32_t> victims;
+    for (const uint32_t index : candidates) {
+        const SegmentUsage& segment = segments[index];
+        const size_t drive_group = shard.get_drive_group(segment.id);
+        const bool is_victim =
+            plan.is_rebalancing()
+                ? moved_bytes.get_bytes(drive_group) + segment.stored_bytes / 2 <
+                      plan.bytes_to_move.get_bytes(drive_group)
+                : segment.live_bytes < plan.min_segment_live_bytes ||
+                      (bytes_to_reclaim > 0 && segment.get_live_fraction() <= plan.max_victim_live_fraction);
+        if (!is_victim) continue;
+        // The first victim is always taken, so that collection continues without free space.
+        if (!victims.empty() && relocated_bytes + segment.live_bytes > plan.max_relocated_bytes) break;
+        victims.push_back(index);
+        bytes_to_reclaim -= segment.get_garbage_bytes();
+        relocated_bytes += segment.live_bytes;
+        moved_bytes.add_bytes(drive_group, segment.stored_bytes);
+    }
+    // Blocks of similar age tend to be overwritten at a similar rate, so they are kept together.
+    std::ranges::sort(victims, {}, get_id);
+    return victims;
+}
+
+}  // namespace vdarray

@@ -1,0 +1,174 @@
+// Placement of segments on drive groups, rebalancing, and space accounting.
+#include "store/segment_placement.h"
+#include "store_fixture.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint64_t kBlockCount = 12000;
+constexpr uint64_t kDataSize = kBlockCount * kBlockSize;
+
+class Pool : public StoreFixture {
+protected:
+    void start_pool(std::vector<DriveGroupCapacity> drive_groups) {
+        start_store();
+        storage.object_latency = {10ms, 50ms};
+        storage.read_latency = {50us, 500us};
+        harness->drive_groups = std::move(drive_groups);
+        simulation.run_for(200ms);
+    }
+    void fill_blocks(uint64_t begin, uint64_t end) {
+        for (uint64_t index = begin; index < end; ++index) {
+            write_block(index);
+            simulation.run_for(1ms);
+        }
+        harness->flush_records();
+    }
+    // From the stored segments, independently of the store's accounting.
+    PoolSpace measure_pool() const {
+        SpaceUsage usage;
+        for (const auto& [id, strips] : storage.segments) {
+            usage.drive_group_bytes.add_bytes(get_segment_drive_group(0, id, 1), kDataStripCount * strips[0].size());
+        }
+        return PoolSpace::make(harness->drive_groups, usage);
+    }
+    VolumeUsage get_volume_usage(VolumeId volume) {
+        return find_volume_usage(get_store().get_status().volumes, volume);
+    }
+    double get_relocated_bytes() {
+        return harness->get_counter("store_segment_bytes_total", {{"cause", "collection"}});
+    }
+};
+
+TEST_F(Pool, OneVolumeFillsUnequalDriveGroupsEvenly) {
+    start_pool({{kDataSize / 4}, {kDataSize / 3}, {kDataSize * 2 / 3}});
+    fill_blocks(0, kBlockCount);
+    EXPECT_LT(get_fill_spread(measure_pool()), 0.03);
+    overwrite_blocks(kBlockCount, kBlockCount);
+    EXPECT_FALSE(get_store().is_full());
+    harness->flush_records();
+    simulation.run_for(1min);
+    EXPECT_LT(get_fill_spread(measure_pool()), 0.03);
+    expect_blocks(0, kBlockCount);
+
+    storage.are_reads_paused = true;
+    harness->crash_owners();
+    simulation.run_for(1ms);
+    EXPECT_EQ(get_usage().drive_group_bytes.sizes, measure_pool().usage.drive_group_bytes.sizes);
+}
+
+TEST_F(Pool, SpreadsDataToANewDriveGroupAndThenStops) {
+    start_pool({{kDataSize}, {kDataSize}});
+    fill_blocks(0, kBlockCount);
+    harness->drive_groups.push_back({kDataSize});
+    simulation.run_for(200ms);
+    EXPECT_NEAR(get_usage().rebalance_remaining_bytes, kDataSize / 3.0, 0.02 * kDataSize);
+    simulation.run_for(5s);
+    harness->crash_owners();
+    simulation.run_for(1min);
+    EXPECT_EQ(get_usage().rebalance_remaining_bytes, 0U);
+    EXPECT_LT(get_fill_spread(measure_pool()), 0.02);
+    const double relocated_bytes = get_relocated_bytes();
+    EXPECT_LT(relocated_bytes, 0.36 * kDataSize);
+    simulation.run_for(10min);
+    EXPECT_EQ(get_relocated_bytes(), relocated_bytes);
+    expect_blocks(0, kBlockCount);
+}
+
+TEST_F(Pool, SpreadsDataToANewDriveGroupUnderLoad) {
+    start_pool({{kDataSize * 2 / 3}, {kDataSize * 2 / 3}});
+    fill_blocks(0, kBlockCount);
+    harness->drive_groups.push_back({kDataSize * 2 / 3});
+    overwrite_blocks(kBlockCount / 10, 60000);
+    EXPECT_LT(get_fill_spread(measure_pool()), 0.03);
+    expect_blocks(0, kBlockCount);
+}
+
+TEST_F(Pool, UsesAnUnavailableDriveGroupOnlyWhenTheOthersAreFull) {
+    start_pool({{.capacity_bytes = kDataSize, .is_available = false}, {kDataSize / 2}});
+    fill_blocks(0, kBlockCount * 0.4);
+    EXPECT_EQ(get_stored_fraction(measure_pool(), 0), 0);
+    fill_blocks(kBlockCount * 0.4, kBlockCount * 0.7);
+    EXPECT_NEAR(get_stored_fraction(measure_pool(), 1), 1, 0.03);
+    simulation.run_for(1min);
+    EXPECT_EQ(get_relocated_bytes(), 0);
+    harness->drive_groups[0].is_available = true;
+    simulation.run_for(1min);
+    EXPECT_LT(get_fill_spread(measure_pool()), 0.03);
+}
+
+TEST_F(Pool, CombinesTheSegmentsOfSmallFlushes) {
+    start_pool({{100 * kDataSize}});
+    for (uint64_t index = 0; index < 600; ++index) {
+        write_block(index);
+        harness->flush_records();
+        ASSERT_LE(storage.segments.size(), 40 + 2 * index / segment_block_count);
+    }
+    EXPECT_LT(get_relocated_bytes(), 3 * 600 * kBlockSize);
+    expect_blocks(0, 600);
+}
+
+TEST_F(Pool, WarnsWellBeforeItIsFull) {
+    start_pool({{kDataSize / 2}, {kDataSize / 2}});
+    // The whole burst precedes the first pass, so the live bytes jump from 0 to above the limit.
+    for (uint64_t index = 0; index < 0.9 * kBlockCount; ++index) {
+        write_block(index);
+        const bool is_warning = is_pool_nearly_full(PoolSpace::make(harness->drive_groups, get_usage()));
+        ASSERT_TRUE(is_warning ? index > 0.7 * kBlockCount : index < 0.8 * kBlockCount) << "block " << index;
+    }
+    EXPECT_FALSE(get_store().is_full());
+    EXPECT_TRUE(simulation.run_until([this] { return get_store().is_full(); }, 1min));
+}
+
+TEST_F(Pool, DoesNotWarnAboutOverwrites) {
+    start_pool({{kDataSize / 8}, {kDataSize / 8}});
+    for (int round = 0; round < 200; ++round) {
+        overwrite_blocks(kBlockCount / 8, 50);
+        ASSERT_FALSE(is_pool_nearly_full(PoolSpace::make(harness->drive_groups, get_usage())));
+    }
+}
+
+TEST_F(Pool, CountsTheBlocksOfEachVolumeBetweenPasses) {
+    constexpr VolumeId kSmallVolume = kVolume + 1;
+    start_pool({{100 * kDataSize}});
+    fill_blocks(0, kBlockCount);
+    simulation.run_for(10s);
+    const double pass_count = harness->get_counter("store_collection_passes_total");
+    const auto expect_small_block_count = [&](uint64_t block_count) {
+        harness->flush_records();
+        simulation.run_for(3s);
+        EXPECT_EQ(get_volume_usage(kSmallVolume).block_count, block_count);
+        EXPECT_LE(get_volume_usage(kSmallVolume).stored_bytes, block_count * kBlockSize / 10);
+        EXPECT_EQ(get_volume_usage(kVolume).stored_bytes, kDataSize);
+    };
+    const Buffer compressible = Buffer::copy_from(Bytes(10 * kBlockSize, 1));
+    harness->write(kSmallVolume, 0, compressible);
+    expect_small_block_count(10);
+    harness->write(kSmallVolume, 5 * kBlockSize, compressible);
+    expect_small_block_count(15);
+    harness->apply_record(Operation::kZeroRange, kSmallVolume, 12 * kBlockSize, 20 * kBlockSize);
+    expect_small_block_count(12);
+    harness->crash_owners();
+    expect_small_block_count(12);
+    EXPECT_EQ(harness->get_counter("store_collection_passes_total"), pass_count);
+    harness->apply_record(Operation::kDropVolume, kSmallVolume, 0, 0);
+    expect_small_block_count(0);
+}
+
+TEST(SegmentPlacement, ANewDriveGroupDoesNotReceiveAllWrites) {
+    const PoolSpace pool = PoolSpace::make({{100}, {100}, {100}, {0}}, {.drive_group_bytes = {{70, 70}}});
+    const std::vector<double> shares = compute_placement_shares(pool, Placement::kProportional);
+    EXPECT_DOUBLE_EQ(shares[2], 0.5);
+    EXPECT_EQ(shares[3], 0);
+    EXPECT_NEAR(compute_placement_shares(pool, Placement::kRebalancing)[2], 1, 1e-4);
+}
+
+TEST(SegmentPlacement, IdsAscendAndNameTheirDriveGroup) {
+    const SegmentId version_1_id{Epoch{1}, 7};
+    EXPECT_EQ(get_segment_drive_group(2, version_1_id, 2), 1U);
+    EXPECT_EQ(get_segment_drive_group(2, SegmentId::make(Epoch{1}, 7, 3), 2), 3U);
+    EXPECT_LT(SegmentId::make(Epoch{1}, 7, 3), SegmentId::make(Epoch{1}, 8, 0));
+}
+
+}  // namespace
+}  // namespace vdarray
