@@ -59,7 +59,9 @@ groups:
         labels: {severity: page}
         annotations: {summary: "A lifecycle rule will delete objects of the array. Remove it."}
       - alert: VdarrayLogFilling
-        expr: max by (job, node) (vdarray_array_drive_log_used_bytes / vdarray_array_drive_log_capacity_bytes) > 0.85
+        expr: >-
+          max by (job, node) (vdarray_array_drive_log_used_bytes / vdarray_array_drive_log_capacity_bytes
+          and on (job, instance) vdarray_array_serving == 1) > 0.85
         for: 30s
         labels: {severity: page}
         annotations: {summary: "The log of {{ $labels.node }} is almost full. Check the object store."}
@@ -87,12 +89,13 @@ groups:
         annotations: {summary: "{{ $labels.node }} is not in service."}
       - alert: VdarrayRefillNotProgressing
         expr: >-
-          vdarray_array_drive_refill_remaining_bytes > 0
+          max by (job, node) (vdarray_array_drive_refill_remaining_bytes > 0
           and delta(vdarray_array_drive_refill_remaining_bytes[10m]) >= 0
+          and on (job, instance) vdarray_array_serving == 1)
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "The refill of {{ $labels.node }} makes no progress."}
       - alert: VdarrayCapacityLow
-        expr: max by (job) (vdarray_array_capacity_low) == 1
+        expr: max by (job) (vdarray_array_capacity_low and on (job, instance) vdarray_array_serving == 1) == 1
         labels: {severity: ticket}
         annotations: {summary: "The array is nearly full. It refuses writes when it is 85% full."}

@@ -1,6 +1,10 @@
 #include "admin/stall_estimate.h"
 
+#include <cmath>
 #include <numeric>
+
+#include "controller/data_path/admission_queue.h"
+#include "log/shard_log.h"
 
 namespace vdarray {
 namespace {
@@ -9,7 +13,12 @@ uint64_t subtract_saturating(uint64_t value, uint64_t amount) { return value - s
 
 double get_write_rate(const ShardStatus& shard) { return shard.load.value_or(ShardLoad{}).write_bytes; }
 
-// True if one of the shards of `owner` would reach its write buffer limit within `seconds` without flush.
+// The backpressure from which the volumes of `shard`, which must have writes, cannot keep their rate.
+double get_limiting_backpressure(const ShardStatus& shard) {
+    return compute_limiting_backpressure(get_write_rate(shard) / std::max(shard.load->written_volume_count, 1U));
+}
+
+// True if a write buffer would limit one of the shards of `owner` within `seconds` without flush.
 bool is_write_buffer_full_after(const Config& config, const ArrayStatus& status, ControllerIndex owner,
                                 uint64_t seconds) {
     const uint64_t share_size =
@@ -18,8 +27,11 @@ bool is_write_buffer_full_after(const Config& config, const ArrayStatus& status,
     double highest_growing_fill = 0;
     for (const ShardStatus& shard : status.shards) {
         if (shard.owner != owner) continue;
-        fills.push_back(shard.write_buffer_fill + get_write_rate(shard) * seconds / share_size);
-        if (get_write_rate(shard) > 0) highest_growing_fill = std::max(highest_growing_fill, fills.back());
+        const double fill_rate = std::max(shard.write_buffer_fill_rate, get_write_rate(shard) / share_size);
+        fills.push_back(shard.write_buffer_fill + fill_rate * seconds);
+        if (get_write_rate(shard) == 0) continue;
+        const double usable_fraction = std::lerp(kSlowdownWriteBufferFill, 1.0, get_limiting_backpressure(shard));
+        highest_growing_fill = std::max(highest_growing_fill, fills.back() / usable_fraction);
     }
     return highest_growing_fill >= compute_write_buffer_scale(fills);
 }
@@ -29,16 +41,23 @@ std::optional<uint64_t> estimate_seconds_until_logs_fill(const Config& config, c
                                                          size_t group) {
     constexpr double kLogBytesPerWrittenByte = (kWriteQuorum + 1.0) / kDataFragmentCount;
     double write_rate = 0;
+    double backpressure = 1;
     for (const ShardStatus& shard : status.shards) {
-        if (get_shard_group(shard.shard, config.get_group_count()) == group) write_rate += get_write_rate(shard);
+        if (get_shard_group(shard.shard, config.get_group_count()) != group || get_write_rate(shard) == 0) continue;
+        write_rate += get_write_rate(shard);
+        backpressure = std::min(backpressure, get_limiting_backpressure(shard));
     }
     if (write_rate == 0) return std::nullopt;
+    const double usable_fraction = std::lerp(kSlowdownLogFill, kStallLogFill, backpressure);
     uint64_t free_bytes = 0;
+    double fill_rate = 0;
     for (const DriveStatus& drive : std::span(status.drives).subspan(group * kGroupSize, kGroupSize)) {
         if (!drive.is_responding) continue;
-        free_bytes += subtract_saturating(drive.report.log_capacity_bytes, drive.report.log_used_bytes);
+        fill_rate += drive.log_fill_rate;
+        free_bytes +=
+            subtract_saturating(usable_fraction * drive.report.log_capacity_bytes, drive.report.log_used_bytes);
     }
-    return static_cast<uint64_t>(free_bytes / (kLogBytesPerWrittenByte * write_rate));
+    return static_cast<uint64_t>(free_bytes / std::max(fill_rate, kLogBytesPerWrittenByte * write_rate));
 }
 
 }  // namespace

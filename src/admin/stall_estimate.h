@@ -5,8 +5,7 @@
 
 namespace vdarray {
 
-// How long it would take the first shard to stall if flush stopped now and every shard kept its write rate. Absent
-// without writes.
+// How long every volume could keep its write rate if flush stopped now. Absent without writes.
 std::optional<uint64_t> estimate_seconds_until_stall(const Config& config, const ArrayStatus& status);
 
 }  // namespace vdarray

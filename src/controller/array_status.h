@@ -15,10 +15,11 @@ enum class ControllerState : uint8_t { kDown, kStandby, kUp, kDraining, kDrained
 // In requests per second. A large request counts as several.
 struct ShardLoad {
     uint64_t total = 0;
-    uint64_t multipath = 0;    // The part whose hosts would follow the shard to the other controller.
-    uint64_t write_bytes = 0;  // Per second.
+    uint64_t multipath = 0;             // The part whose hosts would follow the shard to the other controller.
+    uint64_t write_bytes = 0;           // Per second.
+    uint32_t written_volume_count = 0;  // An estimate, and at most 61.
 
-    VDARRAY_FIELDS(total, multipath, write_bytes)
+    VDARRAY_FIELDS(total, multipath, write_bytes, written_volume_count)
 };
 
 struct ShardStatus {
@@ -33,7 +34,8 @@ struct ShardStatus {
     Duration oldest_unflushed_age{};
     Duration restore_point_age{};  // Of the oldest acknowledged change that a restore from the bucket would lack.
     double write_buffer_fill = 0;
-    double backpressure = 0;  // 0 to 1. At 1, writes wait.
+    double write_buffer_fill_rate = 0;  // Per second. Measured by the controller that assembles the ArrayStatus.
+    double backpressure = 0;            // 0 to 1. At 1, writes wait.
     bool is_full = false;
     // Records of an earlier owner are unflushed. A drive that restarted with an old log device may lack them.
     bool has_inherited_records = false;
@@ -81,6 +83,7 @@ struct DriveStatus {
     bool is_responding = false;
     std::string problem;           // Why it does not respond.
     DriveHeartbeat::Reply report;  // The last one received.
+    double log_fill_rate = 0;      // Bytes per second.
 };
 
 struct ArrayStatus {

@@ -7,8 +7,6 @@
 namespace vdarray {
 namespace {
 
-constexpr double kSlowdownLogFill = 0.80;
-constexpr double kStallLogFill = 0.97;
 // Each takeover adds a range until the next flush. This keeps the root within kMaxDataRootSize.
 constexpr size_t kMaxRangeCount = 512;
 

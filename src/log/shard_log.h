@@ -7,6 +7,10 @@
 
 namespace vdarray {
 
+// Between these fills of the log devices, backpressure rises from 0 to 1.
+constexpr double kSlowdownLogFill = 0.80;
+constexpr double kStallLogFill = 0.97;
+
 class ShardLog final : RecordQueue::Listener {
 public:
     class Listener {

@@ -94,6 +94,9 @@ public:
 
 std::unique_ptr<Store> make_store(StoreOptions options);
 
+// The fraction of its limit from which a write buffer gives backpressure.
+constexpr double kSlowdownWriteBufferFill = 0.6;
+
 // Lends the write buffer memory that the light shards of a controller do not use to the heavy ones. `fills` has each
 // shard's StoreStatus::write_buffer_fill. Returns the fill that any one of them may reach.
 double compute_write_buffer_scale(std::span<const double> fills);

@@ -7,8 +7,7 @@
 namespace vdarray {
 namespace {
 
-constexpr double kBackpressureStart = 0.6;  // Of the capacity.
-constexpr size_t kMinMemtableCount = 3;     // One fills while two are flushed.
+constexpr size_t kMinMemtableCount = 3;  // One fills while two are flushed.
 // A memtable that overflows its segment causes a nearly empty second one, so the ratio is used with a margin.
 constexpr double kCompressionRatioMargin = 0.92;
 constexpr double kMaxCompressionRatio = 4;
@@ -145,7 +144,8 @@ void WriteBuffer::remove_oldest_memtable() {
 }
 
 double WriteBuffer::get_backpressure() const {
-    return std::clamp((get_fill() / capacity_scale_ - kBackpressureStart) / (1 - kBackpressureStart), 0.0, 1.0);
+    return std::clamp((get_fill() / capacity_scale_ - kSlowdownWriteBufferFill) / (1 - kSlowdownWriteBufferFill), 0.0,
+                      1.0);
 }
 
 }  // namespace vdarray

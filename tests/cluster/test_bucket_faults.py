@@ -6,7 +6,7 @@ import tomllib
 
 import pytest
 from bucket_proxy import HANG, Request, Response, make_error_response, run_bucket_proxy
-from checked_load import MAX_LATENCY_SECONDS, run_checked_load, wait_until_balanced, wait_until_sole_owner
+from checked_load import LOAD_RATE, MAX_LATENCY_SECONDS, run_checked_load, wait_until_balanced, wait_until_sole_owner
 from harness import CONTROLLERS, DRIVES, KIB, MIB, REPOSITORY, make_credentials_environment, run_vdarray, wait_until
 
 EXAMPLE_CONFIG = REPOSITORY / "packaging/vdarray.example.toml"
@@ -156,6 +156,24 @@ def test_outage_shows_on_an_idle_array_and_moves_no_shard(proxy, cluster, respon
     time.sleep(REPORT_TIMEOUT_SECONDS)
     proxy.set_fault(None)
     assert [(shard["owner"], shard["epoch"]) for shard in cluster.wait_until_healthy()["shards"]] == owners
+
+
+@pytest.mark.parametrize("buffer_size, log_size", [("48MiB", "128MiB"), ("1GiB", "64MiB")])
+def test_time_until_stall_predicts_when_writes_fall_behind(proxy, settings, make_cluster, buffer_size, log_size):
+    limits = {"store.flush_age": "1s", "log.device_size": log_size, "controller.write_buffer_size": buffer_size}
+    cluster = make_cluster().start(settings | limits)
+    options = ["--read-share=0", "--zero-share=0", "--size=2KiB"]
+    with run_checked_load(cluster, *options, max_latency_seconds=None) as load:
+        load.wait_for_service()
+        proxy.set_fault(lambda request: HANG)
+        status = cluster.wait_for_status(lambda status: "writes stall in" in get_problems(status), "the outage shows")
+        predicted_seconds = status["object_store"]["seconds_until_stall"]
+        first_index = len(load.get_seconds())
+        wait_until(lambda: max(load.get_seconds()[-2:]) < 0.8 * LOAD_RATE, "writes fall behind for two seconds")
+        actual_seconds = len(load.get_seconds()) - 2 - first_index
+        print(f"predicted {predicted_seconds} s, actual {actual_seconds} s")
+        proxy.set_fault(None)
+    assert predicted_seconds >= 4 and actual_seconds == pytest.approx(predicted_seconds, rel=0.25, abs=3)
 
 
 def test_restore_point_age_counts_uncopied_roots_across_restarts(proxy, cluster):

@@ -34,6 +34,7 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
     tasks_.spawn(run_roles());
     tasks_.spawn(run_health_checks());
     tasks_.spawn(run_balancing());
+    tasks_.spawn(run_fill_measurement());
     tasks_.spawn(announce_catalog_versions());
 }
 

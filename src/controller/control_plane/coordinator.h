@@ -8,6 +8,7 @@
 #include "bucket/access_monitor.h"
 #include "controller/control_plane/controller_node.h"
 #include "controller/control_plane/drive_watcher.h"
+#include "controller/control_plane/fill_rate_meter.h"
 #include "controller/control_plane/fitness_assessor.h"
 #include "controller/control_plane/leadership.h"
 #include "controller/control_plane/object_store_relay.h"
@@ -62,6 +63,7 @@ private:
     Task<> announce_catalog_versions();
     void force_local_takeovers();
 
+    Task<> run_fill_measurement();
     Task<> run_balancing();
     Task<> run_health_checks();
     void assess_fitness(bool may_serve);
@@ -85,6 +87,7 @@ private:
     Takeover catalog_takeover_;
     CatalogService catalog_;
     StatusCollector collector_;
+    FillRateMeter fill_rates_{runtime_.executor};
 
     PeerState state_;
     std::optional<PeerState> peer_state_;  // Absent without a connection.

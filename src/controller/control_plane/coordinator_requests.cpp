@@ -98,6 +98,15 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
     co_return report;
 }
 
+Task<> Coordinator::run_fill_measurement() {
+    while (true) {
+        co_await sleep_for(2 * config_.array.heartbeat_interval);
+        fill_rates_.record_drives(drives_.get_statuses());
+        fill_rates_.record_shards(collector_.get_local_shards());
+        if (collector_.get_peer_report()) fill_rates_.record_shards(collector_.get_peer_report()->shards);
+    }
+}
+
 Task<ArrayStatus> Coordinator::get_status() {
     std::array<std::optional<ControllerReport>, kControllerCount> reports;
     reports[1 - index_] = co_await collector_.collect_peer_report();
@@ -124,6 +133,7 @@ Task<ArrayStatus> Coordinator::get_status() {
         shard.log_drive_group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
         if (!shard.owner) shard.restore_point_age = collector_.estimate_restore_point_age(shard.shard);
     }
+    fill_rates_.set_rates(status);
     co_return status;
 }
 

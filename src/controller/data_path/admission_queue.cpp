@@ -22,6 +22,10 @@ Duration get_piece_delay(const Piece& piece, double backpressure) {
 
 }  // namespace
 
+double compute_limiting_backpressure(double bytes_per_second) {
+    return std::clamp(std::log2(kMaxBytesPerSecond / bytes_per_second) / kRateHalvingCount, 0.0, 1.0);
+}
+
 void AdmissionQueue::submit(Piece piece) {
     const double backpressure = listener_.get_backpressure();
     if (backpressure == 0 && waiting_volumes_.empty()) {

@@ -52,4 +52,7 @@ private:
     Timer timer_;
 };
 
+// Returns the backpressure, from 0 to 1, above which one volume cannot write `bytes_per_second`.
+double compute_limiting_backpressure(double bytes_per_second);
+
 }  // namespace vdarray

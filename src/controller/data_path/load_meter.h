@@ -20,7 +20,9 @@ public:
         const uint64_t cost = 1 + get_data_size(piece.request) / kBytesPerRequest;
         current_.total += cost;
         if (piece.request.writer.is_multipath) current_.multipath += cost;
-        if (piece.id.is_mutation) current_.write_bytes += get_data_size(piece.request);
+        if (!piece.id.is_mutation) return;
+        current_.write_bytes += get_data_size(piece.request);
+        written_volume_mask_ |= uint64_t{1} << (piece.request.volume % kVolumeHashModulus);
     }
 
     // Absent until two windows have ended.
@@ -29,6 +31,7 @@ public:
 private:
     // Transferring this many bytes takes about as long as handling a request.
     static constexpr uint64_t kBytesPerRequest = 16 * kKiB;
+    static constexpr uint32_t kVolumeHashModulus = 61;  // A prime, because the ids of a shard's volumes have a stride.
 
     void start_window() {
         timer_.start(window_, [this] {
@@ -38,8 +41,10 @@ private:
             if (previous_) {
                 load_ = {get_rate(previous_->total + current_.total),
                          get_rate(previous_->multipath + current_.multipath),
-                         get_rate(previous_->write_bytes + current_.write_bytes)};
+                         get_rate(previous_->write_bytes + current_.write_bytes),
+                         static_cast<uint32_t>(std::popcount(written_volume_mask_))};
             }
+            written_volume_mask_ = 0;
             previous_ = std::exchange(current_, {});
             start_window();
         });
@@ -47,6 +52,7 @@ private:
 
     Duration window_;
     ShardLoad current_;  // Counts, not rates.
+    uint64_t written_volume_mask_ = 0;
     std::optional<ShardLoad> previous_;
     std::optional<ShardLoad> load_;
     Timer timer_;
