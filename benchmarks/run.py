@@ -18,6 +18,7 @@ import database
 import disks
 import drive_faults
 import performance
+import reconnection
 import scaling
 import store_faults
 from bench_session import BenchOptions
@@ -26,7 +27,9 @@ from results import HEADER, Result, format_result
 from scenario import Request
 from testbed import REFERENCE_RATE, Testbed, TestbedOptions
 
-MODULES = (performance, database, controller_faults, drive_faults, store_faults, disks, capacity, scaling)
+MODULES = (
+    performance, database, controller_faults, drive_faults, store_faults, disks, capacity, scaling, reconnection
+)
 SCENARIOS = {name: scenario for module in MODULES for name, scenario in module.SCENARIOS.items()}
 
 

@@ -6,7 +6,10 @@ install(FILES packaging/vdarray-controller@.service packaging/vdarray-drive@.ser
 install(FILES packaging/vdarray.example.toml packaging/prometheus-alerts.yml src/admin/assets/openapi.yaml
   DESTINATION ${CMAKE_INSTALL_DATADIR}/vdarray)
 install(FILES README.md CHANGELOG.md LICENSE TYPE DOC)
-install(DIRECTORY docs TYPE DOC)
+install(DIRECTORY docs journal TYPE DOC)
+# The pages link to these by their paths in the source tree.
+install(FILES packaging/vdarray.example.toml packaging/prometheus-alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR}/packaging)
+install(FILES src/admin/assets/openapi.yaml DESTINATION ${CMAKE_INSTALL_DOCDIR}/src/admin/assets)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

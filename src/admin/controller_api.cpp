@@ -7,6 +7,7 @@
 
 #include "admin/assets.h"
 #include "admin/catalog_edits.h"
+#include "admin/health.h"
 #include "admin/node_routes.h"
 #include "admin/status_metrics.h"
 #include "admin/status_report.h"
@@ -136,7 +137,8 @@ public:
     }
 
     template <bool IsDraining>
-    Result<Json> set_draining(const ApiRequest& /*request*/) {
+    Result<Json> set_draining(const ApiRequest& request) {
+        if (IsDraining && !request.is_forced) RETURN_IF_ERROR(check_hosts_have_other_path());
         return make_empty_reply(controller_.set_draining(IsDraining));
     }
 
@@ -183,6 +185,16 @@ private:
         RETURN_IF_ERROR(catalog.status());
         RETURN_IF_ERROR(vdarray::get_host(**catalog, name).status());
         return describe_host(config_, **catalog, name);
+    }
+
+    Status check_hosts_have_other_path() {
+        const std::vector<std::string> hosts = get_status({})->at("controllers").at(index_).at("single_path_hosts");
+        if (hosts.empty()) return {};
+        return make_error(StatusCode::kFailedPrecondition,
+                          "{} have no path to {}, so stopping {} would cut them off; connect them as "
+                          "`vdarray host connect-command` shows, or use --force",
+                          format_host_list(hosts), config_.controllers[1 - index_].name,
+                          config_.controllers[index_].name);
     }
 
     // Allows time for the connections of a client that has just exited to close.

@@ -30,6 +30,10 @@ struct HealthReport {
     Duration restore_point_age{};  // Of the oldest acknowledged change that a restore from the bucket would lack.
     bool is_restore_point_stale = false;
     bool is_object_store_unavailable = false;  // For every controller that serves.
+    // Names, or the quoted NQNs of unregistered hosts. The first is by the controller that the path leads to, and is
+    // empty unless the other controller serves.
+    std::array<std::vector<std::string>, kControllerCount> single_path_hosts;
+    std::vector<std::string> slow_failover_hosts;
     // Nothing but a lack of capacity makes it unhealthy, so the next node of a rolling restart can stop.
     bool is_redundant = false;
     bool can_force_takeover = false;  // That would bring a shard back.
@@ -37,6 +41,8 @@ struct HealthReport {
 
 HealthReport assess_health(const Config& config, const ArrayStatus& status);
 
+// Names the first few.
+std::string format_host_list(std::span<const std::string> labels);
 // True if the controller accepts client requests.
 bool is_serving(ControllerState state);
 std::string_view get_name(Health health);

@@ -177,6 +177,7 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         {"version", VDARRAY_VERSION},
         {"reported_by", config.controllers[reporter].name},
         {"is_serving", is_serving(status.controllers[reporter].state)},
+        {"slow_failover_hosts", report.slow_failover_hosts},
         {"is_redundant", report.is_redundant},
         {"can_force_takeover", report.can_force_takeover},
         {"problems", describe_problems(report)},
@@ -189,6 +190,9 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         {"connect_commands", make_connect_commands(config, "")},
         {"drives", Json::array()},
         {"shards", Json::array()}};
+    for (size_t index = 0; index < kControllerCount; ++index) {
+        result["controllers"][index]["single_path_hosts"] = report.single_path_hosts[index];
+    }
     for (size_t index = 0; index < status.drives.size(); ++index) {
         result["drives"].push_back(describe_drive(config, index, status.drives[index], report.drives[index]));
     }

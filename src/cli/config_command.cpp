@@ -1,6 +1,8 @@
 #include "cli/command.h"
 #include "common/config_file.h"
 #include "common/config_table.h"
+#include "common/files.h"
+#include "s3/credentials.h"
 
 namespace vdarray {
 namespace {
@@ -13,6 +15,43 @@ void print_keys(std::string_view title) {
         fmt::print("| `{}` | {} | {} |\n", key.name, key.format_value(), key.description);
     }
     fmt::print("\n");
+}
+
+// Reads them as a node does. Returns false if none of them exists, as when a file is checked away from its nodes.
+Result<bool> check_referenced_files(const Config& config, const std::filesystem::path& directory) {
+    using FileCheck = Status (*)(const std::string&);
+    const FileCheck check_secret = [](const std::string& path) { return read_secret_file(path).status(); };
+    const FileCheck check_credentials = [](const std::string& path) { return load_s3_credentials(path).status(); };
+    const FileCheck check_text = [](const std::string& path) { return read_text_file(path).status(); };
+    const Config::ObjectStore source = config.get_source_object_store().value_or(config.object_store);
+    const std::pair<std::string, FileCheck> files[] = {{config.array.secret_file, check_secret},
+                                                       {config.admin.token_file, check_secret},
+                                                       {config.object_store.credentials_file, check_credentials},
+                                                       {source.credentials_file, check_credentials},
+                                                       {config.object_store.ca_file, check_text},
+                                                       {source.ca_file, check_text},
+                                                       {config.admin.tls_certificate_file, check_text},
+                                                       {config.admin.tls_key_file, check_text}};
+    Status status;
+    bool has_any_file = false;
+    for (const auto& [name, check_file] : files) {
+        if (name.empty()) continue;
+        const Status file_status = check_file(directory / name);
+        has_any_file |= !absl::IsNotFound(file_status);
+        status.Update(file_status);
+    }
+    if (has_any_file) RETURN_IF_ERROR(status);
+    return has_any_file;
+}
+
+Status check_config_file(const std::filesystem::path& path) {
+    const Result<Config> config = load_config_file(path);
+    RETURN_IF_ERROR(config.status());
+    const Result<bool> has_files = check_referenced_files(*config, path.parent_path());
+    RETURN_IF_ERROR(has_files.status());
+    fmt::print("{}", format_config(*config));
+    if (!*has_files) fmt::print("\n# Not checked: the secret and credentials files, of which none exists here.\n");
+    return {};
 }
 
 }  // namespace
@@ -28,14 +67,11 @@ void add_config_command(CLI::App& app) {
         return Status();
     });
 
-    CLI::App& check = *group.add_subcommand("check", "Validate a file and print the values that are not defaults");
+    CLI::App& check = *group.add_subcommand(
+        "check", "Validate a file and its secret files, and print the values that are not defaults");
     const auto path = std::make_shared<std::string>();
     add_config_option(check, *path);
-    set_action(check, [path] {
-        const Result<Config> config = load_config_file(*path);
-        if (config.ok()) fmt::print("{}", format_config(*config));
-        return config.status();
-    });
+    set_action(check, [path] { return check_config_file(*path); });
 }
 
 }  // namespace vdarray

@@ -28,11 +28,18 @@ Result<AdminClient> connect_to_controller(const AdminClient& client, const std::
     return client.restrict_to(node->at("admin_url"));
 }
 
-Status drain_controller(const AdminClient& client, const std::string& name) {
+Status drain_controller(const AdminClient& client, const std::string& name, bool is_forced) {
     constexpr Duration kDrainTimeout = 10min;
+    // In a rolling restart the peer has only just returned, and by default Linux reconnects every 10 s.
+    constexpr Duration kHostReconnectTimeout = 12s;
     const Result<AdminClient> controller = connect_to_controller(client, name);
     RETURN_IF_ERROR(controller.status());
-    RETURN_IF_ERROR(controller->call("POST", "/v1/controller/drain").status());
+    const auto have_hosts_reconnected = [&] {
+        const Result<Json> status = get_node_status(*controller, "controller", name);
+        return !status.ok() || status->at("single_path_hosts").empty();
+    };
+    if (!is_forced) wait_until(have_hosts_reconnected, kHostReconnectTimeout, kPollInterval);
+    RETURN_IF_ERROR(controller->call("POST", fmt::format("/v1/controller/drain?force={}", is_forced)).status());
     ProgressBar progress;
     double initial_shard_count = 1;
     Result<Json> node;
@@ -128,9 +135,11 @@ Status replace_drive(const AdminClient& client, const ArrayTarget& target, const
 
 void add_controller_maintenance_commands(CLI::App& group) {
     CLI::App& drain = *group.add_subcommand("drain", "Move a controller's shards to its peer, so that it can stop");
-    set_api_action(drain, [name = add_value<std::string>(drain, "name", "NAME", "Name of the controller")](
+    const CLI::Option* force_flag =
+        drain.add_flag("--force")->description("Drain it although an NVMe host has no path to its peer");
+    set_api_action(drain, [force_flag, name = add_value<std::string>(drain, "name", "NAME", "Name of the controller")](
                               const AdminClient& client, const ArrayTarget&) {
-        RETURN_IF_ERROR(drain_controller(client, *name));
+        RETURN_IF_ERROR(drain_controller(client, *name, force_flag->as<bool>()));
         fmt::print("{0} is drained and can stop. A restart or `vdarray controller resume {0}` returns its shards.\n",
                    *name);
         return Status();

@@ -68,6 +68,7 @@ struct Config {
         bool reserve_failover_workers = false;
         uint32_t balance_threshold = 10000;  // Requests per second on one worker. 0: shards never move for load.
         uint32_t background_thread_count = 8;
+        uint32_t nvme_queue_count = 16;
         uint64_t write_buffer_size = 2 * kGiB;  // Per controller, for its own half of the shards.
         uint64_t map_cache_size = 8 * kGiB;     // Per controller, divided among all shards.
 

@@ -58,6 +58,8 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                   "change latency."),
         bind_number("controller.balance_threshold", config.controller.balance_threshold, 0, 10000000,
                     "Requests per second on a worker above which shards move to even out the load. 0: they never do."),
+        bind_number("controller.nvme_queue_count", config.controller.nvme_queue_count, 1, 64,
+                    "Most I/O queues that a controller grants to an NVMe host. Linux asks for one per CPU."),
         bind_size("controller.write_buffer_size", config.controller.write_buffer_size, kMiB, kTiB,
                   "Memory for unflushed writes, per controller for its own half of the shards."),
         bind_size("controller.map_cache_size", config.controller.map_cache_size, kMiB, kTiB,

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -57,16 +59,31 @@ Status write_whole_file(const std::filesystem::path& path, std::string_view cont
     return sync_directory(std::filesystem::absolute(path).parent_path());
 }
 
+Result<std::string> read_text_file(const std::filesystem::path& path) {
+    const Result<std::string> text = read_whole_file(path);
+    RETURN_IF_ERROR(text.status());
+    if (text->find('\0') == std::string::npos) return std::string(absl::StripPrefix(*text, "\uFEFF"));
+    return make_error(StatusCode::kInvalidArgument, "{} has zero bytes, as UTF-16 does; save it as UTF-8",
+                      path.string());
+}
+
 Result<std::string> read_secret_file(const std::filesystem::path& path) {
     constexpr size_t kMinSecretLength = 16;
-    Result<std::string> secret = read_whole_file(path);
+    Result<std::string> secret = read_text_file(path);
     RETURN_IF_ERROR(secret.status());
+    absl::StrReplaceAll({{kNonBreakingSpace, " "}}, &*secret);
     absl::StripAsciiWhitespace(&*secret);
-    if (secret->size() >= kMinSecretLength && std::ranges::all_of(*secret, absl::ascii_isgraph)) return secret;
+    const auto invalid_byte = std::ranges::find_if_not(*secret, absl::ascii_isgraph);
+    if (secret->size() >= kMinSecretLength && invalid_byte == secret->end()) return secret;
+    const std::string cause =
+        invalid_byte == secret->end()
+            ? fmt::format("it has {}", secret->size())
+            : fmt::format("character {} is {}", invalid_byte - secret->begin() + 1,
+                          absl::ascii_isspace(*invalid_byte) ? "a space or a line break" : "not printable ASCII");
     return make_error(StatusCode::kInvalidArgument,
-                      "{} must hold one word of at least {} printable ASCII characters; generate one with "
+                      "{} must hold one word of at least {} printable ASCII characters, but {}; generate one with "
                       "`openssl rand -hex 32`",
-                      path.string(), kMinSecretLength);
+                      path.string(), kMinSecretLength, cause);
 }
 
 }  // namespace vdarray

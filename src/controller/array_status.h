@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "controller/host_path.h"
 #include "format/log_messages.h"
 #include "log/shard_outage.h"
 #include "store/store.h"
@@ -75,8 +76,9 @@ struct ControllerStatus {
     Fitness fitness = Fitness::kFit;
     Duration failback_delay{};  // Until it may own shards again, if no further fault occurs.
     ObjectStoreStatus object_store;
+    std::vector<HostPath> host_paths;
 
-    VDARRAY_FIELDS(state, is_leader, traffic, attached_volumes, fitness, failback_delay, object_store)
+    VDARRAY_FIELDS(state, is_leader, host_paths, traffic, attached_volumes, fitness, failback_delay, object_store)
 };
 
 struct DriveStatus {

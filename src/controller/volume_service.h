@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "controller/catalog.h"
+#include "controller/host_path.h"
 #include "io/runtime.h"
 
 namespace vdarray {
@@ -104,6 +105,8 @@ public:
     // True if this controller owns the shard, so that requests are not forwarded.
     virtual bool is_shard_local(ShardId shard) const = 0;
     virtual Attachment attach_volume(VolumeId volume) = 0;
+    // In bytes, from the last report of the shard's owner. 0 while it has none.
+    virtual Task<uint64_t> get_allocated_size(ShardId shard, VolumeId volume) = 0;
 };
 
 // One protocol on all workers. Each method is called on every worker, with that worker's index. Client connections must
@@ -119,6 +122,8 @@ public:
     virtual void reset_clients(size_t worker_index) = 0;
     // The cached catalog or the result of is_shard_local has changed.
     virtual void on_topology_change(size_t worker_index) = 0;
+    // Null if the worker has none.
+    virtual HostPathList get_host_paths(size_t /*worker_index*/) { return nullptr; }
 };
 
 struct FrontendWorker {

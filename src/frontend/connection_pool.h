@@ -9,7 +9,7 @@ namespace vdarray {
 
 class ConnectionPool {
 public:
-    static constexpr size_t kMaxConnectionCount = 4096;
+    static constexpr size_t kMaxConnectionCount = 16384;
     // A request is charged its payload and a fixed amount, so each limit bounds both bytes and request counts. A limit
     // can be exceeded by one request.
     static constexpr size_t kMaxConnectionCharge = 32 * kMiB;

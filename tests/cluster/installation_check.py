@@ -201,8 +201,7 @@ def test_the_manual_installs_maintains_and_removes_an_array(image):
         check_stop(server)
     with boot_server(image) as server:
         server.wait_until_healthy()
-        # A separate database host would boot while the array is serving.
-        server.run_command("systemctl restart nvmf-autoconnect")
+        wait_until(lambda: server.run_command("nvme list-subsys").count(" live") == 2, "two paths are live", interval=1)
         server.verify_volume()
         assert server.run_command("cat /sys/class/nvme/nvme*/kato").split() == ["1", "1"]
         check_upgrade(server)

@@ -9,6 +9,8 @@ HOST_NQN = "nqn.2027-01.test:host"
 TIMEOUT_SECONDS = 30
 INITIALIZE_REQUEST, COMMAND, RESPONSE, WRITE_DATA, READ_DATA, READY_TO_TRANSFER = 0, 4, 5, 6, 7, 9
 WRITE, READ, ASYNC_EVENT_REQUEST, FABRICS = 0x01, 0x02, 0x0C, 0x7F
+GET_LOG_PAGE, IDENTIFY, SET_FEATURES, GET_FEATURES = 0x02, 0x06, 0x09, 0x0A
+QUEUE_COUNT = 0x07
 PROPERTY_SET, CONNECT = 0, 1
 CONFIGURATION_PROPERTY = 0x14
 LAST_PDU_FLAG = 0x04
@@ -51,15 +53,18 @@ def receive_result(connection):
 
 
 class Association:
-    """An admin queue and one I/O queue, without a keep-alive timeout."""
+    """An admin queue and its I/O queues. It sends no keep-alive commands."""
 
-    def __init__(self, port, subsystem_nqn, host_nqn):
+    def __init__(self, port, subsystem_nqn, host_nqn, keep_alive_ms=0, requested_queue_count=1):
         self._port = port
         self._nqns = (subsystem_nqn.encode(), host_nqn.encode())
-        self.admin_queue, controller_id = self._connect_queue(0, 0xFFFF)
+        self.admin_queue, controller_id = self._connect_queue(0, 0xFFFF, keep_alive_ms)
         self.admin_queue.sendall(encode_command(FABRICS, PROPERTY_SET, (0, CONFIGURATION_PROPERTY, 1)))
         receive_result(self.admin_queue)
-        self.io_queue, _ = self._connect_queue(1, controller_id)
+        requested = (requested_queue_count - 1) * 0x10001
+        _, granted, _ = self.execute_admin_command(SET_FEATURES, (QUEUE_COUNT, requested, 0))
+        self.io_queues = [self._connect_queue(index + 1, controller_id)[0] for index in range((granted & 0xFFFF) + 1)]
+        self.io_queue = self.io_queues[0]
         self.send_event_request()
 
     def __enter__(self):
@@ -69,8 +74,17 @@ class Association:
         self.close()
 
     def close(self):
-        self.io_queue.close()
-        self.admin_queue.close()
+        for queue in [*self.io_queues, self.admin_queue]:
+            queue.close()
+
+    def execute_admin_command(self, opcode, dwords, namespace_id=0, transfer_size=0):
+        """Returns the status code with its type, the result, and the data."""
+        self.admin_queue.sendall(encode_command(opcode, namespace_id, dwords, transfer_size=transfer_size))
+        header, data = receive_exactly(self.admin_queue, 24), b""
+        if header[0] == READ_DATA:
+            data, header = receive_exactly(self.admin_queue, transfer_size), receive_exactly(self.admin_queue, 24)
+        result, status = struct.unpack("<8xQ6xH", header)
+        return status >> 1 & 0x7FF, result, data
 
     def send_event_request(self):
         self.admin_queue.sendall(encode_command(ASYNC_EVENT_REQUEST))
@@ -105,16 +119,19 @@ class Association:
         assert readable, f"no queue had input within {TIMEOUT_SECONDS} s"
         return readable[0]
 
-    def _connect_queue(self, queue_id, controller_id):
+    def _connect_queue(self, queue_id, controller_id, keep_alive_ms=0):
         connection = socket.create_connection(("127.0.0.1", self._port), TIMEOUT_SECONDS)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         connection.sendall(struct.pack("<BBBBI120x", INITIALIZE_REQUEST, 0, 128, 0, 128))
         receive_exactly(connection, 128)
         data = struct.pack("<16xH238x256s256s256x", controller_id, *self._nqns)
-        connection.sendall(encode_command(FABRICS, CONNECT, (queue_id << 16, 31, 0), data))
+        connection.sendall(encode_command(FABRICS, CONNECT, (queue_id << 16, 31, keep_alive_ms), data))
         return connection, receive_result(connection)
 
 
-def create_association(cluster, controller):
-    subsystem_nqn = re.search(r"--nqn=(\S+)", cluster.run_cli("host", "connect-command").stdout).group(1)
-    return Association(cluster.get_node(controller)["nvme_port"], subsystem_nqn, HOST_NQN)
+def get_subsystem_nqn(cluster):
+    return re.search(r"--nqn=(\S+)", cluster.run_cli("host", "connect-command").stdout).group(1)
+
+
+def create_association(cluster, controller, **options):
+    return Association(cluster.get_node(controller)["nvme_port"], get_subsystem_nqn(cluster), HOST_NQN, **options)

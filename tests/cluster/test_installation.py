@@ -37,6 +37,26 @@ def test_the_installed_program_runs_the_demo(make_cluster, install):
     assert cluster.get_nbd_uri("demo", controller=1) in output
 
 
+def list_anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+
+def test_every_link_in_the_installed_manual_has_its_target(tmp_path):
+    install_with_cmake(tmp_path)
+    links = [
+        (page, page.parent / path if path else page, anchor)
+        for page in tmp_path.rglob("*.md")
+        for path, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", page.read_text())
+    ]
+    assert len(links) > 50
+    assert [
+        f"{page.name}: {target.name}#{anchor}"
+        for page, target, anchor in links
+        if not target.exists() or (anchor and anchor not in list_anchors(target))
+    ] == []
+
+
 def write_example_configuration(directory):
     """Edits the example as docs/installation.md says, for small nodes that share one file system."""
     text = (REPOSITORY / "packaging/vdarray.example.toml").read_text()

@@ -7,12 +7,13 @@ import contextlib
 import json
 import os
 import pathlib
+import re
 
 import pytest
 
 from attached_guest import HOST_NAME, HOST_NQN, AttachedGuest, create_granted_volumes, register_guest
 from guest_image import LINUX_6_1, LINUX_6_12, build_guest_image
-from harness import CONTROLLERS, GIB, KIB, wait_until
+from harness import CONTROLLERS, GIB, KIB, REPOSITORY, wait_until
 from linux_guest import get_gateway_address
 
 pytestmark = pytest.mark.usefixtures("isolated_network")
@@ -49,6 +50,9 @@ def check_identification(guest, cluster, device):
 
     namespace = run_nvme_json(guest, f"id-ns {device}")
     assert (namespace["nsze"] * 512, (namespace["nawupf"] + 1) * 512) == (GIB, 64 * KIB)
+    assert namespace["nuse"] < namespace["nsze"]
+    assert run_nvme_json(guest, "smart-log /dev/nvme0")["temperature"] == 298
+    guest.run_command("for id in 1 2 4 5 7 10 11; do nvme get-feature /dev/nvme0 --feature-id=$id || exit; done")
     groups = [run_nvme_json(guest, f"ana-log /dev/nvme{index}")["ANA DESC LIST "] for index in (0, 1)]
     states = [group["state"] for group in groups[0] + groups[1] if group["grpid"] == namespace["anagrpid"]]
     assert sorted(states) == ["non-optimized", "optimized"]
@@ -159,3 +163,27 @@ def test_controller_failures_cause_no_errors_and_bounded_stalls(
     guest.assert_no_io_errors()
     for name, seconds in stalls.items():
         assert seconds < (silence_limit if name in ["freeze", "silent link"] else stall_limit), stalls
+
+
+@pytest.mark.parametrize("image", [LINUX_6_1], indirect=True)
+def test_documented_set_up_gets_both_paths_after_a_boot_without_one_controller(cluster, guest):
+    create_granted_volumes(cluster, "data")
+    cluster.kill_nodes("controller-1")
+    manual = (REPOSITORY / "docs/installation.md").read_text().replace("\\\n", " ")
+    command = re.search(r"^ExecStart=(.*)", manual, re.MULTILINE).group(1).replace(":payments", ":vdarray")
+    guest.run_command(f"echo {HOST_NQN} >/etc/nvme/hostnqn")
+    for index in (0, 1):
+        port = str(cluster.get_node(index)["nvme_port"])
+        instance = command.replace("%i", get_gateway_address(index)).replace("4420", port)
+        guest.run_command(f"(({instance}; touch /tmp/finished-{index}) </dev/null >/dev/null 2>&1 &)")
+    wait_until(lambda: len(guest.find_paths("data")) == 1, "the first path is connected")
+
+    cluster.start_node("controller-1")
+    guest.wait_for_device("data")
+    wait_until(lambda: guest.run_command("ls /tmp").count("finished") == 2, "both commands end")
+    cluster.wait_for_status(lambda status: not status["problems"], "status has no warning")
+
+    guest.run_command("nvme disconnect-all")
+    guest.run_command(re.search(r"nvme connect .*?(?=--keep-alive-tmo)", instance).group())
+    assert f"{HOST_NAME} have no path to controller-0" in cluster.get_cli_error("controller", "drain", "controller-1")
+    assert cluster.get_status()["slow_failover_hosts"] == [HOST_NAME]

@@ -102,7 +102,7 @@ def fail_object_store_and_nodes(array, random):
 
 def restart_drained_controller(array, random):
     controller = random.choice(CONTROLLERS)
-    array.run_cli("controller", "drain", controller)
+    array.run_cli("controller", "drain", controller, "--force")  # These clients open their second path on demand.
     array.inject_faults({controller: "kill"})
 
 

@@ -113,6 +113,7 @@ paths:
   /v1/controller/drain:
     post:
       operationId: drainController
+      parameters: [{name: force, in: query, description: Drain it although a host has no other path., schema: {type: boolean}}]
       summary: Start moving this controller's shards to its peer. Poll the status until its state is drained.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses
@@ -209,6 +210,10 @@ components:
         version: {type: string}
         reported_by: {type: string}
         is_serving: {type: boolean, description: Whether the reporting controller accepts clients.}
+        slow_failover_hosts:
+          type: array
+          items: {type: string}
+          description: NVMe hosts whose keep-alive timeout is too long for a failover within 10 s.
         is_redundant: {type: boolean, description: Whether nothing but a lack of capacity makes the array unhealthy.}
         can_force_takeover: {type: boolean, description: Whether a forced takeover would bring a shard back.}
         problems:
@@ -287,6 +292,10 @@ components:
         host: {type: string}
         nbd_port: {type: integer}
         nvme_port: {type: integer}
+        single_path_hosts:
+          type: array
+          items: {type: string}
+          description: NVMe hosts that are connected only to this controller, although the other one serves.
         object_store: {$ref: "#/components/schemas/ObjectStoreAccess"}
         admin_url: {type: string}
     Drive:

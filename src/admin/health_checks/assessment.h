@@ -31,6 +31,8 @@ void check_local_disks(HealthAssessment& assessment);
 
 void check_capacity(HealthAssessment& assessment);
 
+void check_hosts(HealthAssessment& assessment);
+
 void check_shards(HealthAssessment& assessment);
 
 // Sets the members of the report that concern the object store.

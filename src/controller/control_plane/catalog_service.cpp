@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t kMaxCatalogSize = kMaxCatalogRootSize - 4 * kKiB;
 constexpr int kMaxConflictCount = 64;
-constexpr size_t kMaxBatchSize = 32;  // Each edit copies the catalog, and heartbeats share this thread.
+constexpr size_t kMaxBatchSize = 4096;  // Heartbeats share this thread.
 
 Status make_role_error() { return make_error(StatusCode::kUnavailable, "the catalog is changing owner; try again"); }
 
@@ -19,6 +19,7 @@ CatalogService::CatalogService(const Runtime& runtime, const Config& config, Dri
       peer_(peer),
       workers_(workers),
       batcher_(runtime.executor, drives, config.log.batch_interval),
+      reads_(runtime.executor),
       commits_(runtime.executor),
       updates_(runtime.executor) {}
 
@@ -55,7 +56,24 @@ Task<Result<T>> CatalogService::limit_duration(Task<Result<T>> task) const {
     co_return make_error(StatusCode::kUnavailable, "the catalog is unavailable; `vdarray status` gives the cause");
 }
 
-Task<Result<CatalogSnapshot>> CatalogService::read() { return limit_duration(read_without_timeout()); }
+Task<Result<CatalogSnapshot>> CatalogService::read() { return limit_duration(join_next_read()); }
+
+Task<Result<CatalogSnapshot>> CatalogService::join_next_read() {
+    Future<Result<CatalogSnapshot>> result = pending_reads_.emplace_back().get_future();
+    if (reads_.get_task_count() == 0) reads_.spawn(run_pending_reads());
+    co_return co_await result;
+}
+
+// A read that is in flight may miss an update that completed since it began, so later callers share the next one.
+Task<> CatalogService::run_pending_reads() {
+    while (!pending_reads_.empty()) {
+        const size_t reader_count = pending_reads_.size();
+        const Result<CatalogSnapshot> catalog = co_await limit_duration(read_without_timeout());
+        for (size_t index = 0; index < reader_count; ++index, pending_reads_.pop_front()) {
+            pending_reads_.front().set_value(catalog);
+        }
+    }
+}
 
 Task<Result<CatalogSnapshot>> CatalogService::read_without_timeout() {
     while (true) {
@@ -108,17 +126,27 @@ Task<> CatalogService::run_pending_updates() {
     }
 }
 
+// Edits share one copy. One that fails may have changed it, so the others then start again without that one.
+Task<Catalog> CatalogService::apply_edits(CatalogSnapshot base, std::span<PendingUpdate> updates) {
+    for (PendingUpdate& update : updates) update.edit_status = {};
+    while (true) {
+        Catalog edited = *base;
+        const auto try_edit = [&edited](PendingUpdate& update) {
+            if (update.result.is_abandoned() || !update.edit_status.ok()) return true;
+            update.edit_status = update.edit(edited);
+            return update.edit_status.ok();
+        };
+        if (std::ranges::all_of(updates, try_edit)) co_return edited;
+        co_await sleep_for(0ns);
+    }
+}
+
 Task<Status> CatalogService::commit_updates(std::span<PendingUpdate> updates) {
     for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
         const Result<CatalogSnapshot> current = co_await read();
         CO_RETURN_IF_ERROR(current.status());
-        ReplaceCatalog request{view_, **current};
-        for (PendingUpdate& update : updates) {
-            if (update.result.is_abandoned()) continue;
-            Catalog edited = request.catalog;
-            update.edit_status = update.edit(edited);
-            if (update.edit_status.ok()) request.catalog = std::move(edited);
-        }
+        ReplaceCatalog request{view_};
+        request.catalog = co_await apply_edits(*current, updates);
         if (encode(request.catalog) == encode(**current)) co_return Status();
         ++request.catalog.version;
         const auto reply = co_await limit_duration(log_ ? replace_as_leader(request) : peer_.call(request));

@@ -46,7 +46,10 @@ private:
     template <typename T>
     Task<Result<T>> limit_duration(Task<Result<T>> task) const;
     Task<Result<CatalogSnapshot>> read_without_timeout();
+    Task<Result<CatalogSnapshot>> join_next_read();
+    Task<> run_pending_reads();
     Task<> run_pending_updates();
+    static Task<Catalog> apply_edits(CatalogSnapshot base, std::span<PendingUpdate> updates);
     Task<Status> commit_updates(std::span<PendingUpdate> updates);
     Task<Status> confirm_leadership(Epoch view);
     Task<Result<EmptyReply>> replace_as_leader(ReplaceCatalog request);
@@ -61,10 +64,12 @@ private:
     AppendBatcher batcher_;
     Epoch view_;  // Zero without a role.
     CatalogSnapshot snapshot_;
+    std::deque<Promise<Result<CatalogSnapshot>>> pending_reads_;
     std::deque<PendingUpdate> pending_updates_;
     Condition changed_;
     Condition stopped_;
     std::unique_ptr<ShardLog> log_;
+    TaskScope reads_;    // At most one task.
     TaskScope commits_;  // At most one task.
     TaskScope updates_;  // At most one task.
 };

@@ -25,6 +25,9 @@ public:
     Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override {
         return catalog_.update(std::move(update));
     }
+    uint64_t get_allocated_size(ShardId shard, VolumeId volume) const override {
+        return collector_.get_allocated_size(shard, volume);
+    }
     void on_session_failure(Epoch view) override;
     void on_view_superseded(Epoch view) override;
 

@@ -4,6 +4,17 @@
 #include "controller/control_plane/coordinator.h"
 
 namespace vdarray {
+namespace {
+
+void set_host_names(const Catalog& catalog, ArrayStatus& status) {
+    std::map<std::string_view, std::string_view> names_by_nqn;
+    for (const auto& [name, host] : catalog.hosts) names_by_nqn[host.nqn] = name;
+    for (ControllerStatus& controller : status.controllers) {
+        for (HostPath& path : controller.host_paths) path.host_name = names_by_nqn[path.nqn];
+    }
+}
+
+}  // namespace
 
 void Coordinator::on_peer_message(Channel& channel, const Message& message) {
     switch (message.type) {
@@ -134,6 +145,7 @@ Task<ArrayStatus> Coordinator::get_status() {
         if (!shard.owner) shard.restore_point_age = collector_.estimate_restore_point_age(shard.shard);
     }
     fill_rates_.set_rates(status);
+    if (catalog_.get_snapshot()) set_host_names(*catalog_.get_snapshot(), status);
     co_return status;
 }
 

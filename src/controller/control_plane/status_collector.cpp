@@ -69,10 +69,14 @@ Task<> StatusCollector::refresh_local_report() {
     missed_report_count_ = 0;
     are_workers_linked_to_peer_ = std::ranges::all_of(reports, &WorkerReport::is_linked_to_peer);
     local_report_.shards.clear();
+    local_report_.controller.host_paths.clear();
     std::set<VolumeId> attached_volumes;
     for (const WorkerReport& report : reports) {
         local_report_.shards.insert(local_report_.shards.end(), report.shards.begin(), report.shards.end());
         attached_volumes.insert(report.attached_volumes.begin(), report.attached_volumes.end());
+        for (const HostPathList& paths : report.host_path_lists) {
+            std::ranges::copy(*paths, std::back_inserter(local_report_.controller.host_paths));
+        }
         traffic_.merge(report.traffic);
     }
     local_report_.controller.attached_volumes.assign(attached_volumes.begin(), attached_volumes.end());
@@ -102,6 +106,14 @@ void StatusCollector::record_restore_points(const std::vector<ShardStatus>& shar
 Duration StatusCollector::estimate_restore_point_age(ShardId shard) const {
     const auto entry = oldest_uncopied_change_times_.find(shard);
     return entry == oldest_uncopied_change_times_.end() ? 0s : runtime_.executor.get_time() - entry->second;
+}
+
+uint64_t StatusCollector::get_allocated_size(ShardId shard, VolumeId volume) const {
+    const auto count_blocks = [&](const ControllerReport& report) -> uint64_t {
+        const auto status = std::ranges::find(report.shards, shard, &ShardStatus::shard);
+        return status == report.shards.end() ? 0 : find_volume_usage(status->volumes, volume).block_count;
+    };
+    return std::max(count_blocks(local_report_), peer_report_ ? count_blocks(*peer_report_) : 0) * kBlockSize;
 }
 
 void StatusCollector::record_usage(const std::vector<ShardStatus>& shards) {

@@ -29,6 +29,7 @@ public:
     const std::optional<ControllerReport>& get_peer_report() const { return peer_report_; }
     // For a shard that is between owners, from the report of the last one.
     Duration estimate_restore_point_age(ShardId shard) const;
+    uint64_t get_allocated_size(ShardId shard, VolumeId volume) const;
     bool are_workers_linked_to_peer() const { return are_workers_linked_to_peer_; }
 
 private:

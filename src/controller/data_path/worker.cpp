@@ -180,6 +180,12 @@ Task<Result<CatalogSnapshot>> Worker::update_catalog(CatalogUpdate update) {
 // A reset is posted to this worker before its controller joins another view, so it arrives before that view's catalog.
 Task<bool> Worker::confirm_view() { co_return (co_await read_catalog()).ok(); }
 
+Task<uint64_t> Worker::get_allocated_size(ShardId shard, VolumeId volume) {
+    co_return co_await run_on(context_.control_tasks.get_executor(), [&context = context_, shard, volume] {
+        return context.control_plane->get_allocated_size(shard, volume);
+    });
+}
+
 Attachment Worker::attach_volume(VolumeId volume) {
     Attachment attachment = attachments_[volume].lock();
     if (!attachment) attachments_[volume] = attachment = std::make_shared<Unit>();
@@ -193,6 +199,9 @@ void Worker::set_pool_space(const PoolSpace& pool) {
 WorkerReport Worker::take_report() {
     WorkerReport report{shards_.get_statuses(), {}, std::exchange(traffic_, {}), peer_.get_channel() != nullptr};
     for (ShardStatus& shard : report.shards) shard.worker = index_;
+    for (Frontend* frontend : context_.frontends) {
+        if (HostPathList paths = frontend->get_host_paths(index_)) report.host_path_lists.push_back(std::move(paths));
+    }
     std::erase_if(attachments_, [](const auto& entry) { return entry.second.expired(); });
     for (const auto& [volume, attachment] : attachments_) report.attached_volumes.push_back(volume);
     return report;

@@ -20,6 +20,7 @@ public:
     virtual ~ControlPlane() = default;
     virtual Task<Result<CatalogSnapshot>> read_catalog() = 0;
     virtual Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) = 0;
+    virtual uint64_t get_allocated_size(ShardId shard, VolumeId volume) const = 0;
     virtual void on_session_failure(Epoch view) = 0;
     virtual void on_view_superseded(Epoch view) = 0;
 };
@@ -29,6 +30,7 @@ struct WorkerReport {
     std::vector<VolumeId> attached_volumes;
     TrafficMeter traffic;  // Since the previous report.
     bool is_linked_to_peer = false;
+    std::vector<HostPathList> host_path_lists;
 };
 
 class Worker;
@@ -72,6 +74,7 @@ public:
     size_t get_home_worker(ShardId shard) const override { return homes_[shard]; }
     bool is_shard_local(ShardId shard) const override { return local_shards_[shard]; }
     Attachment attach_volume(VolumeId volume) override;
+    Task<uint64_t> get_allocated_size(ShardId shard, VolumeId volume) override;
 
     // The control thread calls the rest through this scope and its executor.
     TaskScope& get_tasks() { return tasks_; }

@@ -40,6 +40,7 @@ void AdminQueue::on_closed() {
 // A queue that is still moving is closed too: here if it has not left, and otherwise by a message that follows it.
 void AdminQueue::end_association() {
     key_.association = 0;
+    subsystem_.invalidate_host_paths();
     for (const auto& [queue_id, queue] : std::exchange(io_queues_, {})) {
         get_pool().close_connection(queue.connection);
         queue.pool->get_executor().post([location = queue] { location.pool->close_connection(location.connection); });
@@ -55,7 +56,13 @@ CommandStatus AdminQueue::add_io_queue(uint16_t queue_id, const HostIdentity& ho
     if (is_discovery_ || queue_id > io_queue_limit_) return CommandStatus::kConnectInvalidParameters;
     // A second connection for a queue would share its association with the writes abandoned on the first.
     const bool is_new = io_queues_.emplace(queue_id, IoQueueLocation{&pool, connection}).second;
+    subsystem_.invalidate_host_paths();
     return is_new ? CommandStatus::kSuccess : CommandStatus::kSequenceError;
+}
+
+std::optional<HostPath> AdminQueue::get_host_path() const {
+    if (io_queues_.empty()) return std::nullopt;
+    return HostPath{host_.nqn, keep_alive_timeout_};
 }
 
 void AdminQueue::restart_keep_alive_timer() {
@@ -136,6 +143,7 @@ void AdminQueue::set_configuration(uint32_t configuration) {
         return;
     }
     end_association();
+    device_features_ = {};
     if (event_request_) discard_command(*std::exchange(event_request_, std::nullopt));
 }
 
@@ -159,13 +167,18 @@ void AdminQueue::execute_identify(CommandIndex index) {
             return send_page(make_active_namespace_page(namespaces_, id));
         case IdentifyPage::kNamespace:
             if (id == 0 || id > kMaxNamespaceId) return complete_command(index, CommandStatus::kInvalidNamespace);
-            return send_page(is_active ? make_namespace_page(catalog_->get_host_visible_id(), *entry->second)
-                                       : Bytes(kIdentifySize));
+            return is_active ? spawn(send_namespace_page(index, *entry->second)) : send_page(Bytes(kIdentifySize));
         case IdentifyPage::kNamespaceDescriptors:
             if (!is_active) return complete_command(index, CommandStatus::kInvalidNamespace);
             return send_page(make_namespace_descriptor_page(catalog_->get_host_visible_id(), id));
     }
     complete_command(index, CommandStatus::kInvalidField);
+}
+
+Task<> AdminQueue::send_namespace_page(CommandIndex index, Volume volume) {
+    const uint64_t allocated_size = co_await get_service().get_allocated_size(volume.shard, volume.id);
+    complete_with_data(index,
+                       Buffer::copy_from(make_namespace_page(catalog_->get_host_visible_id(), volume, allocated_size)));
 }
 
 void AdminQueue::execute_get_log_page(CommandIndex index) {
@@ -175,7 +188,15 @@ void AdminQueue::execute_get_log_page(CommandIndex index) {
     if (size != command.data.length) return complete_command(index, CommandStatus::kInvalidSglLength);
     const std::optional<Bytes> page = read_log_page(command);
     if (!page) return complete_command(index, CommandStatus::kInvalidLogPage);
-    // The host reads the ANA log at its maximum size, so bytes past the end of a page are zeros, not an error.
+    // Hosts read the ANA log in portions, up to the maximum size that Identify implies.
+    const size_t max_ana_log_size =
+        sizeof(AnaLogHeader) + ana_states_.size() * sizeof(AnaGroup) + kMaxVolumeCount * sizeof(VolumeId);
+    const auto page_type = static_cast<LogPage>(command.dword10);
+    if (offset % 4 != 0 || offset > (page_type == LogPage::kAna ? max_ana_log_size : page->size())) {
+        return complete_command(index, CommandStatus::kInvalidField);
+    }
+    if (page_type == LogPage::kChangedNamespaces && (command.dword10 & kLogRetainEvent) == 0)
+        changed_namespaces_.clear();
     const ByteSpan remainder = ByteSpan(*page).subspan(std::min<uint64_t>(offset, page->size()));
     Buffer data = Buffer::allocate_zeroed(size);
     std::copy_n(remainder.begin(), std::min<uint64_t>(size, remainder.size()), data.begin());
@@ -189,12 +210,11 @@ std::optional<Bytes> AdminQueue::read_log_page(const Command& command) {
         case LogPage::kErrors:
             return Bytes(kErrorLogSize);
         case LogPage::kHealth:
-            return make_health_log();
+            return make_health_log(device_features_.is_temperature_beyond_threshold());
         case LogPage::kFirmware:
             return make_firmware_log();
         case LogPage::kChangedNamespaces:
-            if ((command.dword10 & kLogRetainEvent) != 0) return make_changed_namespace_log(changed_namespaces_);
-            return make_changed_namespace_log(std::exchange(changed_namespaces_, {}));
+            return make_changed_namespace_log(changed_namespaces_);
         case LogPage::kAna:
             if ((command.dword10 & kLogAnaGroupsOnly) != 0) return make_ana_log(ana_states_, {}, ana_change_count_);
             return make_ana_log(ana_states_, namespaces_, ana_change_count_);
@@ -207,12 +227,14 @@ std::optional<Bytes> AdminQueue::read_log_page(const Command& command) {
 void AdminQueue::execute_feature_command(CommandIndex index, bool is_setting) {
     const Command& command = get_command(index);
     const uint32_t value = command.dword11;
-    switch (static_cast<Feature>(command.dword10)) {
-        case Feature::kQueueCount:
-            if (is_setting && !io_queues_.empty()) return complete_command(index, CommandStatus::kSequenceError);
-            if (is_setting) io_queue_limit_ = std::min({value & 0xffff, value >> 16, kMaxIoQueueCount - 1}) + 1;
-            return complete_command(index, CommandStatus::kSuccess,
-                                    (io_queue_limit_ - 1) << 16 | (io_queue_limit_ - 1));
+    if (is_setting && (command.dword10 & kFeatureSave) != 0) {
+        return complete_command(index, CommandStatus::kFeatureNotSaveable);
+    }
+    switch (const auto feature = static_cast<Feature>(command.dword10)) {
+        case Feature::kQueueCount: {
+            const CommandStatus status = is_setting ? set_io_queue_limit(value) : CommandStatus::kSuccess;
+            return complete_command(index, status, (io_queue_limit_ - 1) << 16 | (io_queue_limit_ - 1));
+        }
         case Feature::kAsyncEventConfiguration:
             if (is_setting) enabled_notices_ = value & (kEnableNamespaceNotice | kEnableAnaNotice);
             complete_command(index, CommandStatus::kSuccess, enabled_notices_);
@@ -220,11 +242,24 @@ void AdminQueue::execute_feature_command(CommandIndex index, bool is_setting) {
         case Feature::kKeepAliveTimer:
             if (is_setting) {
                 keep_alive_timeout_ = std::chrono::milliseconds(value);
+                subsystem_.invalidate_host_paths();
                 restart_keep_alive_timer();
             }
             return complete_command(index, CommandStatus::kSuccess, keep_alive_timeout_ / 1ms);
+        default:
+            if (is_discovery_) return complete_command(index, CommandStatus::kInvalidField);
+            const FeatureResult result = device_features_.execute_command(feature, value, is_setting);
+            return complete_command(index, result.status, result.value);
     }
-    complete_command(index, CommandStatus::kInvalidField);
+}
+
+// Each half of `requested_counts` is a number of queues minus 1.
+CommandStatus AdminQueue::set_io_queue_limit(uint32_t requested_counts) {
+    const auto [lower, higher] = std::minmax({requested_counts & 0xffff, requested_counts >> 16});
+    if (higher == 0xffff) return CommandStatus::kInvalidField;
+    if (!io_queues_.empty()) return CommandStatus::kSequenceError;
+    io_queue_limit_ = std::min(lower + 1, subsystem_.get_config().controller.nvme_queue_count);
+    return CommandStatus::kSuccess;
 }
 
 void AdminQueue::request_proof(Callback<> on_proof) {

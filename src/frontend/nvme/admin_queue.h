@@ -2,6 +2,7 @@
 #pragma once
 
 #include "frontend/nvme/command_queue.h"
+#include "frontend/nvme/device_features.h"
 #include "frontend/nvme/pages.h"
 #include "frontend/nvme/subsystem.h"
 
@@ -21,6 +22,8 @@ public:
     AdminQueue(ConnectionContext context, Subsystem& subsystem, AdminQueueOptions options);
 
     const AssociationKey& get_key() const { return key_; }
+    // Absent until the association has an I/O queue.
+    std::optional<HostPath> get_host_path() const;
     // Registers `connection`, which is about to move to `pool`. A queue id is accepted once per association.
     CommandStatus add_io_queue(uint16_t queue_id, const HostIdentity& host, ConnectionPool& pool,
                                ConnectionId connection);
@@ -50,9 +53,11 @@ private:
     void restart_keep_alive_timer();
 
     void execute_identify(CommandIndex index);
+    Task<> send_namespace_page(CommandIndex index, Volume volume);
     void execute_get_log_page(CommandIndex index);
     std::optional<Bytes> read_log_page(const Command& command);
     void execute_feature_command(CommandIndex index, bool is_setting);
+    CommandStatus set_io_queue_limit(uint32_t requested_counts);
 
     void execute_event_request(CommandIndex index);
     void send_pending_notice();
@@ -66,6 +71,7 @@ private:
     Duration keep_alive_timeout_;
     AssociationKey key_;
     uint32_t configuration_ = 0;
+    DeviceFeatures device_features_;
     uint32_t io_queue_limit_ = kMaxIoQueueCount;
     std::map<uint16_t, IoQueueLocation> io_queues_;
 

@@ -1,6 +1,8 @@
 // Comments give each field's name in the NVMe specifications. Fields that are not set are zero.
 #include "frontend/nvme/pages.h"
 
+#include "frontend/nvme/device_features.h"
+
 namespace vdarray::nvme {
 namespace {
 
@@ -35,6 +37,8 @@ void store_io_controller_fields(Bytes& page, uint32_t shard_count) {
     store_field<uint8_t>(page, 76, 0x0b);  // CMIC: multiple ports, multiple controllers, ANA.
     store_field<uint32_t>(page, 92, kEnableNamespaceNotice | kEnableAnaNotice);  // OAES
     store_field<uint8_t>(page, 260, 0x03);                                       // FRMW: one read-only slot.
+    store_field<uint16_t>(page, 266, kWarningTemperature);                       // WCTEMP
+    store_field<uint16_t>(page, 268, kCriticalTemperature);                      // CCTEMP
     store_field<uint8_t>(page, 342, 10);                                         // ANATT, in seconds.
     store_field<uint8_t>(page, 343, 0x03);                                       // ANACAP: the AnaState values.
     store_field<uint32_t>(page, 344, shard_count);                               // ANAGRPMAX
@@ -80,13 +84,13 @@ Bytes make_command_set_controller_page() {
     return page;
 }
 
-Bytes make_namespace_page(ArrayId array_id, const Volume& volume) {
+Bytes make_namespace_page(ArrayId array_id, const Volume& volume, uint64_t allocated_size) {
     const uint64_t lba_count = volume.size_bytes / kLbaSize;
     Bytes page(kIdentifySize);
-    store_field<uint64_t>(page, 0, lba_count);          // NSZE
-    store_field<uint64_t>(page, 8, lba_count);          // NCAP
-    store_field<uint64_t>(page, 16, lba_count);         // NUSE
-    store_field<uint8_t>(page, 24, 0x12);               // NSFEAT: the atomic and preferred units are valid.
+    store_field<uint64_t>(page, 0, lba_count);                                        // NSZE
+    store_field<uint64_t>(page, 8, lba_count);                                        // NCAP
+    store_field<uint64_t>(page, 16, std::min(allocated_size / kLbaSize, lba_count));  // NUSE
+    store_field<uint8_t>(page, 24, 0x13);               // NSFEAT: thin, with atomic and preferred units.
     store_field<uint8_t>(page, 30, 0x01);               // NMIC: shared by controllers.
     store_field<uint8_t>(page, 33, 0x09);               // DLFEAT: deallocated blocks read as zeros.
     store_field<uint16_t>(page, 34, kAtomicWriteUnit);  // NAWUN
@@ -117,8 +121,10 @@ Bytes make_active_namespace_page(const NamespaceMap& namespaces, uint32_t after_
     return page;
 }
 
-Bytes make_health_log() {
+Bytes make_health_log(bool has_temperature_warning) {
     Bytes page(512);
+    store_field<uint8_t>(page, 0, has_temperature_warning ? 0x02 : 0);  // Critical warning.
+    store_field<uint16_t>(page, 1, kCompositeTemperature);
     store_field<uint8_t>(page, 3, 100);  // Available spare, in percent.
     return page;
 }

@@ -19,11 +19,11 @@ using NamespaceMap = std::map<VolumeId, const Volume*>;
 // `subsystem_nqn` may be kDiscoveryNqn.
 Bytes make_controller_page(const Catalog& catalog, std::string_view subsystem_nqn, uint16_t controller_id);
 Bytes make_command_set_controller_page();
-Bytes make_namespace_page(ArrayId array_id, const Volume& volume);
+Bytes make_namespace_page(ArrayId array_id, const Volume& volume, uint64_t allocated_size);
 Bytes make_namespace_descriptor_page(ArrayId array_id, VolumeId volume);
 Bytes make_active_namespace_page(const NamespaceMap& namespaces, uint32_t after_id);
 
-Bytes make_health_log();
+Bytes make_health_log(bool has_temperature_warning);
 Bytes make_firmware_log();
 Bytes make_changed_namespace_log(const std::set<VolumeId>& changed_ids);
 // `states` is indexed by shard.

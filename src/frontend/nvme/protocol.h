@@ -146,6 +146,8 @@ enum class CommandStatus : uint16_t {
     kCapacityExceeded = 0x081,
     kAsyncEventLimitExceeded = 0x105,
     kInvalidLogPage = 0x109,
+    kFeatureNotSaveable = 0x10d,
+    kFeatureNotChangeable = 0x10e,
     kConnectIncompatibleFormat = 0x180,
     kConnectControllerBusy = 0x181,
     kConnectInvalidParameters = 0x182,
@@ -217,7 +219,19 @@ enum class LogPage : uint8_t {
 constexpr uint32_t kLogAnaGroupsOnly = 1 << 8;
 constexpr uint32_t kLogRetainEvent = 1 << 15;
 
-enum class Feature : uint8_t { kQueueCount = 0x07, kAsyncEventConfiguration = 0x0b, kKeepAliveTimer = 0x0f };
+enum class Feature : uint8_t {
+    kArbitration = 0x01,
+    kPowerManagement = 0x02,
+    kTemperatureThreshold = 0x04,
+    kErrorRecovery = 0x05,
+    kQueueCount = 0x07,
+    kInterruptCoalescing = 0x08,
+    kInterruptVector = 0x09,
+    kWriteAtomicity = 0x0a,
+    kAsyncEventConfiguration = 0x0b,
+    kKeepAliveTimer = 0x0f,
+};
+constexpr uint32_t kFeatureSave = 1U << 31;  // In dword10 of Set Features.
 
 // Bits of kAsyncEventConfiguration.
 constexpr uint32_t kEnableNamespaceNotice = 1 << 8;

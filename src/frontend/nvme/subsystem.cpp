@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "frontend/nvme/admin_queue.h"
 #include "frontend/nvme/handshake.h"
 #include "frontend/nvme/host_setup.h"
 #include "frontend/nvme/nvme_frontend.h"
@@ -46,6 +47,16 @@ ConnectionPool& Subsystem::choose_io_pool() {
     const size_t queue_index = io_queue_count_++;
     return get_pool(workers.empty() ? queue_index % get_worker_count()
                                     : *std::next(workers.begin(), queue_index % workers.size()));
+}
+
+HostPathList Subsystem::get_host_paths(size_t worker_index) {
+    if (worker_index != kListeningWorker) return nullptr;
+    if (host_paths_) return host_paths_;
+    std::vector<HostPath> paths;
+    for (const auto& [id, queue] : admin_queues_) {
+        if (std::optional<HostPath> path = queue->get_host_path()) paths.push_back(*std::move(path));
+    }
+    return host_paths_ = std::make_shared<const std::vector<HostPath>>(std::move(paths));
 }
 
 std::unique_ptr<ClientConnection> Subsystem::make_handshake(ConnectionContext context) {

@@ -27,6 +27,9 @@ public:
     AdminQueue* find_admin_queue(uint16_t controller_id) const;
     ConnectionPool& choose_io_pool();
 
+    HostPathList get_host_paths(size_t worker_index) override;
+    void invalidate_host_paths() { host_paths_.reset(); }
+
 private:
     std::unique_ptr<ClientConnection> make_handshake(ConnectionContext context) override;
 
@@ -34,6 +37,7 @@ private:
     const std::string nqn_;
     const uint16_t first_controller_id_;
     std::map<uint16_t, AdminQueue*> admin_queues_;
+    HostPathList host_paths_;  // Cached, because every heartbeat asks for it on a thread that serves I/O.
     size_t io_queue_count_ = 0;
 };
 
