@@ -70,7 +70,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has a strip that cannot be repaired. Data may be lost."}
       - alert: VdarrayBucketLostObjects
-        expr: increase(vdarray_strip_missing_marker_total[1h]) > 0
+        expr: vdarray_array_absent_objects > 0
         labels: {severity: page}
         annotations: {summary: "The bucket lacks objects of {{ $labels.instance }}. Check its name and expiry rules."}
       - alert: VdarrayDataUnreadable

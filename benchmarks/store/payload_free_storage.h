@@ -20,6 +20,7 @@ public:
     // Blocks are returned without verification. A segment that was never written consists of blocks.
     Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) override;
     Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> ids) override;
+    std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return {}; }
     Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard) override;
 
     const Buffer& get_block() const { return block_; }

@@ -57,6 +57,10 @@ Status BlockingController::set_draining(bool is_draining) {
     return run_and_wait([&] { return make_ready_future(node_.set_draining(is_draining)); });
 }
 
+uint64_t BlockingController::start_verification(bool is_quick) {
+    return run_and_wait([&] { return node_.start_verification(is_quick); });
+}
+
 void BlockingController::force_takeover() {
     run_and_wait([this] {
         node_.force_takeover();

@@ -21,6 +21,7 @@ public:
     Result<CatalogSnapshot> update_catalog(CatalogUpdate update);
     Status set_draining(bool is_draining);
     void force_takeover();
+    uint64_t start_verification(bool is_quick);
 
 private:
     Task<View> fetch_view();

@@ -1,5 +1,6 @@
 #include "admin/controller_api.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <set>
@@ -9,6 +10,7 @@
 #include "admin/catalog_edits.h"
 #include "admin/health.h"
 #include "admin/node_routes.h"
+#include "admin/redundancy.h"
 #include "admin/status_metrics.h"
 #include "admin/status_report.h"
 #include "common/config_file.h"
@@ -142,6 +144,36 @@ public:
         return make_empty_reply(controller_.set_draining(IsDraining));
     }
 
+    Result<Json> start_verification(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"is_quick"}));
+        const uint64_t id = controller_.start_verification(request.body.value("is_quick", false));
+        return describe_verification(config_, controller_.get_view().status, id);
+    }
+
+    Result<Json> get_verification(const ApiRequest& request) {
+        uint64_t id = 0;
+        const ArrayStatus status = controller_.get_view().status;
+        const auto has_id = [&](const DriveStatus& drive) { return drive.report.local_disk.verification.id == id; };
+        if (!absl::SimpleHexAtoi(request.name, &id) || id == 0 || std::ranges::none_of(status.drives, has_id)) {
+            return make_error(StatusCode::kNotFound, "verification {:?} does not exist, or a later one has replaced it",
+                              request.name);
+        }
+        return describe_verification(config_, status, id);
+    }
+
+    Result<Json> adopt_bucket(const ApiRequest& /*request*/) {
+        if (summarize_redundancy(config_, controller_.get_view().status).has_verified_drive) {
+            return make_error(StatusCode::kFailedPrecondition,
+                              "some drives reach the array's bucket, so no other bucket can be adopted");
+        }
+        const std::string location = get_bucket_location(config_);
+        const auto update = [location](Catalog& catalog) {
+            catalog.bucket_locations.fill(location);
+            return Status();
+        };
+        return make_empty_reply(update_catalog("adopted the bucket at " + location, update).status());
+    }
+
     Result<Json> force_takeover(const ApiRequest& request) {
         // The command lasts for some seconds, so it would otherwise apply to a failure that has not happened yet.
         if (get_status(request)->at("can_force_takeover") == false) {
@@ -232,6 +264,9 @@ constexpr Route kRoutes[] = {
     {HttpMethod::kDelete, "/v1/hosts/{name}", &ControllerApi::remove_host},
     {HttpMethod::kPost, "/v1/hosts/{name}/grant", &ControllerApi::set_grants<true>},
     {HttpMethod::kPost, "/v1/hosts/{name}/revoke", &ControllerApi::set_grants<false>},
+    {HttpMethod::kPost, "/v1/verifications", &ControllerApi::start_verification},
+    {HttpMethod::kGet, "/v1/verifications/{name}", &ControllerApi::get_verification},
+    {HttpMethod::kPost, "/v1/array/adopt-bucket", &ControllerApi::adopt_bucket},
     {HttpMethod::kPost, "/v1/controller/drain", &ControllerApi::set_draining<true>},
     {HttpMethod::kPost, "/v1/controller/resume", &ControllerApi::set_draining<false>},
     {HttpMethod::kPost, "/v1/controller/force-takeover", &ControllerApi::force_takeover},

@@ -13,6 +13,7 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     check_controllers(assessment);
     check_fitness(assessment);
     check_membership(assessment);
+    check_redundancy(assessment);
     check_local_disks(assessment);
     check_capacity(assessment);
     check_shards(assessment);

@@ -13,6 +13,8 @@ constexpr StatusGauge kArrayGauges[] = {
     {"serving", "/is_serving", "1 if this controller serves I/O. Otherwise its other array gauges can be stale."},
     {"tolerable_controller_failures", "/tolerable_failures/controllers", "Further controllers that can fail."},
     {"tolerable_drive_failures", "/tolerable_failures/drives", "Further drives that can fail in the weakest group."},
+    {"absent_objects", "/redundancy/absent_object_count", "Live strips that await upload to the bucket."},
+    {"lost_strips", "/redundancy/lost_strip_count", "Live strips without a valid copy that could not be rebuilt."},
     {"capacity_bytes", "/capacity/total_bytes", "Capacity for data, without parity."},
     {"used_bytes", "/capacity/used_bytes", "Flushed data after compression, with garbage that awaits collection."},
     {"live_bytes", "/capacity/live_bytes", "The part of the used bytes that garbage collection last found live."},
@@ -58,6 +60,18 @@ void export_nodes(std::span<const StatusGauge> gauges, const Json& nodes, Metric
     }
 }
 
+void export_redundancy(const Json& redundancy, Metrics& metrics) {
+    metrics.get_gauge("array_wrong_bucket_nodes", "Nodes that reach another bucket than the array's.")
+        .Set(redundancy.at("wrong_bucket_nodes").size());
+    for (const Json& name : redundancy.at("unreadable_volumes")) {
+        metrics.get_gauge("volume_unreadable", "1 for a volume with unreadable data.", {{"volume", name}}).Set(1);
+    }
+    for (const Json& name : redundancy.at("degraded_volumes")) {
+        metrics.get_gauge("volume_degraded", "1 for a volume whose shard lacks a copy of a strip.", {{"volume", name}})
+            .Set(1);
+    }
+}
+
 }  // namespace
 
 void export_status_metrics(const Json& status, Metrics& metrics) {
@@ -66,6 +80,7 @@ void export_status_metrics(const Json& status, Metrics& metrics) {
             .Set(status["health"] == health);
     }
     export_gauges(kArrayGauges, status, {}, metrics);
+    export_redundancy(status.at("redundancy"), metrics);
     export_nodes(kControllerGauges, status["controllers"], metrics);
     export_nodes(kDriveGauges, status["drives"], metrics);
 }

@@ -4,6 +4,7 @@
 
 #include "admin/endpoints.h"
 #include "admin/health.h"
+#include "admin/redundancy.h"
 #include "admin/stall_estimate.h"
 #include "common/units.h"
 #include "controller/pool_status.h"
@@ -185,6 +186,7 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
          {{"controllers", report.tolerable_controller_failures}, {"drives", report.tolerable_drive_failures}}},
         {"capacity", describe_capacity(config, status, catalog)},
         {"object_store", describe_object_store(config, status, report)},
+        {"redundancy", describe_redundancy(config, status)},
         {"traffic", describe_traffic(traffic, catalog)},
         {"controllers", {describe_controller(config, status, 0), describe_controller(config, status, 1)}},
         {"connect_commands", make_connect_commands(config, "")},

@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/verify_command.h"
 #include "local/array_setup.h"
 
 namespace vdarray {
@@ -66,6 +67,9 @@ void add_array_command(CLI::App& app) {
                  "Restore a shard that has strips but no root copy as empty, and delete its strips");
     const auto is_json = add_flag(restore, "--json", "Print the result as JSON");
     set_action(restore, [=] { return restore_array_from_file(*config_path, *array_id, *discard_shards, *is_json); });
+
+    add_verify_command(group);
+    add_adopt_bucket_command(group);
 }
 
 }  // namespace vdarray

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "controller/catalog.h"
 #include "controller/host_path.h"
 #include "format/log_messages.h"
 #include "log/shard_outage.h"
@@ -38,6 +39,7 @@ struct ShardStatus {
     double write_buffer_fill_rate = 0;  // Per second. Measured by the controller that assembles the ArrayStatus.
     double backpressure = 0;            // 0 to 1. At 1, writes wait.
     bool is_full = false;
+    ShardRedundancy redundancy;
     // Records of an earlier owner are unflushed. A drive that restarted with an old log device may lack them.
     bool has_inherited_records = false;
     uint32_t worker = 0;            // Of the owner.
@@ -49,7 +51,7 @@ struct ShardStatus {
     bool is_settled() const { return load && problem.empty() && !has_inherited_records; }
 
     VDARRAY_FIELDS(shard, owner, epoch, live_member_mask, problem, outage, usage, volumes, replay_remaining_bytes,
-                   oldest_unflushed_age, restore_point_age, write_buffer_fill, backpressure, is_full,
+                   oldest_unflushed_age, restore_point_age, write_buffer_fill, backpressure, is_full, redundancy,
                    has_inherited_records, worker, load)
 };
 
@@ -71,6 +73,7 @@ struct TrafficStatus {
 struct ControllerStatus {
     ControllerState state = ControllerState::kDown;
     bool is_leader = false;
+    BucketIdentity bucket_identity = BucketIdentity::kVerified;
     TrafficStatus traffic;
     std::vector<VolumeId> attached_volumes;
     Fitness fitness = Fitness::kFit;
@@ -78,7 +81,8 @@ struct ControllerStatus {
     ObjectStoreStatus object_store;
     std::vector<HostPath> host_paths;
 
-    VDARRAY_FIELDS(state, is_leader, host_paths, traffic, attached_volumes, fitness, failback_delay, object_store)
+    VDARRAY_FIELDS(state, is_leader, bucket_identity, host_paths, traffic, attached_volumes, fitness, failback_delay,
+                   object_store)
 };
 
 struct DriveStatus {
@@ -92,8 +96,9 @@ struct ArrayStatus {
     std::array<ControllerStatus, kControllerCount> controllers;
     std::vector<DriveStatus> drives;
     ShardStatus catalog_shard;
-    std::vector<ShardStatus> shards;  // By shard id. Empty until the catalog has been read.
-    bool is_balanced = false;         // No shard is moving, or due to move, between controllers.
+    std::vector<ShardStatus> shards;         // By shard id. Empty until the catalog has been read.
+    bool is_balanced = false;                // No shard is moving, or due to move, between controllers.
+    std::shared_ptr<const Catalog> catalog;  // Null until it has been read.
 };
 
 }  // namespace vdarray

@@ -17,6 +17,10 @@ struct CatalogHeader {
 
 }  // namespace
 
+std::string get_bucket_location(const Config& config) {
+    return fmt::format("{}/{}", config.object_store.endpoint, config.object_store.bucket);
+}
+
 Bytes encode_catalog(const Catalog& catalog) {
     Bytes bytes;
     Encoder encoder(bytes);

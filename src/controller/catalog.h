@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/codec.h"
+#include "common/config.h"
 #include "format/topology.h"
 
 namespace vdarray {
@@ -73,7 +74,9 @@ struct Catalog {
     // The NVMe serial number, and the first half of each namespace's NGUID.
     ArrayId get_host_visible_id() const {
         return inherited_host_visible_id != 0 ? inherited_host_visible_id : array_id;
-    }
+    }  // Where each controller last found the array's bucket. Only there is an empty bucket taken for an emptied one.
+    std::array<std::string, kControllerCount> bucket_locations;
+
     // These omit volumes that are being deleted.
     const Volume* find_volume(VolumeId id) const;
     const Volume* find_volume(std::string_view name) const;
@@ -83,8 +86,11 @@ struct Catalog {
     bool is_volume_visible(const Volume& volume, const HostIdentity& identity) const;
 
     VDARRAY_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts, recent_deletions,
-                   must_repeat_deletions, kSinceVersion2, inherited_host_visible_id, topology)
+                   must_repeat_deletions, kSinceVersion2, inherited_host_visible_id, topology, bucket_locations)
 };
+
+// The endpoint and bucket, as Catalog::bucket_locations stores them.
+std::string get_bucket_location(const Config& config);
 
 // The stored form, which has a format version.
 Bytes encode_catalog(const Catalog& catalog);

@@ -7,9 +7,10 @@ namespace vdarray {
 // Object stores charge about ten times more for a PUT or LIST than for a GET.
 constexpr Duration kIdleProbeInterval = 10s;
 
-DriveBucketAccess::DriveBucketAccess(const DriveOptions& options)
+DriveBucketAccess::DriveBucketAccess(const DriveOptions& options, BucketGuard& guard)
     : foreground_(options.foreground.executor),
-      monitor_(options.background, kControllerCount + options.index, kIdleProbeInterval),
+      protected_runtime_(guard.protect_runtime(options.background)),
+      monitor_(protected_runtime_, kControllerCount + options.index, kIdleProbeInterval),
       tasks_(options.background.executor) {
     tasks_.spawn(run_updates());
 }
@@ -17,7 +18,7 @@ DriveBucketAccess::DriveBucketAccess(const DriveOptions& options)
 DriveOptions DriveBucketAccess::observe_requests(const DriveOptions& options) {
     return {options.config,           options.index,
             options.foreground,       options.log_device,
-            options.foreground_files, monitor_.observe_requests(options.background),
+            options.foreground_files, monitor_.observe_requests(protected_runtime_),
             options.background_files, options.on_fatal_error};
 }
 

@@ -4,6 +4,7 @@
 #include "bucket/access_monitor.h"
 #include "drive/drive_node.h"
 #include "format/log_messages.h"
+#include "segment/bucket_guard.h"
 
 namespace vdarray {
 
@@ -11,9 +12,9 @@ namespace vdarray {
 // makes them without waiting for a timeout. In an outage of the bucket they wait, because that would only double them.
 class DriveBucketAccess {
 public:
-    explicit DriveBucketAccess(const DriveOptions& options);
+    DriveBucketAccess(const DriveOptions& options, BucketGuard& guard);
 
-    // Returns `options` with the object store of the background thread observed.
+    // Returns `options` with the object store of the background thread protected and observed.
     DriveOptions observe_requests(const DriveOptions& options);
     // Reads the array id and the controllers of `reply`, and sets its `object_store`. Foreground thread.
     void complete_heartbeat(DriveHeartbeat::Reply& reply);
@@ -22,6 +23,7 @@ private:
     Task<> run_updates();
 
     Executor& foreground_;
+    Runtime protected_runtime_;
     AccessMonitor monitor_;
     std::atomic<ArrayId> array_id_ = 0;
     std::atomic<bool> has_controller_access_ = false;

@@ -11,13 +11,13 @@ namespace {
 class RunningDrive final : public DriveNode {
 public:
     explicit RunningDrive(const DriveOptions& options)
-        : bucket_access_(options),
+        : bucket_access_(options, bucket_guard_),
           options_(bucket_access_.observe_requests(options)),
           metrics_(options_.foreground.metrics),
           disk_(options_.foreground.executor, options_.log_device,
                 [this](Status error) { leave_service(std::move(error)); }),
           device_(options_.foreground.executor, disk_, metrics_),
-          strips_(make_strip_service(options_)),
+          strips_(make_strip_service(options_, bucket_guard_, options.background.object_store)),
           transition_timer_(options_.foreground.executor),
           scope_(options_.foreground.executor) {
         transition_timer_.start(0ns, [this] { scope_.spawn(run()); });
@@ -55,6 +55,7 @@ private:
         });
     }
 
+    BucketGuard bucket_guard_;
     DriveBucketAccess bucket_access_;
     DriveOptions options_;
     LogMetrics metrics_;

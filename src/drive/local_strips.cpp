@@ -5,14 +5,14 @@
 namespace vdarray {
 namespace {
 
+constexpr size_t kFilesPerYield = 4096;
 constexpr size_t kMaxFailedRemovalCount = 65536;  // The next directory scan finds the files beyond this.
 
 }  // namespace
 
 Task<Status> LocalStrips::write_strip(StripKey key, Buffer strip) {
-    if (index_.get_stored_size(key)) co_await remove_strip(key);
     Status status;
-    if (has_space_for(strip.size())) {
+    if (index_.get_stored_size(key) || has_space_for(strip.size())) {
         writing_bytes_ += strip.size();
         status = co_await files_.write_file(format_file_name(key), strip);
         writing_bytes_ -= strip.size();
@@ -40,6 +40,23 @@ Task<Result<Buffer>> LocalStrips::read_verified_strip(StripKey key) {
     metrics_.verified_bytes.Increment(*size);
     if (is_valid_strip(*strip, key)) co_return strip;
     co_return make_error(StatusCode::kDataLoss, "file {} has an invalid checksum or trailer", name);
+}
+
+Task<Result<std::vector<StripEntry>>> LocalStrips::list_strips() {
+    const Result<std::vector<FileEntry>> files = co_await files_.list_files();
+    CO_RETURN_IF_ERROR(files.status());
+    std::vector<StripEntry> strips;
+    for (const FileEntry& file : *files) {
+        const std::optional<StripKey> key = parse_file_name(file.name);
+        if (!key) continue;
+        strips.push_back({*key, static_cast<uint32_t>(file.size)});
+        if (strips.size() % kFilesPerYield == 0) co_await sleep_for(0ns);
+    }
+    co_return strips;
+}
+
+Task<bool> LocalStrips::is_readable(StripKey key) {
+    co_return (co_await files_.read_file(format_file_name(key), {{0, 1}})).ok();
 }
 
 Task<> LocalStrips::remove_strip(StripKey key) {

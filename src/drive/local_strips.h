@@ -19,6 +19,9 @@ public:
     Task<Status> write_strip(StripKey key, Buffer strip);
     // Gives kNotFound if there is no file, and kDataLoss if the file is damaged.
     Task<Result<Buffer>> read_verified_strip(StripKey key);
+    // These two need no lock. The list includes the strips of other arrays and drives.
+    Task<Result<std::vector<StripEntry>>> list_strips();
+    Task<bool> is_readable(StripKey key);
     Task<> remove_strip(StripKey key);
     // Stops at the first removal that fails again. Takes the locks itself, and must not run concurrently with itself.
     Task<> retry_failed_removals();

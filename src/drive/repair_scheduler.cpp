@@ -8,6 +8,8 @@ namespace {
 // At 30 ms per request and 100 MB/s per connection, these allow 1.6 GB/s with strips of 1 MiB, and 1.8 GB/s with 8 MiB.
 constexpr size_t kMaxConcurrency = 64;
 constexpr uint64_t kMaxActiveBytes = 192 * kMiB;
+constexpr Duration kMinLostRetryInterval = 500ms;
+constexpr Duration kMaxLostRetryInterval = 10min;
 
 }  // namespace
 
@@ -34,6 +36,24 @@ Task<> RepairScheduler::run() {
             co_await pacer_.wait_after_transfer(strip->size);
         } else {
             co_await index_.get_change_condition().wait();
+        }
+    }
+}
+
+Task<> RepairScheduler::retry_lost_strips() {
+    while (true) {
+        while (index_.get_lost_count() == 0) co_await index_.get_change_condition().wait();
+        // The interval is a quarter of the time for which the number of lost strips has not changed.
+        const size_t lost_count = index_.get_lost_count();
+        const Instant start_time = clock_.get_time();
+        for (Instant retry_time = start_time; index_.get_lost_count() == lost_count;) {
+            co_await sleep_for(kMinLostRetryInterval);
+            const Instant now = clock_.get_time();
+            // Suspects precede refill, which these retries must not starve.
+            const bool is_idle = repairs_.get_task_count() == 0;
+            if (now < retry_time + (is_idle ? 0ns : kMaxLostRetryInterval)) continue;
+            index_.add_lost_suspects();
+            retry_time = now + std::min((now - start_time) / 4, kMaxLostRetryInterval);
         }
     }
 }

@@ -17,6 +17,8 @@ public:
 
     // Never returns. Start it once the index includes the local files.
     Task<> run();
+    // Queues the lost strips at increasing intervals, as other drives or an operator can supply objects. Never returns.
+    Task<> retry_lost_strips();
 
 private:
     std::optional<StripEntry> select_strip();

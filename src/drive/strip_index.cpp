@@ -4,6 +4,15 @@ namespace vdarray {
 namespace {
 
 constexpr size_t kRememberedDeletionCount = 16384;
+constexpr SegmentId kMaxSegmentId{Epoch{UINT64_MAX}, UINT64_MAX};
+
+// Calls `visitor` for the keys of the shard of `first`, from `first` up to but excluding segment `end`.
+void visit_keys(const auto& strips, const StripKey& first, SegmentId end, const auto& visitor) {
+    const StripKey end_key{first.array_id, first.drive, first.shard, end};
+    for (auto strip = strips.lower_bound(first); strip != strips.end() && strip->first < end_key; ++strip) {
+        visitor(strip->first);
+    }
+}
 
 }  // namespace
 
@@ -15,12 +24,15 @@ void StripIndex::set_stored(const StripKey& key, uint32_t size) {
     erase(key);
     stored_[key] = {size, generation_};
     stored_bytes_ += size;
+    if (is_dead(key)) pending_removals_.insert(key);
+    if (live_sets_.get_live_size(key).value_or(size) != size) add_suspect(key, Verification::kLocalCopy);
 }
 
 void StripIndex::set_missing(const StripKey& key, uint32_t size) {
     erase(key);
     missing_[key] = size;
     missing_bytes_ += size;
+    if (is_dead(key)) pending_removals_.insert(key);
 }
 
 void StripIndex::erase(const StripKey& key) {
@@ -29,12 +41,75 @@ void StripIndex::erase(const StripKey& key) {
     changed_.notify_all();
 }
 
-void StripIndex::add_object(const StripKey& key, uint32_t size) {
-    if (is_deleted(key)) return;
-    const auto position = stored_.find(key);
-    if (position == stored_.end()) return set_missing(key, size);
-    position->second.generation = generation_;
-    if (position->second.size != size) add_suspect(key, Verification::kBothCopies);
+Status StripIndex::update_live_set(const UpdateLiveSet& update, uint16_t drive) {
+    const Result<LiveSets::Difference> difference = live_sets_.apply_update(update);
+    RETURN_IF_ERROR(difference.status());
+    if (difference->segments.empty() && difference->old_floor == difference->new_floor) return {};
+    for (const SegmentId& segment : difference->segments) {
+        apply_liveness({update.array_id, drive, update.shard, segment});
+    }
+    const StripKey first{update.array_id, drive, update.shard, difference->old_floor};
+    const auto queue_if_dead = [this](const StripKey& key) {
+        if (is_dead(key)) pending_removals_.insert(key);
+    };
+    visit_keys(stored_, first, difference->new_floor, queue_if_dead);
+    visit_keys(missing_, first, difference->new_floor, queue_if_dead);
+    changed_.notify_all();
+    return {};
+}
+
+void StripIndex::apply_liveness(const StripKey& key) {
+    const std::optional<uint32_t> size = live_sets_.get_live_size(key);
+    if (!size || deleted_.contains(key)) {
+        clear_object_marks(key);
+        pending_removals_.insert(key);
+    } else if (!stored_.contains(key)) {
+        set_missing(key, *size);
+    } else if (damaged_.erase(key) > 0 || get_stored_size(key) != size) {
+        add_suspect(key, Verification::kLocalCopy);
+    }
+}
+
+UpdateLiveSet::Reply StripIndex::describe_shard(ArrayId array_id, uint16_t drive, ShardId shard) const {
+    const StripKey first{array_id, drive, shard};
+    const StripKey end{array_id, drive, shard, kMaxSegmentId};
+    const auto has_strips = [&](const auto& strips) { return strips.lower_bound(first) != strips.lower_bound(end); };
+    UpdateLiveSet::Reply reply{.has_missing_copies = has_strips(missing_) || has_strips(absent_objects_)};
+    for (auto strip = lost_.lower_bound(first); strip != lost_.end() && strip->first < end; ++strip) {
+        if (reply.lost_segments.size() == UpdateLiveSet::Reply::kMaxLostSegmentCount) break;
+        reply.lost_segments.push_back(strip->first.segment);
+    }
+    return reply;
+}
+
+std::optional<StripKey> StripIndex::take_dead_strip() {
+    for (auto position = pending_removals_.begin(); position != pending_removals_.end();) {
+        const StripKey key = *position;
+        if (is_locked(key)) {
+            ++position;
+            continue;
+        }
+        position = pending_removals_.erase(position);
+        damaged_.erase(key);
+        if (is_dead(key) && (stored_.contains(key) || missing_.contains(key))) return key;
+    }
+    return std::nullopt;
+}
+
+bool StripIndex::mark_object_absent(const StripKey& key) {
+    changed_.notify_all();
+    return is_live(key) && absent_objects_.insert(key).second;
+}
+
+uint32_t StripIndex::mark_lost(const StripKey& key) {
+    mark_object_absent(key);
+    return is_live(key) ? ++lost_[key] : 0;
+}
+
+void StripIndex::clear_object_marks(const StripKey& key) {
+    absent_objects_.erase(key);
+    lost_.erase(key);
+    changed_.notify_all();
 }
 
 std::optional<uint32_t> StripIndex::get_stored_size(const StripKey& key) const {
@@ -44,6 +119,7 @@ std::optional<uint32_t> StripIndex::get_stored_size(const StripKey& key) const {
 
 void StripIndex::mark_deleted(const StripKey& key) {
     if (!deleted_.insert(key).second) return;
+    clear_object_marks(key);
     deletion_order_.push_back(key);
     if (deletion_order_.size() <= kRememberedDeletionCount) return;
     deleted_.erase(deletion_order_.front());
@@ -78,6 +154,26 @@ void StripIndex::add_newest_suspects(size_t count) {
         --remaining_count;
         add_suspect(position->first, Verification::kLocalCopy);
     }
+}
+
+void StripIndex::add_uncommitted_suspects(ArrayId array_id, uint16_t drive) {
+    for (const auto& [shard, floor] : live_sets_.get_floors()) {
+        visit_keys(stored_, {array_id, drive, shard, floor}, kMaxSegmentId, [this](const StripKey& key) {
+            if (!is_live(key)) add_suspect(key, Verification::kBothCopies);
+        });
+    }
+}
+
+void StripIndex::add_lost_suspects() {
+    for (const auto& [key, failure_count] : lost_) add_suspect(key, Verification::kBothCopies);
+}
+
+std::vector<StripEntry> StripIndex::list_strips(bool includes_stored) const {
+    std::vector<StripEntry> strips;
+    for (const auto& [key, size] : missing_) strips.push_back({key, size});
+    if (!includes_stored) return strips;
+    for (const auto& [key, strip] : stored_) strips.push_back({key, strip.size});
+    return strips;
 }
 
 std::vector<StripEntry> StripIndex::get_unconfirmed_strips() const {

@@ -1,20 +1,22 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
-#include "format/strip_messages.h"
+#include "drive/live_sets.h"
 #include "io/async.h"
 
 namespace vdarray {
 
-// What a drive knows about its strips. It is rebuilt from the local directory and the bucket after a restart.
+// What a drive knows about its strips. After a restart it is rebuilt from the local disk, the live sets and the bucket.
 //
-// A strip is *stored* (it has a local file), *missing* (the bucket is believed to have it, and the disk does not) or
-// unknown. Independently, it can be *suspect*: queued for verification. A suspect whose verification failed is
-// *deferred* to a second queue. Whoever changes a strip's file or object holds its lock.
+// By the word of its shard's owner, a strip is *live*, *dead*, or neither yet. On the local disk it is *stored*,
+// *missing* (due for refill) or unknown. A live strip can have an *absent object*, and is *lost* if its last repair
+// found no source. Independently, a strip can be *suspect*: queued for verification. A suspect whose verification
+// failed is *deferred* to a second queue. Whoever changes a strip's local copy or object holds its lock.
 class StripIndex {
 public:
     enum class Verification { kLocalCopy, kBothCopies };
@@ -42,14 +44,28 @@ public:
     void set_stored(const StripKey& key, uint32_t size);
     void set_missing(const StripKey& key, uint32_t size);
     void erase(const StripKey& key);
-    // Records that the bucket has the strip.
-    void add_object(const StripKey& key, uint32_t size);
     std::optional<uint32_t> get_stored_size(const StripKey& key) const;
     bool is_missing(const StripKey& key) const { return missing_.contains(key); }
 
-    // The latest deletions are remembered, so that a delayed write or listing does not recreate the strip.
+    LiveSets& get_live_sets() { return live_sets_; }
+    // Queues the refill of the strips that become live, and the removal of those that become dead.
+    Status update_live_set(const UpdateLiveSet& update, uint16_t drive);
+    UpdateLiveSet::Reply describe_shard(ArrayId array_id, uint16_t drive, ShardId shard) const;
+    // The latest deletions are remembered, because they can precede the live set that omits the strip.
     void mark_deleted(const StripKey& key);
-    bool is_deleted(const StripKey& key) const { return deleted_.contains(key); }
+    bool is_live(const StripKey& key) const { return live_sets_.get_live_size(key) && !deleted_.contains(key); }
+    bool is_dead(const StripKey& key) const { return live_sets_.is_dead(key) || deleted_.contains(key); }
+    // Returns an unlocked dead strip that is stored or missing. The caller removes it.
+    std::optional<StripKey> take_dead_strip();
+
+    // Returns true if the strip is live and the mark is new.
+    bool mark_object_absent(const StripKey& key);
+    // Returns the number of consecutive repairs that found no source, or 0 unless the strip is live.
+    uint32_t mark_lost(const StripKey& key);
+    void clear_object_marks(const StripKey& key);
+    bool is_lost(const StripKey& key) const { return lost_.contains(key); }
+    // Has a stored strip verified once it becomes live.
+    void mark_damaged(const StripKey& key) { damaged_.insert(key); }
 
     void add_suspect(const StripKey& key, Verification verification);
     void remove_suspect(const StripKey& key);
@@ -58,12 +74,17 @@ public:
     Verification get_verification(const StripKey& key) const;
     // Queues the local copies of the `count` highest segments of each shard.
     void add_newest_suspects(size_t count);
+    // Queues the stored strips that are neither live nor dead although their shard has a live set.
+    void add_uncommitted_suspects(ArrayId array_id, uint16_t drive);
+    void add_lost_suspects();
 
-    // Starts a comparison with a listing. set_stored and add_object confirm a strip.
+    // Starts a comparison with the local disk. set_stored confirms a strip.
     void begin_comparison() { ++generation_; }
     // Returns the stored, unlocked strips that were not confirmed since begin_comparison.
     std::vector<StripEntry> get_unconfirmed_strips() const;
 
+    // Returns the missing strips, and the stored ones if `includes_stored`.
+    std::vector<StripEntry> list_strips(bool includes_stored) const;
     // Each returns the first unlocked strip after `previous`, wrapping around at the end.
     std::optional<StripKey> find_next_stored(const StripKey& previous) const;
     std::optional<StripEntry> find_next_missing(const StripKey& previous) const;
@@ -74,6 +95,9 @@ public:
 
     size_t get_stored_count() const { return stored_.size(); }
     size_t get_suspect_count() const { return suspects_.size(); }  // Without the deferred ones.
+    size_t get_deferred_count() const { return deferred_suspects_.size(); }
+    size_t get_absent_object_count() const { return absent_objects_.size() - lost_.size(); }  // Without lost strips.
+    size_t get_lost_count() const { return lost_.size(); }
     uint64_t get_stored_bytes() const { return stored_bytes_; }
     uint64_t get_missing_bytes() const { return missing_bytes_; }
 
@@ -85,12 +109,18 @@ private:
 
     using SuspectMap = absl::btree_map<StripKey, Verification>;
 
+    void apply_liveness(const StripKey& key);
     std::optional<StripEntry> find_next_entry(const SuspectMap& suspects, const StripKey& previous) const;
     template <typename Map>
     const typename Map::value_type* find_next_unlocked(const Map& strips, const StripKey& previous) const;
 
+    LiveSets live_sets_;
     absl::btree_map<StripKey, StoredStrip> stored_;
     absl::btree_map<StripKey, uint32_t> missing_;
+    absl::btree_set<StripKey> absent_objects_;  // Includes damaged objects and `lost_`.
+    absl::btree_map<StripKey, uint32_t> lost_;
+    absl::btree_set<StripKey> damaged_;
+    absl::btree_set<StripKey> pending_removals_;
     SuspectMap suspects_;
     SuspectMap deferred_suspects_;
     absl::flat_hash_set<StripKey> locked_;

@@ -21,17 +21,19 @@ struct StripMetrics {
     prometheus::Counter& object_repair_count =
         registry.get_counter("strip_repairs_total", "Damaged copies that were replaced", {{"copy", "object"}});
     prometheus::Counter& unrecoverable_count =
-        registry.get_counter("strip_unrecoverable_total", "Repairs that found no valid copy and too little parity");
-    prometheus::Counter& dropped_count = registry.get_counter(
-        "strip_dropped_total", "Local strips removed because the bucket no longer has their segment");
-    prometheus::Counter& missing_marker_count = registry.get_counter(
-        "strip_missing_marker_total", "Local strips kept because the bucket lacks the array's marker");
+        registry.get_counter("strip_unrecoverable_total", "Live strips found without a valid copy or enough parity");
+    prometheus::Counter& dropped_count =
+        registry.get_counter("strip_dropped_total", "Local strips removed because their shard's live set omits them");
     prometheus::Counter& listing_count =
-        registry.get_counter("strip_listings_total", "Completed listings of the drive's prefix");
+        registry.get_counter("strip_listings_total", "Full-speed listings of the drive's prefix");
     prometheus::Counter& local_error_count =
         registry.get_counter("strip_local_write_errors_total", "Strips that a full or broken local disk did not store");
     prometheus::Counter& failed_repair_count =
         registry.get_counter("strip_repair_retries_total", "Downloads and verifications that failed and were requeued");
+
+    uint64_t get_repair_count() const {
+        return static_cast<uint64_t>(local_repair_count.Value() + object_repair_count.Value());
+    }
 };
 
 }  // namespace vdarray

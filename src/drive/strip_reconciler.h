@@ -1,54 +1,43 @@
 #pragma once
 
-#include "drive/drive_node.h"
 #include "drive/local_strips.h"
 
 namespace vdarray {
 
-// Decides what needs repair. Compares the index with the local directory and with a listing of the drive's prefix, at
-// start-up and whenever changes may have been missed.
+// Keeps the index consistent with the local disk, and removes the local copies of dead strips.
 class StripReconciler {
 public:
-    StripReconciler(const DriveOptions& options, StripIndex& index, LocalStrips& local_strips, StripMetrics& metrics);
+    StripReconciler(Executor& executor, StripIndex& index, LocalStrips& local_strips, StripMetrics& metrics)
+        : index_(index), local_strips_(local_strips), metrics_(metrics), tasks_(executor) {}
 
-    // Returns once the index includes the local files. Reconciliation continues in the background.
-    Task<> start(ArrayId array_id);
-    bool is_reconciled() const { return is_reconciled_; }
-    // True if the last listing was empty despite the marker, so scrub could remove the only copies.
-    bool is_bucket_suspect() const { return is_bucket_suspect_; }
+    // Returns once the index includes the local strips. Reconciliation continues in the background.
+    Task<> start(ArrayId array_id, uint16_t drive);
+    bool has_started() const { return completed_scan_number_ > 0; }
+    // True if the local disk has been scanned since the last request.
+    bool is_current() const { return completed_scan_number_ == requested_scan_number_; }
+    // Strips of another array or drive, which are never removed.
+    uint64_t get_foreign_strip_count() const { return foreign_strip_count_; }
 
-    void request_reconciliation();
-    void handle_announcement(const AnnounceStrips& announcement);
+    void request_scan();
     // Queues the verification of a strip that a read found absent or damaged.
     void handle_report(const StripKey& key);
 
 private:
-    Task<> run_reconciliations();
-    Task<> scan_directory();
-    Task<> add_file(const FileEntry& file, const StripKey& key);
-    Task<> compare_with_bucket();
-    Task<bool> is_marker_absent();
-
+    Task<> run_scans();
+    Task<> scan_local_disk();
+    Task<> remove_dead_strips();
     Task<> run_periodic_checks();
-    void expire_senders();
-    Task<> probe_next_file();
-    Task<> retry_failed_scan();
-    void request_listing_if_due();
 
-    const DriveOptions& options_;
     StripIndex& index_;
     LocalStrips& local_strips_;
     StripMetrics& metrics_;
     ArrayId array_id_ = 0;
-    bool is_reconciled_ = false;
-    bool is_bucket_suspect_ = false;
+    uint16_t drive_ = 0;
+    uint64_t requested_scan_number_ = 1;
+    uint64_t completed_scan_number_ = 0;
+    uint64_t foreign_strip_count_ = 0;
     bool has_scan_failed_ = false;
-    bool is_requested_ = false;
-    Condition requested_;
-    Instant last_listing_time_;
-    // Counts periodic checks, not time, so that a pause of this process expires no sender.
-    absl::btree_map<uint64_t, int> sender_silence_counts_;
-    StripKey probe_cursor_;
+    Condition scan_requested_;
     TaskScope tasks_;
 };
 

@@ -4,72 +4,44 @@
 
 #include "common/checksum.h"
 #include "common/erasure_code.h"
+#include "common/mutation.h"
 #include "format/strip.h"
+#include "segment/restore_source.h"
 
 namespace vdarray {
 namespace {
 
-constexpr size_t kProbedSiblingCount = kGroupSize - kDataStripCount;
+// A repair also fails while the segment is being deleted, or before the other drives have uploaded their strips again.
+constexpr uint32_t kFailureCountForError = 4;
 
 bool is_absent_or_damaged(const Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
 
 }  // namespace
 
 Task<Status> StripRepair::repair_strip(StripKey key, StripIndex::Verification verification) {
-    if (index_.is_deleted(key)) {
-        co_await local_strips_.remove_strip(key);
-        co_return Status();
-    }
+    if (index_.is_dead(key)) co_return Status();
     Result<Buffer> local_copy = co_await local_strips_.read_verified_strip(key);
     if (local_copy.ok() && verification == StripIndex::Verification::kLocalCopy) co_return Status();
-    if (absl::IsNotFound(local_copy.status()) && index_.get_stored_size(key)) on_loss_();
+    if (absl::IsNotFound(local_copy.status()) && index_.get_stored_size(key)) reconciler_.request_scan();
 
     Result<Buffer> object = co_await download_verified_strip(key);
     if (is_absent_or_damaged(object.status())) co_return co_await restore_object(key, local_copy, object.status());
-    if (!object.ok() || local_copy.ok()) co_return object.status();
+    CO_RETURN_IF_ERROR(object.status());
+    index_.clear_object_marks(key);
+    if (local_copy.ok()) co_return Status();
     co_return co_await restore_local_copy(key, *std::move(object), local_copy.status());
 }
 
 Task<Result<Buffer>> StripRepair::download_verified_strip(StripKey key) {
-    Result<Buffer> strip = co_await object_store_.get_object(format_object_key(key), std::nullopt);
+    Result<Buffer> strip = co_await runtime_.object_store.get_object(format_object_key(key), std::nullopt);
     if (!strip.ok() || is_valid_strip(*strip, key)) co_return strip;
     co_return make_error(StatusCode::kDataLoss, "the object has an invalid checksum or trailer");
 }
 
-// Tells a lost object from a deleted segment. A recoverable segment lacks at most 2 objects, so 2 probes suffice.
-Task<Result<bool>> StripRepair::has_sibling_objects(StripKey key) {
-    const SegmentKeys keys = get_segment_keys(key);
-    std::vector<Future<Result<Buffer>>> probes;
-    for (size_t distance = 1; distance <= kProbedSiblingCount; ++distance) {
-        const StripKey& sibling = keys[(get_strip_index(key) + distance) % kGroupSize];
-        probes.push_back(object_store_.get_object(format_object_key(sibling), ByteRange{0, 1}));
-    }
-    for (const Result<Buffer>& probe : co_await await_all(std::move(probes))) {
-        if (probe.ok() || absl::IsOutOfRange(probe.status())) co_return true;
-        if (!absl::IsNotFound(probe.status())) co_return probe.status();
-    }
-    co_return false;
-}
-
-// Absent objects imply a deletion only in a bucket that still has the marker, which is therefore read last.
-Task<Result<bool>> StripRepair::is_segment_deleted(StripKey key) {
-    const Result<bool> has_siblings = co_await has_sibling_objects(key);
-    CO_RETURN_IF_ERROR(has_siblings.status());
-    if (*has_siblings) co_return false;
-    if (!index_.get_stored_size(key)) co_return true;
-    const std::string marker_key = get_marker_key(key.array_id);
-    const Result<Buffer> marker = co_await object_store_.get_object(marker_key, std::nullopt);
-    if (marker.ok()) co_return true;
-    if (!absl::IsNotFound(marker.status())) co_return marker.status();
-    metrics_.missing_marker_count.Increment();
-    if (missing_marker_throttle_.try_acquire(clock_.get_time())) {
-        spdlog::error(
-            "object {} is absent, so the bucket has lost objects or object_store.bucket is wrong; uploading every "
-            "local strip that it lacks",
-            marker_key);
-        on_loss_();
-    }
-    co_return false;
+Task<Result<Buffer>> StripRepair::download_sibling(StripKey key) {
+    Result<Buffer> strip = co_await download_verified_strip(key);
+    if (!is_absent_or_damaged(strip.status())) co_return strip;
+    co_return co_await download_source_strip(runtime_, get_lineage(), key);
 }
 
 Task<Result<Buffer>> StripRepair::rebuild_from_siblings(StripKey key) {
@@ -78,7 +50,7 @@ Task<Result<Buffer>> StripRepair::rebuild_from_siblings(StripKey key) {
     Status error = make_error(StatusCode::kDataLoss, "fewer than {} other objects are valid", kDataStripCount);
     for (const StripKey& sibling : get_segment_keys(key)) {
         if (sibling == key || inputs.size() == kDataStripCount) continue;
-        Result<Buffer> strip = co_await download_verified_strip(sibling);
+        Result<Buffer> strip = co_await download_sibling(sibling);
         if (!strip.ok() && !is_absent_or_damaged(strip.status())) error = strip.status();
         if (!strip.ok() || (!siblings.empty() && strip->size() != siblings.front().size())) continue;
         inputs.push_back({get_strip_index(sibling), strip->data()});
@@ -94,38 +66,62 @@ Task<Result<Buffer>> StripRepair::rebuild_from_siblings(StripKey key) {
     co_return strip;
 }
 
-// If this races with the deletion of the segment, the DeleteStrips request that follows deletes the object again.
+// Gives kDataLoss only if every source has answered.
+Task<Result<Buffer>> StripRepair::recover_strip(StripKey key) {
+    Result<Buffer> source_copy = co_await download_source_strip(runtime_, get_lineage(), key);
+    if (source_copy.ok()) co_return source_copy;
+    Result<Buffer> strip = co_await rebuild_from_siblings(key);
+    co_return absl::IsDataLoss(strip.status()) && !is_absent_or_damaged(source_copy.status()) ? source_copy : strip;
+}
+
+// If this races with the deletion of the segment, the DeleteStrips request or an orphan sweep deletes the object again.
 Task<Status> StripRepair::restore_object(StripKey key, Result<Buffer> local_copy, Status object_error) {
-    const std::string name = format_object_key(key);
-    const bool is_absent = absl::IsNotFound(object_error);
-    if (is_absent) {
-        const Result<bool> is_deleted = co_await is_segment_deleted(key);
-        CO_RETURN_IF_ERROR(is_deleted.status());
-        if (*is_deleted || index_.is_deleted(key)) {
-            if (index_.get_stored_size(key)) metrics_.dropped_count.Increment();
-            co_await local_strips_.remove_strip(key);
-            co_return Status();
-        }
+    if (index_.is_dead(key)) co_return Status();
+    if (!is_rule_enabled(Rule::kKeepStripWithoutObject)) {
+        co_await local_strips_.remove_strip(key);
+        co_return Status();
+    }
+    if (!local_copy.ok() && !index_.is_live(key)) {
+        // A live set that adds the segment queues the strip again.
+        absl::IsNotFound(local_copy.status()) ? index_.erase(key) : index_.mark_damaged(key);
+        co_return Status();
+    }
+    const bool is_inherited = get_lineage().is_inherited(key.segment);
+    if (index_.mark_object_absent(key) && absl::IsNotFound(object_error) && auditor_.is_current()) {
+        auditor_.request_audit();
     }
     Result<Buffer> strip = local_copy;
-    if (!strip.ok()) strip = co_await rebuild_from_siblings(key);
+    if (!strip.ok()) strip = co_await recover_strip(key);
     if (absl::IsDataLoss(strip.status())) {
-        // A damaged file is kept, because reads can still use its undamaged blocks.
-        if (absl::IsNotFound(local_copy.status())) index_.erase(key);
-        if (is_absent) co_return Status();
-        metrics_.unrecoverable_count.Increment();
-        spdlog::error("cannot repair strip {}: both copies are damaged, and {}", name, get_message(strip.status()));
+        record_loss(key, !absl::IsNotFound(local_copy.status()), strip.status());
         co_return Status();
     }
     CO_RETURN_IF_ERROR(strip.status());
-    CO_RETURN_IF_ERROR(co_await object_store_.put_object(name, *strip));
-    metrics_.object_repair_count.Increment();
-    spdlog::warn("repaired object {}: {}", name, get_message(object_error));
-    if (local_copy.ok()) co_return Status();
-    co_return co_await restore_local_copy(key, *std::move(strip), local_copy.status());
+    const std::string name = format_object_key(key);
+    const Status upload_status = co_await runtime_.object_store.put_object(name, *strip);
+    if (upload_status.ok()) {
+        index_.clear_object_marks(key);
+        metrics_.object_repair_count.Increment();
+        if (!is_inherited && upload_warning_throttle_.try_acquire(runtime_.executor.get_time())) {
+            spdlog::warn("repaired object {}: {}", name, get_message(object_error));
+        }
+    }
+    if (!local_copy.ok()) CO_RETURN_IF_ERROR(co_await restore_local_copy(key, *std::move(strip), local_copy.status()));
+    co_return upload_status;
+}
+
+// A damaged local copy is kept, because reads can still use its undamaged blocks.
+void StripRepair::record_loss(const StripKey& key, bool has_local_copy, const Status& error) {
+    if (!has_local_copy) index_.erase(key);
+    if (index_.mark_lost(key) != kFailureCountForError) return;
+    metrics_.unrecoverable_count.Increment();
+    spdlog::error("cannot repair strip {}, retrying: it has no valid copy, and {}", format_object_key(key),
+                  get_message(error));
 }
 
 Task<Status> StripRepair::restore_local_copy(StripKey key, Buffer strip, Status local_error) {
+    // A full disk has no room for a second copy. After any other error, the old one may be valid.
+    if (absl::IsDataLoss(local_error) || absl::IsOutOfRange(local_error)) co_await local_strips_.remove_strip(key);
     CO_RETURN_IF_ERROR(co_await local_strips_.write_strip(key, strip));
     if (absl::IsNotFound(local_error)) {
         metrics_.refilled_bytes.Increment(strip.size());

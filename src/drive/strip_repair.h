@@ -1,43 +1,44 @@
 #pragma once
 
 #include "common/throttle.h"
-#include "drive/local_strips.h"
-#include "io/runtime.h"
+#include "drive/bucket_auditor.h"
+#include "drive/strip_reconciler.h"
 
 namespace vdarray {
 
-// Makes the local copy and the object of a strip valid, from each other or from the segment's other objects.
-// Refill, scrub and reported damage all use this procedure.
+// Makes the local copy and the object of a strip valid: from each other, from the source of a restore, or from the
+// segment's other objects. Refill, scrub and reported damage all use this procedure.
 class StripRepair {
 public:
-    // `on_loss` is called when a file that the index names, or the array's marker, does not exist.
-    StripRepair(const Runtime& runtime, StripIndex& index, LocalStrips& local_strips, StripMetrics& metrics,
-                Callback<> on_loss)
-        : clock_(runtime.executor),
-          object_store_(runtime.object_store),
+    StripRepair(const Runtime& runtime, StripIndex& index, LocalStrips& local_strips, StripReconciler& reconciler,
+                BucketAuditor& auditor, StripMetrics& metrics)
+        : runtime_(runtime),
           index_(index),
           local_strips_(local_strips),
-          metrics_(metrics),
-          on_loss_(std::move(on_loss)) {}
+          reconciler_(reconciler),
+          auditor_(auditor),
+          metrics_(metrics) {}
 
-    // The caller holds the strip's lock, and retries after an error. Removes the local copy of a deleted segment.
+    // The caller holds the strip's lock, and retries after an error. A live strip without any source becomes lost.
     Task<Status> repair_strip(StripKey key, StripIndex::Verification verification);
 
 private:
     Task<Result<Buffer>> download_verified_strip(StripKey key);
-    Task<Result<bool>> has_sibling_objects(StripKey key);
-    Task<Result<bool>> is_segment_deleted(StripKey key);
+    Task<Result<Buffer>> download_sibling(StripKey key);
     Task<Result<Buffer>> rebuild_from_siblings(StripKey key);
+    Task<Result<Buffer>> recover_strip(StripKey key);
     Task<Status> restore_object(StripKey key, Result<Buffer> local_copy, Status object_error);
     Task<Status> restore_local_copy(StripKey key, Buffer strip, Status local_error);
+    void record_loss(const StripKey& key, bool has_local_copy, const Status& error);
+    const Lineage& get_lineage() const { return index_.get_live_sets().get_lineage(); }
 
-    const Clock& clock_;
-    ObjectStore& object_store_;
+    Runtime runtime_;
     StripIndex& index_;
     LocalStrips& local_strips_;
+    StripReconciler& reconciler_;
+    BucketAuditor& auditor_;
     StripMetrics& metrics_;
-    Callback<> on_loss_;
-    Throttle missing_marker_throttle_{10min};
+    Throttle upload_warning_throttle_{1s};
 };
 
 }  // namespace vdarray

@@ -9,7 +9,7 @@ constexpr size_t kMaxSuspectBacklog = 16;
 
 }  // namespace
 
-Task<> run_strip_scrub(const DriveOptions& options, StripIndex& index, const StripReconciler& reconciler) {
+Task<> run_strip_scrub(const DriveOptions& options, StripIndex& index) {
     // A random start lets scrub cover every strip even if the drive restarts more often than drive.scrub_interval.
     StripKey cursor;
     if (const size_t count = index.get_stored_count(); count > 0) {
@@ -18,7 +18,6 @@ Task<> run_strip_scrub(const DriveOptions& options, StripIndex& index, const Str
     double credit = 0;  // In strips.
     while (true) {
         co_await sleep_for(kScrubStepInterval);
-        if (!reconciler.is_reconciled() || reconciler.is_bucket_suspect()) continue;
         if (index.get_suspect_count() >= kMaxSuspectBacklog) continue;
         const Duration pass_duration = std::max(options.config.drive.scrub_interval, kScrubStepInterval);
         credit += static_cast<double>(index.get_stored_count()) * kScrubStepInterval / pass_duration;
@@ -26,7 +25,7 @@ Task<> run_strip_scrub(const DriveOptions& options, StripIndex& index, const Str
             const std::optional<StripKey> key = index.find_next_stored(cursor);
             if (!key) continue;
             cursor = *key;
-            index.add_suspect(cursor, StripIndex::Verification::kBothCopies);
+            if (index.is_live(cursor)) index.add_suspect(cursor, StripIndex::Verification::kBothCopies);
         }
     }
 }

@@ -1,9 +1,11 @@
 #include "drive/strip_service.h"
 
+#include "drive/bucket_witness.h"
 #include "drive/repair_scheduler.h"
 #include "drive/strip_read_server.h"
 #include "drive/strip_reconciler.h"
 #include "drive/strip_scrub.h"
+#include "drive/strip_verifier.h"
 #include "drive/strip_write_server.h"
 
 namespace vdarray {
@@ -16,26 +18,34 @@ struct SharedStatus {
     std::atomic<uint64_t> used_bytes = 0;
     std::atomic<uint64_t> refill_remaining_bytes = 0;
     std::atomic<uint64_t> refill_bytes_per_second = 0;
+    std::atomic<uint64_t> absent_object_count = 0;
+    std::atomic<uint64_t> lost_strip_count = 0;
+    std::atomic<uint64_t> foreign_strip_count = 0;
     std::atomic<bool> is_reconciled = false;  // Written last and read first.
 };
 
 class LocalDiskService final : public StripService, private ChannelHandler {
 public:
-    explicit LocalDiskService(const DriveOptions& options)
+    LocalDiskService(const DriveOptions& options, BucketGuard& guard, ObjectStore& unprotected_store)
         : options_(options),
+          guard_(guard),
+          runtime_(options.background),
           metrics_{options.background.metrics},
           local_strips_(options.background_files, index_, metrics_, options.config.drive.data_capacity),
           pacer_(options.background.executor, options.config.drive),
-          reconciler_(options, index_, local_strips_, metrics_),
-          repair_(options.background, index_, local_strips_, metrics_,
-                  [this] { reconciler_.request_reconciliation(); }),
-          scheduler_(options.background, index_, local_strips_, repair_, pacer_, metrics_),
-          write_server_(options.background.object_store, index_, local_strips_, metrics_),
+          reconciler_(runtime_.executor, index_, local_strips_, metrics_),
+          auditor_(runtime_, index_, metrics_),
+          witness_(runtime_.replace_object_store(unprotected_store), guard_, auditor_),
+          verifier_(runtime_.executor, index_, reconciler_, auditor_, metrics_),
+          repair_(runtime_, index_, local_strips_, reconciler_, auditor_, metrics_),
+          scheduler_(runtime_, index_, local_strips_, repair_, pacer_, metrics_),
+          write_server_(runtime_.object_store, index_, local_strips_, metrics_),
           foreground_reads_(options.foreground.executor, options.foreground_files,
                             std::bind_front(&LocalDiskService::post_reports, this)),
           background_reads_(options.background.executor, options.background_files,
                             std::bind_front(&LocalDiskService::post_reports, this)),
-          tasks_(options.background.executor) {}
+          tasks_(options.background.executor),
+          foreground_tasks_(options.foreground.executor) {}
 
     Status listen() {
         const DriveNodeConfig& node = options_.config.drives[options_.index];
@@ -57,7 +67,16 @@ public:
     }
 
     void handle_message(Channel& channel, const Message& message) override {
-        foreground_reads_.handle_message(channel, message);
+        switch (message.type) {
+            case ReadBucketToken::kType:
+                return start_token_read(channel, message);
+            case SetBucketVerdict::kType:
+                return post_command<SetBucketVerdict>(channel, message);
+            case VerifyStrips::kType:
+                return post_command<VerifyStrips>(channel, message);
+            default:
+                return foreground_reads_.handle_message(channel, message);
+        }
     }
 
     void record_append_latency(Duration latency) override { pacer_.record_append_latency(latency); }
@@ -68,9 +87,12 @@ public:
                 .is_reconciled = status_.is_reconciled,
                 .refill_remaining_bytes = status_.refill_remaining_bytes,
                 .refill_bytes_per_second = status_.refill_bytes_per_second,
-                .repaired_strip_count =
-                    static_cast<uint64_t>(metrics_.local_repair_count.Value() + metrics_.object_repair_count.Value()),
-                .unrecoverable_count = static_cast<uint64_t>(metrics_.unrecoverable_count.Value()),
+                .repaired_strip_count = metrics_.get_repair_count(),
+                .absent_object_count = status_.absent_object_count,
+                .lost_strip_count = status_.lost_strip_count,
+                .foreign_strip_count = status_.foreign_strip_count,
+                .bucket_identity = guard_.get_identity(),
+                .verification = verifier_.get_progress(),
                 .write_error = local_strips_.get_write_error()};
     }
 
@@ -81,8 +103,8 @@ private:
                 return start_request<WriteStrip>(channel, message);
             case MessageType::kDeleteStrips:
                 return start_request<DeleteStrips>(channel, message);
-            case MessageType::kAnnounceStrips:
-                return start_request<AnnounceStrips>(channel, message);
+            case MessageType::kUpdateLiveSet:
+                return update_live_set(channel, message);
             default:
                 if (message.type == MessageType::kReadStrip && send_mapped_ranges(channel, message)) return;
                 return background_reads_.handle_message(channel, message);
@@ -123,9 +145,8 @@ private:
             forward_result(execute_request(*std::move(request), message.retain_attachment()), std::move(send_reply)));
     }
 
-    // A blank drive accepts the strips of any array, because they can arrive before its first root.
     Status check_key(const StripKey& key) const {
-        if (key.drive == options_.index && (array_id_ == 0 || key.array_id == array_id_)) return {};
+        if (key.drive == options_.index && array_id_ != 0 && key.array_id == array_id_) return {};
         return make_error(StatusCode::kFailedPrecondition, "strip {} is not for drive {} of array {:016x}",
                           format_object_key(key), options_.index, array_id_);
     }
@@ -140,11 +161,47 @@ private:
         co_return co_await write_server_.delete_strips(std::move(request.keys));
     }
 
-    Task<Status> execute_request(AnnounceStrips request, Buffer /*attachment*/) {
-        for (const StripEntry& strip : request.strips) CO_RETURN_IF_ERROR(check_key(strip.key));
-        reconciler_.handle_announcement(request);
-        co_return Status();
+    Status check_array_id(ArrayId array_id) const {
+        if (array_id == array_id_ && array_id != 0) return {};
+        return make_error(StatusCode::kFailedPrecondition, "the drive is not in array {:016x}", array_id);
     }
+
+    void update_live_set(Channel& channel, const Message& message) {
+        const std::optional<UpdateLiveSet> update = channel.parse_body<UpdateLiveSet>(message);
+        if (!update) return;
+        const bool was_complete = index_.get_live_sets().is_complete();
+        Status status = check_array_id(update->array_id);
+        if (!reconciler_.has_started()) status.Update(absl::UnavailableError("the local disk is being scanned"));
+        if (status.ok()) status = index_.update_live_set(*update, options_.index);
+        if (!status.ok()) return channel.send_error(message.request_id, status);
+        if (!was_complete && index_.get_live_sets().is_complete()) auditor_.request_audit();
+        UpdateLiveSet::Reply reply = index_.describe_shard(array_id_, options_.index, update->shard);
+        reply.audit_number = auditor_.get_request_number();
+        channel.send_reply(message.request_id, reply);
+    }
+
+    void start_token_read(Channel& channel, const Message& message) {
+        const std::optional<ReadBucketToken> request = channel.parse_body<ReadBucketToken>(message);
+        if (!request) return;
+        foreground_tasks_.spawn(
+            forward_result(run_task_on(tasks_, [this, request = *request] { return read_token(request); }),
+                           [channel = channel.shared_from_this(), id = message.request_id](const auto& reply) {
+                               reply.ok() ? channel->send_reply(id, *reply) : channel->send_error(id, reply.status());
+                           }));
+    }
+
+    Task<Result<ReadBucketToken::Reply>> read_token(ReadBucketToken request) {
+        CO_RETURN_IF_ERROR(check_array_id(request.array_id));
+        co_return co_await witness_.read_token(request);
+    }
+
+    template <typename Command>
+    void post_command(Channel& channel, const Message& message) {
+        const std::optional<Command> command = channel.parse_body<Command>(message);
+        if (command) runtime_.executor.post([this, command = *command] { execute_command(command); });
+    }
+    void execute_command(SetBucketVerdict verdict) { witness_.set_verdict(verdict.is_array_bucket); }
+    void execute_command(VerifyStrips request) { verifier_.start_verification(request); }
 
     void post_reports(absl::btree_set<StripKey> keys) {
         options_.background.executor.post([this, keys = std::move(keys)] {
@@ -153,9 +210,11 @@ private:
     }
 
     Task<> run_refill() {
-        co_await reconciler_.start(array_id_);
+        co_await reconciler_.start(array_id_, options_.index);
+        tasks_.spawn(auditor_.run(array_id_, options_.index));
+        tasks_.spawn(scheduler_.retry_lost_strips());
         tasks_.spawn(measure_refill_rate());
-        tasks_.spawn(run_strip_scrub(options_, index_, reconciler_));
+        tasks_.spawn(run_strip_scrub(options_, index_));
         co_await scheduler_.run();
     }
 
@@ -163,7 +222,11 @@ private:
         while (true) {
             status_.used_bytes = index_.get_stored_bytes();
             status_.refill_remaining_bytes = index_.get_missing_bytes();
-            status_.is_reconciled = reconciler_.is_reconciled();
+            status_.absent_object_count = index_.get_absent_object_count();
+            status_.lost_strip_count = index_.get_lost_count();
+            status_.foreign_strip_count = reconciler_.get_foreign_strip_count();
+            status_.is_reconciled =
+                index_.get_live_sets().is_complete() && reconciler_.is_current() && auditor_.is_current();
             metrics_.stored_bytes.Set(index_.get_stored_bytes());
             metrics_.missing_bytes.Set(index_.get_missing_bytes());
             co_await index_.get_change_condition().wait();
@@ -186,6 +249,8 @@ private:
     }
 
     const DriveOptions& options_;
+    BucketGuard& guard_;
+    Runtime runtime_;  // Of the background thread, protected by `guard_`.
     ArrayId array_id_ = 0;
     SharedStatus status_;
     StripMetrics metrics_;
@@ -193,6 +258,9 @@ private:
     LocalStrips local_strips_;
     TransferPacer pacer_;
     StripReconciler reconciler_;
+    BucketAuditor auditor_;
+    BucketWitness witness_;
+    StripVerifier verifier_;
     StripRepair repair_;
     RepairScheduler scheduler_;
     StripWriteServer write_server_;
@@ -200,12 +268,14 @@ private:
     StripReadServer background_reads_;
     std::unique_ptr<ChannelServer> server_;
     TaskScope tasks_;
+    TaskScope foreground_tasks_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<StripService>> make_strip_service(const DriveOptions& options) {
-    auto service = std::make_unique<LocalDiskService>(options);
+Result<std::unique_ptr<StripService>> make_strip_service(const DriveOptions& options, BucketGuard& guard,
+                                                         ObjectStore& unprotected_store) {
+    auto service = std::make_unique<LocalDiskService>(options, guard, unprotected_store);
     RETURN_IF_ERROR(service->listen());
     return service;
 }

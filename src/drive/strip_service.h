@@ -4,6 +4,7 @@
 #include "drive/drive_node.h"
 #include "format/log_messages.h"
 #include "rpc/channel.h"
+#include "segment/bucket_guard.h"
 
 namespace vdarray {
 
@@ -21,7 +22,8 @@ public:
     virtual LocalDiskStatus get_status() const = 0;
 };
 
-// `options` outlives the result.
-Result<std::unique_ptr<StripService>> make_strip_service(const DriveOptions& options);
+// The arguments outlive the result. options.background reaches `unprotected_store` through `guard`.
+Result<std::unique_ptr<StripService>> make_strip_service(const DriveOptions& options, BucketGuard& guard,
+                                                         ObjectStore& unprotected_store);
 
 }  // namespace vdarray

@@ -25,7 +25,7 @@ Task<Status> StripWriteServer::write_strip(StripKey key, Buffer strip) {
 Task<Status> StripWriteServer::store_and_upload(StripKey key, Buffer strip) {
     co_await index_.wait_until_unlocked(key);
     const StripIndex::Lock lock(index_, key);
-    if (index_.is_deleted(key)) {
+    if (index_.is_dead(key)) {
         co_return make_error(StatusCode::kAborted, "strip {} has been deleted", format_object_key(key));
     }
     // A strip that the disk does not store becomes missing, and is refilled when the disk can take it.
@@ -33,8 +33,6 @@ Task<Status> StripWriteServer::store_and_upload(StripKey key, Buffer strip) {
     // `strip` can be the mapping of a temporary file, which a restarted drive would overwrite while a socket reads it.
     if (!is_stored) strip = Buffer::copy_from(strip);
     CO_RETURN_IF_ERROR(co_await object_store_.put_object(format_object_key(key), strip));
-    // A listing that started during the upload may have passed this key.
-    if (is_stored) index_.add_object(key, strip.size());
     metrics_.uploaded_bytes.Increment(strip.size());
     co_return Status();
 }

@@ -34,18 +34,37 @@ struct ObservedPresence {
     VDARRAY_FIELDS(presence, age)
 };
 
+// Whether the bucket that a node reaches is the array's.
+enum class BucketIdentity : uint8_t { kUnverified, kVerified, kMismatched };
+
+// The progress of the last VerifyStrips request.
+struct StripVerification {
+    uint64_t id = 0;
+    bool is_running = false;
+    uint64_t remaining_bytes = 0;
+    uint64_t repaired_count = 0;
+    std::string error;  // Why it ended early.
+
+    VDARRAY_FIELDS(id, is_running, remaining_bytes, repaired_count, error)
+};
+
 struct LocalDiskStatus {
     uint64_t capacity_bytes = 0;
     uint64_t used_bytes = 0;
-    bool is_reconciled = false;  // The disk has been compared with the bucket since the drive started.
+    bool is_reconciled = false;  // The disk and the bucket have been compared with the live set of every shard.
     uint64_t refill_remaining_bytes = 0;
     uint64_t refill_bytes_per_second = 0;
     uint64_t repaired_strip_count = 0;
-    uint64_t unrecoverable_count = 0;  // Repairs without a valid source since the drive started.
-    std::string write_error;           // Of the latest write of a strip file. Empty if it succeeded.
+    uint64_t absent_object_count = 0;  // Live strips whose absent or damaged object awaits repair.
+    uint64_t lost_strip_count = 0;     // Live strips that have no valid copy and could not be rebuilt.
+    uint64_t foreign_strip_count = 0;  // Local strips of another array or drive.
+    BucketIdentity bucket_identity = BucketIdentity::kVerified;
+    StripVerification verification;
+    std::string write_error;  // Of the latest write of a strip file. Empty if it succeeded.
 
     VDARRAY_FIELDS(capacity_bytes, used_bytes, is_reconciled, refill_remaining_bytes, refill_bytes_per_second,
-                   repaired_strip_count, unrecoverable_count, write_error)
+                   repaired_strip_count, absent_object_count, lost_strip_count, foreign_strip_count, bucket_identity,
+                   verification, write_error)
 };
 
 // Answered at once. The first request on every connection.

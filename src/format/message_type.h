@@ -24,12 +24,17 @@ enum class MessageType : uint16_t {
     kReadFragments = 23,
     kQueryShard = 24,
 
-    // format/strip_messages.h: 48 to 79
+    // format/strip_messages.h: 48 to 63
     kWriteStrip = 48,
     kReadStrip = 49,
     kReportStrip = 50,
     kDeleteStrips = 51,
-    kAnnounceStrips = 52,
+
+    // format/live_set_messages.h
+    kUpdateLiveSet = 64,
+    kReadBucketToken = 65,
+    kSetBucketVerdict = 66,
+    kVerifyStrips = 67,
 
     // controller/peer_messages.h
     kPeerHeartbeat = 80,

@@ -44,6 +44,10 @@ std::string get_probe_key(ArrayId array_id, size_t node_index) {
     return fmt::format("{}probes/{:04x}", get_array_prefix(array_id), node_index);
 }
 
+std::string get_token_key(ArrayId array_id, ControllerIndex controller) {
+    return fmt::format("{}tokens/{}", get_array_prefix(array_id), controller);
+}
+
 std::string get_roots_prefix(ArrayId array_id) { return get_array_prefix(array_id) + "roots/"; }
 
 std::string get_strips_prefix(ArrayId array_id) { return get_array_prefix(array_id) + "strips/"; }

@@ -31,6 +31,8 @@ std::string get_array_prefix(ArrayId array_id);
 std::string get_marker_key(ArrayId array_id);
 // "ARRAY/probes/NODE": an empty object with which a node tests its access. The controllers precede the drives.
 std::string get_probe_key(ArrayId array_id, size_t node_index);
+// "ARRAY/tokens/CONTROLLER": see BucketToken.
+std::string get_token_key(ArrayId array_id, ControllerIndex controller);
 // "ARRAY/roots/"
 std::string get_roots_prefix(ArrayId array_id);
 // "ARRAY/strips/"

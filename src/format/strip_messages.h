@@ -67,19 +67,4 @@ struct StripEntry {
     VDARRAY_FIELDS(key, size)
 };
 
-// Names strips that were uploaded without the drive. Answered at once; the drive downloads them afterwards.
-// Each sender repeats it at least every kInterval. When one falls silent, the keys that it had not yet announced are
-// lost, so the drive lists its prefix.
-struct AnnounceStrips {
-    static constexpr MessageType kType = MessageType::kAnnounceStrips;
-    static constexpr Duration kInterval = 2s;
-    using Reply = StripReply;
-
-    uint64_t sender_id = 0;
-    bool needs_listing = false;  // The sender has discarded keys.
-    std::vector<StripEntry> strips;
-
-    VDARRAY_FIELDS(sender_id, needs_listing, strips)
-};
-
 }  // namespace vdarray

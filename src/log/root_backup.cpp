@@ -10,7 +10,8 @@
 namespace vdarray {
 namespace {
 
-constexpr Duration kVerificationInterval = 30s;
+constexpr Duration kProbeInterval = 5s;
+constexpr uint64_t kProbesPerVerification = 6;
 
 std::string get_shard_roots_prefix(const Root& root) {
     return fmt::format("{}{:04x}/", get_roots_prefix(root.array_id), root.shard);
@@ -101,9 +102,14 @@ Task<> RootBackup::run_deletions() {
 
 // The catalog and an idle shard can keep one copy for months. A failed request is repeated in the next interval.
 Task<> RootBackup::run_verifications() {
-    while (true) {
-        co_await sleep_for(kVerificationInterval);
-        if (copied_revision_ != 0) (co_await verify_copy(copied_key_, copied_object_)).IgnoreError();
+    for (uint64_t probe_count = 1;; ++probe_count) {
+        co_await sleep_for(kProbeInterval);
+        if (copied_key_.empty()) continue;
+        if (probe_count % kProbesPerVerification != 0 &&
+            (co_await runtime_.object_store.get_object(copied_key_, ByteRange{0, 1})).ok()) {
+            continue;
+        }
+        (co_await verify_copy(copied_key_, copied_object_)).IgnoreError();
     }
 }
 

@@ -98,8 +98,9 @@ void DriveLink::on_message(Channel& /*channel*/, const Message& message) {
     if (const auto position = pending_calls_.find(message.request_id); position != pending_calls_.end()) {
         position->second.attachment.confirm_receipt();
     }
-    const bool is_successful = message.type == MessageType::kReply;
-    finish_call(message.request_id, is_successful ? std::optional(message.retain_attachment()) : std::nullopt);
+    if (message.type != MessageType::kReply) return finish_call(message.request_id, std::nullopt);
+    finish_call(message.request_id,
+                message.body.empty() ? message.retain_attachment() : Buffer::copy_from(message.body));
 }
 
 void DriveLink::on_close(Channel& /*channel*/, const Status& /*reason*/) {

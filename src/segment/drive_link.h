@@ -27,6 +27,7 @@ public:
     // Shares a channel to the log port. The channel's owner passes on the handler calls. This object never closes it.
     explicit DriveLink(Executor& executor);
 
+    bool is_connected() const { return channel_ != nullptr && channel_->is_open(); }
     State get_state() const;
     // True if the state is kResponsive, and has been for a time in proportion to the latest delay.
     bool has_recovered() const;
@@ -50,7 +51,6 @@ private:
     void finish_call(uint64_t request_id, std::optional<Buffer> attachment);
     void end_calls_if_silent();
     void fail_pending_calls();
-    bool is_connected() const { return channel_ != nullptr && channel_->is_open(); }
 
     void on_open(Channel& channel) override { channel_ = &channel; }
     void on_message(Channel& channel, const Message& message) override;
@@ -73,7 +73,8 @@ private:
 // One request. Destroying it discards the reply.
 class DriveCall {
 public:
-    // Receives the reply's attachment, or nullopt if the request failed. Must not destroy the call.
+    // Receives the reply's body if it has one, else its attachment, or nullopt if the request failed. Must not destroy
+    // the call.
     using Handler = Callback<std::optional<Buffer>>;
 
     // The state of `link` must not be kUnavailable. `transfer_size` counts the attachments in both directions.

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include <absl/container/btree_set.h>
+
 #include "io/object_listing.h"
 #include "io/retry.h"
 #include "segment/segment_writer.h"
@@ -69,9 +71,12 @@ public:
         co_return std::vector<SegmentId>(segments.begin(), segments.end());
     }
 
+    std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return get_writer().get_links(); }
+
 private:
+    // A worker has log connections only to the drive groups of its own shards.
     bool can_use_shared_link(size_t drive, uint64_t size) const {
-        return shared_links_ != nullptr && size <= kMaxSharedLinkReadSize &&
+        return shared_links_ != nullptr && size <= kMaxSharedLinkReadSize && (*shared_links_)[drive]->is_connected() &&
                (*shared_links_)[drive]->get_pending_bytes() < kMaxSharedLinkPendingBytes;
     }
 

@@ -50,6 +50,8 @@ public:
     virtual Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> segments) = 0;
     // Returns every segment with at least one strip in the object store, or an error if any page failed.
     virtual Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard) = 0;
+    // The links that carry writes and deletions, by drive. Needs traffic_class=kBulk.
+    virtual std::span<const std::unique_ptr<DriveLink>> get_write_links() = 0;
 };
 
 // kLowLatency suits a worker, which only reads, through the drives' log ports. kBulk suits a background thread.

@@ -25,9 +25,7 @@ SegmentWriter::SegmentWriter(const Runtime& runtime, DriveLinks links)
       direct_upload_count_(runtime.metrics.get_counter("segment_direct_uploads_total",
                                                        "Strips that the controller uploaded in place of their drive")),
       retry_count_(runtime.metrics.get_counter("segment_object_retries_total",
-                                               "Failed uploads and deletions that the controller retried")) {
-    for (const auto& link : links_) backlogs_.push_back(std::make_unique<DriveBacklog>(runtime, *link));
-}
+                                               "Failed uploads and deletions that the controller retried")) {}
 
 Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
     std::array<Buffer, kGroupSize> strips = std::move(data).finish_strips(keys);
@@ -45,7 +43,6 @@ Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, GroupDeadline& dea
     if (!co_await delegate_request(key.drive, WriteStrip{key}, strip, deadline)) {
         direct_upload_count_.Increment();
         if (is_rule_enabled(Rule::kUploadAllStripsBeforeRoot)) co_await change_object(key, strip);
-        backlogs_[key.drive]->add_upload(key, strip.size());
     }
     deadline.record_completion();
 }
@@ -71,7 +68,6 @@ Task<> SegmentWriter::delete_strips(DeleteStrips request, GroupDeadline& deadlin
         deletions.reserve(request.keys.size());
         for (const StripKey& key : request.keys) deletions.push_back(change_object(key, {}));
         co_await await_all(std::move(deletions));
-        for (const StripKey& key : request.keys) backlogs_[drive]->add_deletion(key);
     }
     deadline.record_completion();
 }

@@ -2,14 +2,14 @@
 
 #include "common/throttle.h"
 #include "format/strip.h"
-#include "segment/drive_backlog.h"
+#include "io/async.h"
 #include "segment/group_deadline.h"
 #include "segment/segment_storage.h"
 
 namespace vdarray {
 
 // Writes and deletes segments. Each drive is asked to change its own object. If it fails, or takes much longer than
-// the rest of its group, this thread changes the object and adds the key to the drive's backlog.
+// the rest of its group, this thread changes the object, and the drive catches up from the live set.
 class SegmentWriter {
 public:
     // `links` carry no reads, whose much shorter deadline would make the drives look slow.
@@ -18,6 +18,7 @@ public:
     Task<> write_segment(SegmentKeys keys, SegmentData data);
     // `segments` belong to one group.
     Task<> delete_segments(std::vector<SegmentKeys> segments);
+    const DriveLinks& get_links() const { return links_; }
 
 private:
     Task<> write_strip(StripKey key, Buffer strip, GroupDeadline& deadline);
@@ -30,7 +31,6 @@ private:
     Runtime runtime_;
     const DriveLinks links_;
     PeakLatencies peak_latencies_;
-    std::vector<std::unique_ptr<DriveBacklog>> backlogs_;
     size_t outage_upload_count_ = 0;
     Condition outage_upload_finished_;
     Throttle warning_throttle_;

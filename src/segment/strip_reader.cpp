@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bitset>
+
+#include "common/mutation.h"
 #include "io/retry.h"
 #include "segment/parity_decoder.h"
 #include "segment/restore_source.h"
@@ -153,6 +156,7 @@ private:
         if (strip_index == read_.strip_index) own_start_time_ = executor_.get_time();
         calls_[strip_index].emplace(link, request_, Buffer(), size_, [this, strip_index](std::optional<Buffer> bytes) {
             --pending_count_;
+            answered_drives_[strip_index] = bytes || is_responsive(strip_index);
             if (strip_index == read_.strip_index) reader_.record_latency(executor_.get_time() - own_start_time_, size_);
             if (bytes && bytes->size() == size_) add_bytes(strip_index, *std::move(bytes));
             if ((result_ || pending_count_ == 0) && wakeup_) wakeup_->set_value();
@@ -165,7 +169,7 @@ private:
             if (bytes.ok()) {
                 add_bytes(strip_index, *std::move(bytes));
             } else if (absl::IsNotFound(bytes.status())) {
-                is_deleted_ |= strip_index == read_.strip_index;
+                is_object_absent_ |= strip_index == read_.strip_index;
             } else if (!absl::IsOutOfRange(bytes.status())) {
                 object_error_ = bytes.status();
             }
@@ -177,6 +181,7 @@ private:
         if (result_) return;
         if (strip_index != read_.strip_index) {
             ++piece_count_;
+            received_strips_.set(strip_index);
             result_ = decoder_.add_piece(strip_index, std::move(bytes), read_.is_valid);
             if (result_) reader_.parity_read_count_.Increment();
             for (const size_t index : decoder_.get_damaged_strips()) report_damage(index);
@@ -192,10 +197,21 @@ private:
         get_link(strip_index).report_strip(keys_[strip_index]);
     }
 
+    // An absent object does not show a deletion, as the bucket can have lost it.
+    bool can_silent_drives_help() const {
+        const bool is_own_drive_silent = !answered_drives_[read_.strip_index];
+        return (received_strips_ | ~answered_drives_).count() >= kDataStripCount ||
+               (is_own_drive_silent && received_strips_.any());
+    }
+
     Status get_error() const {
         const std::string name = format_object_key(keys_[read_.strip_index]);
         if (!object_error_.ok()) return make_error(StatusCode::kUnavailable, "{}", get_message(object_error_));
-        if (is_deleted_) return make_error(StatusCode::kNotFound, "strip {} has been deleted", name);
+        if (is_object_absent_ && can_silent_drives_help() && is_rule_enabled(Rule::kWaitForSilentDrives)) {
+            return make_error(StatusCode::kUnavailable,
+                              "the object is absent, and drives of the segment do not answer");
+        }
+        if (is_object_absent_) return make_error(StatusCode::kNotFound, "strip {} has been deleted", name);
         return make_error(StatusCode::kDataLoss, "no copy or parity of strip {} has valid bytes at offset {}", name,
                           request_.ranges.front().offset);
     }
@@ -211,8 +227,10 @@ private:
     std::optional<Buffer> result_;
     size_t pending_count_ = 0;  // Of `calls_`.
     size_t piece_count_ = 0;
+    std::bitset<kGroupSize> answered_drives_;  // By strip index.
+    std::bitset<kGroupSize> received_strips_;
     Instant own_start_time_;
-    bool is_deleted_ = false;
+    bool is_object_absent_ = false;
     Status object_error_;
     std::optional<Promise<>> wakeup_;
     Timer timer_;

@@ -47,7 +47,12 @@ public:
     // Runs the task that `job(const JobContext&)` returns. `job` must own its inputs, and outlives the task.
     template <typename Job>
     auto run_job(Job job, WrittenByteCount written_bytes = nullptr) {
-        const size_t index = select_thread();
+        return run_job_on(select_thread(), std::move(job), std::move(written_bytes));
+    }
+    // Uses thread `index` modulo the number of threads.
+    template <typename Job>
+    auto run_job_on(size_t index, Job job, WrittenByteCount written_bytes = nullptr) {
+        index %= threads_.size();
         JobContext context = contexts_[index];
         context.written_bytes = std::move(written_bytes);
         return run_task_on(*threads_[index].tasks,

@@ -49,7 +49,11 @@ Task<> Manifest::open_runs(Bytes encoded_state) {
         state_.drive_group_bytes.add_bytes(jobs_.get_address().get_drive_group({}), state_.stored_bytes);
     for (;;) {
         Result<RunList> runs = co_await jobs_.run_job([state](auto& context) { return load_runs(context, state); });
-        if (runs.ok()) co_return set_runs(*std::move(runs));
+        if (runs.ok()) {
+            set_runs(*std::move(runs));
+            committed_runs_ = runs_;
+            co_return;
+        }
         // A successor may have deleted the runs, in which case this does not return.
         co_await log_.confirm_epoch();
         if (!has_open_failed_) {
@@ -125,8 +129,10 @@ Task<> Manifest::commit_checkpoints() {
         while (completed_commit_number_ == requested_commit_number_) co_await commit_requested_.wait();
         const uint64_t number = requested_commit_number_;
         const SegmentId floor = get_segment_floor();
+        std::shared_ptr<const RunList> runs = runs_;
         co_await log_.commit_checkpoint({flushed_sequence_, floor, encode(state_)});
         completed_commit_number_ = number;
+        if (runs) committed_runs_ = std::move(runs);
         committed_floor_ = floor;
         committed_.notify_all();
     }

@@ -75,6 +75,7 @@ public:
     void replace_runs(const RunList& inputs, const MergeOutput& output);
     // Returns once a checkpoint is committed that has every change, and at least the segment floor, as of this call.
     Task<> commit_changes();
+    std::shared_ptr<const RunList> get_committed_runs() const { return committed_runs_; }
     SegmentId get_committed_segment_floor() const { return committed_floor_; }
     Future<> wait_for_commit() { return committed_.wait(); }
 
@@ -95,6 +96,7 @@ private:
     std::multimap<SegmentId, JobSize> pins_;
     uint64_t requested_commit_number_ = 0;
     uint64_t completed_commit_number_ = 0;
+    std::shared_ptr<const RunList> committed_runs_;
     SegmentId committed_floor_;
     std::function<void(const Run&)> flush_observer_;
     Condition changed_;

@@ -88,7 +88,7 @@ Task<Status> SegmentDeleter::delete_orphans() {
 
 Task<> SegmentDeleter::sweep_orphans() {
     for (Duration interval = kFirstSweepDelay;;) {
-        co_await sleep_for(interval);
+        co_await sweep_requested_.wait_for(interval);
         if (const Status status = co_await delete_orphans(); status.ok()) {
             interval = std::clamp(2 * interval, kMinSweepInterval, kMaxSweepInterval);
         } else {

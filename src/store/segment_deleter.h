@@ -17,6 +17,8 @@ public:
     void schedule_deletion(std::vector<SegmentUsage> segments, RunList retired_runs);
     // Lists the bucket at increasing intervals, because a deposed owner can go on uploading. Never returns.
     Task<> sweep_orphans();
+    // Does nothing while a sweep runs.
+    void request_sweep() { sweep_requested_.notify_all(); }
     const DriveGroupBytes& get_pending_bytes() const { return pending_bytes_; }
 
 private:
@@ -29,6 +31,7 @@ private:
     Manifest& manifest_;
     const ShardId shard_;
     DriveGroupBytes pending_bytes_;
+    Condition sweep_requested_;
     TaskScope scope_;
 };
 

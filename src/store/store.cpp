@@ -2,6 +2,7 @@
 
 #include "store/compactor.h"
 #include "store/flusher.h"
+#include "store/live_set_publisher.h"
 #include "store/volume_usage_tracker.h"
 
 namespace vdarray {
@@ -22,6 +23,7 @@ public:
           manifest_(options, jobs_),
           reader_(options, jobs_.get_metrics(), buffer_, replay_, manifest_),
           deleter_(options, jobs_, manifest_),
+          publisher_(options, jobs_, manifest_, deleter_),
           flusher_(options, jobs_, buffer_, manifest_, reader_),
           compactor_(options, jobs_, manifest_, deleter_),
           volume_usage_(options, jobs_, manifest_),
@@ -66,6 +68,7 @@ public:
         if (const auto& memtables = buffer_.get_memtables(); !memtables.empty()) {
             status.oldest_unflushed_age = scope_.get_executor().get_time() - memtables.front()->get_creation_time();
         }
+        status.redundancy = publisher_.get_redundancy();
         return status;
     }
 
@@ -95,6 +98,7 @@ private:
     Manifest manifest_;
     BlockReader reader_;
     SegmentDeleter deleter_;
+    LiveSetPublisher publisher_;
     Flusher flusher_;
     Compactor compactor_;
     VolumeUsageTracker volume_usage_;

@@ -8,6 +8,7 @@
 #include "format/root.h"
 #include "segment/segment_storage.h"
 #include "store/pool_space.h"
+#include "store/shard_redundancy.h"
 #include "store/volume_usage.h"
 
 namespace vdarray {
@@ -48,6 +49,7 @@ struct StoreStatus {
     double write_buffer_fill = 0;  // In multiples of StoreOptions::write_buffer_size, without a recovered backlog.
     bool is_full = false;
     std::vector<VolumeUsage> volumes;  // Ascending. Omits the volumes without flushed data.
+    ShardRedundancy redundancy;
 };
 
 // The references outlive the store and its background tasks, except `log`, which outlives only the store.
@@ -58,6 +60,7 @@ struct StoreOptions {
     SegmentStorage& storage;
     std::span<const BackgroundThread> background_threads;
     ShardAddress address;
+    uint32_t shard_count = 1;
     Epoch epoch;
     Checkpoint checkpoint;
     Sequence last_recovered_sequence = 0;  // Records after checkpoint.flushed_sequence up to this one are in `log`.

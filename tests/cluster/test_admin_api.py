@@ -59,8 +59,12 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
     for method, path, operation in operations:
         body = request_bodies.get(operation["operationId"], {}) if "requestBody" in operation else None
         assert send_request(cluster, method, path, node=node, token="wrong", body=body)[0] == 401
+        if operation["operationId"] == "getVerification":
+            verification = json.loads(send_request(cluster, "POST", "/v1/verifications", {}, node)[1])
+            path = path.replace("example", verification["id"])
         http_status, text = send_request(cluster, method, path, body, node)
-        if operation["operationId"] == "forceTakeover":  # test_runbooks.py has the state in which it is accepted.
+        # test_runbooks.py and test_bucket_damage.py have the states in which these are accepted.
+        if operation["operationId"] in ("forceTakeover", "adoptBucket"):
             assert http_status == 409 and json.loads(text)["error"]
             continue
         assert http_status == 200, (method, path, text)

@@ -1,5 +1,6 @@
 // Authenticated requests to a drive. A chunk is the message type (its high bit selects the bulk port), the size of the
 // body in one byte (255: the whole rest), the body and the attachment.
+#include "format/live_set_messages.h"
 #include "format/strip.h"
 #include "format/strip_messages.h"
 #include "fuzz/fuzz_target.h"
@@ -45,6 +46,10 @@ std::vector<FuzzInput> make_seed_inputs() {
     const StripKey key{kTestArrayId, 0, 0, {kFirstEpoch, 0}};
     const Buffer strip = Buffer::allocate_zeroed(kStripTrailerSize + 64);
     write_strip_trailer(strip.get_span(), key, 0);
+    const UpdateLiveSet live_set{.array_id = kTestArrayId,
+                                 .shard_count = 1,
+                                 .changes = {{key.segment, 112}},
+                                 .segment_floor = SegmentId{kSecondEpoch}};
     return {
         {encode_request(DriveHeartbeat{0, ControllerPresence{}}), encode_request(Append{}, fragments),
          encode_request(Fence{{0, kSecondEpoch}}), encode_request(Append{kSecondEpoch}, fragments),
@@ -53,8 +58,9 @@ std::vector<FuzzInput> make_seed_inputs() {
          encode_request(RootCommitted{0, kSecondEpoch, 1}), encode_request(ConfirmEpochs{{{0, kFirstEpoch}}}),
          encode_request(QueryShard{0})},
         {store_root, encode_request(WriteStrip{key}, strip, kBulkPortFlag), encode_request(ReadStrip{key, {{0, 8}}}),
-         encode_request(ReportStrip{key}), encode_request(AnnounceStrips{1, false, {{key, 112}}}, {}, kBulkPortFlag),
-         encode_request(DeleteStrips{{key}}, {}, kBulkPortFlag)}};
+         encode_request(ReportStrip{key}), encode_request(live_set, {}, kBulkPortFlag),
+         encode_request(ReadBucketToken{kTestArrayId}), encode_request(SetBucketVerdict{true}),
+         encode_request(VerifyStrips{1}), encode_request(DeleteStrips{{key}}, {}, kBulkPortFlag)}};
 }
 
 void run_fuzz_input(const FuzzInput& chunks) {

@@ -29,6 +29,7 @@ public:
     Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> ids) override {
         return fake.delete_segments(shard, std::move(ids));
     }
+    std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return {}; }
     Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard) override {
         return fake.list_segments(shard);
     }

@@ -130,7 +130,7 @@ TEST_F(ArrayFormatTest, OwnerRepairsADamagedOrAbsentRootCopy) {
     flip_bit(keys.back(), 20);
     bucket.objects.erase(keys.front());
     context.wait_for(1min);
-    for (const auto& [key, object] : original_objects) EXPECT_TRUE(std::ranges::equal(bucket.objects[key], object));
+    for (const std::string& key : keys) EXPECT_TRUE(std::ranges::equal(bucket.objects[key], original_objects.at(key)));
     EXPECT_EQ(count_root_repairs(), 2);
 }
 

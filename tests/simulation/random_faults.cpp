@@ -11,7 +11,8 @@ RandomFaults::RandomFaults(Scenario& scenario)
       random_(context_.random),
       array_(scenario.array),
       budget_(scenario.budget),
-      injector_(scenario.injector) {
+      injector_(scenario.injector),
+      bucket_damage_(scenario) {
     const std::initializer_list<std::pair<Generator, size_t>> weights = {
         {&RandomFaults::crash_controller, 4},      {&RandomFaults::pause_controller, 4},
         {&RandomFaults::partition_controller, 4},  {&RandomFaults::drain_controller, 1},
@@ -21,7 +22,8 @@ RandomFaults::RandomFaults(Scenario& scenario)
         {&RandomFaults::reset_connections, 2},     {&RandomFaults::delay_link, 2},
         {&RandomFaults::partition_clients, 1},     {&RandomFaults::slow_down_thread, 1},
         {&RandomFaults::break_local_disk, 1},      {&RandomFaults::break_object_store, 2},
-        {&RandomFaults::slow_down_log_devices, 2}, {&RandomFaults::deny_bucket_access, 3}};
+        {&RandomFaults::slow_down_log_devices, 2}, {&RandomFaults::deny_bucket_access, 3},
+        {&RandomFaults::damage_bucket, 2},         {&RandomFaults::misdirect_node, 2}};
     while (generators_.empty()) {
         for (const auto& [generator, weight] : weights) {
             if (random_.generate_bool(0.5)) generators_.insert(generators_.end(), weight, generator);
@@ -31,7 +33,9 @@ RandomFaults::RandomFaults(Scenario& scenario)
 
 void RandomFaults::inject_fault(Duration max_duration, bool must_heal) {
     if (random_.generate_bool(0.3)) injector_.save_log_device(random_.generate_below(array_.drives.size()));
+    if (random_.generate_bool(0.3)) bucket_damage_.save_copy();
     const FaultIds ids = (this->*generators_[random_.generate_below(generators_.size())])();
+    bucket_damage_.keep_segments_readable(/*excludes_failed_drives=*/false);
     if (!must_heal && random_.generate_bool(0.5)) return;
     const Duration duration = random_.generate_bool(0.5) ? random_.generate_log_duration(100us, max_duration)
                                                          : random_.generate_duration(0ns, max_duration / 2);
@@ -169,6 +173,34 @@ RandomFaults::FaultIds RandomFaults::slow_down_thread() {
     executor.pause();
     return {injector_.add_transient_fault("pause of background thread " + executor.get_name(),
                                           [&executor] { executor.resume(); })};
+}
+
+RandomFaults::FaultIds RandomFaults::damage_bucket() {
+    // Such a run ends with a restore, without time for a repair.
+    if (context_.tunables.fault_scope == FaultScope::kDataLoss) return {};
+    if (random_.generate_bool(0.5)) {
+        bucket_damage_.replace_objects(bucket_damage_.get_saved_copy());
+    } else {
+        bucket_damage_.remove_objects(random_.choose_from({0.05, 0.5, 1.0}));
+    }
+    return {};
+}
+
+RandomFaults::FaultIds RandomFaults::misdirect_node() {
+    constexpr size_t kMaxRedirectedNodeCount = 2;
+    const SimulatedBucket& bucket = context_.simulation.get_bucket();
+    const std::optional<ControllerIndex> controller = random_.generate_bool(0.4) ? choose_controller() : std::nullopt;
+    const std::optional<size_t> drive = choose_drive();
+    if ((!controller && !drive) || bucket.other_buckets.size() == kMaxRedirectedNodeCount) return {};
+    const std::string& host =
+        controller ? array_.controllers[*controller].get_host() : array_.drives[*drive].get_host();
+    if (bucket.other_buckets.contains(host)) return {};
+    const FaultId crash = controller ? injector_.crash_controller(*controller, CrashMode::kKill)
+                                     : injector_.crash_drive(*drive, CrashMode::kKill, choose_log_damage(*drive));
+    const FaultId redirection = bucket_damage_.redirect_host(
+        host, random_.choose_from<BucketDamage::Objects>({{}, bucket.objects, bucket_damage_.get_saved_copy()}));
+    injector_.heal(crash);
+    return {redirection};
 }
 
 RandomFaults::FaultIds RandomFaults::break_local_disk() {

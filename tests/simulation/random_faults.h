@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/scenario.h"
+#include "simulation/bucket_damage.h"
 
 namespace vdarray {
 
@@ -12,6 +12,7 @@ public:
 
     // The fault may heal by itself within `max_duration`, and does so if `must_heal`.
     void inject_fault(Duration max_duration, bool must_heal);
+    BucketDamage& get_bucket_damage() { return bucket_damage_; }
 
 private:
     using FaultId = FaultInjector::FaultId;
@@ -33,6 +34,8 @@ private:
     FaultIds delay_link();
     FaultIds partition_clients();
     FaultIds slow_down_thread();
+    FaultIds damage_bucket();
+    FaultIds misdirect_node();
     FaultIds break_local_disk();
     FaultIds break_object_store();
     FaultIds deny_bucket_access();
@@ -51,6 +54,7 @@ private:
     SimulatedArray& array_;
     FailureBudget& budget_;
     FaultInjector& injector_;
+    BucketDamage bucket_damage_;
     std::vector<Generator> generators_;  // Repeated by weight.
 };
 

@@ -71,6 +71,7 @@ void run_round(Scenario& scenario, RandomFaults& faults) {
     wait_for_fault_time(scenario);
     scenario.injector.heal_transient_faults();
     if (scenario.budget.is_progress_required()) {
+        faults.get_bucket_damage().keep_segments_readable(/*excludes_failed_drives=*/true);
         scenario.expect_progress();
         expect_reported_denials(scenario);
     } else {
@@ -84,9 +85,10 @@ void run_round(Scenario& scenario, RandomFaults& faults) {
     if (random.generate_bool(0.5)) context.wait_for(random.generate_duration(0ns, 1s));
 }
 
-void run_final_checks(Scenario& scenario) {
+void run_final_checks(Scenario& scenario, RandomFaults& faults) {
     RunContext& context = scenario.context;
     scenario.expect_progress();
+    faults.get_bucket_damage().expect_repair();
     scenario.expect_recovery();
     if (context.random.generate_bool(0.1)) {
         wait_for_fault_time(scenario);
@@ -107,10 +109,12 @@ void run_final_checks(Scenario& scenario) {
 void run_random_schedule(Scenario& scenario) {
     RunContext& context = scenario.context;
     scenario.start_load();
+    const auto is_root_copy = [](const auto& object) { return object.first.find("/roots/") != std::string::npos; };
+    context.wait_until([&] { return std::ranges::any_of(context.simulation.get_bucket().objects, is_root_copy); }, 30s);
     RandomFaults faults(scenario);
     for (uint64_t count = context.random.generate_between(1, 5); count > 0; --count) run_round(scenario, faults);
     scenario.injector.heal_all();
-    if (!scenario.budget.is_data_loss_possible()) return run_final_checks(scenario);
+    if (!scenario.budget.is_data_loss_possible()) return run_final_checks(scenario, faults);
 
     // Whatever the array still serves has to be right.
     scenario.start_burst();

@@ -3,6 +3,7 @@
 #include "drive/log_layout.h"
 #include "format/object_keys.h"
 #include "simulation/bucket_access_schedules.h"
+#include "simulation/bucket_schedules.h"
 #include "simulation/storage_checks.h"
 
 namespace vdarray {
@@ -347,11 +348,24 @@ std::vector<RuleSchedule> list_rule_schedules() {
             RULE(ScanPastUnfinishedWrite), linearizability,
             {.steps = [](Script& script) { cut_power_after_a_write_overtakes_another(script, 2); }, .shard_count = 3}),
         make_directed(RULE(CorruptDeviceIsBlank), linearizability, {corrupt_the_last_record_on_three_holders}),
+        make_directed(RULE(KeepStripWithoutObject), "live copies", {.steps = roll_back_the_bucket, .flush_age = 100ms}),
+        make_random(RULE(DropOnlyBelowSegmentFloor), "live copies"),
+        make_directed(RULE(LiveSetIncrementNeedsBase), "live copies",
+                      {.steps = restart_a_drive_between_two_increments, .flush_age = 100ms}),
+        make_directed(RULE(KeepForeignStrips), "live copies",
+                      {.steps = give_a_drive_the_files_of_another, .flush_age = 100ms}),
+        make_directed(RULE(AuditBucket), "truthful status", {.steps = remove_one_object, .flush_age = 100ms}),
+        make_directed(RULE(VerifyBucketBeforeChange), "wrong bucket",
+                      {.steps = restart_a_drive_at_an_empty_bucket, .flush_age = 100ms}),
         make_directed(RULE(ConfirmEpochBeforeRead), linearizability, {read_from_a_deposed_controller}),
         make_directed(RULE(ConfirmAfterSuspension), "fencing", {resume_with_a_committed_write_to_acknowledge}),
         make_random(RULE(ResetClientsWhenDeposed), "fencing"),
         make_directed(RULE(RejectEndedSession), linearizability, {forward_a_write_after_the_session_ended}),
         make_directed(RULE(ApplyWriteOnce), linearizability, {retry_a_forwarded_write_that_was_overwritten}),
+        make_directed(RULE(VerifyWithFreshToken), "wrong bucket",
+                      {.steps = restart_a_drive_at_a_recent_copy, .flush_age = 100ms}),
+        make_directed(RULE(AdoptEmptyBucketOnlyAtKnownLocation), "wrong bucket",
+                      {.steps = restart_every_node_at_another_endpoint, .flush_age = 100ms}),
         make_random(RULE(HoldAbandonedWrite), "fencing"),
         {RULE(RereadInconsistentPieces), linearizability, make_large_read_options(), kRandomSeedCount},
         make_directed(RULE(ProbeBucketAccess), "truthful status", make_common_denial_schedule({.is_silent = true})),
@@ -367,6 +381,9 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_random(RULE(DeleteOnlyBelowSegmentFloor), "I/O error"),
         make_directed(RULE(CopyRootBeforeDelete), "restore",
                       {.steps = restore_right_after_a_deletion, .flush_age = 100ms}),
+        make_random(RULE(PublishOnlyCommittedFloor), "live copies"),
+        make_directed(RULE(WaitForSilentDrives), "I/O error",
+                      {.steps = read_from_an_emptied_bucket_with_three_drives_down, .flush_age = 100ms}),
         make_random(RULE(RelocationBelowNewerWrites), linearizability),
     };
 }

@@ -41,6 +41,7 @@ Scenario::Scenario(RunContext& run_context) : context(run_context) {
 
 void Scenario::check_object_change(const std::string& key, const Buffer* data) {
     spdlog::trace("{} {}", data != nullptr ? "PUT" : "DELETE", key);
+    live_data_monitor.record_object_change(key, data);
     if (data == nullptr || !parse_object_key(key)) return;
     const uint32_t checksum = compute_crc32c(data->get_span());
     if (strip_checksums_.emplace(key, checksum).first->second != checksum) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "simulation/fault_injector.h"
+#include "simulation/live_data_monitor.h"
 #include "simulation/volume_admin.h"
 
 namespace vdarray {
@@ -40,6 +41,7 @@ public:
     SimulatedArray array{context};
     DriveObserver observer{context};
     FailureBudget budget{context, observer};
+    LiveDataMonitor live_data_monitor{context, array, observer};
     StallMonitor stall_monitor{context};
     std::deque<VolumeWorkload> workloads;
     VolumeAdmin admin{context, array, stall_monitor, workloads};

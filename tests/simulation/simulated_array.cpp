@@ -36,7 +36,7 @@ void SimulatedController::create_objects() {
     const auto report_error = [this](const Status& error) {
         context_.report_violation("fatal error", fmt::format("{}: {}", get_host(), get_message(error)));
     };
-    ControllerOptions options{.config = context_.config,
+    ControllerOptions options{.config = get_config(),
                               .index = index_,
                               .control = process.get_runtime(0),
                               .frontends = {make_nbd_frontend},
@@ -68,7 +68,7 @@ void SimulatedDrive::create_objects() {
     SimulatedProcess& process = get_process();
     disk_ = device.open(process.get_thread(0).executor);
     file_stores_ = {directory.open(process.get_thread(0).executor), directory.open(process.get_thread(1).executor)};
-    node_ = make_drive_node({.config = context_.config,
+    node_ = make_drive_node({.config = get_config(),
                              .index = index_,
                              .foreground = process.get_runtime(0),
                              .log_device = *disk_,

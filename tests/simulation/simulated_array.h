@@ -21,7 +21,10 @@ public:
     // The running process, or the last one.
     SimulatedProcess& get_process() const { return *process_; }
 
+    std::optional<Config> own_config;  // Replaces the run's configuration. Change it only while the node is down.
+
 protected:
+    const Config& get_config() const { return own_config ? *own_config : context_.config; }
     virtual void create_objects() = 0;
     virtual void destroy_objects() = 0;
 

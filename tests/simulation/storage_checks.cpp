@@ -146,6 +146,7 @@ void restore_from_bucket(Scenario& scenario, const RestoreOptions& options) {
     RunContext& context = scenario.context;
     spdlog::warn("destroying every node, log device and local disk");
     scenario.array.crash_all(CrashMode::kKill);
+    scenario.live_data_monitor.forget_removals();
     for (size_t index = 0; index < scenario.array.drives.size(); ++index) {
         SimulatedDrive& drive = scenario.array.drives[index];
         scenario.budget.record_log_loss(index, LogLoss::kDetectable);

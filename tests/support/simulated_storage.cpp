@@ -162,7 +162,8 @@ public:
     }
     Future<Status> remove_file(std::string name) override {
         return run_operation<Status>([name](SimulatedDirectory& directory) {
-            directory.files.erase(name);
+            const auto file = directory.files.extract(name);
+            if (file && directory.on_removal) directory.on_removal(name, file.mapped());
             return Status();
         });
     }
@@ -214,43 +215,49 @@ public:
 
     Future<Status> put_object(std::string key, Buffer data) override {
         ASSERT_INVARIANT(has_array_key_characters(key), "key={} has a character outside [a-z0-9/_-]", key);
-        return run_request<Status>("PUT", key, [&bucket = bucket_, key, data] {
+        return run_request<Status>("PUT", key, [&bucket = bucket_, objects = get_objects(), key, data] {
             if (bucket.faults.is_full) return make_error(StatusCode::kFailedPrecondition, "the quota is exceeded");
-            if (bucket.on_change) bucket.on_change(key, &data);
-            bucket.objects[key] = data;
+            if (bucket.on_change && objects.get() == &bucket.objects) bucket.on_change(key, &data);
+            (*objects)[key] = data;
             return Status();
         });
     }
     Future<Result<Buffer>> get_object(std::string key, std::optional<ByteRange> range) override {
         return run_request<Result<Buffer>>(
-            "GET", key, [&objects = bucket_.objects, &faults = bucket_.faults, key, range]() -> Result<Buffer> {
+            "GET", key, [objects = get_objects(), &faults = bucket_.faults, key, range]() -> Result<Buffer> {
                 if (key == faults.unreadable_key) return make_error(StatusCode::kPermissionDenied, "injected refusal");
-                if (!range && objects.contains(key)) return objects.at(key);
-                return read_ranges(objects, key, std::array{range.value_or(ByteRange{})});
+                if (!range && objects->contains(key)) return objects->at(key);
+                return read_ranges(*objects, key, std::array{range.value_or(ByteRange{})});
             });
     }
     Future<Status> delete_object(std::string key) override {
-        return run_request<Status>("DELETE", key, [&bucket = bucket_, key] {
-            if (bucket.on_change) bucket.on_change(key, nullptr);
-            bucket.objects.erase(key);
+        return run_request<Status>("DELETE", key, [&bucket = bucket_, objects = get_objects(), key] {
+            if (bucket.on_change && objects.get() == &bucket.objects) bucket.on_change(key, nullptr);
+            objects->erase(key);
             return Status();
         });
     }
     Future<Result<ObjectListing>> list_objects(std::string prefix, std::string start_after) override {
-        return run_request<Result<ObjectListing>>("LIST", prefix, [&bucket = bucket_, prefix, start_after] {
-            ObjectListing listing;
-            auto entry =
-                start_after < prefix ? bucket.objects.lower_bound(prefix) : bucket.objects.upper_bound(start_after);
-            for (; entry != bucket.objects.end() && entry->first.starts_with(prefix); ++entry) {
-                listing.is_truncated = listing.objects.size() == bucket.page_size;
-                if (listing.is_truncated) break;
-                listing.objects.push_back({entry->first, entry->second.size()});
-            }
-            return listing;
-        });
+        return run_request<Result<ObjectListing>>(
+            "LIST", prefix, [&bucket = bucket_, objects = get_objects(), prefix, start_after] {
+                ObjectListing listing;
+                auto entry = start_after < prefix ? objects->lower_bound(prefix) : objects->upper_bound(start_after);
+                for (; entry != objects->end() && entry->first.starts_with(prefix); ++entry) {
+                    listing.is_truncated = listing.objects.size() == bucket.page_size;
+                    if (listing.is_truncated) break;
+                    listing.objects.push_back({entry->first, entry->second.size()});
+                }
+                return listing;
+            });
     }
 
 private:
+    std::shared_ptr<Objects> get_objects() const {
+        const auto other = bucket_.other_buckets.find(host_);
+        if (other != bucket_.other_buckets.end()) return other->second;
+        return {std::shared_ptr<void>(), &bucket_.objects};
+    }
+
     template <typename Value, typename Operation>
     Future<Value> run_request(std::string_view method, const std::string& key, Operation operation) {
         executor_.check_thread();

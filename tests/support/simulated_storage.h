@@ -64,7 +64,8 @@ public:
     std::map<std::string, Buffer> files;  // Clear it to wipe the disk.
     LatencyModel latency{.minimum = 20us, .maximum = 200us};
     uint64_t capacity = UINT64_MAX;
-    Status error;  // If not OK, every operation returns it.
+    Status error;                                                              // If not OK, every operation returns it.
+    Callback<const std::string& /*name*/, const Buffer& /*data*/> on_removal;  // Of a file, through a FileStore.
 
 private:
     class Handle;
@@ -98,7 +99,11 @@ public:
 
     std::unique_ptr<ObjectStore> open(SimulatedExecutor& executor, std::string host = "");
 
-    std::map<std::string, Buffer> objects;
+    using Objects = std::map<std::string, Buffer>;
+
+    Objects objects;
+    std::map<std::string, std::shared_ptr<Objects>>
+        other_buckets;  // By the host that reaches it in place of `objects`.
     LatencyModel latency{.minimum = 1ms, .maximum = 10ms, .spike_maximum = 1s};
     Duration timeout = 2s;
     Duration max_effect_delay = 5s;

@@ -17,6 +17,7 @@ public:
     Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) override;
     Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) override;
     Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> ids) override;
+    std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return {}; }
     Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard) override;
 
     uint64_t get_stored_bytes() const;

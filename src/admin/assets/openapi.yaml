@@ -110,6 +110,31 @@ paths:
       summary: Withdraw a host's access to volumes.
       requestBody: {$ref: "#/components/requestBodies/VolumeNames"}
       responses: *host_responses
+  /v1/verifications:
+    post:
+      operationId: startVerification
+      summary: Have every drive verify and repair both copies of its strips. Replaces a running verification.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: {is_quick: {type: boolean, description: Compare only the names and sizes of the copies.}}
+      responses: &verification_responses
+        "200":
+          description: The verification. Poll it until is_running is false.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Verification"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/verifications/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    get: {operationId: getVerification, summary: Describe the verification with this id., responses: *verification_responses}
+  /v1/array/adopt-bucket:
+    post:
+      operationId: adoptBucket
+      summary: Accept the empty bucket that every node reaches. Refused while a drive reaches the array's bucket.
+      requestBody: {$ref: "#/components/requestBodies/Empty"}
+      responses: *empty_responses
   /v1/controller/drain:
     post:
       operationId: drainController
@@ -199,6 +224,26 @@ components:
         addresses: {type: array, items: {type: string}}
         volumes: {type: array, items: {type: string}, description: The granted volumes.}
         connect_commands: {type: array, items: {type: string}, description: Empty without an NQN.}
+    Redundancy:
+      type: object
+      description: The shards' manifests, compared with what the responding drives and the bucket hold.
+      properties:
+        absent_object_count: {type: integer, description: Live strips that await upload to the bucket.}
+        lost_strip_count: {type: integer, description: Live strips without a valid copy that could not be rebuilt.}
+        unreadable_segment_count: {type: integer}
+        unreadable_volumes: {type: array, items: {type: string}}
+        degraded_volumes: {type: array, items: {type: string}, description: Their shard lacks a copy of a strip.}
+        wrong_bucket_nodes: {type: array, items: {type: string}, description: They reach another bucket or a stale copy.}
+    Verification:
+      type: object
+      properties:
+        id: {type: string}
+        is_running: {type: boolean}
+        remaining_bytes: {type: integer}
+        is_whole: {type: boolean}
+        repaired_copy_count: {type: integer}
+        errors: {type: array, items: {type: string}, description: "What was not verified, and why."}
+        redundancy: {$ref: "#/components/schemas/Redundancy"}
     Status:
       type: object
       properties:
@@ -257,6 +302,7 @@ components:
             seconds_until_stall:
               type: [integer, "null"]
               description: How long the current writes could continue without flush until the first shard stalls.
+        redundancy: {$ref: "#/components/schemas/Redundancy"}
         traffic:
           type: object
           description: The last complete second. A latency is the higher of the two controllers' values.

@@ -27,6 +27,8 @@ void check_membership(HealthAssessment& assessment);
 
 void check_controllers(HealthAssessment& assessment);
 
+void check_redundancy(HealthAssessment& assessment);
+
 void check_local_disks(HealthAssessment& assessment);
 
 void check_capacity(HealthAssessment& assessment);

@@ -32,16 +32,18 @@ void check_refill(HealthAssessment& assessment, size_t index) {
     }
 }
 
-// A warning, because only a restart of the drive resets the count, and maintenance waits for a healthy array.
-void check_unrecoverable_strips(HealthAssessment& assessment, size_t index) {
-    const uint64_t count = assessment.status.drives[index].report.local_disk.unrecoverable_count;
-    if (count == 0) return;
+void check_foreign_strips(HealthAssessment& assessment, size_t index) {
+    const DriveStatus& drive = assessment.status.drives[index];
+    const uint64_t count = drive.report.local_disk.foreign_strip_count;
+    if (count == 0 || !drive.is_responding) return;
     assessment.add_problem(
         Health::kHealthy,
-        fmt::format("data may be lost: {} strip repair(s) on {} found no valid copy and too little parity", count,
-                    assessment.config.drives[index].name),
-        "The drive's log names the objects. Restore them from a copy of the bucket, or restore the volumes "
-        "whose reads fail from a backup.");
+        fmt::format("the data_directory of {} holds {} strips of another array or drive",
+                    assessment.config.drives[index].name, count),
+        fmt::format(
+            "Check that it is the right directory. If nothing needs them, remove the strip files whose names do "
+            "not start with {:016x}-strips-{:04x}, and run `vdarray array verify --quick`.",
+            drive.report.array_id, index));
 }
 
 }  // namespace
@@ -49,7 +51,7 @@ void check_unrecoverable_strips(HealthAssessment& assessment, size_t index) {
 void check_local_disks(HealthAssessment& assessment) {
     for (size_t index = 0; index < assessment.status.drives.size(); ++index) {
         if (assessment.report.drives[index].is_member) check_refill(assessment, index);
-        check_unrecoverable_strips(assessment, index);
+        check_foreign_strips(assessment, index);
     }
 }
 

@@ -169,6 +169,7 @@ Task<Result<ArrayId>> create_array(Runtime runtime, const Config& config) {
     }
     Catalog catalog{*started_id != 0 ? *started_id : runtime.random.generate_id(), 1, config.array.shard_count};
     catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_group_count());
+    catalog.bucket_locations.fill(get_bucket_location(config));
     std::map<ShardId, Root> roots;
     complete_roots(catalog, kCreationEpoch, roots);
     CO_RETURN_IF_ERROR(co_await formatter.store_roots(std::move(roots)));
@@ -201,6 +202,7 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
         CO_RETURN_IF_ERROR(co_await check_root_copies(runtime, config, *catalog, *roots));
     }
     CO_RETURN_IF_ERROR(replace_topology(config, *catalog));
+    catalog->bucket_locations.fill(get_bucket_location(config));
     catalog->next_volume_id += kRestoredVolumeIdGap;
     catalog->must_repeat_deletions = !catalog->recent_deletions.empty();
     ++catalog->version;

@@ -8,19 +8,18 @@ namespace {
 class Controller final : public ControllerNode {
 public:
     explicit Controller(const ControllerOptions& options)
-        : bucket_access_(options.control, options.index, AccessMonitor::kProbeInterval),
+        : bucket_access_(bucket_guard_.protect_runtime(options.control), options.index, AccessMonitor::kProbeInterval),
           control_tasks_(options.control.executor),
           context_{options.config,
                    {options.index, static_cast<uint32_t>(options.control.random.generate_uint64())},
                    control_tasks_} {
         for (const Runtime& runtime : options.background_threads) {
-            Background& thread =
-                background_threads_.emplace_back(bucket_access_.observe_requests(runtime), options.config);
+            Background& thread = background_threads_.emplace_back(wrap_runtime(runtime), options.config);
             context_.background_threads.push_back({&thread.tasks, thread.storage.get()});
         }
         FrontendOptions frontend_options{options.config, options.index};
         for (const Runtime& runtime : options.workers) {
-            Worker& worker = workers_.emplace_back(bucket_access_.observe_requests(runtime), context_, workers_.size());
+            Worker& worker = workers_.emplace_back(wrap_runtime(runtime), context_, workers_.size());
             context_.workers.push_back(&worker);
             frontend_options.workers.push_back({runtime, worker});
         }
@@ -28,8 +27,9 @@ public:
         for (const FrontendFactory& make_frontend : options.frontends) {
             context_.frontends.push_back(frontends_.emplace_back(make_frontend(*frontend_options_)).get());
         }
-        context_.control_plane = &coordinator_.emplace(bucket_access_.observe_requests(options.control), context_,
-                                                       bucket_access_, options.on_fatal_error);
+        context_.control_plane =
+            &coordinator_.emplace(wrap_runtime(options.control), context_, bucket_access_, bucket_guard_,
+                                  options.control.object_store, options.on_fatal_error);
     }
 
     // These tasks refer to the members that are destroyed before their scopes.
@@ -44,6 +44,7 @@ public:
         return coordinator_->update_catalog(std::move(update));
     }
     Status set_draining(bool is_draining) override { return coordinator_->set_draining(is_draining); }
+    Task<uint64_t> start_verification(bool is_quick) override { return coordinator_->start_verification(is_quick); }
     void force_takeover() override { coordinator_->force_takeover(); }
 
 private:
@@ -55,6 +56,11 @@ private:
         TaskScope tasks;
     };
 
+    Runtime wrap_runtime(const Runtime& runtime) {
+        return bucket_access_.observe_requests(bucket_guard_.protect_runtime(runtime));
+    }
+
+    BucketGuard bucket_guard_;
     AccessMonitor bucket_access_;
     TaskScope control_tasks_;
     WorkerContext context_;

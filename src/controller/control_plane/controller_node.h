@@ -30,6 +30,8 @@ public:
     // Starts moving this controller's shards to its peer, or cancels that. Its state becomes kDrained when it owns
     // nothing; it still forwards its clients' requests. Refused unless the peer is up. A restart also cancels it.
     virtual Status set_draining(bool is_draining) = 0;
+    // Has every responding drive verify its strips. Returns the id under which the status shows their progress.
+    virtual Task<uint64_t> start_verification(bool is_quick) = 0;
     // Lets the takeovers that are waiting for all 7 slots proceed with 5 restarted members. If one of those has an old
     // log device, acknowledged writes can be lost.
     virtual void force_takeover() = 0;

@@ -10,8 +10,10 @@
 namespace vdarray {
 
 Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, AccessMonitor& bucket_access,
+                         BucketGuard& bucket_guard, ObjectStore& unprotected_store,
                          std::function<void(Status)> on_fatal_error)
-    : runtime_(runtime),
+    : bucket_guard_(bucket_guard),
+      runtime_(runtime),
       config_(context.config),
       index_(context.controller.index),
       on_fatal_error_(std::move(on_fatal_error)),
@@ -26,6 +28,8 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       catalog_(runtime.replace_object_store(catalog_store_), config_, drives_.get_catalog_group(), catalog_takeover_,
                peer_, workers_),
       collector_(runtime, config_, peer_, workers_, drives_),
+      bucket_verifier_(runtime.replace_object_store(unprotected_store), config_, index_, bucket_guard, drives_,
+                       catalog_),
       role_tasks_(runtime.executor),
       peer_requests_(runtime.executor),
       tasks_(runtime.executor) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "bucket/access_monitor.h"
+#include "controller/control_plane/bucket_verifier.h"
 #include "controller/control_plane/controller_node.h"
 #include "controller/control_plane/drive_watcher.h"
 #include "controller/control_plane/fill_rate_meter.h"
@@ -19,7 +20,7 @@ namespace vdarray {
 class Coordinator final : public ControlPlane, PeerLink::Listener {
 public:
     Coordinator(const Runtime& runtime, const WorkerContext& context, AccessMonitor& bucket_access,
-                std::function<void(Status)> on_fatal_error);
+                BucketGuard& bucket_guard, ObjectStore& unprotected_store, std::function<void(Status)> on_fatal_error);
 
     Task<Result<CatalogSnapshot>> read_catalog() override { return catalog_.read(); }
     Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override {
@@ -35,6 +36,7 @@ public:
     Task<ArrayStatus> get_status();
     Status set_draining(bool is_draining);
     void force_takeover();
+    Task<uint64_t> start_verification(bool is_quick);
 
 private:
     enum class RoleChange { kNone, kEndRole, kStandBy };  // Each implies the previous one.
@@ -76,7 +78,8 @@ private:
     void change_state(const std::function<void(PeerState&)>& edit);
     void update_leadership();
 
-    Runtime runtime_;
+    BucketGuard& bucket_guard_;
+    Runtime runtime_;  // Protected by `bucket_guard_`.
     const Config& config_;
     ControllerIndex index_;
     std::function<void(Status)> on_fatal_error_;
@@ -91,6 +94,7 @@ private:
     CatalogService catalog_;
     StatusCollector collector_;
     FillRateMeter fill_rates_{runtime_.executor};
+    BucketVerifier bucket_verifier_;
 
     PeerState state_;
     std::optional<PeerState> peer_state_;  // Absent without a connection.

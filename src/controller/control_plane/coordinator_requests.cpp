@@ -93,6 +93,7 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
                        : !state_.is_draining   ? ControllerState::kUp
                        : report.shards.empty() ? ControllerState::kDrained
                                                : ControllerState::kDraining;
+    controller.bucket_identity = bucket_guard_.get_identity();
     controller.is_leader = state_.is_leader();
     controller.fitness = state_.fitness;
     controller.failback_delay = fitness_.get_failback_delay();
@@ -118,6 +119,22 @@ Task<> Coordinator::run_fill_measurement() {
     }
 }
 
+Task<uint64_t> Coordinator::start_verification(bool is_quick) {
+    const VerifyStrips request{runtime_.random.generate_id(), is_quick};
+    for (size_t drive = 0; drive < drives_.get_drive_group_count() * kGroupSize; ++drive) {
+        Channel* channel = drives_.get_group(drive / kGroupSize).get_channel(drive % kGroupSize);
+        if (channel != nullptr) channel->send(request);
+    }
+    const auto is_starting = [&](const DriveStatus& drive) {
+        return drive.is_responding && drive.report.local_disk.verification.id != request.id;
+    };
+    const Instant deadline = runtime_.executor.get_time() + 3 * config_.array.failure_timeout;
+    while (std::ranges::any_of(drives_.get_statuses(), is_starting) && runtime_.executor.get_time() < deadline) {
+        co_await sleep_for(config_.array.heartbeat_interval);
+    }
+    co_return request.id;
+}
+
 Task<ArrayStatus> Coordinator::get_status() {
     std::array<std::optional<ControllerReport>, kControllerCount> reports;
     reports[1 - index_] = co_await collector_.collect_peer_report();
@@ -128,6 +145,7 @@ Task<ArrayStatus> Coordinator::get_status() {
         status.controllers[1 - index_].state =
             peer->is_active && view_ == Epoch{} ? ControllerState::kUp : ControllerState::kStandby;
     }
+    status.catalog = catalog_.get_snapshot();
     status.shards.resize(catalog_.get_snapshot() ? catalog_.get_snapshot()->shard_count : 0);
     for (size_t shard = 0; shard < status.shards.size(); ++shard) status.shards[shard].shard = shard;
     for (size_t index = 0; index < kControllerCount; ++index) {

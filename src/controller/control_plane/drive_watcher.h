@@ -19,6 +19,7 @@ class DriveWatcher {
 public:
     DriveWatcher(const Runtime& runtime, const Config& config, ControllerIndex controller);
 
+    size_t get_drive_group_count() const { return groups_.size(); }
     DriveGroup& get_group(size_t index) const { return *groups_[index]; }
     DriveGroup& get_catalog_group() const { return get_group(get_shard_group(kCatalogShard, groups_.size())); }
     // ControllerPresence::responding_drive_count is filled in when a heartbeat is sent.

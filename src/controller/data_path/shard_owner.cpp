@@ -47,6 +47,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
       log_({options.runtime, options.batcher, options.takeover,
             compute_window_size(options.config, catalog_->shard_count), kRootBackupDelay},
            std::move(shard), *this),
+      failed_reads_(executor_),
       tasks_(executor_) {
     const Root& root = log_.get_root();
     const Config::Controller& limits = options.config.controller;
@@ -57,6 +58,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
          .storage = options.storage,
          .background_threads = options.background_threads,
          .address = {root.array_id, root.shard, catalog_->topology.original_drive_group_count, root.lineage},
+         .shard_count = catalog_->shard_count,
          .epoch = root.epoch,
          .checkpoint = root.checkpoint,
          .last_recovered_sequence = root.commit_sequence,
@@ -145,6 +147,7 @@ Task<> ShardOwner::serve_read(Piece piece) {
     if (request.operation == IoOperation::kRead) {
         const Sequence start_sequence = crossing_writes_.get_last_sequence();
         Result<Buffer> data = co_await store_->read(request.volume, request.offset, request.length);
+        if (!data.ok()) failed_reads_.add_read(*store_, request.volume, request.offset, request.length);
         result = data.ok() ? IoResult{.data = *std::move(data)} : IoResult{IoStatus::kDataLoss};
         result.version = crossing_writes_.get_read_version(request, start_sequence);
     } else {
@@ -214,6 +217,7 @@ ShardStatus ShardOwner::get_status() const {
             .write_buffer_fill = store.write_buffer_fill,
             .backpressure = std::max(log_.get_backpressure(), store_->get_backpressure()),
             .is_full = store.is_full,
+            .redundancy = failed_reads_.add_volumes(store.redundancy),
             .has_inherited_records = log_.has_inherited_records(),
             .load = load_.get_load(),
             .outage = log_.get_outage()};

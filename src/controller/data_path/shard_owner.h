@@ -5,6 +5,7 @@
 
 #include "controller/data_path/admission_queue.h"
 #include "controller/data_path/applied_piece_table.h"
+#include "controller/data_path/failed_reads.h"
 #include "controller/data_path/load_meter.h"
 #include "controller/data_path/split_read.h"
 #include "controller/data_path/writer_table.h"
@@ -89,6 +90,7 @@ private:
 
     ShardLog log_;
     std::unique_ptr<Store> store_;
+    FailedReads failed_reads_;
     TaskScope tasks_;
 };
 

@@ -96,9 +96,12 @@ TEST_F(HealthTest, ARefillThatCannotFinishNamesItsCause) {
     EXPECT_EQ(get_report().health, Health::kDegraded);
 }
 
-TEST_F(HealthTest, AnUnrecoverableStripIsAProblem) {
-    status.drives[3].report.local_disk.unrecoverable_count = 1;
-    EXPECT_THAT(get_report().problems.at(0).description, AllOf(HasSubstr("data may be lost"), HasSubstr("drive-03")));
+TEST_F(HealthTest, UnreadableDataDegradesTheArrayAndNamesItsVolume) {
+    status.catalog = std::make_shared<Catalog>(Catalog{
+        .volumes = {{1, {.id = 1, .name = "ledger", .shard = 3}}, {2, {.id = 2, .name = "other", .shard = 3}}}});
+    status.shards[3].redundancy.unreadable_volumes = {1};
+    EXPECT_EQ(get_report().health, Health::kDegraded);
+    EXPECT_EQ(get_report().problems.at(0).description, "data is unreadable; volumes affected: ledger");
 }
 
 // A shard's share of the write buffer is 128 MiB / 16 = 8 MiB.

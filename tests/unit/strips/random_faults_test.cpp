@@ -17,7 +17,7 @@ public:
             tasks_->spawn(forward_result(start_write(number), [this, number](Unit) { live_segments_.insert(number); }));
         } else if (const uint64_t number = select_live_segment(); choice < 5) {
             live_segments_.erase(number);
-            tasks_->spawn(bulk_storage->delete_segments(kShard, {get_segment_id(number)}));
+            tasks_->spawn(delete_in_batches({get_segment_id(number)}));
         } else {
             tasks_->spawn(forward_result(start_read(number, choice - 5), [this, number](const Result<Buffer>& bytes) {
                 EXPECT_TRUE(bytes.ok() || !live_segments_.contains(number)) << bytes.status();
@@ -55,14 +55,6 @@ public:
         for (size_t drive = 0; drive < kGroupSize; ++drive)
             drives[drive] ? set_paused(drive, false) : start_drive(drive);
         ASSERT_TRUE(simulation.run_until([&] { return tasks_->get_task_count() == 0; }));
-    }
-
-    // Deletes what interrupted operations left behind, as a shard's owner does.
-    void delete_orphans() {
-        std::vector<SegmentId> segments =
-            simulation.run_task(get_executor(), bulk_storage->list_segments(kShard)).value();
-        std::erase_if(segments, [&](const SegmentId& segment) { return live_segments_.contains(segment.number); });
-        simulation.run_task(get_executor(), delete_in_batches(segments));
     }
 
     const std::set<uint64_t>& get_live_segments() const { return live_segments_; }

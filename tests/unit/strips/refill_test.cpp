@@ -35,6 +35,23 @@ public:
     void set_refill_rate(uint64_t strips_per_second) {
         config.drive.refill_min_rate = config.drive.refill_max_rate = strips_per_second * kStripSize;
     }
+    // Gives drive 0 alone a live set of kStripCount empty strips of shard 0.
+    void send_full_size_live_set() {
+        const DriveNodeConfig& node = config.drives[0];
+        ChannelHandler handler;
+        const auto client = make_channel_client(controller->get_runtime(),
+                                                {{node.host, node.bulk_port}, node.name, config.array.secret}, handler);
+        ASSERT_TRUE(simulation.run_until([&] { return get_status(0).is_reconciled; }, 1h));
+        UpdateLiveSet update{.array_id = kShard.array_id, .shard_count = 1};
+        for (uint64_t index = 0; index < kStripCount; ++update.message_index) {
+            update.changes.clear();
+            for (; index < kStripCount && update.changes.size() < UpdateLiveSet::kMaxChangeCount; ++index) {
+                update.changes.push_back({{Epoch{9}, index}, kStripTrailerSize});
+            }
+            if (index == kStripCount) update.segment_floor = SegmentId();
+            ASSERT_TRUE(simulation.run_task(get_executor(), client->get_channel()->call(update)).ok());
+        }
+    }
     // Returns the bytes that drive 0 refills in one second during which appends take `append_latency`.
     double measure_refill(Duration append_latency) {
         const double start_bytes = drives[0]->get_counter("strip_refilled_bytes_total");
@@ -112,7 +129,6 @@ TEST_F(Refill, DiskThatCouldNotBeListedAtStartDropsDeletedStripsOnceItRecovers) 
     directories[0]->error = absl::InternalError("EIO");
     start_drive(0);
     simulation.run_for(30s);
-    EXPECT_EQ(drives[0]->get_counter("strip_listings_total"), 1);
     directories[0]->error = {};
     EXPECT_TRUE(wait_until_in_sync());
 }
@@ -125,18 +141,21 @@ TEST_F(Refill, RestartReplacesFilesThatACrashDamaged) {
     EXPECT_TRUE(wait_until_in_sync());
 }
 
-TEST_F(Refill, OldDiskDropsDeletedAndForeignStripsAndKeepsOtherFiles) {
+TEST_F(Refill, OldDiskDropsDeletedStripsAndKeepsForeignFiles) {
     write_segments(0, 10);
     std::map<std::string, Buffer> old_files = directories[0]->files;
-    old_files[format_file_name({kShard.array_id + 1, 0, 0, {}})] = Buffer::allocate_zeroed(100);
-    old_files["notes.txt"] = Buffer::allocate_zeroed(100);
+    const std::vector<std::string> foreign_names = {format_file_name({kShard.array_id + 1, 0, kShard.shard, {}}),
+                                                    format_file_name({kShard.array_id, 1, kShard.shard, {}}),
+                                                    "notes.txt"};
+    for (const std::string& name : foreign_names) old_files[name] = Buffer::allocate_zeroed(100);
     delete_segments(0, 5);
     write_segments(10, 5);
     crash_drive(0);
     directories[0]->files = old_files;
     start_drive(0);
     simulation.run_for(5s);
-    EXPECT_EQ(directories[0]->files.erase("notes.txt"), 1);
+    EXPECT_EQ(get_status(0).foreign_strip_count, 2);
+    for (const std::string& name : foreign_names) EXPECT_EQ(directories[0]->files.erase(name), 1);
     EXPECT_TRUE(is_in_sync(0));
     EXPECT_EQ(count_strip_objects(), 10 * kGroupSize);
     EXPECT_EQ(drives[0]->get_counter("strip_dropped_total"), 5);
@@ -161,15 +180,44 @@ TEST_F(Refill, FailedOrEmptyListingDropsNothing) {
     EXPECT_EQ(directories[0]->files.size(), 30);
 }
 
-TEST_F(Refill, UploadsEveryStripAgainOnceScrubFindsTheBucketEmptied) {
+TEST_F(Refill, UploadsEveryStripAgainSoonAfterTheBucketIsEmptied) {
     write_segments(0, 30);
     bucket.objects.clear();
     write_segments(30, 1);
-    config.drive.scrub_interval = 300s;
-    simulation.run_for(30s);
+    simulation.run_for(7s);
     EXPECT_EQ(count_strip_objects(), 31 * kGroupSize);
     EXPECT_TRUE(wait_until_in_sync());
     EXPECT_EQ(drives[0]->get_counter("strip_dropped_total"), 0);
+}
+
+TEST_F(Refill, RebuildsStripsWithoutAnyCopyOnceTheOtherDrivesHaveUploadedTheirs) {
+    write_segments(0, 30);
+    bucket.objects.clear();
+    restart_wiped(0);
+    restart_wiped(1);
+    simulation.run_for(10s);
+    EXPECT_EQ(count_strip_objects(), 30 * kGroupSize);
+    EXPECT_TRUE(wait_until_in_sync());
+    EXPECT_FALSE(live_set_sender->get_report().has_missing_copies);
+}
+
+TEST_F(Refill, DownloadsNoResurrectedObject) {
+    write_segments(0, 10);
+    const std::map<std::string, Buffer> old_objects = bucket.objects;
+    delete_segments(0, 5);
+    bucket.objects = old_objects;
+    restart_wiped(0);
+    simulation.run_for(10s);
+    EXPECT_EQ(drives[0]->get_counter("strip_refilled_bytes_total"), 5 * kStripSize);
+}
+
+TEST_F(Refill, IdleDriveSendsOneRequestPerFiveSeconds) {
+    bucket.page_size = 1000;
+    write_segments(0, 2500);
+    size_t request_count = 0;
+    bucket.on_request = [&](std::string_view /*method*/, const std::string& /*key*/) { ++request_count; };
+    simulation.run_for(100s);
+    EXPECT_NEAR(request_count, 20 * kGroupSize, kGroupSize);
 }
 
 TEST_F(Refill, RestartUploadsEveryStripToAnEmptyBucket) {
@@ -178,9 +226,9 @@ TEST_F(Refill, RestartUploadsEveryStripToAnEmptyBucket) {
     crash_drive(0);
     start_drive(0);
     simulation.run_for(10s);
-    EXPECT_EQ(count_strip_objects(), 30);
+    EXPECT_EQ(count_strip_objects(), 30 * kGroupSize);
     EXPECT_TRUE(is_in_sync(0));
-    EXPECT_EQ(drives[0]->get_counter("strip_missing_marker_total"), 30);
+    EXPECT_EQ(get_status(0).repaired_strip_count, 30);
 }
 
 TEST_F(Refill, UnreadableObjectStopsNeitherRefillNorScrub) {
@@ -255,7 +303,7 @@ TEST_F(Refill, FullSizeDriveSurvivesARestartAndASecondFailureInBoundedMemory) {
     constexpr uint64_t kMaxBytesPerStrip = 100;
     write_segments(0, 10);
     for (uint64_t index = 0; index < kStripCount; ++index) {
-        const StripKey key{kShard.array_id, 0, static_cast<ShardId>(index * 16 / kStripCount), {Epoch{9}, index}};
+        const StripKey key{kShard.array_id, 0, 0, {Epoch{9}, index}};
         const Buffer strip = Buffer::allocate(kStripTrailerSize);
         write_strip_trailer(strip.get_span(), key, 0);
         bucket.objects.emplace(format_object_key(key), strip);
@@ -263,6 +311,7 @@ TEST_F(Refill, FullSizeDriveSurvivesARestartAndASecondFailureInBoundedMemory) {
     bucket.page_size = 1000;
     bucket.faults.error_probability = 0.001;
     restart_wiped(0);
+    send_full_size_live_set();
     ASSERT_TRUE(simulation.run_until([&] { return directories[0]->files.size() >= kStripCount / 2; }, 1h));
     crash_drive(1);
     expect_readable(0, 10);
@@ -277,6 +326,7 @@ TEST_F(Refill, FullSizeDriveSurvivesARestartAndASecondFailureInBoundedMemory) {
     start_drive(0);
     write_segments(10, 10);
     expect_readable(0, 20);
+    send_full_size_live_set();
     while (directories[0]->files.size() < kStripCount + 20 && simulation.get_elapsed_time() < 2h)
         simulation.run_for(1s);
     EXPECT_TRUE(is_in_sync(0));

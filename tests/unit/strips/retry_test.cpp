@@ -67,13 +67,7 @@ TEST_F(RetryTest, DeletionsBackOffWithJitter) {
     expect_backoff("DELETE", 20ms, 2s);
 }
 
-TEST_F(RetryTest, ListingsBackOffWithJitter) {
-    for (size_t drive = 0; drive < kGroupSize; ++drive) {
-        crash_drive(drive);
-        start_drive(drive);
-    }
-    expect_backoff("LIST", 100ms, 5s);
-}
+TEST_F(RetryTest, ListingsBackOffWithJitter) { expect_backoff("LIST", 100ms, 5s); }
 
 TEST_F(RetryTest, RefillDownloadsBackOffWithJitter) {
     write_segments(0, 1);

@@ -1,4 +1,3 @@
-#include "segment/drive_backlog.h"
 #include "strip_cluster.h"
 
 namespace vdarray {
@@ -35,18 +34,21 @@ TEST_F(SegmentWrite, SmallSegmentMakesSmallStripsWithValidParity) {
     EXPECT_TRUE(simulation.run_task(get_executor(), start_read(0, 0, {{0, 100}})).ok());
 }
 
-TEST_F(SegmentWrite, PausedDriveDelaysOneSegmentAndCatchesUpWithoutListing) {
+TEST_F(SegmentWrite, PausedDriveDelaysOneSegmentAndCatchesUp) {
     write_segments(0, 10);
     drives[2]->get_process().pause();
     EXPECT_LT(measure_write(10), 200ms);
     for (uint64_t number = 11; number < 30; ++number) EXPECT_LT(measure_write(number), 20ms);
     delete_segments(5, 10);
     simulation.run_for(60s);
+    const uint64_t disturbance_count = live_set_sender->get_disturbance_count();
     drives[2]->get_process().resume();
     simulation.run_for(10s);
+    EXPECT_EQ(directories[2]->files.size(), 20);
+    EXPECT_GT(live_set_sender->get_disturbance_count(), disturbance_count);
+    delete_orphans();
     EXPECT_TRUE(is_in_sync(2));
     EXPECT_EQ(count_strip_objects(), 20 * kGroupSize);
-    EXPECT_EQ(drives[2]->get_counter("strip_listings_total"), 1);
     EXPECT_EQ(drives[2]->get_counter("strip_refilled_bytes_total"), 15 * kStripSize);
 }
 
@@ -60,16 +62,17 @@ TEST_F(SegmentWrite, RepeatedShortPausesDoNotStallWrites) {
         }
     }
     EXPECT_TRUE(wait_until_in_sync());
-    EXPECT_EQ(drives[4]->get_counter("strip_listings_total"), 1);
 }
 
-TEST_F(SegmentWrite, DelayedWriteDoesNotRecreateADeletedSegment) {
+TEST_F(SegmentWrite, DelayedWriteOfADeletedSegmentLeavesAtMostAnOrphanedObject) {
     write_segments(0, 1);
     drives[1]->get_process().pause();
     write_segments(1, 1);
     delete_segments(1, 1);
     drives[1]->get_process().resume();
     simulation.run_for(5s);
+    EXPECT_EQ(directories[1]->files.size(), 1);
+    delete_orphans();
     EXPECT_EQ(count_strip_objects(), kGroupSize);
     EXPECT_TRUE(is_in_sync(1));
 }
@@ -130,7 +133,7 @@ TEST_F(SegmentWrite, DriveThatLostPowerIsUsedAgainAfterItsRestart) {
     EXPECT_TRUE(wait_until_in_sync());
 }
 
-TEST_F(SegmentWrite, DriveListsItsPrefixWhenTheControllerLosesItsBacklog) {
+TEST_F(SegmentWrite, DriveCatchesUpFromTheLiveSetOfANewOwner) {
     write_segments(0, 5);
     drives[5]->get_process().pause();
     write_segments(5, 5);
@@ -141,15 +144,17 @@ TEST_F(SegmentWrite, DriveListsItsPrefixWhenTheControllerLosesItsBacklog) {
     EXPECT_EQ(directories[5]->files.size(), 8);
 }
 
-TEST_F(SegmentWrite, DriveListsItsPrefixWhenTheBacklogOverflows) {
+TEST_F(SegmentWrite, DriveCatchesUpAfterMoreChangesThanOneMessageHolds) {
     write_segments(0, 5);
     drives[5]->get_process().pause();
     write_segments(5, 5);
     delete_segments(0, 2);
-    delete_segments(100, DriveBacklog::kMaxKeyCount);
+    delete_segments(100, 8 * UpdateLiveSet::kMaxChangeCount);
     drives[5]->get_process().resume();
+    simulation.run_for(5s);
+    EXPECT_EQ(directories[5]->files.size(), 8);
+    delete_orphans();
     EXPECT_TRUE(wait_until_in_sync());
-    EXPECT_EQ(drives[5]->get_counter("strip_listings_total"), 2);
 }
 
 TEST_F(SegmentWrite, FullOrBrokenDiskStillUploadsAndIsRefilledLater) {
@@ -177,7 +182,6 @@ TEST_F(SegmentWrite, RemovalThatFailedOnABrokenDiskIsRepeated) {
     directories[1]->error = {};
     simulation.run_for(2s);
     EXPECT_TRUE(directories[1]->files.empty());
-    EXPECT_EQ(drives[1]->get_counter("strip_listings_total"), 1);
 }
 
 TEST_F(SegmentWrite, DriveStaysWithinItsDataCapacity) {

@@ -27,12 +27,13 @@ TestDrive::TestDrive(Simulation& simulation, const Config& config, size_t index,
                process_.get_runtime(0),
                *log_device_,
                *foreground_files_,
-               process_.get_runtime(1),
+               bucket_guard_.protect_runtime(process_.get_runtime(1)),
                *background_files_},
-      service_(make_strip_service(options_).value()) {
+      service_(make_strip_service(options_, bucket_guard_, process_.get_runtime(1).object_store).value()) {
     const DriveNodeConfig& node = config.drives[index];
     const ChannelOptions channel_options{{node.host, node.log_port}, node.name, config.array.secret};
     log_port_ = make_channel_server(options_.foreground, channel_options, *this).value();
+    verdict_client_ = make_channel_client(options_.foreground, channel_options, verdict_sender_);
     service_->set_array_id(StripCluster::kShard.array_id);
 }
 
@@ -43,7 +44,6 @@ double TestDrive::get_counter(const std::string& name, const Metrics::Labels& la
 StripCluster::StripCluster(uint64_t seed) : simulation(seed) {
     spdlog::set_level(spdlog::level::off);
     config.array.secret = "a secret for tests";
-    bucket.objects[get_marker_key(kShard.array_id)] = Buffer();
     for (size_t drive = 0; drive < kGroupSize; ++drive) {
         DriveNodeConfig& node = config.drives.emplace_back();
         node.name = node.host = fmt::format("drive-{:02}", drive);
@@ -77,18 +77,37 @@ void StripCluster::crash_drive(size_t drive, CrashMode mode) {
 
 void StripCluster::restart_controller() {
     if (controller != nullptr) controller->crash();
+    live_set_sender.reset();
     bulk_storage.reset();
     worker_storage.reset();
     controller = &simulation.add_process("controller");
     bulk_storage = make_segment_storage(controller->get_runtime(), config, TrafficClass::kBulk);
     worker_storage = make_segment_storage(controller->get_runtime(), config, TrafficClass::kLowLatency);
-    simulation.run_for(200ms);
+    ++epoch_.value;
+    live_set_sender.emplace(LiveSetSender::Options{get_executor(), *bulk_storage, kShard, 1, epoch_});
+    uncommitted_numbers_.clear();
+    std::vector<LiveSetChange> changes;
+    for (const auto& [segment, strip_size] : manifest_) changes.push_back({segment, strip_size});
+    commit_changes(changes);
+    simulation.run_for(500ms);
+}
+
+void StripCluster::commit_changes(const std::vector<LiveSetChange>& changes) {
+    for (const auto& [segment, strip_size] : changes) {
+        manifest_[segment] = strip_size;
+        uncommitted_numbers_.erase(segment.number);
+    }
+    const uint64_t floor = uncommitted_numbers_.empty() ? next_number_ : *uncommitted_numbers_.begin();
+    live_set_sender->update_set(changes, get_segment_id(floor));
 }
 
 Task<> StripCluster::start_write(uint64_t number) {
     SegmentData data(kPayloadSize);
     for (size_t index = 0; index < kDataStripCount; ++index) data.append_bytes(index, get_payload(number, index));
-    return bulk_storage->write_segment(kShard, get_segment_id(number), std::move(data));
+    uncommitted_numbers_.insert(number);
+    next_number_ = std::max(next_number_, number + 1);
+    co_await bulk_storage->write_segment(kShard, get_segment_id(number), std::move(data));
+    commit_changes({{get_segment_id(number), kStripSize}});
 }
 
 void StripCluster::write_segments(uint64_t first_number, uint64_t count) {
@@ -104,7 +123,14 @@ void StripCluster::delete_segments(uint64_t first_number, uint64_t count) {
     simulation.run_task(get_executor(), delete_in_batches(segments), 1h);
 }
 
+void StripCluster::delete_orphans() {
+    std::vector<SegmentId> segments = simulation.run_task(get_executor(), bulk_storage->list_segments(kShard)).value();
+    std::erase_if(segments, [&](const SegmentId& segment) { return manifest_[segment] != 0; });
+    simulation.run_task(get_executor(), delete_in_batches(segments));
+}
+
 Task<> StripCluster::delete_in_batches(std::vector<SegmentId> segments) {
+    for (const SegmentId& segment : segments) commit_changes({{segment, 0}});
     for (auto first = segments.begin(); first != segments.end();) {
         const auto last = std::ranges::next(first, SegmentStorage::kDeletionBatchSize, segments.end());
         co_await bulk_storage->delete_segments(kShard, std::vector(std::exchange(first, last), last));

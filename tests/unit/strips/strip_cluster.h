@@ -1,14 +1,20 @@
-// One group of simulated drives without logs, and a controller that writes and reads segments.
+// One group of simulated drives without logs, and a controller that writes and reads segments, and sends
+// their live set.
 #pragma once
 
 #include <gtest/gtest.h>
 
 #include "drive/strip_service.h"
 #include "format/strip.h"
-#include "segment/segment_storage.h"
+#include "segment/live_set_sender.h"
 #include "support/simulation.h"
 
 namespace vdarray {
+
+// Stands in for a BucketVerifier.
+class VerdictSender final : public ChannelHandler {
+    void on_open(Channel& channel) override { channel.send(SetBucketVerdict{true}); }
+};
 
 class TestDrive final : private ChannelHandler {
 public:
@@ -25,9 +31,12 @@ private:
     std::unique_ptr<Disk> log_device_;
     std::unique_ptr<FileStore> foreground_files_;
     std::unique_ptr<FileStore> background_files_;
+    BucketGuard bucket_guard_;
     DriveOptions options_;
     std::unique_ptr<StripService> service_;
     std::unique_ptr<ChannelServer> log_port_;
+    VerdictSender verdict_sender_;
+    std::unique_ptr<ChannelClient> verdict_client_;
 };
 
 class StripCluster : public testing::Test {
@@ -50,9 +59,14 @@ public:
     void restart_controller();
     Executor& get_executor() { return controller->get_runtime().executor; }
 
+    // Adds segments to the manifest or removes them.
+    void commit_changes(const std::vector<LiveSetChange>& changes);
+    // Commits the segment once it is written.
     Task<> start_write(uint64_t number);
     void write_segments(uint64_t first_number, uint64_t count);
     void delete_segments(uint64_t first_number, uint64_t count);
+    // Deletes what interrupted and delayed operations left in the bucket, as a shard's owner does.
+    void delete_orphans();
     Task<> delete_in_batches(std::vector<SegmentId> segments);
     Task<Result<Buffer>> start_read(uint64_t number, size_t strip_index, std::vector<ByteRange> ranges = {kBlock},
                                     TrafficClass traffic_class = TrafficClass::kLowLatency);
@@ -63,9 +77,7 @@ public:
 
     Buffer& get_file(const StripKey& key) { return directories[key.drive]->files.at(format_file_name(key)); }
     Buffer& get_object(const StripKey& key) { return bucket.objects.at(format_object_key(key)); }
-    size_t count_strip_objects() const {
-        return bucket.objects.size() - bucket.objects.count(get_marker_key(kShard.array_id));
-    }
+    size_t count_strip_objects() const { return bucket.objects.size(); }
     // Flips a bit inside kBlock.
     static void flip_bit(Buffer& strip, uint32_t offset = kBlock.offset + 9);
     // True if the drive reports that it is filled, and its files are exactly its objects, all of them valid.
@@ -81,6 +93,13 @@ public:
     SimulatedProcess* controller = nullptr;
     std::unique_ptr<SegmentStorage> bulk_storage;
     std::unique_ptr<SegmentStorage> worker_storage;
+    std::optional<LiveSetSender> live_set_sender;
+
+private:
+    std::map<SegmentId, uint32_t> manifest_;
+    std::set<uint64_t> uncommitted_numbers_;
+    uint64_t next_number_ = 0;
+    Epoch epoch_;
 };
 
 }  // namespace vdarray

@@ -176,8 +176,10 @@ TEST_F(StripReadTest, ReportsDataLossWhenNoSourceIsValid) {
         flip_bit(get_object(keys[index]), kBlock.offset + index);
     }
     EXPECT_TRUE(absl::IsDataLoss(read_block(0, 0)));
+    simulation.run_for(3s);
     EXPECT_GT(drives[keys[0].drive]->get_counter("strip_unrecoverable_total"), 0);
-    EXPECT_GT(drives[keys[0].drive]->get_service().get_status().unrecoverable_count, 0);
+    EXPECT_GT(drives[keys[0].drive]->get_service().get_status().lost_strip_count, 0);
+    EXPECT_EQ(live_set_sender->get_report().unreadable_segments, std::set{get_segment_id(0)});
     EXPECT_TRUE(simulation.run_task(get_executor(), start_read(0, 0, {{0, kBlockSize}})).ok());
 }
 

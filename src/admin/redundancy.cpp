@@ -1,0 +1,113 @@
+#include "admin/redundancy.h"
+
+#include "format/live_set_messages.h"
+
+namespace vdarray {
+namespace {
+
+void add_bucket_identity(RedundancySummary& summary, BucketIdentity identity, const std::string& node_name) {
+    if (identity == BucketIdentity::kMismatched) summary.wrong_bucket_nodes.push_back(node_name);
+    if (identity == BucketIdentity::kUnverified) summary.unverified_bucket_nodes.push_back(node_name);
+}
+
+void add_volumes(RedundancySummary& summary, const ArrayStatus& status) {
+    for (const auto& [id, volume] : status.catalog->volumes) {
+        if (volume.is_deleting || volume.shard >= status.shards.size()) continue;
+        const ShardRedundancy& shard = status.shards[volume.shard].redundancy;
+        if (shard.has_missing_copies) summary.degraded_volumes.push_back(volume.name);
+        if (shard.may_affect_all_volumes || std::ranges::count(shard.unreadable_volumes, id) > 0) {
+            summary.unreadable_volumes.push_back(volume.name);
+        }
+    }
+}
+
+// Returns the reasons why the verification did not cover every live strip.
+std::vector<std::string> list_verification_errors(const Config& config, const ArrayStatus& status, uint64_t id) {
+    std::vector<std::string> errors;
+    for (size_t index = 0; index < status.drives.size(); ++index) {
+        const StripVerification& verification = status.drives[index].report.local_disk.verification;
+        const std::string error = !status.drives[index].is_responding ? "it is down"
+                                  : verification.id != id ? "it restarted, or another verification has started"
+                                                          : verification.error;
+        if (!error.empty()) errors.push_back(fmt::format("{} was not verified: {}", config.drives[index].name, error));
+    }
+    if (status.shards.empty()) errors.emplace_back("the catalog has not been read");
+    for (const ShardStatus& shard : status.shards) {
+        if (!shard.owner) errors.push_back(fmt::format("shard {} was not verified: it has no owner", shard.shard));
+    }
+    return errors;
+}
+
+// The owners learn of a lost strip from the drive's next reply, and then scan their block maps.
+bool are_owners_catching_up(const ArrayStatus& status, uint64_t lost_strip_count) {
+    uint64_t known_count = 0;
+    for (const ShardStatus& shard : status.shards) {
+        if (shard.redundancy.is_pending || shard.redundancy.is_scanning_map) return true;
+        known_count += shard.redundancy.lost_strip_count;
+    }
+    const auto is_count_partial = [](const ShardStatus& shard) {
+        return shard.redundancy.lost_strip_count >= UpdateLiveSet::Reply::kMaxLostSegmentCount ||
+               (shard.redundancy.may_affect_all_volumes && shard.redundancy.lost_strip_count == 0);
+    };
+    return known_count != lost_strip_count && std::ranges::none_of(status.shards, is_count_partial);
+}
+
+}  // namespace
+
+RedundancySummary summarize_redundancy(const Config& config, const ArrayStatus& status) {
+    RedundancySummary summary;
+    for (size_t index = 0; index < kControllerCount; ++index) {
+        add_bucket_identity(summary, status.controllers[index].bucket_identity, config.controllers[index].name);
+    }
+    for (size_t index = 0; index < status.drives.size(); ++index) {
+        if (!status.drives[index].is_responding) continue;
+        const LocalDiskStatus& disk = status.drives[index].report.local_disk;
+        summary.absent_object_count += disk.absent_object_count;
+        summary.lost_strip_count += disk.lost_strip_count;
+        summary.has_verified_drive |= disk.bucket_identity == BucketIdentity::kVerified;
+        add_bucket_identity(summary, disk.bucket_identity, config.drives[index].name);
+    }
+    for (const ShardStatus& shard : status.shards) {
+        summary.incomplete_segment_count += shard.redundancy.incomplete_segment_count;
+        summary.unreadable_segment_count += shard.redundancy.unreadable_segment_count;
+        summary.has_unreadable_data |= shard.redundancy.may_affect_all_volumes;
+    }
+    if (status.catalog) add_volumes(summary, status);
+    summary.has_unreadable_data |= !summary.unreadable_volumes.empty();
+    return summary;
+}
+
+Json describe_redundancy(const Config& config, const ArrayStatus& status) {
+    const RedundancySummary summary = summarize_redundancy(config, status);
+    return {{"absent_object_count", summary.absent_object_count},
+            {"lost_strip_count", summary.lost_strip_count},
+            {"unreadable_segment_count", summary.unreadable_segment_count},
+            {"unreadable_volumes", summary.unreadable_volumes},
+            {"degraded_volumes", summary.degraded_volumes},
+            {"wrong_bucket_nodes", summary.wrong_bucket_nodes}};
+}
+
+Json describe_verification(const Config& config, const ArrayStatus& status, uint64_t id) {
+    const RedundancySummary summary = summarize_redundancy(config, status);
+    const std::vector<std::string> errors = list_verification_errors(config, status, id);
+    StripVerification total{.is_running = errors.empty() && are_owners_catching_up(status, summary.lost_strip_count)};
+    for (const DriveStatus& drive : status.drives) {
+        const StripVerification& verification = drive.report.local_disk.verification;
+        if (!drive.is_responding || verification.id != id) continue;
+        total.is_running |= verification.is_running;
+        total.remaining_bytes += verification.remaining_bytes;
+        total.repaired_count += verification.repaired_count;
+    }
+    const bool is_whole = !total.is_running && errors.empty() && !summary.has_unreadable_data &&
+                          summary.absent_object_count == 0 &&
+                          summary.incomplete_segment_count == summary.unreadable_segment_count;
+    return {{"id", fmt::format("{:016x}", id)},
+            {"is_running", total.is_running},
+            {"remaining_bytes", total.remaining_bytes},
+            {"is_whole", is_whole},
+            {"repaired_copy_count", total.repaired_count},
+            {"errors", errors},
+            {"redundancy", describe_redundancy(config, status)}};
+}
+
+}  // namespace vdarray

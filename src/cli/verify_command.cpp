@@ -1,0 +1,81 @@
+#include "cli/verify_command.h"
+
+#include <thread>
+
+#include "cli/api_command.h"
+#include "cli/progress_bar.h"
+#include "common/units.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+
+Result<Json> run_verification(const AdminClient& client, bool is_quick, bool shows_progress) {
+    Result<Json> result = client.call("POST", "/v1/verifications", {{"is_quick", is_quick}});
+    ProgressBar progress_bar;
+    uint64_t total_bytes = 0;
+    while (result.ok() && result->at("is_running")) {
+        const uint64_t remaining_bytes = result->at("remaining_bytes");
+        total_bytes = std::max(total_bytes, remaining_bytes);
+        if (shows_progress && remaining_bytes > 0) {
+            progress_bar.show_progress(1 - static_cast<double>(remaining_bytes) / total_bytes,
+                                       fmt::format("{} to verify", format_approximate_size(remaining_bytes)));
+        }
+        std::this_thread::sleep_for(kPollInterval);
+        result = client.call("GET", "/v1/verifications/" + result->at("id").get<std::string>());
+    }
+    return result;
+}
+
+void print_verification(const Json& result) {
+    const Json& redundancy = result.at("redundancy");
+    for (const std::string& error : result.at("errors").get<std::vector<std::string>>()) fmt::print("{}\n", error);
+    fmt::print("Repaired copies: {}\nStrips not in the bucket: {}\nStrips without any copy: {}\n",
+               result.at("repaired_copy_count").get<uint64_t>(), redundancy.at("absent_object_count").get<uint64_t>(),
+               redundancy.at("lost_strip_count").get<uint64_t>());
+    if (result.at("is_whole")) fmt::print("Every live segment is whole.\n");
+}
+
+Status verify_running_array(const AdminClient& client, bool is_quick, bool is_json) {
+    const Result<Json> result = run_verification(client, is_quick, !is_json);
+    RETURN_IF_ERROR(result.status());
+    is_json ? fmt::print("{}\n", format_json(*result)) : print_verification(*result);
+    if (result->at("is_whole")) return {};
+    const std::vector<std::string> unreadable_volumes = result->at("redundancy").at("unreadable_volumes");
+    const std::vector<std::string> degraded_volumes = result->at("redundancy").at("degraded_volumes");
+    if (!unreadable_volumes.empty()) {
+        return make_error(StatusCode::kDataLoss, "volumes with unreadable data: {}",
+                          fmt::join(unreadable_volumes, ", "));
+    }
+    if (!degraded_volumes.empty()) {
+        return make_error(StatusCode::kDataLoss, "volumes with missing redundancy: {}",
+                          fmt::join(degraded_volumes, ", "));
+    }
+    return make_error(StatusCode::kUnavailable, "not every live segment was found whole; see `vdarray status`");
+}
+
+}  // namespace
+
+void add_verify_command(CLI::App& group) {
+    CLI::App& command =
+        *group.add_subcommand("verify", "Check that every live segment is whole, and name the volumes affected");
+    command.footer("The drives read both copies of every strip, at the refill rate, and repair what they can.");
+    const auto is_quick = add_flag(command, "--quick", "Compare only the names and sizes of the copies");
+    const auto is_json = add_flag(command, "--json", "Print the result as JSON");
+    set_api_action(command, [=](const AdminClient& client, const ArrayTarget& /*target*/) {
+        return verify_running_array(client, *is_quick, *is_json);
+    });
+}
+
+void add_adopt_bucket_command(CLI::App& group) {
+    CLI::App& command = *group.add_subcommand(
+        "adopt-bucket", "Accept the empty bucket that every node reaches, and upload the data to it");
+    set_api_action(command, [](const AdminClient& client, const ArrayTarget& /*target*/) {
+        const Result<Json> result = client.call("POST", "/v1/array/adopt-bucket", Json::object());
+        if (result.ok()) fmt::print("The drives upload their strips; `vdarray status` shows the progress.\n");
+        return result.status();
+    });
+}
+
+}  // namespace vdarray

@@ -1,0 +1,11 @@
+// The subcommands that check and repair the storage of a running array.
+#pragma once
+
+#include "cli/array_target.h"
+
+namespace vdarray {
+
+void add_verify_command(CLI::App& group);
+void add_adopt_bucket_command(CLI::App& group);
+
+}  // namespace vdarray

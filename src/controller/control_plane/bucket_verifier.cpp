@@ -1,0 +1,220 @@
+#include "controller/control_plane/bucket_verifier.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/mutation.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kRoundInterval = 2s;
+constexpr Duration kMaxUnverifiedRoundInterval = 500ms;
+constexpr Duration kMinRoundInterval = 5ms;
+constexpr Duration kConnectionCheckInterval = 100ms;
+constexpr Duration kMinStragglerTimeout = 1s;
+
+}  // namespace
+
+BucketVerifier::BucketVerifier(const Runtime& runtime, const Config& config, ControllerIndex index, BucketGuard& guard,
+                               DriveWatcher& drives, CatalogService& catalog)
+    : runtime_(runtime),
+      location_(get_bucket_location(config)),
+      index_(index),
+      guard_(guard),
+      drives_(drives),
+      catalog_(catalog),
+      catalog_updates_(runtime.executor),
+      tasks_(runtime.executor) {
+    tasks_.spawn(run_rounds());
+}
+
+BucketVerifier::Connections BucketVerifier::get_connections() const {
+    Connections connections;
+    for (size_t drive = 0; drive < drives_.get_drive_group_count() * kGroupSize; ++drive) {
+        const DriveGroup& group = drives_.get_group(drive / kGroupSize);
+        const size_t slot = drive % kGroupSize;
+        if (!has_slot(group.get_responding_slots(), slot) || group.get_report(slot).array_id == 0) continue;
+        connections[drive] = group.get_connection_number(slot);
+    }
+    return connections;
+}
+
+Task<> BucketVerifier::run_rounds() {
+    Duration retry_interval = kMinRoundInterval;
+    bool has_written_token = false;
+    while (true) {
+        const Connections connections = get_connections();
+        const CatalogSnapshot catalog = catalog_.get_snapshot();
+        const ArrayId array_id = catalog ? catalog->array_id : drives_.get_last_survey().array_id;
+        const View previous_token = written_token_;
+        const bool is_settled = array_id != 0 && co_await run_round(array_id);
+        // The first token after a failure lets the next round verify nodes.
+        if (!std::exchange(has_written_token, written_token_ != previous_token) && written_token_ != previous_token) {
+            retry_interval = kMinRoundInterval;
+        }
+        Duration remaining = is_settled ? kRoundInterval : retry_interval;
+        const bool is_verified = guard_.get_identity() == BucketIdentity::kVerified;
+        retry_interval = std::min(2 * retry_interval, is_verified ? kRoundInterval : kMaxUnverifiedRoundInterval);
+        for (; remaining > 0ns && get_connections() == connections; remaining -= kConnectionCheckInterval) {
+            co_await sleep_for(std::min(remaining, kConnectionCheckInterval));
+            if (catalog_updates_.get_task_count() == 0) catalog_updates_.spawn(store_location());
+        }
+        if (is_settled || get_connections() != connections) retry_interval = kMinRoundInterval;
+    }
+}
+
+Task<bool> BucketVerifier::run_round(ArrayId array_id) {
+    const Survey survey = co_await take_survey({array_id, index_});
+    if (!survey.has_quorum) co_return false;
+    const bool is_current = survey.array_view && survey.array_view == written_token_;
+    const bool are_drives_verified = send_verdicts(survey, is_current);
+    if (!survey.own_reply) co_return false;
+
+    Result<bool> is_acceptable = survey.own_reply->token == survey.array_view;
+    if (*is_acceptable && !is_current && !survey.own_reply->is_verified) {
+        is_acceptable = co_await can_be_array_bucket(array_id, survey.array_view.has_value());
+    }
+    if (!is_acceptable.ok()) co_return false;
+    if (!*is_acceptable) {
+        // What this controller uploaded since the last round can be in the other bucket.
+        needs_new_history_ |= survey.own_reply->is_verified;
+        guard_.set_verdict(false);
+        co_return false;
+    }
+    if (is_current) guard_.set_verdict(true);
+    co_await write_next_token(array_id, survey.array_view);
+    co_return is_current&& are_drives_verified;
+}
+
+Task<BucketVerifier::Survey> BucketVerifier::take_survey(ReadBucketToken request) {
+    Survey survey{.connections = get_connections()};
+    const Instant start_time = runtime_.executor.get_time();
+    size_t open_count = survey.connections.size() + 1;
+    const Promise<> quorum;
+    const Promise<> completion;
+    const auto finish_request = [&] {
+        if (--open_count == 0) completion.set_value();
+        if (open_count == 0 || survey.drive_replies.size() >= kWriteQuorum) quorum.set_value();
+    };
+    TaskScope requests(runtime_.executor);
+    requests.spawn(forward_result(read_bucket_token(runtime_, request), [&](const Result<View>& view) {
+        if (view.ok()) survey.own_reply = {*view, guard_.get_identity() == BucketIdentity::kVerified};
+        finish_request();
+    }));
+    for (const auto& [drive, connection] : survey.connections) {
+        DriveGroup& group = drives_.get_group(drive / kGroupSize);
+        requests.spawn(forward_result(group.call(drive % kGroupSize, request), [&, drive](const auto& response) {
+            if (response.ok()) survey.drive_replies[drive] = response->body;
+            finish_request();
+        }));
+    }
+    co_await quorum.get_future();
+    const Duration elapsed = runtime_.executor.get_time() - start_time;
+    co_await await_with_timeout(completion.get_future(), std::max(kMinStragglerTimeout, 2 * elapsed));
+    requests.cancel_all();
+    elect_view(survey);
+    co_return survey;
+}
+
+// Nodes that were restarted with a wrong configuration are unverified, so no number of them outvotes the others.
+void BucketVerifier::elect_view(Survey& survey) {
+    struct Votes {
+        size_t verified_count = 0;
+        size_t drive_count = 0;
+    };
+    std::map<View, Votes> votes;
+    if (survey.own_reply) votes[survey.own_reply->token].verified_count += survey.own_reply->is_verified;
+    for (const auto& [drive, reply] : survey.drive_replies) {
+        votes[reply.token].verified_count += reply.is_verified;
+        ++votes[reply.token].drive_count;
+    }
+    const auto winner = std::ranges::max_element(votes, {}, [](const auto& entry) {
+        const auto& [view, count] = entry;
+        return std::tuple(count.verified_count, view && count.drive_count >= kWriteQuorum, count.drive_count,
+                          view ? view->serial_number : 0);
+    });
+    if (winner == votes.end()) return;
+    survey.has_quorum = winner->second.drive_count >= kWriteQuorum;
+    survey.has_verified_voter = winner->second.verified_count > 0;
+    survey.array_view = winner->first;
+}
+
+bool BucketVerifier::send_verdicts(const Survey& survey, bool is_current) {
+    Connections connections = get_connections();
+    size_t verified_count = 0;
+    for (const auto& [drive, reply] : survey.drive_replies) {
+        const uint64_t connection = survey.connections.at(drive);
+        if (!connections.contains(drive) || connections[drive] != connection) continue;
+        Channel* channel = drives_.get_group(drive / kGroupSize).get_channel(drive % kGroupSize);
+        if (channel == nullptr) continue;
+        const bool is_token_fresh =
+            connections_before_write_.contains(drive) && connections_before_write_[drive] == connection;
+        if (reply.token != survey.array_view) {
+            if (survey.array_view || survey.has_verified_voter) channel->send(SetBucketVerdict{false});
+        } else if (reply.is_verified) {
+            ++verified_count;
+        } else if (is_current && (is_token_fresh || !is_rule_enabled(Rule::kVerifyWithFreshToken))) {
+            channel->send(SetBucketVerdict{true});
+            ++verified_count;
+        }
+    }
+    return verified_count == survey.connections.size();
+}
+
+// Precedes the first token, which is the only object that an unverified node writes.
+Task<Result<bool>> BucketVerifier::can_be_array_bucket(ArrayId array_id, bool has_token) {
+    // This controller's token did not change while it was down, so only its peer's can show a stale copy.
+    const Survey survey = co_await take_survey({array_id, static_cast<ControllerIndex>(1 - index_)});
+    if (!survey.has_quorum || !survey.own_reply) co_return absl::UnavailableError("too few nodes read the token");
+    if (survey.own_reply->token != survey.array_view) {
+        // The peer can have replaced it during the survey.
+        const Survey repetition = co_await take_survey({array_id, static_cast<ControllerIndex>(1 - index_)});
+        if (repetition.own_reply && repetition.own_reply->token != repetition.array_view) co_return false;
+        co_return absl::UnavailableError("the peer's token has changed");
+    }
+    if (has_token || survey.array_view) co_return true;
+    const Result<ObjectListing> listing = co_await runtime_.object_store.list_objects(get_array_prefix(array_id), "");
+    CO_RETURN_IF_ERROR(listing.status());
+    // Strips prove nothing: a misconfigured drive of an earlier release uploaded them to any bucket.
+    const auto is_evidence = [](const FileEntry& object) { return !parse_object_key(object.name); };
+    if (std::ranges::any_of(listing->objects, is_evidence)) co_return true;
+    if (!is_rule_enabled(Rule::kAdoptEmptyBucketOnlyAtKnownLocation)) co_return true;
+    const CatalogSnapshot catalog = catalog_.get_snapshot();
+    if (!catalog) co_return absl::UnavailableError("the catalog has not been read");
+    co_return std::ranges::count(catalog->bucket_locations, location_) > 0;
+}
+
+Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
+    const bool is_lost = written_token_ && previous != written_token_ && (!previous || previous != attempted_token_);
+    BucketToken token = previous.value_or(BucketToken());
+    if (!previous || is_lost || needs_new_history_) {
+        token.history_id = runtime_.random.generate_id();
+        if (!(co_await runtime_.object_store.put_object(get_marker_key(array_id), Buffer())).ok()) co_return;
+    }
+    ++token.serial_number;
+    token.nonce = runtime_.random.generate_id();
+    attempted_token_ = token;
+    Connections connections = get_connections();
+    const std::string key = get_token_key(array_id, index_);
+    if (!(co_await runtime_.object_store.put_object(key, Buffer::copy_from(encode(token)))).ok()) co_return;
+    if (is_lost) {
+        spdlog::error("the bucket had lost the last change of {}; the drives upload every live strip that it lacks",
+                      key);
+    }
+    written_token_ = token;
+    connections_before_write_ = std::move(connections);
+    needs_new_history_ = false;
+}
+
+Task<> BucketVerifier::store_location() {
+    const CatalogSnapshot catalog = catalog_.get_snapshot();
+    if (guard_.get_identity() != BucketIdentity::kVerified || !catalog) co_return;
+    if (catalog->bucket_locations[index_] == location_) co_return;
+    // The next call repeats a failed update.
+    std::ignore = co_await catalog_.update([index = index_, location = location_](Catalog& edited) {
+        edited.bucket_locations[index] = location;
+        return Status();
+    });
+}
+
+}  // namespace vdarray

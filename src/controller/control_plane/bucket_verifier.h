@@ -1,0 +1,58 @@
+// Decides which nodes reach the array's bucket. See docs/storage.md.
+//
+// In each round, this controller and the drives read the controller's token, and the view of most verified nodes is
+// the array's. If the controller shares that view, it writes a new token. A node is verified by reading a token that
+// was written after its connection was opened, so no copy of the bucket from before its start can pass.
+#pragma once
+
+#include "controller/control_plane/catalog_service.h"
+#include "controller/control_plane/drive_watcher.h"
+#include "segment/bucket_guard.h"
+
+namespace vdarray {
+
+class BucketVerifier {
+public:
+    // `runtime` is not protected by `guard`.
+    BucketVerifier(const Runtime& runtime, const Config& config, ControllerIndex index, BucketGuard& guard,
+                   DriveWatcher& drives, CatalogService& catalog);
+
+private:
+    using View = std::optional<BucketToken>;
+    using Connections = std::map<size_t, uint64_t>;  // The connection number of each responding drive.
+
+    struct Survey {
+        Connections connections;
+        std::optional<ReadBucketToken::Reply> own_reply;
+        std::map<size_t, ReadBucketToken::Reply> drive_replies;
+        bool has_quorum = false;
+        bool has_verified_voter = false;
+        View array_view;
+    };
+
+    Task<> run_rounds();
+    // Returns true if every connected node is verified.
+    Task<bool> run_round(ArrayId array_id);
+    Task<Survey> take_survey(ReadBucketToken request);
+    static void elect_view(Survey& survey);
+    bool send_verdicts(const Survey& survey, bool is_current);
+    Task<Result<bool>> can_be_array_bucket(ArrayId array_id, bool has_token);
+    Task<> write_next_token(ArrayId array_id, View previous);
+    Task<> store_location();
+    Connections get_connections() const;
+
+    Runtime runtime_;
+    const std::string location_;
+    const ControllerIndex index_;
+    BucketGuard& guard_;
+    DriveWatcher& drives_;
+    CatalogService& catalog_;
+    View written_token_;
+    View attempted_token_;  // Its PUT failed, and can still have taken effect.
+    Connections connections_before_write_;
+    bool needs_new_history_ = false;
+    TaskScope catalog_updates_;
+    TaskScope tasks_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,97 @@
+#include "drive/bucket_auditor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/mutation.h"
+
+namespace vdarray {
+namespace {
+
+// One LIST request per interval: 83 minutes for a million strips.
+constexpr Duration kStepInterval = 5s;
+constexpr size_t kObjectsPerStep = 1000;
+constexpr Duration kMinAuditInterval = 200ms;
+constexpr int kFailureCountForError = 5;  // Single failures are normal for an object store.
+
+}  // namespace
+
+void BucketAuditor::request_audit() {
+    ++request_number_;
+    error_ = {};
+    requested_.notify_all();
+    index_.get_change_condition().notify_all();
+}
+
+Task<> BucketAuditor::run(ArrayId array_id, uint16_t drive) {
+    while (true) {
+        if (is_current()) co_await requested_.wait_for(kStepInterval);
+        const uint64_t request_number = request_number_;
+        const bool is_requested = !is_current();
+        // The loss can include uploads whose segments no live set holds yet.
+        if (is_requested) index_.add_uncommitted_suspects(array_id, drive);
+        co_await compare_prefix({array_id, drive}, is_requested);
+        completed_request_number_ = request_number;
+        index_.get_change_condition().notify_all();
+        co_await sleep_for(kMinAuditInterval);
+    }
+}
+
+Task<std::vector<FileEntry>> BucketAuditor::read_page(ObjectPager& pager) {
+    Backoff backoff(runtime_.random, 100ms, kStepInterval);
+    for (int failure_count = 1;; ++failure_count) {
+        Result<std::vector<FileEntry>> page = co_await pager.read_next_page();
+        if (page.ok()) {
+            error_ = {};
+            co_return *std::move(page);
+        }
+        if (failure_count >= kFailureCountForError) {
+            error_ = page.status();
+            index_.get_change_condition().notify_all();
+            if (warning_throttle_.try_acquire(runtime_.executor.get_time())) {
+                spdlog::warn("retrying the listing of the drive's prefix: {}", get_message(error_));
+            }
+        }
+        co_await requested_.wait_for(backoff.get_next_delay());
+    }
+}
+
+// Unless `is_requested`, the listing is paced, and a request ends it.
+Task<> BucketAuditor::compare_prefix(StripKey previous, bool is_requested) {
+    const StripKey end{previous.array_id, previous.drive, kCatalogShard};
+    ObjectPager pager(runtime_.object_store, get_drive_prefix(previous.array_id, previous.drive));
+    for (size_t step_object_count = 0; !pager.is_finished();) {
+        if (!is_requested && is_current() && step_object_count >= kObjectsPerStep) {
+            step_object_count = 0;
+            co_await requested_.wait_for(kStepInterval);
+        }
+        if (!is_requested && !is_current()) co_return;
+        // A strip that becomes live after the request can have been uploaded after the page was made.
+        const uint32_t generation = index_.get_live_sets().close_generation();
+        const std::vector<FileEntry> page = co_await read_page(pager);
+        step_object_count += page.size();
+        std::vector<StripEntry> objects;
+        for (const FileEntry& object : page) {
+            const std::optional<StripKey> key = parse_object_key(object.name);
+            if (key) objects.push_back({*key, static_cast<uint32_t>(object.size)});
+        }
+        if (objects.empty() && !pager.is_finished()) continue;
+        const StripKey last = pager.is_finished() ? end : objects.back().key;
+        compare_page(index_.get_live_sets().list_strips(previous, last, generation), objects, is_requested);
+        previous = last;
+    }
+    if (is_requested) metrics_.listing_count.Increment();
+}
+
+void BucketAuditor::compare_page(std::span<const StripEntry> live_strips, std::span<const StripEntry> objects,
+                                 bool is_requested) {
+    if (!is_rule_enabled(Rule::kAuditBucket)) return;
+    for (const StripEntry& strip : live_strips) {
+        const auto object = std::ranges::lower_bound(objects, strip.key, {}, &StripEntry::key);
+        if (object != objects.end() && object->key == strip.key && object->size == strip.size) continue;
+        if (!index_.is_live(strip.key) || index_.is_lost(strip.key)) continue;
+        index_.add_suspect(strip.key, StripIndex::Verification::kBothCopies);
+        if (index_.mark_object_absent(strip.key) && !is_requested) request_audit();
+    }
+}
+
+}  // namespace vdarray

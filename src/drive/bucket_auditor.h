@@ -1,0 +1,42 @@
+#pragma once
+
+#include "common/throttle.h"
+#include "drive/strip_index.h"
+#include "drive/strip_metrics.h"
+#include "io/object_listing.h"
+#include "io/runtime.h"
+
+namespace vdarray {
+
+// Compares listings of the drive's prefix with the live sets, and queues the repair of each absent object. It lists
+// continuously at a low rate, and at full speed after any sign that the bucket has lost objects.
+class BucketAuditor {
+public:
+    BucketAuditor(const Runtime& runtime, StripIndex& index, StripMetrics& metrics)
+        : runtime_(runtime), index_(index), metrics_(metrics) {}
+
+    // Never returns. Start it once the index includes the local files.
+    Task<> run(ArrayId array_id, uint16_t drive);
+    void request_audit();
+    // True if a whole listing has been compared since the last request.
+    bool is_current() const { return completed_request_number_ == request_number_; }
+    uint64_t get_request_number() const { return request_number_; }
+    // Why the listing keeps failing, or OK.
+    const Status& get_error() const { return error_; }
+
+private:
+    Task<std::vector<FileEntry>> read_page(ObjectPager& pager);
+    Task<> compare_prefix(StripKey previous, bool is_requested);
+    void compare_page(std::span<const StripEntry> live_strips, std::span<const StripEntry> objects, bool is_requested);
+
+    Runtime runtime_;
+    StripIndex& index_;
+    StripMetrics& metrics_;
+    uint64_t request_number_ = 0;
+    uint64_t completed_request_number_ = 0;
+    Condition requested_;
+    Status error_;
+    Throttle warning_throttle_;
+};
+
+}  // namespace vdarray

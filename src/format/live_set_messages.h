@@ -1,0 +1,92 @@
+// Messages that tell a drive which strips are live and which bucket is the array's. See docs/storage.md.
+#pragma once
+
+#include <optional>
+
+#include "format/lineage.h"
+#include "format/strip_messages.h"
+
+namespace vdarray {
+
+struct LiveSetChange {
+    SegmentId segment;
+    uint32_t strip_size = 0;  // With the trailer. 0 removes the segment.
+
+    VDARRAY_FIELDS(segment, strip_size)
+};
+
+// Bulk port. One message of a stream, which starts from an empty set and follows the segments of a shard's committed
+// manifest that have a strip on the drive. After an error, the sender starts a new stream.
+struct UpdateLiveSet {
+    static constexpr MessageType kType = MessageType::kUpdateLiveSet;
+    static constexpr size_t kMaxChangeCount = 4096;
+    struct Reply {
+        static constexpr size_t kMaxLostSegmentCount = 4096;
+
+        bool has_missing_copies = false;       // A live strip lacks its local copy or its object.
+        std::vector<SegmentId> lost_segments;  // The lowest ones whose strip has no valid copy and cannot be rebuilt.
+        uint64_t audit_number = 0;             // Changes when the drive suspects that the bucket has changed.
+
+        VDARRAY_FIELDS(has_missing_copies, lost_segments, audit_number)
+    };
+
+    ArrayId array_id = 0;
+    Lineage lineage;
+    uint32_t shard_count = 0;
+    ShardId shard = 0;
+    Epoch epoch;
+    uint64_t stream_id = 0;
+    uint64_t message_index = 0;
+    std::vector<LiveSetChange> changes;
+    // Present if the changes so far give the set of a committed manifest. Only then do they take effect.
+    std::optional<SegmentId> segment_floor;
+
+    VDARRAY_FIELDS(array_id, lineage, shard_count, shard, epoch, stream_id, message_index, changes, segment_floor)
+};
+
+// The contents of the object at get_token_key().
+struct BucketToken {
+    uint64_t history_id = 0;  // Changes when the bucket has lost the previous token.
+    uint64_t serial_number = 0;
+    uint64_t nonce = 0;
+
+    auto operator<=>(const BucketToken&) const = default;
+    VDARRAY_FIELDS(history_id, serial_number, nonce)
+};
+
+// Log port. The drive reads the token of `controller` from the bucket that it reaches.
+struct ReadBucketToken {
+    static constexpr MessageType kType = MessageType::kReadBucketToken;
+    struct Reply {
+        std::optional<BucketToken> token;  // Absent if the object is absent or malformed.
+        bool is_verified = false;          // By the last SetBucketVerdict.
+
+        VDARRAY_FIELDS(token, is_verified)
+    };
+
+    ArrayId array_id = 0;
+    ControllerIndex controller = 0;
+
+    VDARRAY_FIELDS(array_id, controller)
+};
+
+// Log port, not answered. Follows a ReadBucketToken on the same connection.
+struct SetBucketVerdict {
+    static constexpr MessageType kType = MessageType::kSetBucketVerdict;
+
+    bool is_array_bucket = false;
+
+    VDARRAY_FIELDS(is_array_bucket)
+};
+
+// Log port. Starts a verification, which replaces a running one. LocalDiskStatus::verification has its progress.
+struct VerifyStrips {
+    static constexpr MessageType kType = MessageType::kVerifyStrips;
+
+    uint64_t id = 0;
+    bool is_quick = false;  // Compares names and sizes, and reads no intact strip.
+
+    VDARRAY_FIELDS(id, is_quick)
+};
+
+}  // namespace vdarray

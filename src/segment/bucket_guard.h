@@ -1,0 +1,32 @@
+// Keeps a node from changing a bucket that is not known to be the array's. See BucketVerifier.
+#pragma once
+
+#include <atomic>
+
+#include "format/live_set_messages.h"
+#include "format/log_messages.h"
+#include "io/runtime.h"
+#include "io/task.h"
+
+namespace vdarray {
+
+// Shared by the threads of a node.
+class BucketGuard {
+public:
+    // Returns `runtime` with an object store that lives as long as this object. Unless the identity is kVerified, it
+    // answers with kUnavailable in place of a PUT, a DELETE, a listing, or a GET's kNotFound.
+    Runtime protect_runtime(const Runtime& runtime);
+
+    BucketIdentity get_identity() const { return identity_; }
+    void set_verdict(bool is_array_bucket);
+    Status check_access() const;
+
+private:
+    std::atomic<BucketIdentity> identity_ = BucketIdentity::kUnverified;
+    std::vector<std::unique_ptr<ObjectStore>> object_stores_;
+};
+
+// `runtime` must not be protected. Gives nullopt if the token is absent or malformed.
+Task<Result<std::optional<BucketToken>>> read_bucket_token(Runtime runtime, ReadBucketToken request);
+
+}  // namespace vdarray

@@ -1,0 +1,167 @@
+#include "store/live_set_publisher.h"
+
+#include <mutex>
+
+#include "common/mutation.h"
+#include "segment/live_set_sender.h"
+#include "store/volume_damage.h"
+
+namespace vdarray {
+
+struct LiveSetPublisher::SharedState {
+    const Epoch epoch;
+    std::mutex mutex;
+    std::shared_ptr<const RunList> runs;
+    SegmentId segment_floor;
+    ShardRedundancy redundancy{.is_pending = true};
+    uint64_t disturbance_count = 0;
+};
+
+namespace {
+
+constexpr Duration kPublicationInterval = 200ms;
+constexpr Duration kSweepCheckInterval = 30s;
+constexpr Duration kMinScanInterval = 1s;
+constexpr int kScanIntervalToDurationRatio = 4;
+
+// Takes time in proportion to the runs that differ, as each segment belongs to one immutable run.
+std::vector<LiveSetChange> compute_changes(const RunList& old_runs, const RunList& new_runs) {
+    absl::btree_map<SegmentId, uint32_t> strip_sizes;
+    const auto visit_segments = [](const RunList& runs, const RunList& excluded_runs, const auto& visitor) {
+        for (const RunPointer& run : runs) {
+            if (std::ranges::count(excluded_runs, run) > 0) continue;
+            for (const SegmentUsage& segment : run->footer.segments) {
+                if (!segment.is_released()) visitor(segment);
+            }
+        }
+    };
+    visit_segments(old_runs, new_runs, [&](const SegmentUsage& segment) { strip_sizes[segment.id] = 0; });
+    visit_segments(new_runs, old_runs, [&](const SegmentUsage& segment) {
+        if (strip_sizes.erase(segment.id) > 0) return;
+        strip_sizes[segment.id] = segment.stored_bytes / kDataStripCount + kStripTrailerSize;
+    });
+    std::vector<LiveSetChange> changes;
+    for (const auto& [segment, strip_size] : strip_sizes) changes.push_back({segment, strip_size});
+    return changes;
+}
+
+class PublicationJob {
+public:
+    PublicationJob(const JobContext& context, LiveSetPublisher::SharedState& shared, uint32_t shard_count)
+        : context_(context),
+          shared_(shared),
+          sender_({context.executor, context.reader.storage, context.reader.shard, shard_count, shared.epoch}),
+          scans_(context.executor) {}
+
+    Task<> run() {
+        while (true) {
+            publish_changes();
+            co_await sleep_for(kPublicationInterval);
+            ShardRedundancy redundancy = assess_redundancy(sender_.get_report());
+            const std::scoped_lock lock(shared_.mutex);
+            shared_.redundancy = std::move(redundancy);
+            shared_.disturbance_count = sender_.get_disturbance_count();
+        }
+    }
+
+private:
+    void publish_changes() {
+        std::unique_lock lock(shared_.mutex);
+        const std::shared_ptr<const RunList> old_runs = std::exchange(runs_, shared_.runs);
+        const SegmentId segment_floor = shared_.segment_floor;
+        lock.unlock();
+        sender_.update_set(compute_changes(*old_runs, *runs_), segment_floor);
+    }
+
+    ShardRedundancy assess_redundancy(LiveSetReport report) {
+        ShardRedundancy redundancy{.unsynchronized_drives = std::move(report.unsynchronized_drives),
+                                   .has_missing_copies = report.has_missing_copies,
+                                   .lost_strip_count = report.lost_strip_count,
+                                   .incomplete_segment_count = report.incomplete_segment_count,
+                                   .unreadable_segment_count = report.unreadable_segments.size()};
+        if (report.unreadable_segments.empty()) return redundancy;
+        redundancy.is_scanning_map = report.unreadable_segments != scanned_segments_;
+        redundancy.may_affect_all_volumes = report.is_truncated || !scanned_volumes_.ok() ||
+                                            !std::ranges::includes(scanned_segments_, report.unreadable_segments);
+        if (scanned_volumes_.ok()) redundancy.unreadable_volumes = {scanned_volumes_->begin(), scanned_volumes_->end()};
+        if (scans_.get_task_count() == 0) scans_.spawn(scan_block_map(runs_, std::move(report.unreadable_segments)));
+        return redundancy;
+    }
+
+    // Repeated, because overwriting or deleting a volume ends its use of the segments.
+    Task<> scan_block_map(std::shared_ptr<const RunList> runs, std::set<SegmentId> segments) {
+        const Instant start_time = context_.executor.get_time();
+        scanned_volumes_ = co_await find_volumes_in_segments(context_.reader, *runs, segments);
+        scanned_segments_ = std::move(segments);
+        runs.reset();
+        const Duration duration = context_.executor.get_time() - start_time;
+        co_await sleep_for(std::max(kMinScanInterval, kScanIntervalToDurationRatio * duration));
+    }
+
+    const JobContext& context_;
+    LiveSetPublisher::SharedState& shared_;
+    LiveSetSender sender_;
+    std::shared_ptr<const RunList> runs_ = std::make_shared<const RunList>();
+    std::set<SegmentId> scanned_segments_;
+    Result<std::set<VolumeId>> scanned_volumes_;
+    TaskScope scans_;
+};
+
+Task<> run_publication(const JobContext& context, LiveSetPublisher::SharedState& shared, uint32_t shard_count) {
+    PublicationJob job(context, shared, shard_count);
+    co_await job.run();
+}
+
+}  // namespace
+
+LiveSetPublisher::LiveSetPublisher(const StoreOptions& options, JobRunner& jobs, Manifest& manifest,
+                                   SegmentDeleter& deleter)
+    : shard_(options.address.shard),
+      jobs_(jobs),
+      manifest_(manifest),
+      shared_(std::make_shared<SharedState>(options.epoch)),
+      scope_(options.runtime.executor) {
+    scope_.spawn(follow_commits(options.shard_count));
+    scope_.spawn(request_sweeps(deleter));
+}
+
+Task<> LiveSetPublisher::request_sweeps(SegmentDeleter& deleter) {
+    for (uint64_t disturbance_count = 0;;) {
+        co_await sleep_for(kSweepCheckInterval);
+        const std::scoped_lock lock(shared_->mutex);
+        if (std::exchange(disturbance_count, shared_->disturbance_count) != shared_->disturbance_count) {
+            deleter.request_sweep();
+        }
+    }
+}
+
+Task<> LiveSetPublisher::follow_commits(uint32_t shard_count) {
+    // The takeover has committed a root of this epoch, so no later one adds a segment of an earlier epoch.
+    const SegmentId epoch_floor = jobs_.get_next_segment_id();
+    co_await manifest_.wait_until_open();
+    for (bool is_first = true;; is_first = false) {
+        {
+            const std::scoped_lock lock(shared_->mutex);
+            shared_->runs = manifest_.get_committed_runs();
+            shared_->segment_floor = is_rule_enabled(Rule::kPublishOnlyCommittedFloor)
+                                         ? std::max(epoch_floor, manifest_.get_committed_segment_floor())
+                                         : jobs_.get_next_segment_id();
+        }
+        if (is_first) scope_.spawn(run_job(shard_count));
+        co_await manifest_.wait_for_commit();
+    }
+}
+
+Task<> LiveSetPublisher::run_job(uint32_t shard_count) {
+    co_await jobs_.run_job_on(shard_ / kControllerCount, [shared = shared_, shard_count](const JobContext& context) {
+        return run_publication(context, *shared, shard_count);
+    });
+}
+
+ShardRedundancy LiveSetPublisher::get_redundancy() const {
+    if (!manifest_.is_open() && manifest_.has_open_failed()) return {.may_affect_all_volumes = true};
+    const std::scoped_lock lock(shared_->mutex);
+    return shared_->redundancy;
+}
+
+}  // namespace vdarray

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "common/types.h"
+
+namespace vdarray {
+
+// A shard's committed manifest, compared with what the drives and the bucket hold.
+struct ShardRedundancy {
+    bool is_pending = false;                      // The comparison has no result yet.
+    std::vector<uint16_t> unsynchronized_drives;  // They have not confirmed the live set, and are not counted below.
+    bool has_missing_copies = false;              // A live strip lacks its local copy or its object.
+    uint64_t lost_strip_count = 0;                // Strips without a valid copy that could not be rebuilt.
+    uint64_t incomplete_segment_count = 0;        // Segments with a lost strip.
+    uint64_t unreadable_segment_count = 0;        // Those of them with too few available strips.
+    bool is_scanning_map = false;                 // `unreadable_volumes` is about to be updated.
+    bool may_affect_all_volumes = false;          // Data is unreadable, and `unreadable_volumes` can be incomplete.
+    std::vector<VolumeId> unreadable_volumes;
+
+    VDARRAY_FIELDS(is_pending, unsynchronized_drives, has_missing_copies, lost_strip_count, incomplete_segment_count,
+                   unreadable_segment_count, is_scanning_map, may_affect_all_volumes, unreadable_volumes)
+};
+
+}  // namespace vdarray

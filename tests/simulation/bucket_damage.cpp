@@ -1,0 +1,83 @@
+#include "simulation/bucket_damage.h"
+
+#include <spdlog/spdlog.h>
+
+#include "format/strip.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kRepairTimeout = 30s;
+
+std::vector<std::string> list_data_keys(const BucketDamage::Objects& objects) {
+    std::vector<std::string> keys;
+    for (const auto& [key, data] : objects) {
+        if (parse_object_key(key) || key.find("/roots/") != std::string::npos) keys.push_back(key);
+    }
+    return keys;
+}
+
+}  // namespace
+
+void BucketDamage::replace_objects(Objects objects) {
+    spdlog::warn("replacing the bucket's {} objects with {}", bucket_.objects.size(), objects.size());
+    for (const auto& [key, data] : bucket_.objects) {
+        if (!objects.contains(key)) lost_objects_[key] = data;
+    }
+    bucket_.objects = std::move(objects);
+}
+
+void BucketDamage::remove_objects(double probability) {
+    Objects objects = bucket_.objects;
+    std::erase_if(objects, [&](const auto& /*object*/) { return scenario_.context.random.generate_bool(probability); });
+    replace_objects(std::move(objects));
+}
+
+void BucketDamage::keep_segments_readable(bool excludes_failed_drives) {
+    const std::vector<size_t> excluded_drives =
+        excludes_failed_drives ? scenario_.budget.list_failed_drives() : std::vector<size_t>();
+    const auto is_available = [&](const StripKey& key) {
+        if (bucket_.objects.contains(format_object_key(key))) return true;
+        const SimulatedDirectory& directory = scenario_.array.drives[key.drive].directory;
+        const auto file = directory.files.find(format_file_name(key));
+        return std::ranges::count(excluded_drives, key.drive) == 0 && directory.error.ok() &&
+               file != directory.files.end() && is_valid_strip(file->second, key);
+    };
+    for (const auto& [name, data] : lost_objects_) {
+        const std::optional<StripKey> key = parse_object_key(name);
+        if (!key || !scenario_.live_data_monitor.may_be_live(*key)) continue;
+        if (std::cmp_less(std::ranges::count_if(get_segment_keys(*key), is_available), kDataStripCount)) {
+            bucket_.objects[name] = data;
+        }
+    }
+}
+
+FaultInjector::FaultId BucketDamage::redirect_host(const std::string& host, Objects objects) {
+    const auto other_bucket = std::make_shared<Objects>(std::move(objects));
+    bucket_.other_buckets[host] = other_bucket;
+    return scenario_.injector.add_transient_fault(
+        fmt::format("{}: another bucket, with {} objects", host, other_bucket->size()),
+        [&context = scenario_.context, host, other_bucket, original_keys = list_data_keys(*other_bucket)] {
+            context.simulation.get_bucket().other_buckets.erase(host);
+            if (list_data_keys(*other_bucket) == original_keys) return;
+            context.report_violation("wrong bucket", fmt::format("{} has changed another bucket", host));
+        });
+}
+
+void BucketDamage::expect_repair() {
+    if (lost_objects_.empty()) return;
+    scenario_.expect_within("repair", kRepairTimeout, [&]() -> std::string {
+        const std::string catalog_path = fmt::format("/roots/{:04x}/", kCatalogShard);
+        const auto is_catalog = [&](const auto& object) {
+            return object.first.find(catalog_path) != std::string::npos;
+        };
+        if (std::ranges::none_of(bucket_.objects, is_catalog)) return "the catalog has no root copy";
+        const auto names = scenario_.context.try_run_task(scenario_.live_data_monitor.list_missing_copies(), 1s);
+        for (const std::string& name : names.value()) {
+            if (lost_objects_.contains(name) || name.ends_with('/')) return name + " is absent";
+        }
+        return "";
+    });
+}
+
+}  // namespace vdarray

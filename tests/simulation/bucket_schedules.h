@@ -1,0 +1,18 @@
+// Directed schedules with a damaged or wrong bucket, and with drives that lack a live set.
+#pragma once
+
+#include "simulation/script.h"
+
+namespace vdarray {
+
+// Each needs a short flush age.
+void roll_back_the_bucket(Script& script);
+void remove_one_object(Script& script);
+void restart_a_drive_between_two_increments(Script& script);
+void give_a_drive_the_files_of_another(Script& script);
+void restart_a_drive_at_an_empty_bucket(Script& script);
+void restart_a_drive_at_a_recent_copy(Script& script);
+void restart_every_node_at_another_endpoint(Script& script);
+void read_from_an_emptied_bucket_with_three_drives_down(Script& script);
+
+}  // namespace vdarray

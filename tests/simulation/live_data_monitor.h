@@ -1,0 +1,50 @@
+#pragma once
+
+#include <set>
+
+#include "simulation/drive_observer.h"
+#include "simulation/simulated_array.h"
+
+namespace vdarray {
+
+// Checks throughout a run, against manifests that it reads from the drives' roots and its own archive of uploads:
+//   live copies      No node removes a valid local copy or an object of a live segment, or a strip that is not its own.
+//   truthful status  No controller reports `healthy` for long while a live strip lacks a copy.
+class LiveDataMonitor {
+public:
+    LiveDataMonitor(RunContext& context, SimulatedArray& array, DriveObserver& observer);
+
+    // `data` is null for a deletion.
+    void record_object_change(const std::string& key, const Buffer* data);
+    // From now on, the removal of any strip of `array_id` is a violation.
+    void protect_array(ArrayId array_id) { protected_arrays_.insert(array_id); }
+    // A restore returns to an earlier manifest.
+    void forget_removals() { first_removals_.clear(); }
+    bool may_be_live(const StripKey& key) const {
+        return !first_removals_.contains({key.array_id, key.shard, key.segment});
+    }
+    // Returns the names of the absent objects and files of live strips, and of the shards without a root copy.
+    Task<std::set<std::string>> list_missing_copies();
+
+private:
+    using SegmentName = std::tuple<ArrayId, ShardId, SegmentId>;
+
+    void record_file_removal(size_t drive, const std::string& name, const Buffer& data);
+    void record_removal(const StripKey& key, const std::string& description);
+    // Gives nullopt unless the result is at least as new as every manifest that was committed before the call.
+    Task<std::optional<std::vector<SegmentKeys>>> read_live_segments(ShardId shard);
+    Task<> check_removals();
+    Task<bool> is_reported_healthy();
+    Task<> check_status();
+
+    RunContext& context_;
+    SimulatedArray& array_;
+    DriveObserver& observer_;
+    std::map<std::pair<ShardId, SegmentId>, std::array<Buffer, kGroupSize>> archive_;
+    std::map<SegmentName, std::pair<Duration, std::string>> first_removals_;  // The time and a description.
+    std::set<ShardId> unchecked_shards_;
+    std::set<ArrayId> protected_arrays_;
+    TaskScope tasks_;
+};
+
+}  // namespace vdarray
