@@ -115,8 +115,10 @@ TEST_F(HealthTest, SecondsUntilStallAreThoseOfTheFirstShardToStall) {
 
     status.shards[3].write_buffer_fill = 0;
     for (size_t index = kGroupSize; index < 2 * kGroupSize; ++index)
-        status.drives[index].report.log_used_bytes = kGiB - 5 * kMiB;
-    EXPECT_EQ(get_seconds_until_stall(), 14);  // Its group has 35 MiB of log left, and a byte takes 2.5 of them.
+        status.drives[index].report.log_used_bytes = 946 * kMiB;  // This rate is throttled from 952 MiB.
+    EXPECT_EQ(get_seconds_until_stall(), 16);  // Its group has 40 MiB of log left, and a byte takes 2.5 of them.
+    for (DriveStatus& drive : status.drives) drive.log_fill_rate = kMiB;
+    EXPECT_EQ(get_seconds_until_stall(), 5);
 
     for (DriveStatus& drive : status.drives) drive.report.log_used_bytes = 0;
     for (ShardStatus& shard : status.shards) shard.load = {.write_bytes = kMiB};
