@@ -70,9 +70,23 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has a strip that cannot be repaired. Data may be lost."}
       - alert: VdarrayBucketLostObjects
-        expr: vdarray_array_absent_objects > 0
+        expr: max by (job) (vdarray_array_absent_objects and on (job, instance) vdarray_array_serving == 1) > 0
         labels: {severity: page}
-        annotations: {summary: "The bucket lacks objects of {{ $labels.instance }}. Check its name and expiry rules."}
+        annotations: {summary: "The bucket lacks {{ $value }} live objects. Run `vdarray status`."}
+      - alert: VdarrayWrongBucket
+        expr: max by (job) (vdarray_array_wrong_bucket_nodes and on (job, instance) vdarray_array_serving == 1) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} nodes reach another bucket than the array's. Run `vdarray status`."}
+      - alert: VdarrayVolumeUnreadable
+        expr: max by (job, volume) (vdarray_volume_unreadable and on (job, instance) vdarray_array_serving == 1) == 1
+        labels: {severity: page}
+        annotations: {summary: "Volume {{ $labels.volume }} has unreadable data. Run `vdarray status`."}
+      - alert: VdarrayVolumeLacksRedundancy
+        expr: max by (job, volume) (vdarray_volume_degraded and on (job, instance) vdarray_array_serving == 1) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Volume {{ $labels.volume }} lacks a copy of some data. Run `vdarray status`."}
       - alert: VdarrayDataUnreadable
         expr: increase(vdarray_store_read_errors_total[1h]) > 0
         labels: {severity: page}

@@ -162,7 +162,8 @@ def test_every_node_has_metrics_and_the_alert_rules_use_them(shared_cluster):
     samples = shared_cluster.get_metrics("controller-1") | shared_cluster.get_metrics("drive-00")
     rules = yaml.safe_load((REPOSITORY / "packaging/prometheus-alerts.yml").read_text())["groups"][0]["rules"]
     used_metrics = {metric for rule in rules for metric in re.findall(r"vdarray_\w+", rule["expr"])}
-    assert used_metrics <= {series.partition("{")[0] for series in samples}
+    absent_metrics = used_metrics - {series.partition("{")[0] for series in samples}
+    assert absent_metrics == {"vdarray_volume_unreadable", "vdarray_volume_degraded"}  # No volume is affected.
     assert {"vdarray_strip_unrecoverable_total", "vdarray_store_read_errors_total"} <= used_metrics
 
 

@@ -44,7 +44,10 @@ FAULTY_VALUES = {
     "VdarrayBucketExpiresObjects": {("object_store_expiration_rule", 'directory="strips"'): 1},
     "VdarrayLogFilling": {("array_drive_log_used_bytes", NODE): 90},
     "VdarrayStripUnrecoverable": {("strip_unrecoverable_total", ""): RISING},
-    "VdarrayBucketLostObjects": {("strip_missing_marker_total", ""): RISING},
+    "VdarrayBucketLostObjects": {("array_absent_objects", ""): 3},
+    "VdarrayWrongBucket": {("array_wrong_bucket_nodes", ""): 1},
+    "VdarrayVolumeUnreadable": {("volume_unreadable", 'volume="ledger"'): 1},
+    "VdarrayVolumeLacksRedundancy": {("volume_degraded", 'volume="ledger"'): 1},
     "VdarrayDataUnreadable": {("store_read_errors_total", ""): RISING},
     "VdarrayLocalDiskWriteErrors": {("strip_local_write_errors_total", ""): RISING},
     "VdarrayNodeDown": {("array_node_up", NODE): 0},
@@ -100,6 +103,9 @@ def test_stale_gauges_of_a_standby_controller_raise_nothing(tmp_path):
     ("VdarrayObjectStoreLagging", {}, "A restore would lack the last 1m 30s. Run `vdarray status`."),
     ("VdarrayNodeObjectStoreFailing", {"node": "drive-00"},
      "Object store requests of drive-00 keep failing. Run `vdarray status`."),
+    ("VdarrayVolumeUnreadable", {"volume": "ledger"}, "Volume ledger has unreadable data. Run `vdarray status`."),
+    ("VdarrayVolumeLacksRedundancy", {"volume": "ledger"},
+     "Volume ledger lacks a copy of some data. Run `vdarray status`."),
 ])
 def test_summary_has_the_details(tmp_path, alert, labels, expected_summary):
     expected = {"exp_labels": {"job": FAULTY_JOB, "severity": "page"} | labels,
