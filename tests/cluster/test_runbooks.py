@@ -95,6 +95,29 @@ def test_status_says_when_all_seven_drives_are_needed(filled_cluster, names, con
     filled_cluster.start()
 
 
+def test_third_drive_returns_while_the_object_store_is_down(filled_cluster):
+    filled_cluster.kill_nodes(OBJECT_STORE, *DRIVES[7:10])
+    wait_for_stall(filled_cluster, DRIVES[7:10])
+    filled_cluster.start_node("drive-07")
+    filled_cluster.wait_for_status(lambda status: has_problem(status, "the admission of drive-07$"), "it is awaited")
+    filled_cluster.start_node(OBJECT_STORE)
+    replace_drives_as_advised(filled_cluster, DRIVES[8:10])
+
+
+def test_array_create_is_advised_only_when_every_drive_is_blank(cluster):
+    cluster.stop()
+    for name in [OBJECT_STORE, *DRIVES, *CONTROLLERS]:
+        cluster.start_node(name, wipe=name in DRIVES[:7])
+    status = cluster.wait_for_status(lambda status: has_problem(status, "no catalog"), "the loss is reported")
+    assert list_advised_commands(status) == []
+    cluster.kill_nodes(*DRIVES[7:])
+    for name in DRIVES[7:]:
+        cluster.start_node(name, wipe=True)
+    cluster.wait_for_status(lambda status: list_advised_commands(status) == [["array", "create"]], "it is advised")
+    run_command(BINARY, "array", "create", "--config", cluster.config_path)
+    cluster.wait_until_healthy()
+
+
 def test_power_cut_with_two_drives_destroyed(filled_cluster):
     names = DRIVES[:2]
     cut_power(filled_cluster, names)

@@ -76,6 +76,7 @@ public:
 private:
     void take_action_against_stall() {
         EXPECT_FALSE(has_action("drive replace"));
+        EXPECT_FALSE(has_action("reach the object store"));
         EXPECT_EQ(has_action("force-takeover"), report_.can_force_takeover);
         if (state_.preference == Preference::kForceTakeover && report_.can_force_takeover) {
             for (SimulatedController& controller : script_.scenario.array.controllers) {

@@ -18,7 +18,7 @@ void check_flush(HealthAssessment& assessment) {
                                "Wait. Check the object store if this lasts.");
     }
     const auto is_blocked = [](const ShardStatus& shard) {
-        return shard.backpressure >= 1 && shard.oldest_unflushed_age > kStallAge;
+        return shard.problem.empty() && shard.backpressure >= 1 && shard.oldest_unflushed_age > kStallAge;
     };
     const auto is_log_full = [](const DriveStatus& drive) {
         return drive.is_responding && drive.report.log_used_bytes > kFullLogFraction * drive.report.log_capacity_bytes;
