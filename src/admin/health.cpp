@@ -18,6 +18,7 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     check_capacity(assessment);
     check_shards(assessment);
     check_flush(assessment);
+    check_node_placement(assessment);
     check_hosts(assessment);
     if (!report.problems.empty()) report.health = report.problems.front().health;
     report.is_redundant = std::ranges::all_of(report.problems, [](const Problem& problem) {

@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "cli/drive_storage_checks.h"
 #include "common/config_file.h"
 #include "common/config_table.h"
 #include "common/files.h"
@@ -47,6 +48,7 @@ Result<bool> check_referenced_files(const Config& config, const std::filesystem:
 Status check_config_file(const std::filesystem::path& path) {
     const Result<Config> config = load_config_file(path);
     RETURN_IF_ERROR(config.status());
+    for (const DriveNodeConfig& drive : config->drives) RETURN_IF_ERROR(check_log_path_is_stable(drive));
     const Result<bool> has_files = check_referenced_files(*config, path.parent_path());
     RETURN_IF_ERROR(has_files.status());
     fmt::print("{}", format_config(*config));

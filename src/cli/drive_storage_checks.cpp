@@ -6,6 +6,8 @@
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
 
+#include <regex>
+
 #include "common/files.h"
 #include "io/file_disk.h"
 #include "io/socket.h"
@@ -33,7 +35,16 @@ bool runs_on_this_machine(const DriveNodeConfig& drive) { return open_listening_
 
 }  // namespace
 
+Status check_log_path_is_stable(const DriveNodeConfig& drive) {
+    static const std::regex pattern(R"(/dev/(nvme\d+n\d+(p\d+)?|(sd|vd|xvd)[a-z]{1,2}\d*))");
+    if (!std::regex_match(drive.log_path, pattern)) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{}.log_path={} can name another disk after a boot; use its link in /dev/disk/by-id", drive.name,
+                      drive.log_path);
+}
+
 Status check_log_device_is_durable(const Config& config, const DriveNodeConfig& drive) {
+    RETURN_IF_ERROR(check_log_path_is_stable(drive));
     std::error_code error;
     const fs::path path = fs::absolute(drive.log_path);
     if (config.log.allow_volatile_device || !is_in_memory(fs::exists(path, error) ? path : path.parent_path()) ||

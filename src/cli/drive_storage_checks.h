@@ -1,4 +1,4 @@
-// Refuses storage on which a drive would lose data. Both functions block.
+// Refuses storage on which a drive would lose data. The functions block.
 #pragma once
 
 #include "common/config.h"
@@ -6,6 +6,9 @@
 #include "io/file_descriptor.h"
 
 namespace vdarray {
+
+// Refuses a name such as /dev/nvme1n1. After a boot it can name the blank, ephemeral disk, which would be formatted.
+Status check_log_path_is_stable(const DriveNodeConfig& drive);
 
 // Refuses a log device in memory. An array whose drives all run on this machine is exempt: it is one failure domain,
 // and so for tests only.

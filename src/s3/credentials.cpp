@@ -44,7 +44,8 @@ Result<S3Credentials> parse_profile(const std::string& path, const std::string& 
     const std::map<std::string, std::string*> fields = {{"aws_access_key_id", &credentials.access_key_id},
                                                         {"aws_secret_access_key", &credentials.secret_access_key},
                                                         {"aws_session_token", &credentials.session_token}};
-    const std::string normalized_text = absl::StrReplaceAll(text, {{kNonBreakingSpace, " "}, {"\t", " "}, {"\r\n", "\n"}, {"\r", "\n"}});
+    const std::string normalized_text =
+        absl::StrReplaceAll(text, {{kNonBreakingSpace, " "}, {"\t", " "}, {"\r\n", "\n"}, {"\r", "\n"}});
     bool is_in_profile = false;
     size_t line_number = 0;
     for (const absl::string_view line : absl::StrSplit(normalized_text, '\n')) {
@@ -76,7 +77,7 @@ Result<S3Credentials> read_credentials_file(const std::string& path) {
     Result<S3Credentials> credentials = parse_profile(path, *text, profile);
     if (credentials.ok() && (credentials->access_key_id.empty() || credentials->secret_access_key.empty())) {
         return make_error(StatusCode::kInvalidArgument, "{} needs a section [{}] with a value for {}", path, profile,
-            credentials->access_key_id.empty() ? "aws_access_key_id" : "aws_secret_access_key");
+                          credentials->access_key_id.empty() ? "aws_access_key_id" : "aws_secret_access_key");
     }
     return credentials;
 }

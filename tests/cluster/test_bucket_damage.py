@@ -176,6 +176,9 @@ def test_status_names_the_volumes_while_lost_objects_cannot_be_uploaded(cluster)
     cluster.resume_nodes(*DRIVES[:2])
     status = wait_for_problem(cluster, "live strips are not in the bucket", "vol0")
     assert "vol0" in status["redundancy"]["degraded_volumes"]
+    status = cluster.wait_for_status(lambda status: all(drive["can_stop"] for drive in status["drives"]), "all rejoin")
+    needed_drive = next(drive for drive in status["drives"] if drive["replacement_obstacle"])
+    assert "last copies" in cluster.get_cli_error("drive", "replace", needed_drive["name"])
     assert cluster.get_metrics("controller-0")["vdarray_array_absent_objects"] > 0
     cluster.set_bucket_denials([])
     wait_until_repaired(cluster)

@@ -1,12 +1,13 @@
 """A drive refuses storage on which it would lose data."""
 
+import os
 import subprocess
 import tempfile
 from pathlib import Path
 
 import pytest
 
-from harness import BINARY, run_vdarray
+from harness import BINARY, MIB, REPOSITORY, run_vdarray
 
 
 def get_start_error(config_path, name):
@@ -22,6 +23,20 @@ def test_storage_of_another_drive_is_refused(cluster, key):
     own_path.rename(cluster.scratch_directory / "original")
     own_path.symlink_to(cluster.get_node("drive-00")[key])
     assert f"{own_path.name} is in use by another process" in get_start_error(cluster.config_path, "drive-01")
+
+
+def test_log_device_that_has_shrunk_is_refused(cluster):
+    cluster.kill_nodes("drive-01")
+    os.truncate(cluster.get_node("drive-01")["log_path"], 48 * MIB)
+    assert "restore its size" in get_start_error(cluster.config_path, "drive-01")
+
+
+@pytest.mark.parametrize("name, is_valid", [("nvme1n1", False), ("sdb1", False), ("vdarray-log", True)])
+def test_device_name_that_can_change_is_refused(tmp_path, name, is_valid):
+    example = (REPOSITORY / "packaging/vdarray.example.toml").read_text()
+    (tmp_path / "vdarray.toml").write_text(example.replace("/srv/log/log", f"/dev/{name}"))
+    result = run_vdarray("config", "check", "--config", tmp_path / "vdarray.toml", check=is_valid)
+    assert is_valid or (result.returncode == 1 and "/dev/disk/by-id" in result.stderr)
 
 
 def test_log_device_in_memory_is_refused_on_separate_machines(isolated_network, cluster):

@@ -152,6 +152,19 @@ def test_lost_local_disk(filled_cluster):
     filled_cluster.start_node("drive-03")
 
 
+def test_bucket_at_its_quota(make_cluster):
+    cluster = make_cluster().start({"store.flush_age": "200ms"})
+    contents = fill_volumes(cluster)
+    used_size = cluster.wait_until_flushed()["capacity"]["used_bytes"]
+    cluster.set_bucket_denials([{"operations": ["PUT"]}])
+    cluster.wait_for_status(lambda status: any("quota" in entry["action"] for entry in status["problems"]), "it shows")
+    cluster.run_cli("volume", "delete", contents.popitem()[0])
+    cluster.set_bucket_denials([])
+    cluster.wait_until_healthy()
+    cluster.wait_for_status(lambda status: status["capacity"]["used_bytes"] < used_size - MIB, "the space is freed")
+    verify_volumes(cluster, contents)
+
+
 def test_full_array_is_enlarged_by_a_rolling_restart(make_cluster):
     cluster = make_cluster().start(SMALL_ARRAY)
     cluster.create_volumes("filler", "probe", group="one-shard")

@@ -30,7 +30,7 @@ public:
     SimulatedOperator(Script& script, FaultState state) : script_(script), state_(std::move(state)) {}
 
     void inject_faults() {
-        for (ShardId shard = 0; shard < script_.context.config.array.shard_count; ++shard) {
+        for (uint32_t shard = 0; shard < script_.context.config.array.shard_count; ++shard) {
             script_.write(script_.connect(0, shard));
         }
         FaultInjector& injector = script_.injector;

@@ -33,6 +33,8 @@ void check_local_disks(HealthAssessment& assessment);
 
 void check_capacity(HealthAssessment& assessment);
 
+void check_node_placement(HealthAssessment& assessment);
+
 void check_hosts(HealthAssessment& assessment);
 
 void check_shards(HealthAssessment& assessment);

@@ -28,9 +28,19 @@ void check_drive(HealthAssessment& assessment, size_t index, size_t member_count
 }
 
 std::string find_replacement_obstacle(const HealthAssessment& assessment, size_t index) {
-    if (assessment.report.drives[index].can_stop) return "";
-    return fmt::format("without {}, drive group {} would exceed the failure budget of 2 drives, or is not serving",
-                       assessment.config.drives[index].name, index / kGroupSize);
+    const size_t group = index / kGroupSize;
+    const std::string& name = assessment.config.drives[index].name;
+    if (!assessment.report.drives[index].can_stop) {
+        return fmt::format("without {}, drive group {} would exceed the failure budget of 2 drives, or is not serving",
+                           name, group);
+    }
+    const auto lacks_objects = [](const DriveStatus& drive) {
+        return drive.is_responding && drive.report.local_disk.absent_object_count > 0;
+    };
+    if (std::ranges::none_of(std::span(assessment.status.drives).subspan(group * kGroupSize, kGroupSize),
+                             lacks_objects))
+        return "";
+    return fmt::format("the bucket lacks strips of drive group {}, so {} may hold their last copies", group, name);
 }
 
 void check_members(HealthAssessment& assessment, size_t group) {

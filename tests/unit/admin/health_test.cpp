@@ -126,6 +126,16 @@ TEST_F(HealthTest, SecondsUntilStallAreThoseOfTheFirstShardToStall) {
               7);  // No shard has memory to lend, and the limits shrink before a share is full.
 }
 
+TEST_F(HealthTest, NodesThatWouldExceedTheBudgetTogetherAreNamed) {
+    Config placed = config;
+    for (const size_t index : {0, 1, 7, 8}) placed.drives[index].host = "10.0.1.10";
+    EXPECT_TRUE(assess_health(placed, status).problems.empty());
+    placed.drives[9].host = "10.0.1.10";
+    EXPECT_THAT(assess_health(placed, status).problems.at(0).description, HasSubstr("3 drives of drive group 1"));
+    placed.controllers[0].host = placed.controllers[1].host = "10.0.0.10";
+    EXPECT_THAT(assess_health(placed, status).problems.at(0).description, HasSubstr("both controllers"));
+}
+
 TEST_F(HealthTest, AShardWithoutAnOwnerIsStalled) {
     status.shards[0] = {.problem = "needs drive-03"};
     EXPECT_EQ(get_report().health, Health::kStalled);
