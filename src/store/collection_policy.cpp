@@ -6,7 +6,7 @@ namespace vdarray {
 namespace {
 
 // Fractions of the pool's capacity. They must stay below the limit for flush in pool_space.cpp.
-constexpr double kGrowthTrackingLiveFraction = 0.7;
+constexpr double kGrowthTrackingLiveFraction = 0.75;
 constexpr double kOvercommitStoredFraction = 0.82;
 constexpr double kTargetStoredFraction = 0.965;  // On average, with the pipeline reserve.
 
@@ -74,10 +74,12 @@ bool is_merge_due(const CollectionInput& input) {
         shard.upper_entry_count >= kMaxUpperEntryFraction * shard.bottom_entry_count &&
         (shard.upper_entry_count >= min_block_count || shard.upper_stored_bytes >= min_block_count * kBlockSize);
     // Only a pass tells new data, which is_pool_full() must see, from overwrites, which must not raise a warning.
-    const SpaceUsage& usage = input.pool.usage;
+    // Each shard has its own threshold, because one for the pool would make all the shards start together.
+    const double margin_bytes = kGrowthTrackingLiveFraction * input.pool.capacity_bytes - input.pool.usage.live_bytes;
     const bool has_untracked_growth =
-        shard.upper_stored_bytes >= kMinOptionalGain * shard.stored_bytes &&
-        usage.live_bytes + usage.unmerged_bytes >= kGrowthTrackingLiveFraction * input.pool.capacity_bytes;
+        shard.upper_stored_bytes >=
+        std::max(kMinOptionalGain * shard.stored_bytes,
+                 (1 + input.jitter) / 2 * get_shard_share(shard, input.pool) * margin_bytes);
     return has_large_upper_runs || has_untracked_growth;
 }
 
@@ -138,7 +140,7 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     const bool has_many_small_segments =
         small_segment_count >= kMinSmallSegmentCount + kMaxSmallSegmentFraction * shard.stored_bytes / segment_size;
     if (has_many_small_segments) {
-        plan.min_segment_live_bytes = get_small_segment_size(segment_block_capacity);
+        plan.min_segment_size = get_small_segment_size(segment_block_capacity);
         plan.max_relocated_bytes = std::max(plan.max_relocated_bytes, segment_size);
     }
 

@@ -43,7 +43,7 @@ struct CollectionInput {
     bool is_idle = false;            // No record has arrived for a while.
     bool is_cooldown_over = false;   // Enough time has passed since the last pass to start one that is not urgent.
     double jitter = 0;               // Between 0 and 1, and drawn again after each pass, to keep shards out of phase.
-    size_t small_segment_count = 0;  // Readable segments with fewer live bytes than get_small_segment_size().
+    size_t small_segment_count = 0;  // Readable segments smaller than get_small_segment_size().
     DriveGroupBytes bytes_to_move;   // Empty unless rebalancing is due.
 };
 
@@ -56,7 +56,7 @@ struct CollectionPlan {
     double max_victim_live_fraction = kMaxVictimLiveFraction;
     uint64_t max_relocated_bytes = 0;
     uint64_t max_candidate_block_count = 0;  // Bounds the memory of the pass.
-    uint64_t min_segment_live_bytes = 0;     // A segment with fewer is a victim whatever its garbage.
+    uint64_t min_segment_size = 0;           // A smaller segment is a victim whatever its garbage.
     DriveGroupBytes bytes_to_move;           // If not empty, the only victims are this many bytes of each drive group.
 };
 

@@ -84,8 +84,8 @@ std::optional<CollectionPlan> Compactor::plan_next_pass() const {
 size_t Compactor::count_small_segments() const {
     size_t count = 0;
     for (const RunPointer& run : *manifest_.get_runs()) {
-        count += std::ranges::lower_bound(run->live_sizes, get_small_segment_size(segment_block_capacity_)) -
-                 run->live_sizes.begin();
+        count += std::ranges::lower_bound(run->segment_sizes, get_small_segment_size(segment_block_capacity_)) -
+                 run->segment_sizes.begin();
     }
     return count - std::min(count, unreadable_segments_.size());
 }

@@ -84,9 +84,9 @@ Run::Run(const ShardAddress& shard, RunReference reference, RunFooter stored_foo
         usage.stored_bytes += segment.stored_bytes;
         usage.live_bytes += segment.live_bytes;
         drive_group_bytes.add_bytes(shard.get_drive_group(segment.id), segment.stored_bytes);
-        if (segment.live_block_count > 0) live_sizes.push_back(segment.live_bytes);
+        if (segment.live_block_count > 0) segment_sizes.push_back(segment.stored_bytes);
     }
-    std::ranges::sort(live_sizes);
+    std::ranges::sort(segment_sizes);
 }
 
 Task<Result<RunPointer>> load_run(const ChunkReader& reader, RunReference reference) {

@@ -101,7 +101,7 @@ struct Run {
     RunFooter footer;
     RunUsage usage;
     DriveGroupBytes drive_group_bytes;
-    std::vector<uint32_t> live_sizes;  // Ascending: the live bytes of each segment that has live blocks.
+    std::vector<uint32_t> segment_sizes;  // Ascending: the stored bytes of each segment that has live blocks.
     size_t resident_bytes = 0;
     // Parallel to footer.partitions. In a resident run, every partition and page is present and never changes, so any
     // thread may use them. In other runs, they belong to the BlockMap on the shard's worker.

@@ -54,7 +54,7 @@ std::vector<uint32_t> select_victims(const ShardAddress& shard, const Collection
             plan.is_rebalancing()
                 ? moved_bytes.get_bytes(drive_group) + segment.stored_bytes / 2 <
                       plan.bytes_to_move.get_bytes(drive_group)
-                : segment.live_bytes < plan.min_segment_live_bytes ||
+                : segment.stored_bytes < plan.min_segment_size ||
                       (bytes_to_reclaim > 0 && segment.get_live_fraction() <= plan.max_victim_live_fraction);
         if (!is_victim) continue;
         // The first victim is always taken, so that collection continues without free space.

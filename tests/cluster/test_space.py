@@ -134,6 +134,31 @@ def test_any_mix_of_volumes_fills_the_drive_groups_evenly(make_cluster, shares):
         assert cluster.read_volume(name, len(data)) == data
 
 
+def test_volume_stays_usable_while_another_drive_group_is_down(make_cluster):
+    cluster = make_cluster().start(SMALL_ARRAY)
+    cluster.create_volumes("data")
+    assert cluster.list_volumes()["data"]["shard"] == 0  # Its log is on drive group 0.
+    data = os.urandom(32 * MIB)
+    write_and_flush(cluster, "data", data)
+
+    def get_used_bytes():
+        return [drive_group["used_bytes"] for drive_group in cluster.get_status()["capacity"]["drive_groups"]]
+
+    initial_bytes = get_used_bytes()
+    assert min(initial_bytes) > len(data) / 3
+    cluster.kill_nodes(*DRIVES[7:])
+    assert cluster.read_volume("data", len(data)) == data
+    cluster.write_volume("data", data, len(data))
+    wait_until(lambda: cluster.get_status()["shards"][0]["unflushed_bytes"] == 0, "the volume is flushed")
+    assert get_used_bytes()[1] <= initial_bytes[1]
+
+    for name in DRIVES[7:]:
+        cluster.start_node(name)
+    wait_until(lambda: get_used_bytes()[1] > 0.9 * len(data), "the drive groups are equally full")
+    cluster.wait_until_healthy()
+    assert cluster.read_volume("data", 2 * len(data)) == 2 * data
+
+
 def fill_volume(cluster, volume, data):
     """Appends data repeatedly until it is refused. Returns the bytes written, and whether status warned first."""
     has_warned = False

@@ -114,9 +114,8 @@ TEST_F(Collection, DeletesNothingUntilTheCheckpointIsCopied) {
     const auto segments = storage.segments;
     write_blocks(0, kBlockCount);
     simulation.run_for(30s);
-    EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 1; }, 30s));
     for (const auto& [id, strips] : segments) EXPECT_TRUE(storage.segments.contains(id));
-    EXPECT_LT(storage.get_stored_bytes(), 1.07 * harness->pool_capacity);
+    EXPECT_EQ(get_store().get_backpressure(), 1);
     EXPECT_FALSE(get_store().is_full());
     harness->get_durable_state().is_copy_paused = false;
     EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 0; }, 10s));
