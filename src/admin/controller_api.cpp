@@ -9,6 +9,7 @@
 #include "admin/assets.h"
 #include "admin/catalog_edits.h"
 #include "admin/health.h"
+#include "admin/holds.h"
 #include "admin/node_routes.h"
 #include "admin/redundancy.h"
 #include "admin/status_metrics.h"
@@ -138,6 +139,21 @@ public:
         return describe_one_host(update_catalog("changed the grants of host " + request.name, update), request.name);
     }
 
+    Result<Json> list_holds(const ApiRequest& /*request*/) { return describe_all_holds(controller_.read_catalog()); }
+
+    Result<Json> add_hold(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"name"}));
+        const std::string name = request.body.at("name");
+        const uint64_t time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+        const auto update = [=](Catalog& catalog) { return vdarray::add_hold(catalog, name, time_ms); };
+        return describe_all_holds(update_catalog("added hold " + name, update));
+    }
+
+    Result<Json> release_hold(const ApiRequest& request) {
+        const auto update = [name = request.name](Catalog& catalog) { return vdarray::release_hold(catalog, name); };
+        return make_empty_reply(update_catalog("released hold " + request.name, update).status());
+    }
+
     template <bool IsDraining>
     Result<Json> set_draining(const ApiRequest& request) {
         if (IsDraining && !request.is_forced) RETURN_IF_ERROR(check_hosts_have_other_path());
@@ -189,6 +205,11 @@ private:
     static Result<Json> make_empty_reply(const Status& status) {
         RETURN_IF_ERROR(status);
         return Json::object();
+    }
+
+    static Result<Json> describe_all_holds(const Result<CatalogSnapshot>& catalog) {
+        RETURN_IF_ERROR(catalog.status());
+        return describe_holds(**catalog);
     }
 
     // `description` is logged only after the update has validated the names in it.
@@ -267,6 +288,9 @@ constexpr Route kRoutes[] = {
     {HttpMethod::kPost, "/v1/verifications", &ControllerApi::start_verification},
     {HttpMethod::kGet, "/v1/verifications/{name}", &ControllerApi::get_verification},
     {HttpMethod::kPost, "/v1/array/adopt-bucket", &ControllerApi::adopt_bucket},
+    {HttpMethod::kGet, "/v1/holds", &ControllerApi::list_holds},
+    {HttpMethod::kPost, "/v1/holds", &ControllerApi::add_hold},
+    {HttpMethod::kDelete, "/v1/holds/{name}", &ControllerApi::release_hold},
     {HttpMethod::kPost, "/v1/controller/drain", &ControllerApi::set_draining<true>},
     {HttpMethod::kPost, "/v1/controller/resume", &ControllerApi::set_draining<false>},
     {HttpMethod::kPost, "/v1/controller/force-takeover", &ControllerApi::force_takeover},

@@ -15,6 +15,7 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     check_membership(assessment);
     check_redundancy(assessment);
     check_local_disks(assessment);
+    check_restore(assessment);
     check_capacity(assessment);
     check_shards(assessment);
     check_flush(assessment);

@@ -4,6 +4,7 @@
 
 #include "admin/endpoints.h"
 #include "admin/health.h"
+#include "admin/holds.h"
 #include "admin/redundancy.h"
 #include "admin/stall_estimate.h"
 #include "common/units.h"
@@ -155,6 +156,13 @@ Json describe_object_store(const Config& config, const ArrayStatus& status, cons
             {"seconds_until_stall", seconds ? Json(*seconds) : Json()}};
 }
 
+Json describe_restore(const RestoreRecord& restore) {
+    if (restore.source_id == 0) return nullptr;
+    return {{"source_array_id", fmt::format("{:016x}", restore.source_id)},
+            {"is_drill", restore.is_drill},
+            {"is_source_needed", !restore.needed_source_ids.empty()}};
+}
+
 Json describe_problems(const HealthReport& report) {
     Json problems = Json::array();
     for (const Problem& problem : report.problems) {
@@ -190,6 +198,8 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         {"traffic", describe_traffic(traffic, catalog)},
         {"controllers", {describe_controller(config, status, 0), describe_controller(config, status, 1)}},
         {"connect_commands", make_connect_commands(config, "")},
+        {"restore", describe_restore(catalog.restore)},
+        {"holds", describe_holds(catalog)},
         {"drives", Json::array()},
         {"shards", Json::array()}};
     for (size_t index = 0; index < kControllerCount; ++index) {

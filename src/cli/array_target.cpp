@@ -12,7 +12,7 @@ namespace {
 Result<AdminEndpoints> find_endpoints(const ArrayTarget& target) {
     if (!target.directory.empty()) {
         RETURN_IF_ERROR(read_cluster_file(target.directory).status());
-        return load_admin_endpoints(std::filesystem::path(target.directory) / kClusterConfigName);
+        return load_admin_endpoints(target.get_config_path());
     }
     if (!target.config_path.empty()) return load_admin_endpoints(target.config_path);
     if (!target.urls.empty()) {
@@ -29,6 +29,11 @@ Result<AdminEndpoints> find_endpoints(const ArrayTarget& target) {
 }
 
 }  // namespace
+
+std::string ArrayTarget::get_config_path() const {
+    if (!directory.empty()) return std::filesystem::path(directory) / kClusterConfigName;
+    return config_path.empty() ? kDefaultConfigPath : config_path;
+}
 
 void add_target_options(CLI::App& command, ArrayTarget& target) {
     const auto add_option = [&](const char* name, auto& value, const char* type, const std::string& description) {

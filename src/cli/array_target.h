@@ -12,6 +12,8 @@ struct ArrayTarget {
     std::string config_path;
     std::string token_path;
     std::string ca_path;
+
+    std::string get_config_path() const;
 };
 
 // `target` must outlive `command`.

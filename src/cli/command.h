@@ -39,6 +39,7 @@ void add_bench_command(CLI::App& app);
 void add_config_command(CLI::App& app);
 void add_controller_maintenance_commands(CLI::App& group);
 void add_drive_maintenance_commands(CLI::App& group);
+void add_hold_commands(CLI::App& group);
 void add_host_command(CLI::App& app);
 void add_node_commands(CLI::App& app);
 void add_status_command(CLI::App& app);

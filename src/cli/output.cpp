@@ -36,4 +36,10 @@ std::string format_drive_activity(const Json& drive) {
     return fmt::format("refilling: {} left{}", format_size_cell(drive.at("refill_remaining_bytes")), estimate);
 }
 
+void print_holds(const Json& holds) {
+    Table table = {{"HOLD", "STATE", "CREATED"}};
+    for (const Json& hold : holds) table.push_back({hold.at("name"), hold.at("state"), hold.at("creation_time")});
+    print_table(table);
+}
+
 }  // namespace vdarray

@@ -34,6 +34,16 @@ std::string format_lag(const Json& object_store) {
     return lag;
 }
 
+void print_recovery(const Json& status) {
+    if (const Json& restore = status.at("restore"); !restore.is_null()) {
+        fmt::print("\nRestored from array {}{}. The source is {} needed.\n", format_cell(restore.at("source_array_id")),
+                   restore.at("is_drill") ? " as a drill" : "", restore.at("is_source_needed") ? "still" : "no longer");
+    }
+    if (status.at("holds").empty()) return;
+    fmt::print("\n");
+    print_holds(status.at("holds"));
+}
+
 void print_summary(const Json& status) {
     const Json& capacity = status.at("capacity");
     const Json& tolerable = status.at("tolerable_failures");
@@ -54,6 +64,7 @@ void print_summary(const Json& status) {
         {"Writes", format_traffic(status.at("traffic"), "write")},
         {"Reads", format_traffic(status.at("traffic"), "read")},
     });
+    print_recovery(status);
     for (const Json& problem : status.at("problems")) {
         fmt::print("\n{}: {}\n  Next: {}\n", format_cell(problem.at("severity")),
                    format_cell(problem.at("description")), format_cell(problem.at("action")));

@@ -4,6 +4,7 @@
 
 #include "cli/api_command.h"
 #include "cli/progress_bar.h"
+#include "cli/restore_command.h"
 #include "common/units.h"
 
 namespace vdarray {
@@ -63,8 +64,17 @@ void add_verify_command(CLI::App& group) {
     command.footer("The drives read both copies of every strip, at the refill rate, and repair what they can.");
     const auto is_quick = add_flag(command, "--quick", "Compare only the names and sizes of the copies");
     const auto is_json = add_flag(command, "--json", "Print the result as JSON");
-    set_api_action(command, [=](const AdminClient& client, const ArrayTarget& /*target*/) {
-        return verify_running_array(client, *is_quick, *is_json);
+    const auto is_bucket_only =
+        add_flag(command, "--bucket-only", "Check a restore point in the bucket, without any node and without repairs");
+    const auto selection = add_selection_options(command);
+    for (const char* name : {"--array-id", "--hold"}) command.get_option(name)->needs("--bucket-only");
+    const auto target = std::make_shared<ArrayTarget>();
+    add_target_options(command, *target);
+    command.get_option("--endpoint")->excludes("--bucket-only");
+    set_action(command, [=] {
+        if (*is_bucket_only) return verify_bucket(target->get_config_path(), *selection, !*is_quick, *is_json);
+        const Result<AdminClient> client = make_admin_client(*target);
+        return client.ok() ? verify_running_array(*client, *is_quick, *is_json) : client.status();
     });
 }
 

@@ -50,6 +50,14 @@ enum class Rule {
     kRelayCatalogCopy,
     kBypassDrivesWithoutBucket,
     kInheritRestorePointAge,
+    // Holds and restore.
+    kKeepHeldSegments,
+    kSuccessorKeepsHolds,
+    kHoldNeedsEveryShard,
+    kRestoreUnderNewId,
+    kRefuseMissingData,
+    kLostMapGivesErrors,
+    kSourceNeededUntilCopied,
     // Store.
     kUploadAllStripsBeforeRoot,
     kDeleteOnlyBelowSegmentFloor,

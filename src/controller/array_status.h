@@ -24,6 +24,13 @@ struct ShardLoad {
     VDARRAY_FIELDS(total, multipath, write_bytes, written_volume_count)
 };
 
+struct ShardHoldStatus {
+    std::vector<HoldId> taken_ids;    // A committed root records these holds.
+    std::vector<HoldId> damaged_ids;  // The bucket has lost the root or the manifest of these holds.
+
+    VDARRAY_FIELDS(taken_ids, damaged_ids)
+};
+
 struct ShardStatus {
     ShardId shard = 0;
     std::optional<ControllerIndex> owner;  // Absent while no controller serves the shard.
@@ -46,13 +53,15 @@ struct ShardStatus {
     std::optional<ShardLoad> load;  // Absent until the owner has measured it.
     uint32_t log_drive_group = 0;   // From the catalog. Not sent to the peer.
     ShardOutage outage;             // Meaningful while `problem` is not empty.
+    ShardHoldStatus holds;
+    VolumeId lost_map_volume_limit = 0;  // See Lineage.
 
     // True if the shard's load is known and a takeover would be quick.
     bool is_settled() const { return load && problem.empty() && !has_inherited_records; }
 
     VDARRAY_FIELDS(shard, owner, epoch, live_member_mask, problem, outage, usage, volumes, replay_remaining_bytes,
                    oldest_unflushed_age, restore_point_age, write_buffer_fill, backpressure, is_full, redundancy,
-                   has_inherited_records, worker, load)
+                   has_inherited_records, worker, load, holds, lost_map_volume_limit)
 };
 
 constexpr size_t kBusiestVolumeCount = 10;
@@ -99,6 +108,7 @@ struct ArrayStatus {
     std::vector<ShardStatus> shards;         // By shard id. Empty until the catalog has been read.
     bool is_balanced = false;                // No shard is moving, or due to move, between controllers.
     std::shared_ptr<const Catalog> catalog;  // Null until it has been read.
+    bool is_restore_source_running = false;  // With the same host-visible identifiers as this array.
 };
 
 }  // namespace vdarray

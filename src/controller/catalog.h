@@ -8,6 +8,7 @@
 
 #include "common/codec.h"
 #include "common/config.h"
+#include "format/object_keys.h"
 #include "format/topology.h"
 
 namespace vdarray {
@@ -58,6 +59,27 @@ struct HostAccess {
     bool is_volume_visible(VolumeId id) const;
 };
 
+// The leader makes a pending hold active once every shard has taken it, and removes a releasing one.
+enum class HoldState : uint8_t { kPending, kActive, kReleasing };
+
+struct Hold {
+    std::string name;
+    uint64_t creation_time_ms = 0;  // Unix time.
+    HoldState state = HoldState::kPending;
+
+    VDARRAY_FIELDS(name, creation_time_ms, state)
+};
+
+// Describes the restore that made the array. The default value is that of an array made by `array create`.
+struct RestoreRecord {
+    ArrayId source_id = 0;
+    bool is_drill = false;
+    // The arrays whose prefixes hold strips of this one. Cleared once the drives have copied them all.
+    std::vector<ArrayId> needed_source_ids;
+
+    VDARRAY_FIELDS(source_id, is_drill, needed_source_ids)
+};
+
 struct Catalog {
     ArrayId array_id = 0;
     uint64_t version = 0;  // Incremented by each update.
@@ -70,6 +92,10 @@ struct Catalog {
     bool must_repeat_deletions = false;
     ArrayId inherited_host_visible_id = 0;  // Set by a restore that keeps the identifiers of its source.
     Topology topology;
+    uint64_t creation_time_ms = 0;  // Unix time of `array create` or `array restore`. 0: unknown.
+    RestoreRecord restore;
+    HoldId next_hold_id = 1;
+    std::map<HoldId, Hold> holds;
 
     // The NVMe serial number, and the first half of each namespace's NGUID.
     ArrayId get_host_visible_id() const {
@@ -86,7 +112,8 @@ struct Catalog {
     bool is_volume_visible(const Volume& volume, const HostIdentity& identity) const;
 
     VDARRAY_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts, recent_deletions,
-                   must_repeat_deletions, kSinceVersion2, inherited_host_visible_id, topology, bucket_locations)
+                   must_repeat_deletions, kSinceVersion2, inherited_host_visible_id, topology, bucket_locations,
+                   creation_time_ms, restore, next_hold_id, holds)
 };
 
 // The endpoint and bucket, as Catalog::bucket_locations stores them.

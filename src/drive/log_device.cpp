@@ -115,19 +115,14 @@ Task<Status> LogDevice::load_shard(ShardId id) {
     }
     shard.metadata = *std::move(metadata);
     shard.listing_generation = stored_superblock_.get_generation();
-    if (shard.metadata.root) set_identity(*shard.metadata.root);
+    if (shard.metadata.root) array_id_ = shard.metadata.root->array_id;
     co_return Status();
-}
-
-void LogDevice::set_identity(const Root& root) {
-    array_id_ = root.array_id;
-    lineage_ = root.lineage;
 }
 
 // The new ring key and the empty shard list invalidate all earlier contents, so only the superblock is written.
 void LogDevice::format(uint32_t drive_index, Random& random) {
     shards_.clear();
-    set_identity(Root{});
+    array_id_ = 0;
     superblock_ = {.log_id = random.generate_id(),
                    .drive_index = drive_index,
                    .ring_size = (disk_.get_size() - kLogRingOffset) / kBlockSize * kBlockSize,
@@ -142,7 +137,7 @@ void LogDevice::update_metadata(const ShardPromise& promise, std::optional<Root>
     metadata.promise.epoch = std::max(metadata.promise.epoch, promise.epoch);
     metadata.promise.view = std::max(metadata.promise.view, promise.view);
     if (is_newer_root) {
-        set_identity(*root);
+        array_id_ = root->array_id;
         metadata.root = std::move(root);
     }
     shard.stored_metadata.store_value(encode(metadata));

@@ -21,7 +21,6 @@ public:
 
     uint64_t get_log_id() const { return superblock_.log_id; }
     ArrayId get_array_id() const { return array_id_; }  // That of the stored roots.
-    const Lineage& get_lineage() const { return lineage_; }
 
     const ShardMetadata& get_metadata(ShardId shard) { return get_shard(shard).metadata; }
     // Raises the shard's promise to `promise`, and keeps `root` if its version is higher than the stored one.
@@ -74,7 +73,6 @@ private:
     Status validate_superblock(uint32_t drive_index) const;
     Task<bool> has_foreign_data();
     Task<Status> load_shard(ShardId id);
-    void set_identity(const Root& root);
     void format(uint32_t drive_index, Random& random);
     MirroredValue::Generation store_superblock() { return stored_superblock_.store_value(encode(superblock_)); }
     Task<> run_trim(ShardId id);
@@ -90,7 +88,6 @@ private:
     std::optional<LogWriter> writer_;
     std::map<ShardId, Shard> shards_;
     ArrayId array_id_ = 0;
-    Lineage lineage_;
     LogPosition durable_tail_position_ = 0;  // Recovery starts here or later, so only earlier space is reused.
     LogPosition flush_position_ = 0;         // Shards with fragments below this are asked to flush.
     LogPosition reported_damage_end_ = 0;

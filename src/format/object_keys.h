@@ -25,6 +25,18 @@ struct StripKey {
     }
 };
 
+using HoldId = uint64_t;  // Starts at 1 and is never reused.
+constexpr HoldId kNoHold = 0;
+
+// Identifies one copy of a root. The keys of one shard and hold sort by version.
+struct RootCopyKey {
+    ArrayId array_id = 0;
+    HoldId hold_id = kNoHold;
+    ShardId shard = 0;
+    Epoch epoch;
+    uint64_t revision = 0;
+};
+
 // "ARRAY/": every object of the array is under this prefix.
 std::string get_array_prefix(ArrayId array_id);
 // "ARRAY/marker": an empty object, whose absence shows that the bucket has lost objects or is the wrong one.
@@ -33,8 +45,12 @@ std::string get_marker_key(ArrayId array_id);
 std::string get_probe_key(ArrayId array_id, size_t node_index);
 // "ARRAY/tokens/CONTROLLER": see BucketToken.
 std::string get_token_key(ArrayId array_id, ControllerIndex controller);
-// "ARRAY/roots/"
-std::string get_roots_prefix(ArrayId array_id);
+// "ARRAY/holds/"
+std::string get_holds_prefix(ArrayId array_id);
+// ROOTS: "ARRAY/roots/", or "ARRAY/holds/HOLD/"
+std::string get_roots_prefix(ArrayId array_id, HoldId hold_id = kNoHold);
+// "ROOTS/SHARD/"
+std::string get_shard_roots_prefix(ArrayId array_id, HoldId hold_id, ShardId shard);
 // "ARRAY/strips/"
 std::string get_strips_prefix(ArrayId array_id);
 // "ARRAY/strips/DRIVE/"
@@ -47,6 +63,10 @@ std::string get_key_after_prefix(const std::string& prefix);
 // "ARRAY/strips/DRIVE/SHARD/EPOCH-NUMBER"
 std::string format_object_key(const StripKey& key);
 std::optional<StripKey> parse_object_key(std::string_view text);
+
+// "ROOTS/SHARD/EPOCH-REVISION"
+std::string format_root_copy_key(const RootCopyKey& key);
+std::optional<RootCopyKey> parse_root_copy_key(std::string_view text);
 
 // "ARRAY-strips-DRIVE-SHARD-EPOCH-NUMBER"
 std::string format_file_name(const StripKey& key);

@@ -9,6 +9,7 @@
 #include "common/offset_bitmap.h"
 #include "common/types.h"
 #include "format/lineage.h"
+#include "format/object_keys.h"
 
 namespace vdarray {
 
@@ -56,6 +57,15 @@ struct Checkpoint {
     VDARRAY_FIELDS(flushed_sequence, segment_floor, state, kSinceVersion2, restore_point_ms)
 };
 
+// Names the earlier root of the shard that a hold keeps in the bucket.
+struct HeldRoot {
+    HoldId hold_id = kNoHold;
+    Epoch epoch;
+    uint64_t revision = 0;
+
+    VDARRAY_FIELDS(hold_id, epoch, revision)
+};
+
 struct Root {
     ArrayId array_id = 0;
     ShardId shard = 0;
@@ -70,6 +80,7 @@ struct Root {
     Lineage lineage;
     // Unix time of the oldest acknowledged change that the copies in the bucket lack. 0: none. Only for reports.
     uint64_t oldest_uncopied_change_ms = 0;
+    std::vector<HeldRoot> held_roots;
 
     auto get_version() const { return std::tuple(epoch, revision); }
 
@@ -82,7 +93,7 @@ struct Root {
     }
 
     VDARRAY_FIELDS(array_id, shard, epoch, revision, view, members, ranges, commit_sequence, applied_pieces, checkpoint,
-                   kSinceVersion2, lineage, oldest_uncopied_change_ms)
+                   kSinceVersion2, lineage, oldest_uncopied_change_ms, held_roots)
 };
 
 }  // namespace vdarray

@@ -3,6 +3,7 @@
 #include "bucket/bucket_check.h"
 #include "common/config_file.h"
 #include "common/files.h"
+#include "controller/control_plane/array_format.h"
 #include "io/reactor.h"
 #include "io/system_random.h"
 #include "s3/s3_client.h"
@@ -20,8 +21,32 @@ Result<T> run_with_runtime(const Config& config, absl::FunctionRef<Task<Result<T
     Reactor& reactor = **created;
     const Result<std::unique_ptr<ObjectStore>> object_store = make_s3_client(reactor, config.object_store, metrics);
     RETURN_IF_ERROR(object_store.status());
+    Result<std::unique_ptr<ObjectStore>> source = nullptr;
+    if (const auto settings = config.get_source_object_store()) source = make_s3_client(reactor, *settings, metrics);
+    RETURN_IF_ERROR(source.status());
     return reactor.run_until_complete(
-        start_operation({reactor, reactor.get_network(), **object_store, random, metrics}));
+        start_operation({reactor, reactor.get_network(), **object_store, random, metrics, source->get()}));
+}
+
+Result<Config> load_config_and_enter_directory(const std::filesystem::path& path) {
+    Result<Config> config = load_config_file(path);
+    if (config.ok()) std::filesystem::current_path(std::filesystem::absolute(path).parent_path());
+    return config;
+}
+
+Task<Result<std::vector<RestorePoint>>> inspect_arrays(Runtime runtime, const Config& config, ArraySelection selection,
+                                                       bool reads_data) {
+    const Result<std::vector<ArraySummary>> arrays = co_await select_arrays(runtime, selection);
+    CO_RETURN_IF_ERROR(arrays.status());
+    const InspectionOptions options{
+        .hold_name = selection.hold_name, .finds_degraded_volumes = true, .reads_data = reads_data};
+    std::vector<RestorePoint> points;
+    for (const ArraySummary& array : *arrays) {
+        Result<RestorePoint> point = co_await inspect_restore_point(runtime, config, array, options);
+        CO_RETURN_IF_ERROR(point.status());
+        points.push_back(*std::move(point));
+    }
+    co_return points;
 }
 
 Task<Result<ArrayId>> check_bucket_and_create_array(Runtime runtime, const Config& config) {
@@ -32,9 +57,8 @@ Task<Result<ArrayId>> check_bucket_and_create_array(Runtime runtime, const Confi
 }  // namespace
 
 Result<Config> load_node_config(const std::filesystem::path& path) {
-    Result<Config> config = load_config_file(path);
+    Result<Config> config = load_config_and_enter_directory(path);
     RETURN_IF_ERROR(config.status());
-    std::filesystem::current_path(std::filesystem::absolute(path).parent_path());
     const Result<std::string> secret = read_secret_file(config->array.secret_file);
     RETURN_IF_ERROR(secret.status());
     config->array.secret = *secret;
@@ -49,6 +73,14 @@ Result<ArrayId> run_create_array(const Config& config) {
 Result<RestoredArray> run_restore_array(const Config& config, const RestoreOptions& options) {
     return run_with_runtime<RestoredArray>(config,
                                            [&](Runtime runtime) { return restore_array(runtime, config, options); });
+}
+
+Result<std::vector<RestorePoint>> run_inspect_bucket(const std::filesystem::path& config_path,
+                                                     const ArraySelection& selection, bool reads_data) {
+    const Result<Config> config = load_config_and_enter_directory(config_path);
+    RETURN_IF_ERROR(config.status());
+    return run_with_runtime<std::vector<RestorePoint>>(
+        *config, [&](Runtime runtime) { return inspect_arrays(runtime, *config, selection, reads_data); });
 }
 
 }  // namespace vdarray

@@ -1,9 +1,9 @@
-// Blocking forms of the operations in controller/control_plane/array_format.h.
+// Blocking forms of `array create`, `array restore` and `array verify --bucket-only`.
 #pragma once
 
 #include <filesystem>
 
-#include "controller/control_plane/array_format.h"
+#include "restore/array_restore.h"
 
 namespace vdarray {
 
@@ -12,5 +12,8 @@ Result<Config> load_node_config(const std::filesystem::path& path);
 
 Result<ArrayId> run_create_array(const Config& config);
 Result<RestoredArray> run_restore_array(const Config& config, const RestoreOptions& options);
+// Inspects each array that `selection` can mean. It needs neither a node nor the array's secret.
+Result<std::vector<RestorePoint>> run_inspect_bucket(const std::filesystem::path& config_path,
+                                                     const ArraySelection& selection, bool reads_data);
 
 }  // namespace vdarray

@@ -4,23 +4,14 @@
 
 #include "format/object_keys.h"
 #include "format/root_copy.h"
-#include "io/object_listing.h"
 #include "io/retry.h"
+#include "log/root_copies.h"
 
 namespace vdarray {
 namespace {
 
 constexpr Duration kProbeInterval = 5s;
 constexpr uint64_t kProbesPerVerification = 6;
-
-std::string get_shard_roots_prefix(const Root& root) {
-    return fmt::format("{}{:04x}/", get_roots_prefix(root.array_id), root.shard);
-}
-
-// The keys of one shard sort by version.
-std::string format_root_key(const Root& root) {
-    return fmt::format("{}{:016x}-{:016x}", get_shard_roots_prefix(root), root.epoch.value, root.revision);
-}
 
 // Roots with equal results need only one copy.
 Bytes encode_content(Root root) {
@@ -64,7 +55,7 @@ Task<> RootBackup::run_copies() {
             co_await awaited_.wait_for(delay_);
         Root root = roots_.get_root();
         root.oldest_uncopied_change_ms = 0;  // An array that is restored from the copy has no such change.
-        const std::string key = format_root_key(root);
+        const std::string key = format_root_copy_key({root.array_id, kNoHold, root.shard, root.epoch, root.revision});
         const Buffer object = encode_root_copy(root);
         if (!(co_await runtime_.object_store.put_object(key, object)).ok()) {
             co_await backoff.wait();
@@ -81,6 +72,11 @@ Task<> RootBackup::run_copies() {
     }
 }
 
+Task<Result<std::vector<RootCopyKey>>> RootBackup::list_copies() const {
+    const Root& root = roots_.get_root();
+    return list_root_copies(runtime_, get_shard_roots_prefix(root.array_id, kNoHold, root.shard));
+}
+
 // Listing also finds the copies of earlier owners, and those whose PUT was applied without a reply.
 Task<> RootBackup::run_deletions() {
     constexpr Duration kDeletionInterval = 1s;
@@ -89,12 +85,12 @@ Task<> RootBackup::run_deletions() {
         while (copied_key_ == cleaned_key) co_await copied_.wait();
         co_await sleep_for(kDeletionInterval);
         const std::string newest_key = copied_key_;
-        const auto objects = co_await list_all_objects(runtime_.object_store, runtime_.random,
-                                                       get_shard_roots_prefix(roots_.get_root()));
-        if (!objects.ok()) continue;
+        const Result<std::vector<RootCopyKey>> keys = co_await list_copies();
+        if (!keys.ok()) continue;
         std::vector<Future<Status>> deletions;
-        for (const FileEntry& object : *objects) {
-            if (object.name < newest_key) deletions.push_back(runtime_.object_store.delete_object(object.name));
+        for (const RootCopyKey& key : *keys) {
+            const std::string name = format_root_copy_key(key);
+            if (name < newest_key) deletions.push_back(runtime_.object_store.delete_object(name));
         }
         if (std::ranges::all_of(co_await await_all(std::move(deletions)), &Status::ok)) cleaned_key = newest_key;
     }
@@ -119,9 +115,8 @@ Task<Status> RootBackup::verify_copy(std::string key, Buffer expected_object) {
     if (object.ok() && std::ranges::equal(*object, expected_object)) co_return Status();
     if (!object.ok() && !absl::IsNotFound(object.status())) co_return object.status();
     // This owner or its successor can have replaced the copy.
-    const Result<ObjectListing> newer =
-        co_await object_store.list_objects(get_shard_roots_prefix(roots_.get_root()), key);
-    if (!newer.ok() || !newer->objects.empty()) co_return newer.status();
+    const Result<std::vector<RootCopyKey>> keys = co_await list_copies();
+    if (!keys.ok() || (!keys->empty() && format_root_copy_key(keys->back()) > key)) co_return keys.status();
     CO_RETURN_IF_ERROR(co_await object_store.put_object(key, std::move(expected_object)));
     repair_count_.Increment();
     spdlog::warn("repaired root copy {}, which was {}", key, object.ok() ? "damaged" : "absent");

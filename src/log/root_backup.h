@@ -17,6 +17,7 @@ public:
 
 private:
     Task<> run_copies();
+    Task<Result<std::vector<RootCopyKey>>> list_copies() const;
     Task<> run_deletions();
     Task<> run_verifications();
     Task<Status> verify_copy(std::string key, Buffer expected_object);

@@ -43,6 +43,16 @@ Future<> ShardLog::commit_checkpoint(Checkpoint checkpoint,
         });
 }
 
+Future<> ShardLog::add_held_root(HeldRoot held_root) {
+    return roots_.update([held_root](Root& root) { root.held_roots.push_back(held_root); });
+}
+
+void ShardLog::remove_held_root(HoldId hold_id) {
+    std::ignore = roots_.update([hold_id](Root& root) {
+        std::erase_if(root.held_roots, [hold_id](const HeldRoot& held_root) { return held_root.hold_id == hold_id; });
+    });
+}
+
 Task<> ShardLog::flush() {
     const Sequence sequence = queue_.get_commit_sequence();
     if (get_root().checkpoint.flushed_sequence < sequence) listener_.on_flush_request();

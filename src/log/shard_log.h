@@ -45,6 +45,8 @@ public:
 
     // Commits a root, whether or not the result is awaited.
     Future<> commit_checkpoint(Checkpoint checkpoint, std::array<AppliedPieces, kControllerCount> applied_pieces);
+    Future<> add_held_root(HeldRoot held_root);
+    void remove_held_root(HoldId hold_id);
     // Returns once a checkpoint covers every record committed so far.
     Task<> flush();
     // Ready once this epoch cannot continue: a drive has promised a higher one, or too few members are left.

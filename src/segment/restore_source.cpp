@@ -2,9 +2,14 @@
 
 #include "common/checksum.h"
 #include "format/strip.h"
+#include "format/strip_messages.h"
+#include "io/retry.h"
 
 namespace vdarray {
 namespace {
+
+constexpr int kTokenPollCount = 10;  // Together longer than two renewals.
+constexpr Duration kTokenPollInterval = 500ms;
 
 struct SourceObject {
     ObjectStore& object_store;
@@ -17,23 +22,39 @@ std::vector<SourceObject> get_source_objects(const Runtime& runtime, const Linea
     for (const ArrayId source_id : lineage.source_ids) {
         if (source_id == 0) break;
         key.array_id = source_id;
-        if (runtime.source_object_store != nullptr) objects.push_back({*runtime.source_object_store, key});
-        objects.push_back({runtime.object_store, key});
+        for (ObjectStore* object_store : get_object_stores(runtime)) objects.push_back({*object_store, key});
     }
     return objects;
 }
 
-}  // namespace
-
-Task<Result<Buffer>> read_strip_object(Runtime runtime, Lineage lineage, StripKey key, ByteRange range) {
+Task<Result<Buffer>> read_object_range(Runtime runtime, Lineage lineage, StripKey key, ByteRange range) {
     Result<Buffer> result = co_await runtime.object_store.get_object(format_object_key(key), range);
-    if (!absl::IsNotFound(result.status())) co_return result;
     for (const SourceObject& source : get_source_objects(runtime, lineage, key)) {
+        if (result.ok()) break;
         Result<Buffer> bytes = co_await source.object_store.get_object(format_object_key(source.key), range);
         if (!absl::IsNotFound(bytes.status())) result = std::move(bytes);
-        if (result.ok()) break;
     }
     co_return result;
+}
+
+}  // namespace
+
+Task<Result<Buffer>> read_strip_object(Runtime runtime, Lineage lineage, StripKey key,
+                                       const std::vector<ByteRange>& ranges) {
+    uint32_t start = UINT32_MAX;
+    uint32_t end = 0;
+    for (const ByteRange& range : ranges) {
+        start = std::min(start, range.offset);
+        end = std::max(end, range.offset + range.length);
+    }
+    const Result<Buffer> span = co_await read_object_range(runtime, lineage, key, ByteRange{start, end - start});
+    CO_RETURN_IF_ERROR(span.status());
+    if (span->size() != end - start) co_return make_error(StatusCode::kOutOfRange, "object ends before offset {}", end);
+    Buffer bytes = Buffer::allocate(get_total_length(ranges));
+    uint8_t* output = bytes.data();
+    for (const ByteRange& range : ranges)
+        output = std::copy_n(span->data() + (range.offset - start), range.length, output);
+    co_return bytes;
 }
 
 Task<Result<Buffer>> download_source_strip(Runtime runtime, Lineage lineage, StripKey key) {
@@ -54,6 +75,37 @@ Task<Result<Buffer>> download_source_strip(Runtime runtime, Lineage lineage, Str
         }
     }
     co_return error;
+}
+
+Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id) {
+    struct Token {
+        ObjectStore* object_store = nullptr;
+        std::string key;
+        Buffer first_value;
+    };
+    std::vector<Token> tokens;
+    for (ObjectStore* object_store : get_object_stores(runtime)) {
+        for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
+            const std::string key = get_token_key(array_id, controller);
+            const Result<Buffer> value =
+                co_await retry_request(runtime.random, [&] { return object_store->get_object(key, std::nullopt); });
+            if (value.ok()) tokens.push_back({object_store, key, *value});
+        }
+    }
+    if (tokens.empty()) co_return ArrayActivity::kUnknown;
+    for (int poll_index = 0; poll_index < kTokenPollCount; ++poll_index) {
+        co_await sleep_for(kTokenPollInterval);
+        for (const Token& token : tokens) {
+            const Result<Buffer> value = co_await token.object_store->get_object(token.key, std::nullopt);
+            if (value.ok() && !std::ranges::equal(token.first_value, *value)) co_return ArrayActivity::kRunning;
+        }
+    }
+    co_return ArrayActivity::kStopped;
+}
+
+std::vector<ObjectStore*> get_object_stores(const Runtime& runtime) {
+    if (runtime.source_object_store == nullptr) return {&runtime.object_store};
+    return {runtime.source_object_store, &runtime.object_store};
 }
 
 }  // namespace vdarray

@@ -1,4 +1,4 @@
-// Reads of the strips that a restored array inherited, from the prefixes of its sources.
+// Read-only access to the arrays that a restored array descends from.
 #pragma once
 
 #include "format/lineage.h"
@@ -8,11 +8,20 @@
 
 namespace vdarray {
 
-// Reads `range` of the object of `key`: under the array's own prefix, or else under that of a source.
-Task<Result<Buffer>> read_strip_object(Runtime runtime, Lineage lineage, StripKey key, ByteRange range);
+// Reads `ranges` of the object of `key` with one GET, and concatenates them. Tries the array's own prefix, then those
+// of its sources. A short object gives kOutOfRange.
+Task<Result<Buffer>> read_strip_object(Runtime runtime, Lineage lineage, StripKey key,
+                                       const std::vector<ByteRange>& ranges);
 
 // Returns a source's verified copy of the strip, with the trailer of `key`. Gives kNotFound if the segment is not
 // inherited or no source has the strip, and kDataLoss if every copy is damaged.
 Task<Result<Buffer>> download_source_strip(Runtime runtime, Lineage lineage, StripKey key);
+
+enum class ArrayActivity { kUnknown, kStopped, kRunning };
+// Watches the array's bucket tokens for a few seconds. Gives kUnknown at once if none is readable.
+Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id);
+
+// The bucket of [restore_source], if any, and then the array's own.
+std::vector<ObjectStore*> get_object_stores(const Runtime& runtime);
 
 }  // namespace vdarray

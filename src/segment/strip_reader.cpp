@@ -19,26 +19,6 @@ constexpr int kMedianStepDivisor = 16;
 constexpr int kDataLossAttemptCount = 4;
 constexpr int kFailureCountForWarning = 3;  // Single failures are normal for an object store.
 
-// Reads the ranges of `request` with one GET. A short object gives kOutOfRange.
-Task<Result<Buffer>> read_object_ranges(const Runtime& runtime, const Lineage& lineage, StripKey key,
-                                        const ReadStrip& request) {
-    uint32_t start = UINT32_MAX;
-    uint32_t end = 0;
-    for (const ByteRange& range : request.ranges) {
-        start = std::min(start, range.offset);
-        end = std::max(end, range.offset + range.length);
-    }
-    const Result<Buffer> span = co_await read_strip_object(runtime, lineage, key, ByteRange{start, end - start});
-    CO_RETURN_IF_ERROR(span.status());
-    if (span->size() != end - start) co_return make_error(StatusCode::kOutOfRange, "object ends before offset {}", end);
-    Buffer bytes = Buffer::allocate(request.get_size());
-    uint8_t* output = bytes.data();
-    for (const ByteRange& range : request.ranges) {
-        output = std::copy_n(span->data() + (range.offset - start), range.length, output);
-    }
-    co_return bytes;
-}
-
 }  // namespace
 
 // Asks the sources in order of cost: the strip's drive, the other drives, the strip's object, the other objects.
@@ -164,7 +144,7 @@ private:
     }
 
     void start_object_read(size_t strip_index) {
-        Task<Result<Buffer>> task = read_object_ranges(reader_.runtime_, lineage_, keys_[strip_index], request_);
+        Task<Result<Buffer>> task = read_strip_object(reader_.runtime_, lineage_, keys_[strip_index], request_.ranges);
         object_reads_.spawn(forward_result(std::move(task), [this, strip_index](Result<Buffer> bytes) {
             if (bytes.ok()) {
                 add_bytes(strip_index, *std::move(bytes));

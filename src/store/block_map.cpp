@@ -13,7 +13,7 @@ constexpr size_t kMaxEvictionsPerResize = 512;
 
 }  // namespace
 
-BlockMap::BlockMap(ChunkReader reader, size_t cache_size, const StoreMetrics& metrics)
+BlockMap::BlockMap(const ChunkReader& reader, size_t cache_size, const StoreMetrics& metrics)
     : reader_(reader), cache_size_(cache_size), metrics_(metrics) {}
 
 Task<Result<std::optional<ChunkAddress>>> BlockMap::find_block(const RunList& runs, BlockKey key) {
@@ -30,7 +30,7 @@ Task<Result<std::optional<ChunkAddress>>> BlockMap::find_block(const RunList& ru
             CO_RETURN_IF_ERROR(loaded_partition.status());
             partition = loaded_partition->get();
         }
-        if (partition->is_in_tombstone(key)) break;
+        if (partition->is_in_tombstone(key)) co_return std::nullopt;
         if (!partition->filter.may_contain(probe)) continue;
         const size_t page_count = count_index_entries_up_to(partition->pages, key);
         if (page_count == 0) continue;
@@ -42,6 +42,9 @@ Task<Result<std::optional<ChunkAddress>>> BlockMap::find_block(const RunList& ru
             page = &*loaded_page;
         }
         if (const auto location = MapPage(*page).find_block(key)) co_return run->footer.get_address(*location);
+    }
+    if (is_map_lost(reader_.shard, key)) {
+        co_return make_error(StatusCode::kDataLoss, "the map entry of block key={} was missing at a restore", key);
     }
     co_return std::nullopt;
 }

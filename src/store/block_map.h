@@ -16,7 +16,7 @@ struct MapScan {
 
 class BlockMap {
 public:
-    BlockMap(ChunkReader reader, size_t cache_size, const StoreMetrics& metrics);
+    BlockMap(const ChunkReader& reader, size_t cache_size, const StoreMetrics& metrics);
 
     // Returns nullopt for a block that reads as zeros. Suspends only on a cache miss.
     Task<Result<std::optional<ChunkAddress>>> find_block(const RunList& runs, BlockKey key);
@@ -48,7 +48,7 @@ private:
     Task<Result<MapScan>> scan_run(const RunPointer& run, KeyRange range);
     void evict_items(const RunList& runs, size_t max_count);
 
-    const ChunkReader reader_;
+    const ChunkReader& reader_;
     size_t cache_size_;
     const StoreMetrics& metrics_;
     CacheQueue partitions_;

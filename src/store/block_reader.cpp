@@ -124,6 +124,10 @@ Task<Status> BlockReader::fill_from_segments(const RunList& runs, BlockKey first
 }
 
 Task<Result<std::vector<AllocationExtent>>> BlockReader::get_allocation(VolumeRange range) {
+    // A copying tool would write zeros for a range that is reported as unallocated.
+    if (is_map_lost(chunk_reader_.shard, make_block_key(range.volume, 0))) {
+        co_return std::vector{AllocationExtent{range.length, true}};
+    }
     co_await replay_.wait_for_headers();
     if (!co_await try_open_manifest()) co_return make_data_loss_error(range);
     for (;;) {

@@ -23,6 +23,7 @@ public:
     Task<Result<Buffer>> read_range(VolumeRange range);
     Task<Result<std::vector<AllocationExtent>>> get_allocation(VolumeRange range);
     void set_map_cache_size(size_t size);
+    void forget_restore_sources() { chunk_reader_.shard.lineage.source_ids = {}; }
 
 private:
     Task<Status> fill_from_segments(const RunList& runs, BlockKey first_key, std::span<BlockImage> images);
@@ -37,7 +38,7 @@ private:
     WriteBuffer& buffer_;
     LogReplay& replay_;
     Manifest& manifest_;
-    const ChunkReader chunk_reader_;
+    ChunkReader chunk_reader_;
     BlockMap map_;
     bool has_logged_error_ = false;
 };

@@ -6,6 +6,7 @@
 
 #include "common/bytes.h"
 #include "common/checksum.h"
+#include "common/mutation.h"
 #include "io/async.h"
 
 namespace vdarray {
@@ -78,6 +79,10 @@ uint32_t compute_identity_checksum(const ShardAddress& shard, const ChunkIdentit
     const std::array<uint64_t, 5> words{shard.lineage.get_origin_id(shard.array_id), address.segment.epoch.value,
                                         address.segment.number, position, identity.key};
     return compute_crc32c(get_object_bytes(words));
+}
+
+bool is_map_lost(const ShardAddress& shard, BlockKey key) {
+    return get_block_volume(key) < shard.lineage.lost_map_volume_limit && is_rule_enabled(Rule::kLostMapGivesErrors);
 }
 
 Task<Result<std::vector<Chunk>>> ChunkReader::read_chunks(std::vector<ChunkIdentity> identities) const {

@@ -33,6 +33,9 @@ struct ChunkIdentity {
 // chunk can be moved without computing the CRC32C of its bytes again.
 uint32_t compute_identity_checksum(const ShardAddress& shard, const ChunkIdentity& identity);
 
+// True if the absence of `key` from the block map means that the block is lost, and not that it is zero.
+bool is_map_lost(const ShardAddress& shard, BlockKey key);
+
 struct Chunk {
     Buffer bytes;
     uint32_t checksum = 0;  // CRC32C of `bytes`.

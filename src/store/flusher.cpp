@@ -20,6 +20,7 @@ Flusher::Flusher(const StoreOptions& options, JobRunner& jobs, WriteBuffer& buff
       buffer_(buffer),
       manifest_(manifest),
       reader_(reader),
+      last_recovered_sequence_(options.last_recovered_sequence),
       flush_age_(options.config.store.flush_age),
       max_flush_count_(get_segment_pipeline_depth(options.config.store.strip_size)),
       segment_size_(kDataStripCount * options.config.store.strip_size),
@@ -100,6 +101,17 @@ Task<std::map<BlockKey, BlockImage>> Flusher::merge_partial_blocks(const Memtabl
     co_return blocks;
 }
 
+// A write is acknowledged after its memtable is created, unless an earlier owner acknowledged it.
+void Flusher::advance_restore_point(size_t flushed_count) {
+    const WriteBuffer::MemtableQueue& memtables = buffer_.get_memtables();
+    if (memtables[flushed_count - 1]->get_last_sequence() < last_recovered_sequence_) return;
+    const Executor& executor = scope_.get_executor();
+    const Duration age =
+        flushed_count == memtables.size() ? 0ns : executor.get_time() - memtables[flushed_count]->get_creation_time();
+    manifest_.set_restore_point(executor.get_unix_time_ms() -
+                                std::chrono::ceil<std::chrono::milliseconds>(age).count());
+}
+
 Task<> Flusher::commit_flushes() {
     co_await manifest_.wait_until_open();
     for (;;) {
@@ -112,6 +124,7 @@ Task<> Flusher::commit_flushes() {
             flush.pin.reset();
             if (flush.output->compression_ratio) buffer_.set_compression_ratio(*flush.output->compression_ratio);
         }
+        advance_restore_point(count);
         // Until then, reads see these memtables on top of their own runs, which gives the same contents.
         co_await manifest_.commit_changes();
         for (; count > 0; --count) {

@@ -31,6 +31,7 @@ private:
     Instant get_flush_deadline(const Memtable& memtable) const;
     Task<> run_flush(Flush& flush);
     Task<std::map<BlockKey, BlockImage>> merge_partial_blocks(const Memtable& memtable);
+    void advance_restore_point(size_t flushed_count);
     Task<> commit_flushes();
 
     const StoreLog& log_;
@@ -38,6 +39,7 @@ private:
     WriteBuffer& buffer_;
     Manifest& manifest_;
     BlockReader& reader_;
+    const Sequence last_recovered_sequence_;
     const Duration flush_age_;
     const size_t max_flush_count_;
     const uint64_t segment_size_;

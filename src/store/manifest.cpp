@@ -9,7 +9,9 @@ namespace {
 
 constexpr Duration kOpenRetryDelay = 2s;
 
-Result<ManifestState> decode_state(ByteSpan bytes) {
+}  // namespace
+
+Result<ManifestState> decode_manifest_state(ByteSpan bytes) {
     if (bytes.empty()) return ManifestState();
     if (!is_supported_format_version(bytes.front())) {
         return make_error(StatusCode::kDataLoss, "store format version={} is not between 1 and {}", bytes.front(),
@@ -18,10 +20,10 @@ Result<ManifestState> decode_state(ByteSpan bytes) {
     return decode<ManifestState>(bytes, bytes.front());
 }
 
-Task<Result<RunList>> load_runs(const JobContext& context, const Result<ManifestState>& state) {
+Task<Result<RunList>> load_runs(const ChunkReader& reader, const Result<ManifestState>& state) {
     CO_RETURN_IF_ERROR(state.status());
     std::vector<Task<Result<RunPointer>>> loads;
-    for (const RunReference& reference : state->runs) loads.push_back(load_run(context.reader, reference));
+    for (const RunReference& reference : state->runs) loads.push_back(load_run(reader, reference));
     RunList runs;
     for (const Result<RunPointer>& run : co_await await_all(std::move(loads))) {
         CO_RETURN_IF_ERROR(run.status());
@@ -30,25 +32,25 @@ Task<Result<RunList>> load_runs(const JobContext& context, const Result<Manifest
     co_return runs;
 }
 
-}  // namespace
-
 Manifest::Manifest(const StoreOptions& options, JobRunner& jobs)
     : log_(options.log),
       jobs_(jobs),
       shard_(options.address.shard),
       flushed_sequence_(options.checkpoint.flushed_sequence),
+      restore_point_ms_(options.checkpoint.restore_point_ms),
       scope_(options.runtime.executor) {
     scope_.spawn(open_runs(options.checkpoint.state));
     scope_.spawn(commit_checkpoints());
 }
 
 Task<> Manifest::open_runs(Bytes encoded_state) {
-    const Result<ManifestState> state = decode_state(encoded_state);
+    const Result<ManifestState> state = decode_manifest_state(encoded_state);
     if (state.ok()) state_ = *state;
     if (state_.version == 1)
         state_.drive_group_bytes.add_bytes(jobs_.get_address().get_drive_group({}), state_.stored_bytes);
     for (;;) {
-        Result<RunList> runs = co_await jobs_.run_job([state](auto& context) { return load_runs(context, state); });
+        Result<RunList> runs =
+            co_await jobs_.run_job([state](auto& context) { return load_runs(context.reader, state); });
         if (runs.ok()) {
             set_runs(*std::move(runs));
             committed_runs_ = runs_;
@@ -130,7 +132,7 @@ Task<> Manifest::commit_checkpoints() {
         const uint64_t number = requested_commit_number_;
         const SegmentId floor = get_segment_floor();
         std::shared_ptr<const RunList> runs = runs_;
-        co_await log_.commit_checkpoint({flushed_sequence_, floor, encode(state_)});
+        co_await log_.commit_checkpoint({flushed_sequence_, floor, encode(state_), restore_point_ms_});
         completed_commit_number_ = number;
         if (runs) committed_runs_ = std::move(runs);
         committed_floor_ = floor;

@@ -19,6 +19,9 @@ struct ManifestState {
     VDARRAY_FIELDS(version, stored_bytes, live_bytes, runs, kSinceVersion2, drive_group_bytes)
 };
 
+Result<ManifestState> decode_manifest_state(ByteSpan bytes);
+Task<Result<RunList>> load_runs(const ChunkReader& reader, const Result<ManifestState>& state);
+
 struct JobSize {
     uint64_t expected_bytes = 0;
     WrittenByteCount written_bytes = std::make_shared<WrittenBytes>();
@@ -71,6 +74,8 @@ public:
 
     // `run` may be null.
     void add_flushed_run(RunPointer run, Sequence flushed_sequence);
+    // See Checkpoint::restore_point_ms.
+    void set_restore_point(uint64_t time_ms) { restore_point_ms_ = time_ms; }
     // `inputs` are adjacent runs. The runs of `output` take their position, below every newer run.
     void replace_runs(const RunList& inputs, const MergeOutput& output);
     // Returns once a checkpoint is committed that has every change, and at least the segment floor, as of this call.
@@ -92,6 +97,7 @@ private:
     std::shared_ptr<const RunList> runs_;
     bool has_open_failed_ = false;
     Sequence flushed_sequence_;
+    uint64_t restore_point_ms_;
     uint64_t merge_count_ = 0;
     std::multimap<SegmentId, JobSize> pins_;
     uint64_t requested_commit_number_ = 0;

@@ -24,7 +24,7 @@ ChunkLocation RunWriter::write_block(BlockKey key, ByteSpan bytes, uint32_t chec
 }
 
 void RunWriter::add_entry(const MapEntry& entry) {
-    if (entry.is_tombstone() && is_base_) return;
+    if (entry.is_tombstone() && is_base_ && !is_map_lost(shard_, entry.keys.begin)) return;
     if (!partition_first_key_) partition_first_key_ = entry.keys.begin;
     count_volume_entry(entry, footer_.volumes);
     if (entry.is_tombstone()) {

@@ -70,8 +70,9 @@ Task<> SegmentDeleter::delete_batch(std::span<const SegmentUsage> segments) {
     std::vector<SegmentId> ids;
     for (const SegmentUsage& segment : segments) {
         pending_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), -int64_t{segment.stored_bytes});
-        ids.push_back(segment.id);
+        if (!log_.is_segment_held(segment.id)) ids.push_back(segment.id);
     }
+    if (ids.empty()) co_return;
     co_await jobs_.run_job([ids = std::move(ids)](const JobContext& context) {
         return context.reader.storage.delete_segments(context.reader.shard, ids);
     });
@@ -82,13 +83,15 @@ Task<Status> SegmentDeleter::delete_orphans() {
         co_await jobs_.run_job([runs = manifest_.get_runs(), floor = manifest_.get_segment_floor()](
                                    const JobContext& context) { return find_orphans(context, *runs, floor); });
     CO_RETURN_IF_ERROR(orphans.status());
+    std::erase_if(*orphans, [this](const SegmentUsage& segment) { return log_.is_segment_held(segment.id); });
     if (!orphans->empty()) co_await delete_segments(*std::move(orphans), {});
     co_return Status();
 }
 
 Task<> SegmentDeleter::sweep_orphans() {
     for (Duration interval = kFirstSweepDelay;;) {
-        co_await sweep_requested_.wait_for(interval);
+        if (co_await await_with_timeout(sweep_request_.get_future(), interval)) interval = kFirstSweepDelay;
+        sweep_request_ = {};
         if (const Status status = co_await delete_orphans(); status.ok()) {
             interval = std::clamp(2 * interval, kMinSweepInterval, kMaxSweepInterval);
         } else {

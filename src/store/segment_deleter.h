@@ -8,6 +8,7 @@ namespace vdarray {
 //
 // The object store is not fenced. A segment is therefore deleted only if a committed checkpoint that has been copied to
 // the bucket omits it and has a higher segment floor: no checkpoint of this or any later owner can then refer to it.
+// A held segment is skipped: drives drop it as it is not live, and its objects become orphans.
 class SegmentDeleter {
 public:
     SegmentDeleter(const StoreOptions& options, JobRunner& jobs, Manifest& manifest);
@@ -17,8 +18,7 @@ public:
     void schedule_deletion(std::vector<SegmentUsage> segments, RunList retired_runs);
     // Lists the bucket at increasing intervals, because a deposed owner can go on uploading. Never returns.
     Task<> sweep_orphans();
-    // Does nothing while a sweep runs.
-    void request_sweep() { sweep_requested_.notify_all(); }
+    void request_sweep() { sweep_request_.set_value(); }
     const DriveGroupBytes& get_pending_bytes() const { return pending_bytes_; }
 
 private:
@@ -31,7 +31,7 @@ private:
     Manifest& manifest_;
     const ShardId shard_;
     DriveGroupBytes pending_bytes_;
-    Condition sweep_requested_;
+    Promise<> sweep_request_;
     TaskScope scope_;
 };
 

@@ -45,6 +45,8 @@ public:
         return reader_.get_allocation({volume, offset, length});
     }
     void request_flush() override { flusher_.request_flush(applied_sequence_); }
+    void request_orphan_sweep() override { deleter_.request_sweep(); }
+    void forget_restore_sources() override { reader_.forget_restore_sources(); }
 
     double get_backpressure() const override { return std::max(buffer_.get_backpressure(), space_backpressure_); }
     bool is_full() const override { return is_full_; }

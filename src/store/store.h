@@ -32,6 +32,8 @@ public:
     virtual Task<> confirm_epoch() = 0;
     // True while the log throttles writes until more is flushed.
     virtual bool is_nearly_full() const = 0;
+    // True if a hold needs the objects of `segment`.
+    virtual bool is_segment_held(const SegmentId& segment) const = 0;
 
     static constexpr size_t kMaxCheckpointStateSize = 8 * kKiB;
 };
@@ -85,6 +87,10 @@ public:
                                                                        uint64_t length) = 0;
     // Flushes every record applied so far, without waiting for a full segment.
     virtual void request_flush() = 0;
+    // Deletes the segments that were kept only because they were held.
+    virtual void request_orphan_sweep() = 0;
+    // Makes reads stop using the sources of a restore, which may have become unreachable.
+    virtual void forget_restore_sources() = 0;
 
     // Cheap. 0 while flush and collection keep up, rising to 1, at which the owner admits no write.
     virtual double get_backpressure() const = 0;

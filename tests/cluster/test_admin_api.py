@@ -44,6 +44,7 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
     request_bodies = {
         "createVolumes": {"names": ["example"], "size_bytes": MIB},
         "addHost": {"name": "example", "nqn": "nqn.2014-08.org.example:host"},
+        "addHold": {"name": "example"},
         "changeVolume": {"iops_limit": 10},
         "grantVolumes": {"volumes": ["example"]},
         "revokeVolumes": {"volumes": ["example"]},

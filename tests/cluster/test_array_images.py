@@ -27,7 +27,9 @@ def verify_array(cluster, image_cluster, suffix):
     """Compares cluster with the image's catalog and its VOLUME.suffix files, then writes to each volume."""
     expected_directory = image_cluster.scratch_directory / "expected"
     catalog = json.loads((expected_directory / "catalog.json").read_text())
-    assert cluster.wait_until_healthy()["array_id"] == catalog["array_id"]
+    status = cluster.wait_until_healthy()
+    image_id = status["array_id"] if cluster is image_cluster else status["restore"]["source_array_id"]
+    assert image_id == catalog["array_id"]
     for host, expected_host in zip(cluster.run_json("host", "list"), catalog["hosts"], strict=True):
         assert select_keys(host, expected_host) == expected_host
     volumes = cluster.list_volumes()

@@ -5,11 +5,11 @@ import os
 import re
 import shlex
 import shutil
-import time
 from pathlib import Path
 
 from checked_load import run_checked_load, wait_until_balanced
 from harness import BINARY, CONTROLLERS, DRIVES, MIB, OBJECT_STORE, run_command, run_vdarray, wait_until
+from recovery import wait_until_restorable
 
 VOLUMES = [f"volume-{shard}" for shard in range(8)]
 
@@ -26,21 +26,6 @@ def fill_volumes(cluster):
 def verify_volumes(cluster, contents):
     for volume, data in contents.items():
         assert cluster.read_volume(volume, len(data)) == data, volume
-
-
-def wait_until_roots_are_copied(cluster):
-    """Writes nothing, because an idle shard must copy its last root too. It does so 2 s after the commit."""
-    bucket = Path(cluster.get_node(OBJECT_STORE)["data_directory"])
-
-    def list_newest_roots():
-        return [max(bucket.glob(f"*+roots+{shard:04x}+*"), default=None) for shard in range(len(VOLUMES))]
-
-    def are_roots_stable():
-        previous_roots = list_newest_roots()
-        time.sleep(5)
-        return all(previous_roots) and list_newest_roots() == previous_roots
-
-    wait_until(are_roots_stable, "the bucket gets no newer root")
 
 
 def run_on_terminal(cluster, *arguments):
@@ -148,7 +133,7 @@ def test_restore_rebuilds_the_array_from_the_bucket_alone(make_cluster):
     cluster = make_cluster().start({"store.flush_age": "200ms"})
     contents = fill_volumes(cluster)
     array_id = cluster.wait_until_flushed()["array_id"]
-    wait_until_roots_are_copied(cluster)
+    wait_until_restorable(cluster)
     for command in ["create", "restore"]:
         assert run_vdarray("array", command, "--config", cluster.config_path, check=False).returncode == 1
     cluster.stop()
@@ -163,7 +148,7 @@ def test_restore_rebuilds_the_array_from_the_bucket_alone(make_cluster):
     assert refusal.returncode == 1 and "did not have 7 drives" in refusal.stderr
 
     report = json.loads(run_vdarray("array", "restore", "--config", cluster.config_path, "--json").stdout)
-    assert report["array_id"] == array_id
+    assert report["source_array_id"] == array_id != report["array_id"]
     assert {shard["shard"] for shard in report["shards"] if shard["sequence"] > 0} == set(range(8))
     cluster.start()
     verify_volumes(cluster, contents)

@@ -16,9 +16,11 @@ import boto3
 import botocore.config
 import botocore.exceptions
 import pytest
+from checked_load import run_checked_load
 from harness import (
     DRIVES, MIB, REPOSITORY, create_scratch_directory, reserve_port_block, run_command, run_vdarray, wait_until,
 )
+from recovery import replace_nodes, run_rclone_copy, run_restore, set_config_values
 
 ROOT_USER, ROOT_PASSWORD = "test-user", "test-password"
 KMS_KEY_ID = "test-key"
@@ -204,6 +206,23 @@ def test_restore_rebuilds_the_array_from_the_bucket(minio, make_cluster, environ
         cluster.start_node(name, wipe=True)
     run_vdarray("array", "restore", "--config", cluster.config_path)
     assert cluster.start().read_volume("volume", len(data)) == data
+
+
+def test_restore_reads_a_held_copy_in_another_bucket(minio, make_cluster, environment_credentials):
+    cluster = make_cluster().start(minio.create_bucket("original"))
+    data = write_and_flush_volume(cluster)
+    for bucket in ["copy", "successor"]:
+        minio.create_bucket(bucket)
+    cluster.run_cli("array", "hold", "backup")
+    with run_checked_load(cluster):
+        run_rclone_copy(cluster.get_bucket_settings(), {"endpoint": minio.endpoint, "bucket": "copy"},
+                        (ROOT_USER, ROOT_PASSWORD), "--ca-cert", minio.ca_file)
+    cluster.stop()
+    set_config_values(cluster, "object_store", {"bucket": "successor"})
+    set_config_values(cluster, "restore_source", {"bucket": "copy"})
+    run_restore(replace_nodes(cluster), "--hold", "backup")
+    assert cluster.start().read_volume("volume", len(data)) == data
+    assert not cluster.wait_until_healthy()["restore"]["is_source_needed"]
 
 
 @pytest.mark.parametrize(("setting", "variable", "expected_texts"), [

@@ -4,7 +4,9 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "admin/catalog_edits.h"
 #include "format/object_keys.h"
+#include "restore/array_restore.h"
 #include "simulation/simulated_array.h"
 
 namespace vdarray {
@@ -45,7 +47,10 @@ public:
     }
 
     Status run_restore(const RestoreOptions& options = {}) {
-        return context.try_run_task(restore_array(context.client, context.config, options), 1min).value().status();
+        const auto restored =
+            context.try_run_task(restore_array(context.client, context.config, options), 1min).value();
+        if (restored.ok()) array_id = restored->catalog.array_id;
+        return restored.status();
     }
 
     // Cancels `task` once the drives have made `write_count` writes. Returns false if it finishes first.
@@ -95,19 +100,38 @@ public:
     ArrayId array_id = 0;
 };
 
-TEST_F(ArrayFormatTest, RestoreRefusesAShardWithStripsAndNoRootCopy) {
+TEST_F(ArrayFormatTest, RestoreRefusesAShardWithVolumesAndNoRootCopy) {
     create_and_run_array();
+    const auto add_volumes = [](ControllerNode& node) {
+        return node.update_catalog(
+            [](Catalog& catalog) { return create_volumes(catalog, {"v0", "v1", "v2"}, kMiB, ""); });
+    };
+    ASSERT_TRUE(context.try_run_task(array.controllers[0].call(add_volumes), 2s).value().value().ok());
+    context.wait_for(5s);
     start_blank_drives();
     const std::vector<std::string> keys = list_root_keys();
-    for (const ShardId shard : {1, 2, 3}) bucket.objects.erase(keys[shard]);
-    for (const ShardId shard : {1, 3}) {
-        const uint16_t last_drive = (context.get_group(shard) + 1) * kGroupSize - 1;
-        bucket.objects[format_object_key({array_id, last_drive, shard, {}})] = Buffer::allocate_zeroed(100);
-    }
+    for (const ShardId shard : {1, 3}) bucket.objects.erase(keys[shard]);
+    bucket.objects[keys[2]] = Buffer::allocate_zeroed(100);
     const uint64_t write_count = count_writes();
-    EXPECT_THAT(run_restore().ToString(), testing::HasSubstr("roots/: 1, 3;"));
+    EXPECT_THAT(run_restore().ToString(), testing::HasSubstr("volumes: v1, v2\n"));
     EXPECT_EQ(count_writes(), write_count);
-    EXPECT_EQ(run_restore({.discard_shards_without_root = true}), Status());
+    EXPECT_EQ(run_restore({.accepts_data_loss = true}), Status());
+}
+
+TEST_F(ArrayFormatTest, RepeatedRestoreKeepsItsIdAndRefusesAnotherSource) {
+    create_and_run_array();
+    const ArrayId first_id = array_id;
+    start_blank_drives();
+    create_and_run_array();
+    const ArrayId second_id = array_id;
+    start_blank_drives();
+    EXPECT_THAT(run_restore().ToString(), testing::HasSubstr("several arrays"));
+    ASSERT_EQ(run_restore({{first_id}}), Status());
+    const ArrayId restored_id = array_id;
+    EXPECT_TRUE(absl::IsAlreadyExists(run_restore({{second_id}})));
+    ASSERT_EQ(run_restore(), Status());
+    EXPECT_EQ(array_id, restored_id);
+    run_controllers();
 }
 
 TEST_F(ArrayFormatTest, RestoreSurvivesFlippedBitsAndFailedRequests) {

@@ -1,6 +1,7 @@
 // Promises that random schedules do not check.
 #include <gtest/gtest.h>
 
+#include "simulation/restore_checks.h"
 #include "simulation/script.h"
 #include "simulation/storage_checks.h"
 

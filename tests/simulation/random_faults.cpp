@@ -178,6 +178,8 @@ RandomFaults::FaultIds RandomFaults::slow_down_thread() {
 RandomFaults::FaultIds RandomFaults::damage_bucket() {
     // Such a run ends with a restore, without time for a repair.
     if (context_.tunables.fault_scope == FaultScope::kDataLoss) return {};
+    // The bucket has the only copy of a held segment, and of one that a drill has yet to download.
+    if (context_.tunables.has_drill) return {};
     if (random_.generate_bool(0.5)) {
         bucket_damage_.replace_objects(bucket_damage_.get_saved_copy());
     } else {

@@ -2,6 +2,8 @@
 
 #include "admin/health.h"
 #include "simulation/random_faults.h"
+#include "simulation/recovery_drill.h"
+#include "simulation/restore_checks.h"
 #include "simulation/storage_checks.h"
 
 namespace vdarray {
@@ -112,8 +114,14 @@ void run_random_schedule(Scenario& scenario) {
     const auto is_root_copy = [](const auto& object) { return object.first.find("/roots/") != std::string::npos; };
     context.wait_until([&] { return std::ranges::any_of(context.simulation.get_bucket().objects, is_root_copy); }, 30s);
     RandomFaults faults(scenario);
+    std::optional<RecoveryDrill> drill;
+    if (context.tunables.fault_scope != FaultScope::kDataLoss && context.tunables.has_drill) {
+        drill.emplace(scenario, /*uses_hold=*/context.random.generate_bool(0.7));
+    }
     for (uint64_t count = context.random.generate_between(1, 5); count > 0; --count) run_round(scenario, faults);
     scenario.injector.heal_all();
+    if (drill && !scenario.budget.is_data_loss_possible()) drill->expect_completion();
+    drill.reset();
     if (!scenario.budget.is_data_loss_possible()) return run_final_checks(scenario, faults);
 
     // Whatever the array still serves has to be right.

@@ -4,6 +4,8 @@
 #include "format/object_keys.h"
 #include "simulation/bucket_access_schedules.h"
 #include "simulation/bucket_schedules.h"
+#include "simulation/restore_checks.h"
+#include "simulation/restore_schedules.h"
 #include "simulation/storage_checks.h"
 
 namespace vdarray {
@@ -377,6 +379,20 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(BypassDrivesWithoutBucket), "restore point",
                       make_drive_denial_schedule({.is_silent = true})),
         make_directed(RULE(InheritRestorePointAge), "truthful status", make_restore_point_schedule()),
+        make_directed(RULE(KeepHeldSegments), "restore",
+                      {.steps = restore_a_hold_after_collection, .flush_age = 100ms}),
+        make_directed(RULE(SuccessorKeepsHolds), "restore",
+                      {.steps = restore_a_hold_after_a_takeover_and_collection, .flush_age = 100ms}),
+        make_directed(RULE(HoldNeedsEveryShard), "restore",
+                      {.steps = create_a_hold_while_flush_fails, .flush_age = 100ms}),
+        make_directed(RULE(RestoreUnderNewId), "foreign prefix",
+                      {.steps = run_a_drill_beside_the_source, .flush_age = 100ms}),
+        make_directed(RULE(RefuseMissingData), "restore",
+                      {.steps = restore_without_the_newest_segment, .flush_age = 100ms}),
+        make_directed(RULE(LostMapGivesErrors), "restore",
+                      {.steps = accept_the_loss_of_the_newest_segment, .flush_age = 100ms}),
+        make_directed(RULE(SourceNeededUntilCopied), "restore",
+                      {.steps = delete_the_source_once_it_is_not_needed, .flush_age = 100ms}),
         make_random(RULE(UploadAllStripsBeforeRoot), "I/O error"),
         make_random(RULE(DeleteOnlyBelowSegmentFloor), "I/O error"),
         make_directed(RULE(CopyRootBeforeDelete), "restore",

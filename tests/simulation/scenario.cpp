@@ -51,8 +51,9 @@ void Scenario::check_object_change(const std::string& key, const Buffer* data) {
 
 void Scenario::start() {
     for (SimulatedDrive& drive : array.drives) drive.start();
-    const auto array_id = context.try_run_task(create_array(context.client, context.config), kProgressTimeout);
-    if (!array_id || !array_id->ok()) context.abort_run("create", array_id ? array_id->status().ToString() : "timeout");
+    const auto id = context.try_run_task(create_array(context.client, context.config), kProgressTimeout);
+    if (!id || !id->ok()) context.abort_run("create", id ? id->status().ToString() : "timeout");
+    array_id = **id;
     for (SimulatedController& controller : array.controllers) controller.start();
     for (size_t index = 0; index < array.drives.size(); ++index) injector.save_log_device(index);
     while (workloads.size() < context.config.array.shard_count) {

@@ -38,6 +38,7 @@ public:
     const std::vector<VolumeWorkload*>& get_permanent_workloads() const { return permanent_workloads_; }
 
     RunContext& context;
+    ArrayId array_id = 0;  // A restore onto the nodes of `array` changes it.
     SimulatedArray array{context};
     DriveObserver observer{context};
     FailureBudget budget{context, observer};

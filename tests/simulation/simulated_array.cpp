@@ -22,9 +22,9 @@ void SimulatedNode::crash(CrashMode mode) {
     destroy_objects();
 }
 
-SimulatedController::SimulatedController(RunContext& context, ControllerIndex index)
-    : SimulatedNode(context, context.config.controllers[index].host,
-                    1 + context.config.controller.worker_count + context.config.controller.background_thread_count),
+SimulatedController::SimulatedController(RunContext& context, const Config& config, ControllerIndex index)
+    : SimulatedNode(context, config, config.controllers[index].host,
+                    1 + config.controller.worker_count + config.controller.background_thread_count),
       index_(index) {}
 
 void SimulatedController::post(Callback<ControllerNode&> callback) {
@@ -43,7 +43,7 @@ void SimulatedController::create_objects() {
                               .on_fatal_error = report_error};
     if (context_.tunables.workload.uses_nvme) options.frontends.emplace_back(make_nvme_frontend);
     for (size_t thread = 1; thread < process.get_thread_count(); ++thread) {
-        const bool is_worker = thread <= context_.config.controller.worker_count;
+        const bool is_worker = thread <= get_config().controller.worker_count;
         (is_worker ? options.workers : options.background_threads).push_back(process.get_runtime(thread));
     }
     scopes_.emplace_back(process.get_runtime(0).executor);
@@ -55,10 +55,10 @@ void SimulatedController::destroy_objects() {
     node_.reset();
 }
 
-SimulatedDrive::SimulatedDrive(RunContext& context, size_t index)
-    : SimulatedNode(context, context.config.drives[index].host, 2),
+SimulatedDrive::SimulatedDrive(RunContext& context, const Config& config, size_t index)
+    : SimulatedNode(context, config, config.drives[index].host, 2),
       // The fixed metadata regions would dwarf a small log, from whose size the controllers derive their limits.
-      device(context.simulation.add_device(kLogRingOffset + context.config.log.device_size)),
+      device(context.simulation.add_device(kLogRingOffset + config.log.device_size)),
       directory(context.simulation.add_directory()),
       index_(index) {
     device.latency = directory.latency = context.tunables.disk_latency;
@@ -91,9 +91,9 @@ void SimulatedDrive::handle_fatal_error(const Status& error) {
                                                  });
 }
 
-SimulatedArray::SimulatedArray(RunContext& context) {
-    for (ControllerIndex index = 0; index < kControllerCount; ++index) controllers.emplace_back(context, index);
-    for (size_t index = 0; index < context.config.drives.size(); ++index) drives.emplace_back(context, index);
+SimulatedArray::SimulatedArray(RunContext& context, const Config& config) {
+    for (ControllerIndex index = 0; index < kControllerCount; ++index) controllers.emplace_back(context, config, index);
+    for (size_t index = 0; index < config.drives.size(); ++index) drives.emplace_back(context, config, index);
 }
 
 void SimulatedArray::crash_all(CrashMode mode) {

@@ -9,8 +9,8 @@ namespace vdarray {
 
 class SimulatedNode {
 public:
-    SimulatedNode(RunContext& context, std::string host, size_t thread_count)
-        : context_(context), host_(std::move(host)), thread_count_(thread_count) {}
+    SimulatedNode(RunContext& context, const Config& config, std::string host, size_t thread_count)
+        : context_(context), config_(config), host_(std::move(host)), thread_count_(thread_count) {}
     virtual ~SimulatedNode() = default;
 
     void start();
@@ -24,13 +24,14 @@ public:
     std::optional<Config> own_config;  // Replaces the run's configuration. Change it only while the node is down.
 
 protected:
-    const Config& get_config() const { return own_config ? *own_config : context_.config; }
+    const Config& get_config() const { return own_config ? *own_config : config_; }
     virtual void create_objects() = 0;
     virtual void destroy_objects() = 0;
 
     RunContext& context_;
 
 private:
+    const Config& config_;
     std::string host_;
     size_t thread_count_;
     SimulatedProcess* process_ = nullptr;
@@ -40,7 +41,7 @@ private:
 // Thread 0 is the control thread. The workers follow, then the background threads.
 class SimulatedController final : public SimulatedNode {
 public:
-    SimulatedController(RunContext& context, ControllerIndex index);
+    SimulatedController(RunContext& context, const Config& config, ControllerIndex index);
 
     // Runs the task that `function(ControllerNode&)` returns on the control thread. Gives nullopt if the controller is
     // down, or does not answer within `timeout`.
@@ -65,7 +66,7 @@ private:
 // Thread 0 is the foreground thread, and thread 1 the background thread.
 class SimulatedDrive final : public SimulatedNode {
 public:
-    SimulatedDrive(RunContext& context, size_t index);
+    SimulatedDrive(RunContext& context, const Config& config, size_t index);
 
     SimulatedDevice& device;
     SimulatedDirectory& directory;
@@ -83,7 +84,8 @@ private:
 
 struct SimulatedArray {
     // No node is running yet.
-    explicit SimulatedArray(RunContext& context);
+    explicit SimulatedArray(RunContext& context) : SimulatedArray(context, context.config) {}
+    SimulatedArray(RunContext& context, const Config& config);
     ~SimulatedArray() { crash_all(CrashMode::kKill); }
 
     void crash_all(CrashMode mode);

@@ -16,8 +16,4 @@ void expect_space_after_deletion(Scenario& scenario);
 // the space is freed.
 void expect_space_after_deletion_and_restore(Scenario& scenario);
 
-// Destroys every node, log device and local disk, and restores the array from its bucket. Each volume must then hold a
-// prefix of its writes. With `is_flushed`, that prefix must include every acknowledged write.
-void expect_restore(Scenario& scenario, bool is_flushed);
-
 }  // namespace vdarray

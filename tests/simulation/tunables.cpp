@@ -80,6 +80,7 @@ Tunables generate_tunables(SimulationRandom& random) {
                                .spike_maximum = 300ms},
             .listing_page_size = random.choose_from<size_t>({3, 10, 1000}),
             .workload = workload,
+            .has_drill = random.generate_bool(0.15),
             .has_volume_churn = random.generate_bool(0.4),
             .fault_scope = random.choose_from({kWithinBudget, kWithinBudget, kWithinBudget, kWithinBudget,
                                                kTransientExcess, kTransientExcess, kTransientExcess, kDataLoss})};

@@ -33,6 +33,7 @@ struct Tunables {
     LatencyModel bucket_latency;
     size_t listing_page_size = 0;
     WorkloadOptions workload;
+    bool has_drill = false;  // See RecoveryDrill.
     bool has_volume_churn = false;
     FaultScope fault_scope = FaultScope::kWithinBudget;
 };

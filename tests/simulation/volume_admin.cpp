@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/catalog_edits.h"
+#include "admin/holds.h"
 
 namespace vdarray {
 
@@ -82,6 +83,24 @@ Task<> VolumeAdmin::delete_volume(VolumeWorkload& workload) {
     });
     while ((co_await read_catalog())->volumes.contains(id)) co_await sleep_for(kRetryDelay);
     workload.stop();
+}
+
+Task<> VolumeAdmin::create_hold(std::string name) {
+    const CatalogSnapshot catalog = co_await update_catalog([name](Catalog& catalog) {
+        const Status status = add_hold(catalog, name, 0);
+        return absl::IsAlreadyExists(status) ? Status() : status;
+    });
+    const HoldId id = catalog->holds.rbegin()->first;
+    while ((co_await read_catalog())->holds.at(id).state != HoldState::kActive) co_await sleep_for(kRetryDelay);
+}
+
+Task<> VolumeAdmin::release_hold(std::string name) {
+    co_await update_catalog([name](Catalog& catalog) {
+        const Status status = vdarray::release_hold(catalog, name);
+        return absl::IsNotFound(status) ? Status() : status;
+    });
+    const auto has_name = [&](const auto& entry) { return entry.second.name == name; };
+    while (std::ranges::any_of((co_await read_catalog())->holds, has_name)) co_await sleep_for(kRetryDelay);
 }
 
 Task<> VolumeAdmin::run_volume_life_cycle() {

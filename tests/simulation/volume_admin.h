@@ -19,6 +19,9 @@ public:
     Task<> delete_volume(VolumeWorkload& workload);
     // Takes one volume through creation, use, growth and deletion.
     Task<> run_volume_life_cycle();
+    // These return once the hold is active, and once it is removed.
+    Task<> create_hold(std::string name);
+    Task<> release_hold(std::string name);
 
 private:
     Task<CatalogSnapshot> read_catalog();

@@ -62,6 +62,7 @@ public:
     Task<> commit_checkpoint(Checkpoint checkpoint) override;
     Task<> wait_until_checkpoint_is_copied() override;
     Task<> confirm_epoch() override;
+    bool is_segment_held(const SegmentId& /*segment*/) const override { return false; }
     bool is_nearly_full() const override { return false; }
 
 private:

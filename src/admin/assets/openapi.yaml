@@ -66,6 +66,27 @@ paths:
       responses: &empty_responses
         "200": {description: Done., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/holds:
+    get:
+      operationId: listHolds
+      summary: List the holds.
+      responses: &hold_responses
+        "200":
+          description: The holds, oldest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Holds"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addHold
+      summary: Start a hold of every write acknowledged so far. It can be used once its state is active.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [name], properties: {name: {$ref: "#/components/schemas/Name"}}}
+      responses: *hold_responses
+  /v1/holds/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    delete: {operationId: releaseHold, summary: Start the release of a hold., responses: *empty_responses}
   /v1/hosts:
     get:
       operationId: listHosts
@@ -216,6 +237,14 @@ components:
         iops_limit: {type: integer, description: "Requests per second and controller. 0: no limit."}
         bandwidth_limit: {type: integer, description: "Bytes per second and controller. 0: no limit."}
         is_attached: {type: boolean}
+    Holds:
+      type: array
+      items:
+        type: object
+        properties:
+          name: {$ref: "#/components/schemas/Name"}
+          state: {enum: [pending, active, releasing]}
+          creation_time: {type: string, format: date-time}
     Host:
       type: object
       properties:
@@ -252,6 +281,14 @@ components:
           description: "healthy: full failure budget and nothing to refill. stalled: some volume's writes wait."
         array_name: {type: string}
         array_id: {type: string, description: The prefix of the array's keys in the bucket.}
+        restore:
+          type: [object, "null"]
+          description: Null unless a restore made the array.
+          properties:
+            source_array_id: {type: string}
+            is_drill: {type: boolean, description: Whether the volumes got new NVMe identifiers.}
+            is_source_needed: {type: boolean, description: False once every live strip is under the array's prefix.}
+        holds: {$ref: "#/components/schemas/Holds"}
         version: {type: string}
         reported_by: {type: string}
         is_serving: {type: boolean, description: Whether the reporting controller accepts clients.}

@@ -31,6 +31,8 @@ void check_redundancy(HealthAssessment& assessment);
 
 void check_local_disks(HealthAssessment& assessment);
 
+void check_restore(HealthAssessment& assessment);
+
 void check_capacity(HealthAssessment& assessment);
 
 void check_node_placement(HealthAssessment& assessment);

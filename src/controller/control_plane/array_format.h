@@ -1,30 +1,31 @@
-// The two explicit ways to put an array on blank drives. Both are resumable, and need every drive to respond.
+// Puts an array on blank drives. Formatting is resumable, and needs every drive to respond.
 #pragma once
 
-#include "controller/array_status.h"
+#include "controller/catalog.h"
+#include "log/drive_group.h"
 
 namespace vdarray {
 
-// Gives kAlreadyExists if a drive belongs to an array that has been in service.
+// Writes first roots. They have no view, and a controller's first fence gives a drive one, which ends the formatting.
+class ArrayFormatter {
+public:
+    ArrayFormatter(const Runtime& runtime, const Config& config);
+
+    // Returns the newest root of an array whose formatting has begun, or a default root if every drive is blank. Gives
+    // kAlreadyExists if a drive belongs to an array that has been in service.
+    Task<Result<Root>> inspect_drives();
+    // Stores a root of `epoch` for each shard of `catalog`, with the checkpoint and lineage that it has in `roots`.
+    Task<Status> store_roots(Catalog catalog, Epoch epoch, std::map<ShardId, Root> roots);
+
+private:
+    Task<Result<bool>> has_been_in_service(size_t group_index, size_t slot);
+    Task<Status> write_objects(const std::map<ShardId, Root>& roots);
+
+    Runtime runtime_;
+    std::vector<std::unique_ptr<DriveGroup>> groups_;
+    Root newest_root_;
+};
+
 Task<Result<ArrayId>> create_array(Runtime runtime, const Config& config);
-
-struct RestoreOptions {
-    std::optional<ArrayId> array_id;  // May be absent if the bucket holds one array.
-    // Restores a shard that has strips but no root copy as empty, which deletes the strips. Otherwise it is an error.
-    bool discard_shards_without_root = false;
-};
-
-struct RestoredShard {
-    ShardId shard = 0;
-    Sequence sequence = 0;  // The shard holds exactly the writes up to this one.
-};
-
-struct RestoredArray {
-    ArrayId array_id = 0;
-    std::vector<RestoredShard> shards;
-};
-
-// Rebuilds the array from the roots in its bucket.
-Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config, RestoreOptions options);
 
 }  // namespace vdarray

@@ -5,6 +5,8 @@
 #include "common/failure_timer.h"
 #include "common/mutation.h"
 #include "controller/control_plane/election.h"
+#include "controller/control_plane/hold_service.h"
+#include "controller/control_plane/source_monitor.h"
 #include "controller/control_plane/topology_discovery.h"
 
 namespace vdarray {
@@ -40,6 +42,7 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
     tasks_.spawn(run_balancing());
     tasks_.spawn(run_fill_measurement());
     tasks_.spawn(announce_catalog_versions());
+    tasks_.spawn(watch_source_array(runtime_, catalog_, is_restore_source_running_));
 }
 
 Task<> Coordinator::run_roles() {
@@ -66,6 +69,7 @@ Task<> Coordinator::run_roles() {
 
 Task<> Coordinator::run_election_round(Instant start_time) {
     const DriveSurvey survey = co_await drives_.take_survey();
+    if (const Status status = check_array_id(survey); !status.ok()) co_return on_fatal_error_(status);
     const Duration elapsed = runtime_.executor.get_time() - start_time;
     const bool has_waited = elapsed > 2 * config_.array.failure_timeout;
     if (!survey.has_catalog_quorum || survey.catalog_epoch == Epoch{}) {
@@ -94,6 +98,17 @@ Task<> Coordinator::run_election_round(Instant start_time) {
     // The random part keeps two controllers from fencing each other in step.
     const Duration interval = config_.array.heartbeat_interval / (has_waited ? 1 : 5);
     co_await changed_.wait_for(interval / 2 + Duration(runtime_.random.generate_below(interval.count() / 2 + 1)));
+}
+
+// A controller can outlive its array, whose drives a restore has replaced. Its catalog and its clients' requests must
+// not reach the new array.
+Status Coordinator::check_array_id(const DriveSurvey& survey) const {
+    const CatalogSnapshot& catalog = catalog_.get_snapshot();
+    if (!catalog || !survey.has_catalog_quorum || survey.array_id == 0 || survey.array_id == catalog->array_id)
+        return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "this process has served array {:016x}, and its drives now belong to array {:016x}; restart it",
+                      catalog->array_id, survey.array_id);
 }
 
 Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
@@ -128,6 +143,8 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     role_tasks_.spawn(forward_result(catalog_.get_log()->wait_until_lost(), [this](Unit) { end_role(); }));
     role_tasks_.spawn(open_ports());
     role_tasks_.spawn(admit_follower());
+    role_tasks_.spawn(run_hold_service(runtime_, catalog_, [this] { return get_status(); }));
+    role_tasks_.spawn(release_source_when_copied(catalog_, [this] { return get_status(); }));
 }
 
 Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
@@ -156,6 +173,10 @@ Task<> Coordinator::admit_follower() {
 Task<> Coordinator::follow_leader(Epoch view) {
     session_view_ = view;
     session_state_ = SessionState::kStarting;
+    if (catalog_.get_snapshot()) {
+        if (const Status status = check_array_id(co_await drives_.take_survey()); !status.ok())
+            co_return on_fatal_error_(status);
+    }
     catalog_.start_following(view);
     workers_.post_to_all([view](Worker& worker) { worker.set_session(view); });
     if (!(co_await catalog_.read()).ok()) co_return end_role();

@@ -57,6 +57,7 @@ private:
 
     Task<> run_roles();
     Task<> run_election_round(Instant start_time);
+    Status check_array_id(const DriveSurvey& survey) const;
     Task<> try_to_lead(const DriveSurvey& survey);
     Task<Result<Catalog>> load_catalog(const Root& root);
     Task<> admit_follower();
@@ -103,6 +104,7 @@ private:
     SessionState session_state_ = SessionState::kNone;
     RoleChange pending_change_ = RoleChange::kNone;
     bool are_ports_open_ = false;
+    bool is_restore_source_running_ = false;
     bool has_reported_worker_mismatch_ = false;
     std::string catalog_problem_;
     ShardOutage catalog_outage_;

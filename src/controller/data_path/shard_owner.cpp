@@ -51,20 +51,30 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
       tasks_(executor_) {
     const Root& root = log_.get_root();
     const Config::Controller& limits = options.config.controller;
+    ShardAddress address{root.array_id, root.shard, catalog_->topology.original_drive_group_count, root.lineage};
+    if (catalog_->restore.needed_source_ids.empty()) address.lineage.source_ids = {};
     store_ = make_store(
         {.runtime = options.runtime,
          .config = options.config,
          .log = *this,
          .storage = options.storage,
          .background_threads = options.background_threads,
-         .address = {root.array_id, root.shard, catalog_->topology.original_drive_group_count, root.lineage},
+         .address = address,
          .shard_count = catalog_->shard_count,
          .epoch = root.epoch,
          .checkpoint = root.checkpoint,
          .last_recovered_sequence = root.commit_sequence,
          .write_buffer_size = limits.write_buffer_size / divide_rounding_up(catalog_->shard_count, kControllerCount),
          .map_cache_size = limits.map_cache_size / catalog_->shard_count});
+    holds_.emplace(ShardHolds::Options{options.runtime, log_, *store_, address,
+                                       options.background_threads[root.shard % options.background_threads.size()]});
+    apply_catalog();
     tasks_.spawn(deliver_early_results());
+}
+
+void ShardOwner::apply_catalog() {
+    holds_->apply_catalog(*catalog_);
+    if (catalog_->restore.needed_source_ids.empty()) store_->forget_restore_sources();
 }
 
 void ShardOwner::submit(Piece piece) {
@@ -220,7 +230,9 @@ ShardStatus ShardOwner::get_status() const {
             .redundancy = failed_reads_.add_volumes(store.redundancy),
             .has_inherited_records = log_.has_inherited_records(),
             .load = load_.get_load(),
-            .outage = log_.get_outage()};
+            .outage = log_.get_outage(),
+            .holds = holds_->get_status(),
+            .lost_map_volume_limit = log_.get_root().lineage.lost_map_volume_limit};
 }
 
 }  // namespace vdarray

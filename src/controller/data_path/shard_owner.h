@@ -7,6 +7,7 @@
 #include "controller/data_path/applied_piece_table.h"
 #include "controller/data_path/failed_reads.h"
 #include "controller/data_path/load_meter.h"
+#include "controller/data_path/shard_holds.h"
 #include "controller/data_path/split_read.h"
 #include "controller/data_path/writer_table.h"
 #include "log/shard_log.h"
@@ -45,6 +46,8 @@ public:
     Task<> flush() { return log_.flush(); }
     Future<> wait_until_lost() const { return log_.wait_until_lost(); }
     void set_pool_space(const PoolSpace& space) { store_->set_pool_space(space); }
+    // Called when Options::catalog has changed.
+    void apply_catalog();
     ShardStatus get_status() const;
 
 private:
@@ -57,6 +60,7 @@ private:
     Task<> wait_until_checkpoint_is_copied() override { return log_.get_backup().wait_until_copied(); }
     Task<> confirm_epoch() override;
     bool is_nearly_full() const override { return log_.get_backpressure() > 0; }
+    bool is_segment_held(const SegmentId& segment) const override { return holds_->is_segment_held(segment); }
 
     double get_backpressure() const override;
     bool try_to_admit(Piece& piece) override;
@@ -91,6 +95,7 @@ private:
     ShardLog log_;
     std::unique_ptr<Store> store_;
     FailedReads failed_reads_;
+    std::optional<ShardHolds> holds_;
     TaskScope tasks_;
 };
 

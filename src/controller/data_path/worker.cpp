@@ -154,6 +154,7 @@ void Worker::set_catalog(CatalogSnapshot catalog) {
     if (catalog_ && catalog->version <= catalog_->version) return;
     catalog_ = std::move(catalog);
     limiter_.set_limits(*catalog_);
+    shards_.visit_owners([](ShardId, ShardOwner& owner) { owner.apply_catalog(); });
     for (const std::unique_ptr<ShardRouter>& router : routers_) {
         if (router) router->remove_idle_volumes();
     }

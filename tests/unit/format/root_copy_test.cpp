@@ -23,5 +23,18 @@ TEST(RootCopyTest, SurvivesAnyFlippedBitAndDetectsDamageInBothHalves) {
     }
 }
 
+TEST(RootCopyTest, ParsesOnlyTheKeysThatItFormats) {
+    for (const HoldId hold_id : {kNoHold, HoldId{0xabc}}) {
+        const std::string name = format_root_copy_key({7, hold_id, kCatalogShard, Epoch{9}, 11});
+        const RootCopyKey key = parse_root_copy_key(name).value();
+        EXPECT_EQ(std::tuple(key.array_id, key.hold_id, key.shard, key.epoch.value, key.revision),
+                  std::tuple(7U, hold_id, kCatalogShard, 9U, 11U));
+        EXPECT_FALSE(parse_root_copy_key(name + "0"));
+        for (size_t index = 0; index < name.size(); ++index) {
+            EXPECT_FALSE(parse_root_copy_key(std::string(name).replace(index, 1, "z"))) << index;
+        }
+    }
+}
+
 }  // namespace
 }  // namespace vdarray

@@ -1,0 +1,169 @@
+#include "cli/restore_command.h"
+
+#include <absl/strings/numbers.h>
+
+#include "cli/output.h"
+#include "common/unix_time.h"
+#include "local/array_setup.h"
+
+namespace vdarray {
+namespace {
+
+std::string format_array_id(ArrayId array_id) { return fmt::format("{:016x}", array_id); }
+
+Json describe_volumes(const RestorePoint& point) {
+    Json volumes = Json::array();
+    for (const InspectedVolume& volume : point.list_volumes()) {
+        volumes.push_back(
+            {{"name", volume.name},
+             {"restore_point", volume.restore_point_ms == 0 ? Json() : Json(format_unix_time(volume.restore_point_ms))},
+             {"data", volume.is_unreadable ? "missing"
+                      : volume.is_degraded ? "degraded"
+                                           : "complete"}});
+    }
+    return volumes;
+}
+
+void print_volumes(const RestorePoint& point) {
+    Table table = {{"VOLUME", "RESTORE POINT", "DATA"}};
+    for (const Json& volume : describe_volumes(point)) {
+        table.push_back({volume.at("name"), format_cell(volume.at("restore_point")), volume.at("data")});
+    }
+    print_table(table);
+}
+
+Json describe_restored_array(const RestoredArray& array) {
+    Json shards = Json::array();
+    for (const InspectedShard& shard : array.source.shards) {
+        shards.push_back({{"shard", shard.root.shard}, {"sequence", shard.root.checkpoint.flushed_sequence}});
+    }
+    return {{"array_id", format_array_id(array.catalog.array_id)},
+            {"source_array_id", format_array_id(array.catalog.restore.source_id)},
+            {"is_drill", array.catalog.restore.is_drill},
+            {"is_source_running", array.is_source_running},
+            {"missing_strip_count", array.source.count_missing_strips()},
+            {"volumes", describe_volumes(array.source)},
+            {"shards", shards}};
+}
+
+void print_restored_array(const RestoredArray& array) {
+    const RestoreRecord& restore = array.catalog.restore;
+    print_volumes(array.source);
+    fmt::print("\nRestored array {:016x} as the new array {:016x}. Start the controllers.\n", restore.source_id,
+               array.catalog.array_id);
+    if (!restore.needed_source_ids.empty()) {
+        fmt::print(
+            "Keep the objects of array {:016x} until `vdarray status` says that the source is no longer needed.\n",
+            fmt::join(restore.needed_source_ids, ", "));
+    }
+    if (array.is_source_running) {
+        fmt::print(
+            "The source is running, so this is a drill, whose volumes have new NVMe identifiers. To replace the\n"
+            "source instead, stop its controllers and repeat this command before you start the new ones.\n");
+    } else if (!restore.is_drill) {
+        fmt::print(
+            "The volumes keep their NVMe identifiers. If the source is to run again, repeat this command with "
+            "--drill.\n");
+    }
+}
+
+Status restore_array_from_file(const std::string& config_path, const RestoreOptions& options, bool is_json) {
+    const Result<Config> config = load_node_config(config_path);
+    RETURN_IF_ERROR(config.status());
+    const Result<RestoredArray> array = run_restore_array(*config, options);
+    RETURN_IF_ERROR(array.status());
+    is_json ? fmt::print("{}\n", format_json(describe_restored_array(*array))) : print_restored_array(*array);
+    if (array->is_source_running && options.source.hold_name.empty()) {
+        fmt::print(stderr,
+                   "warning: the running source can delete objects before the drill has copied them. Run\n"
+                   "`vdarray array hold NAME` on the source, and repeat this command with --hold NAME.\n");
+    }
+    return {};
+}
+
+Status check_is_whole(const RestorePoint& point) {
+    if (const auto names = point.list_volume_names(&InspectedVolume::is_unreadable); !names.empty()) {
+        return make_error(StatusCode::kDataLoss, "volumes of array {:016x} with missing data: {}",
+                          point.catalog.array_id, fmt::join(names, ", "));
+    }
+    if (point.count_missing_strips() == 0) return {};
+    return make_error(StatusCode::kDataLoss,
+                      "array {:016x} lacks {} strip(s) but no data; volumes with missing redundancy: {}",
+                      point.catalog.array_id, point.count_missing_strips(),
+                      format_cell(point.list_volume_names(&InspectedVolume::is_degraded)));
+}
+
+Json describe_verification(const RestorePoint& point) {
+    uint64_t segment_count = 0;
+    for (const InspectedShard& shard : point.shards) segment_count += shard.segment_count;
+    Json source_ids = Json::array();
+    for (const ArrayId array_id : point.list_array_ids()) {
+        if (array_id != point.catalog.array_id) source_ids.push_back(format_array_id(array_id));
+    }
+    return {{"array_id", format_array_id(point.catalog.array_id)},
+            {"segment_count", segment_count},
+            {"missing_strip_count", point.count_missing_strips()},
+            {"needed_source_ids", source_ids},
+            {"volumes", describe_volumes(point)}};
+}
+
+void print_verification(const RestorePoint& point) {
+    const Json result = describe_verification(point);
+    print_table({{"Array", result.at("array_id")},
+                 {"Live segments", format_cell(result.at("segment_count"))},
+                 {"Missing strips", format_cell(result.at("missing_strip_count"))},
+                 {"Needs the objects of", format_cell(result.at("needed_source_ids"))}});
+    fmt::print("\n");
+    print_volumes(point);
+    fmt::print("\n");
+}
+
+}  // namespace
+
+std::shared_ptr<ArraySelection> add_selection_options(CLI::App& command) {
+    auto selection = std::make_shared<ArraySelection>();
+    const auto parse_array_id = [selection](const std::string& text) {
+        if (absl::SimpleHexAtoi(text, &selection->array_id.emplace())) return;
+        throw CLI::ValidationError(fmt::format(
+            "array id {:?} is not valid; use the 16 hexadecimal digits that start its keys in the bucket", text));
+    };
+    command.add_option_function<std::string>("--array-id", parse_array_id, "Needed if the bucket holds several arrays")
+        ->type_name("ID");
+    command.add_option("--hold", selection->hold_name, "Use the restore point of this hold instead of the newest")
+        ->type_name("NAME")
+        ->check(make_non_empty_check());
+    return selection;
+}
+
+Status verify_bucket(const std::string& config_path, const ArraySelection& selection, bool reads_data, bool is_json) {
+    const Result<std::vector<RestorePoint>> points = run_inspect_bucket(config_path, selection, reads_data);
+    RETURN_IF_ERROR(points.status());
+    Status status;
+    Json arrays = Json::array();
+    for (const RestorePoint& point : *points) {
+        status.Update(check_is_whole(point));
+        is_json ? arrays.push_back(describe_verification(point)) : print_verification(point);
+    }
+    if (is_json) fmt::print("{}\n", format_json({{"is_whole", status.ok()}, {"arrays", arrays}}));
+    if (!is_json && status.ok()) fmt::print("Every live segment is whole.\n");
+    return status;
+}
+
+void add_restore_command(CLI::App& group) {
+    CLI::App& command =
+        *group.add_subcommand("restore", "Format blank drives as a new array with the volumes of one in a bucket");
+    command.footer("The source is only read. Writes that it had not flushed are not restored.");
+    const auto config_path = std::make_shared<std::string>();
+    add_config_option(command, *config_path);
+    const auto selection = add_selection_options(command);
+    const auto accepts_data_loss =
+        add_flag(command, "--accept-data-loss", "Continue if data is missing; reads of the lost ranges then fail");
+    const auto is_drill =
+        add_flag(command, "--drill", "Give the volumes new NVMe identifiers; implied if the source is running");
+    const auto is_json = add_flag(command, "--json", "Print the result as JSON");
+    set_action(command, [=] {
+        return restore_array_from_file(*config_path, {*selection, *accepts_data_loss, *is_drill}, *is_json);
+    });
+}
+
+}  // namespace vdarray

@@ -1,0 +1,67 @@
+#include "controller/control_plane/hold_service.h"
+
+#include "common/mutation.h"
+#include "io/retry.h"
+#include "log/root_copies.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+
+Task<Status> activate_hold(Runtime runtime, CatalogService& catalog, HoldId id) {
+    CO_RETURN_IF_ERROR(co_await write_root_copy(runtime, catalog.get_log()->get_root(), id));
+    const CatalogUpdate update = [id](Catalog& updated) {
+        const auto hold = updated.holds.find(id);
+        if (hold != updated.holds.end() && hold->second.state == HoldState::kPending) {
+            hold->second.state = HoldState::kActive;
+        }
+        return Status();
+    };
+    co_return (co_await catalog.update(update)).status();
+}
+
+// Also deletes the root copies of earlier holds whose upload ended after their release.
+Task<Status> remove_hold(Runtime runtime, CatalogService& catalog, HoldId id) {
+    const CatalogSnapshot snapshot = catalog.get_snapshot();
+    Result<std::vector<RootCopyKey>> keys = co_await list_root_copies(runtime, get_holds_prefix(snapshot->array_id));
+    CO_RETURN_IF_ERROR(keys.status());
+    std::ranges::reverse(*keys);  // The catalog of a hold is deleted first.
+    for (const RootCopyKey& key : *keys) {
+        if (key.hold_id != id && (key.hold_id >= snapshot->next_hold_id || snapshot->holds.contains(key.hold_id)))
+            continue;
+        CO_RETURN_IF_ERROR(co_await retry_request(
+            runtime.random, [&] { return runtime.object_store.delete_object(format_root_copy_key(key)); }));
+    }
+    const CatalogUpdate update = [id](Catalog& updated) {
+        updated.holds.erase(id);
+        return Status();
+    };
+    co_return (co_await catalog.update(update)).status();
+}
+
+}  // namespace
+
+// A step that fails is repeated in the next iteration.
+Task<> run_hold_service(Runtime runtime, CatalogService& catalog, std::function<Task<ArrayStatus>()> get_status) {
+    const auto is_active = [](const auto& entry) { return entry.second.state == HoldState::kActive; };
+    while (true) {
+        while (std::ranges::all_of(catalog.get_snapshot()->holds, is_active)) co_await catalog.get_changed().wait();
+        const ArrayStatus status = co_await get_status();
+        const CatalogSnapshot snapshot = catalog.get_snapshot();
+        for (const auto& [id, hold] : snapshot->holds) {
+            const auto has_taken_hold = [id](const ShardStatus& shard) {
+                return std::ranges::count(shard.holds.taken_ids, id) > 0 ||
+                       !is_rule_enabled(Rule::kHoldNeedsEveryShard);
+            };
+            if (hold.state == HoldState::kReleasing) {
+                (co_await remove_hold(runtime, catalog, id)).IgnoreError();
+            } else if (hold.state == HoldState::kPending && std::ranges::all_of(status.shards, has_taken_hold)) {
+                (co_await activate_hold(runtime, catalog, id)).IgnoreError();
+            }
+        }
+        co_await sleep_for(kPollInterval);
+    }
+}
+
+}  // namespace vdarray

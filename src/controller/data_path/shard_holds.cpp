@@ -1,0 +1,116 @@
+#include "controller/data_path/shard_holds.h"
+
+#include "common/mutation.h"
+#include "io/retry.h"
+#include "log/root_copies.h"
+#include "store/manifest.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kVerificationInterval = 30s;
+
+bool is_damage(const Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
+
+Task<Result<std::vector<SegmentId>>> list_manifest_segments(ChunkReader reader, Bytes encoded_state) {
+    const Result<RunList> runs = co_await load_runs(reader, decode_manifest_state(encoded_state));
+    CO_RETURN_IF_ERROR(runs.status());
+    std::vector<SegmentId> segments;
+    for (const RunMerger merger(reader, *runs); const SegmentUsage& segment : merger.get_segments()) {
+        segments.push_back(segment.id);
+    }
+    std::ranges::sort(segments);
+    co_return segments;
+}
+
+}  // namespace
+
+ShardHolds::ShardHolds(const Options& options) : options_(options) {
+    if (!is_rule_enabled(Rule::kSuccessorKeepsHolds)) return;
+    for (const HeldRoot& held_root : options_.log.get_root().held_roots) {
+        Entry& entry = entries_.try_emplace(held_root.hold_id, options_.runtime.executor).first->second;
+        entry.epoch = held_root.epoch;
+        entry.tasks.spawn(load_hold(held_root, entry));
+    }
+}
+
+void ShardHolds::apply_catalog(const Catalog& catalog) {
+    // The root can name a hold that this worker's catalog does not have yet.
+    const auto is_released = [&](const auto& entry) {
+        return entry.first < catalog.next_hold_id && !catalog.holds.contains(entry.first);
+    };
+    for (const auto& entry : entries_) {
+        if (is_released(entry)) options_.log.remove_held_root(entry.first);
+    }
+    if (std::erase_if(entries_, is_released) > 0) options_.store.request_orphan_sweep();
+    for (const auto& [id, hold] : catalog.holds) {
+        if (hold.state != HoldState::kPending) continue;
+        const auto [position, is_new] = entries_.try_emplace(id, options_.runtime.executor);
+        if (is_new) position->second.tasks.spawn(take_hold(id, position->second));
+    }
+}
+
+bool ShardHolds::is_segment_held(const SegmentId& segment) const {
+    return is_rule_enabled(Rule::kKeepHeldSegments) && std::ranges::any_of(entries_, [&](const auto& item) {
+               const Entry& entry = item.second;
+               return entry.segments ? std::ranges::binary_search(*entry.segments, segment)
+                                     : segment.epoch <= entry.epoch;
+           });
+}
+
+ShardHoldStatus ShardHolds::get_status() const {
+    ShardHoldStatus status;
+    for (const HeldRoot& held_root : options_.log.get_root().held_roots) status.taken_ids.push_back(held_root.hold_id);
+    for (const auto& [id, entry] : entries_) {
+        if (entry.is_damaged) status.damaged_ids.push_back(id);
+    }
+    return status;
+}
+
+// An earlier owner may have uploaded a root for this hold without recording it. That root has a lower key.
+Task<> ShardHolds::take_hold(HoldId id, Entry& entry) {
+    const uint64_t start_time_ms = options_.runtime.executor.get_unix_time_ms();
+    co_await options_.log.flush();
+    Root root = options_.log.get_root();
+    root.checkpoint.restore_point_ms = std::max(root.checkpoint.restore_point_ms, start_time_ms);
+    entry.epoch = root.epoch;
+    for (Backoff backoff(options_.runtime.random); !(co_await write_root_copy(options_.runtime, root, id)).ok();) {
+        co_await backoff.wait();
+    }
+    const HeldRoot held_root{id, root.epoch, root.revision};
+    co_await options_.log.add_held_root(held_root);
+    co_await load_hold(held_root, entry);
+}
+
+Task<> ShardHolds::load_hold(HeldRoot held_root, Entry& entry) {
+    for (Backoff backoff(options_.runtime.random);; co_await backoff.wait()) {
+        Result<std::vector<SegmentId>> segments = co_await read_held_segments(held_root);
+        entry.is_damaged = is_damage(segments.status());
+        if (!segments.ok()) continue;
+        entry.segments = *std::move(segments);
+        break;
+    }
+    options_.store.request_orphan_sweep();
+    while (true) {
+        co_await sleep_for(kVerificationInterval);
+        const Status status = (co_await read_held_root(held_root)).status();
+        if (status.ok() || is_damage(status)) entry.is_damaged = !status.ok();
+    }
+}
+
+Task<Result<Root>> ShardHolds::read_held_root(const HeldRoot& held_root) const {
+    const ShardAddress& address = options_.address;
+    return read_root_copy(options_.runtime,
+                          {address.array_id, held_root.hold_id, address.shard, held_root.epoch, held_root.revision});
+}
+
+Task<Result<std::vector<SegmentId>>> ShardHolds::read_held_segments(HeldRoot held_root) const {
+    const Result<Root> root = co_await read_held_root(held_root);
+    CO_RETURN_IF_ERROR(root.status());
+    const ChunkReader reader{*options_.background_thread.storage, options_.address};
+    co_return co_await run_task_on(*options_.background_thread.tasks, [reader, state = root->checkpoint.state] {
+        return list_manifest_segments(reader, state);
+    });
+}
+
+}  // namespace vdarray

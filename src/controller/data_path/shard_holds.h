@@ -1,0 +1,52 @@
+// One shard's part of the holds in the catalog. See docs/recovery.md.
+//
+// Invariant: a held root is a committed one, and its segments are protected from the moment it is chosen. A segment is
+// deleted only after a committed root omits it, so no deletion that this or an earlier owner has started can affect a
+// held root. A hold counts once a later root records it, which binds every successor.
+#pragma once
+
+#include "controller/array_status.h"
+#include "controller/volume_service.h"
+#include "log/shard_log.h"
+
+namespace vdarray {
+
+class ShardHolds {
+public:
+    // The references outlive this object.
+    struct Options {
+        Runtime runtime;
+        ShardLog& log;
+        Store& store;
+        ShardAddress address;
+        BackgroundThread background_thread;
+    };
+
+    explicit ShardHolds(const Options& options);
+
+    // Takes the pending holds of `catalog`, and drops those that it has released.
+    void apply_catalog(const Catalog& catalog);
+    bool is_segment_held(const SegmentId& segment) const;
+    ShardHoldStatus get_status() const;
+
+private:
+    struct Entry {
+        explicit Entry(Executor& executor) : tasks(executor) {}
+
+        std::optional<Epoch> epoch;  // Of the held root. Absent until it is chosen.
+        // Ascending. While it is absent, every segment up to `epoch` is protected.
+        std::optional<std::vector<SegmentId>> segments;
+        bool is_damaged = false;
+        TaskScope tasks;
+    };
+
+    Task<> take_hold(HoldId id, Entry& entry);
+    Task<> load_hold(HeldRoot held_root, Entry& entry);
+    Task<Result<Root>> read_held_root(const HeldRoot& held_root) const;
+    Task<Result<std::vector<SegmentId>>> read_held_segments(HeldRoot held_root) const;
+
+    Options options_;
+    std::map<HoldId, Entry> entries_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,69 @@
+#include "log/root_copies.h"
+
+#include <set>
+
+#include "format/root_copy.h"
+#include "io/object_listing.h"
+
+namespace vdarray {
+
+Task<Status> write_root_copy(Runtime runtime, Root root, HoldId hold_id) {
+    const std::string key = format_root_copy_key({root.array_id, hold_id, root.shard, root.epoch, root.revision});
+    const Buffer object = encode_root_copy(root);
+    co_return co_await retry_request(runtime.random, [&] { return runtime.object_store.put_object(key, object); });
+}
+
+Task<Result<Root>> read_root_copy(Runtime runtime, RootCopyKey key) {
+    const std::string name = format_root_copy_key(key);
+    const Result<Buffer> object =
+        co_await retry_request(runtime.random, [&] { return runtime.object_store.get_object(name, std::nullopt); });
+    CO_RETURN_IF_ERROR(object.status());
+    Result<Root> root = decode_root_copy(name, *object);
+    if (!root.ok() || (root->array_id == key.array_id && root->shard == key.shard)) co_return root;
+    co_return make_error(StatusCode::kDataLoss, "object {} holds the root of shard {} of array {:016x}", name,
+                         root->shard, root->array_id);
+}
+
+Task<Result<std::vector<RootCopyKey>>> list_root_copies(Runtime runtime, std::string prefix) {
+    const auto objects = co_await list_all_objects(runtime.object_store, runtime.random, std::move(prefix));
+    CO_RETURN_IF_ERROR(objects.status());
+    std::vector<RootCopyKey> keys;
+    for (const FileEntry& object : *objects) {
+        if (const std::optional<RootCopyKey> key = parse_root_copy_key(object.name)) keys.push_back(*key);
+    }
+    co_return keys;
+}
+
+// A running array can replace the copy between the listing and the read.
+Task<Result<Root>> read_newest_root_copy(Runtime runtime, ArrayId array_id, HoldId hold_id, ShardId shard) {
+    constexpr int kMaxAttemptCount = 5;
+    const std::string prefix = get_shard_roots_prefix(array_id, hold_id, shard);
+    for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+        const Result<std::vector<RootCopyKey>> keys = co_await list_root_copies(runtime, prefix);
+        CO_RETURN_IF_ERROR(keys.status());
+        if (keys->empty()) break;
+        Result<Root> root = co_await read_root_copy(runtime, keys->back());
+        if (!absl::IsNotFound(root.status())) co_return root;
+    }
+    co_return make_error(StatusCode::kNotFound, "the bucket holds no root copy under {}", prefix);
+}
+
+Task<Result<std::map<ShardId, Root>>> read_newest_root_copies(Runtime runtime, ArrayId array_id, HoldId hold_id) {
+    const auto keys = co_await list_root_copies(runtime, get_roots_prefix(array_id, hold_id));
+    CO_RETURN_IF_ERROR(keys.status());
+    std::set<ShardId> shards;
+    std::vector<Task<Result<Root>>> reads;
+    for (const RootCopyKey& key : *keys) {
+        if (shards.insert(key.shard).second)
+            reads.push_back(read_newest_root_copy(runtime, array_id, hold_id, key.shard));
+    }
+    std::map<ShardId, Root> roots;
+    for (const Result<Root>& root : co_await await_all(std::move(reads))) {
+        if (absl::IsDataLoss(root.status())) continue;
+        CO_RETURN_IF_ERROR(root.status());
+        roots[root->shard] = *root;
+    }
+    co_return roots;
+}
+
+}  // namespace vdarray

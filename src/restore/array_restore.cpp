@@ -1,0 +1,131 @@
+#include "restore/array_restore.h"
+
+#include <fmt/format.h>
+
+#include "common/mutation.h"
+#include "controller/control_plane/array_format.h"
+#include "segment/restore_source.h"
+
+namespace vdarray {
+namespace {
+
+// The copies in the bucket can be older than the last epoch and the last volume id that the source used.
+constexpr uint32_t kRestoredEpochGap = 1U << 16;
+constexpr VolumeId kRestoredVolumeIdGap = 1U << 16;
+
+// Drives keep the array id of their first root, so an interrupted restore continues under that id and with its source.
+Status select_started_source(const Root& started_root, ArraySelection& selection) {
+    const ArrayId source_id = started_root.lineage.source_ids.front();
+    if (started_root.array_id == 0) return {};
+    if (source_id == 0) {
+        return make_error(StatusCode::kAlreadyExists, "the drives belong to array {:016x}; every drive must be blank",
+                          started_root.array_id);
+    }
+    if (selection.array_id.value_or(source_id) != source_id) {
+        return make_error(
+            StatusCode::kAlreadyExists,
+            "the drives hold a restore of array {:016x}; to restore another array, every drive must be blank",
+            source_id);
+    }
+    selection.array_id = source_id;
+    return {};
+}
+
+Status check_missing_data(const ArraySummary& source, const RestorePoint& point) {
+    const std::vector<std::string> names = point.list_volume_names(&InspectedVolume::is_unreadable);
+    if (names.empty() || !is_rule_enabled(Rule::kRefuseMissingData)) return {};
+    std::string advice;
+    if (const std::vector<ArrayId>& source_ids = point.catalog.restore.needed_source_ids; !source_ids.empty()) {
+        advice += fmt::format(
+            "It had not finished copying from array {:016x}; if that is in another bucket, name it in "
+            "[restore_source].\n",
+            fmt::join(source_ids, ", "));
+    }
+    for (const auto& [name, id] : source.hold_ids)
+        advice += fmt::format("--hold {} selects a held restore point.\n", name);
+    return make_error(StatusCode::kDataLoss,
+                      "array {:016x} lacks data of these volumes: {}\n{}Put the missing objects back, or add "
+                      "--accept-data-loss, after which reads of the lost ranges fail.",
+                      source.array_id, fmt::join(names, ", "), advice);
+}
+
+Result<Lineage> make_lineage(const RestorePoint& point, const Root& started_root) {
+    const Root& source = point.catalog_root;
+    uint32_t highest_counter = source.epoch.get_counter();
+    for (const InspectedShard& shard : point.shards)
+        highest_counter = std::max(highest_counter, shard.root.epoch.get_counter());
+    Lineage lineage{source.lineage.get_origin_id(source.array_id),
+                    std::max(started_root.epoch, Epoch::make(highest_counter + kRestoredEpochGap, 0, 0)),
+                    {source.array_id}};
+    std::copy_n(source.lineage.source_ids.begin(), Lineage::kMaxSourceCount - 1, lineage.source_ids.begin() + 1);
+    if (!point.list_array_ids().contains(source.lineage.source_ids.back())) return lineage;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "array {:016x} is the last of {} restores that have not finished copying, which is the limit; "
+                      "restore its source, array {:016x}",
+                      source.array_id, Lineage::kMaxSourceCount, source.lineage.source_ids.front());
+}
+
+Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_drill) {
+    const Catalog& source = point.catalog;
+    const std::set<ArrayId> source_ids = point.list_array_ids();
+    Catalog catalog = source;
+    ++catalog.version;
+    catalog.next_volume_id += kRestoredVolumeIdGap;
+    catalog.must_repeat_deletions = !catalog.recent_deletions.empty();
+    catalog.inherited_host_visible_id = is_drill ? 0 : source.get_host_visible_id();
+    catalog.restore = {source.array_id, is_drill, {source_ids.begin(), source_ids.end()}};
+    catalog.holds.clear();
+    catalog.bucket_locations.fill(get_bucket_location(config));
+    // The logs are empty, so they start where those of a new array do.
+    catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_group_count());
+    catalog.topology.original_drive_group_count = source.topology.original_drive_group_count;
+    return catalog;
+}
+
+std::map<ShardId, Root> make_roots(const RestorePoint& point, const Lineage& lineage) {
+    std::map<ShardId, Root> roots{{kCatalogShard, {.lineage = lineage}}};
+    for (const InspectedShard& shard : point.shards) {
+        Root& root = roots[shard.root.shard] = {.checkpoint = shard.root.checkpoint, .lineage = lineage};
+        root.lineage.lost_map_volume_limit = shard.root.lineage.lost_map_volume_limit;
+    }
+    return roots;
+}
+
+}  // namespace
+
+Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config, RestoreOptions options) {
+    ArrayFormatter formatter(runtime, config);
+    const Result<Root> started_root = co_await formatter.inspect_drives();
+    CO_RETURN_IF_ERROR(started_root.status());
+    CO_RETURN_IF_ERROR(select_started_source(*started_root, options.source));
+    const Result<std::vector<ArraySummary>> arrays = co_await select_arrays(runtime, options.source);
+    CO_RETURN_IF_ERROR(arrays.status());
+    if (arrays->size() > 1) {
+        co_return make_error(StatusCode::kInvalidArgument,
+                             "the bucket holds several arrays; choose one with --array-id:\n{}",
+                             describe_arrays(*arrays));
+    }
+    const ArraySummary& source = arrays->front();
+    // This can take seconds, so it precedes the inspection, whose result a running source outdates.
+    const bool is_source_running = co_await probe_array_activity(runtime, source.array_id) == ArrayActivity::kRunning;
+    Result<RestorePoint> point = co_await inspect_restore_point(runtime, config, source, {options.source.hold_name});
+    CO_RETURN_IF_ERROR(point.status());
+    if (const size_t drive_count = point->catalog.topology.drives.size(); drive_count > config.drives.size()) {
+        co_return make_error(StatusCode::kFailedPrecondition,
+                             "array {:016x} did not have {} drives; list {} in the configuration file", source.array_id,
+                             config.drives.size(), drive_count);
+    }
+    if (!options.accepts_data_loss) CO_RETURN_IF_ERROR(check_missing_data(source, *point));
+    const Result<Lineage> lineage = make_lineage(*point, *started_root);
+    CO_RETURN_IF_ERROR(lineage.status());
+
+    Catalog catalog = make_catalog(config, *point, options.is_drill || is_source_running);
+    if (is_rule_enabled(Rule::kRestoreUnderNewId)) {
+        catalog.array_id = started_root->array_id != 0 ? started_root->array_id : runtime.random.generate_id();
+    }
+    catalog.creation_time_ms = runtime.executor.get_unix_time_ms();
+    CO_RETURN_IF_ERROR(co_await formatter.store_roots(catalog, lineage->first_epoch, make_roots(*point, *lineage)));
+    co_return RestoredArray{std::move(catalog), *std::move(point), is_source_running};
+}
+
+}  // namespace vdarray

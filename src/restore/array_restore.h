@@ -1,0 +1,23 @@
+// `array restore`: formats blank drives as a new array that starts from a restore point of another one.
+#pragma once
+
+#include "restore/restore_point.h"
+
+namespace vdarray {
+
+struct RestoreOptions {
+    ArraySelection source;
+    bool accepts_data_loss = false;  // Otherwise missing data is an error.
+    bool is_drill = false;           // Gives the array its own host-visible identifiers. Implied by a running source.
+};
+
+struct RestoredArray {
+    Catalog catalog;
+    RestorePoint source;
+    bool is_source_running = false;
+};
+
+// Changes no object of the source. It can be repeated until a controller has started, and needs every drive to respond.
+Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config, RestoreOptions options);
+
+}  // namespace vdarray

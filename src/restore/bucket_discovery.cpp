@@ -1,0 +1,153 @@
+#include "restore/bucket_discovery.h"
+
+#include <charconv>
+
+#include "common/unix_time.h"
+#include "io/object_listing.h"
+#include "log/root_copies.h"
+#include "segment/restore_source.h"
+
+namespace vdarray {
+namespace {
+
+Task<Result<std::vector<ArrayId>>> list_array_prefixes(Runtime runtime) {
+    std::vector<ArrayId> array_ids;
+    std::string start_after;
+    while (true) {
+        const Result<ObjectListing> page =
+            co_await retry_request(runtime.random, [&] { return runtime.object_store.list_objects("", start_after); });
+        if (!page.ok()) {
+            co_return make_error(page.status().code(),
+                                 "cannot search the bucket for arrays: {}; --array-id avoids the search",
+                                 get_message(page.status()));
+        }
+        if (page->objects.empty()) co_return array_ids;
+        for (const FileEntry& object : page->objects) {
+            ArrayId array_id = 0;
+            std::from_chars(object.name.data(), object.name.data() + object.name.size(), array_id, 16);
+            start_after = object.name;
+            if (!object.name.starts_with(get_array_prefix(array_id))) continue;
+            array_ids.push_back(array_id);
+            start_after = get_key_after_prefix(get_array_prefix(array_id));
+            // A foreign key can sort after every key of the array.
+            start_after = std::max(start_after, object.name);
+            break;
+        }
+    }
+}
+
+Task<Status> find_holds(Runtime runtime, ArraySummary& array) {
+    const Result<std::vector<RootCopyKey>> keys = co_await list_root_copies(runtime, get_holds_prefix(array.array_id));
+    CO_RETURN_IF_ERROR(keys.status());
+    for (const RootCopyKey& key : *keys) {
+        if (key.shard != kCatalogShard) continue;
+        const Result<Root> root = co_await read_root_copy(runtime, key);
+        if (absl::IsNotFound(root.status()) || absl::IsDataLoss(root.status())) continue;
+        CO_RETURN_IF_ERROR(root.status());
+        Result<Catalog> catalog = decode_catalog(root->checkpoint.state);
+        CO_RETURN_IF_ERROR(catalog.status());
+        array.hold_ids[catalog->holds[key.hold_id].name] = key.hold_id;
+    }
+    co_return Status();
+}
+
+// Returns nothing if the prefix has no root copy, hold or strip.
+Task<Result<std::optional<ArraySummary>>> summarize_array(Runtime runtime, ArrayId array_id) {
+    ArraySummary array{array_id, &runtime.object_store,
+                       make_error(StatusCode::kNotFound, "the copy of its catalog is missing")};
+    const Result<std::map<ShardId, Root>> roots = co_await read_newest_root_copies(runtime, array_id, kNoHold);
+    CO_RETURN_IF_ERROR(roots.status());
+    CO_RETURN_IF_ERROR(co_await find_holds(runtime, array));
+    const Result<ObjectListing> strips = co_await retry_request(
+        runtime.random, [&] { return runtime.object_store.list_objects(get_strips_prefix(array_id), ""); });
+    CO_RETURN_IF_ERROR(strips.status());
+    array.has_served = !array.hold_ids.empty() || std::ranges::any_of(strips->objects, [](const FileEntry& object) {
+        return parse_object_key(object.name).has_value();
+    });
+    if (roots->empty() && !array.has_served) co_return std::nullopt;
+    for (const auto& [shard, root] : *roots) {
+        array.has_served |= root.view != Epoch{};
+        array.last_flush_ms = std::max(array.last_flush_ms, root.checkpoint.restore_point_ms);
+        if (shard == kCatalogShard) array.catalog = decode_catalog(root.checkpoint.state);
+    }
+    co_return array;
+}
+
+Task<Result<std::vector<ArraySummary>>> find_arrays(Runtime runtime, std::optional<ArrayId> array_id) {
+    std::vector<ArraySummary> arrays;
+    for (ObjectStore* object_store : get_object_stores(runtime)) {
+        const Runtime bucket = runtime.replace_object_store(*object_store);
+        Result<std::vector<ArrayId>> array_ids = std::vector{array_id.value_or(0)};
+        if (!array_id) array_ids = co_await list_array_prefixes(bucket);
+        CO_RETURN_IF_ERROR(array_ids.status());
+        for (const ArrayId id : *array_ids) {
+            if (std::ranges::count(arrays, id, &ArraySummary::array_id) > 0) continue;
+            Result<std::optional<ArraySummary>> array = co_await summarize_array(bucket, id);
+            CO_RETURN_IF_ERROR(array.status());
+            if (array->has_value()) arrays.push_back(**std::move(array));
+        }
+    }
+    co_return arrays;
+}
+
+bool is_drill(const ArraySummary& array) { return array.catalog.ok() && array.catalog->restore.is_drill; }
+
+// A drill can have become the production array, in which case it has the later writes.
+bool is_disposable(const ArraySummary& array, std::span<const ArraySummary> arrays) {
+    if (!array.catalog.ok()) return false;
+    const auto source = std::ranges::find(arrays, array.catalog->restore.source_id, &ArraySummary::array_id);
+    if (source == arrays.end()) return false;
+    if (!array.has_served) return true;
+    return is_drill(array) && array.last_flush_ms <= std::max(array.catalog->creation_time_ms, source->last_flush_ms);
+}
+
+std::string describe_origin(const Result<Catalog>& catalog) {
+    if (!catalog.ok()) return std::string(get_message(catalog.status()));
+    const RestoreRecord& restore = catalog->restore;
+    const std::string time = catalog->creation_time_ms == 0 ? "" : " at " + format_unix_time(catalog->creation_time_ms);
+    const std::string origin =
+        restore.source_id == 0
+            ? "original, created"
+            : fmt::format("{}restored from {:016x}", restore.is_drill ? "drill, " : "", restore.source_id);
+    return fmt::format("{}{}; {} volume(s)", origin, time, catalog->volumes.size());
+}
+
+}  // namespace
+
+Task<Result<std::vector<ArraySummary>>> select_arrays(Runtime runtime, ArraySelection selection) {
+    Result<std::vector<ArraySummary>> arrays = co_await find_arrays(runtime, selection.array_id);
+    CO_RETURN_IF_ERROR(arrays.status());
+    if (arrays->empty()) {
+        co_return make_error(StatusCode::kNotFound, "the bucket holds no array{}",
+                             selection.array_id ? fmt::format(" {:016x}", *selection.array_id) : "");
+    }
+    std::ranges::sort(*arrays, {}, [](const ArraySummary& array) {
+        return array.catalog.ok() ? array.catalog->creation_time_ms : 0;
+    });
+    std::vector<ArraySummary> selected;
+    std::ranges::copy_if(*arrays, std::back_inserter(selected), [&](const ArraySummary& array) {
+        return selection.hold_name.empty() ? !is_disposable(array, *arrays)
+                                           : array.hold_ids.contains(selection.hold_name);
+    });
+    if (selected.empty()) {
+        co_return make_error(StatusCode::kNotFound, "no array in the bucket has an active hold {:?}:\n{}",
+                             selection.hold_name, describe_arrays(*arrays));
+    }
+    if (selection.array_id || !std::ranges::all_of(selected, is_drill)) co_return selected;
+    co_return make_error(StatusCode::kInvalidArgument, "only a drill was found; to use it, add --array-id:\n{}",
+                         describe_arrays(*arrays));
+}
+
+std::string describe_arrays(std::span<const ArraySummary> arrays) {
+    std::vector<std::string> lines;
+    for (const ArraySummary& array : arrays) {
+        std::string& line =
+            lines.emplace_back(fmt::format("  {:016x}: {}", array.array_id, describe_origin(array.catalog)));
+        if (!array.has_served) line += "; never started";
+        if (array.last_flush_ms != 0) line += "; last flush at " + format_unix_time(array.last_flush_ms);
+        for (const auto& [name, id] : array.hold_ids) line += "; hold " + name;
+    }
+    return fmt::format("{}", fmt::join(lines, "\n"));
+}
+
+}  // namespace vdarray

@@ -1,0 +1,49 @@
+// Compares the manifests of a restore point with the objects in the buckets. It only reads.
+#pragma once
+
+#include <set>
+
+#include "common/config.h"
+#include "format/root.h"
+#include "restore/bucket_discovery.h"
+
+namespace vdarray {
+
+struct InspectedShard {
+    // Its manifest omits the newest run that is lost and all older ones, as those can hold overwritten data.
+    Root root;
+    uint64_t segment_count = 0;
+    uint64_t missing_strip_count = 0;
+    std::set<VolumeId> unreadable_volumes;
+    std::set<VolumeId> degraded_volumes;  // With missing strips that parity can rebuild.
+    std::set<ArrayId> array_ids;          // Of the prefixes that hold its strips.
+};
+
+struct InspectedVolume {
+    std::string name;
+    uint64_t restore_point_ms = 0;  // See Checkpoint.
+    bool is_unreadable = false;     // In part or whole.
+    bool is_degraded = false;
+};
+
+struct RestorePoint {
+    Catalog catalog;  // Has a topology in any format version.
+    Root catalog_root;
+    std::vector<InspectedShard> shards;  // By shard id.
+
+    std::vector<InspectedVolume> list_volumes() const;
+    std::vector<std::string> list_volume_names(bool InspectedVolume::* filter) const;
+    std::set<ArrayId> list_array_ids() const;
+    uint64_t count_missing_strips() const;
+};
+
+struct InspectionOptions {
+    std::string hold_name;                // Empty: the newest restore point.
+    bool finds_degraded_volumes = false;  // Reads the block map of each shard that lacks any strip.
+    bool reads_data = false;              // Verifies the checksum of every strip, besides its existence and size.
+};
+
+Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& config, const ArraySummary& array,
+                                                 InspectionOptions options);
+
+}  // namespace vdarray

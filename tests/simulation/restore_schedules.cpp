@@ -1,0 +1,97 @@
+#include "simulation/restore_schedules.h"
+
+#include "simulation/recovery_drill.h"
+#include "simulation/restore_checks.h"
+
+namespace vdarray {
+namespace {
+
+constexpr const char* kHoldName = "hold";
+constexpr Duration kCollectionTime = 15s;
+constexpr Duration kTimeout = 60s;
+
+void write_and_collect(Script& script, ControllerIndex controller = 0, size_t range_index = 0) {
+    script.write(script.connect(controller), range_index);
+    script.wait_for(kCollectionTime);
+}
+
+bool try_create_hold(Script& script) {
+    return script.context.try_run_task(script.scenario.admin.create_hold(kHoldName), Script::kStepTimeout).has_value();
+}
+
+void restore_a_hold(Script& script, bool has_takeover) {
+    script.write(script.connect(0));
+    const Instant hold_time(script.context.get_time());
+    if (!try_create_hold(script)) script.context.abort_run("progress", "the hold is not active");
+    if (has_takeover) script.crash_controller(0);
+    write_and_collect(script, 1);
+    expect_restore(script.scenario, {.source = {.hold_name = kHoldName}}, hold_time);
+}
+
+void lose_the_array_and_its_newest_segment(Script& script) {
+    write_and_collect(script);
+    write_and_collect(script, 0, /*range_index=*/1);
+    script.scenario.array.crash_all(CrashMode::kKill);
+    std::map<std::string, Buffer>& objects = script.context.simulation.get_bucket().objects;
+    const auto get_segment = [](const auto& object) {
+        return parse_object_key(object.first).value_or(StripKey{}).segment;
+    };
+    const SegmentId newest_segment = get_segment(*std::ranges::max_element(objects, {}, get_segment));
+    std::erase_if(objects, [&](const auto& object) { return get_segment(object) == newest_segment; });
+}
+
+bool is_source_needed(Scenario& scenario) {
+    const std::optional<ArrayStatus> status = scenario.get_status(0);
+    return !status || !status->catalog || !status->catalog->restore.needed_source_ids.empty();
+}
+
+}  // namespace
+
+void restore_a_hold_after_collection(Script& script) { restore_a_hold(script, /*has_takeover=*/false); }
+
+void restore_a_hold_after_a_takeover_and_collection(Script& script) { restore_a_hold(script, /*has_takeover=*/true); }
+
+void create_a_hold_while_flush_fails(Script& script) {
+    auto& denials = script.context.simulation.get_bucket().faults.denials;
+    denials = {{.operation = ObjectOperation::kPut, .prefix = get_strips_prefix(script.scenario.array_id)}};
+    script.write(script.connect(0));
+    if (try_create_hold(script)) expect_restore(script.scenario, {.source = {.hold_name = kHoldName}}, Instant::max());
+    denials.clear();
+}
+
+void run_a_drill_beside_the_source(Script& script) {
+    write_and_collect(script);
+    RecoveryDrill(script.scenario, /*uses_hold=*/false).expect_completion();
+}
+
+void restore_without_the_newest_segment(Script& script) {
+    lose_the_array_and_its_newest_segment(script);
+    if (try_restore(script.scenario, {}).ok()) expect_restored_volumes(script.scenario, Instant::max());
+}
+
+void accept_the_loss_of_the_newest_segment(Script& script) {
+    RunContext& context = script.context;
+    lose_the_array_and_its_newest_segment(script);
+    restore_from_bucket(script.scenario, {.accepts_data_loss = true});
+    VolumeWorkload& workload = *script.scenario.get_permanent_workloads().front();
+    const Result<Bytes> image =
+        context.try_run_task(read_restored_range(context, context.config, workload), kTimeout).value();
+    if (image.ok()) check_restored_range(context, workload, image, Instant::max());
+}
+
+void delete_the_source_once_it_is_not_needed(Script& script) {
+    Scenario& scenario = script.scenario;
+    SimulatedBucket& bucket = script.context.simulation.get_bucket();
+    write_and_collect(script);
+    const std::string source_prefix = get_array_prefix(scenario.array_id);
+    restore_from_bucket(scenario, {});
+    bucket.faults.denials = {{.operation = ObjectOperation::kPut, .prefix = get_strips_prefix(scenario.array_id)}};
+    script.wait_for(kCollectionTime);
+    if (is_source_needed(scenario)) bucket.faults.denials.clear();
+    scenario.expect_within("progress", kTimeout,
+                           [&] { return is_source_needed(scenario) ? "the source is needed" : ""; });
+    std::erase_if(bucket.objects, [&](const auto& object) { return object.first.starts_with(source_prefix); });
+    expect_restore(scenario, /*is_flushed=*/true);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,16 @@
+// Directed schedules for the rules of holds and restore.
+#pragma once
+
+#include "simulation/script.h"
+
+namespace vdarray {
+
+void restore_a_hold_after_collection(Script& script);
+void restore_a_hold_after_a_takeover_and_collection(Script& script);
+void create_a_hold_while_flush_fails(Script& script);
+void run_a_drill_beside_the_source(Script& script);
+void restore_without_the_newest_segment(Script& script);
+void accept_the_loss_of_the_newest_segment(Script& script);
+void delete_the_source_once_it_is_not_needed(Script& script);
+
+}  // namespace vdarray
