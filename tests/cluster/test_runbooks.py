@@ -118,6 +118,23 @@ def test_array_create_is_advised_only_when_every_drive_is_blank(cluster):
     cluster.wait_until_healthy()
 
 
+def test_restore_after_a_power_cut_that_destroyed_three_drives(make_cluster):
+    cluster = make_cluster().start({"store.flush_age": "200ms"})
+    contents = fill_volumes(cluster)
+    cluster.wait_until_flushed()
+    cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the restore point is current")
+    cut_power(cluster, DRIVES[7:10])
+    for name in DRIVES[7:10]:
+        cluster.start_node(name, wipe=True)
+    cluster.wait_for_status(lambda status: "Every VM and log device is lost" in str(status["problems"]), "it shows")
+    cluster.kill_nodes(*CONTROLLERS, *DRIVES)
+    for name in DRIVES:
+        cluster.start_node(name, wipe=True)
+    run_command(BINARY, "array", "restore", "--config", cluster.config_path)
+    verify_volumes(cluster.start(), contents)
+    cluster.wait_until_healthy()
+
+
 def test_power_cut_with_two_drives_destroyed(filled_cluster):
     names = DRIVES[:2]
     cut_power(filled_cluster, names)
