@@ -53,6 +53,10 @@ Result<CatalogSnapshot> BlockingController::update_catalog(CatalogUpdate update)
     return run_and_wait([&] { return node_.update_catalog(std::move(update)); });
 }
 
+Result<size_t> BlockingController::expand_array(std::vector<DriveNodeConfig> drives) {
+    return run_and_wait([this, drives = std::move(drives)] { return node_.expand_array(drives); });
+}
+
 Status BlockingController::set_draining(bool is_draining) {
     return run_and_wait([&] { return make_ready_future(node_.set_draining(is_draining)); });
 }

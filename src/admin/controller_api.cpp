@@ -8,6 +8,7 @@
 
 #include "admin/assets.h"
 #include "admin/catalog_edits.h"
+#include "admin/drive_list.h"
 #include "admin/health.h"
 #include "admin/holds.h"
 #include "admin/node_routes.h"
@@ -47,7 +48,7 @@ public:
 
     Result<Json> get_status(const ApiRequest& /*request*/) {
         const BlockingController::View view = controller_.get_view();
-        return describe_status(config_, index_, view.status, *view.catalog);
+        return describe_status(*view.status.config, index_, view.status, *view.catalog);
     }
 
     Result<Json> get_config(const ApiRequest& /*request*/) { return Json{{"toml", format_config(config_)}}; }
@@ -106,8 +107,9 @@ public:
     Result<Json> list_hosts(const ApiRequest& /*request*/) {
         const Result<CatalogSnapshot> catalog = controller_.read_catalog();
         RETURN_IF_ERROR(catalog.status());
+        const std::shared_ptr<const Config> config = controller_.get_view().status.config;
         Json hosts = Json::array();
-        for (const auto& [name, host] : (*catalog)->hosts) hosts.push_back(describe_host(config_, **catalog, name));
+        for (const auto& [name, host] : (*catalog)->hosts) hosts.push_back(describe_host(*config, **catalog, name));
         return hosts;
     }
 
@@ -154,6 +156,16 @@ public:
         return make_empty_reply(update_catalog("released hold " + request.name, update).status());
     }
 
+    Result<Json> expand_array(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"drives"}));
+        const Result<std::vector<DriveNodeConfig>> drives = parse_drive_list(request.body.at("drives"));
+        RETURN_IF_ERROR(drives.status());
+        const Result<size_t> added_count = controller_.expand_array(*drives);
+        RETURN_IF_ERROR(added_count.status());
+        spdlog::info("admin API: added {} drives", *added_count);
+        return Json{{"added_drive_count", *added_count}, {"drive_count", drives->size()}};
+    }
+
     template <bool IsDraining>
     Result<Json> set_draining(const ApiRequest& request) {
         if (IsDraining && !request.is_forced) RETURN_IF_ERROR(check_hosts_have_other_path());
@@ -163,7 +175,8 @@ public:
     Result<Json> start_verification(const ApiRequest& request) {
         RETURN_IF_ERROR(check_field_names(request.body, {"is_quick"}));
         const uint64_t id = controller_.start_verification(request.body.value("is_quick", false));
-        return describe_verification(config_, controller_.get_view().status, id);
+        const ArrayStatus status = controller_.get_view().status;
+        return describe_verification(*status.config, status, id);
     }
 
     Result<Json> get_verification(const ApiRequest& request) {
@@ -174,11 +187,12 @@ public:
             return make_error(StatusCode::kNotFound, "verification {:?} does not exist, or a later one has replaced it",
                               request.name);
         }
-        return describe_verification(config_, status, id);
+        return describe_verification(*status.config, status, id);
     }
 
     Result<Json> adopt_bucket(const ApiRequest& /*request*/) {
-        if (summarize_redundancy(config_, controller_.get_view().status).has_verified_drive) {
+        const ArrayStatus status = controller_.get_view().status;
+        if (summarize_redundancy(*status.config, status).has_verified_drive) {
             return make_error(StatusCode::kFailedPrecondition,
                               "some drives reach the array's bucket, so no other bucket can be adopted");
         }
@@ -237,7 +251,7 @@ private:
     Result<Json> describe_one_host(const Result<CatalogSnapshot>& catalog, const std::string& name) {
         RETURN_IF_ERROR(catalog.status());
         RETURN_IF_ERROR(vdarray::get_host(**catalog, name).status());
-        return describe_host(config_, **catalog, name);
+        return describe_host(*controller_.get_view().status.config, **catalog, name);
     }
 
     Status check_hosts_have_other_path() {
@@ -291,6 +305,7 @@ constexpr Route kRoutes[] = {
     {HttpMethod::kGet, "/v1/holds", &ControllerApi::list_holds},
     {HttpMethod::kPost, "/v1/holds", &ControllerApi::add_hold},
     {HttpMethod::kDelete, "/v1/holds/{name}", &ControllerApi::release_hold},
+    {HttpMethod::kPost, "/v1/array/expand", &ControllerApi::expand_array},
     {HttpMethod::kPost, "/v1/controller/drain", &ControllerApi::set_draining<true>},
     {HttpMethod::kPost, "/v1/controller/resume", &ControllerApi::set_draining<false>},
     {HttpMethod::kPost, "/v1/controller/force-takeover", &ControllerApi::force_takeover},

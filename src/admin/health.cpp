@@ -10,6 +10,7 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     report.drives.resize(status.drives.size());
     // Problems of equal severity are listed in this order.
     check_object_store(assessment);
+    check_topology(assessment);
     check_controllers(assessment);
     check_fitness(assessment);
     check_membership(assessment);

@@ -37,13 +37,12 @@ bool is_write_buffer_full_after(const Config& config, const ArrayStatus& status,
 }
 
 // Absent if the group receives no writes.
-std::optional<uint64_t> estimate_seconds_until_logs_fill(const Config& config, const ArrayStatus& status,
-                                                         size_t group) {
+std::optional<uint64_t> estimate_seconds_until_logs_fill(const ArrayStatus& status, size_t group) {
     constexpr double kLogBytesPerWrittenByte = (kWriteQuorum + 1.0) / kDataFragmentCount;
     double write_rate = 0;
     double backpressure = 1;
     for (const ShardStatus& shard : status.shards) {
-        if (get_shard_group(shard.shard, config.get_group_count()) != group || get_write_rate(shard) == 0) continue;
+        if (shard.log_drive_group != group || get_write_rate(shard) == 0) continue;
         write_rate += get_write_rate(shard);
         backpressure = std::min(backpressure, get_limiting_backpressure(shard));
     }
@@ -66,7 +65,7 @@ std::optional<uint64_t> estimate_seconds_until_stall(const Config& config, const
     if (std::ranges::any_of(status.shards, [](const ShardStatus& shard) { return shard.backpressure >= 1; })) return 0;
     std::optional<uint64_t> limit;
     for (size_t group = 0; group < config.get_group_count(); ++group) {
-        const std::optional<uint64_t> seconds = estimate_seconds_until_logs_fill(config, status, group);
+        const std::optional<uint64_t> seconds = estimate_seconds_until_logs_fill(status, group);
         if (seconds && (!limit || seconds < limit)) limit = seconds;
     }
     if (!limit) return std::nullopt;

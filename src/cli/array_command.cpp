@@ -25,6 +25,7 @@ void add_array_command(CLI::App& app) {
     add_config_option(create, *config_path);
     set_action(create, [config_path] { return create_array_from_file(*config_path); });
 
+    add_expand_command(group);
     add_restore_command(group);
     add_hold_commands(group);
     add_verify_command(group);

@@ -14,7 +14,7 @@ Result<AdminEndpoints> find_endpoints(const ArrayTarget& target) {
         RETURN_IF_ERROR(read_cluster_file(target.directory).status());
         return load_admin_endpoints(target.get_config_path());
     }
-    if (!target.config_path.empty()) return load_admin_endpoints(target.config_path);
+    if (!target.config_path.empty() && target.urls.empty()) return load_admin_endpoints(target.config_path);
     if (!target.urls.empty()) {
         const char* token = std::getenv("VDARRAY_TOKEN");
         AdminEndpoints endpoints{.token = token == nullptr ? "" : token};

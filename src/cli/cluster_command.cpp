@@ -35,14 +35,14 @@ void add_up_command(CLI::App& group) {
         .add_option("--profile", options->profile, "dev (the default; 2 cores, 4 GiB) or saltmarsh (32 cores, 90 GiB)")
         ->type_name("PROFILE");
     command
-        .add_option("--drive-count", options->drive_count,
-                    fmt::format("Drives of a new array [{}]", kDefaultDriveCount))
+        .add_option(
+            "--drive-count", options->drive_count,
+            fmt::format("Number of drives [{}]. Raising it starts new drives for `array expand`", kDefaultDriveCount))
         ->type_name("COUNT")
         ->check(CLI::IsMember({7, 14, 21, 28, 35, 42, 49, 56}));
     command
         .add_option("--base-port", options->base_port,
-                    fmt::format("First of {} consecutive ports per {} drives. By default, a free range", kPortBlockSize,
-                                kDefaultDriveCount))
+                    "First of 100 consecutive ports; 200 from 21 drives, 300 from 49. By default, a free range")
         ->check(CLI::Range(1, UINT16_MAX));
     command.add_flag("--https", options->is_https,
                      "Put the object store stand-in behind TLS from now on, with a generated certificate");

@@ -34,6 +34,7 @@ void add_config_option(CLI::App& command, std::string& path);
 
 // The command groups.
 void add_array_command(CLI::App& app);
+void add_expand_command(CLI::App& array);
 void add_cluster_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
 void add_config_command(CLI::App& app);

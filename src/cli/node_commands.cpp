@@ -72,13 +72,17 @@ void warn_if_file_system_is_small(const std::string& directory, uint64_t data_ca
     Reactor& log_reactor = foreground.thread->get_reactor();
     if (const Status status = check_log_device_is_durable(config, drive); !status.ok()) exit_with_error(status);
     const uint64_t log_size = config.log.device_size / kBlockSize * kBlockSize;
+    const auto get_value_or_refuse = [&](auto result) {
+        if (absl::IsFailedPrecondition(result.status())) run_announce_refusal(config, index, result.status());
+        return get_value_or_exit(std::move(result));
+    };
     const std::unique_ptr<Disk> log_device =
-        inject_disk_latency(get_value_or_exit(open_file_disk(log_reactor, drive.log_path, log_size)), log_reactor,
+        inject_disk_latency(get_value_or_refuse(open_file_disk(log_reactor, drive.log_path, log_size)), log_reactor,
                             foreground.runtime.random, config.injection, drive.name);
     const FileDescriptor directory_lock = get_value_or_exit(lock_data_directory(drive.data_directory));
     const auto file_stores =
-        get_value_or_exit(open_file_stores({&log_reactor, &background.thread->get_reactor()}, drive.data_directory,
-                                           plan_strip_files(config, config.preallocation.local_disk)));
+        get_value_or_refuse(open_file_stores({&log_reactor, &background.thread->get_reactor()}, drive.data_directory,
+                                             plan_strip_files(config, config.preallocation.local_disk)));
     warn_if_file_system_is_small(drive.data_directory, config.drive.data_capacity);
     const auto node = make_drive_node({.config = config,
                                        .index = index,

@@ -10,6 +10,8 @@
 
 namespace vdarray {
 
+constexpr size_t kMaxDriveCount = 32 * kGroupSize;
+
 struct Address {
     std::string host;
     uint16_t port = 0;

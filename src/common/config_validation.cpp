@@ -44,6 +44,11 @@ Status validate_node(const Config& /*config*/, const DriveNodeConfig& node) {
 Status validate_drive_paths(const Config& config) {
     std::map<std::pair<std::string, std::filesystem::path>, std::string> path_owners;
     for (const DriveNodeConfig& node : config.drives) {
+        const std::string data_prefix = (std::filesystem::path(node.data_directory) / "").lexically_normal();
+        RETURN_IF_ERROR(
+            require(!std::filesystem::path(node.log_path).lexically_normal().string().starts_with(data_prefix),
+                    "{}.log_path {} is inside its data_directory, which need not be durable; move it", node.name,
+                    node.log_path));
         for (const auto& [key, path] :
              {std::pair(".log_path", node.log_path), {".data_directory", node.data_directory}}) {
             const auto normal_path = (std::filesystem::path(path) / "").lexically_normal();
@@ -74,6 +79,8 @@ Status validate_nodes(const Config& config) {
     RETURN_IF_ERROR(require(!config.drives.empty() && config.drives.size() % kGroupSize == 0,
                             "found {} [[drives]] tables; list drives in whole groups of {}", config.drives.size(),
                             kGroupSize));
+    RETURN_IF_ERROR(require(config.drives.size() <= kMaxDriveCount, "found {} [[drives]] tables; the limit is {}",
+                            config.drives.size(), kMaxDriveCount));
     Status status;
     std::set<std::string> names;
     std::map<Address, std::string> port_owners;

@@ -58,6 +58,15 @@ enum class Rule {
     kRefuseMissingData,
     kLostMapGivesErrors,
     kSourceNeededUntilCopied,
+    // Topology.
+    kCompareSettings,
+    kRefuseOtherArray,
+    kRefuseDuplicateNode,
+    kResetClientsAfterReplacement,
+    kUseStoredTopology,
+    kFlushBeforeLogMove,
+    kStoreRootBeforeLogMove,
+    kConfirmViewWithRestartedMembers,
     // Store.
     kUploadAllStripsBeforeRoot,
     kDeleteOnlyBelowSegmentFloor,

@@ -99,11 +99,14 @@ struct DriveStatus {
     std::string problem;           // Why it does not respond.
     DriveHeartbeat::Reply report;  // The last one received.
     double log_fill_rate = 0;      // Bytes per second.
+    bool is_refused = false;       // `problem` is a disagreement with the array.
 };
 
 struct ArrayStatus {
     std::array<ControllerStatus, kControllerCount> controllers;
     std::vector<DriveStatus> drives;
+    std::shared_ptr<const Config> config;  // See NodeDirectory::get_config. Its drives are those of `drives`.
+    std::vector<NodeRefusal> refusals;
     ShardStatus catalog_shard;
     std::vector<ShardStatus> shards;         // By shard id. Empty until the catalog has been read.
     bool is_balanced = false;                // No shard is moving, or due to move, between controllers.

@@ -1,19 +1,20 @@
 #include "controller/peer_link.h"
 
 #include "controller/peer_messages.h"
+#include "rpc/node_channels.h"
 
 namespace vdarray {
 
 Status PeerLink::start(ControllerIndex controller, size_t port_offset) {
-    const ControllerNodeConfig& server = config_.controllers[0];
-    ChannelOptions options{
-        {server.host, static_cast<uint16_t>(server.peer_port + port_offset)}, server.name, config_.array.secret};
-    if (controller == 0) {
-        auto result = make_channel_server(runtime_, std::move(options), *this);
+    if (controller == 0 || port_offset == 0) {
+        auto result = make_channel_server(
+            runtime_, make_controller_channel_options(runtime_, config_, controller, port_offset), *this);
         RETURN_IF_ERROR(result.status());
         server_ = *std::move(result);
-    } else {
-        client_ = make_channel_client(runtime_, std::move(options), *this);
+    }
+    if (controller != 0) {
+        client_ =
+            make_channel_client(runtime_, make_controller_channel_options(runtime_, config_, 0, port_offset), *this);
     }
     tasks_.spawn(run_heartbeats());
     return {};
@@ -24,6 +25,7 @@ void PeerLink::close(const Status& reason) {
 }
 
 void PeerLink::on_open(Channel& channel) {
+    if (channel.get_peer().role != ProcessRole::kController) return;
     if (channel_ != nullptr) {
         const Status reason = make_error(StatusCode::kAborted, "the other controller reconnected");
         close(reason);
@@ -35,13 +37,16 @@ void PeerLink::on_open(Channel& channel) {
 }
 
 void PeerLink::on_message(Channel& channel, const Message& message) {
+    if (&channel != channel_) return listener_.on_drive_message(channel, message);
     silence_.restart();
-    if (message.type != MessageType::kPeerHeartbeat) listener_.on_peer_message(channel, message);
+    if (message.type != MessageType::kPeerHeartbeat) return listener_.on_peer_message(channel, message);
+    runtime_.directory->renew_claim(channel.get_peer(), {}, runtime_.executor.get_time());
 }
 
 void PeerLink::on_close(Channel& channel, const Status& /*reason*/) {
     if (&channel != channel_) return;
     channel_ = nullptr;
+    runtime_.directory->release_claim(channel.get_peer());
     listener_.on_peer_disconnect();
 }
 

@@ -1,4 +1,5 @@
 // One thread's connection to the same thread of the other controller. Controller 1 connects, and controller 0 accepts.
+// The control threads of both also accept the announcements of drives.
 #pragma once
 
 #include "common/failure_timer.h"
@@ -17,6 +18,7 @@ public:
         virtual void on_peer_connect() = 0;
         virtual void on_peer_disconnect() = 0;
         virtual void on_peer_message(Channel& channel, const Message& message) = 0;
+        virtual void on_drive_message(Channel& /*channel*/, const Message& /*message*/) {}
     };
 
     PeerLink(const Runtime& runtime, const Config& config, Listener& listener)

@@ -36,15 +36,14 @@ struct PeerState {
     Epoch view;                    // The view that the sender leads or follows, or zero.
     uint64_t catalog_version = 0;  // Every worker of the sender has this version or a later one.
 
-    // Both controllers must give each shard the same home worker.
-    uint32_t worker_count = 0;
-    bool reserves_failover_workers = false;
+    // These two are 0 until the sender has read the catalog, which can be after the handshake.
+    ArrayId array_id = 0;
+    uint32_t drive_group_count = 0;
 
     bool is_active() const { return role != ControllerRole::kStandby; }
     bool is_leader() const { return role == ControllerRole::kLeader; }
     bool operator==(const PeerState&) const = default;
-    VDARRAY_FIELDS(role, fitness, is_handing_over, is_draining, view, catalog_version, worker_count,
-                   reserves_failover_workers)
+    VDARRAY_FIELDS(role, fitness, is_handing_over, is_draining, view, catalog_version, array_id, drive_group_count)
 };
 
 struct ControllerReport {
@@ -86,20 +85,35 @@ struct ReplaceCatalog {
     VDARRAY_FIELDS(view, catalog)
 };
 
-// To the follower. AcquireShard is answered at once. ReleaseShard is answered once the shard is closed.
-template <MessageType Type>
-struct ShardCommand {
-    static constexpr MessageType kType = Type;
+// To the follower. Answered once it has that catalog.
+struct AcquireShard {
+    static constexpr MessageType kType = MessageType::kAcquireShard;
     using Reply = EmptyReply;
 
     Epoch view;
     ShardId shard = 0;
-    bool should_flush = false;  // Before a release.
+    uint64_t catalog_version = 0;  // It names the drive groups of the log and the segments.
 
-    VDARRAY_FIELDS(view, shard, should_flush)
+    VDARRAY_FIELDS(view, shard, catalog_version)
 };
-using AcquireShard = ShardCommand<MessageType::kAcquireShard>;
-using ReleaseShard = ShardCommand<MessageType::kReleaseShard>;
+
+enum class ReleaseMode : uint8_t {
+    kImmediate,
+    kFlush,
+    kEmptyLog,  // See ShardOwner::empty_log.
+};
+
+// To the follower. Answered once the shard is closed.
+struct ReleaseShard {
+    static constexpr MessageType kType = MessageType::kReleaseShard;
+    using Reply = EmptyReply;
+
+    Epoch view;
+    ShardId shard = 0;
+    ReleaseMode mode = ReleaseMode::kImmediate;
+
+    VDARRAY_FIELDS(view, shard, mode)
+};
 
 // The receiver makes the request to the bucket, and returns its result or error.
 struct RelayObjectRequest {

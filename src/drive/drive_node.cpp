@@ -2,17 +2,26 @@
 
 #include <spdlog/spdlog.h>
 
+#include "drive/drive_announcer.h"
 #include "drive/log_scrub.h"
 #include "drive/log_service.h"
+#include "rpc/node_channels.h"
 
 namespace vdarray {
 namespace {
+
+DriveOptions attach_directory(DriveOptions options, NodeDirectory& directory) {
+    options.foreground.directory = options.background.directory = &directory;
+    return options;
+}
 
 class RunningDrive final : public DriveNode {
 public:
     explicit RunningDrive(const DriveOptions& options)
         : bucket_access_(options, bucket_guard_),
-          options_(bucket_access_.observe_requests(options)),
+          directory_(std::make_shared<NodeDirectory>(options.config, ProcessRole::kDrive, options.index,
+                                                     options.foreground.random.generate_id())),
+          options_(attach_directory(bucket_access_.observe_requests(options), *directory_)),
           metrics_(options_.foreground.metrics),
           disk_(options_.foreground.executor, options_.log_device,
                 [this](Status error) { leave_service(std::move(error)); }),
@@ -25,7 +34,10 @@ public:
 
 private:
     Task<> run() {
-        if (Status status = co_await start_serving(); !status.ok()) co_return leave_service(std::move(status));
+        Status status = co_await start_serving();
+        if (absl::IsFailedPrecondition(status)) co_await announce_refusal(options_.foreground, status);
+        if (!status.ok()) co_return leave_service(std::move(status));
+        scope_.spawn(run_announcements(options_.foreground));
         co_await scrub_log_device(device_);
     }
 
@@ -39,9 +51,9 @@ private:
                      device_.get_capacity_bytes());
         service_.emplace(runtime, options_.index, device_, metrics_, **strips_, bucket_access_);
 
-        const DriveNodeConfig& node = options_.config.drives[options_.index];
         Result<std::unique_ptr<ChannelServer>> server = make_channel_server(
-            runtime, {{node.host, node.log_port}, node.name, options_.config.array.secret}, *service_);
+            runtime, make_drive_channel_options(runtime, options_.config, options_.index, TrafficClass::kLowLatency),
+            *service_);
         CO_RETURN_IF_ERROR(server.status());
         server_ = *std::move(server);
         co_return Status();
@@ -57,6 +69,7 @@ private:
 
     BucketGuard bucket_guard_;
     DriveBucketAccess bucket_access_;
+    std::shared_ptr<NodeDirectory> directory_;
     DriveOptions options_;
     LogMetrics metrics_;
     FailStopDisk disk_;

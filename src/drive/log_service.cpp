@@ -43,6 +43,7 @@ void close_with_warning(Channel& channel, const Status& error) {
 LogService::LogService(const Runtime& runtime, size_t drive_index, LogDevice& device, LogMetrics& metrics,
                        StripService& strips, DriveBucketAccess& bucket_access)
     : executor_(runtime.executor),
+      directory_(*runtime.directory),
       slot_(drive_index % kGroupSize),
       member_{device.get_log_id(), runtime.random.generate_id()},
       device_(device),
@@ -51,6 +52,7 @@ LogService::LogService(const Runtime& runtime, size_t drive_index, LogDevice& de
       bucket_access_(bucket_access),
       readers_(runtime.executor),
       pending_replies_(runtime.executor) {
+    directory_.set_array_id(device.get_array_id());
     if (device.get_array_id() != 0) strips.set_array_id(device.get_array_id());
 }
 
@@ -81,7 +83,9 @@ void LogService::on_message(Channel& channel, const Message& message) {
 
 void LogService::on_close(Channel& channel, const Status& /*reason*/) {
     for (std::optional<ReceivedPresence>& presence : presences_) {
-        if (presence && presence->channel == &channel) presence.reset();
+        if (!presence || presence->channel != &channel) continue;
+        presence.reset();
+        directory_.release_claim(channel.get_peer());
     }
 }
 
@@ -185,7 +189,10 @@ bool LogService::has_space_for_selected(size_t attachment_size, bool can_use_res
 
 void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
     const Instant now = executor_.get_time();
-    if (request.presence) presences_[request.controller] = {*request.presence, now, caller.channel.get()};
+    if (request.presence) {
+        presences_[request.controller] = {*request.presence, now, caller.channel.get()};
+        directory_.renew_claim(caller.channel->get_peer(), request.presence->last_view, now);
+    }
     DriveHeartbeat::Reply reply{.member = member_,
                                 .array_id = device_.get_array_id(),
                                 .catalog_epoch = device_.get_metadata(kCatalogShard).promise.epoch,
@@ -193,6 +200,7 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
                                 .log_used_bytes = device_.get_used_bytes(),
                                 .shards_to_flush = device_.get_shards_to_flush(),
                                 .local_disk = strips_.get_status()};
+    if (request.presence) reply.refusals = directory_.list_refusals(now);
     for (size_t index = 0; index < kControllerCount; ++index) {
         if (const auto& received = presences_[index])
             reply.controllers[index] = {received->presence, now - received->time};
@@ -225,6 +233,7 @@ void LogService::handle_request(Caller caller, StoreRoot request) {
         return caller.send_reply(StoreRoot::Reply{rejection});
     }
     if (device_.get_array_id() == 0) strips_.set_array_id(request.root.array_id);
+    directory_.set_array_id(request.root.array_id);
     device_.update_metadata(promise, std::move(request.root));
     if (!is_rule_enabled(Rule::kTrimOnlyOnCommittedRoot)) device_.trim_shard(promise.shard);
     pending_replies_.spawn(reply_when_durable(std::move(caller), promise.shard, StoreRoot::Reply{}));

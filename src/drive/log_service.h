@@ -67,6 +67,7 @@ private:
     Task<> serve_queued_reads();
 
     Executor& executor_;
+    NodeDirectory& directory_;
     size_t slot_;
     Member member_;
     LogDevice& device_;

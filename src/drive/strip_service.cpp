@@ -7,6 +7,7 @@
 #include "drive/strip_scrub.h"
 #include "drive/strip_verifier.h"
 #include "drive/strip_write_server.h"
+#include "rpc/node_channels.h"
 
 namespace vdarray {
 namespace {
@@ -48,9 +49,8 @@ public:
           foreground_tasks_(options.foreground.executor) {}
 
     Status listen() {
-        const DriveNodeConfig& node = options_.config.drives[options_.index];
-        const ChannelOptions channel_options{
-            {node.host, node.bulk_port}, node.name, options_.config.array.secret, TrafficClass::kBulk};
+        const ChannelOptions channel_options =
+            make_drive_channel_options(options_.background, options_.config, options_.index, TrafficClass::kBulk);
         Result<std::unique_ptr<ChannelServer>> server =
             make_channel_server(options_.background, channel_options, *this);
         RETURN_IF_ERROR(server.status());

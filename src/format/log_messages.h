@@ -3,6 +3,7 @@
 
 #include "format/controller_fitness.h"
 #include "format/message_type.h"
+#include "format/node_identity.h"
 #include "format/object_store_status.h"
 #include "format/root.h"
 
@@ -23,8 +24,10 @@ struct ControllerPresence {
     bool is_handing_over = false;  // Its peer has better access to the bucket.
     bool is_active = false;        // It serves clients, or is acquiring the catalog in order to.
     uint32_t responding_drive_count = 0;
+    Epoch last_view;  // See NodeIdentity.
+    ControllerNodeConfig node;
 
-    VDARRAY_FIELDS(fitness, is_handing_over, is_active, responding_drive_count)
+    VDARRAY_FIELDS(fitness, is_handing_over, is_active, responding_drive_count, last_view, node)
 };
 
 struct ObservedPresence {
@@ -77,12 +80,13 @@ struct DriveHeartbeat {
         uint64_t log_capacity_bytes = 0;  // Excludes reserved space.
         uint64_t log_used_bytes = 0;
         std::vector<ShardId> shards_to_flush;  // Those that pin the oldest log space, once the log is filling.
+        std::vector<NodeRefusal> refusals;     // Only for a request with a presence.
         // Absent if the controller sent no presence, or if the connection that carried its last one has closed.
         std::array<std::optional<ObservedPresence>, kControllerCount> controllers;
         LocalDiskStatus local_disk;
         ObjectStoreStatus object_store;
 
-        VDARRAY_FIELDS(member, array_id, catalog_epoch, log_capacity_bytes, log_used_bytes, shards_to_flush,
+        VDARRAY_FIELDS(member, array_id, catalog_epoch, log_capacity_bytes, log_used_bytes, shards_to_flush, refusals,
                        controllers, local_disk, object_store)
     };
 
@@ -229,6 +233,19 @@ struct QueryShard {
     ShardId shard = 0;
 
     VDARRAY_FIELDS(shard)
+};
+
+// The one request from a drive to a controller, on its first peer port.
+struct AnnounceDrive {
+    static constexpr MessageType kType = MessageType::kAnnounceDrive;
+    struct Reply {
+        void visit_fields(auto&& /*visitor*/) const {}
+    };
+
+    DriveNodeConfig node;
+    std::string refusal;  // If not empty, why the drive refuses to start.
+
+    VDARRAY_FIELDS(node, refusal)
 };
 
 }  // namespace vdarray

@@ -23,6 +23,7 @@ enum class MessageType : uint16_t {
     kReadHeaders = 22,
     kReadFragments = 23,
     kQueryShard = 24,
+    kAnnounceDrive = 32,
 
     // format/strip_messages.h: 48 to 63
     kWriteStrip = 48,

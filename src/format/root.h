@@ -67,6 +67,9 @@ struct HeldRoot {
 };
 
 struct Root {
+    // Marks the last root of a log that has moved to another drive group. It assigns no records, and is never served.
+    static constexpr uint64_t kRetiredRevision = UINT64_MAX;
+
     ArrayId array_id = 0;
     ShardId shard = 0;
     Epoch epoch;

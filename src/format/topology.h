@@ -6,7 +6,6 @@
 
 namespace vdarray {
 
-constexpr size_t kMaxDriveCount = 32 * kGroupSize;
 constexpr size_t kCatalogDriveGroup = 0;
 
 struct LogLocation {
@@ -27,6 +26,8 @@ struct Topology {
     size_t get_log_drive_group(ShardId shard) const {
         return shard == kCatalogShard ? kCatalogDriveGroup : logs[shard].drive_group;
     }
+    // Where the log moves after an expansion.
+    size_t get_target_drive_group(ShardId shard) const { return get_shard_group(shard, get_drive_group_count()); }
 
     VDARRAY_FIELDS(original_drive_group_count, drives, logs)
 };

@@ -8,6 +8,8 @@
 
 namespace vdarray {
 
+class NodeDirectory;
+
 // The injected environment of one thread. Protocol code reaches the outside only through this, a Disk and a FileStore.
 //
 // A node is constructed before its threads run and destroyed after they stop, both on one thread. Callbacks that are
@@ -20,9 +22,10 @@ struct Runtime {
     Metrics& metrics;  // Shared by the threads of a node.
     // The bucket of [restore_source], which is only read. Null if the configuration has none.
     ObjectStore* source_object_store = nullptr;
+    NodeDirectory* directory = nullptr;  // Shared by the threads of a node, which sets it. Null in other processes.
 
     Runtime replace_object_store(ObjectStore& store) const {
-        return {executor, network, store, random, metrics, source_object_store};
+        return {executor, network, store, random, metrics, source_object_store, directory};
     }
 };
 

@@ -4,8 +4,10 @@
 #include "common/config_file.h"
 #include "common/files.h"
 #include "controller/control_plane/array_format.h"
+#include "drive/drive_announcer.h"
 #include "io/reactor.h"
 #include "io/system_random.h"
+#include "rpc/node_directory.h"
 #include "s3/s3_client.h"
 
 namespace vdarray {
@@ -63,6 +65,16 @@ Result<Config> load_node_config(const std::filesystem::path& path) {
     RETURN_IF_ERROR(secret.status());
     config->array.secret = *secret;
     return config;
+}
+
+void run_announce_refusal(const Config& config, size_t drive, const Status& cause) {
+    const auto directory = std::make_shared<NodeDirectory>(config, ProcessRole::kDrive, drive, 0);
+    const auto announce = [&](Runtime runtime) -> Task<Result<bool>> {
+        runtime.directory = directory.get();
+        co_await announce_refusal(runtime, cause);
+        co_return true;
+    };
+    run_with_runtime<bool>(config, announce).IgnoreError();
 }
 
 Result<ArrayId> run_create_array(const Config& config) {

@@ -10,6 +10,8 @@ namespace vdarray {
 // Loads the file and the array secret. Changes the working directory to the file's, which resolves relative paths.
 Result<Config> load_node_config(const std::filesystem::path& path);
 
+// Tells the controllers why the drive refuses to start.
+void run_announce_refusal(const Config& config, size_t drive, const Status& cause);
 Result<ArrayId> run_create_array(const Config& config);
 Result<RestoredArray> run_restore_array(const Config& config, const RestoreOptions& options);
 // Inspects each array that `selection` can mean. It needs neither a node nor the array's secret.

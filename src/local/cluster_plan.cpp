@@ -40,9 +40,11 @@ void update_nodes(ClusterPlan& plan, uint16_t s3_port) {
                      .role = NodeRole::kObjectStore,
                      .s3_port = s3_port,
                      .data_directory = plan.directory / kObjectStoreName});
-    for (size_t index = 0; index < std::min(nodes.size(), plan.cluster.nodes.size()); ++index) {
+    // Drives can have been appended, and the object store is last.
+    for (size_t index = 0; index + 1 < std::min(nodes.size(), plan.cluster.nodes.size()); ++index) {
         nodes[index].process = plan.cluster.nodes[index].process;
     }
+    if (!plan.cluster.nodes.empty()) nodes.back().process = plan.cluster.nodes.back().process;
     plan.cluster.nodes = std::move(nodes);
 }
 
@@ -71,15 +73,18 @@ Status make_running_error(std::string_view change) {
                       "cannot change {} while nodes are running; run `vdarray cluster down` first", change);
 }
 
+Status check_base_port(const Config& config, uint16_t base_port) {
+    if (base_port + count_ports(config) <= UINT16_MAX) return {};
+    return make_error(StatusCode::kInvalidArgument, "the array needs {} ports; use a --base-port of at most {}",
+                      count_ports(config), UINT16_MAX - count_ports(config));
+}
+
 Status choose_ports(ClusterPlan& plan, std::optional<uint16_t> base_port, bool is_running) {
     if (base_port) {
         if (is_running && *base_port != plan.config.controllers.front().nbd_port) {
             return make_running_error(fmt::format("the base port to {}", *base_port));
         }
-        if (*base_port + count_ports(plan.config) > UINT16_MAX) {
-            return make_error(StatusCode::kInvalidArgument, "the array needs {} ports; use a --base-port of at most {}",
-                              count_ports(plan.config), UINT16_MAX - count_ports(plan.config));
-        }
+        RETURN_IF_ERROR(check_base_port(plan.config, *base_port));
         plan.cluster.has_fixed_ports = true;
         if (!is_running) move_ports(plan, *base_port);
         return {};
@@ -133,6 +138,20 @@ Status configure_nodes(ClusterPlan& plan, const std::vector<std::string>& settin
     }
     update_nodes(plan, get_s3_port(plan));
     return validate_config(plan.config);
+}
+
+// The new drives get the ports and CPUs that they would have in a new array. The other nodes keep theirs.
+Status add_drives(ClusterPlan& plan, size_t drive_count) {
+    Config expanded = plan.config;
+    add_local_drives(expanded, drive_count);
+    const uint16_t base_port = plan.config.controllers.front().nbd_port;
+    RETURN_IF_ERROR(check_base_port(expanded, base_port));
+    assign_ports(expanded, base_port);
+    assign_cpus(expanded, plan.cluster.cpus);
+    std::vector<DriveNodeConfig>& drives = plan.config.drives;
+    drives.insert(drives.end(), expanded.drives.begin() + std::ssize(drives), expanded.drives.end());
+    update_nodes(plan, get_s3_port(plan));
+    return {};
 }
 
 // A first `cluster up` that was interrupted may have written cluster.json but not the configuration file.
@@ -199,12 +218,13 @@ Result<ClusterPlan> make_cluster_plan(const ClusterOptions& options) {
                           "{} holds a {} array; omit --profile {}, or use another directory", plan->directory.string(),
                           plan->cluster.profile, *options.profile);
     }
-    if (options.drive_count && *options.drive_count != plan->config.drives.size()) {
+    if (options.drive_count && *options.drive_count < plan->config.drives.size()) {
         return make_error(StatusCode::kFailedPrecondition,
-                          "{} holds an array of {} drives; omit --drive-count {}, or use another directory",
+                          "{} has {} drives, and none can be removed; omit --drive-count {}, or use another directory",
                           plan->directory.string(), plan->config.drives.size(), *options.drive_count);
     }
     const bool is_running = plan->list_stopped_nodes().size() < plan->cluster.nodes.size();
+    if (options.drive_count > plan->config.drives.size()) RETURN_IF_ERROR(add_drives(*plan, *options.drive_count));
     RETURN_IF_ERROR(choose_ports(*plan, options.base_port, is_running));
     if (options.is_https) RETURN_IF_ERROR(enable_https(*plan, is_running));
     RETURN_IF_ERROR(configure_nodes(*plan, options.settings, is_running));

@@ -11,6 +11,8 @@ namespace {
 
 constexpr uint16_t kDefaultBasePort = 10809;
 constexpr uint16_t kFirstEphemeralPort = 32768;
+constexpr size_t kFirstBlockDriveCount = 2 * kGroupSize;
+constexpr size_t kPortsPerDrive = 3;
 
 // Calls bind or connect on a new socket. Returns errno, or 0 for success.
 int probe_address(const Address& address, int (*operation)(int, const sockaddr*, socklen_t)) {
@@ -42,20 +44,33 @@ bool is_block_free(uint16_t base_port) {
 
 }  // namespace
 
-uint16_t count_ports(const Config& config) { return divide_rounding_up(config.get_group_count(), 2) * kPortBlockSize; }
+uint16_t count_ports(const Config& config) {
+    const size_t added_count = std::max(config.drives.size(), kFirstBlockDriveCount) - kFirstBlockDriveCount;
+    return kPortBlockSize + round_up(kPortsPerDrive * added_count, kPortBlockSize);
+}
 
+// No port depends on the number of drives, so that a running array can get more.
 uint16_t assign_ports(Config& config, uint16_t base_port) {
+    const size_t drive_count = config.drives.size();
+    config.drives.resize(std::max(drive_count, kFirstBlockDriveCount));
+    const std::span first_drives = std::span(config.drives).first(kFirstBlockDriveCount);
     uint16_t port = base_port;
     for (ControllerNodeConfig& node : config.controllers) node.nbd_port = port++;
     for (ControllerNodeConfig& node : config.controllers) node.nvme_port = port++;
-    visit_nodes(config, [&](NodeConfig& node) { node.admin_port = port++; });
-    for (DriveNodeConfig& node : config.drives) {
+    for (NodeConfig& node : config.controllers) node.admin_port = port++;
+    for (NodeConfig& node : first_drives) node.admin_port = port++;
+    for (DriveNodeConfig& node : first_drives) {
         node.log_port = port++;
         node.bulk_port = port++;
     }
     const uint16_t s3_port = port++;
-    const uint16_t peer_port_count = (base_port + count_ports(config) - port) / kControllerCount;
+    const uint16_t peer_port_count = (base_port + kPortBlockSize - port) / kControllerCount;
     for (ControllerNodeConfig& node : config.controllers) node.peer_port = std::exchange(port, port + peer_port_count);
+    port = base_port + kPortBlockSize;
+    for (DriveNodeConfig& node : std::span(config.drives).subspan(kFirstBlockDriveCount)) {
+        for (uint16_t* drive_port : {&node.admin_port, &node.log_port, &node.bulk_port}) *drive_port = port++;
+    }
+    config.drives.resize(drive_count);
     return s3_port;
 }
 

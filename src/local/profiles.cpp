@@ -63,6 +63,15 @@ Result<Profile> find_profile(std::string_view name) {
     return make_error(StatusCode::kInvalidArgument, "unknown profile {:?}; use dev or saltmarsh", name);
 }
 
+void add_local_drives(Config& config, size_t drive_count) {
+    for (size_t index = config.drives.size(); index < drive_count; ++index) {
+        DriveNodeConfig& drive = config.drives.emplace_back();
+        drive.name = fmt::format("drive-{:02}", index);
+        drive.log_path = drive.name + "/log";
+        drive.data_directory = drive.name + "/data";
+    }
+}
+
 Config make_local_config(const Profile& profile, size_t drive_count) {
     Config config;
     config.array.secret_file = "array.secret";
@@ -71,12 +80,7 @@ Config make_local_config(const Profile& profile, size_t drive_count) {
     for (size_t index = 0; index < kControllerCount; ++index) {
         config.controllers.emplace_back().name = fmt::format("controller-{}", index);
     }
-    for (size_t index = 0; index < drive_count; ++index) {
-        DriveNodeConfig& drive = config.drives.emplace_back();
-        drive.name = fmt::format("drive-{:02}", index);
-        drive.log_path = drive.name + "/log";
-        drive.data_directory = drive.name + "/data";
-    }
+    add_local_drives(config, drive_count);
     for (const std::string& setting : profile.settings) {
         ASSERT_INVARIANT(apply_setting(config, setting).ok(), "profile {} has invalid setting {}", profile.name,
                          setting);

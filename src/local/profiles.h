@@ -18,6 +18,8 @@ Result<Profile> find_profile(std::string_view name);
 
 // Returns 2 controllers and the drives, with the profile's settings. Paths are relative to the array's directory.
 Config make_local_config(const Profile& profile, size_t drive_count = kDefaultDriveCount);
+// Appends drives, without ports or CPUs, until there are `drive_count`.
+void add_local_drives(Config& config, size_t drive_count);
 
 // Divides `cpus` among the nodes, and returns those left for clients. With too few, nothing is pinned or polls.
 std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus);

@@ -1,6 +1,7 @@
 #include "log/drive_group.h"
 
 #include "common/failure_timer.h"
+#include "rpc/node_channels.h"
 
 namespace vdarray {
 
@@ -8,9 +9,10 @@ class DriveGroup::Link final : public ChannelHandler {
 public:
     Link(const Runtime& runtime, DriveGroup& group, size_t slot, ChannelHandler* shared_link)
         : group_(group), slot_(slot), shared_link_(shared_link), silence_(group.config_.array) {
-        const DriveNodeConfig& drive = group.config_.drives[group.first_drive_ + slot];
-        client =
-            make_channel_client(runtime, {{drive.host, drive.log_port}, drive.name, group.config_.array.secret}, *this);
+        client = make_channel_client(
+            runtime,
+            make_drive_channel_options(runtime, group.config_, group.first_drive_ + slot, TrafficClass::kLowLatency),
+            *this);
     }
 
     void send_heartbeat() const {
@@ -124,7 +126,7 @@ Channel* DriveGroup::get_channel(size_t slot) const {
 std::string DriveGroup::get_drive_names(SlotMask slots) const {
     std::string names;
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        if (has_slot(slots, slot)) names += (names.empty() ? "" : ", ") + config_.drives[first_drive_ + slot].name;
+        if (has_slot(slots, slot)) names += (names.empty() ? "" : ", ") + links_[slot]->client->get_server_name();
     }
     return names;
 }

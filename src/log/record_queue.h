@@ -35,6 +35,7 @@ public:
     // Changes the member of `slot`, and forgets which uncommitted records the previous one holds.
     void set_member(size_t slot, Member member);
     SlotMask get_voters() const { return voters_; }
+    bool has_uncommitted_records() const { return !records_.empty(); }
     Sequence get_commit_sequence() const { return commit_sequence_; }
     const ShardEpoch& get_owner() const { return owner_; }
 

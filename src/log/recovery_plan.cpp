@@ -63,6 +63,7 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         if (has_slot(restarted, slot)) plan.root.members[slot] = reports[slot]->member;
     }
+    plan.may_have_missed_fence = count_slots(plan.replied_members) <= kGroupSize - kFenceQuorum;
     plan.replied_members |= restarted;
     plan.relies_on_all_slots = replied == kAllSlots;
     return {};
@@ -106,6 +107,8 @@ Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced) 
     const Root* root = find_highest_root(reports);
     if (root == nullptr)
         return make_error(StatusCode::kNotFound, "{}; none that answered has a root for the shard", kTakeoverCondition);
+    if (root->revision == Root::kRetiredRevision)
+        return absl::NotFoundError("the log has moved to another drive group");
     RecoveryPlan plan{*root};
     RETURN_IF_ERROR(find_fence_quorum(reports, is_forced, plan));
     find_record_holders(reports, plan);

@@ -22,7 +22,8 @@ struct RecoveryPlan {
     // The records up to this one were committed. The later ones may be on fewer than kWriteQuorum members.
     Sequence commit_sequence = 0;
     SlotMask replied_members = 0;
-    bool relies_on_all_slots = false;  // Restarted drives stand for members because every slot has replied.
+    bool may_have_missed_fence = false;  // The members that still run need not include one of a fence quorum.
+    bool relies_on_all_slots = false;    // Restarted drives stand for members because every slot has replied.
 };
 
 // Fails, with the reason, if `reports` are not enough to block the old owner and to find every committed record.

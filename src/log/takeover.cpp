@@ -37,10 +37,10 @@ Root make_successor_root(const RecoveryPlan& plan, const ShardPromise& promise) 
 
 class Takeover::Attempt {
 public:
-    Attempt(Executor& executor, Takeover& takeover, ArrayId array_id, ShardPromise promise)
+    Attempt(Executor& executor, Takeover& takeover, DriveGroup& drives, ArrayId array_id, ShardPromise promise)
         : executor_(executor),
           takeover_(takeover),
-          drives_(takeover.drives_),
+          drives_(drives),
           array_id_(array_id),
           promise_(promise),
           excluded_slots_(std::exchange(takeover.damaged_slots_, 0)),
@@ -78,7 +78,7 @@ private:
                      promise_.shard, promise_.epoch.get_counter(), plan.holders.slots.size(),
                      (fence_time - start_time) / 1us, (repair_time - fence_time) / 1us,
                      (executor_.get_time() - repair_time) / 1us);
-        co_return RecoveredShard{writer.get_root(), std::move(plan.holders)};
+        co_return RecoveredShard{writer.get_root(), std::move(plan.holders), plan.may_have_missed_fence};
     }
 
     // A reply can come from a drive that has since been lost and replaced, and then says nothing about its slot. If the
@@ -120,7 +120,7 @@ private:
         if (!response.ok()) co_return;
         Fence::Reply& reply = response->body;
         if (reply.rejection) co_return handle_rejection(*reply.rejection);
-        if (reply.root && reply.root->epoch.get_controller() != takeover_.controller_.index) {
+        if (reply.root && !is_own_epoch(reply.root->epoch)) {
             takeover_.highest_peer_epoch_ = std::max(takeover_.highest_peer_epoch_, reply.root->epoch);
         }
         if (has_slot(excluded_slots_, slot)) {
@@ -128,6 +128,13 @@ private:
         } else {
             reports_[slot] = FenceReport{member, std::move(reply)};
         }
+    }
+
+    // Another process can have replaced this controller while it was paused.
+    bool is_own_epoch(Epoch epoch) const {
+        const ControllerIdentity& controller = takeover_.controller_;
+        if (!is_rule_enabled(Rule::kResetClientsAfterReplacement)) return epoch.get_controller() == controller.index;
+        return epoch == Epoch::make(epoch.get_counter(), controller.index, controller.boot_id);
     }
 
     // Copies the records that were in flight until kWriteQuorum members hold each. They keep their epoch, so a drive
@@ -216,9 +223,9 @@ private:
     TaskScope tasks_;
 };
 
-Task<Result<RecoveredShard>> Takeover::try_to_acquire(ArrayId array_id, std::optional<Epoch> view) {
+Task<Result<RecoveredShard>> Takeover::try_to_acquire(DriveGroup& drives, ArrayId array_id, std::optional<Epoch> view) {
     const Epoch epoch = Epoch::make(++highest_counter_, controller_.index, controller_.boot_id);
-    Attempt attempt(co_await GetExecutor{}, *this, array_id, {shard_, epoch, view.value_or(epoch)});
+    Attempt attempt(co_await GetExecutor{}, *this, drives, array_id, {shard_, epoch, view.value_or(epoch)});
     co_return co_await attempt.run();
 }
 

@@ -14,17 +14,18 @@ struct ControllerIdentity {
 struct RecoveredShard {
     Root root;  // Committed. Every record up to its commit_sequence is committed.
     RecordHolders holders;
+    bool may_have_missed_fence = false;  // See RecoveryPlan.
 };
 
 // One instance per shard must last for the life of the process, so that no epoch is used twice.
 class Takeover {
 public:
-    Takeover(DriveGroup& drives, const Config& config, ControllerIdentity controller, ShardId shard)
-        : drives_(drives), config_(config), controller_(controller), shard_(shard) {}
+    Takeover(const Config& config, ControllerIdentity controller, ShardId shard)
+        : config_(config), controller_(controller), shard_(shard) {}
 
     // Makes one attempt, of bounded duration. `view` is absent for the catalog, whose new epoch is the new view.
     // Gives kAborted if a drive has promised a higher epoch or view; the next attempt then uses a higher epoch.
-    Task<Result<RecoveredShard>> try_to_acquire(ArrayId array_id, std::optional<Epoch> view);
+    Task<Result<RecoveredShard>> try_to_acquire(DriveGroup& drives, ArrayId array_id, std::optional<Epoch> view);
     // After an explicit operator command, restarted drives stand for members although some slots do not answer.
     void force_until(Instant deadline) { force_deadline_ = deadline; }
     void record_promise(const ShardPromise& promise);
@@ -33,13 +34,12 @@ public:
     const ShardOutage& get_outage() const { return outage_; }
     // The highest view that a drive has reported in a rejection.
     Epoch get_highest_view() const { return highest_view_; }
-    // The highest epoch of the other controller in any root that an attempt has seen.
+    // The highest epoch that this instance did not choose, in any root that an attempt has seen.
     Epoch get_highest_peer_epoch() const { return highest_peer_epoch_; }
 
 private:
     class Attempt;
 
-    DriveGroup& drives_;
     const Config& config_;
     ControllerIdentity controller_;
     ShardId shard_;

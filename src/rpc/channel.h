@@ -6,6 +6,7 @@
 #include "common/codec.h"
 #include "format/message_type.h"
 #include "io/runtime.h"
+#include "rpc/node_directory.h"
 
 namespace vdarray {
 
@@ -100,6 +101,8 @@ public:
     virtual void close(const Status& reason) = 0;
     virtual bool is_open() const = 0;
     virtual size_t get_queued_bytes() const = 0;
+    // As of the handshake.
+    virtual const NodeIdentity& get_peer() const = 0;
 
 protected:
     virtual void send_frame(MessageType type, uint64_t request_id, ByteSpan body, Buffer attachment) = 0;
@@ -129,15 +132,26 @@ private:
     Instant batch_deadline_ = Instant::min();
 };
 
+struct ServerPort {
+    ProcessRole role = ProcessRole::kDrive;
+    size_t index = 0;
+    size_t port_offset = 0;  // Above a controller's peer_port.
+};
+
 struct ChannelOptions {
     Address address;
     std::string server_name;  // The handshake fails unless both sides give the same name.
     std::string secret;
     TrafficClass traffic_class = TrafficClass::kLowLatency;
+    // See rpc/node_channels.h. With a directory, a client follows the address of `server`. The identities of two sides
+    // that both have one are compared.
+    std::shared_ptr<NodeDirectory> directory;
+    ServerPort server;
 };
 
 // Keeps one channel to a server open. It reconnects within 50 ms of a server starting to listen, and within 300 ms of
-// the end of a silent partition. It does not detect that an open channel is silent: the user closes such a channel.
+// the end of a silent partition, or 500 ms after a refusal. It does not detect that an open channel is silent: the user
+// closes such a channel.
 class ChannelClient {
 public:
     virtual ~ChannelClient() = default;
@@ -145,6 +159,7 @@ public:
     virtual Channel* get_channel() const = 0;
     // Why the last attempt or channel failed.
     virtual const Status& get_last_error() const = 0;
+    virtual const std::string& get_server_name() const = 0;
 };
 
 // Owns the channels that it accepts. At kMaxChannelCount, a new connection displaces the oldest one that is not
@@ -159,6 +174,8 @@ public:
 // `handler` must outlive the result, and must not destroy it from inside a handler call.
 std::unique_ptr<ChannelClient> make_channel_client(const Runtime& runtime, ChannelOptions options,
                                                    ChannelHandler& handler);
+// Makes one attempt, of bounded duration. The result has an open channel for calls, and never reconnects.
+Task<Result<std::unique_ptr<ChannelClient>>> connect_channel(Runtime runtime, ChannelOptions options);
 Result<std::unique_ptr<ChannelServer>> make_channel_server(const Runtime& runtime, ChannelOptions options,
                                                            ChannelHandler& handler);
 

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/async.h"
+#include "rpc/node_channels.h"
 #include "rpc/stream_channel.h"
 
 namespace vdarray {
@@ -9,11 +10,56 @@ namespace {
 // Shorter than TCP's first retransmission of a SYN, which would delay recovery from a silent partition by seconds.
 constexpr Duration kConnectTimeout = 250ms;
 constexpr Duration kReconnectDelay = 50ms;
+// A refused controller has dozens of channels to each drive, and their handshakes run on the drive's log thread.
+constexpr Duration kRefusalDelay = 500ms;
+
+// Starts the handshake. `finished` receives the reason why the channel closed.
+Task<Result<std::shared_ptr<StreamChannel>>> start_channel(Runtime runtime, ChannelOptions options,
+                                                           ChannelHandler& handler, Promise<Status> finished) {
+    auto connection =
+        co_await await_with_timeout(runtime.network.connect(options.address, options.traffic_class), kConnectTimeout);
+    if (!connection) {
+        co_return make_error(StatusCode::kDeadlineExceeded, "no connection within {} ms", kConnectTimeout / 1ms);
+    }
+    CO_RETURN_IF_ERROR(connection->status());
+    co_return std::make_shared<StreamChannel>(runtime, ChannelRole::kClient, options, **std::move(connection), handler,
+                                              [finished](const Status& reason) { finished.set_value(reason); });
+}
+
+class SingleAttemptClient final : public ChannelClient, ChannelHandler {
+public:
+    ~SingleAttemptClient() override {
+        if (channel_) channel_->shut_down();
+    }
+
+    Task<Status> connect(Runtime runtime, ChannelOptions options) {
+        auto channel = co_await start_channel(runtime, std::move(options), *this, outcome_);
+        CO_RETURN_IF_ERROR(channel.status());
+        channel_ = *std::move(channel);
+        status_ = co_await outcome_.get_future();
+        co_return status_;
+    }
+    // Calls fail once the channel has closed.
+    Channel* get_channel() const override { return channel_.get(); }
+    const Status& get_last_error() const override { return status_; }
+    const std::string& get_server_name() const override { return channel_->get_peer().name; }
+
+private:
+    void on_open(Channel& /*channel*/) override { outcome_.set_value(Status()); }
+
+    Promise<Status> outcome_;
+    Status status_;
+    std::shared_ptr<StreamChannel> channel_;
+};
 
 class ReconnectingClient final : public ChannelClient {
 public:
     ReconnectingClient(const Runtime& runtime, ChannelOptions options, ChannelHandler& handler)
         : runtime_(runtime), options_(std::move(options)), handler_(handler), scope_(runtime.executor) {
+        if (options_.directory) {
+            subscription_ = options_.directory->subscribe(runtime.executor, [this] { follow_server(); });
+            follow_server();
+        }
         scope_.spawn(maintain_channel());
     }
     ~ReconnectingClient() override {
@@ -22,32 +68,41 @@ public:
 
     Channel* get_channel() const override { return channel_ && channel_->is_open() ? channel_.get() : nullptr; }
     const Status& get_last_error() const override { return last_error_; }
+    const std::string& get_server_name() const override { return options_.server_name; }
 
 private:
+    void follow_server() {
+        const Address previous_address = options_.address;
+        const bool was_listed = std::exchange(is_server_listed_, resolve_server(options_));
+        if (is_server_listed_ == was_listed && options_.address == previous_address) return;
+        ++address_version_;
+        if (channel_) channel_->close(make_address_error());
+        address_changed_.notify_all();
+    }
+
+    static Status make_address_error() { return absl::UnavailableError("the node's address has changed"); }
+
     Task<> maintain_channel() {
         for (;;) {
+            while (!is_server_listed_) co_await address_changed_.wait();
             const Status error = co_await run_connection();
             if (is_handshake_refusal(error) && error != last_error_) {
                 spdlog::error("cannot connect to {} at {}:{}: {}", options_.server_name, options_.address.host,
                               options_.address.port, get_message(error));
             }
             last_error_ = error;
-            co_await sleep_for(kReconnectDelay);
+            co_await address_changed_.wait_for(is_handshake_refusal(error) ? kRefusalDelay : kReconnectDelay);
         }
     }
 
     // Returns the reason why the attempt failed or the channel closed.
     Task<Status> run_connection() {
-        auto connection = co_await await_with_timeout(
-            runtime_.network.connect(options_.address, options_.traffic_class), kConnectTimeout);
-        if (!connection) {
-            co_return make_error(StatusCode::kDeadlineExceeded, "no connection within {} ms", kConnectTimeout / 1ms);
-        }
-        CO_RETURN_IF_ERROR(connection->status());
+        const uint64_t address_version = address_version_;
         const Promise<Status> finished;
-        channel_ =
-            std::make_shared<StreamChannel>(runtime_, ChannelRole::kClient, options_, **std::move(connection), handler_,
-                                            [finished](const Status& reason) { finished.set_value(reason); });
+        auto channel = co_await start_channel(runtime_, options_, handler_, finished);
+        CO_RETURN_IF_ERROR(channel.status());
+        channel_ = *std::move(channel);
+        if (address_version != address_version_) channel_->close(make_address_error());
         co_return co_await finished.get_future();
     }
 
@@ -56,6 +111,10 @@ private:
     ChannelHandler& handler_;
     std::shared_ptr<StreamChannel> channel_;
     Status last_error_ = absl::UnavailableError("the first connection attempt is in progress");
+    bool is_server_listed_ = true;
+    uint64_t address_version_ = 0;
+    Condition address_changed_;
+    NodeDirectory::Subscription subscription_;
     TaskScope scope_;
 };
 
@@ -64,6 +123,12 @@ private:
 std::unique_ptr<ChannelClient> make_channel_client(const Runtime& runtime, ChannelOptions options,
                                                    ChannelHandler& handler) {
     return std::make_unique<ReconnectingClient>(runtime, std::move(options), handler);
+}
+
+Task<Result<std::unique_ptr<ChannelClient>>> connect_channel(Runtime runtime, ChannelOptions options) {
+    auto client = std::make_unique<SingleAttemptClient>();
+    CO_RETURN_IF_ERROR(co_await client->connect(runtime, std::move(options)));
+    co_return std::unique_ptr<ChannelClient>(std::move(client));
 }
 
 }  // namespace vdarray

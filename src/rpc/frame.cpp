@@ -6,7 +6,7 @@
 namespace vdarray {
 namespace {
 
-constexpr size_t kMaxHandshakeBodySize = 1 * kKiB;
+constexpr size_t kMaxHandshakeBodySize = 4 * kKiB;
 // Below this size, a copy costs less than a receive operation that ends with the attachment.
 constexpr size_t kMinDirectReceiveSize = 16 * kKiB;
 

@@ -1,5 +1,5 @@
 // Mutual challenge-response authentication. Each side sends Hello at once. The client then sends its proof, and the
-// server sends its own only after it has verified the client's.
+// server sends its own only after it has verified the client's and admitted the client.
 #pragma once
 
 #include "rpc/channel.h"
@@ -20,32 +20,43 @@ struct Hello {
 struct Authenticate {
     static constexpr MessageType kType = MessageType::kAuthenticate;
 
-    std::array<uint8_t, 32> proof{};  // HMAC-SHA256 of the sender's role, the client's Hello and the server's Hello.
+    // HMAC-SHA256 of the sender's role, the client's Hello, the server's Hello and the other members.
+    std::array<uint8_t, 32> proof{};
+    std::optional<NodeIdentity> identity;
+    uint16_t server_index = 0;
 
-    VDARRAY_FIELDS(proof)
+    VDARRAY_FIELDS(proof, identity, server_index)
 };
 
-// True if a channel closed because the two nodes differ in secret, name or version, which no retry corrects.
+// True if a channel closed because the two nodes disagree or one is a duplicate, which no retry corrects.
 inline bool is_handshake_refusal(const Status& reason) {
-    return absl::IsUnauthenticated(reason) || absl::IsFailedPrecondition(reason);
+    return absl::IsUnauthenticated(reason) || absl::IsFailedPrecondition(reason) || absl::IsAlreadyExists(reason);
 }
 
 class Handshake {
 public:
-    Handshake(ChannelRole role, const ChannelOptions& options, Random& random);
+    Handshake(ChannelRole role, const ChannelOptions& options, const Runtime& runtime);
 
     const Hello& get_hello() const { return own_hello_; }
     // Processes the peer's next message, and sends the answer on `channel` if one is due.
     Status handle_message(Channel& channel, const Message& message);
     bool is_complete() const { return is_complete_; }
+    const NodeIdentity& get_peer() const { return peer_; }
+    // Gives an error if the directory no longer admits the peer of a complete handshake.
+    Status check_peer() const;
 
 private:
     Status handle_hello(Channel& channel, ByteSpan body);
     Status handle_authenticate(Channel& channel, ByteSpan body);
-    Authenticate make_proof(ChannelRole sender) const;
+    Authenticate make_proof() const;
+    Authenticate sign_message(ChannelRole sender, Authenticate message) const;
 
     ChannelRole role_;
+    const Clock& clock_;
     std::string secret_;
+    std::shared_ptr<NodeDirectory> directory_;
+    uint16_t server_index_;
+    NodeIdentity peer_;
     Hello own_hello_;
     std::optional<Hello> peer_hello_;
     bool is_complete_ = false;

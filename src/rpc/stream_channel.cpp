@@ -38,12 +38,17 @@ StreamChannel::StreamChannel(const Runtime& runtime, ChannelRole role, const Cha
       on_finished_(std::move(on_finished)),
       connection_(std::move(connection)),
       reader_(handler),
-      handshake_(role, options, runtime.random),
+      handshake_(role, options, runtime),
       handshake_timer_(runtime.executor),
       batch_deadline_timer_(runtime.executor) {
     handshake_timer_.start(kHandshakeTimeout, [this] {
         close(make_error(StatusCode::kDeadlineExceeded, "no handshake within {} ms", kHandshakeTimeout / 1ms));
     });
+    if (options.directory) {
+        directory_subscription_ = options.directory->subscribe(executor_, [this] {
+            if (const Status status = handshake_.check_peer(); !status.ok()) close(status);
+        });
+    }
     connection_->start(*this);
     send(handshake_.get_hello());
 }
@@ -61,6 +66,7 @@ void StreamChannel::close(const Status& reason) {
     if (!connection_) return;
     connection_.reset();
     handshake_timer_.cancel();
+    directory_subscription_.reset();
     batch_deadline_timer_.cancel();
     batched_frames_.clear();
     failure_.Update(reason.ok() ? absl::UnavailableError("the connection was closed") : reason);

@@ -25,6 +25,7 @@ public:
     void close(const Status& reason) override;
     bool is_open() const override { return connection_ && is_authenticated(); }
     size_t get_queued_bytes() const override { return connection_ ? connection_->get_queued_bytes() : 0; }
+    const NodeIdentity& get_peer() const override { return handshake_.get_peer(); }
 
 private:
     using CallPromise = Promise<Result<Response<Bytes>>>;
@@ -61,6 +62,7 @@ private:
     FrameReader reader_;
     Handshake handshake_;
     Timer handshake_timer_;
+    NodeDirectory::Subscription directory_subscription_;
     std::vector<BatchedFrame> batched_frames_;
     Timer batch_deadline_timer_;
     absl::btree_map<uint64_t, CallPromise> calls_;

@@ -1,5 +1,7 @@
 #include "segment/drive_link.h"
 
+#include "rpc/node_channels.h"
+
 namespace vdarray {
 namespace {
 
@@ -14,19 +16,13 @@ Duration choose_silence_timeout(TrafficClass traffic_class) {
     return traffic_class == TrafficClass::kBulk ? 1000ms : 100ms;
 }
 
-ChannelOptions get_channel_options(const Config& config, size_t drive, TrafficClass traffic_class) {
-    const DriveNodeConfig& node = config.drives[drive];
-    const uint16_t port = traffic_class == TrafficClass::kBulk ? node.bulk_port : node.log_port;
-    return {{node.host, port}, node.name, config.array.secret, traffic_class};
-}
-
 }  // namespace
 
 DriveLink::DriveLink(const Runtime& runtime, const Config& config, size_t drive, TrafficClass traffic_class)
     : executor_(runtime.executor),
       silence_timeout_(choose_silence_timeout(traffic_class)),
       close_timer_(runtime.executor),
-      client_(make_channel_client(runtime, get_channel_options(config, drive, traffic_class), *this)) {}
+      client_(make_channel_client(runtime, make_drive_channel_options(runtime, config, drive, traffic_class), *this)) {}
 
 DriveLink::DriveLink(Executor& executor)
     : executor_(executor),

@@ -16,25 +16,19 @@ namespace {
 constexpr uint64_t kMaxSharedLinkReadSize = 9 * kKiB;
 constexpr uint64_t kMaxSharedLinkPendingBytes = 256 * kKiB;
 
-DriveLinks make_drive_links(const Runtime& runtime, const Config& config, TrafficClass traffic_class) {
-    DriveLinks links;
-    for (size_t drive = 0; drive < config.drives.size(); ++drive) {
-        links.push_back(std::make_unique<DriveLink>(runtime, config, drive, traffic_class));
-    }
-    return links;
-}
-
 class StripedSegmentStorage final : public SegmentStorage {
 public:
     StripedSegmentStorage(const Runtime& runtime, const Config& config, TrafficClass traffic_class,
                           const DriveLinks* shared_links)
-        : runtime_(runtime),
-          links_(make_drive_links(runtime, config, traffic_class)),
-          shared_links_(shared_links),
-          reader_(runtime, links_, traffic_class) {
+        : runtime_(runtime), shared_links_(shared_links), reader_(runtime, links_, traffic_class) {
         if (shared_links != nullptr) shared_link_reader_.emplace(runtime, *shared_links, traffic_class);
-        if (traffic_class == TrafficClass::kBulk)
-            writer_.emplace(runtime, make_drive_links(runtime, config, traffic_class));
+        if (traffic_class == TrafficClass::kBulk) writer_.emplace(runtime);
+        add_links(config, config.drives.size(), traffic_class);
+        if (runtime.directory == nullptr) return;
+        // The control thread posts this before the catalog that lets segments use the new drives.
+        subscription_ = runtime.directory->subscribe(runtime.executor, [this, &config, traffic_class] {
+            add_links(config, runtime_.directory->get_drive_count(), traffic_class);
+        });
     }
 
     Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) override {
@@ -74,6 +68,13 @@ public:
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return get_writer().get_links(); }
 
 private:
+    void add_links(const Config& config, size_t drive_count, TrafficClass traffic_class) {
+        for (size_t drive = links_.size(); drive < drive_count; ++drive) {
+            links_.push_back(std::make_unique<DriveLink>(runtime_, config, drive, traffic_class));
+            if (writer_) writer_->add_link(std::make_unique<DriveLink>(runtime_, config, drive, traffic_class));
+        }
+    }
+
     // A worker has log connections only to the drive groups of its own shards.
     bool can_use_shared_link(size_t drive, uint64_t size) const {
         return shared_links_ != nullptr && size <= kMaxSharedLinkReadSize && (*shared_links_)[drive]->is_connected() &&
@@ -103,6 +104,7 @@ private:
     StripReader reader_;
     std::optional<StripReader> shared_link_reader_;
     std::optional<SegmentWriter> writer_;
+    NodeDirectory::Subscription subscription_;
 };
 
 }  // namespace

@@ -16,10 +16,9 @@ constexpr size_t kMaxOutageUploadCount = 2 * kGroupSize;
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(const Runtime& runtime, DriveLinks links)
+SegmentWriter::SegmentWriter(const Runtime& runtime)
     : runtime_(runtime),
-      links_(std::move(links)),
-      peak_latencies_(runtime.executor, links_.size()),
+      peak_latencies_(runtime.executor, kMaxDriveCount),
       written_bytes_(
           runtime.metrics.get_counter("segment_written_bytes_total", "Bytes of strips written, with parity")),
       direct_upload_count_(runtime.metrics.get_counter("segment_direct_uploads_total",

@@ -12,8 +12,10 @@ namespace vdarray {
 // the rest of its group, this thread changes the object, and the drive catches up from the live set.
 class SegmentWriter {
 public:
-    // `links` carry no reads, whose much shorter deadline would make the drives look slow.
-    SegmentWriter(const Runtime& runtime, DriveLinks links);
+    explicit SegmentWriter(const Runtime& runtime);
+
+    // Adds the next drive. `link` carries no reads, whose much shorter deadline would make the drive look slow.
+    void add_link(std::unique_ptr<DriveLink> link) { links_.push_back(std::move(link)); }
 
     Task<> write_segment(SegmentKeys keys, SegmentData data);
     // `segments` belong to one group.
@@ -29,7 +31,7 @@ private:
     Task<> change_object(StripKey key, Buffer strip);
 
     Runtime runtime_;
-    const DriveLinks links_;
+    DriveLinks links_;
     PeakLatencies peak_latencies_;
     size_t outage_upload_count_ = 0;
     Condition outage_upload_finished_;

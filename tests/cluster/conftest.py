@@ -29,8 +29,8 @@ def pytest_runtest_makereport(item):
 
 
 @contextlib.contextmanager
-def manage_cluster(config):
-    cluster = Cluster()
+def manage_cluster(config, **options):
+    cluster = Cluster(**options)
     clusters = config.stash.setdefault(CLUSTERS_KEY, [])
     clusters.append(cluster)
     # Stopping the array fails a client call that would otherwise block forever.
@@ -49,7 +49,7 @@ def manage_cluster(config):
 def make_cluster(pytestconfig):
     """Returns a function that makes a Cluster, not yet started: make_cluster().start({"store.flush_age": "1s"})."""
     with contextlib.ExitStack() as stack:
-        yield lambda: stack.enter_context(manage_cluster(pytestconfig))
+        yield lambda **options: stack.enter_context(manage_cluster(pytestconfig, **options))
 
 
 @pytest.fixture

@@ -67,13 +67,15 @@ needs_network_namespace = pytest.mark.skipif(
 )
 
 
-def reserve_port_block():
-    """Returns a base port, and a socket that keeps other test processes off the block until it is closed."""
+def reserve_port_block(block_count=1):
+    """Returns a base port, and an object that keeps other test processes off the blocks until it is closed."""
     for base_port in range(int(os.environ.get("VDARRAY_TEST_BASE_PORT", 15000)), 32700, PORT_BLOCK_SIZE):
-        reservation = socket.socket(socket.AF_UNIX)
+        reservation = contextlib.ExitStack()
+        ports = range(base_port, base_port + block_count * PORT_BLOCK_SIZE)
         try:
-            reservation.bind(f"\0vdarray-test-ports-{base_port}")
-            for port in range(base_port, base_port + PORT_BLOCK_SIZE):
+            for port in ports[::PORT_BLOCK_SIZE]:
+                reservation.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0vdarray-test-ports-{port}")
+            for port in ports:
                 socket.create_server(("127.0.0.1", port)).close()
             return base_port, reservation
         except OSError:
@@ -94,11 +96,11 @@ def create_scratch_directory():
 class Cluster:
     """One local array. Nodes are addressed by name, and controllers also by index where a client connects."""
 
-    def __init__(self):
+    def __init__(self, port_block_count=1):
         self.scratch_directory = create_scratch_directory()  # For a test's own files too.
         self.directory = self.scratch_directory / "array"
         self.config_path = self.directory / "vdarray.toml"
-        self.base_port, self._port_reservation = reserve_port_block()
+        self.base_port, self._port_reservation = reserve_port_block(port_block_count)
         self._stopped_nodes = set()
 
     def run_cli(self, *arguments, **options):
@@ -113,11 +115,12 @@ class Cluster:
     def run_json(self, *arguments):
         return json.loads(self.run_cli(*arguments, "--json").stdout)
 
-    def start(self, settings=None, profile="dev"):
+    def start(self, settings=None, profile="dev", drive_count=None):
         """Runs `cluster up`, which starts the stopped nodes. settings maps configuration keys to values."""
         self.check_no_node_crashed()
         is_new = not self.directory.exists()
         assignments = [f"--set={key}={value}" for key, value in (settings or {}).items()]
+        assignments += [f"--drive-count={drive_count}"] if drive_count else []
         self.run_cli("cluster", "up", "--profile", profile, "--base-port", self.base_port, *assignments)
         self._stopped_nodes.clear()
         if is_new:

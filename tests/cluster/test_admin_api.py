@@ -45,6 +45,7 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
         "createVolumes": {"names": ["example"], "size_bytes": MIB},
         "addHost": {"name": "example", "nqn": "nqn.2014-08.org.example:host"},
         "addHold": {"name": "example"},
+        "expandArray": {"drives": [{"name": name, "host": "127.0.0.1"} for name in DRIVES]},
         "changeVolume": {"iops_limit": 10},
         "grantVolumes": {"volumes": ["example"]},
         "revokeVolumes": {"volumes": ["example"]},

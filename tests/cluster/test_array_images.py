@@ -13,7 +13,7 @@ from make_array_image import IMAGE_DIRECTORY
 @pytest.fixture(params=sorted(IMAGE_DIRECTORY.glob("array-*.tar.xz")), ids=lambda path: path.name)
 def image_cluster(request, make_cluster):
     """A stopped array, extracted from an image."""
-    cluster = make_cluster()
+    cluster = make_cluster(port_block_count=2)
     run_command("tar", "--extract", "--no-same-owner", "--file", request.param, cwd=cluster.scratch_directory)
     return cluster
 
@@ -46,6 +46,17 @@ def verify_array(cluster, image_cluster, suffix):
 
 def test_image_opens(image_cluster):
     verify_array(image_cluster.start(), image_cluster, "acknowledged")
+
+
+def test_image_ignores_drives_appended_during_the_upgrade(image_cluster):
+    verify_array(image_cluster.start(drive_count=21), image_cluster, "acknowledged")
+    assert len(image_cluster.get_status()["drives"]) == 14
+
+
+def test_image_expands(image_cluster):
+    image_cluster.start(drive_count=28).run_cli("array", "expand")
+    verify_array(image_cluster, image_cluster, "acknowledged")
+    assert len(image_cluster.get_status()["drives"]) == 28
 
 
 def test_image_opens_without_local_disks(image_cluster):

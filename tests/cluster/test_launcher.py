@@ -84,7 +84,7 @@ def test_commands_that_conflict_with_the_array_change_nothing(cluster):
     assert "is running" in cluster.get_cli_error("cluster", "start-node", "drive-00", "--wipe")
     assert '"drive-14"' in cluster.get_cli_error("cluster", "start-node", "drive-14")
     assert "dev array" in cluster.get_cli_error("cluster", "up", "--profile", "saltmarsh")
-    assert "14 drives" in cluster.get_cli_error("cluster", "up", "--drive-count", "28")
+    assert "14 drives" in cluster.get_cli_error("cluster", "up", "--drive-count", "7")
     assert "cluster down" in cluster.get_cli_error("cluster", "up", "--set", "controller.worker_count=3")
     cluster.kill_nodes(OBJECT_STORE)
     assert "only copy" in cluster.get_cli_error("cluster", "start-node", OBJECT_STORE, "--wipe")

@@ -110,7 +110,7 @@ private:
         for (ControllerIndex index = 0; index < kControllerCount; ++index) {
             const std::optional<ArrayStatus> status = script_.scenario.get_status(index);
             if (!status) continue;
-            report_ = assess_health(script_.context.config, *status);
+            report_ = assess_health(*status->config, *status);
             if (is_serving(status->controllers[index].state)) return;
         }
     }

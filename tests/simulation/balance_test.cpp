@@ -14,6 +14,7 @@ void configure_balancing(Tunables& tunables) {
     config.controller.worker_count = 2;
     config.controller.balance_threshold = 1;
     tunables.config = config;
+    tunables.added_drive_group_count = 0;
     tunables.fault_scope = FaultScope::kWithinBudget;
     tunables.has_volume_churn = false;
     tunables.workload.think_time = 5ms;

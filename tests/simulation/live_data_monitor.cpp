@@ -139,7 +139,7 @@ Task<std::set<std::string>> LiveDataMonitor::list_missing_copies() {
 Task<bool> LiveDataMonitor::is_reported_healthy() {
     for (SimulatedController& controller : array_.controllers) {
         const auto status = co_await controller.call([](ControllerNode& node) { return node.get_status(); });
-        if (status && assess_health(context_.config, *status).health == Health::kHealthy) co_return true;
+        if (status && assess_health(*status->config, *status).health == Health::kHealthy) co_return true;
     }
     co_return false;
 }

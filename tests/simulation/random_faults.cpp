@@ -2,12 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "simulation/extra_nodes.h"
+
 namespace vdarray {
 
 constexpr Duration kMaxExtraDelay = 200ms;
 
 RandomFaults::RandomFaults(Scenario& scenario)
-    : context_(scenario.context),
+    : scenario_(scenario),
+      context_(scenario.context),
       random_(context_.random),
       array_(scenario.array),
       budget_(scenario.budget),
@@ -23,7 +26,8 @@ RandomFaults::RandomFaults(Scenario& scenario)
         {&RandomFaults::partition_clients, 1},     {&RandomFaults::slow_down_thread, 1},
         {&RandomFaults::break_local_disk, 1},      {&RandomFaults::break_object_store, 2},
         {&RandomFaults::slow_down_log_devices, 2}, {&RandomFaults::deny_bucket_access, 3},
-        {&RandomFaults::damage_bucket, 2},         {&RandomFaults::misdirect_node, 2}};
+        {&RandomFaults::damage_bucket, 2},         {&RandomFaults::misdirect_node, 2},
+        {&RandomFaults::start_extra_node, 2}};
     while (generators_.empty()) {
         for (const auto& [generator, weight] : weights) {
             if (random_.generate_bool(0.5)) generators_.insert(generators_.end(), weight, generator);
@@ -221,6 +225,11 @@ RandomFaults::FaultIds RandomFaults::break_local_disk() {
         }));
     }
     return ids;
+}
+
+RandomFaults::FaultIds RandomFaults::start_extra_node() {
+    const std::optional<FaultId> id = start_random_extra_node(scenario_);
+    return id ? FaultIds{*id} : FaultIds{};
 }
 
 RandomFaults::FaultIds RandomFaults::break_object_store() {

@@ -37,6 +37,7 @@ private:
     FaultIds damage_bucket();
     FaultIds misdirect_node();
     FaultIds break_local_disk();
+    FaultIds start_extra_node();
     FaultIds break_object_store();
     FaultIds deny_bucket_access();
 
@@ -49,6 +50,7 @@ private:
     ClockMode choose_clock_mode() { return random_.choose_from({ClockMode::kRunning, ClockMode::kFrozen}); }
     LinkDirection choose_direction();
 
+    Scenario& scenario_;
     RunContext& context_;
     SimulationRandom& random_;
     SimulatedArray& array_;

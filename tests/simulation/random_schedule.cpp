@@ -58,7 +58,7 @@ void expect_reported_denials(Scenario& scenario) {
     context.wait_for(kDenialReportTimeout);
     for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
         const std::optional<ArrayStatus> status = scenario.get_status(controller);
-        if (status && has_denial() && assess_health(context.config, *status).health == Health::kHealthy) {
+        if (status && has_denial() && assess_health(*status->config, *status).health == Health::kHealthy) {
             context.abort_run("truthful status",
                               fmt::format("controller {} reports healthy during a denial", controller));
         }
@@ -118,7 +118,12 @@ void run_random_schedule(Scenario& scenario) {
     if (context.tunables.fault_scope != FaultScope::kDataLoss && context.tunables.has_drill) {
         drill.emplace(scenario, /*uses_hold=*/context.random.generate_bool(0.7));
     }
-    for (uint64_t count = context.random.generate_between(1, 5); count > 0; --count) run_round(scenario, faults);
+    for (uint64_t count = context.random.generate_between(1, 5); count > 0; --count) {
+        if (context.tunables.added_drive_group_count > 0 && context.random.generate_below(count) == 0) {
+            scenario.start_expansion();
+        }
+        run_round(scenario, faults);
+    }
     scenario.injector.heal_all();
     if (drill && !scenario.budget.is_data_loss_possible()) drill->expect_completion();
     drill.reset();

@@ -7,6 +7,7 @@
 #include "simulation/restore_checks.h"
 #include "simulation/restore_schedules.h"
 #include "simulation/storage_checks.h"
+#include "simulation/topology_schedules.h"
 
 namespace vdarray {
 namespace {
@@ -393,6 +394,14 @@ std::vector<RuleSchedule> list_rule_schedules() {
                       {.steps = accept_the_loss_of_the_newest_segment, .flush_age = 100ms}),
         make_directed(RULE(SourceNeededUntilCopied), "restore",
                       {.steps = delete_the_source_once_it_is_not_needed, .flush_age = 100ms}),
+        make_directed(RULE(CompareSettings), "refusal", {replace_a_drive_with_another_bucket}),
+        make_directed(RULE(RefuseOtherArray), "refusal", {replace_a_drive_with_one_of_another_array}),
+        make_directed(RULE(RefuseDuplicateNode), "refusal", {run_duplicates}),
+        make_directed(RULE(ResetClientsAfterReplacement), "fencing", {resume_a_controller_that_was_replaced}),
+        make_directed(RULE(UseStoredTopology), "recovery", make_appended_drives_schedule()),
+        make_directed(RULE(FlushBeforeLogMove), "progress", make_slow_flush_expansion_schedule()),
+        make_directed(RULE(StoreRootBeforeLogMove), "progress", make_stalled_target_expansion_schedule()),
+        make_directed(RULE(ConfirmViewWithRestartedMembers), "fencing", make_forgotten_promises_schedule()),
         make_random(RULE(UploadAllStripsBeforeRoot), "I/O error"),
         make_random(RULE(DeleteOnlyBelowSegmentFloor), "I/O error"),
         make_directed(RULE(CopyRootBeforeDelete), "restore",

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/volume_service.h"
 #include "simulation/tunables.h"
 
 namespace vdarray {
@@ -18,7 +19,12 @@ public:
     RunContext(uint64_t seed, const TunablesEditor& edit_tunables);
 
     Duration get_time() const { return simulation.get_elapsed_time(); }
-    size_t get_group(ShardId shard) const { return get_shard_group(shard, config.get_group_count()); }
+    // The drive group that holds the shard's log now.
+    size_t get_group(ShardId shard) const {
+        const CatalogSnapshot catalog = get_catalog();
+        if (catalog) return catalog->topology.get_log_drive_group(shard);
+        return get_shard_group(shard, config.get_group_count() - tunables.added_drive_group_count);
+    }
 
     // Ends the run at its next wait. `check` names the property that failed. The first violation is kept.
     void report_violation(std::string_view check, std::string_view detail);
@@ -44,6 +50,7 @@ public:
     const Tunables tunables;
     const Config& config = tunables.config;
     Runtime& client = simulation.add_process(kClientHost).get_runtime();
+    std::function<CatalogSnapshot()> get_catalog = [] { return nullptr; };  // Set by Scenario.
 
 private:
     std::optional<std::string> violation_;

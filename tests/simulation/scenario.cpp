@@ -34,6 +34,7 @@ void log_status(ControllerIndex controller, const ArrayStatus& status) {
 }  // namespace
 
 Scenario::Scenario(RunContext& run_context) : context(run_context) {
+    context.get_catalog = [this] { return array.get_catalog(); };
     context.simulation.get_bucket().on_change = [this](const std::string& key, const Buffer* data) {
         check_object_change(key, data);
     };
@@ -51,7 +52,10 @@ void Scenario::check_object_change(const std::string& key, const Buffer* data) {
 
 void Scenario::start() {
     for (SimulatedDrive& drive : array.drives) drive.start();
-    const auto id = context.try_run_task(create_array(context.client, context.config), kProgressTimeout);
+    Config initial_config = context.config;
+    initial_config.drives.resize(array.drives.size() - context.tunables.added_drive_group_count * kGroupSize);
+    array.controllers[1].own_config = initial_config;
+    const auto id = context.try_run_task(create_array(context.client, initial_config), kProgressTimeout);
     if (!id || !id->ok()) context.abort_run("create", id ? id->status().ToString() : "timeout");
     array_id = **id;
     for (SimulatedController& controller : array.controllers) controller.start();
@@ -70,6 +74,20 @@ void Scenario::start_load() {
 
 Task<> Scenario::run_volume_churn() {
     while (!is_load_stopping_) co_await admin.run_volume_life_cycle();
+}
+
+void Scenario::start_expansion() {
+    if (expansion_task_.get_task_count() == 0) expansion_task_.spawn(run_expansion());
+}
+
+Task<> Scenario::run_expansion() {
+    const auto expand_array = [this](ControllerNode& node) { return node.expand_array(context.config.drives); };
+    while (true) {
+        const auto result =
+            co_await array.controllers[context.random.generate_below(kControllerCount)].call(expand_array);
+        if (result && result->ok()) co_return;
+        co_await sleep_for(kPollInterval);
+    }
 }
 
 void Scenario::start_burst() {
@@ -96,6 +114,7 @@ void Scenario::expect_progress() {
 
 void Scenario::expect_recovery() {
     expect_within("recovery", kRecoveryTimeout, [&] {
+        if (expansion_task_.get_task_count() > 0) return std::string("the expansion is refused");
         const std::vector<size_t> drives = budget.list_failed_drives();
         return drives.empty() ? describe_health_problem() : fmt::format("drive {} is not readmitted", drives.front());
     });
@@ -147,7 +166,7 @@ std::string Scenario::describe_health_problem() {
         const std::optional<ArrayStatus> status = get_status(controller);
         if (!status) {
             description += fmt::format("[controller {} gives no status]", controller);
-        } else if (const HealthReport report = assess_health(context.config, *status);
+        } else if (const HealthReport report = assess_health(*status->config, *status);
                    report.health != Health::kHealthy) {
             description += fmt::format("[controller {} reports: {}]", controller, report.problems.front().description);
         }

@@ -15,6 +15,8 @@ public:
     // Creates the array and one volume per shard.
     void start();
     void start_load();
+    // Repeats `array expand` in the background until it succeeds. Does nothing if it has been started.
+    void start_expansion();
     // Makes the clients send requests back to back, so that the next fault finds writes in flight.
     void start_burst();
     // Returns after `event_count` further events, so most often in a period of high activity.
@@ -51,12 +53,14 @@ public:
 
 private:
     Task<> run_volume_churn();
+    Task<> run_expansion();
     void check_object_change(const std::string& key, const Buffer* data);
     std::string describe_health_problem();
 
     std::vector<VolumeWorkload*> permanent_workloads_;
     std::map<std::string, uint32_t> strip_checksums_;
     bool is_load_stopping_ = false;
+    TaskScope expansion_task_{context.client.executor};
     TaskScope churn_task_{context.client.executor};
 };
 

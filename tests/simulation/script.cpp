@@ -17,6 +17,14 @@ void configure(Tunables& tunables, const DirectedSchedule& schedule) {
                 .listing_page_size = 1000,
                 .workload = {.active_size = kVolumeRangeCount * kMaxRecordPayload, .request_timeout = 2s},
                 .fault_scope = FaultScope::kDataLoss};
+    tunables.added_drive_group_count = schedule.added_drive_group_count;
+    if (schedule.has_hosts) {
+        WorkloadOptions& workload = tunables.workload;
+        workload.host_count = workload.queue_depth = 2;
+        workload.hot_size = 16 * kKiB;
+        workload.think_time = 20ms;
+        workload.read_probability = 0.3;
+    }
     tunables.config.array.shard_count = schedule.shard_count;
     tunables.config.store.flush_age = schedule.flush_age;
     if (schedule.log_size) tunables.config.log.device_size = *schedule.log_size;

@@ -56,8 +56,10 @@ struct DirectedSchedule {
     std::function<void(Script&)> steps;
     uint32_t shard_count = 1;
     size_t group_count = 1;
+    size_t added_drive_group_count = 0;  // See Tunables.
     Duration flush_age = 1h;
     std::optional<uint64_t> log_size;
+    bool has_hosts = false;  // For Scenario::start_load.
 };
 
 // After the steps, the run heals every fault and, unless too many logs were lost, reads back every volume.

@@ -52,6 +52,7 @@ void SimulatedController::create_objects() {
 
 void SimulatedController::destroy_objects() {
     scopes_.back().cancel_all();
+    last_catalog_ = get_catalog();
     node_.reset();
 }
 
@@ -99,6 +100,19 @@ SimulatedArray::SimulatedArray(RunContext& context, const Config& config) {
 void SimulatedArray::crash_all(CrashMode mode) {
     for (SimulatedNode& node : controllers) node.crash(mode);
     for (SimulatedNode& node : drives) node.crash(mode);
+    for (SimulatedNode& node : extra_controllers) node.crash(mode);
+    for (SimulatedNode& node : extra_drives) node.crash(mode);
+}
+
+CatalogSnapshot SimulatedArray::get_catalog() const {
+    CatalogSnapshot newest;
+    for (const auto* nodes : {&controllers, &extra_controllers}) {
+        for (const SimulatedController& controller : *nodes) {
+            CatalogSnapshot catalog = controller.get_catalog();
+            if (catalog && (!newest || catalog->version > newest->version)) newest = std::move(catalog);
+        }
+    }
+    return newest;
 }
 
 }  // namespace vdarray

@@ -18,6 +18,7 @@ public:
     void crash(CrashMode mode);
     bool is_running() const { return is_running_; }
     const std::string& get_host() const { return host_; }
+    void set_host(std::string host) { host_ = std::move(host); }
     // The running process, or the last one.
     SimulatedProcess& get_process() const { return *process_; }
 
@@ -51,6 +52,10 @@ public:
         auto task = run_task_on(scopes_.back(), [this, function] { return function(*node_); });
         co_return co_await await_with_timeout(std::move(task), timeout);
     }
+    // The last one that the running or the last process has received, or null.
+    CatalogSnapshot get_catalog() const {
+        return node_ && node_->get_cached_catalog() ? node_->get_cached_catalog() : last_catalog_;
+    }
     // Does nothing if the controller is down.
     void post(Callback<ControllerNode&> callback);
 
@@ -60,6 +65,7 @@ private:
 
     ControllerIndex index_;
     std::unique_ptr<ControllerNode> node_;
+    CatalogSnapshot last_catalog_;
     std::deque<TaskScope> scopes_;  // One per process, because callers can outlive a process.
 };
 
@@ -89,9 +95,14 @@ struct SimulatedArray {
     ~SimulatedArray() { crash_all(CrashMode::kKill); }
 
     void crash_all(CrashMode mode);
+    // The newest one that any controller has received, or null.
+    CatalogSnapshot get_catalog() const;
 
     std::deque<SimulatedController> controllers;
     std::deque<SimulatedDrive> drives;
+    // See extra_nodes.h.
+    std::deque<SimulatedController> extra_controllers;
+    std::deque<SimulatedDrive> extra_drives;
 };
 
 }  // namespace vdarray

@@ -20,7 +20,7 @@ void StallMonitor::check_acknowledgment(ShardId shard, Duration write_start_time
     size_t down_count = 0;
     size_t detected_count = 0;
     for (const Outage& outage : std::span(outages_).subspan(context_.get_group(shard) * kGroupSize, kGroupSize)) {
-        if (outage.count == 0) continue;
+        if (outage.count == 0 || outage.is_ignored) continue;
         if (outage.start_time < write_start_time) ++down_count;
         if (can_detect && outage.start_time + detection_time < write_start_time) ++detected_count;
     }

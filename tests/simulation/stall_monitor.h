@@ -10,6 +10,8 @@ public:
     explicit StallMonitor(RunContext& context) : context_(context), outages_(context.config.drives.size()) {}
 
     // Calls nest.
+    // Its outages no longer count, because another process may have its slot.
+    void ignore_drive(size_t drive) { outages_[drive].is_ignored = true; }
     void begin_drive_outage(size_t drive);
     void end_drive_outage(size_t drive) { --outages_[drive].count; }
     // A paused controller cannot detect an outage.
@@ -22,6 +24,7 @@ public:
 
 private:
     struct Outage {
+        bool is_ignored = false;
         int count = 0;
         Duration start_time{};
     };

@@ -63,27 +63,34 @@ Config make_base_config(size_t group_count) {
 Tunables generate_tunables(SimulationRandom& random) {
     using enum FaultScope;
     const WorkloadOptions workload = generate_workload_options(random);
-    return {.config = generate_config(random, workload),
-            .network = {.latency = {.minimum = 5us,
-                                    .maximum = random.choose_from<Duration>({20us, 200us, 2ms}),
-                                    .spike_probability = random.choose_from({0.0, 0.001, 0.02}),
-                                    .spike_maximum = 50ms},
-                        .split_probability = random.choose_from({0.0, 0.05, 0.3}),
-                        .window_size = random.choose_from({32 * kKiB, kMiB})},
-            .disk_latency = {.minimum = 10us,
-                             .maximum = random.choose_from<Duration>({50us, 500us, 5ms}),
-                             .spike_probability = random.choose_from({0.0, 0.02}),
-                             .spike_maximum = 50ms},
-            .bucket_latency = {.minimum = 200us,
-                               .maximum = random.choose_from<Duration>({1ms, 10ms, 40ms}),
-                               .spike_probability = random.choose_from({0.0, 0.01}),
-                               .spike_maximum = 300ms},
-            .listing_page_size = random.choose_from<size_t>({3, 10, 1000}),
-            .workload = workload,
-            .has_drill = random.generate_bool(0.15),
-            .has_volume_churn = random.generate_bool(0.4),
-            .fault_scope = random.choose_from({kWithinBudget, kWithinBudget, kWithinBudget, kWithinBudget,
-                                               kTransientExcess, kTransientExcess, kTransientExcess, kDataLoss})};
+    Tunables tunables{
+        .config = generate_config(random, workload),
+        .network = {.latency = {.minimum = 5us,
+                                .maximum = random.choose_from<Duration>({20us, 200us, 2ms}),
+                                .spike_probability = random.choose_from({0.0, 0.001, 0.02}),
+                                .spike_maximum = 50ms},
+                    .split_probability = random.choose_from({0.0, 0.05, 0.3}),
+                    .window_size = random.choose_from({32 * kKiB, kMiB})},
+        .disk_latency = {.minimum = 10us,
+                         .maximum = random.choose_from<Duration>({50us, 500us, 5ms}),
+                         .spike_probability = random.choose_from({0.0, 0.02}),
+                         .spike_maximum = 50ms},
+        .bucket_latency = {.minimum = 200us,
+                           .maximum = random.choose_from<Duration>({1ms, 10ms, 40ms}),
+                           .spike_probability = random.choose_from({0.0, 0.01}),
+                           .spike_maximum = 300ms},
+        .listing_page_size = random.choose_from<size_t>({3, 10, 1000}),
+        .workload = workload,
+        .has_drill = random.generate_bool(0.15),
+        .has_volume_churn = random.generate_bool(0.4),
+        .fault_scope = random.choose_from({kWithinBudget, kWithinBudget, kWithinBudget, kWithinBudget, kTransientExcess,
+                                           kTransientExcess, kTransientExcess, kDataLoss})};
+    if (random.generate_bool(0.25)) {
+        tunables.added_drive_group_count = random.choose_from({1, 1, 2});
+        Config& config = tunables.config;
+        config.drives = make_base_config(config.get_group_count() + tunables.added_drive_group_count).drives;
+    }
+    return tunables;
 }
 
 std::string describe_tunables(const Tunables& tunables) {

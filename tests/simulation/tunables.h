@@ -36,6 +36,7 @@ struct Tunables {
     bool has_drill = false;  // See RecoveryDrill.
     bool has_volume_churn = false;
     FaultScope fault_scope = FaultScope::kWithinBudget;
+    size_t added_drive_group_count = 0;  // The last ones of `config`, which join only by an expansion.
 };
 
 // Two controllers with one worker each, and sizes that are small but cause no backpressure.

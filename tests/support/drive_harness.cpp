@@ -30,6 +30,7 @@ DriveHarness::DriveHarness(uint64_t ring_size, uint64_t seed)
       device(simulation.add_device(kLogRingOffset + ring_size)),
       directory_(simulation.add_directory()) {
     config_.array.secret = "secret";
+    config_.controllers.resize(kControllerCount);
     config_.drives.resize(kGroupSize);
     for (DriveNodeConfig& drive : config_.drives) drive.name = drive.host = "drive";
 }

@@ -176,6 +176,38 @@ paths:
       description: Refused unless the status has can_force_takeover.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses
+  /v1/array/expand:
+    post:
+      operationId: expandArray
+      summary: Add whole drive groups of blank, running drives. Adds all or none, and can be repeated.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [drives]
+              properties:
+                drives:
+                  type: array
+                  description: The array's drives in order, of which only the names count, and then the new ones.
+                  maxItems: 224
+                  items:
+                    type: object
+                    required: [name, host]
+                    properties:
+                      name: {type: string}
+                      host: {type: string}
+                      admin_port: {type: integer, default: 8440}
+                      log_port: {type: integer, default: 7500}
+                      bulk_port: {type: integer, default: 7501}
+      responses:
+        "200":
+          description: The drives are in use. Logs and data move in the background.
+          content:
+            application/json:
+              schema: {type: object, properties: {added_drive_count: {type: integer}, drive_count: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/config:
     get:
       operationId: getConfig
@@ -354,6 +386,7 @@ components:
               type: array
               items: {type: object, properties: {name: {type: string}, requests_per_second: {type: integer}}}
         connect_commands: {type: array, items: {type: string}}
+        logs_to_move: {type: integer, description: Shards whose logs have yet to move after an expansion.}
         controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
         drives: {type: array, items: {$ref: "#/components/schemas/Drive"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
@@ -410,6 +443,7 @@ components:
         epoch: {type: integer}
         worker: {type: integer, description: The index of the owning worker thread.}
         load: {type: integer, description: "Requests per second. A large request counts as several."}
+        log_drive_group: {type: integer}
         live_member_count: {type: integer}
         unflushed_bytes: {type: integer}
         live_bytes: {type: integer}

@@ -11,7 +11,7 @@ std::vector<const ShardStatus*> HealthAssessment::list_drive_group_shards(size_t
     std::vector<const ShardStatus*> shards;
     if (group == get_shard_group(kCatalogShard, config.get_group_count())) shards = {&status.catalog_shard};
     for (const ShardStatus& shard : status.shards) {
-        if (get_shard_group(shard.shard, config.get_group_count()) == group) shards.push_back(&shard);
+        if (shard.log_drive_group == group) shards.push_back(&shard);
     }
     return shards;
 }

@@ -25,6 +25,8 @@ struct HealthAssessment {
 // Sets report.drives, which later checks read.
 void check_membership(HealthAssessment& assessment);
 
+void check_topology(HealthAssessment& assessment);
+
 void check_controllers(HealthAssessment& assessment);
 
 void check_redundancy(HealthAssessment& assessment);

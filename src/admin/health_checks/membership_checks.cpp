@@ -12,6 +12,7 @@ void check_drive(HealthAssessment& assessment, size_t index, size_t member_count
     const DriveStatus& drive = assessment.status.drives[index];
     const DriveHealth& health = assessment.report.drives[index];
     const std::string& name = assessment.config.drives[index].name;
+    if (drive.is_refused) return;
     if (!drive.is_responding) {
         const std::string action_if_lost =
             health.replacement_obstacle.empty()

@@ -54,7 +54,6 @@ Task<Result<Root>> ArrayFormatter::inspect_drives() {
 Task<Result<bool>> ArrayFormatter::has_been_in_service(size_t group_index, size_t slot) {
     for (size_t index = 0; index <= kMaxShardCount; ++index) {
         const ShardId shard = index == kMaxShardCount ? kCatalogShard : index;
-        if (get_shard_group(shard, groups_.size()) != group_index) continue;
         const auto response = co_await groups_[group_index]->call(slot, QueryShard{shard});
         CO_RETURN_IF_ERROR(response.status());
         if (response->body.promise.view != Epoch{}) co_return true;

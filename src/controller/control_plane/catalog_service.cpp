@@ -12,22 +12,27 @@ Status make_role_error() { return make_error(StatusCode::kUnavailable, "the cata
 }  // namespace
 
 CatalogService::CatalogService(const Runtime& runtime, const Config& config, DriveGroup& drives, Takeover& takeover,
-                               PeerLink& peer, const WorkerPool& workers)
+                               PeerLink& peer, const WorkerPool& workers, Callback<const Catalog&> on_catalog)
     : runtime_(runtime),
       config_(config),
       takeover_(takeover),
       peer_(peer),
       workers_(workers),
+      on_catalog_(std::move(on_catalog)),
       batcher_(runtime.executor, drives, config.log.batch_interval),
       reads_(runtime.executor),
       commits_(runtime.executor),
       updates_(runtime.executor) {}
 
 void CatalogService::start_leading(RecoveredShard shard, Catalog catalog) {
+    const bool is_stored = shard.root.checkpoint.state == encode_catalog(catalog);
     view_ = shard.root.epoch;
     log_ = std::make_unique<ShardLog>(ShardLog::Options{runtime_, batcher_, takeover_}, std::move(shard),
                                       static_cast<ShardLog::Listener&>(*this));
-    publish_catalog(std::move(catalog));
+    publish_catalog(catalog);
+    if (is_stored) return;
+    ++catalog.version;
+    commits_.spawn(commit_catalog(catalog, encode_catalog(catalog)));
 }
 
 void CatalogService::start_following(Epoch view) {
@@ -46,6 +51,7 @@ void CatalogService::publish_catalog(Catalog catalog) {
     changed_.notify_all();
     if (snapshot_ && catalog.version <= snapshot_->version) return;
     snapshot_ = std::make_shared<const Catalog>(std::move(catalog));
+    on_catalog_(*snapshot_);
     workers_.post_to_all([snapshot = snapshot_](Worker& worker) { worker.set_catalog(snapshot); });
 }
 
@@ -81,12 +87,16 @@ Task<Result<CatalogSnapshot>> CatalogService::read_without_timeout() {
         if (log_) {
             if ((co_await confirm_leadership(view)).ok()) co_return snapshot_;
         } else if (view != Epoch{}) {
-            auto reply = co_await peer_.call(ReadCatalog{view, snapshot_ ? snapshot_->version : 0});
-            if (reply.ok() && reply->catalog) publish_catalog(*std::move(reply->catalog));
-            if (reply.ok() && view_ == view && snapshot_) co_return snapshot_;
+            if ((co_await fetch_from_leader(view)).ok() && view_ == view && snapshot_) co_return snapshot_;
         }
         if (view_ == view) co_await changed_.wait_for(config_.array.heartbeat_interval);
     }
+}
+
+Task<Status> CatalogService::fetch_from_leader(Epoch view) {
+    auto reply = co_await peer_.call(ReadCatalog{view, snapshot_ ? snapshot_->version : 0});
+    if (reply.ok() && reply->catalog) publish_catalog(*std::move(reply->catalog));
+    co_return reply.status();
 }
 
 Task<Status> CatalogService::confirm_leadership(Epoch view) {

@@ -9,8 +9,9 @@ namespace vdarray {
 
 class CatalogService final : ShardLog::Listener {
 public:
+    // `on_catalog` receives each new catalog before the workers do.
     CatalogService(const Runtime& runtime, const Config& config, DriveGroup& drives, Takeover& takeover, PeerLink& peer,
-                   const WorkerPool& workers);
+                   const WorkerPool& workers, Callback<const Catalog&> on_catalog);
 
     // `catalog` is the one in the root of `shard`, with its topology filled in.
     void start_leading(RecoveredShard shard, Catalog catalog);
@@ -21,6 +22,8 @@ public:
     // These wait briefly for a role, and end within a few failure timeouts.
     Task<Result<CatalogSnapshot>> read();
     Task<Result<CatalogSnapshot>> update(CatalogUpdate edit);
+    // Gets a newer catalog, if there is one, from the leader of `view`. Needs no role.
+    Task<Status> fetch_from_leader(Epoch view);
     // The leader's side of the follower's requests.
     Task<Result<ReadCatalog::Reply>> serve(ReadCatalog request);
     Task<Result<ReplaceCatalog::Reply>> serve(ReplaceCatalog request);
@@ -29,6 +32,7 @@ public:
     const CatalogSnapshot& get_snapshot() const { return snapshot_; }
     // Notified when the snapshot or the role changes.
     Condition& get_changed() { return changed_; }
+    bool has_role() const { return view_ != Epoch{}; }
     // Null unless this controller leads.
     const ShardLog* get_log() const { return log_.get(); }
 
@@ -61,6 +65,7 @@ private:
     Takeover& takeover_;
     PeerLink& peer_;
     const WorkerPool& workers_;
+    Callback<const Catalog&> on_catalog_;
     AppendBatcher batcher_;
     Epoch view_;  // Zero without a role.
     CatalogSnapshot snapshot_;

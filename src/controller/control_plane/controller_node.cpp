@@ -7,8 +7,9 @@ namespace {
 
 class Controller final : public ControllerNode {
 public:
-    explicit Controller(const ControllerOptions& options)
-        : bucket_access_(bucket_guard_.protect_runtime(options.control), options.index, AccessMonitor::kProbeInterval),
+    Controller(const ControllerOptions& options, std::shared_ptr<NodeDirectory> directory)
+        : directory_(std::move(directory)),
+          bucket_access_(bucket_guard_.protect_runtime(options.control), options.index, AccessMonitor::kProbeInterval),
           control_tasks_(options.control.executor),
           context_{options.config,
                    {options.index, static_cast<uint32_t>(options.control.random.generate_uint64())},
@@ -39,9 +40,13 @@ public:
     }
 
     Task<ArrayStatus> get_status() override { return coordinator_->get_status(); }
+    const CatalogSnapshot& get_cached_catalog() const override { return coordinator_->get_cached_catalog(); }
     Task<Result<CatalogSnapshot>> read_catalog() override { return coordinator_->read_catalog(); }
     Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override {
         return coordinator_->update_catalog(std::move(update));
+    }
+    Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives) override {
+        return coordinator_->expand_array(std::move(drives));
     }
     Status set_draining(bool is_draining) override { return coordinator_->set_draining(is_draining); }
     Task<uint64_t> start_verification(bool is_quick) override { return coordinator_->start_verification(is_quick); }
@@ -60,6 +65,7 @@ private:
         return bucket_access_.observe_requests(bucket_guard_.protect_runtime(runtime));
     }
 
+    std::shared_ptr<NodeDirectory> directory_;
     BucketGuard bucket_guard_;
     AccessMonitor bucket_access_;
     TaskScope control_tasks_;
@@ -74,7 +80,12 @@ private:
 }  // namespace
 
 std::unique_ptr<ControllerNode> make_controller_node(ControllerOptions options) {
-    return std::make_unique<Controller>(options);
+    auto directory = std::make_shared<NodeDirectory>(options.config, ProcessRole::kController, options.index,
+                                                     options.control.random.generate_id());
+    options.control.directory = directory.get();
+    for (Runtime& runtime : options.workers) runtime.directory = directory.get();
+    for (Runtime& runtime : options.background_threads) runtime.directory = directory.get();
+    return std::make_unique<Controller>(options, std::move(directory));
 }
 
 }  // namespace vdarray

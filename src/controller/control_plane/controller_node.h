@@ -24,9 +24,13 @@ public:
     virtual ~ControllerNode() = default;
 
     virtual Task<ArrayStatus> get_status() = 0;
+    // The last one received, or null.
+    virtual const CatalogSnapshot& get_cached_catalog() const = 0;
     // See VolumeService. An update that fails with kUnavailable may have been applied.
     virtual Task<Result<CatalogSnapshot>> read_catalog() = 0;
     virtual Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) = 0;
+    // `drives` lists the array's drives and then new ones, which must be running. Returns the number added.
+    virtual Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives) = 0;
     // Starts moving this controller's shards to its peer, or cancels that. Its state becomes kDrained when it owns
     // nothing; it still forwards its clients' requests. Refused unless the peer is up. A restart also cancels it.
     virtual Status set_draining(bool is_draining) = 0;

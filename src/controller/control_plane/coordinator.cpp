@@ -26,17 +26,17 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       drives_(runtime, config_, index_),
       peer_(runtime, config_, *this),
       catalog_store_(runtime, peer_),
-      catalog_takeover_(drives_.get_catalog_group(), config_, context.controller, kCatalogShard),
+      catalog_takeover_(config_, context.controller, kCatalogShard),
       catalog_(runtime.replace_object_store(catalog_store_), config_, drives_.get_catalog_group(), catalog_takeover_,
-               peer_, workers_),
+               peer_, workers_, std::bind_front(&Coordinator::apply_catalog, this)),
+      registry_(runtime, config_, drives_, catalog_),
+      log_mover_(config_, context.controller, drives_, catalog_),
       collector_(runtime, config_, peer_, workers_, drives_),
       bucket_verifier_(runtime.replace_object_store(unprotected_store), config_, index_, bucket_guard, drives_,
                        catalog_),
       role_tasks_(runtime.executor),
       peer_requests_(runtime.executor),
       tasks_(runtime.executor) {
-    state_.worker_count = config_.controller.worker_count;
-    state_.reserves_failover_workers = config_.controller.reserve_failover_workers;
     tasks_.spawn(run_roles());
     tasks_.spawn(run_health_checks());
     tasks_.spawn(run_balancing());
@@ -54,11 +54,18 @@ Task<> Coordinator::run_roles() {
     Instant election_start_time = runtime_.executor.get_time();
     while (true) {
         if (std::exchange(pending_change_, RoleChange::kNone) == RoleChange::kStandBy) enter_standby();
-        const bool is_peer_leading = peer_state_ && peer_state_->is_leader();
+        const bool is_peer_leading = peer_state_ && peer_state_->is_leader() &&
+                                     (peer_state_->array_id == runtime_.directory->get_identity().array_id ||
+                                      !is_rule_enabled(Rule::kRefuseOtherArray));
         if (is_peer_leading && view_ != Epoch{} && peer_state_->view > view_) enter_standby();
         if (is_peer_leading && view_ == Epoch{} && collector_.are_workers_linked_to_peer() && !should_yield_to_peer()) {
             role_tasks_.spawn(follow_leader(peer_state_->view));
         } else {
+            // With an outdated list of drives, this controller may never become eligible.
+            if (is_peer_leading && view_ == Epoch{} && peer_state_->catalog_version > state_.catalog_version) {
+                co_await await_with_timeout(catalog_.fetch_from_leader(peer_state_->view),
+                                            config_.array.failure_timeout);
+            }
             co_await run_election_round(election_start_time);
             if (!leadership_) continue;
         }
@@ -70,6 +77,7 @@ Task<> Coordinator::run_roles() {
 Task<> Coordinator::run_election_round(Instant start_time) {
     const DriveSurvey survey = co_await drives_.take_survey();
     if (const Status status = check_array_id(survey); !status.ok()) co_return on_fatal_error_(status);
+    apply_survey(survey);
     const Duration elapsed = runtime_.executor.get_time() - start_time;
     const bool has_waited = elapsed > 2 * config_.array.failure_timeout;
     if (!survey.has_catalog_quorum || survey.catalog_epoch == Epoch{}) {
@@ -114,7 +122,8 @@ Status Coordinator::check_array_id(const DriveSurvey& survey) const {
 Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     change_state([](PeerState& state) { state.role = ControllerRole::kCandidate; });
     catalog_takeover_.record_promise({.epoch = survey.catalog_epoch});
-    Result<RecoveredShard> shard = co_await catalog_takeover_.try_to_acquire(survey.array_id, std::nullopt);
+    Result<RecoveredShard> shard =
+        co_await catalog_takeover_.try_to_acquire(drives_.get_catalog_group(), survey.array_id, std::nullopt);
     Result<Catalog> catalog = shard.ok() ? co_await load_catalog(shard->root) : shard.status();
     if (!catalog.ok()) {
         if (!absl::IsAborted(catalog.status())) {
@@ -134,8 +143,8 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     spdlog::info("leading view {}", view_.get_counter());
     catalog_problem_.clear();
     pending_change_ = RoleChange::kNone;
-    leadership_.emplace(
-        Leadership::Options{runtime_.executor, config_, index_, view_, catalog_, peer_, workers_, placement_});
+    leadership_.emplace(Leadership::Options{runtime_.executor, config_, index_, view_, catalog_, peer_, workers_,
+                                            placement_, log_mover_});
     change_state([this](PeerState& state) {
         state.role = ControllerRole::kLeader;
         state.view = view_;
@@ -155,8 +164,27 @@ Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
         auto topology = co_await discover_topology(config_, drives_.get_catalog_group(), root, catalog->shard_count);
         CO_RETURN_IF_ERROR(topology.status());
         catalog->topology = *std::move(topology);
+    } else if (!is_rule_enabled(Rule::kUseStoredTopology)) {
+        catalog->topology = make_initial_topology(config_, catalog->shard_count, config_.get_group_count());
     }
     co_return catalog;
+}
+
+void Coordinator::apply_catalog(const Catalog& catalog) {
+    registry_.apply_catalog(catalog);
+    change_state([&](PeerState& state) {
+        state.array_id = catalog.array_id;
+        state.drive_group_count = catalog.topology.get_drive_group_count();
+    });
+}
+
+void Coordinator::apply_survey(const DriveSurvey& survey) {
+    if (!catalog_.get_snapshot()) runtime_.directory->set_array_id(survey.has_array_quorum ? survey.array_id : 0);
+    // A drive that has just started can briefly admit a duplicate of the connected peer.
+    const Channel* channel = peer_.get_channel();
+    if (survey.peer && (channel == nullptr || channel->get_peer().address == format_node_address(survey.peer->node))) {
+        runtime_.directory->set_controller(1 - index_, survey.peer->node);
+    }
 }
 
 Task<> Coordinator::admit_follower() {
@@ -259,7 +287,7 @@ Task<> Coordinator::run_balancing() {
     while (true) {
         co_await sleep_for(2 * config_.array.heartbeat_interval);
         if (state_.view == Epoch{}) continue;
-        placement_.balance_workers(collector_.get_local_shards());
+        placement_.balance_workers(collector_.get_local_shards(), catalog_.get_snapshot()->topology);
         const std::optional<ControllerReport>& peer_report = collector_.get_peer_report();
         if (!leadership_ || !peer_report) continue;
         std::vector<ShardStatus> shards = collector_.get_local_shards();
@@ -276,8 +304,10 @@ Task<> Coordinator::run_health_checks() {
     while (true) {
         co_await sleep_for(config_.array.heartbeat_interval);
         const Instant now = runtime_.executor.get_time();
+        const DriveSurvey survey = drives_.get_last_survey();
+        apply_survey(survey);
         assess_fitness(/*may_serve=*/now >= ineligible_until);
-        if (state_.view != Epoch{} && drives_.get_last_survey().catalog_epoch > state_.view) end_role();
+        if (state_.view != Epoch{} && survey.catalog_epoch > state_.view) end_role();
 
         const bool is_isolated = drives_.get_responding_count() == 0 && !peer_state_;
         const bool should_stand_by = view_ != Epoch{} && (is_isolated || should_yield_to_peer());
@@ -329,6 +359,7 @@ void Coordinator::change_state(const std::function<void(PeerState&)>& edit) {
     const PeerState previous = state_;
     edit(state_);
     if (state_ == previous) return;
+    if (state_.view != Epoch{}) runtime_.directory->set_last_view(state_.view);
     peer_.send(state_);
     if (state_.fitness != previous.fitness || state_.is_active() != previous.is_active() ||
         state_.is_handing_over != previous.is_handing_over) {

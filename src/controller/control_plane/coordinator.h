@@ -8,7 +8,7 @@
 #include "bucket/access_monitor.h"
 #include "controller/control_plane/bucket_verifier.h"
 #include "controller/control_plane/controller_node.h"
-#include "controller/control_plane/drive_watcher.h"
+#include "controller/control_plane/drive_registry.h"
 #include "controller/control_plane/fill_rate_meter.h"
 #include "controller/control_plane/fitness_assessor.h"
 #include "controller/control_plane/leadership.h"
@@ -34,6 +34,10 @@ public:
 
     // See ControllerNode.
     Task<ArrayStatus> get_status();
+    const CatalogSnapshot& get_cached_catalog() const { return catalog_.get_snapshot(); }
+    Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives) {
+        return registry_.expand_array(std::move(drives));
+    }
     Status set_draining(bool is_draining);
     void force_takeover();
     Task<uint64_t> start_verification(bool is_quick);
@@ -45,6 +49,7 @@ private:
     void on_peer_connect() override { peer_.send(state_); }
     void on_peer_disconnect() override;
     void on_peer_message(Channel& channel, const Message& message) override;
+    void on_drive_message(Channel& channel, const Message& message) override;
     void receive_peer_state(Channel& channel, const Message& message);
     template <typename Request>
     void serve_request(Channel& channel, const Message& message);
@@ -60,6 +65,8 @@ private:
     Status check_array_id(const DriveSurvey& survey) const;
     Task<> try_to_lead(const DriveSurvey& survey);
     Task<Result<Catalog>> load_catalog(const Root& root);
+    void apply_catalog(const Catalog& catalog);
+    void apply_survey(const DriveSurvey& survey);
     Task<> admit_follower();
     Task<> follow_leader(Epoch view);
     Task<> hold_role();
@@ -93,6 +100,8 @@ private:
     ObjectStoreRelay catalog_store_;
     Takeover catalog_takeover_;
     CatalogService catalog_;
+    DriveRegistry registry_;
+    LogMover log_mover_;
     StatusCollector collector_;
     FillRateMeter fill_rates_{runtime_.executor};
     BucketVerifier bucket_verifier_;
@@ -105,7 +114,6 @@ private:
     RoleChange pending_change_ = RoleChange::kNone;
     bool are_ports_open_ = false;
     bool is_restore_source_running_ = false;
-    bool has_reported_worker_mismatch_ = false;
     std::string catalog_problem_;
     ShardOutage catalog_outage_;
     Condition changed_;

@@ -39,19 +39,28 @@ void Coordinator::on_peer_message(Channel& channel, const Message& message) {
     }
 }
 
-// With different workers there is no session. The controller that serves continues, and the other stays in standby.
+void Coordinator::on_drive_message(Channel& channel, const Message& message) {
+    if (message.type != AnnounceDrive::kType || channel.get_peer().role != ProcessRole::kDrive) {
+        return channel.close(make_error(StatusCode::kInvalidArgument, "unexpected message on the peer port"));
+    }
+    const std::optional<AnnounceDrive> announcement = channel.parse_body<AnnounceDrive>(message);
+    if (!announcement) return;
+    const Status status = registry_.handle_announcement(channel.get_peer(), *announcement);
+    if (!status.ok()) return channel.send_error(message.request_id, status);
+    channel.send_reply(message.request_id, AnnounceDrive::Reply{});
+}
+
 void Coordinator::receive_peer_state(Channel& channel, const Message& message) {
     peer_state_ = channel.parse_body<PeerState>(message);
-    if (peer_state_ && (peer_state_->worker_count != state_.worker_count ||
-                        peer_state_->reserves_failover_workers != state_.reserves_failover_workers)) {
-        if (!std::exchange(has_reported_worker_mismatch_, true)) {
-            spdlog::error(
-                "controller.worker_count and controller.reserve_failover_workers are {} and {} here, but {} and {} on "
-                "{}; restart both controllers with the same values",
-                state_.worker_count, state_.reserves_failover_workers, peer_state_->worker_count,
-                peer_state_->reserves_failover_workers, config_.controllers[1 - index_].name);
+    if (peer_state_) {
+        NodeDirectory& directory = *runtime_.directory;
+        NodeIdentity peer = channel.get_peer();
+        peer.array_id = peer_state_->array_id;
+        if (const Status status = directory.check_peer(peer); !status.ok()) {
+            peer_state_.reset();
+            return channel.close(status);
         }
-        peer_state_.reset();
+        directory.renew_claim(peer, peer_state_->view, runtime_.executor.get_time());
     }
     update_leadership();
     changed_.notify_all();
@@ -76,13 +85,14 @@ Status Coordinator::check_shard_command(Epoch view, ShardId shard) const {
 
 Task<Result<EmptyReply>> Coordinator::serve(AcquireShard request) {
     CO_RETURN_IF_ERROR(check_shard_command(request.view, request.shard));
-    placement_.acquire_shard(request.shard, request.view);
+    while (catalog_.get_snapshot()->version < request.catalog_version) (co_await catalog_.read()).IgnoreError();
+    placement_.acquire_shard(request.shard, request.view, catalog_.get_snapshot()->topology);
     co_return EmptyReply{};
 }
 
 Task<Result<EmptyReply>> Coordinator::serve(ReleaseShard request) {
     CO_RETURN_IF_ERROR(check_shard_command(request.view, request.shard));
-    co_await placement_.release_shard(request.shard, request.should_flush);
+    co_await placement_.release_shard(request.shard, request.mode);
     co_return EmptyReply{};
 }
 
@@ -141,6 +151,11 @@ Task<ArrayStatus> Coordinator::get_status() {
     reports[index_] = *co_await serve(GetReport{});
 
     ArrayStatus status{.drives = drives_.get_statuses(), .catalog_shard = {kCatalogShard}};
+    status.config = runtime_.directory->get_config();
+    status.refusals = runtime_.directory->list_refusals(runtime_.executor.get_time());
+    for (const DriveStatus& drive : status.drives) {
+        if (drive.is_responding) std::ranges::copy(drive.report.refusals, std::back_inserter(status.refusals));
+    }
     if (const auto peer = drives_.get_last_survey().peer) {
         status.controllers[1 - index_].state =
             peer->is_active && view_ == Epoch{} ? ControllerState::kUp : ControllerState::kStandby;

@@ -1,12 +1,31 @@
 #include "controller/control_plane/drive_watcher.h"
 
+#include "rpc/handshake.h"
+
 namespace vdarray {
 
 DriveWatcher::DriveWatcher(const Runtime& runtime, const Config& config, ControllerIndex controller)
-    : config_(config), controller_(controller) {
-    for (size_t index = 0; index < config.get_group_count(); ++index) {
-        groups_.push_back(std::make_unique<DriveGroup>(runtime, config, index, [this] { return make_heartbeat(); }));
+    : runtime_(runtime), config_(config), controller_(controller) {
+    set_drive_group_count(config.get_group_count());
+}
+
+void DriveWatcher::set_drive_group_count(size_t count) {
+    while (groups_.size() < count) {
+        groups_.push_back(
+            std::make_unique<DriveGroup>(runtime_, config_, groups_.size(), [this] { return make_heartbeat(); }));
     }
+    groups_.resize(count);
+}
+
+const NodeIdentity* DriveWatcher::find_process(size_t drive) const {
+    if (drive / kGroupSize >= groups_.size()) return nullptr;
+    const Channel* channel = get_group(drive / kGroupSize).get_channel(drive % kGroupSize);
+    return channel == nullptr ? nullptr : &channel->get_peer();
+}
+
+void DriveWatcher::record_refusal_to_start(size_t drive, std::string cause) {
+    refusals_to_start_[drive] = {std::move(cause),
+                                 get_group(drive / kGroupSize).get_connection_number(drive % kGroupSize)};
 }
 
 void DriveWatcher::set_presence(ControllerPresence presence) {
@@ -29,6 +48,8 @@ uint32_t DriveWatcher::get_responding_count() const {
 DriveHeartbeat DriveWatcher::make_heartbeat() const {
     DriveHeartbeat heartbeat{controller_, presence_};
     heartbeat.presence->responding_drive_count = get_responding_count();
+    heartbeat.presence->last_view = runtime_.directory->get_identity().last_view;
+    heartbeat.presence->node = config_.controllers[controller_];
     return heartbeat;
 }
 
@@ -70,6 +91,7 @@ DriveSurvey DriveWatcher::make_survey(const Reports& reports) const {
     }
     const auto majority = std::ranges::max_element(drive_counts, {}, [](const auto& entry) { return entry.second; });
     if (majority != drive_counts.end()) survey.array_id = majority->first;
+    survey.has_array_quorum = drive_counts[survey.array_id] >= kWriteQuorum;
 
     size_t reply_count = 0;
     Duration peer_age = config_.array.failure_timeout;
@@ -96,6 +118,14 @@ std::vector<DriveStatus> DriveWatcher::get_statuses() const {
             statuses.push_back({is_responding,
                                 std::string(is_responding ? "" : get_message(group->get_last_error(slot))),
                                 group->get_report(slot)});
+            DriveStatus& status = statuses.back();
+            status.is_refused = !is_responding && is_handshake_refusal(group->get_last_error(slot));
+            const auto refusal = refusals_to_start_.find(statuses.size() - 1);
+            if (!is_responding && !status.is_refused && refusal != refusals_to_start_.end() &&
+                refusal->second.connection_number == group->get_connection_number(slot)) {
+                status.is_refused = true;
+                status.problem = refusal->second.cause;
+            }
         }
     }
     return statuses;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "controller/array_status.h"
+#include "format/topology.h"
 #include "log/drive_group.h"
 
 namespace vdarray {
@@ -11,6 +12,7 @@ struct DriveSurvey {
     bool is_complete = false;                // Every drive of the catalog's drive group answered.
     bool has_catalog_quorum = false;         // A fence quorum of the catalog's group answered.
     ArrayId array_id = 0;                    // The one that most drives report.
+    bool has_array_quorum = false;           // A write quorum reports it.
     Epoch catalog_epoch;                     // The highest promised.
     std::optional<ControllerPresence> peer;  // Absent if no drive has heard from it within array.failure_timeout.
 };
@@ -21,7 +23,13 @@ public:
 
     size_t get_drive_group_count() const { return groups_.size(); }
     DriveGroup& get_group(size_t index) const { return *groups_[index]; }
-    DriveGroup& get_catalog_group() const { return get_group(get_shard_group(kCatalogShard, groups_.size())); }
+    DriveGroup& get_catalog_group() const { return get_group(kCatalogDriveGroup); }
+    // Until this is called, the drive groups are those of the configuration file.
+    void set_drive_group_count(size_t count);
+    // Null unless the drive responds.
+    const NodeIdentity* find_process(size_t drive) const;
+    // `cause` is the drive's problem until it responds.
+    void record_refusal_to_start(size_t drive, std::string cause);
     // ControllerPresence::responding_drive_count is filled in when a heartbeat is sent.
     void set_presence(ControllerPresence presence);
 
@@ -40,6 +48,13 @@ private:
     DriveHeartbeat make_heartbeat() const;
     DriveSurvey make_survey(const Reports& reports) const;
 
+    struct RefusalToStart {
+        std::string cause;
+        uint64_t connection_number = 0;  // The last one before the refusal.
+    };
+
+    Runtime runtime_;
+    std::map<size_t, RefusalToStart> refusals_to_start_;  // By drive.
     const Config& config_;
     ControllerIndex controller_;
     ControllerPresence presence_;

@@ -11,6 +11,8 @@ namespace {
 // A shard moves to the other controller only if this much of its load follows. The rest would be forwarded.
 constexpr double kMinMultipathShare = 0.9;
 constexpr size_t kMaxRecentDeletionCount = 1024;
+// Each attempt stalls the shard.
+constexpr Duration kLogMoveRetryDelay = 5s;
 
 // Reserved workers serve a fixed half of the shards, so a move would wake them. 0 disables balancing.
 uint64_t get_min_controller_load(const Config::Controller& settings) {
@@ -26,6 +28,7 @@ Leadership::Leadership(const Options& options)
       peer_(options.peer),
       workers_(options.workers),
       local_shards_(options.local_shards),
+      log_mover_(options.log_mover),
       balancer_(kControllerCount, get_min_controller_load(options.config.controller)),
       placements_(catalog_.get_snapshot()->shard_count),
       tasks_(options.executor) {
@@ -34,6 +37,8 @@ Leadership::Leadership(const Options& options)
         tasks_.spawn(run_placement(shard));
     }
     tasks_.spawn(run_deletions());
+    tasks_.spawn(run_log_moves(options.config.array.heartbeat_interval));
+    tasks_.spawn(log_mover_.run_retirements());
 }
 
 void Leadership::set_controller_states(const PeerState& leader, std::optional<PeerState> follower) {
@@ -94,30 +99,33 @@ Task<> Leadership::run_placement(ShardId shard) {
     Placement& placement = placements_[shard];
     while (true) {
         if (placement.owner == controller_) {
-            local_shards_.acquire_shard(shard, view_);
-        } else if (!(co_await peer_.call(AcquireShard{view_, shard})).ok()) {
+            local_shards_.acquire_shard(shard, view_, catalog_.get_snapshot()->topology);
+        } else if (!(co_await peer_.call(AcquireShard{view_, shard, catalog_.get_snapshot()->version})).ok()) {
             co_return;
         }
         placement.is_moving = false;
-        while (choose_owner(shard) == placement.owner) co_await states_changed_.wait();
+        while (choose_owner(shard) == placement.owner && moving_log_ != shard) co_await states_changed_.wait();
+        const bool is_log_moving = moving_log_ == shard;
         placement.is_moving = true;
         Status status = absl::CancelledError();
         if (!must_skip_flush(placement.owner)) {
-            co_await await_either(release_shard(shard, /*should_flush=*/true, status),
-                                  wait_for_hand_over(placement.owner));
+            co_await await_either(
+                release_shard(shard, is_log_moving ? ReleaseMode::kEmptyLog : ReleaseMode::kFlush, status),
+                wait_for_hand_over(placement.owner));
         }
-        if (!status.ok()) co_await release_shard(shard, /*should_flush=*/false, status);
+        if (!status.ok()) co_await release_shard(shard, ReleaseMode::kImmediate, status);
         if (!status.ok()) co_return;
+        if (is_log_moving) co_await move_log(shard);
         placement.owner = choose_owner(shard);
     }
 }
 
-Task<> Leadership::release_shard(ShardId shard, bool should_flush, Status& status) {
+Task<> Leadership::release_shard(ShardId shard, ReleaseMode mode, Status& status) {
     if (placements_[shard].owner == controller_) {
-        co_await local_shards_.release_shard(shard, should_flush);
+        co_await local_shards_.release_shard(shard, mode);
         status = {};
     } else {
-        status = (co_await peer_.call(ReleaseShard{view_, shard, should_flush})).status();
+        status = (co_await peer_.call(ReleaseShard{view_, shard, mode})).status();
     }
 }
 
@@ -127,6 +135,29 @@ bool Leadership::must_skip_flush(ControllerIndex owner) const {
 
 Task<> Leadership::wait_for_hand_over(ControllerIndex owner) {
     while (!must_skip_flush(owner)) co_await states_changed_.wait();
+}
+
+// One log moves at a time, and only once the follower knows the target's drives.
+Task<> Leadership::run_log_moves(Duration interval) {
+    while (true) {
+        co_await sleep_for(interval);
+        const size_t drive_group_count = catalog_.get_snapshot()->topology.get_drive_group_count();
+        if (moving_log_ || !is_balanced() || (follower_ && follower_->drive_group_count != drive_group_count)) continue;
+        for (size_t shard = 0; shard < placements_.size() && !moving_log_; ++shard) {
+            const bool is_due = tasks_.get_executor().get_time() >= placements_[shard].next_log_move_time;
+            const bool can_flush = get_state(placements_[shard].owner).fitness == Fitness::kFit;
+            if (is_due && can_flush && log_mover_.should_move(shard)) moving_log_ = shard;
+        }
+        if (moving_log_) states_changed_.notify_all();
+    }
+}
+
+Task<> Leadership::move_log(ShardId shard) {
+    if (const Status status = co_await log_mover_.move_log(shard, view_); !status.ok()) {
+        spdlog::warn("shard {}: the move of its log is postponed: {}", shard, get_message(status));
+        placements_[shard].next_log_move_time = tasks_.get_executor().get_time() + kLogMoveRetryDelay;
+    }
+    moving_log_.reset();
 }
 
 Task<> Leadership::run_deletions() {

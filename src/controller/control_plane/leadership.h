@@ -1,7 +1,8 @@
-// What the leader does during one view: it decides which controller owns each shard, and completes volume deletions.
+// What the leader does during one view: it decides which controller owns each shard, moves logs after an
+// expansion, and completes volume deletions.
 #pragma once
 
-#include "controller/control_plane/catalog_service.h"
+#include "controller/control_plane/log_mover.h"
 #include "controller/control_plane/shard_placement.h"
 
 namespace vdarray {
@@ -18,6 +19,7 @@ public:
         PeerLink& peer;
         const WorkerPool& workers;
         ShardPlacement& local_shards;
+        LogMover& log_mover;
     };
 
     // Starts by acquiring every shard.
@@ -34,6 +36,7 @@ private:
         ControllerIndex owner = 0;
         ControllerIndex preferred_owner = 0;  // While both controllers are up.
         bool is_moving = false;
+        Instant next_log_move_time;
     };
 
     ControllerIndex choose_owner(ShardId shard) const;
@@ -41,10 +44,12 @@ private:
     const PeerState& get_state(ControllerIndex controller) const {
         return controller == controller_ ? leader_ : *follower_;
     }
-    Task<> release_shard(ShardId shard, bool should_flush, Status& status);
+    Task<> release_shard(ShardId shard, ReleaseMode mode, Status& status);
     bool must_skip_flush(ControllerIndex owner) const;
     Task<> wait_for_hand_over(ControllerIndex owner);
     Task<> run_placement(ShardId shard);
+    Task<> run_log_moves(Duration interval);
+    Task<> move_log(ShardId shard);
     Task<> run_deletions();
     Task<> delete_volumes(CatalogSnapshot catalog);
 
@@ -54,6 +59,8 @@ private:
     PeerLink& peer_;
     const WorkerPool& workers_;
     ShardPlacement& local_shards_;
+    LogMover& log_mover_;
+    std::optional<ShardId> moving_log_;
     LoadBalancer balancer_;
     PeerState leader_;
     std::optional<PeerState> follower_;

@@ -9,67 +9,87 @@ ShardPlacement::ShardPlacement(Executor& executor, const WorkerContext& context,
       workers_(workers),
       balancer_(context.config.controller.worker_count, context.config.controller.balance_threshold),
       moves_(executor) {
-    for (size_t shard = 0; shard < shards_.size(); ++shard) shards_[shard].home = context.get_initial_home(shard);
+    for (size_t shard = 0; shard < shards_.size(); ++shard) {
+        shards_[shard] = {.home = context.get_initial_home(shard),
+                          .drive_group_count = context.config.get_group_count()};
+    }
 }
 
-void ShardPlacement::acquire_shard(ShardId shard, Epoch view) {
+void ShardPlacement::acquire_shard(ShardId shard, Epoch view, const Topology& topology) {
+    shards_[shard].log_drive_group = topology.get_log_drive_group(shard);
     shards_[shard].view = view;
     if (!shards_[shard].is_in_transit) post_acquisition(shard);
 }
 
 void ShardPlacement::post_acquisition(ShardId shard) const {
     Worker& worker = *context_.workers[shards_[shard].home];
-    worker.get_tasks().get_executor().post(
-        [&worker, shard, view = *shards_[shard].view] { worker.get_shards().acquire(shard, view); });
+    worker.get_tasks().get_executor().post([&worker, shard, state = shards_[shard]] {
+        worker.get_shards().acquire(shard, *state.view, state.log_drive_group);
+    });
 }
 
-Task<> ShardPlacement::release_shard(ShardId shard, bool should_flush) {
+Task<> ShardPlacement::release_shard(ShardId shard, ReleaseMode mode) {
     while (shards_[shard].is_in_transit) co_await arrived_.wait();
     shards_[shard].view.reset();
     Worker& worker = *context_.workers[shards_[shard].home];
     co_await run_task_on(worker.get_tasks(),
-                         [&worker, shard, should_flush] { return worker.get_shards().release(shard, should_flush); });
+                         [&worker, shard, mode] { return worker.get_shards().release(shard, mode); });
 }
 
 void ShardPlacement::clear_assignments() {
     for (Shard& shard : shards_) shard.view.reset();
 }
 
-void ShardPlacement::balance_workers(const std::vector<ShardStatus>& statuses) {
+void ShardPlacement::balance_workers(const std::vector<ShardStatus>& statuses, const Topology& topology) {
     if (moves_.get_task_count() > 0 || !std::ranges::all_of(statuses, &ShardStatus::is_settled)) return;
     std::vector<LoadBalancer::Shard> loads;
     loads.reserve(statuses.size());
     for (const ShardStatus& status : statuses) {
         if (status.worker != shards_[status.shard].home) return;  // The report predates a move.
+        if (follow_moved_log(status.shard, topology)) return;
         loads.push_back({status.shard, status.worker, status.load->total});
     }
     const auto filter = [this](const LoadBalancer::Shard& shard, size_t target, auto placement) {
         return can_move(shard.id, target, placement);
     };
     for (const auto& move : balancer_.plan_moves(std::move(loads), filter, moves_.get_executor().get_time())) {
-        moves_.spawn(move_shard(move.id, move.owner));
+        moves_.spawn(move_shard(move.id, move.owner, shards_[move.id].drive_group_count));
     }
+}
+
+bool ShardPlacement::follow_moved_log(ShardId shard, const Topology& topology) {
+    Shard& state = shards_[shard];
+    const size_t count = topology.get_drive_group_count();
+    if (state.drive_group_count == count || state.log_drive_group != topology.get_target_drive_group(shard))
+        return false;
+    const size_t home = context_.get_default_home(shard, count);
+    if (home == state.home) {
+        state.drive_group_count = count;
+        return false;
+    }
+    moves_.spawn(move_shard(shard, home, count));
+    return true;
 }
 
 // A worker sends a batch to each group in which it has a shard, so a second group would double its messages.
 bool ShardPlacement::can_move(ShardId shard, size_t target, std::span<const LoadBalancer::Shard> placement) const {
     if (context_.get_worker_set(target) != context_.get_worker_set(shards_[shard].home)) return false;
-    const size_t group_count = context_.config.get_group_count();
     bool is_target_empty = true;
     for (const LoadBalancer::Shard& other : placement) {
         if (other.owner != target) continue;
-        if (get_shard_group(other.id, group_count) == get_shard_group(shard, group_count)) return true;
+        if (shards_[other.id].log_drive_group == shards_[shard].log_drive_group) return true;
         is_target_empty = false;
     }
     return is_target_empty;
 }
 
 // The other workers learn of the new home last. Until then they pass requests to the old one, which passes them on.
-Task<> ShardPlacement::move_shard(ShardId shard, size_t target_index) {
+Task<> ShardPlacement::move_shard(ShardId shard, size_t target_index, size_t drive_group_count) {
     Shard& state = shards_[shard];
     Worker& source = *context_.workers[state.home];
     Worker& target = *context_.workers[target_index];
-    target.get_tasks().get_executor().post([&target, shard] { target.get_shards().connect_drives(shard); });
+    target.get_tasks().get_executor().post(
+        [&target, drive_group = state.log_drive_group] { target.get_shards().connect_drives(drive_group); });
     const std::optional<Unit> flushed = co_await await_with_timeout(
         run_task_on(source.get_tasks(), [&source, shard] { return source.get_shards().flush(shard); }),
         context_.config.array.failure_timeout);
@@ -83,6 +103,7 @@ Task<> ShardPlacement::move_shard(ShardId shard, size_t target_index) {
     });
     state.is_in_transit = false;
     state.home = target_index;
+    state.drive_group_count = drive_group_count;
     workers_.post_to_all([shard, target_index](Worker& worker) { worker.set_home(shard, target_index); });
     if (state.view) post_acquisition(shard);
     arrived_.notify_all();

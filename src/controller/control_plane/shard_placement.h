@@ -13,24 +13,29 @@ class ShardPlacement {
 public:
     ShardPlacement(Executor& executor, const WorkerContext& context, const WorkerPool& workers);
 
-    void acquire_shard(ShardId shard, Epoch view);
+    void acquire_shard(ShardId shard, Epoch view, const Topology& topology);
     // Returns once the shard is closed.
-    Task<> release_shard(ShardId shard, bool should_flush);
+    Task<> release_shard(ShardId shard, ReleaseMode mode);
     // Call before the workers are told to close all their shards.
     void clear_assignments();
 
-    // Starts moves that even out the load of the workers. `statuses` are those of this controller's shards.
-    void balance_workers(const std::vector<ShardStatus>& statuses);
+    // Starts moves that follow moved logs, or that even out the load of the workers.
+    // `statuses` are those of this controller's shards.
+    void balance_workers(const std::vector<ShardStatus>& statuses, const Topology& topology);
 
 private:
     struct Shard {
         size_t home = 0;
         std::optional<Epoch> view;  // Present while the shard is assigned to this controller.
         bool is_in_transit = false;
+        size_t log_drive_group = 0;
+        size_t drive_group_count = 0;  // The one for which `home` was chosen.
     };
 
     bool can_move(ShardId shard, size_t target, std::span<const LoadBalancer::Shard> placement) const;
-    Task<> move_shard(ShardId shard, size_t target);
+    Task<> move_shard(ShardId shard, size_t target, size_t drive_group_count);
+    // Returns true if it has started a move.
+    bool follow_moved_log(ShardId shard, const Topology& topology);
     void post_acquisition(ShardId shard) const;
 
     const WorkerContext& context_;

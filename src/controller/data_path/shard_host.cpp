@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/mutation.h"
 #include "io/retry.h"
 
 namespace vdarray {
@@ -21,29 +22,35 @@ ShardHost::Group::Group(const Options& options, size_t index, const DriveLinks& 
           [controller = options.controller.index] { return DriveHeartbeat{controller}; }, &shared_links),
       batcher(options.runtime.executor, drives, options.config.log.batch_interval) {}
 
-ShardHost::Shard::Shard(const Options& options, ShardId id, Group& group)
+ShardHost::Shard::Shard(const Options& options, ShardId id)
     : id(id),
-      group(group),
-      takeover(group.drives, options.config, options.controller, id),
+      takeover(options.config, options.controller, id),
       flushes(options.runtime.executor),
       ownership(options.runtime.executor) {}
 
 ShardHost::ShardHost(const Options& options)
     : options_(options),
-      shared_links_(make_shared_links(options.runtime.executor, options.config.drives.size())),
+      shared_links_(make_shared_links(options.runtime.executor, kMaxDriveCount)),
       storage_(make_segment_storage(options.runtime, options.config, TrafficClass::kLowLatency, &shared_links_)),
-      groups_(options.config.get_group_count()) {}
+      groups_(kMaxDriveCount / kGroupSize) {}
+
+ShardHost::Group& ShardHost::get_group(size_t index) {
+    if (!groups_[index]) groups_[index] = std::make_unique<Group>(options_, index, shared_links_);
+    return *groups_[index];
+}
 
 ShardHost::Shard& ShardHost::get_shard(ShardId id) {
-    const size_t group_index = get_shard_group(id, groups_.size());
-    if (!groups_[group_index]) groups_[group_index] = std::make_unique<Group>(options_, group_index, shared_links_);
     shards_.resize(std::max<size_t>(shards_.size(), id + 1));
-    if (!shards_[id]) shards_[id] = std::make_unique<Shard>(options_, id, *groups_[group_index]);
+    if (!shards_[id]) shards_[id] = std::make_unique<Shard>(options_, id);
     return *shards_[id];
 }
 
-void ShardHost::acquire(ShardId id, Epoch view) {
+void ShardHost::acquire(ShardId id, Epoch view, size_t log_drive_group) {
     Shard& shard = get_shard(id);
+    if (Group& group = get_group(log_drive_group); shard.group != &group) {
+        release_without_flush(id);
+        shard.group = &group;
+    }
     shard.view = view;
     shard.takeover.force_until(force_deadline_);
     if (shard.ownership.get_task_count() == 0) shard.ownership.spawn(run_ownership(shard));
@@ -54,8 +61,13 @@ Task<> ShardHost::run_ownership(Shard& shard) {
     shard.problem.clear();
     while (shard.takeover.get_highest_view() <= shard.view) {
         Result<RecoveredShard> recovered =
-            co_await shard.takeover.try_to_acquire(options_.catalog->array_id, shard.view);
+            co_await shard.takeover.try_to_acquire(shard.group->drives, options_.catalog->array_id, shard.view);
         if (recovered.ok()) {
+            // Nobody renews the promises on a drive group that a log has left, so in time all its drives can forget
+            // them.
+            if (recovered->may_have_missed_fence && is_rule_enabled(Rule::kConfirmViewWithRestartedMembers)) {
+                while (!co_await options_.listener.confirm_view()) shard.problem = "waiting for the catalog";
+            }
             shard.problem.clear();
             co_await serve_until_lost(shard, *std::move(recovered));
             backoff.reset();
@@ -72,7 +84,7 @@ Task<> ShardHost::run_ownership(Shard& shard) {
 
 Task<> ShardHost::serve_until_lost(Shard& shard, RecoveredShard recovered) {
     shard.owner = std::make_unique<ShardOwner>(
-        ShardOwner::Options{options_.runtime, options_.config, shard.group.batcher, shard.takeover, *storage_,
+        ShardOwner::Options{options_.runtime, options_.config, shard.group->batcher, shard.takeover, *storage_,
                             options_.background_threads, options_.catalog, options_.listener},
         std::move(recovered));
     options_.listener.on_shard_open({shard.id, shard.owner->get_epoch()});
@@ -97,10 +109,15 @@ Task<> ShardHost::flush(ShardId id) {
     }
 }
 
-Task<> ShardHost::release(ShardId id, bool should_flush) {
-    const Epoch view = get_shard(id).view;
-    if (should_flush) co_await flush(id);
-    if (get_shard(id).view == view) release_without_flush(id);
+Task<> ShardHost::release(ShardId id, ReleaseMode mode) {
+    Shard& shard = get_shard(id);
+    const Epoch view = shard.view;
+    if (mode == ReleaseMode::kEmptyLog) connect_drives(options_.catalog->topology.get_target_drive_group(id));
+    if (mode != ReleaseMode::kImmediate) co_await flush(id);
+    if (mode == ReleaseMode::kEmptyLog && shard.owner) {
+        co_await await_either(shard.closed.wait(), start_task(shard.flushes, shard.owner->empty_log()));
+    }
+    if (shard.view == view) release_without_flush(id);
 }
 
 void ShardHost::release_without_flush(ShardId id) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "controller/data_path/shard_owner.h"
+#include "controller/peer_messages.h"
 
 namespace vdarray {
 
@@ -13,6 +14,8 @@ public:
         virtual void on_shard_close(ShardId shard) = 0;
         // A drive has promised a view above `view`, so the other controller has declared this one failed.
         virtual void on_view_superseded(Epoch view) = 0;
+        // True if the view was still current after the call. False after a timeout.
+        virtual Task<bool> confirm_view() = 0;
     };
 
     // The references outlive the host.
@@ -28,16 +31,16 @@ public:
     explicit ShardHost(const Options& options);
 
     // Starts to acquire `shard`. If it is already assigned here, only records `view` for later attempts.
-    void acquire(ShardId shard, Epoch view);
+    void acquire(ShardId shard, Epoch view, size_t log_drive_group);
     // These two make a later acquire() quicker.
-    void connect_drives(ShardId shard) { get_shard(shard); }
+    void connect_drives(size_t drive_group) { get_group(drive_group); }
     void record_epoch(ShardEpoch last_owner) {
         get_shard(last_owner.shard).takeover.record_promise({.epoch = last_owner.epoch});
     }
     // Leaves the next owner little to replay. Also returns if the shard closes.
     Task<> flush(ShardId shard);
     // Closes the shard.
-    Task<> release(ShardId shard, bool should_flush);
+    Task<> release(ShardId shard, ReleaseMode mode);
     void release_without_flush(ShardId shard);
     void release_all_without_flush();
     // See Takeover::force_until.
@@ -58,10 +61,10 @@ private:
         AppendBatcher batcher;
     };
     struct Shard {
-        Shard(const Options& options, ShardId id, Group& group);
+        Shard(const Options& options, ShardId id);
 
         ShardId id;
-        Group& group;
+        Group* group = nullptr;  // That of the last assignment.
         Takeover takeover;
         Epoch view;
         std::string problem;
@@ -71,6 +74,7 @@ private:
         TaskScope ownership;  // Has a task while the shard is assigned here.
     };
 
+    Group& get_group(size_t index);
     Shard& get_shard(ShardId id);
     Task<> run_ownership(Shard& shard);
     Task<> serve_until_lost(Shard& shard, RecoveredShard recovered);

@@ -11,9 +11,17 @@ constexpr Duration kRootBackupDelay = 2s;
 constexpr size_t kHeadersPerRead = 2048;
 
 // The tails of all of a group's shards must fit in the part of a log device that is reserved for repair.
-size_t compute_window_size(const Config& config, size_t shard_count) {
-    const size_t shards_per_group = divide_rounding_up(shard_count, config.get_group_count());
-    return std::min<size_t>(kMaxUncommittedFragmentBytes, config.log.device_size / 16 / shards_per_group);
+// Logs move one at a time, so the limit stays that of the original drive groups. A device can be smaller than this
+// controller's log.device_size.
+size_t compute_window_size(const Config& config, const Catalog& catalog, const DriveGroup& drives) {
+    uint64_t reserve = config.log.device_size / 16;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (const uint64_t capacity = drives.get_report(slot).log_capacity_bytes)
+            reserve = std::min(reserve, capacity / 4);
+    }
+    const size_t shards_per_group =
+        divide_rounding_up(catalog.shard_count, catalog.topology.original_drive_group_count);
+    return std::min<size_t>(kMaxUncommittedFragmentBytes, reserve / shards_per_group);
 }
 
 RecordHeader make_header(const Piece& piece) {
@@ -43,9 +51,11 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
       load_(executor_, options.config.array.heartbeat_interval),
       is_replaying_headers_(!shard.holders.slots.empty()),
       next_header_sequence_(shard.holders.first_sequence),
+      max_write_hold_(options.config.array.failure_timeout / 2),
+      write_hold_(executor_),
       admission_(executor_, *this),
       log_({options.runtime, options.batcher, options.takeover,
-            compute_window_size(options.config, catalog_->shard_count), kRootBackupDelay},
+            compute_window_size(options.config, *catalog_, options.batcher.get_drives()), kRootBackupDelay},
            std::move(shard), *this),
       failed_reads_(executor_),
       tasks_(executor_) {
@@ -93,7 +103,15 @@ void ShardOwner::discard_waiting_pieces(ControllerIndex controller) {
     admission_.discard_pieces(controller);
 }
 
+Task<> ShardOwner::empty_log() {
+    const Instant deadline = executor_.get_time() + max_write_hold_;
+    write_hold_.start(deadline, [] {});
+    while (log_.get_queue().has_uncommitted_records() && write_hold_.is_pending()) co_await sleep_for(200us);
+    co_await await_with_timeout(log_.flush(), deadline - executor_.get_time());
+}
+
 double ShardOwner::get_backpressure() const {
+    if (write_hold_.is_pending()) return 1;
     // On a full array, the operations that free space must get through.
     return std::max(log_.get_backpressure(), store_->is_full() ? 0 : store_->get_backpressure());
 }

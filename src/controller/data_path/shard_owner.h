@@ -44,6 +44,8 @@ public:
     void discard_waiting_pieces(ControllerIndex controller);
 
     Task<> flush() { return log_.flush(); }
+    // Holds new writes and flushes every record. After half of array.failure_timeout, it gives up and writes resume.
+    Task<> empty_log();
     Future<> wait_until_lost() const { return log_.wait_until_lost(); }
     void set_pool_space(const PoolSpace& space) { store_->set_pool_space(space); }
     // Called when Options::catalog has changed.
@@ -88,6 +90,8 @@ private:
     std::vector<RecordHeader> deferred_headers_;
     std::vector<Piece> deferred_retries_;
 
+    Duration max_write_hold_;
+    Timer write_hold_;  // Pending while writes are held.
     AdmissionQueue admission_;
     std::vector<std::pair<PieceId, IoResult>> early_results_;  // Of pieces that need no record.
     Condition early_result_added_;

@@ -51,10 +51,10 @@ struct WorkerContext {
     }
     size_t get_worker_set_size() const { return config.controller.worker_count / get_worker_set_count(); }
     size_t get_worker_set(size_t worker_index) const { return worker_index / get_worker_set_size(); }
+    size_t get_initial_home(ShardId shard) const { return get_default_home(shard, config.get_group_count()); }
     // A worker gets shards of as few groups as possible, because it sends a batch to each of them.
-    size_t get_initial_home(ShardId shard) const {
+    size_t get_default_home(ShardId shard, size_t group_count) const {
         const size_t set_size = get_worker_set_size();
-        const size_t group_count = config.get_group_count();
         const size_t first_worker = get_shard_group(shard, group_count) % set_size;
         const size_t worker_count = divide_rounding_up(set_size - first_worker, group_count);
         const size_t round_robin_index = shard / (kControllerCount * group_count) % worker_count;
@@ -128,7 +128,7 @@ private:
     void receive_result(Channel& channel, const Message& message);
     void broadcast_locality(ShardId shard, bool is_local);
     void notify_frontends();
-    Task<bool> confirm_view();
+    Task<bool> confirm_view() override;
     Task<Result<CatalogSnapshot>> cache_catalog(Task<Result<CatalogSnapshot>> source);
 
     Runtime runtime_;

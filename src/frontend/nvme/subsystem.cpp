@@ -19,6 +19,7 @@ static_assert(ConnectionPool::kMaxConnectionCount < kControllerIdsPerNode);
 Subsystem::Subsystem(const FrontendOptions& options)
     : PooledFrontend(options, "nvme", options.config.controllers[options.controller].nvme_port),
       config_(options.config),
+      directory_(options.workers.front().runtime.directory),
       nqn_(get_subsystem_nqn(options.config.array.name)),
       first_controller_id_(1 + options.controller * kControllerIdsPerNode) {}
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "frontend/pooled_frontend.h"
+#include "rpc/node_directory.h"
 
 namespace vdarray::nvme {
 
@@ -18,7 +19,8 @@ class Subsystem final : public PooledFrontend {
 public:
     explicit Subsystem(const FrontendOptions& options);
 
-    const Config& get_config() const { return config_; }
+    // With the current address of the other controller.
+    Config get_config() const { return directory_ != nullptr ? *directory_->get_config() : config_; }
     const std::string& get_nqn() const { return nqn_; }
 
     // Returns a controller id that the peer controller never uses.
@@ -34,6 +36,7 @@ private:
     std::unique_ptr<ClientConnection> make_handshake(ConnectionContext context) override;
 
     const Config& config_;
+    const NodeDirectory* directory_;
     const std::string nqn_;
     const uint16_t first_controller_id_;
     std::map<uint16_t, AdminQueue*> admin_queues_;

@@ -22,6 +22,7 @@ protected:
         status.catalog_shard = {.shard = kCatalogShard, .owner = 0, .live_member_mask = 0x7f};
         for (ShardId shard = 0; shard < 4; ++shard) {
             status.shards.push_back({.shard = shard, .owner = shard % 2, .live_member_mask = 0x7f});
+            status.shards.back().log_drive_group = get_shard_group(shard, 2);
         }
         status.is_balanced = true;
     }
@@ -74,7 +75,7 @@ TEST_F(HealthTest, EachUnfinishedRecoveryStepIsDegraded) {
         {[&] { status.drives[9].report.local_disk.refill_remaining_bytes = 1; }, "to refill"},
         {[&] { status.controllers[1].state = ControllerState::kDrained; }, "controller-1 is drained"},
         {[&] { status.is_balanced = false; }, "moving"},
-        {[&] { status.is_balanced = false, status.shards[3] = {.shard = 3}; }, "moving"},
+        {[&] { status.is_balanced = false, status.shards[3] = {.shard = 3, .log_drive_group = 1}; }, "moving"},
     };
     for (const auto& [change_status, expected_description] : cases) {
         status = healthy_status;

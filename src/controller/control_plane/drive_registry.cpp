@@ -1,0 +1,180 @@
+#include "controller/control_plane/drive_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "common/names.h"
+#include "rpc/handshake.h"
+#include "rpc/node_channels.h"
+
+namespace vdarray {
+namespace {
+
+// The process has exited, so nothing renews the record.
+constexpr Duration kExitRecordLifetime = 30s;
+
+}  // namespace
+
+DriveRegistry::DriveRegistry(const Runtime& runtime, const Config& config, DriveWatcher& drives,
+                             CatalogService& catalog)
+    : runtime_(runtime),
+      config_(config),
+      directory_(*runtime.directory),
+      drives_(drives),
+      catalog_(catalog),
+      tasks_(runtime.executor) {
+    tasks_.spawn(run_address_updates());
+}
+
+void DriveRegistry::apply_catalog(const Catalog& catalog) {
+    std::vector<DriveNodeConfig> drives = catalog.topology.drives;
+    if (!std::exchange(has_applied_catalog_, true)) {
+        // All addresses may have changed while the array was stopped.
+        for (size_t index = 0; index < config_.drives.size(); ++index) {
+            if (drives_.find_process(index) != nullptr) moved_drives_.emplace(index, config_.drives[index]);
+        }
+        if (config_.drives.size() != drives.size()) {
+            spdlog::warn(
+                "the array has {} drives and the configuration file lists {}; only `vdarray array expand` "
+                "changes the array's drives",
+                drives.size(), config_.drives.size());
+        }
+    }
+    std::erase_if(moved_drives_, [&](const auto& entry) {
+        return is_following() || entry.first >= drives.size() || encode(entry.second) == encode(drives[entry.first]);
+    });
+    for (const auto& [index, node] : moved_drives_) drives[index] = node;
+    directory_.set_array_id(catalog.array_id);
+    directory_.set_drives(drives);
+    drives_.set_drive_group_count(catalog.topology.get_drive_group_count());
+}
+
+Task<> DriveRegistry::run_address_updates() {
+    while (true) {
+        co_await sleep_for(config_.array.heartbeat_interval);
+        if (moved_drives_.empty() || !catalog_.get_snapshot()) continue;
+        apply_catalog(*catalog_.get_snapshot());
+        if (catalog_.get_log() == nullptr) continue;
+        const CatalogUpdate store_addresses = [this](Catalog& catalog) {
+            for (const auto& [index, node] : moved_drives_) catalog.topology.drives[index] = node;
+            return Status();
+        };
+        (co_await catalog_.update(store_addresses)).IgnoreError();
+    }
+}
+
+// The new address is used before it is stored, because the catalog may need this drive.
+Status DriveRegistry::handle_announcement(const NodeIdentity& drive, const AnnounceDrive& announcement) {
+    const std::shared_ptr<const Config> config = directory_.get_config();
+    const Instant now = runtime_.executor.get_time();
+    if (drive.index >= config->drives.size()) {
+        return make_error(StatusCode::kNotFound,
+                          "{} is not among the array's {} drives; `vdarray array expand` adds it", drive.name,
+                          config->drives.size());
+    }
+    if (!announcement.refusal.empty()) {
+        const size_t index = std::ranges::find(config->drives, drive.name, &NodeConfig::name) - config->drives.begin();
+        if (index < config->drives.size() && drives_.find_process(index) == nullptr) {
+            drives_.record_refusal_to_start(index, announcement.refusal);
+        } else {
+            directory_.record_refusal(drive, absl::FailedPreconditionError(announcement.refusal), now,
+                                      kExitRecordLifetime);
+        }
+        return {};
+    }
+    if (Status status = check_announced_drive(drive, *config); !status.ok()) {
+        if (!absl::IsUnavailable(status)) directory_.record_refusal(drive, status, now);
+        return status;
+    }
+    if (encode(announcement.node) == encode(config->drives[drive.index])) return {};
+    if (is_following()) return absl::UnavailableError("the leader has not stored the address yet");
+    spdlog::info("{} is now at {}", drive.name, drive.address);
+    std::vector<DriveNodeConfig> drives = config->drives;
+    drives[drive.index] = moved_drives_[drive.index] = announcement.node;
+    directory_.set_drives(drives);
+    return {};
+}
+
+Status DriveRegistry::check_announced_drive(const NodeIdentity& drive, const Config& config) {
+    // The log device of a drive that has an array id has confirmed its index.
+    const size_t index = std::ranges::find(config.drives, drive.name, &NodeConfig::name) - config.drives.begin();
+    if (drive.array_id == 0 && index != drive.index) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "{} has index {} in its configuration file, where the array has {}", drive.name, drive.index,
+                          config.drives[drive.index].name);
+    }
+    const NodeIdentity* holder = drives_.find_process(drive.index);
+    if (holder != nullptr && holder->process_id == drive.process_id) return {};
+    return duplicates_.check_contender(drive, holder, config_.array.failure_timeout, runtime_.executor.get_time());
+}
+
+Task<Result<size_t>> DriveRegistry::expand_array(std::vector<DriveNodeConfig> drives) {
+    const Result<CatalogSnapshot> current = co_await catalog_.read();
+    CO_RETURN_IF_ERROR(current.status());
+    const Topology& topology = (*current)->topology;
+    CO_RETURN_IF_ERROR(check_expansion(topology, drives));
+    Config expanded_config = config_;
+    expanded_config.drives = drives;
+    CO_RETURN_IF_ERROR(co_await probe_new_drives(std::move(expanded_config), topology.get_drive_group_count()));
+    const CatalogUpdate append_drives = [drives](Catalog& catalog) {
+        RETURN_IF_ERROR(check_expansion(catalog.topology, drives));
+        std::vector<DriveNodeConfig>& stored = catalog.topology.drives;
+        stored.insert(stored.end(), drives.begin() + std::ssize(stored), drives.end());
+        return Status();
+    };
+    CO_RETURN_IF_ERROR((co_await catalog_.update(append_drives)).status());
+    co_return drives.size() - topology.drives.size();
+}
+
+// The handshake compares each drive's name, index, array and settings. An expansion cannot be undone, so both ports of
+// every drive must answer.
+Task<Status> DriveRegistry::probe_new_drives(Config config, size_t first_drive_group) {
+    const NodeIdentity identity = directory_.get_identity();
+    const auto directory = std::make_shared<NodeDirectory>(config, identity.role, identity.index, identity.process_id);
+    directory->set_array_id(identity.array_id);
+    directory->set_last_view(identity.last_view);
+    Runtime runtime = runtime_;
+    runtime.directory = directory.get();
+    const Instant deadline = runtime.executor.get_time() + 3 * config.array.failure_timeout;
+    for (size_t index = first_drive_group * kGroupSize; index < config.drives.size(); ++index) {
+        for (const TrafficClass traffic_class : {TrafficClass::kLowLatency, TrafficClass::kBulk}) {
+            const ChannelOptions options = make_drive_channel_options(runtime, config, index, traffic_class);
+            while (true) {
+                const Status status = (co_await connect_channel(runtime, options)).status();
+                if (status.ok()) break;
+                if (is_handshake_refusal(status) || runtime.executor.get_time() > deadline) {
+                    co_return make_error(
+                        StatusCode::kFailedPrecondition, "no drive was added, because {} at {}:{} is not ready: {}",
+                        options.server_name, options.address.host, options.address.port, get_message(status));
+                }
+                co_await sleep_for(config.array.heartbeat_interval);
+            }
+        }
+    }
+    co_return Status();
+}
+
+Status check_expansion(const Topology& topology, const std::vector<DriveNodeConfig>& drives) {
+    if (drives.size() < topology.drives.size() || drives.size() % kGroupSize != 0 || drives.size() > kMaxDriveCount) {
+        return make_error(StatusCode::kInvalidArgument,
+                          "{} drives are listed; list the array's {}, then whole drive groups of {}, up to {} drives",
+                          drives.size(), topology.drives.size(), kGroupSize, kMaxDriveCount);
+    }
+    std::set<std::string> names;
+    for (size_t index = 0; index < drives.size(); ++index) {
+        const std::string& name = drives[index].name;
+        RETURN_IF_ERROR(validate_name(name, "drive name"));
+        if (index < topology.drives.size() && name != topology.drives[index].name) {
+            return make_error(StatusCode::kInvalidArgument,
+                              "{} is listed at index {}, where the array has {}; list new drives last", name, index,
+                              topology.drives[index].name);
+        }
+        if (!names.insert(name).second) {
+            return make_error(StatusCode::kInvalidArgument, "two drives are named {}; rename the new one", name);
+        }
+    }
+    return {};
+}
+
+}  // namespace vdarray

@@ -1,0 +1,41 @@
+// Keeps this controller's list of drives equal to the catalog's, and changes the catalog's: when a drive announces a
+// new address, and when the array is expanded.
+#pragma once
+
+#include "controller/control_plane/catalog_service.h"
+#include "controller/control_plane/drive_watcher.h"
+
+namespace vdarray {
+
+class DriveRegistry {
+public:
+    DriveRegistry(const Runtime& runtime, const Config& config, DriveWatcher& drives, CatalogService& catalog);
+
+    // Call before the workers receive `catalog`.
+    void apply_catalog(const Catalog& catalog);
+    // Succeeds if this controller uses the address in `announcement`.
+    Status handle_announcement(const NodeIdentity& drive, const AnnounceDrive& announcement);
+    // See ControllerNode.
+    Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives);
+
+private:
+    bool is_following() const { return catalog_.has_role() && catalog_.get_log() == nullptr; }
+    Status check_announced_drive(const NodeIdentity& drive, const Config& config);
+    Task<> run_address_updates();
+    Task<Status> probe_new_drives(Config config, size_t first_drive_group);
+
+    Runtime runtime_;
+    const Config& config_;
+    NodeDirectory& directory_;
+    DriveWatcher& drives_;
+    CatalogService& catalog_;
+    DuplicateFilter duplicates_;
+    std::map<size_t, DriveNodeConfig> moved_drives_;  // By index: addresses that the catalog does not have yet.
+    bool has_applied_catalog_ = false;
+    TaskScope tasks_;
+};
+
+// Gives an error unless `drives` consists of the drives of `topology`, followed by whole drive groups.
+Status check_expansion(const Topology& topology, const std::vector<DriveNodeConfig>& drives);
+
+}  // namespace vdarray

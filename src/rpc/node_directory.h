@@ -1,0 +1,77 @@
+// What the threads of one process know about it and about the other nodes: their current addresses, and which of them
+// it admits. Every method is thread-safe.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "io/executor.h"
+#include "rpc/duplicate_filter.h"
+
+namespace vdarray {
+
+class NodeDirectory : public std::enable_shared_from_this<NodeDirectory> {
+public:
+    // Destroying it, on the subscriber's thread, ends the calls.
+    using Subscription = std::shared_ptr<Callback<>>;
+
+    NodeDirectory(const Config& config, ProcessRole role, size_t index, uint64_t process_id);
+
+    // Posts `on_change` to `executor` after a change of an address, of the array id, or of a controller's process.
+    [[nodiscard]] Subscription subscribe(Executor& executor, Callback<> on_change);
+
+    NodeIdentity get_identity() const;
+    void set_array_id(ArrayId array_id);
+    void set_last_view(Epoch view);
+
+    // The configuration file, with the array's drives and the nodes' current addresses once they are known.
+    std::shared_ptr<const Config> get_config() const;
+    size_t get_drive_count() const { return drive_count_; }
+    void set_drives(const std::vector<DriveNodeConfig>& drives);
+    void set_controller(ControllerIndex index, const ControllerNodeConfig& node);
+
+    // Decides on an authenticated client that expects this node to have `expected_index`. An admitted controller holds
+    // its index until it falls silent, or until a process that has been in a later view claims it.
+    Status admit_client(const NodeIdentity& client, size_t expected_index, Instant now);
+    // Gives an error if an open channel to `peer` must close.
+    Status check_peer(const NodeIdentity& peer) const;
+    // These two ignore a process that does not hold a controller's index.
+    void renew_claim(const NodeIdentity& controller, Epoch last_view, Instant now);
+    void release_claim(const NodeIdentity& controller);
+    bool has_running_controller(ControllerIndex index, Instant now) const;
+
+    // A refused process that keeps running renews the record with each attempt.
+    void record_refusal(const NodeIdentity& node, const Status& cause, Instant now, Duration lifetime = 3s);
+    std::vector<NodeRefusal> list_refusals(Instant now) const;
+
+private:
+    struct Claim {
+        NodeIdentity holder;
+        Instant expiry_time = Instant::min();
+    };
+    struct Subscriber {
+        Executor* executor = nullptr;
+        Subscription::weak_type callback;
+    };
+    struct TimedRefusal {
+        NodeRefusal refusal;
+        Instant expiry_time;
+    };
+
+    Status claim_controller_index(const NodeIdentity& client, Instant now);
+    // These two need `mutex_` locked.
+    Claim* find_claim(const NodeIdentity& controller);
+    void notify_subscribers();
+
+    mutable std::mutex mutex_;
+    NodeIdentity identity_;
+    std::shared_ptr<const Config> config_;
+    std::atomic<size_t> drive_count_;
+    std::array<Claim, kControllerCount> claims_;
+    DuplicateFilter duplicates_;
+    std::map<std::pair<std::string, std::string>, TimedRefusal> refusals_;  // By name and address.
+    std::vector<Subscriber> subscribers_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,93 @@
+"""`vdarray array expand` on a running array."""
+
+import collections
+import os
+import shutil
+
+from checked_load import run_checked_load
+from harness import CONTROLLERS, MIB, OBJECT_STORE, run_vdarray
+from node_config import read_config, write_config
+
+VOLUMES = [f"vol{index}" for index in range(8)]
+SETTINGS = {"store.flush_age": "200ms"}
+
+
+def expand_array(cluster, drive_count):
+    cluster.start(drive_count=drive_count)
+    assert cluster.run_json("array", "expand")["drive_count"] == drive_count
+    return cluster.wait_for_status(
+        lambda status: status["health"] == "healthy" and len(status["drives"]) == drive_count, "the logs have moved"
+    )
+
+
+def count_logs(status):
+    """Returns the number of logs on each drive group."""
+    counts = collections.Counter(shard["log_drive_group"] for shard in status["shards"])
+    return [counts[drive_group] for drive_group in range(len(status["drives"]) // 7)]
+
+
+def test_expansion_under_load(make_cluster):
+    cluster = make_cluster(port_block_count=2).start(SETTINGS)
+    cluster.create_volumes(*VOLUMES)
+    process_ids = [cluster.get_node(name)["pid"] for name in CONTROLLERS]
+    total_bytes = cluster.get_status()["capacity"]["total_bytes"]
+    with run_checked_load(cluster):
+        assert count_logs(expand_array(cluster, 21)) == [4, 2, 2]
+        assert count_logs(expand_array(cluster, 28)) == [2, 2, 2, 2]
+        status = cluster.wait_for_status(
+            lambda status: all(drive["disk_used_bytes"] > 0 for drive in status["drives"]), "every drive holds data"
+        )
+        assert status["capacity"]["total_bytes"] == 2 * total_bytes
+        assert [cluster.get_node(name)["pid"] for name in CONTROLLERS] == process_ids
+        cluster.kill_nodes("controller-0", "drive-21", "drive-22")
+
+
+def test_a_wrong_expansion_changes_nothing(make_cluster):
+    cluster = make_cluster(port_block_count=2).start()
+    assert cluster.run_json("array", "expand")["added_drive_count"] == 0
+    cluster.start(drive_count=21)
+    config = read_config(cluster)
+    drives = config["drives"]
+
+    def get_error(listed_drives):
+        path = cluster.directory / "edited.toml"
+        write_config(path, {**config, "drives": listed_drives})
+        target = ["--endpoint", cluster.get_admin_url(1), "--token-file", cluster.directory / "admin.token"]
+        return run_vdarray("array", "expand", "--config", path, *target, check=False).stderr
+
+    assert "7 drives are listed" in get_error(drives[:7])
+    assert "list new drives last" in get_error(drives[14:] + drives[:14])
+    assert "the order of the nodes differs" in get_error(drives[:19] + [drives[20], drives[19]])
+    cluster.kill_nodes("drive-17")
+    assert "drive-17" in get_error(drives)
+    assert len(cluster.wait_until_healthy()["drives"]) == 14
+    expand_array(cluster, 21)
+
+
+def test_an_expanded_array_restarts_and_restores(make_cluster):
+    # With 4 shards, the third drive group holds no log.
+    cluster = make_cluster(port_block_count=2).start({**SETTINGS, "array.shard_count": 4}, drive_count=7)
+    cluster.create_volumes(*VOLUMES)
+    data = os.urandom(2 * MIB)
+    for volume in VOLUMES:
+        cluster.write_volume(volume, data[:MIB])
+    assert count_logs(expand_array(cluster, 21)) == [2, 2, 0]
+    for volume in VOLUMES:
+        cluster.write_volume(volume, data[MIB:], offset=MIB)
+
+    def check_array():
+        assert len(cluster.start().wait_until_healthy()["drives"]) == 21
+        assert all(cluster.read_volume(volume, len(data)) == data for volume in VOLUMES)
+
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "drive-20")
+    check_array()
+    cluster.wait_until_flushed()
+    with run_checked_load(cluster) as load:
+        load.wait_for_seconds(3)  # Root copies follow a flush within 2 s.
+    cluster.stop()
+    cluster.start_node(OBJECT_STORE)
+    for index in range(21):
+        cluster.start_node(f"drive-{index:02}", wipe=True)
+    run_vdarray("array", "restore", "--config", cluster.config_path)
+    check_array()
