@@ -16,7 +16,8 @@ look the same. The only guard was an empty listing, which one new upload defeats
 | **A marker that only `array create` and `array restore` write** | One GET per dropped strip. A wrong upload costs only space until the next orphan sweep. |
 
 The marker is empty, so it has no bit to flip. Nothing rewrites it automatically, because no node knows when every drive,
-including one that is down, has uploaded its strips. It misses a deletion that is limited to `strips/`.
+including one that is down, has uploaded its strips. It misses a deletion that is limited to `strips/`, and a rollback.
+[Live sets](live-sets.md) have replaced it.
 
 ## One flipped bit in a root copy blocked the restore
 

@@ -6,6 +6,7 @@ namespace vdarray {
 namespace {
 
 void add_bucket_identity(RedundancySummary& summary, BucketIdentity identity, const std::string& node_name) {
+    summary.is_bucket_ahead_of_logs |= identity == BucketIdentity::kAheadOfLogs;
     if (identity == BucketIdentity::kMismatched) summary.wrong_bucket_nodes.push_back(node_name);
     if (identity == BucketIdentity::kUnverified) summary.unverified_bucket_nodes.push_back(node_name);
 }
@@ -14,7 +15,7 @@ void add_volumes(RedundancySummary& summary, const ArrayStatus& status) {
     for (const auto& [id, volume] : status.catalog->volumes) {
         if (volume.is_deleting || volume.shard >= status.shards.size()) continue;
         const ShardRedundancy& shard = status.shards[volume.shard].redundancy;
-        if (shard.has_missing_copies) summary.degraded_volumes.push_back(volume.name);
+        if (shard.has_missing_copies || shard.is_root_copy_absent) summary.degraded_volumes.push_back(volume.name);
         if (shard.may_affect_all_volumes || std::ranges::count(shard.unreadable_volumes, id) > 0) {
             summary.unreadable_volumes.push_back(volume.name);
         }
@@ -68,10 +69,12 @@ RedundancySummary summarize_redundancy(const Config& config, const ArrayStatus& 
         add_bucket_identity(summary, disk.bucket_identity, config.drives[index].name);
     }
     for (const ShardStatus& shard : status.shards) {
+        summary.absent_root_copy_count += shard.redundancy.is_root_copy_absent;
         summary.incomplete_segment_count += shard.redundancy.incomplete_segment_count;
         summary.unreadable_segment_count += shard.redundancy.unreadable_segment_count;
         summary.has_unreadable_data |= shard.redundancy.may_affect_all_volumes;
     }
+    summary.absent_root_copy_count += status.catalog_shard.redundancy.is_root_copy_absent;
     if (status.catalog) add_volumes(summary, status);
     summary.has_unreadable_data |= !summary.unreadable_volumes.empty();
     return summary;
@@ -99,7 +102,7 @@ Json describe_verification(const Config& config, const ArrayStatus& status, uint
         total.repaired_count += verification.repaired_count;
     }
     const bool is_whole = !total.is_running && errors.empty() && !summary.has_unreadable_data &&
-                          summary.absent_object_count == 0 &&
+                          summary.absent_object_count + summary.absent_root_copy_count == 0 &&
                           summary.incomplete_segment_count == summary.unreadable_segment_count;
     return {{"id", fmt::format("{:016x}", id)},
             {"is_running", total.is_running},

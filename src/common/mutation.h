@@ -37,6 +37,7 @@ enum class Rule {
     kResetClientsWhenDeposed,
     kRejectEndedSession,
     kApplyWriteOnce,
+    kStaleLogsChangeNoBucket,
     kVerifyWithFreshToken,
     kAdoptEmptyBucketOnlyAtKnownLocation,
     kHoldAbandonedWrite,

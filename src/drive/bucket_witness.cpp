@@ -5,6 +5,7 @@ namespace vdarray {
 Task<Result<ReadBucketToken::Reply>> BucketWitness::read_token(ReadBucketToken request) {
     const std::optional<BucketToken> previous = last_tokens_[request.controller];
     const Result<std::optional<BucketToken>> result = co_await read_bucket_token(runtime_, request);
+    guard_.set_token_error(result.status());
     CO_RETURN_IF_ERROR(result.status());
     const std::optional<BucketToken> token = last_tokens_[request.controller] = *result;
     const bool is_verified = guard_.get_identity() == BucketIdentity::kVerified;

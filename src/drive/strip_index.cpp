@@ -176,6 +176,11 @@ std::vector<StripEntry> StripIndex::list_strips(bool includes_stored) const {
     return strips;
 }
 
+bool StripIndex::is_confirmed(const StripKey& key) const {
+    const auto position = stored_.find(key);
+    return position != stored_.end() && position->second.generation == generation_;
+}
+
 std::vector<StripEntry> StripIndex::get_unconfirmed_strips() const {
     std::vector<StripEntry> strips;
     for (const auto& [key, strip] : stored_) {

@@ -80,6 +80,7 @@ public:
 
     // Starts a comparison with the local disk. set_stored confirms a strip.
     void begin_comparison() { ++generation_; }
+    bool is_confirmed(const StripKey& key) const;
     // Returns the stored, unlocked strips that were not confirmed since begin_comparison.
     std::vector<StripEntry> get_unconfirmed_strips() const;
 

@@ -60,7 +60,7 @@ Task<> StripReconciler::scan_local_disk() {
         const auto& [key, size] = (*strips)[position];
         if ((key.array_id != array_id_ || key.drive != drive_) && is_rule_enabled(Rule::kKeepForeignStrips)) {
             ++foreign_strip_count;
-        } else if (!index_.is_locked(key)) {
+        } else if (!index_.is_locked(key) && !index_.is_confirmed(key)) {  // Otherwise `size` can be stale.
             index_.set_stored(key, size);
         }
         if ((position + 1) % kStripsPerYield == 0) co_await sleep_for(0ns);

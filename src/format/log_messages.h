@@ -38,7 +38,7 @@ struct ObservedPresence {
 };
 
 // Whether the bucket that a node reaches is the array's.
-enum class BucketIdentity : uint8_t { kUnverified, kVerified, kMismatched };
+enum class BucketIdentity : uint8_t { kUnverified, kVerified, kMismatched, kAheadOfLogs };
 
 // The progress of the last VerifyStrips request.
 struct StripVerification {

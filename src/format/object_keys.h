@@ -39,7 +39,7 @@ struct RootCopyKey {
 
 // "ARRAY/": every object of the array is under this prefix.
 std::string get_array_prefix(ArrayId array_id);
-// "ARRAY/marker": an empty object, whose absence shows that the bucket has lost objects or is the wrong one.
+// "ARRAY/marker": an empty object that identifies the array's bucket until it has a token.
 std::string get_marker_key(ArrayId array_id);
 // "ARRAY/probes/NODE": an empty object with which a node tests its access. The controllers precede the drives.
 std::string get_probe_key(ArrayId array_id, size_t node_index);

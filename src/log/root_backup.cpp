@@ -112,12 +112,17 @@ Task<> RootBackup::run_verifications() {
 Task<Status> RootBackup::verify_copy(std::string key, Buffer expected_object) {
     ObjectStore& object_store = runtime_.object_store;
     const Result<Buffer> object = co_await object_store.get_object(key, std::nullopt);
-    if (object.ok() && std::ranges::equal(*object, expected_object)) co_return Status();
+    if (object.ok() && std::ranges::equal(*object, expected_object)) {
+        absent_key_.reset();
+        co_return Status();
+    }
     if (!object.ok() && !absl::IsNotFound(object.status())) co_return object.status();
     // This owner or its successor can have replaced the copy.
     const Result<std::vector<RootCopyKey>> keys = co_await list_copies();
     if (!keys.ok() || (!keys->empty() && format_root_copy_key(keys->back()) > key)) co_return keys.status();
+    absent_key_ = key;
     CO_RETURN_IF_ERROR(co_await object_store.put_object(key, std::move(expected_object)));
+    absent_key_.reset();
     repair_count_.Increment();
     spdlog::warn("repaired root copy {}, which was {}", key, object.ok() ? "damaged" : "absent");
     co_return Status();

@@ -14,6 +14,8 @@ public:
 
     // Returns once the root that is committed now, or a later one, is in the bucket.
     Task<> wait_until_copied();
+    // True if the last copy was found absent or damaged, and has not been replaced.
+    bool is_copy_absent() const { return absent_key_ == copied_key_; }
 
 private:
     Task<> run_copies();
@@ -30,6 +32,7 @@ private:
     uint64_t awaited_revision_ = 0;
     Bytes copied_content_;
     std::string copied_key_;
+    std::optional<std::string> absent_key_;
     Buffer copied_object_;
     prometheus::Counter& repair_count_;
     Condition awaited_;

@@ -37,6 +37,7 @@ public:
     RootBackup& get_backup() { return backup_; }
     const Root& get_root() const { return roots_.get_root(); }
     Duration get_restore_point_age() const { return restore_point_.get_age(); }
+    bool is_root_copy_absent() const { return backup_.is_copy_absent(); }
     SlotMask get_live_members() const { return queue_.get_voters(); }
 
     bool has_inherited_records() const {

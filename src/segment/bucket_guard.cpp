@@ -54,22 +54,33 @@ Runtime BucketGuard::protect_runtime(const Runtime& runtime) {
     return runtime.replace_object_store(object_store);
 }
 
-void BucketGuard::set_verdict(bool is_array_bucket) {
-    const BucketIdentity previous =
-        identity_.exchange(is_array_bucket ? BucketIdentity::kVerified : BucketIdentity::kMismatched);
-    if (is_array_bucket && previous == BucketIdentity::kMismatched) {
+void BucketGuard::set_identity(BucketIdentity identity) {
+    const BucketIdentity previous = identity_.exchange(identity);
+    if (previous == identity) return;
+    if (identity != BucketIdentity::kVerified) {
+        spdlog::error("{}, so nothing is stored or deleted there", get_message(check_access()));
+    } else if (previous != BucketIdentity::kUnverified) {
         spdlog::info("this node reaches the array's bucket again");
-    } else if (!is_array_bucket && previous != BucketIdentity::kMismatched) {
-        spdlog::error("{}; check object_store.endpoint and object_store.bucket", get_message(check_access()));
     }
+}
+
+void BucketGuard::set_token_error(Status error) {
+    const std::scoped_lock lock(token_error_mutex_);
+    token_error_ = std::move(error);
 }
 
 Status BucketGuard::check_access() const {
     const BucketIdentity identity = identity_;
     if (identity == BucketIdentity::kVerified || !is_rule_enabled(Rule::kVerifyBucketBeforeChange)) return {};
-    return absl::UnavailableError(identity == BucketIdentity::kMismatched
-                                      ? "the bucket that this node reaches is not the array's, or is a stale copy"
-                                      : "the bucket has not yet been verified to be the array's");
+    if (identity == BucketIdentity::kMismatched) {
+        return absl::UnavailableError("the bucket that this node reaches is not the array's, or is a stale copy");
+    }
+    if (identity == BucketIdentity::kAheadOfLogs) {
+        return absl::UnavailableError("the bucket holds newer data than the log devices");
+    }
+    const std::scoped_lock lock(token_error_mutex_);
+    return make_error(StatusCode::kUnavailable, "the bucket has not yet been verified to be the array's{}{}",
+                      token_error_.ok() ? "" : ": ", get_message(token_error_));
 }
 
 Task<Result<std::optional<BucketToken>>> read_bucket_token(Runtime runtime, ReadBucketToken request) {

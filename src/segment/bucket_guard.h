@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
 #include "format/live_set_messages.h"
 #include "format/log_messages.h"
@@ -18,11 +19,18 @@ public:
     Runtime protect_runtime(const Runtime& runtime);
 
     BucketIdentity get_identity() const { return identity_; }
-    void set_verdict(bool is_array_bucket);
+    void set_identity(BucketIdentity identity);
+    void set_verdict(bool is_array_bucket) {
+        set_identity(is_array_bucket ? BucketIdentity::kVerified : BucketIdentity::kMismatched);
+    }
+    // The result of the node's last request for a token, which explains why it is unverified.
+    void set_token_error(Status error);
     Status check_access() const;
 
 private:
     std::atomic<BucketIdentity> identity_ = BucketIdentity::kUnverified;
+    mutable std::mutex token_error_mutex_;
+    Status token_error_;
     std::vector<std::unique_ptr<ObjectStore>> object_stores_;
 };
 

@@ -10,7 +10,7 @@ import subprocess
 import nbd
 import pytest
 
-from harness import BINARY, CONTROLLERS, DRIVES, MIB, OBJECT_STORE, wait_until
+from harness import BINARY, CONTROLLERS, DRIVES, MIB, OBJECT_STORE, run_command, wait_until
 
 VOLUMES = [f"vol{index}" for index in range(8)]
 
@@ -279,3 +279,20 @@ def test_unreadable_data_is_reported_by_volume_until_it_is_replaced(cluster, rem
     cluster.wait_until_healthy()
     assert cluster.read_volume("vol2", 15 * MIB, MIB) == random.Random(1).randbytes(15 * MIB)
     assert cluster.run_json("array", "verify")["is_whole"]
+
+
+def test_old_copies_of_all_drives_delete_nothing_in_the_bucket(cluster):
+    cluster.stop()
+    for name in DRIVES:
+        run_command("cp", "-a", "--sparse=always", cluster.directory / name, cluster.scratch_directory)
+    cluster.start()
+    write_generation(cluster, 1)
+    cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the roots are copied")
+    cluster.stop()
+    object_names = list_strip_objects(get_bucket_directory(cluster))
+    for name in DRIVES:
+        shutil.rmtree(cluster.directory / name)
+        (cluster.scratch_directory / name).rename(cluster.directory / name)
+    cluster.start()
+    wait_for_problem(cluster, "the bucket holds newer data than the log devices")
+    assert list_strip_objects(get_bucket_directory(cluster)) == object_names

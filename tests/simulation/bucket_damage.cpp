@@ -52,13 +52,15 @@ void BucketDamage::keep_segments_readable(bool excludes_failed_drives) {
     }
 }
 
-FaultInjector::FaultId BucketDamage::redirect_host(const std::string& host, Objects objects) {
+FaultInjector::FaultId BucketDamage::redirect_host(const std::string& host, Objects objects, Callback<> after_healing) {
     const auto other_bucket = std::make_shared<Objects>(std::move(objects));
     bucket_.other_buckets[host] = other_bucket;
     return scenario_.injector.add_transient_fault(
         fmt::format("{}: another bucket, with {} objects", host, other_bucket->size()),
-        [&context = scenario_.context, host, other_bucket, original_keys = list_data_keys(*other_bucket)] {
+        [&context = scenario_.context, host, other_bucket, original_keys = list_data_keys(*other_bucket),
+         after_healing = std::move(after_healing)]() mutable {
             context.simulation.get_bucket().other_buckets.erase(host);
+            if (after_healing) after_healing();
             if (list_data_keys(*other_bucket) == original_keys) return;
             context.report_violation("wrong bucket", fmt::format("{} has changed another bucket", host));
         });

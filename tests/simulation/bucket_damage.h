@@ -23,7 +23,7 @@ public:
 
     // Sends the requests of `host` to a bucket with `objects`. Healing reports a violation if any strip or root copy
     // has changed there.
-    FaultInjector::FaultId redirect_host(const std::string& host, Objects objects);
+    FaultInjector::FaultId redirect_host(const std::string& host, Objects objects, Callback<> after_healing = nullptr);
 
     // If objects were lost, requires that every live strip and root copy returns.
     void expect_repair();

@@ -1,6 +1,7 @@
 #include "simulation/bucket_schedules.h"
 
 #include "simulation/bucket_damage.h"
+#include "simulation/restore_checks.h"
 
 namespace vdarray {
 namespace {
@@ -86,6 +87,28 @@ void restart_every_node_at_another_endpoint(Script& script) {
     for (const Script::FaultId crash : crashes) script.injector.heal(crash);
     script.wait_for(10s);
     other_buckets.clear();
+}
+
+void restart_every_drive_on_old_disks(Script& script) {
+    write_and_flush(script);
+    std::map<size_t, LogDamage> damage;
+    for (size_t drive = 0; drive < kGroupSize; ++drive) {
+        script.injector.save_log_device(drive);
+        damage[drive] = LogDamage::kOld;
+    }
+    write_and_flush(script, 1);
+    script.wait_for(3s);
+    const std::vector<Script::FaultId> crashes = script.cut_power(damage);
+    script.wait_for(1s);
+    script.scenario.live_data_monitor.stop_checks();
+    const BucketDamage::Objects& objects = script.context.simulation.get_bucket().objects;
+    const std::vector<BucketDamage::Objects::value_type> original_objects(objects.begin(), objects.end());
+    for (const Script::FaultId crash : crashes) script.injector.heal(crash);
+    script.wait_for(10s);
+    for (const auto& [key, data] : original_objects) {
+        if (!objects.contains(key)) script.context.abort_run("live copies", key + " was deleted by stale drives");
+    }
+    expect_restore(script.scenario, /*is_flushed=*/true);
 }
 
 void read_from_an_emptied_bucket_with_three_drives_down(Script& script) {

@@ -13,6 +13,7 @@ void give_a_drive_the_files_of_another(Script& script);
 void restart_a_drive_at_an_empty_bucket(Script& script);
 void restart_a_drive_at_a_recent_copy(Script& script);
 void restart_every_node_at_another_endpoint(Script& script);
+void restart_every_drive_on_old_disks(Script& script);
 void read_from_an_emptied_bucket_with_three_drives_down(Script& script);
 
 }  // namespace vdarray

@@ -18,6 +18,8 @@ public:
     void record_object_change(const std::string& key, const Buffer* data);
     // From now on, the removal of any strip of `array_id` is a violation.
     void protect_array(ArrayId array_id) { protected_arrays_.insert(array_id); }
+    // For a schedule after which the drives' roots are not the array's latest.
+    void stop_checks() { tasks_.cancel_all(); }
     bool may_be_live(const StripKey& key) const {
         return !first_removals_.contains({key.array_id, key.shard, key.segment});
     }

@@ -203,8 +203,22 @@ RandomFaults::FaultIds RandomFaults::misdirect_node() {
     if (bucket.other_buckets.contains(host)) return {};
     const FaultId crash = controller ? injector_.crash_controller(*controller, CrashMode::kKill)
                                      : injector_.crash_drive(*drive, CrashMode::kKill, choose_log_damage(*drive));
+    Callback<> correct_endpoint;
+    if (controller) {
+        // A controller compares its endpoint with the catalog, and reads it only when it starts.
+        std::optional<Config>& config = array_.controllers[*controller].own_config;
+        if (!config) config = context_.config;
+        config->object_store.endpoint = "another endpoint";
+        correct_endpoint = [&injector = injector_, &node = array_.controllers[*controller], index = *controller,
+                            endpoint = context_.config.object_store.endpoint] {
+            const FaultId restart = injector.crash_controller(index, CrashMode::kKill);
+            node.own_config->object_store.endpoint = endpoint;
+            injector.heal(restart);
+        };
+    }
     const FaultId redirection = bucket_damage_.redirect_host(
-        host, random_.choose_from<BucketDamage::Objects>({{}, bucket.objects, bucket_damage_.get_saved_copy()}));
+        host, random_.choose_from<BucketDamage::Objects>({{}, bucket.objects, bucket_damage_.get_saved_copy()}),
+        std::move(correct_endpoint));
     injector_.heal(crash);
     return {redirection};
 }

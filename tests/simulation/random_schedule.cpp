@@ -111,8 +111,6 @@ void run_final_checks(Scenario& scenario, RandomFaults& faults) {
 void run_random_schedule(Scenario& scenario) {
     RunContext& context = scenario.context;
     scenario.start_load();
-    const auto is_root_copy = [](const auto& object) { return object.first.find("/roots/") != std::string::npos; };
-    context.wait_until([&] { return std::ranges::any_of(context.simulation.get_bucket().objects, is_root_copy); }, 30s);
     RandomFaults faults(scenario);
     std::optional<RecoveryDrill> drill;
     if (context.tunables.fault_scope != FaultScope::kDataLoss && context.tunables.has_drill) {

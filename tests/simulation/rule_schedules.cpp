@@ -365,6 +365,8 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_random(RULE(ResetClientsWhenDeposed), "fencing"),
         make_directed(RULE(RejectEndedSession), linearizability, {forward_a_write_after_the_session_ended}),
         make_directed(RULE(ApplyWriteOnce), linearizability, {retry_a_forwarded_write_that_was_overwritten}),
+        make_directed(RULE(StaleLogsChangeNoBucket), "live copies",
+                      {.steps = restart_every_drive_on_old_disks, .flush_age = 100ms}),
         make_directed(RULE(VerifyWithFreshToken), "wrong bucket",
                       {.steps = restart_a_drive_at_a_recent_copy, .flush_age = 100ms}),
         make_directed(RULE(AdoptEmptyBucketOnlyAtKnownLocation), "wrong bucket",

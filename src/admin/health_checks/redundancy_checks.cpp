@@ -39,6 +39,13 @@ void check_missing_copies(HealthAssessment& assessment, const RedundancySummary&
             "Start any drives that are down, and wipe none. The strips are rebuilt from parity once the other drives "
             "have uploaded theirs.");
     }
+    if (summary.absent_root_copy_count > 0) {
+        assessment.add_problem(
+            Health::kDegraded,
+            fmt::format("{} root copies in the bucket are absent or damaged{}", summary.absent_root_copy_count,
+                        volumes),
+            "Wait while the controllers upload them. Check their access to the bucket if this lasts.");
+    }
     if (summary.absent_object_count > 0) {
         assessment.add_problem(
             Health::kDegraded,
@@ -49,6 +56,13 @@ void check_missing_copies(HealthAssessment& assessment, const RedundancySummary&
 }
 
 void check_bucket_identity(HealthAssessment& assessment, const RedundancySummary& summary) {
+    if (summary.is_bucket_ahead_of_logs) {
+        return assessment.add_problem(
+            Health::kDegraded,
+            "the bucket holds newer data than the log devices, which are old copies, so nothing is flushed or deleted",
+            "Stop these nodes. Start the array on its current log devices, or restore it from the bucket onto blank "
+            "drives.");
+    }
     if (!summary.wrong_bucket_nodes.empty()) {
         assessment.add_problem(
             Health::kDegraded,

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/mutation.h"
+#include "controller/control_plane/stale_log_check.h"
 
 namespace vdarray {
 namespace {
@@ -81,7 +82,15 @@ Task<bool> BucketVerifier::run_round(ArrayId array_id) {
         guard_.set_verdict(false);
         co_return false;
     }
-    if (is_current) guard_.set_verdict(true);
+    if (is_current) {
+        guard_.set_verdict(true);
+    } else if (!survey.has_verified_voter && is_rule_enabled(Rule::kStaleLogsChangeNoBucket)) {
+        // A takeover from restarted drives needs all of them, so the comparison then has their roots.
+        if (!catalog_.get_snapshot()) co_return false;
+        const Result<bool> is_ahead = co_await is_bucket_ahead_of_logs(runtime_, drives_, array_id);
+        if (is_ahead.value_or(false)) guard_.set_identity(BucketIdentity::kAheadOfLogs);
+        if (is_ahead.value_or(true)) co_return false;
+    }
     co_await write_next_token(array_id, survey.array_view);
     co_return is_current&& are_drives_verified;
 }
@@ -94,10 +103,11 @@ Task<BucketVerifier::Survey> BucketVerifier::take_survey(ReadBucketToken request
     const Promise<> completion;
     const auto finish_request = [&] {
         if (--open_count == 0) completion.set_value();
-        if (open_count == 0 || survey.drive_replies.size() >= kWriteQuorum) quorum.set_value();
+        if (open_count == 0 || survey.own_reply || survey.drive_replies.size() >= kWriteQuorum) quorum.set_value();
     };
     TaskScope requests(runtime_.executor);
     requests.spawn(forward_result(read_bucket_token(runtime_, request), [&](const Result<View>& view) {
+        if (!view.ok()) guard_.set_token_error(view.status());
         if (view.ok()) survey.own_reply = {*view, guard_.get_identity() == BucketIdentity::kVerified};
         finish_request();
     }));
@@ -117,7 +127,7 @@ Task<BucketVerifier::Survey> BucketVerifier::take_survey(ReadBucketToken request
 }
 
 // Nodes that were restarted with a wrong configuration are unverified, so no number of them outvotes the others.
-void BucketVerifier::elect_view(Survey& survey) {
+void BucketVerifier::elect_view(Survey& survey) const {
     struct Votes {
         size_t verified_count = 0;
         size_t drive_count = 0;
@@ -134,9 +144,24 @@ void BucketVerifier::elect_view(Survey& survey) {
                           view ? view->serial_number : 0);
     });
     if (winner == votes.end()) return;
-    survey.has_quorum = winner->second.drive_count >= kWriteQuorum;
     survey.has_verified_voter = winner->second.verified_count > 0;
     survey.array_view = winner->first;
+    // During an outage of the array's bucket, only the nodes at another one can read a token.
+    const bool has_verified_drive = std::ranges::any_of(drives_.get_statuses(), [](const DriveStatus& drive) {
+        return drive.is_responding && drive.report.local_disk.bucket_identity == BucketIdentity::kVerified;
+    });
+    const bool has_witnesses =
+        winner->second.drive_count >= kWriteQuorum && (survey.has_verified_voter || !has_verified_drive);
+    // Flush must continue even if few drives or none have access to the bucket.
+    const bool is_own_view = survey.own_reply && survey.own_reply->token == survey.array_view;
+    const bool has_verified_witness = is_own_view && winner->second.verified_count > survey.own_reply->is_verified;
+    survey.has_quorum = has_witnesses || (is_own_view && survey.connections.size() >= kWriteQuorum &&
+                                          (has_verified_witness || is_location_known()));
+}
+
+bool BucketVerifier::is_location_known() const {
+    const CatalogSnapshot catalog = catalog_.get_snapshot();
+    return catalog && std::ranges::count(catalog->bucket_locations, location_) > 0;
 }
 
 bool BucketVerifier::send_verdicts(const Survey& survey, bool is_current) {
@@ -179,9 +204,8 @@ Task<Result<bool>> BucketVerifier::can_be_array_bucket(ArrayId array_id, bool ha
     const auto is_evidence = [](const FileEntry& object) { return !parse_object_key(object.name); };
     if (std::ranges::any_of(listing->objects, is_evidence)) co_return true;
     if (!is_rule_enabled(Rule::kAdoptEmptyBucketOnlyAtKnownLocation)) co_return true;
-    const CatalogSnapshot catalog = catalog_.get_snapshot();
-    if (!catalog) co_return absl::UnavailableError("the catalog has not been read");
-    co_return std::ranges::count(catalog->bucket_locations, location_) > 0;
+    if (!catalog_.get_snapshot()) co_return absl::UnavailableError("the catalog has not been read");
+    co_return is_location_known();
 }
 
 Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
@@ -189,14 +213,14 @@ Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
     BucketToken token = previous.value_or(BucketToken());
     if (!previous || is_lost || needs_new_history_) {
         token.history_id = runtime_.random.generate_id();
-        if (!(co_await runtime_.object_store.put_object(get_marker_key(array_id), Buffer())).ok()) co_return;
+        if (!co_await put_object(get_marker_key(array_id), Buffer())) co_return;
     }
     ++token.serial_number;
     token.nonce = runtime_.random.generate_id();
     attempted_token_ = token;
     Connections connections = get_connections();
     const std::string key = get_token_key(array_id, index_);
-    if (!(co_await runtime_.object_store.put_object(key, Buffer::copy_from(encode(token)))).ok()) co_return;
+    if (!co_await put_object(key, Buffer::copy_from(encode(token)))) co_return;
     if (is_lost) {
         spdlog::error("the bucket had lost the last change of {}; the drives upload every live strip that it lacks",
                       key);
@@ -204,6 +228,12 @@ Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
     written_token_ = token;
     connections_before_write_ = std::move(connections);
     needs_new_history_ = false;
+}
+
+Task<bool> BucketVerifier::put_object(std::string key, Buffer data) {
+    const Status status = co_await runtime_.object_store.put_object(std::move(key), std::move(data));
+    guard_.set_token_error(status);
+    co_return status.ok();
 }
 
 Task<> BucketVerifier::store_location() {

@@ -34,10 +34,12 @@ private:
     // Returns true if every connected node is verified.
     Task<bool> run_round(ArrayId array_id);
     Task<Survey> take_survey(ReadBucketToken request);
-    static void elect_view(Survey& survey);
+    void elect_view(Survey& survey) const;
+    bool is_location_known() const;
     bool send_verdicts(const Survey& survey, bool is_current);
     Task<Result<bool>> can_be_array_bucket(ArrayId array_id, bool has_token);
     Task<> write_next_token(ArrayId array_id, View previous);
+    Task<bool> put_object(std::string key, Buffer data);
     Task<> store_location();
     Connections get_connections() const;
 

@@ -113,6 +113,7 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
     if (const ShardLog* log = catalog_.get_log()) {
         report.shards.push_back({kCatalogShard, index_, view_, log->get_live_members(), log->describe_stall()});
         report.shards.back().restore_point_age = log->get_restore_point_age();
+        report.shards.back().redundancy.is_root_copy_absent = log->is_root_copy_absent();
         report.shards.back().outage = log->get_outage();
     } else if (!catalog_problem_.empty()) {
         report.shards.push_back({.shard = kCatalogShard, .problem = catalog_problem_, .outage = catalog_outage_});

@@ -231,7 +231,8 @@ Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
 Task<> ShardOwner::confirm_epoch() { co_await log_.get_queue().confirm_epoch(); }
 
 ShardStatus ShardOwner::get_status() const {
-    const StoreStatus store = store_->get_status();
+    StoreStatus store = store_->get_status();
+    store.redundancy.is_root_copy_absent = log_.is_root_copy_absent();
     return {.shard = log_.get_root().shard,
             .owner = get_epoch().get_controller(),
             .epoch = get_epoch(),

@@ -201,6 +201,30 @@ TEST_F(Refill, RebuildsStripsWithoutAnyCopyOnceTheOtherDrivesHaveUploadedTheirs)
     EXPECT_FALSE(live_set_sender->get_report().has_missing_copies);
 }
 
+// The scan yields, so the size that it listed can predate a repair.
+TEST_F(Refill, ScanDuringRepairsRemovesNoValidFile) {
+    write_segments(0, 20);
+    SimulatedDirectory& directory = *directories[0];
+    for (uint64_t number = 0; number < 40'000; ++number) {
+        directory.files[format_file_name({kShard.array_id, 1, 0, {Epoch{1}, number}})] = Buffer();
+    }
+    directory.latency = {.minimum = 1us, .maximum = 1us};
+    bucket.latency = directory.latency;
+    directory.on_removal = [](const std::string& name, const Buffer& data) {
+        EXPECT_FALSE(is_valid_strip(data, parse_file_name(name).value())) << name;
+    };
+    for (int round = 0; round < 10; ++round) {
+        for (uint64_t number = 0; number < 20; ++number) {
+            const std::string name = format_file_name({kShard.array_id, 0, kShard.shard, get_segment_id(number)});
+            directory.files[name] = directory.files.at(name).get_slice(0, 100);
+            if (number % 2 == 0) directory.files.erase(name);
+        }
+        expect_readable(0, 20);
+        simulation.run_for(3s);
+    }
+    EXPECT_EQ(drives[0]->get_counter("strip_repairs_total", {{"copy", "local"}}), 100);
+}
+
 TEST_F(Refill, DownloadsNoResurrectedObject) {
     write_segments(0, 10);
     const std::map<std::string, Buffer> old_objects = bucket.objects;

@@ -87,6 +87,7 @@ void StripCluster::restart_controller() {
     live_set_sender.emplace(LiveSetSender::Options{get_executor(), *bulk_storage, kShard, 1, epoch_});
     uncommitted_numbers_.clear();
     std::vector<LiveSetChange> changes;
+    changes.reserve(manifest_.size());
     for (const auto& [segment, strip_size] : manifest_) changes.push_back({segment, strip_size});
     commit_changes(changes);
     simulation.run_for(500ms);
