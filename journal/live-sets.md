@@ -44,6 +44,9 @@ restart, an emptied bucket and a wrong empty one look the same, so the catalog s
   reads there had been going to the bucket unnoticed.
 - A directory scan overwrote the size of a file that had just been repaired with its listed, truncated one. The valid file then
   failed its checksum and was removed (1 seed in 2,000). A scan now skips strips that were stored since it began.
+- A controller in standby has no catalog, so it was never verified, and could not replace a leader without bucket access. It now
+  reads the stored locations from the drives.
+- A new owner made its first root copy after 2 s, and was `healthy` meanwhile although the bucket had lost the previous one.
 - Verification delays the first root copy by a few round trips, and a total loss in that time left no catalog to restore.
 
 ## Every path that deletes

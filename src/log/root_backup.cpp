@@ -42,7 +42,7 @@ Task<> RootBackup::wait_until_copied() {
 
 Task<> RootBackup::run_copies() {
     Backoff backoff(runtime_.random);
-    bool is_retry = false;
+    bool is_urgent = true;  // The bucket can have lost the previous owner's copy.
     while (true) {
         while (roots_.get_root().revision == copied_revision_) co_await roots_.get_committed().wait();
         if (encode_content(roots_.get_root()) == copied_content_) {
@@ -51,7 +51,7 @@ Task<> RootBackup::run_copies() {
             copied_.notify_all();
             continue;
         }
-        if (awaited_revision_ <= copied_revision_ && !std::exchange(is_retry, false))
+        if (awaited_revision_ <= copied_revision_ && !std::exchange(is_urgent, false))
             co_await awaited_.wait_for(delay_);
         Root root = roots_.get_root();
         root.oldest_uncopied_change_ms = 0;  // An array that is restored from the copy has no such change.
@@ -59,7 +59,7 @@ Task<> RootBackup::run_copies() {
         const Buffer object = encode_root_copy(root);
         if (!(co_await runtime_.object_store.put_object(key, object)).ok()) {
             co_await backoff.wait();
-            is_retry = true;
+            is_urgent = true;
             continue;
         }
         backoff.reset();

@@ -14,8 +14,8 @@ public:
 
     // Returns once the root that is committed now, or a later one, is in the bucket.
     Task<> wait_until_copied();
-    // True if the last copy was found absent or damaged, and has not been replaced.
-    bool is_copy_absent() const { return absent_key_ == copied_key_; }
+    // True before the first copy, and while the last one is known to be absent or damaged.
+    bool is_copy_absent() const { return copied_key_.empty() || absent_key_ == copied_key_; }
 
 private:
     Task<> run_copies();

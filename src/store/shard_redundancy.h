@@ -17,7 +17,7 @@ struct ShardRedundancy {
     bool is_scanning_map = false;                 // `unreadable_volumes` is about to be updated.
     bool may_affect_all_volumes = false;          // Data is unreadable, and `unreadable_volumes` can be incomplete.
     std::vector<VolumeId> unreadable_volumes;
-    bool is_root_copy_absent = false;  // Or damaged.
+    bool is_root_copy_absent = false;  // Or damaged, or not yet uploaded by this owner.
 
     VDARRAY_FIELDS(is_pending, unsynchronized_drives, has_missing_copies, lost_strip_count, incomplete_segment_count,
                    unreadable_segment_count, is_scanning_map, may_affect_all_volumes, unreadable_volumes,

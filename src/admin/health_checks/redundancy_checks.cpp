@@ -42,7 +42,7 @@ void check_missing_copies(HealthAssessment& assessment, const RedundancySummary&
     if (summary.absent_root_copy_count > 0) {
         assessment.add_problem(
             Health::kDegraded,
-            fmt::format("{} root copies in the bucket are absent or damaged{}", summary.absent_root_copy_count,
+            fmt::format("{} shards have no confirmed root copy in the bucket{}", summary.absent_root_copy_count,
                         volumes),
             "Wait while the controllers upload them. Check their access to the bucket if this lasts.");
     }

@@ -65,6 +65,7 @@ Task<> BucketVerifier::run_rounds() {
 }
 
 Task<bool> BucketVerifier::run_round(ArrayId array_id) {
+    co_await update_known_locations(array_id);
     const Survey survey = co_await take_survey({array_id, index_});
     if (!survey.has_quorum) co_return false;
     const bool is_current = survey.array_view && survey.array_view == written_token_;
@@ -85,8 +86,7 @@ Task<bool> BucketVerifier::run_round(ArrayId array_id) {
     if (is_current) {
         guard_.set_verdict(true);
     } else if (!survey.has_verified_voter && is_rule_enabled(Rule::kStaleLogsChangeNoBucket)) {
-        // A takeover from restarted drives needs all of them, so the comparison then has their roots.
-        if (!catalog_.get_snapshot()) co_return false;
+        if (!known_locations_) co_return false;  // Too few drives answer for a comparison.
         const Result<bool> is_ahead = co_await is_bucket_ahead_of_logs(runtime_, drives_, array_id);
         if (is_ahead.value_or(false)) guard_.set_identity(BucketIdentity::kAheadOfLogs);
         if (is_ahead.value_or(true)) co_return false;
@@ -160,8 +160,30 @@ void BucketVerifier::elect_view(Survey& survey) const {
 }
 
 bool BucketVerifier::is_location_known() const {
-    const CatalogSnapshot catalog = catalog_.get_snapshot();
-    return catalog && std::ranges::count(catalog->bucket_locations, location_) > 0;
+    return known_locations_ && std::ranges::count(*known_locations_, location_) > 0;
+}
+
+// A controller in standby has no catalog, and must be verified before it can replace a leader without bucket access.
+Task<> BucketVerifier::update_known_locations(ArrayId array_id) {
+    if (const CatalogSnapshot catalog = catalog_.get_snapshot()) {
+        known_locations_ = catalog->bucket_locations;
+        co_return;
+    }
+    if (guard_.get_identity() == BucketIdentity::kVerified) co_return;
+    std::vector<Task<Result<Response<QueryShard::Reply>>>> calls;
+    calls.reserve(kGroupSize);
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        calls.push_back(drives_.get_catalog_group().call(slot, QueryShard{kCatalogShard}));
+    }
+    std::vector<Root> roots;
+    for (const auto& response : co_await await_all(std::move(calls))) {
+        if (response.ok() && response->body.root && response->body.root->array_id == array_id) {
+            roots.push_back(*response->body.root);
+        }
+    }
+    if (roots.size() < kFenceQuorum) co_return;
+    const Result<Catalog> catalog = decode_catalog(std::ranges::max(roots, {}, &Root::get_version).checkpoint.state);
+    if (catalog.ok()) known_locations_ = catalog->bucket_locations;
 }
 
 bool BucketVerifier::send_verdicts(const Survey& survey, bool is_current) {
@@ -204,7 +226,7 @@ Task<Result<bool>> BucketVerifier::can_be_array_bucket(ArrayId array_id, bool ha
     const auto is_evidence = [](const FileEntry& object) { return !parse_object_key(object.name); };
     if (std::ranges::any_of(listing->objects, is_evidence)) co_return true;
     if (!is_rule_enabled(Rule::kAdoptEmptyBucketOnlyAtKnownLocation)) co_return true;
-    if (!catalog_.get_snapshot()) co_return absl::UnavailableError("the catalog has not been read");
+    if (!known_locations_) co_return absl::UnavailableError("the catalog has not been read");
     co_return is_location_known();
 }
 

@@ -36,6 +36,7 @@ private:
     Task<Survey> take_survey(ReadBucketToken request);
     void elect_view(Survey& survey) const;
     bool is_location_known() const;
+    Task<> update_known_locations(ArrayId array_id);
     bool send_verdicts(const Survey& survey, bool is_current);
     Task<Result<bool>> can_be_array_bucket(ArrayId array_id, bool has_token);
     Task<> write_next_token(ArrayId array_id, View previous);
@@ -49,6 +50,7 @@ private:
     BucketGuard& guard_;
     DriveWatcher& drives_;
     CatalogService& catalog_;
+    std::optional<std::array<std::string, kControllerCount>> known_locations_;
     View written_token_;
     View attempted_token_;  // Its PUT failed, and can still have taken effect.
     Connections connections_before_write_;
