@@ -130,12 +130,6 @@ private:
                 const PoolSpace pool = exchange_pool_space();
                 samples.peak_unflushed = std::max(samples.peak_unflushed, pool.usage.unflushed_bytes);
                 samples.peak_fill_spread = std::max(samples.peak_fill_spread, get_fill_spread(pool));
-                if (getenv("TRACE"))
-                    fmt::print(
-                        "t={} stored={:.3f} real={:.3f} live={:.3f} unmerged={:.3f} unfl={:.3f} reb={}\n",
-                        samples.tick_count, get_stored_fraction(pool), 1.0 * storage_.get_stored_bytes() / kCapacity,
-                        1.0 * pool.usage.live_bytes / kCapacity, 1.0 * pool.usage.unmerged_bytes / kCapacity,
-                        1.0 * pool.usage.unflushed_bytes / kCapacity, pool.usage.rebalance_remaining_bytes / kMiB);
             }
             samples.stored_sum += storage_.get_stored_bytes();
             samples.peak_stored = std::max(samples.peak_stored, storage_.get_stored_bytes());

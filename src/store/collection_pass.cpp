@@ -96,6 +96,9 @@ private:
     }
 
     Task<> relocate_victims(std::vector<uint32_t> victims) {
+        uint64_t live_bytes = 0;
+        for (const uint32_t victim : victims) live_bytes += base_.get_footer().segments[victim].live_bytes;
+        context_.size->set_expected_bytes(live_bytes);
         TaskScope scope(context_.executor);
         std::deque<PendingRead> reads;
         for (const uint32_t victim : victims) {
@@ -157,8 +160,7 @@ private:
         std::erase(runs, nullptr);
         const ShardSummary before = ShardSummary::make(input_.runs);
         const ShardSummary after = ShardSummary::make(runs);
-        CollectionHistory history{
-            .relocated_bytes = output_.merge.relocation_run ? output_.merge.relocation_run->usage.stored_bytes : 0};
+        CollectionHistory history;
         // A pass that had nothing new to merge and gained nothing would only repeat itself.
         if (before.upper_stored_bytes == 0 && after.stored_bytes >= before.stored_bytes) return history;
         for (const RunPointer& run : runs) {

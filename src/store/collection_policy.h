@@ -18,7 +18,6 @@ struct CollectionHistory {
 
     uint64_t reclaimable_bytes = 0;       // Garbage in the segments up to kMaxVictimLiveFraction.
     uint64_t idle_reclaimable_bytes = 0;  // Garbage in the segments up to kMaxIdleVictimLiveFraction.
-    uint64_t relocated_bytes = 0;         // The estimate for the next pass, until it has written more.
 };
 
 // What is known about a shard between passes. "Upper" runs are those that no pass has merged yet.

@@ -111,7 +111,7 @@ Task<> Compactor::merge_tier(RunList runs) {
     {
         const Manifest::JobPin pin(manifest_);
         output = co_await jobs_.run_job([runs](const JobContext& context) { return merge_runs(context, runs); },
-                                        pin.get_written_bytes());
+                                        pin.get_size());
     }
     if (output.ok()) co_return install_output(std::move(runs), *std::move(output));
     newest_unmergeable_run_ = runs.front();
@@ -125,10 +125,9 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
     newest_collected_run_ = input.runs.front();
     Result<PassOutput> output;
     {
-        const Manifest::JobPin pin(manifest_, std::min(plan.max_relocated_bytes, history_.relocated_bytes));
-        output =
-            co_await jobs_.run_job([input](const JobContext& context) { return run_collection_pass(context, input); },
-                                   pin.get_written_bytes());
+        const Manifest::JobPin pin(manifest_, plan.max_relocated_bytes);
+        output = co_await jobs_.run_job(
+            [input](const JobContext& context) { return run_collection_pass(context, input); }, pin.get_size());
     }
     newest_collected_run_ = nullptr;
     cooldown_end_time_ = get_time() + std::max(kMinCooldown, kCooldownToPassDurationRatio * (get_time() - start_time));

@@ -38,8 +38,9 @@ void Flusher::request_flush(Sequence sequence) {
 
 void Flusher::set_pool_space(const PoolSpace& pool) {
     const uint64_t credit = get_flush_credit(pool, buffer_.get_size(), segment_size_, log_.is_nearly_full());
-    const uint64_t min_credit = flushes_.empty() ? segment_size_ / kMaxHeartbeatsPerFlush : 0;
-    space_credit_ = std::min<int64_t>(space_credit_, 0) + std::max(credit, min_credit);
+    space_credit_ = std::min<int64_t>(space_credit_, 0) + credit;
+    blocked_heartbeat_count_ = space_credit_ <= 0 && flushes_.empty() ? blocked_heartbeat_count_ + 1 : 0;
+    if (blocked_heartbeat_count_ >= kMaxHeartbeatsPerFlush) space_credit_ = 1;
     buffer_.get_change_condition().notify_all();
 }
 
@@ -64,6 +65,7 @@ Task<> Flusher::start_flushes() {
         }
         const uint64_t expected_size = std::min(memtables[index]->get_size(), segment_size_);
         space_credit_ -= expected_size;
+        blocked_heartbeat_count_ = 0;
         scope_.spawn(run_flush(flushes_.emplace_back(manifest_, memtables[index], expected_size)));
     }
 }
@@ -79,7 +81,7 @@ Task<> Flusher::run_flush(Flush& flush) {
     FlushInput input{flush.memtable, co_await merge_partial_blocks(*flush.memtable)};
     flush.output = co_await jobs_.run_job(
         [input = std::move(input)](const JobContext& context) { return write_memtable(context, input); },
-        flush.pin->get_written_bytes());
+        flush.pin->get_size());
     flush_finished_.notify_all();
 }
 

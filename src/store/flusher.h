@@ -46,6 +46,7 @@ private:
     Sequence requested_sequence_ = 0;
     // A flush starts only while this is positive, and subtracts its size.
     int64_t space_credit_ = std::numeric_limits<int64_t>::max();
+    uint64_t blocked_heartbeat_count_ = 0;
     std::deque<Flush> flushes_;  // Element `index` is for memtable `index` of the write buffer.
     Condition flush_finished_;
     TaskScope scope_;

@@ -1,33 +1,14 @@
 // Runs a store's jobs on the background threads.
 #pragma once
 
-#include <mutex>
-
 #include "io/async.h"
 #include "store/chunk.h"
+#include "store/job_size.h"
 #include "store/segment_placement.h"
 #include "store/store.h"
 #include "store/store_metrics.h"
 
 namespace vdarray {
-
-// The bytes of the segments that a job has started to write. Thread-safe.
-class WrittenBytes {
-public:
-    void add_bytes(size_t drive_group, uint64_t size) {
-        const std::lock_guard lock(mutex_);
-        bytes_.add_bytes(drive_group, size);
-    }
-    DriveGroupBytes get_bytes() const {
-        const std::lock_guard lock(mutex_);
-        return bytes_;
-    }
-
-private:
-    mutable std::mutex mutex_;
-    DriveGroupBytes bytes_;
-};
-using WrittenByteCount = std::shared_ptr<WrittenBytes>;
 
 // What a job may use besides its own inputs. A job can outlive its store, so nothing here refers to the store.
 struct JobContext {
@@ -37,7 +18,7 @@ struct JobContext {
     size_t strip_size = 0;
     size_t max_resident_run_size = 0;
     StoreMetrics metrics;
-    WrittenByteCount written_bytes;  // May be null.
+    std::shared_ptr<JobSize> size;  // May be null.
 };
 
 class JobRunner {
@@ -46,15 +27,15 @@ public:
 
     // Runs the task that `job(const JobContext&)` returns. `job` must own its inputs, and outlives the task.
     template <typename Job>
-    auto run_job(Job job, WrittenByteCount written_bytes = nullptr) {
-        return run_job_on(select_thread(), std::move(job), std::move(written_bytes));
+    auto run_job(Job job, std::shared_ptr<JobSize> size = nullptr) {
+        return run_job_on(select_thread(), std::move(job), std::move(size));
     }
     // Uses thread `index` modulo the number of threads.
     template <typename Job>
-    auto run_job_on(size_t index, Job job, WrittenByteCount written_bytes = nullptr) {
+    auto run_job_on(size_t index, Job job, std::shared_ptr<JobSize> size = nullptr) {
         index %= threads_.size();
         JobContext context = contexts_[index];
-        context.written_bytes = std::move(written_bytes);
+        context.size = std::move(size);
         return run_task_on(*threads_[index].tasks,
                            [job = std::move(job), context = std::move(context)] { return job(context); });
     }

@@ -76,11 +76,7 @@ SpaceUsage Manifest::get_usage_with_jobs() const {
                      .live_bytes = state_.live_bytes,
                      .unmerged_bytes = unmerged_bytes_,
                      .drive_group_bytes = state_.drive_group_bytes};
-    for (const auto& [first_segment, job] : pins_) {
-        const DriveGroupBytes written_bytes = job.written_bytes->get_bytes();
-        usage.drive_group_bytes.add_bytes(written_bytes);
-        usage.stored_bytes += std::max(job.expected_bytes, written_bytes.get_total());
-    }
+    for (const auto& [first_segment, size] : pins_) size->add_to_usage(usage);
     return usage;
 }
 

@@ -22,11 +22,6 @@ struct ManifestState {
 Result<ManifestState> decode_manifest_state(ByteSpan bytes);
 Task<Result<RunList>> load_runs(const ChunkReader& reader, const Result<ManifestState>& state);
 
-struct JobSize {
-    uint64_t expected_bytes = 0;
-    WrittenByteCount written_bytes = std::make_shared<WrittenBytes>();
-};
-
 // Changes take effect in memory at once, and reach the root by group commit.
 class Manifest {
 public:
@@ -39,15 +34,17 @@ public:
     public:
         explicit JobPin(Manifest& manifest, uint64_t expected_bytes = 0)
             : pins_(manifest.pins_),
-              position_(pins_.emplace(manifest.jobs_.get_next_segment_id(), JobSize{expected_bytes})) {}
+              position_(pins_.emplace(manifest.jobs_.get_next_segment_id(), std::make_shared<JobSize>())) {
+            get_size()->set_expected_bytes(expected_bytes);
+        }
         JobPin(const JobPin&) = delete;
         ~JobPin() { pins_.erase(position_); }
 
-        const WrittenByteCount& get_written_bytes() const { return position_->second.written_bytes; }
+        const std::shared_ptr<JobSize>& get_size() const { return position_->second; }
 
     private:
-        std::multimap<SegmentId, JobSize>& pins_;
-        std::multimap<SegmentId, JobSize>::iterator position_;
+        std::multimap<SegmentId, std::shared_ptr<JobSize>>& pins_;
+        std::multimap<SegmentId, std::shared_ptr<JobSize>>::iterator position_;
     };
 
     // Starts to load the footers of the runs, and retries until it succeeds.
@@ -99,7 +96,7 @@ private:
     Sequence flushed_sequence_;
     uint64_t restore_point_ms_;
     uint64_t merge_count_ = 0;
-    std::multimap<SegmentId, JobSize> pins_;
+    std::multimap<SegmentId, std::shared_ptr<JobSize>> pins_;
     uint64_t requested_commit_number_ = 0;
     uint64_t completed_commit_number_ = 0;
     std::shared_ptr<const RunList> committed_runs_;

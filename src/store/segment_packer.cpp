@@ -62,7 +62,7 @@ Task<> SegmentPacker::write_segment(SegmentId id, SegmentData data) {
     ++in_flight_count_;
     const size_t drive_group = context_.reader.shard.get_drive_group(id);
     context_.allocator->refund_space(drive_group, placement_, 1 - 1.0 * size / (kDataStripCount * context_.strip_size));
-    if (context_.written_bytes) context_.written_bytes->add_bytes(drive_group, size);
+    if (context_.size) context_.size->add_written_bytes(drive_group, size);
     co_await context_.reader.storage.write_segment(context_.reader.shard, id, std::move(data));
     --in_flight_count_;
     counters_.segments.Increment();

@@ -25,7 +25,9 @@ Task<> FakeSegmentStorage::wait_for_object_store() {
 }
 
 Task<> FakeSegmentStorage::write_segment(ShardAddress /*shard*/, SegmentId segment, SegmentData data) {
-    ASSERT_INVARIANT(written_ids_.insert(segment).second, "segment number={} was written twice", segment.number);
+    const uint64_t size = kDataStripCount * std::ranges::max(data.get_sizes());
+    local_disk_bytes_ += size;
+    ASSERT_INVARIANT(local_sizes_.emplace(segment, size).second, "segment number={} was written twice", segment.number);
     if (are_new_writes_held) held_writes.insert(segment);
     while (held_writes.contains(segment)) co_await sleep_for(10ms);
     co_await wait_for_object_store();
@@ -55,6 +57,7 @@ Task<Result<Buffer>> FakeSegmentStorage::read_strip(ShardAddress /*shard*/, Stri
 
 Task<> FakeSegmentStorage::delete_segments(ShardAddress /*shard*/, std::vector<SegmentId> ids) {
     co_await wait_until_cleared(are_deletions_paused);
+    for (const SegmentId& id : ids) local_disk_bytes_ -= std::exchange(local_sizes_[id], 0);
     co_await wait_for_object_store();
     for (const SegmentId& id : ids) segments.erase(id);
     co_await wait_for_object_store();

@@ -21,6 +21,8 @@ public:
     Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard) override;
 
     uint64_t get_stored_bytes() const;
+    // A drive stores a strip before it uploads it, and removes it before it deletes the object.
+    uint64_t get_local_disk_bytes() const { return local_disk_bytes_; }
     // Flips a bit in every copy of `pattern`, and returns their number.
     size_t corrupt_bytes(ByteSpan pattern);
 
@@ -39,7 +41,8 @@ private:
     Task<> wait_for_object_store();
 
     SimulationRandom& random_;
-    std::set<SegmentId> written_ids_;
+    std::map<SegmentId, uint64_t> local_sizes_;  // Of every segment ever written. 0 once deleted.
+    uint64_t local_disk_bytes_ = 0;
 };
 
 // What the log devices and the bucket hold of one shard.

@@ -31,7 +31,7 @@ TEST_F(Collection, StaysWithinCapacityAtThreeQuartersFill) {
         overwrite_blocks(kBlockCount, 50);
         simulation.run_for(100ms);
         ASSERT_FALSE(get_store().is_full());
-        ASSERT_LE(storage.get_stored_bytes(), harness->pool_capacity);
+        ASSERT_LE(storage.get_local_disk_bytes(), harness->pool_capacity);
     }
     expect_blocks(0, kBlockCount);
 }
@@ -46,7 +46,7 @@ TEST_F(Collection, StaysWithinCapacityWhileABacklogDrains) {
     uint64_t peak_stored_bytes = 0;
     EXPECT_TRUE(simulation.run_until(
         [&] {
-            peak_stored_bytes = std::max(peak_stored_bytes, storage.get_stored_bytes());
+            peak_stored_bytes = std::max(peak_stored_bytes, storage.get_local_disk_bytes());
             return get_usage().unflushed_bytes == 0;
         },
         1min));
@@ -114,8 +114,9 @@ TEST_F(Collection, DeletesNothingUntilTheCheckpointIsCopied) {
     const auto segments = storage.segments;
     write_blocks(0, kBlockCount);
     simulation.run_for(30s);
+    // Above 98% of the capacity, flush adds 0.8% every 5 s, and writes stall at 106%.
+    EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 1; }, 30s));
     for (const auto& [id, strips] : segments) EXPECT_TRUE(storage.segments.contains(id));
-    EXPECT_EQ(get_store().get_backpressure(), 1);
     EXPECT_FALSE(get_store().is_full());
     harness->get_durable_state().is_copy_paused = false;
     EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 0; }, 10s));

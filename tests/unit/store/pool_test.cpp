@@ -79,8 +79,14 @@ TEST_F(Pool, SpreadsDataToANewDriveGroupUnderLoad) {
     start_pool({{kDataSize * 2 / 3}, {kDataSize * 2 / 3}});
     fill_blocks(0, kBlockCount);
     harness->drive_groups.push_back({kDataSize * 2 / 3});
-    overwrite_blocks(kBlockCount / 10, 60000);
-    EXPECT_LT(get_fill_spread(measure_pool()), 0.03);
+    overwrite_blocks(kBlockCount / 10, 40000);
+    // A segment is 0.5% of a drive group, and each pass frees 64 of them.
+    double spread_sum = 0;
+    for (int second = 0; second < 20; ++second) {
+        overwrite_blocks(kBlockCount / 10, 1000);
+        spread_sum += get_fill_spread(measure_pool());
+    }
+    EXPECT_LT(spread_sum / 20, 0.025);
     expect_blocks(0, kBlockCount);
 }
 

@@ -8,7 +8,7 @@
 
 namespace vdarray {
 
-// Tracks the expected contents of the whole blocks of one volume.
+// Tracks the expected contents of the whole blocks of one volume. --gtest_random_seed selects another schedule.
 class StoreFixture : public testing::Test {
 protected:
     static constexpr VolumeId kVolume = 1;
@@ -53,7 +53,7 @@ protected:
         }
     }
 
-    Simulation simulation;
+    Simulation simulation{static_cast<uint64_t>(std::max(1, GTEST_FLAG_GET(random_seed)))};
     FakeSegmentStorage storage{simulation.get_random()};
     std::optional<StoreHarness> harness;
     size_t segment_block_count = 0;
