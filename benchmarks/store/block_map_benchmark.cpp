@@ -21,7 +21,8 @@ constexpr uint32_t kBlockChunkSize = kBlockSize + kChunkTrailerSize;
 // Greedy collection at 75% fill leaves segments that are between 55% and 95% live.
 constexpr double kMinLiveFraction = 0.55;
 constexpr double kMaxLiveFraction = 0.95;
-constexpr double kStoredFraction = 0.955;  // Of the capacity, in steady state.
+constexpr double kStoredFraction = 0.955;      // Of the capacity, in steady state.
+constexpr double kPassStoredFraction = 0.975;  // When a pass is due.
 constexpr size_t kWritesPerMillisecond = 60;
 constexpr size_t kConcurrentReadCount = 64;
 
@@ -44,7 +45,7 @@ class BlockMapBenchmark {
 public:
     explicit BlockMapBenchmark(uint64_t entry_count) : blocks_per_volume_(entry_count / kVolumeCount) {}
 
-    void run_benchmark(double update_fraction, size_t read_count) {
+    void run_benchmark(double update_fraction, size_t write_rate, size_t read_count) {
         fmt::print("entries: {}\n", get_entry_count());
         const Stopwatch stopwatch;
         const Checkpoint checkpoint = simulation_.run_task(build_base_run(), 24h);
@@ -55,7 +56,8 @@ public:
             StoreSettings{.strip_size = kStripSize, .write_buffer_size = 256 * kMiB, .map_cache_size = kMapCacheSize},
             checkpoint);
         harness_->pool_capacity = decode<ManifestState>(checkpoint.state)->stored_bytes / kStoredFraction;
-        measure_updates(std::max<uint64_t>(update_fraction * get_entry_count(), kMinUpdateCount));
+        if (update_fraction == 0) return measure_pass(decode<ManifestState>(checkpoint.state)->stored_bytes);
+        measure_updates(std::max<uint64_t>(update_fraction * get_entry_count(), kMinUpdateCount), write_rate);
         measure_reads(read_count);
         const long peak_kib = get_peak_resident_kib();
         measure_open();
@@ -111,17 +113,23 @@ private:
         for (; count > 0; --count) harness_->write(generate_volume(), generate_offset(), storage_.get_block());
     }
 
-    void measure_updates(uint64_t update_count) {
+    void measure_updates(uint64_t update_count, size_t write_rate) {
         const Stopwatch stopwatch;
         const uint64_t initial_map_bytes = storage_.get_written_map_bytes();
         const auto get_pass_count = [this] { return harness_->get_counter("store_collection_passes_total"); };
         uint64_t write_count = 0;
+        const Duration start_time = simulation_.get_elapsed_time();
+        Duration stall{};
+        Duration longest_stall{};
         // Ends with a pass, so that the writes since the last one do not lower the average.
         for (double pass_count = 0; write_count < update_count || get_pass_count() == pass_count;) {
             pass_count = get_pass_count();
             if (harness_->get_store().get_backpressure() == 0) {
-                write_random_blocks(kWritesPerMillisecond);
-                write_count += kWritesPerMillisecond;
+                write_random_blocks(write_rate / 1000);
+                write_count += write_rate / 1000;
+                stall = {};
+            } else {
+                longest_stall = std::max(longest_stall, stall += 1ms);
             }
             simulation_.run_for(1ms);
         }
@@ -130,8 +138,32 @@ private:
         const double relocated_bytes = harness_->get_counter("store_segment_bytes_total", {{"cause", "collection"}});
         fmt::print("updates: {} in {:.1f} s, {} passes, relocated bytes {:.2f} of user bytes\n", write_count,
                    stopwatch.get_seconds(), get_pass_count(), relocated_bytes / user_bytes);
+        fmt::print("achieved {:.0f} of {} writes per simulated second, longest stall {:.1f} s\n",
+                   write_count / ((simulation_.get_elapsed_time() - start_time) / 1.0s), write_rate,
+                   longest_stall / 1.0s);
         fmt::print("map writes: {:.1f}% of user bytes, {:.1f}% of flushed and relocated bytes\n",
                    100 * map_bytes / user_bytes, 100 * map_bytes / (user_bytes + relocated_bytes));
+    }
+
+    // The shard starts above its garbage allowance. The space that a pass frees per second bounds the write rate.
+    void measure_pass(uint64_t initial_bytes) {
+        harness_->pool_capacity = initial_bytes / kPassStoredFraction;
+        const Stopwatch stopwatch;
+        const Duration start_time = simulation_.get_elapsed_time();
+        while (harness_->get_counter("store_collection_passes_total") == 0) {
+            write_random_blocks(1);
+            simulation_.run_for(100ms);
+        }
+        const double io_seconds = (simulation_.get_elapsed_time() - start_time) / 1.0s;
+        const double cpu_seconds = stopwatch.get_seconds();
+        harness_->flush_records();
+        const double freed_bytes =
+            initial_bytes - decode<ManifestState>(harness_->get_durable_state().checkpoint.state)->stored_bytes;
+        fmt::print(
+            "pass: frees {:.1f} GB in {:.0f} s of simulated I/O and {:.0f} s of CPU: {:.0f} writes/s, peak memory {} "
+            "MiB\n",
+            freed_bytes / 1e9, io_seconds, cpu_seconds, freed_bytes / kBlockSize / (io_seconds + cpu_seconds),
+            get_peak_resident_kib() / kKiB);
     }
 
     Task<> read_random_blocks(size_t count) {
@@ -208,11 +240,16 @@ private:
 int main(int argc, char** argv) {
     uint64_t entry_count = 9'000'000;
     double update_fraction = 0.03;
+    size_t write_rate = 60'000;
     size_t read_count = 2'000'000;
     CLI::App app("Measures the block map of one shard. The map is kept in memory files: 20 bytes per entry.");
     app.add_option("--entries", entry_count, "Blocks in the shard")->check(CLI::Range(1e5, 4e9))->capture_default_str();
-    app.add_option("--update-fraction", update_fraction, "Share of the blocks to overwrite")->capture_default_str();
+    app.add_option("--update-fraction", update_fraction, "Share of the blocks to overwrite; 0 times one pass instead")
+        ->capture_default_str();
+    app.add_option("--rate", write_rate, "Writes per simulated second")
+        ->check(CLI::Range(1e3, 1e6))
+        ->capture_default_str();
     app.add_option("--reads", read_count, "Look-ups to warm the cache, and again to measure")->capture_default_str();
     CLI11_PARSE(app, argc, argv);
-    vdarray::BlockMapBenchmark(entry_count).run_benchmark(update_fraction, read_count);
+    vdarray::BlockMapBenchmark(entry_count).run_benchmark(update_fraction, write_rate, read_count);
 }

@@ -16,7 +16,8 @@ namespace {
 
 constexpr size_t kBlockChunkSize = kBlockSize + kChunkTrailerSize;
 constexpr size_t kBlockPrefixSize = 16;  // Enough to tell a block from a chunk of the map.
-constexpr Duration kDriveReadLatency = 300us;
+constexpr Duration kDriveReadLatency = 500us;
+constexpr Duration kDriveTimePerByte = 2ns;
 
 }  // namespace
 
@@ -33,7 +34,7 @@ Task<> PayloadFreeStorage::wait_for_object_store(size_t size, size_t request_cou
     for (; request_count > 0; --request_count) {
         slowest_jitter = std::max(slowest_jitter, random_.generate_exponential(Duration(10ms).count()));
     }
-    co_await sleep_for(20ms + size * kTimePerByte + Duration(std::llround(slowest_jitter)));
+    co_await sleep_for(20ms + size_scale * size * kTimePerByte + Duration(std::llround(slowest_jitter)));
 }
 
 Task<> PayloadFreeStorage::write_segment(ShardAddress shard, SegmentId id, SegmentData data) {
@@ -74,9 +75,9 @@ std::optional<uint64_t> PayloadFreeStorage::find_map_range(const Segment& segmen
 }
 
 Task<Result<Buffer>> PayloadFreeStorage::read_strip(ShardAddress shard, StripRead read) {
-    co_await sleep_for(kDriveReadLatency);
     size_t size = 0;
     for (const ByteRange& range : read.ranges) size += range.length;
+    co_await sleep_for(kDriveReadLatency + size_scale * size * kDriveTimePerByte);
     const Buffer bytes = Buffer::allocate(size);
     const auto segment = segments_.find({shard.shard, read.segment});
     if (segment == segments_.end() || !find_map_range(segment->second, read.strip_index, read.ranges.front())) {

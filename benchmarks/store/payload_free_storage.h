@@ -27,6 +27,8 @@ public:
     uint64_t get_stored_bytes() const { return stored_bytes_; }  // Includes segments that are being written.
     uint64_t get_written_map_bytes() const { return file_size_; }
 
+    size_t size_scale = 1;  // A transfer takes as long as one of this many times its size.
+
 private:
     struct MapExtent {
         uint32_t length = 0;

@@ -22,28 +22,30 @@ struct Options {
     double hot_traffic_fraction = 0.5;  // Goes to the first 1 - hot_traffic_fraction of each shard.
     uint64_t rate = 250'000;
     double overwrite_count = 4;
+    size_t size_divisor = 1;
 };
 
 class WriteAmplificationBenchmark {
 public:
     explicit WriteAmplificationBenchmark(const Options& options) : options_(options) {
+        storage_.size_scale = options.size_divisor;
         std::array<double, kShardCount> weights{};
         for (size_t index = 0; index < kVolumeCount; ++index) {
             weights[index % kShardCount] += std::pow(index + 1, kVolumeSizeExponent);
         }
         for (ShardId index = 0; index < kShardCount; ++index) {
             const double share = weights[index] / std::reduce(weights.begin(), weights.end());
-            const StoreSettings settings{.strip_size = kStripSize,
-                                         .write_buffer_size = 128 * kMiB,
+            const StoreSettings settings{.strip_size = kStripSize / options.size_divisor,
+                                         .write_buffer_size = 128 * kMiB / options.size_divisor,
                                          .map_cache_size = 128 * kMiB,
                                          .shard = index};
             shards_.push_back({std::make_unique<StoreHarness>(simulation_, storage_, settings), share,
-                               static_cast<uint64_t>(share * options.fill * kCapacity / kBlockSize)});
+                               static_cast<uint64_t>(share * options.fill * capacity_ / kBlockSize)});
         }
     }
 
     void run_benchmark() {
-        const uint64_t block_count = options_.fill * kCapacity / kBlockSize;
+        const uint64_t block_count = options_.fill * capacity_ / kBlockSize;
         run_load((1 + options_.overwrite_count) * block_count);
         const Totals before = get_totals();
         const Samples samples = run_load(options_.overwrite_count * block_count);
@@ -58,8 +60,8 @@ public:
                    kGroupSize * get_increase(&Totals::segment_count) * 1e9 / user_bytes);
         fmt::print("drive groups differ by at most {:.1f} points, ", 100 * samples.peak_fill_spread);
         fmt::print("disk use mean {:.1f}% peak {:.1f}%, unflushed peak {} MiB, backpressure in {:.2f}% of the time\n",
-                   100 * samples.stored_sum / samples.tick_count / kCapacity, 100.0 * samples.peak_stored / kCapacity,
-                   samples.peak_unflushed / kMiB,
+                   100 * samples.stored_sum / samples.tick_count / capacity_, 100.0 * samples.peak_stored / capacity_,
+                   options_.size_divisor * samples.peak_unflushed / kMiB,
                    100.0 * samples.backpressure_count / samples.tick_count / kShardCount);
     }
 
@@ -117,7 +119,7 @@ private:
             fills.push_back(status.write_buffer_fill);
             usage.add_usage(status.usage);
         }
-        PoolSpace space = PoolSpace::make({{kCapacity / 2}, {kCapacity / 2}}, usage);
+        PoolSpace space = PoolSpace::make({{capacity_ / 2}, {capacity_ / 2}}, usage);
         space.write_buffer_scale = compute_write_buffer_scale(fills);
         for (const Shard& shard : shards_) shard.harness->pool_space = space;
         return space;
@@ -136,7 +138,8 @@ private:
             for (Shard& shard : shards_) {
                 const double backpressure = shard.harness->get_store().get_backpressure();
                 samples.backpressure_count += backpressure > 0;
-                shard.due_write_count += (1 - backpressure) * shard.share * options_.rate * (kTick / 1.0s);
+                shard.due_write_count +=
+                    (1 - backpressure) * shard.share * options_.rate / options_.size_divisor * (kTick / 1.0s);
                 for (; shard.write_count < shard.due_write_count; ++shard.write_count, ++write_count) {
                     shard.harness->write(1, generate_block_index(shard) * kBlockSize, storage_.get_block());
                 }
@@ -146,6 +149,7 @@ private:
     }
 
     const Options options_;
+    const uint64_t capacity_ = kCapacity / options_.size_divisor;
     SeededRandom random_{1};
     Simulation simulation_;
     PayloadFreeStorage storage_{simulation_.get_random()};
@@ -167,6 +171,8 @@ int main(int argc, char** argv) {
     app.add_option("--overwrites", options.overwrite_count,
                    "Multiples of the live data to write as warm-up, and again to measure")
         ->check(CLI::PositiveNumber);
+    app.add_option("--size-divisor", options.size_divisor, "Divides all sizes and the rate, for a shorter run")
+        ->check(CLI::Range(1, 16));
     CLI11_PARSE(app, argc, argv);
     vdarray::WriteAmplificationBenchmark(options).run_benchmark();
 }

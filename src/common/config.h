@@ -96,6 +96,7 @@ struct Config {
     struct Store {
         uint64_t strip_size = 8 * kMiB;
         Duration flush_age = 30s;
+        uint64_t collection_step_size = 8 * kGiB;
     } store;
 
     struct ObjectStore {

@@ -85,6 +85,8 @@ std::vector<ConfigKey> bind_keys(Config& config) {
 
         bind_size("store.strip_size", config.store.strip_size, 64 * kKiB, 64 * kMiB,
                   "Largest strip, and so the largest object."),
+        bind_size("store.collection_step_size", config.store.collection_step_size, 4 * kKiB, kTiB,
+                  "Data that garbage collection moves between two checkpoints of its progress. At least a segment."),
         bind_duration("store.flush_age", config.store.flush_age, 10ms, 24h,
                       "Age at which a write is flushed although its segment is not full."),
 

@@ -20,6 +20,7 @@ Task<Result<std::optional<ChunkAddress>>> BlockMap::find_block(const RunList& ru
     evict_items(runs, kMaxEvictionsPerQuery);
     const BloomFilter::Probe probe(key);
     for (const RunPointer& run : runs) {
+        if (run->is_partial()) continue;
         const size_t partition_count = count_index_entries_up_to(run->footer.partitions, key);
         if (partition_count == 0) continue;
         const size_t partition_index = partition_count - 1;
@@ -53,6 +54,7 @@ Task<Result<MapScan>> BlockMap::scan_entries(const RunList& runs, KeyRange range
     evict_items(runs, kMaxEvictionsPerQuery);
     std::vector<EntryList> lists;
     for (const RunPointer& run : runs) {
+        if (run->is_partial()) continue;
         Result<MapScan> scan = co_await scan_run(run, range);
         CO_RETURN_IF_ERROR(scan.status());
         range.end = scan->end;
@@ -86,13 +88,14 @@ Task<Result<std::shared_ptr<Partition>>> BlockMap::get_partition(const RunPointe
     std::shared_ptr<Partition>& cached = run->cached_partitions[index];
     if (cached) co_return cached;
     metrics_.map_reads.Increment();
-    Result<std::shared_ptr<Partition>> loaded = co_await load_partition(reader_, *run, index);
-    if (loaded.ok() && !cached) {
-        cached = *loaded;
+    const Result<PartitionList> loaded = co_await load_partitions(reader_, *run, index, 1);
+    CO_RETURN_IF_ERROR(loaded.status());
+    if (!cached) {
+        cached = loaded->front();
         partitions_.push_item({run, static_cast<uint32_t>(index), 0, cached->get_memory_size() + kItemOverhead});
         may_exceed_capacity_ = true;
     }
-    co_return loaded;
+    co_return cached;
 }
 
 // `partition` can be evicted during the read, so it is used only before it.

@@ -11,31 +11,74 @@ namespace {
 
 constexpr size_t kBlocksPerRead = 1024;
 constexpr size_t kConcurrentReadCount = 8;
-constexpr size_t kBlocksCopiedPerStep = 256;
-constexpr size_t kEntriesAddedPerStep = 16384;
+constexpr size_t kBlocksCopiedPerYield = 256;
+constexpr size_t kEntriesAddedPerYield = 16384;
+// Merging this many entries takes about as long as relocating one block.
+constexpr size_t kMergedEntriesPerBlock = 64;
 
-class CollectionPass {
+// PassInput::runs, by role.
+struct PassRuns {
+    explicit PassRuns(const RunList& runs) {
+        for (const RunPointer& run : runs) {
+            (run->is_partial() ? partial : inputs).push_back(run);
+            if (run->is_partial()) (run->footer.progress ? partial_base : partial_relocation) = run;
+        }
+    }
+
+    // `segments` are those of `inputs`.
+    bool is_consistent(std::span<const SegmentUsage> segments) const {
+        if (!partial_base) return partial.empty();
+        const RunFooter& footer = partial_base->footer;
+        return partial.size() == (partial_relocation ? 2 : 1) && footer.segments.size() >= segments.size() &&
+               std::ranges::equal(std::span(footer.segments).first(segments.size()), segments, {}, &SegmentUsage::id,
+                                  &SegmentUsage::id) &&
+               std::ranges::all_of(footer.progress->victims, [&](uint32_t index) { return index < segments.size(); });
+    }
+
+    RunList inputs;
+    RunList partial;
+    RunPointer partial_base;
+    RunPointer partial_relocation;
+};
+
+class CollectionStep {
 public:
-    CollectionPass(const JobContext& context, const PassInput& input)
+    CollectionStep(const JobContext& context, const PassInput& input, const PassRuns& runs, RunMerger& merger)
         : context_(context),
           input_(input),
-          merger_(context.reader, input.runs),
+          runs_(runs),
+          merger_(merger),
+          progress_(runs.partial_base ? *runs.partial_base->footer.progress : start_pass()),
           base_(context, context.metrics.map,
-                {.tier = kBottomTier, .is_base = true, .inherited_segments = merger_.get_uncounted_segments()}),
+                {.tier = kBottomTier,
+                 .is_base = true,
+                 .inherited_segments = merger_.get_uncounted_segments(),
+                 .min_pipeline_bytes = input.plan.min_pipeline_bytes,
+                 .partial_run = runs.partial_base}),
           relocation_(context, context.metrics.collection,
                       {.tier = kBottomTier,
-                       .placement = input.plan.is_rebalancing() ? Placement::kRebalancing : Placement::kProportional}),
+                       .placement = progress_.is_rebalancing ? Placement::kRebalancing : Placement::kProportional,
+                       .min_pipeline_bytes = input.plan.min_pipeline_bytes,
+                       .partial_run = runs.partial_relocation}),
           candidate_blocks_(merger_.get_segments().size()),
           output_{.unreadable_segments = input.unreadable_segments} {}
 
-    Task<Result<PassOutput>> run_pass() {
+    Task<Result<PassOutput>> run_step() {
         CO_RETURN_IF_ERROR(co_await mark_live_blocks(select_candidates()));
-        co_await relocate_victims(select_marked_victims());
+        is_relocated_.resize(blocks_.size());
+        const bool is_last_step = progress_.next_key == kAllKeys.end;
+        if (is_last_step && !runs_.partial_base) progress_.victims = select_marked_victims();
+        co_await relocate_victims();
         co_await write_relocation_run();
         MergeOutput& merge = output_.merge;
-        merge.relocation_run = relocation_.finish_run(merge.released_segments);
-        merge.merged_run = base_.finish_run(merge.released_segments);
-        output_.history = make_history();
+        if (is_last_step) {
+            merge.relocation_run = relocation_.finish_run(merge.released_segments);
+            merge.merged_run = base_.finish_run(merge.released_segments);
+            output_.history = make_history();
+        } else {
+            merge.relocation_run = relocation_.suspend_run(std::nullopt);
+            merge.merged_run = base_.suspend_run(progress_);
+        }
         co_await relocation_.wait_until_written();
         co_await base_.wait_until_written();
         co_return std::move(output_);
@@ -55,36 +98,61 @@ private:
         return segment.live_block_count > 0 && !output_.unreadable_segments.contains(segment.id);
     }
 
-    // Uses the counts of earlier merges, which are upper bounds.
+    // Uses the counts of earlier merges, which are upper bounds, and assumes that the upper runs consist of overwrites.
+    PassProgress start_pass() const {
+        const std::vector<SegmentUsage>& segments = merger_.get_segments();
+        CollectionPlan plan = input_.plan;
+        plan.garbage_allowance -= std::min(plan.garbage_allowance, ShardSummary::make(runs_.inputs).upper_stored_bytes);
+        return {.victims = select_victims(context_.reader.shard, plan, segments,
+                                          rank_segments(segments, input_.unreadable_segments)),
+                .is_rebalancing = plan.is_rebalancing()};
+    }
+
+    // The first step also marks the next best segments, in case it is the only step and can select by exact counts.
     std::vector<bool> select_candidates() const {
         const std::vector<SegmentUsage>& segments = merger_.get_segments();
         std::vector<bool> is_candidate(segments.size());
-        const std::vector<uint32_t> ranking = rank_segments(segments, input_.unreadable_segments);
         uint64_t block_count = 0;
-        for (const auto& indexes : {select_victims(context_.reader.shard, input_.plan, segments, ranking), ranking}) {
-            for (const uint32_t index : indexes) {
-                if (block_count >= input_.plan.max_candidate_block_count) break;
-                if (!is_candidate[index]) block_count += segments[index].live_block_count;
-                is_candidate[index] = true;
-            }
+        for (const uint32_t index : progress_.victims) {
+            is_candidate[index] = is_collectable(segments[index]);
+            block_count += segments[index].live_block_count;
+        }
+        if (runs_.partial_base) return is_candidate;
+        for (const uint32_t index : rank_segments(segments, input_.unreadable_segments)) {
+            if (!is_candidate[index]) block_count += segments[index].live_block_count;
+            if (block_count > input_.plan.max_step_block_count) break;
+            is_candidate[index] = true;
         }
         return is_candidate;
     }
 
     Task<Status> mark_live_blocks(std::vector<bool> is_candidate) {
-        while (!merger_.is_finished()) {
+        merger_.set_key_range({progress_.next_key, kAllKeys.end});
+        progress_.next_key = kAllKeys.end;
+        while (!merger_.is_finished() && progress_.next_key == kAllKeys.end) {
             const Result<EntryList> entries = co_await merger_.read_next_entries();
             CO_RETURN_IF_ERROR(entries.status());
-            for (const MapEntry& entry : *entries) {
-                base_.add_entry(entry);
-                if (entry.is_tombstone() || !is_candidate[entry.location.segment_index]) continue;
-                candidate_blocks_[entry.location.segment_index].push_back(blocks_.size());
-                blocks_.push_back({entry.keys.begin, entry.location});
-            }
+            mark_entries(*entries, is_candidate);
             co_await base_.yield_thread();
         }
-        is_relocated_.resize(blocks_.size());
         co_return Status();
+    }
+
+    // Sets `progress_.next_key` if the step reaches its limit.
+    void mark_entries(const EntryList& entries, const std::vector<bool>& is_candidate) {
+        const uint64_t limit = input_.plan.max_step_block_count;
+        for (const MapEntry& entry : entries) {
+            if (entry.is_tombstone()) continue;
+            const bool is_marked = is_candidate[entry.location.segment_index];
+            if ((is_marked && blocks_.size() == limit) || ++merged_entry_count_ > kMergedEntriesPerBlock * limit) {
+                progress_.next_key = entry.keys.begin;
+                return;
+            }
+            base_.add_entry(entry);
+            if (!is_marked) continue;
+            candidate_blocks_[entry.location.segment_index].push_back(blocks_.size());
+            blocks_.push_back({entry.keys.begin, entry.location});
+        }
     }
 
     // Uses the exact counts of this merge.
@@ -95,7 +163,8 @@ private:
         return select_victims(context_.reader.shard, input_.plan, segments, candidates);
     }
 
-    Task<> relocate_victims(std::vector<uint32_t> victims) {
+    Task<> relocate_victims() {
+        const std::vector<uint32_t>& victims = progress_.victims;
         uint64_t live_bytes = 0;
         for (const uint32_t victim : victims) live_bytes += base_.get_footer().segments[victim].live_bytes;
         context_.size->set_expected_bytes(live_bytes);
@@ -133,7 +202,7 @@ private:
             co_return;
         }
         for (size_t position = 0; position < chunks->size(); ++position) {
-            if (position % kBlocksCopiedPerStep == 0) co_await relocation_.yield_thread();
+            if (position % kBlocksCopiedPerYield == 0) co_await relocation_.yield_thread();
             if (position + 1 < chunks->size()) {
                 __builtin_prefetch(&blocks_[read.block_indexes[position + 1]]);
                 prefetch_bytes((*chunks)[position + 1].bytes);
@@ -148,7 +217,7 @@ private:
 
     Task<> write_relocation_run() {
         for (size_t index = 0; index < blocks_.size(); ++index) {
-            if ((index + 1) % kEntriesAddedPerStep == 0) co_await relocation_.yield_thread();
+            if ((index + 1) % kEntriesAddedPerYield == 0) co_await relocation_.yield_thread();
             if (!is_relocated_[index]) continue;
             const LiveBlock& block = blocks_[index];
             relocation_.add_entry({{block.key, block.key + 1}, block.location});
@@ -158,7 +227,7 @@ private:
     CollectionHistory make_history() const {
         RunList runs{output_.merge.relocation_run, output_.merge.merged_run};
         std::erase(runs, nullptr);
-        const ShardSummary before = ShardSummary::make(input_.runs);
+        const ShardSummary before = ShardSummary::make(runs_.inputs);
         const ShardSummary after = ShardSummary::make(runs);
         CollectionHistory history;
         // A pass that had nothing new to merge and gained nothing would only repeat itself.
@@ -173,7 +242,10 @@ private:
 
     const JobContext& context_;
     const PassInput& input_;
-    RunMerger merger_;
+    const PassRuns& runs_;
+    RunMerger& merger_;
+    PassProgress progress_;
+    uint64_t merged_entry_count_ = 0;
     RunWriter base_;
     RunWriter relocation_;
     std::deque<LiveBlock> blocks_;  // Of the candidates, in key order.
@@ -184,9 +256,16 @@ private:
 
 }  // namespace
 
-Task<Result<PassOutput>> run_collection_pass(const JobContext& context, const PassInput& input) {
-    CollectionPass pass(context, input);
-    co_return co_await pass.run_pass();
+Task<Result<PassOutput>> run_collection_step(const JobContext& context, const PassInput& input) {
+    const PassRuns runs(input.runs);
+    RunMerger merger(context.reader, runs.inputs);
+    if (!runs.is_consistent(merger.get_segments()) || runs.inputs.empty() ||
+        !std::ranges::is_partitioned(input.runs, &Run::is_partial)) {
+        co_return make_error(StatusCode::kDataLoss, "{} partial runs do not match their {} input runs",
+                             runs.partial.size(), runs.inputs.size());
+    }
+    CollectionStep step(context, input, runs, merger);
+    co_return co_await step.run_step();
 }
 
 }  // namespace vdarray

@@ -13,6 +13,8 @@ constexpr double kTargetStoredFraction = 0.965;  // On average, with the pipelin
 // The pipeline reserve holds the segments that are being relocated or deleted. They are proportional to the write rate
 // and the storage latency, and by Little's law so are the unflushed bytes.
 constexpr double kReserveBytesPerUnflushedByte = 4;
+// The pass of a large shard takes minutes, so the bytes flushed during it decide.
+constexpr double kReserveBytesPerPassByte = 2;
 constexpr double kMaxReserveFraction = 0.2;  // Of the spare space. A reserve raises write amplification.
 
 // Busy shards overcommit the spare space that idle ones leave unused, which shows as a low stored fraction.
@@ -22,6 +24,8 @@ constexpr double kStoredBytesWeight = 1.0 / 8;  // Gives a share to a shard whos
 constexpr double kPassGarbageFraction = 0.18;
 // A shard with a larger share of the pool makes smaller passes, because the other shards cannot average them out.
 constexpr double kMaxPassShare = 0.25;
+// For the same reason it leaves room for the peak at the end of a pass, when its survivors are stored twice.
+constexpr double kPeakBytesPerReclaimedByte = 2;
 // A running pass counts as stored, so only the passes that start within one heartbeat divide the same free space.
 constexpr double kRelocationOvercommit = 2;
 constexpr double kMaxRelocationShare = 0.45;     // Flush takes up to half of the free space at the same time.
@@ -31,8 +35,6 @@ constexpr double kMaxGarbagePerLiveByte = 1.25;  // However much space there is.
 constexpr double kMinUrgentGain = 0.01;
 constexpr double kMinOptionalGain = 1.0 / 16;
 constexpr double kMinRelocationBudget = 0.005;
-constexpr double kMaxCandidateFraction = 1.0 / 64;
-constexpr uint64_t kMinCandidateBlockCount = 512 * 1024;  // Below this, every segment is a candidate.
 
 // Upper runs need Bloom filters in the cache, and hide how much garbage there is.
 constexpr double kMaxUpperEntryFraction = 0.05;
@@ -47,16 +49,21 @@ double get_shard_share(const ShardSummary& shard, const PoolSpace& pool) {
     return weight / std::max(weight, pool.usage.live_bytes + kStoredBytesWeight * pool.usage.stored_bytes);
 }
 
-// Returns the garbage that the pool may hold on average. In steady state the result must not follow the pool's stored
+double get_pass_garbage_fraction(double share) { return std::min(1.0, kMaxPassShare / share) * kPassGarbageFraction; }
+
+// Returns the garbage that the shard may hold on average. In steady state the result must not follow the pool's stored
 // bytes, which jump during passes: that would make all the shards start their passes at the same time.
-double get_pool_garbage_allowance(const CollectionInput& input) {
+double get_garbage_allowance(const CollectionInput& input, double share) {
     const PoolSpace& pool = input.pool;
     const double overcommit_fraction =
         kOvercommitGain * std::max(0.0, kOvercommitStoredFraction - get_stored_fraction(pool));
     const double spare_bytes =
+        share *
         std::max(0.0, (kTargetStoredFraction + overcommit_fraction) * pool.capacity_bytes - pool.usage.live_bytes);
-    return spare_bytes -
-           std::min(kReserveBytesPerUnflushedByte * input.mean_pool_unflushed_bytes, kMaxReserveFraction * spare_bytes);
+    const double pipeline_bytes = std::max(share * kReserveBytesPerUnflushedByte * input.mean_pool_unflushed_bytes,
+                                           kReserveBytesPerPassByte * input.bytes_flushed_during_pass);
+    const double peak_fraction = share * kPeakBytesPerReclaimedByte * get_pass_garbage_fraction(share);
+    return (1 - peak_fraction) * spare_bytes - std::min(pipeline_bytes, kMaxReserveFraction * spare_bytes);
 }
 
 // Survivors are stored twice until their victims are deleted, so passes divide the pool's free space among them.
@@ -98,7 +105,7 @@ ShardSummary ShardSummary::make(const RunList& runs) {
         if (run->footer.tier == kBottomTier) {
             summary.live_bytes += run->usage.live_bytes;
             summary.bottom_entry_count += run->footer.entry_count;
-        } else {
+        } else if (run->is_upper()) {
             summary.upper_entry_count += run->footer.entry_count;
             summary.upper_stored_bytes += run->usage.stored_bytes;
             summary.upper_tombstone_block_count += run->footer.tombstone_block_count;
@@ -114,18 +121,15 @@ uint64_t CollectionPlan::get_bytes_to_reclaim(uint64_t garbage_bytes, uint64_t l
 
 std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     const auto& [shard, history, pool, mean_pool_unflushed_bytes, segment_block_capacity, pending_deletion_bytes,
-                 is_idle, is_cooldown_over, jitter, small_segment_count, bytes_to_move] = input;
+                 is_idle, is_cooldown_over, jitter, small_segment_count, bytes_to_move, bytes_flushed_during_pass] =
+        input;
     if (shard.stored_bytes == 0 || pool.capacity_bytes == 0) return std::nullopt;
     const auto is_gain = [&](uint64_t bytes, double fraction) { return bytes >= fraction * shard.stored_bytes; };
-    const uint64_t entry_count = shard.bottom_entry_count + shard.upper_entry_count;
     const double share = get_shard_share(shard, pool);
-    const double pass_scale = std::min(1.0, kMaxPassShare / share);
-    const double mean_garbage_bytes = share * get_pool_garbage_allowance(input);
-    const double pass_garbage_bytes = pass_scale * kPassGarbageFraction * mean_garbage_bytes;
-    CollectionPlan plan{
-        .garbage_allowance = static_cast<uint64_t>(mean_garbage_bytes - pass_garbage_bytes / 2),
-        .max_relocated_bytes = get_relocation_budget(shard, pool, share),
-        .max_candidate_block_count = std::max<uint64_t>(kMaxCandidateFraction * entry_count, kMinCandidateBlockCount)};
+    const double mean_garbage_bytes = get_garbage_allowance(input, share);
+    const double pass_garbage_bytes = get_pass_garbage_fraction(share) * mean_garbage_bytes;
+    CollectionPlan plan{.garbage_allowance = static_cast<uint64_t>(mean_garbage_bytes - pass_garbage_bytes / 2),
+                        .max_relocated_bytes = get_relocation_budget(shard, pool, share)};
 
     // Waiting for the deletions would allow a much larger pass.
     if (plan.max_relocated_bytes < pending_deletion_bytes / 4) return std::nullopt;

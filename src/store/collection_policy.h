@@ -44,6 +44,7 @@ struct CollectionInput {
     double jitter = 0;               // Between 0 and 1, and drawn again after each pass, to keep shards out of phase.
     size_t small_segment_count = 0;  // Readable segments smaller than get_small_segment_size().
     DriveGroupBytes bytes_to_move;   // Empty unless rebalancing is due.
+    uint64_t bytes_flushed_during_pass = 0;  // During the last one.
 };
 
 struct CollectionPlan {
@@ -54,9 +55,10 @@ struct CollectionPlan {
     uint64_t garbage_allowance = 0;  // The garbage that may remain after the pass.
     double max_victim_live_fraction = kMaxVictimLiveFraction;
     uint64_t max_relocated_bytes = 0;
-    uint64_t max_candidate_block_count = 0;  // Bounds the memory of the pass.
-    uint64_t min_segment_size = 0;           // A smaller segment is a victim whatever its garbage.
-    DriveGroupBytes bytes_to_move;           // If not empty, the only victims are this many bytes of each drive group.
+    uint64_t max_step_block_count = 0;  // Bounds the memory of the pass, and the work that a change of owner discards.
+    uint64_t min_pipeline_bytes = 0;
+    uint64_t min_segment_size = 0;  // A smaller segment is a victim whatever its garbage.
+    DriveGroupBytes bytes_to_move;  // If not empty, the only victims are this many bytes of each drive group.
 };
 
 constexpr uint64_t get_small_segment_size(size_t segment_block_capacity) {

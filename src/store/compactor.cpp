@@ -12,7 +12,10 @@ constexpr Duration kIdleDelay = 2s;
 constexpr Duration kMinCooldown = 500ms;
 constexpr int kCooldownToPassDurationRatio = 3;
 constexpr Duration kFailedPassRetryDelay = 1min;
-constexpr double kUnflushedBytesSmoothing = 1.0 / 16;  // The weight of one heartbeat.
+constexpr double kSmoothing = 1.0 / 16;  // The weight of one heartbeat.
+// A pass may have this much of the shard's writes in flight. At an upload latency of 200 ms, it then relocates 5 times
+// as fast as the shard is written, and the passes of all shards together take memory in proportion to the write rate.
+constexpr double kPipelineSeconds = 1;
 
 }  // namespace
 
@@ -23,6 +26,8 @@ Compactor::Compactor(const StoreOptions& options, JobRunner& jobs, Manifest& man
       deleter_(deleter),
       shard_(options.address.shard),
       segment_block_capacity_(get_segment_block_capacity(options.config.store.strip_size)),
+      max_step_block_count_(std::max(options.config.store.collection_step_size / kBlockSize, segment_block_capacity_)),
+      heartbeat_interval_(options.config.array.heartbeat_interval),
       rebalancer_(random_, kDataStripCount * options.config.store.strip_size),
       last_activity_time_(options.runtime.executor.get_time()),
       scope_(options.runtime.executor) {}
@@ -32,13 +37,20 @@ void Compactor::start_compacting() {
     const ShardSummary shard = ShardSummary::make(*manifest_.get_runs());
     history_.reclaimable_bytes = shard.stored_bytes - shard.upper_stored_bytes - shard.live_bytes;
     history_.idle_reclaimable_bytes = history_.reclaimable_bytes;
+    unmerged_bytes_ = shard.upper_stored_bytes;
+    flushed_bytes_per_second_ = 0;
     scope_.spawn(schedule_merges());
 }
 
 void Compactor::update_conditions(const PoolSpace& pool, Sequence applied_sequence) {
     pool_ = pool;
     other_stored_bytes_ = pool.usage.stored_bytes - std::min(pool.usage.stored_bytes, get_usage().stored_bytes);
-    mean_unflushed_bytes_ += kUnflushedBytesSmoothing * (pool.usage.unflushed_bytes - mean_unflushed_bytes_);
+    mean_unflushed_bytes_ += kSmoothing * (pool.usage.unflushed_bytes - mean_unflushed_bytes_);
+    const uint64_t previous_bytes = std::exchange(unmerged_bytes_, get_usage().unmerged_bytes);
+    if (unmerged_bytes_ >= previous_bytes) {
+        const double rate = (unmerged_bytes_ - previous_bytes) / (heartbeat_interval_ / 1.0s);
+        flushed_bytes_per_second_ += kSmoothing * (rate - flushed_bytes_per_second_);
+    }
     if (std::exchange(applied_sequence_, applied_sequence) != applied_sequence) last_activity_time_ = get_time();
     rebalancer_.update_conditions(pool, manifest_.get_drive_group_bytes(), get_time());
     manifest_.get_change_condition().notify_all();
@@ -66,6 +78,7 @@ Task<> Compactor::schedule_merges() {
 std::optional<CollectionPlan> Compactor::plan_next_pass() const {
     const Instant now = get_time();
     if (newest_collected_run_ || now < retry_time_) return std::nullopt;
+    if (std::ranges::any_of(*manifest_.get_runs(), &Run::is_partial)) return CollectionPlan();
     PoolSpace pool = pool_;
     pool.usage.stored_bytes = other_stored_bytes_ + get_usage().stored_bytes;
     return plan_collection({.shard = ShardSummary::make(*manifest_.get_runs()),
@@ -94,7 +107,7 @@ size_t Compactor::count_small_segments() const {
 RunList Compactor::select_tier() const {
     const RunList& runs = *manifest_.get_runs();
     const auto end = std::ranges::find_if(runs, [this](const RunPointer& run) {
-        return run->footer.tier == kBottomTier || run == newest_collected_run_ || run == newest_unmergeable_run_;
+        return !run->is_upper() || run == newest_collected_run_ || run == newest_unmergeable_run_;
     });
     std::span<const RunPointer> longest;
     for (auto first = runs.begin(); first != end;) {
@@ -121,29 +134,41 @@ Task<> Compactor::merge_tier(RunList runs) {
 Task<> Compactor::collect_garbage(CollectionPlan plan) {
     const Instant start_time = get_time();
     if (plan.is_rebalancing()) rebalancer_.record_pass_start(start_time);
-    const PassInput input{*manifest_.get_runs(), plan, unreadable_segments_};
+    plan.max_step_block_count = max_step_block_count_;
+    plan.min_pipeline_bytes = kPipelineSeconds * flushed_bytes_per_second_;
+    RunList runs = *manifest_.get_runs();
+    if (const auto partial = std::ranges::find_if(runs, &Run::is_partial); partial != runs.end()) {
+        runs.erase(runs.begin(), partial);
+    } else {
+        pass_start_time_ = start_time;
+    }
+    const PassInput input{std::move(runs), plan, unreadable_segments_};
     newest_collected_run_ = input.runs.front();
     Result<PassOutput> output;
     {
         const Manifest::JobPin pin(manifest_, plan.max_relocated_bytes);
         output = co_await jobs_.run_job(
-            [input](const JobContext& context) { return run_collection_pass(context, input); }, pin.get_size());
+            [input](const JobContext& context) { return run_collection_step(context, input); }, pin.get_size());
     }
     newest_collected_run_ = nullptr;
-    cooldown_end_time_ = get_time() + std::max(kMinCooldown, kCooldownToPassDurationRatio * (get_time() - start_time));
+    cooldown_end_time_ =
+        get_time() + std::max(kMinCooldown, kCooldownToPassDurationRatio * (get_time() - pass_start_time_));
     if (!output.ok()) {
         retry_time_ = cooldown_end_time_ + kFailedPassRetryDelay;
         co_return co_await report_unreadable_run(output.status());
     }
-    history_ = output->history;
-    jitter_ = random_.generate_fraction();
-    newest_unmergeable_run_ = nullptr;
+    if (output->history) {
+        history_ = *output->history;
+        jitter_ = random_.generate_fraction();
+        newest_unmergeable_run_ = nullptr;
+        bytes_flushed_during_pass_ = get_usage().unmerged_bytes - ShardSummary::make(input.runs).upper_stored_bytes;
+        jobs_.get_metrics().collection_passes.Increment();
+    }
     if (output->unreadable_segments.size() > unreadable_segments_.size()) {
         spdlog::error("shard {}: collection skips {} segments with unreadable blocks", shard_,
                       output->unreadable_segments.size());
     }
     unreadable_segments_ = std::move(output->unreadable_segments);
-    jobs_.get_metrics().collection_passes.Increment();
     install_output(input.runs, std::move(output->merge));
 }
 

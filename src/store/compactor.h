@@ -36,12 +36,18 @@ private:
     SegmentDeleter& deleter_;
     const ShardId shard_;
     const size_t segment_block_capacity_;
+    const uint64_t max_step_block_count_;
+    const Duration heartbeat_interval_;
     Rebalancer rebalancer_;
     PoolSpace pool_;
     uint64_t other_stored_bytes_ = 0;  // Of the other shards in `pool_`.
     double mean_unflushed_bytes_ = 0;  // Of the pool.
+    uint64_t unmerged_bytes_ = 0;
+    double flushed_bytes_per_second_ = 0;
+    uint64_t bytes_flushed_during_pass_ = 0;
     Sequence applied_sequence_ = 0;
     Instant last_activity_time_;
+    Instant pass_start_time_ = last_activity_time_;
     Instant cooldown_end_time_;  // Passes that are not urgent wait until then.
     Instant retry_time_;         // All passes wait until then.
     CollectionHistory history_;

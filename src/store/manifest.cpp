@@ -90,7 +90,7 @@ void Manifest::set_runs(RunList runs) {
         state_.drive_group_bytes.add_bytes(run->drive_group_bytes);
         if (run->footer.tier == kBottomTier) {
             state_.live_bytes += run->usage.live_bytes;
-        } else {
+        } else if (run->is_upper()) {
             unmerged_bytes_ += run->usage.stored_bytes;
         }
     }
@@ -110,8 +110,11 @@ void Manifest::replace_runs(const RunList& inputs, const MergeOutput& output) {
     RunList runs = *runs_;
     const auto first = std::search(runs.begin(), runs.end(), inputs.begin(), inputs.end());
     ASSERT_INVARIANT(first != runs.end(), "the {} merged runs are not adjacent in the manifest", inputs.size());
-    const auto merged = runs.insert(runs.erase(first, first + inputs.size()), output.merged_run);
-    runs.insert(is_rule_enabled(Rule::kRelocationBelowNewerWrites) ? merged : runs.begin(), output.relocation_run);
+    const bool is_partial = output.merged_run && output.merged_run->is_partial();
+    const size_t replaced_count = is_partial ? std::ranges::count_if(inputs, &Run::is_partial) : inputs.size();
+    const auto merged = runs.insert(runs.erase(first, first + replaced_count), output.merged_run);
+    runs.insert(is_partial || is_rule_enabled(Rule::kRelocationBelowNewerWrites) ? merged : runs.begin(),
+                output.relocation_run);
     ++merge_count_;
     set_runs(std::move(runs));
 }

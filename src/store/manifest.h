@@ -73,7 +73,8 @@ public:
     void add_flushed_run(RunPointer run, Sequence flushed_sequence);
     // See Checkpoint::restore_point_ms.
     void set_restore_point(uint64_t time_ms) { restore_point_ms_ = time_ms; }
-    // `inputs` are adjacent runs. The runs of `output` take their position, below every newer run.
+    // `inputs` are adjacent runs. The runs of `output` take their position, below every newer run. Partial
+    // runs replace only the partial ones, with which `inputs` starts.
     void replace_runs(const RunList& inputs, const MergeOutput& output);
     // Returns once a checkpoint is committed that has every change, and at least the segment floor, as of this call.
     Task<> commit_changes();

@@ -9,33 +9,41 @@
 namespace vdarray {
 namespace {
 
-using Row = std::array<uint64_t, MapPage::kColumnCount>;
-
 static_assert(sizeof(MapPage::Header) == 48);
 // Values are read and written as 64-bit words that start at any byte, so the last one is followed by padding.
 constexpr size_t kPaddingSize = sizeof(uint64_t);
 // A wider value might not fit in such a word. Only keys can be wider; they are the first column and so byte-aligned.
 constexpr unsigned kMaxUnalignedBitWidth = 57;
 
-Row make_row(const MapEntry& entry) {
+template <size_t kColumn>
+auto get_column_value(const MapEntry& entry) {
     const ChunkLocation& location = entry.location;
-    return {entry.keys.begin, location.segment_index, location.offset, location.length, location.strip_index};
+    return std::get<kColumn>(
+        std::tuple(entry.keys.begin, location.segment_index, location.offset, location.length, location.strip_index));
+}
+
+// Calls `visitor` with each column's index as a compile-time constant.
+void visit_columns(auto visitor) {
+    [&]<size_t... kColumns>(std::index_sequence<kColumns...>) {
+        (visitor(std::integral_constant<size_t, kColumns>()), ...);
+    }(std::make_index_sequence<MapPage::kColumnCount>());
 }
 
 MapPage::Header make_header(std::span<const MapEntry> entries) {
-    MapPage::Header header{.minimums = make_row(entries.front()), .entry_count = static_cast<uint16_t>(entries.size())};
-    Row maximums = header.minimums;
-    for (const MapEntry& entry : entries) {
-        const Row row = make_row(entry);
-        for (size_t column = 0; column < row.size(); ++column) {
-            header.minimums[column] = std::min(header.minimums[column], row[column]);
-            maximums[column] = std::max(maximums[column], row[column]);
+    MapPage::Header header{.entry_count = static_cast<uint16_t>(entries.size())};
+    visit_columns([&](auto column) {
+        auto minimum = get_column_value<column>(entries.front());
+        auto maximum = get_column_value<column>(entries.back());
+        if constexpr (column != MapPage::kKey) {
+            for (const MapEntry& entry : entries) {
+                minimum = std::min(minimum, get_column_value<column>(entry));
+                maximum = std::max(maximum, get_column_value<column>(entry));
+            }
         }
-    }
-    for (size_t column = 0; column < maximums.size(); ++column) {
-        const unsigned width = std::bit_width(maximums[column] - header.minimums[column]);
+        const unsigned width = std::bit_width(uint64_t{maximum} - minimum);
+        header.minimums[column] = minimum;
         header.bit_widths[column] = width > kMaxUnalignedBitWidth ? 64 : width;
-    }
+    });
     return header;
 }
 
@@ -73,12 +81,17 @@ Buffer encode_map_page(std::span<const MapEntry> entries) {
     Buffer page = Buffer::allocate_zeroed(get_page_size(header));
     std::memcpy(page.data(), &header, sizeof(header));
     BitWriter writer(page.data() + sizeof(header));
-#pragma unroll
-    for (size_t column = 0; column < MapPage::kColumnCount; ++column) {
-        for (const MapEntry& entry : entries) {
-            writer.append_value(make_row(entry)[column] - header.minimums[column], header.bit_widths[column]);
+    visit_columns([&](auto column) {
+        const uint64_t minimum = header.minimums[column];
+        const unsigned width = header.bit_widths[column];
+        if (width == 0) return;
+        const auto get_value = [&](size_t row) { return get_column_value<column>(entries[row]) - minimum; };
+        size_t row = 0;
+        for (; 2 * width <= kMaxUnalignedBitWidth && row + 1 < entries.size(); row += 2) {
+            writer.append_value(get_value(row) | get_value(row + 1) << width, 2 * width);
         }
-    }
+        for (; row < entries.size(); ++row) writer.append_value(get_value(row), width);
+    });
     return page;
 }
 
@@ -135,10 +148,21 @@ std::optional<ChunkLocation> MapPage::find_block(BlockKey key) const {
 }
 
 void MapPage::append_entries(EntryList& entries) const {
-    for (size_t row = 0; row < header_.entry_count; ++row) {
-        const BlockKey key = get_value(kKey, row);
-        entries.push_back({{key, key + 1}, get_location(row)});
+    const MapPage page = *this;  // A copy cannot alias `entries`, and so stays in registers.
+    const size_t count = header_.entry_count;
+    entries.resize(entries.size() + count);
+    const std::span<MapEntry> rows = std::span(entries).last(count);
+    for (size_t row = 0; row < count; ++row) {
+        const BlockKey key = page.get_value(kKey, row);
+        rows[row].keys = {key, key + 1};
     }
+    const auto decode_column = [&](Column column, auto member) {
+        for (size_t row = 0; row < count; ++row) rows[row].location.*member = page.get_value(column, row);
+    };
+    decode_column(kSegmentIndex, &ChunkLocation::segment_index);
+    decode_column(kOffset, &ChunkLocation::offset);
+    decode_column(kLength, &ChunkLocation::length);
+    decode_column(kStripIndex, &ChunkLocation::strip_index);
 }
 
 }  // namespace vdarray

@@ -38,6 +38,14 @@ Task<Result<Bytes>> read_concatenated_chunks(const ChunkReader& reader, std::spa
     co_return bytes;
 }
 
+Task<Result<std::vector<Chunk>>> read_indexed_chunks(const ChunkReader& reader, const Run& run,
+                                                     std::span<const IndexEntry> index) {
+    std::vector<ChunkIdentity> identities;
+    identities.reserve(index.size());
+    for (const IndexEntry& entry : index) identities.push_back({run.footer.get_address(entry.location)});
+    return reader.read_chunks(std::move(identities));
+}
+
 }  // namespace
 
 size_t count_index_entries_up_to(std::span<const IndexEntry> index, BlockKey key) {
@@ -84,7 +92,7 @@ Run::Run(const ShardAddress& shard, RunReference reference, RunFooter stored_foo
         usage.stored_bytes += segment.stored_bytes;
         usage.live_bytes += segment.live_bytes;
         drive_group_bytes.add_bytes(shard.get_drive_group(segment.id), segment.stored_bytes);
-        if (segment.live_block_count > 0) segment_sizes.push_back(segment.stored_bytes);
+        if (segment.live_block_count > 0 && !is_partial()) segment_sizes.push_back(segment.stored_bytes);
     }
     std::ranges::sort(segment_sizes);
 }
@@ -108,23 +116,26 @@ Task<Result<RunPointer>> load_run(const ChunkReader& reader, RunReference refere
     co_return std::make_shared<const Run>(reader.shard, reference, *std::move(footer), footer_chunks);
 }
 
-Task<Result<std::shared_ptr<Partition>>> load_partition(const ChunkReader& reader, const Run& run, size_t index) {
-    const ChunkAddress address = run.footer.get_address(run.footer.partitions[index].location);
-    const Result<Bytes> bytes = co_await read_concatenated_chunks(reader, {&address, 1});
-    CO_RETURN_IF_ERROR(bytes.status());
-    Result<Partition> partition = decode<Partition>(*bytes, run.reference.format_version);
-    CO_RETURN_IF_ERROR(partition.status());
-    if (!is_index_well_formed(partition->pages, run.footer) || !are_ranges_ascending(partition->tombstones)) {
-        co_return make_structure_error("partition", run.reference);
+Task<Result<PartitionList>> load_partitions(const ChunkReader& reader, const Run& run, size_t first_index,
+                                            size_t count) {
+    const auto chunks =
+        co_await read_indexed_chunks(reader, run, std::span(run.footer.partitions).subspan(first_index, count));
+    CO_RETURN_IF_ERROR(chunks.status());
+    PartitionList partitions;
+    for (const Chunk& chunk : *chunks) {
+        Result<Partition> partition = decode<Partition>(chunk.bytes, run.reference.format_version);
+        CO_RETURN_IF_ERROR(partition.status());
+        if (!is_index_well_formed(partition->pages, run.footer) || !are_ranges_ascending(partition->tombstones)) {
+            co_return make_structure_error("partition", run.reference);
+        }
+        partitions.push_back(std::make_shared<Partition>(*std::move(partition)));
     }
-    co_return std::make_shared<Partition>(*std::move(partition));
+    co_return partitions;
 }
 
 Task<Result<std::vector<Chunk>>> load_pages(const ChunkReader& reader, const Run& run,
                                             std::span<const IndexEntry> pages) {
-    std::vector<ChunkIdentity> identities;
-    for (const IndexEntry& page : pages) identities.push_back({run.footer.get_address(page.location)});
-    Result<std::vector<Chunk>> chunks = co_await reader.read_chunks(std::move(identities));
+    Result<std::vector<Chunk>> chunks = co_await read_indexed_chunks(reader, run, pages);
     CO_RETURN_IF_ERROR(chunks.status());
     for (const Chunk& chunk : *chunks) {
         if (!MapPage::is_well_formed(chunk.bytes, run.footer.segments.size()))

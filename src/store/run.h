@@ -15,6 +15,9 @@ namespace vdarray {
 
 // Flush produces tier 0, and merging runs of one tier produces the next. Collection produces the bottom tier.
 constexpr uint8_t kBottomTier = 0xff;
+// The output so far of a collection pass, directly above its inputs. It holds its segments, but look-ups and merges
+// ignore its entries.
+constexpr uint8_t kPartialTier = 0xfe;
 
 struct SegmentUsage {
     SegmentId id;
@@ -58,13 +61,23 @@ struct Partition {
     VDARRAY_FIELDS(filter, tombstones, pages)
 };
 
+// What the next step of a collection pass needs besides the runs.
+struct PassProgress {
+    BlockKey next_key = 0;
+    std::vector<uint32_t> victims;  // Indexes into the segment table.
+    bool is_rebalancing = false;
+
+    VDARRAY_FIELDS(next_key, victims, is_rebalancing)
+};
+
 struct RunFooter {
     uint8_t tier = 0;
     uint64_t entry_count = 0;
     uint64_t tombstone_block_count = 0;
     std::vector<SegmentUsage> segments;
     std::vector<IndexEntry> partitions;
-    std::vector<VolumeUsage> volumes;  // Ascending.
+    std::vector<VolumeUsage> volumes;      // Ascending.
+    std::optional<PassProgress> progress;  // Only in a partial base run.
 
     // Adds the chunk's segment to `segments` unless it is the last one, and extends its stored_bytes over the chunk.
     ChunkLocation register_chunk(const ChunkAddress& address);
@@ -72,7 +85,7 @@ struct RunFooter {
         return {segments[location.segment_index].id, location.strip_index, location.offset, location.length};
     }
 
-    VDARRAY_FIELDS(tier, entry_count, tombstone_block_count, segments, partitions, kSinceVersion2, volumes)
+    VDARRAY_FIELDS(tier, entry_count, tombstone_block_count, segments, partitions, kSinceVersion2, volumes, progress)
 };
 
 // A footer that exceeds one chunk is split, and the list of its chunks is stored in the same way, `depth` times over.
@@ -96,6 +109,9 @@ struct Run {
         std::span<const ChunkAddress> footer_chunks);
 
     bool is_resident() const { return resident_bytes > 0; }
+    bool is_partial() const { return footer.tier == kPartialTier; }
+    // True if no collection pass has merged the run.
+    bool is_upper() const { return footer.tier < kPartialTier; }
 
     RunReference reference;
     RunFooter footer;
@@ -108,12 +124,14 @@ struct Run {
     mutable std::vector<std::shared_ptr<Partition>> cached_partitions;
 };
 
+using PartitionList = std::vector<std::shared_ptr<Partition>>;
 using RunPointer = std::shared_ptr<const Run>;
 using RunList = std::vector<RunPointer>;  // From newest to oldest.
 
 // These check the structure of what they read, so that no other code has to. load_run reads only the footer.
 Task<Result<RunPointer>> load_run(const ChunkReader& reader, RunReference reference);
-Task<Result<std::shared_ptr<Partition>>> load_partition(const ChunkReader& reader, const Run& run, size_t index);
+Task<Result<PartitionList>> load_partitions(const ChunkReader& reader, const Run& run, size_t first_index,
+                                            size_t count);
 Task<Result<std::vector<Chunk>>> load_pages(const ChunkReader& reader, const Run& run,
                                             std::span<const IndexEntry> pages);
 

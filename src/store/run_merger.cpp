@@ -7,18 +7,26 @@ namespace vdarray {
 namespace {
 
 constexpr uint32_t kReleasedSegmentIndex = std::numeric_limits<uint32_t>::max();
+constexpr size_t kPartitionsPerRead = 8;  // About 450 KiB with their pages.
+constexpr size_t kMaxOldestRunReadCount = 8;
 
-// Bypasses the cache, which belongs to the worker, unless `run` is resident.
-Task<Result<std::shared_ptr<Partition>>> load_partition_with_pages(const ChunkReader& reader, const Run& run,
-                                                                   size_t index) {
-    if (run.is_resident()) co_return run.cached_partitions[index];
-    const Result<std::shared_ptr<Partition>> loaded = co_await load_partition(reader, run, index);
-    CO_RETURN_IF_ERROR(loaded.status());
-    Partition& partition = **loaded;
-    Result<std::vector<Chunk>> pages = co_await load_pages(reader, run, partition.pages);
+// Bypasses the cache, which belongs to the worker.
+Task<Result<PartitionList>> load_partitions_with_pages(const ChunkReader& reader, const Run& run, size_t first_index,
+                                                       size_t count) {
+    const Result<PartitionList> partitions = co_await load_partitions(reader, run, first_index, count);
+    CO_RETURN_IF_ERROR(partitions.status());
+    std::vector<IndexEntry> index;
+    for (const auto& partition : *partitions)
+        index.insert(index.end(), partition->pages.begin(), partition->pages.end());
+    Result<std::vector<Chunk>> pages = co_await load_pages(reader, run, index);
     CO_RETURN_IF_ERROR(pages.status());
-    for (Chunk& page : *pages) partition.cached_pages.push_back({partition.cached_pages.size(), std::move(page.bytes)});
-    co_return loaded;
+    auto page = pages->begin();
+    for (const auto& partition : *partitions) {
+        for (size_t page_index = 0; page_index < partition->pages.size(); ++page_index, ++page) {
+            partition->cached_pages.push_back({page_index, std::move(page->bytes)});
+        }
+    }
+    co_return partitions;
 }
 
 }  // namespace
@@ -30,7 +38,9 @@ RunMerger::RunMerger(const ChunkReader& reader, const RunList& runs) : reader_(r
             cursor.segment_indexes.push_back(segment.is_released() ? kReleasedSegmentIndex : segments_.size());
             if (!segment.is_released()) segments_.push_back(segment);
         }
+        if (run->is_partial()) cursors_.pop_back();
     }
+    if (!cursors_.empty()) cursors_.back().max_read_count = kMaxOldestRunReadCount;
 }
 
 void RunMerger::set_key_range(KeyRange keys) {
@@ -54,8 +64,34 @@ BlockKey RunMerger::Cursor::get_next_partition_key() const {
     return next_partition_index < partitions.size() ? partitions[next_partition_index].first_key : kAllKeys.end;
 }
 
+void RunMerger::start_reads(Cursor& cursor, size_t index) {
+    while (!cursor.reads.empty() && cursor.reads.front().end_index <= index) cursor.reads.pop_front();
+    const size_t limit = count_index_entries_up_to(cursor.run->footer.partitions, end_ - 1);
+    while (cursor.reads.size() < cursor.max_read_count) {
+        const size_t first_index = cursor.reads.empty() ? index : cursor.reads.back().end_index;
+        if (first_index >= limit) return;
+        const size_t count = std::min(kPartitionsPerRead, limit - first_index);
+        cursor.reads.push_back(
+            {first_index, first_index + count,
+             start_task(*read_tasks_, load_partitions_with_pages(reader_, *cursor.run, first_index, count))});
+    }
+}
+
+Task<Result<std::shared_ptr<Partition>>> RunMerger::get_partition(Cursor& cursor, size_t index) {
+    if (cursor.run->is_resident()) co_return cursor.run->cached_partitions[index];
+    if (!read_tasks_) read_tasks_.emplace(co_await GetExecutor{});
+    start_reads(cursor, index);
+    PartitionRead& read = cursor.reads.front();
+    if (read.partitions.empty()) {
+        Result<PartitionList> partitions = co_await read.result;
+        CO_RETURN_IF_ERROR(partitions.status());
+        read.partitions = *std::move(partitions);
+    }
+    co_return read.partitions[index - read.first_index];
+}
+
 Task<Status> RunMerger::read_next_partition(Cursor& cursor) {
-    const auto partition = co_await load_partition_with_pages(reader_, *cursor.run, cursor.next_partition_index++);
+    const auto partition = co_await get_partition(cursor, cursor.next_partition_index++);
     CO_RETURN_IF_ERROR(partition.status());
     std::vector<EntryList> lists{(*partition)->get_tombstone_entries()};
     EntryList& blocks = lists.emplace_back(std::move(cursor.entries));

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <deque>
+
 #include "store/job_runner.h"
 #include "store/run.h"
 
 namespace vdarray {
 
-// Streams the overlay of adjacent runs, with one decoded partition per run in memory.
+// Streams the overlay of adjacent runs, with one decoded partition per run in memory, and reads ahead.
 class RunMerger {
 public:
     // `reader` and `runs` must outlive the merger.
@@ -22,6 +24,12 @@ public:
     Task<Result<EntryList>> read_next_entries();
 
 private:
+    struct PartitionRead {
+        size_t first_index = 0;
+        size_t end_index = 0;
+        Future<Result<PartitionList>> result;
+        PartitionList partitions;  // Empty until `result` has been awaited.
+    };
     struct Cursor {
         BlockKey get_next_partition_key() const;
 
@@ -29,15 +37,20 @@ private:
         std::vector<uint32_t> segment_indexes;  // Maps the run's segment table to `segments_`.
         size_t next_partition_index = 0;
         EntryList entries;  // Of the current partition.
+        size_t max_read_count = 2;
+        std::deque<PartitionRead> reads;  // Of consecutive partitions, from the current or the next one.
     };
 
+    void start_reads(Cursor& cursor, size_t index);
+    Task<Result<std::shared_ptr<Partition>>> get_partition(Cursor& cursor, size_t index);
     Task<Status> read_next_partition(Cursor& cursor);
 
     const ChunkReader& reader_;
     std::vector<SegmentUsage> segments_;
-    std::vector<Cursor> cursors_;
+    std::deque<Cursor> cursors_;
     BlockKey position_ = kAllKeys.begin;
     BlockKey end_ = kAllKeys.end;
+    std::optional<TaskScope> read_tasks_;
 };
 
 // The runs that replace the inputs of a merge.

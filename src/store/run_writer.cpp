@@ -13,11 +13,22 @@ constexpr size_t kMaxPartitionTombstoneCount = 128;
 }  // namespace
 
 RunWriter::RunWriter(const JobContext& context, const SegmentCounters& counters, Options options)
-    : packer_(context, counters, options.placement),
+    : packer_(context, counters, options.placement, options.min_pipeline_bytes),
       shard_(context.reader.shard),
       is_base_(options.is_base),
-      max_resident_bytes_(context.max_resident_run_size),
-      footer_{.tier = options.tier, .segments = std::move(options.inherited_segments)} {}
+      max_resident_bytes_(options.partial_run ? 0 : context.max_resident_run_size),
+      inherited_segment_count_(options.inherited_segments.size()) {
+    if (options.partial_run) {
+        footer_ = options.partial_run->footer;
+        footer_.progress.reset();
+        for (size_t index = 0; index < inherited_segment_count_; ++index) {
+            footer_.segments[index].stored_bytes = options.inherited_segments[index].stored_bytes;
+        }
+    } else {
+        footer_.segments = std::move(options.inherited_segments);
+    }
+    footer_.tier = options.tier;
+}
 
 ChunkLocation RunWriter::write_block(BlockKey key, ByteSpan bytes, uint32_t checksum) {
     return footer_.register_chunk(packer_.append_chunk(key, bytes, checksum));
@@ -108,8 +119,20 @@ RunPointer RunWriter::finish_run(std::vector<SegmentUsage>& released) {
         released.push_back(segment);
         segment.stored_bytes = 0;
     }
-    if (footer_.partitions.empty()) return nullptr;
+    return seal_run();
+}
 
+RunPointer RunWriter::suspend_run(std::optional<PassProgress> progress) {
+    write_partition();
+    for (SegmentUsage& segment : std::span(footer_.segments).first(inherited_segment_count_)) segment.stored_bytes = 0;
+    footer_.tier = kPartialTier;
+    footer_.progress = std::move(progress);
+    resident_partitions_.clear();
+    return seal_run();
+}
+
+RunPointer RunWriter::seal_run() {
+    if (footer_.partitions.empty()) return nullptr;
     std::vector<ChunkAddress> footer_chunks;
     const RunReference reference = write_footer(footer_chunks);
     packer_.seal_segment();

@@ -16,6 +16,8 @@ public:
         // The segments of the merged runs, with no live chunks counted. Entries may refer to them by index.
         std::vector<SegmentUsage> inherited_segments;
         Placement placement = Placement::kProportional;
+        uint64_t min_pipeline_bytes = 0;
+        RunPointer partial_run;  // To continue, if not null. Its table starts with `inherited_segments`.
     };
 
     RunWriter(const JobContext& context, const SegmentCounters& counters, Options options);
@@ -32,10 +34,14 @@ public:
     // Returns null if the run has no entries. Appends the inherited segments without live blocks to `released`.
     // The run may be used once wait_until_written() has returned.
     RunPointer finish_run(std::vector<SegmentUsage>& released);
+    // Returns the entries so far as a partial run, which does not hold the inherited segments, or null if there are
+    // none.
+    RunPointer suspend_run(std::optional<PassProgress> progress);
     Task<> wait_until_written() { return packer_.wait_until_written(); }
 
 private:
     void add_tombstone(KeyRange keys);
+    RunPointer seal_run();
     void write_page();
     void write_partition();
     ChunkLocation write_map_chunk(ByteSpan bytes);
@@ -45,6 +51,7 @@ private:
     const ShardAddress& shard_;
     const bool is_base_;
     const size_t max_resident_bytes_;
+    const size_t inherited_segment_count_;
     RunFooter footer_;
     EntryList page_entries_;
     Partition partition_;

@@ -24,8 +24,14 @@ size_t get_segment_pipeline_depth(size_t strip_size) {
     return std::clamp<size_t>(kPipelineBytes / (kDataStripCount * strip_size), 3, 20);
 }
 
-SegmentPacker::SegmentPacker(const JobContext& context, const SegmentCounters& counters, Placement placement)
-    : context_(context), counters_(counters), placement_(placement), scope_(context.executor) {}
+SegmentPacker::SegmentPacker(const JobContext& context, const SegmentCounters& counters, Placement placement,
+                             uint64_t min_pipeline_bytes)
+    : context_(context),
+      counters_(counters),
+      placement_(placement),
+      pipeline_depth_(std::max(get_segment_pipeline_depth(context.strip_size),
+                               1 + min_pipeline_bytes / (kDataStripCount * context.strip_size))),
+      scope_(context.executor) {}
 
 ChunkAddress SegmentPacker::append_chunk(BlockKey key, ByteSpan bytes, uint32_t checksum) {
     ASSERT_INVARIANT(bytes.size() <= get_max_chunk_length(), "a chunk of {} bytes exceeds store.strip_size={}",
@@ -72,7 +78,7 @@ Task<> SegmentPacker::write_segment(SegmentId id, SegmentData data) {
 
 Task<> SegmentPacker::yield_thread() {
     co_await sleep_for(0ns);
-    while (in_flight_count_ + 1 >= get_segment_pipeline_depth(context_.strip_size)) co_await segment_written_.wait();
+    while (in_flight_count_ + 1 >= pipeline_depth_) co_await segment_written_.wait();
 }
 
 Task<> SegmentPacker::wait_until_written() {

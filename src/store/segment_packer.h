@@ -13,8 +13,9 @@ size_t get_segment_pipeline_depth(size_t strip_size);
 // common length, so they are filled evenly.
 class SegmentPacker {
 public:
+    // At least `min_pipeline_bytes` of segments may be in flight.
     SegmentPacker(const JobContext& context, const SegmentCounters& counters,
-                  Placement placement = Placement::kProportional);
+                  Placement placement = Placement::kProportional, uint64_t min_pipeline_bytes = 0);
 
     // `checksum` is the CRC32C of `bytes`, which must not exceed get_max_chunk_length().
     ChunkAddress append_chunk(BlockKey key, ByteSpan bytes, uint32_t checksum);
@@ -34,6 +35,7 @@ private:
     const JobContext& context_;
     const SegmentCounters& counters_;
     const Placement placement_;
+    const size_t pipeline_depth_;
     std::optional<SegmentData> segment_;
     SegmentId segment_id_;
     uint8_t strip_index_ = 0;

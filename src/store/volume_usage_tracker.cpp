@@ -77,7 +77,7 @@ void VolumeUsageTracker::adopt_base_run() {
         counts[usage.volume].usage = {usage.volume, usage.block_count, usage.stored_bytes};
     }
     for (const RunPointer& run : runs) {
-        if (run != runs.back() && run->footer.tier != kBottomTier) add_changes(*run, counts);
+        if (run != runs.back() && run->is_upper()) add_changes(*run, counts);
     }
     for (const auto& [volume, count] : counts) {
         VolumeCount& known = volumes_.try_emplace(volume, count).first->second;

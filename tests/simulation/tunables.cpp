@@ -16,6 +16,7 @@ Config generate_config(SimulationRandom& random, const WorkloadOptions& workload
     const uint64_t min_log_size = 256 * kKiB * std::max<uint64_t>(2, config.array.shard_count / group_count);
     config.log.device_size = random.choose_from({min_log_size, min_log_size, 2 * kMiB, 8 * kMiB});
     config.log.batch_interval = random.choose_from<Duration>({0us, 60us, 500us});
+    config.store.collection_step_size = 2 * config.controller.map_cache_size;
     config.store.strip_size = random.choose_from({16 * kKiB, 32 * kKiB, 128 * kKiB});
     // At the smallest capacity, the volumes fill half of a group, apart from a few segments in flight per shard.
     const uint64_t volume_count = config.array.shard_count / group_count + 1;

@@ -152,7 +152,9 @@ StoreHarness::StoreHarness(Simulation& simulation, SegmentStorage& storage, Stor
       process_(simulation.add_process(fmt::format("shard-{}", settings.shard), 1 + kBackgroundThreadCount)),
       storage_(storage),
       settings_(settings),
-      config_{.store = {.strip_size = settings.strip_size, .flush_age = settings.flush_age}},
+      config_{.store = {.strip_size = settings.strip_size,
+                        .flush_age = settings.flush_age,
+                        .collection_step_size = settings.collection_step_size}},
       state_{.checkpoint = checkpoint, .copied_checkpoint = checkpoint},
       scope_(get_executor()) {
     for (size_t index = 1; index <= kBackgroundThreadCount; ++index) {

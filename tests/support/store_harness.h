@@ -82,6 +82,7 @@ struct StoreSettings {
     uint64_t write_buffer_size = 4 * kMiB;
     uint64_t map_cache_size = 16 * kMiB;
     ShardId shard = 0;
+    uint64_t collection_step_size = Config::Store().collection_step_size;
 };
 
 class StoreHarness {

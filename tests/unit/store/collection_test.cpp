@@ -10,7 +10,7 @@ constexpr uint64_t kDataSize = kBlockCount * kBlockSize;
 class Collection : public StoreFixture {
 protected:
     void SetUp() override {
-        start_store();
+        start_store(settings);
         storage.object_latency = {10ms, 50ms};
         storage.read_latency = {50us, 500us};
         write_blocks(0, kBlockCount);
@@ -23,6 +23,8 @@ protected:
     bool wait_until_stored_at_most(uint64_t size, Duration timeout = 10s) {
         return simulation.run_until([&] { return storage.get_stored_bytes() <= size; }, timeout);
     }
+
+    StoreSettings settings;
 };
 
 TEST_F(Collection, StaysWithinCapacityAtThreeQuartersFill) {
@@ -172,6 +174,53 @@ TEST_F(Collection, SweepsTheOrphansOfADeposedOwnerAfterACompleteListing) {
     simulation.run_for(10s);
     EXPECT_EQ(storage.get_stored_bytes(), get_usage().stored_bytes);
     expect_blocks(0, kBlockCount);
+}
+
+class SteppedCollection : public Collection {
+protected:
+    void SetUp() override {
+        settings.collection_step_size = 50 * kBlockSize;
+        Collection::SetUp();
+    }
+    double get_relocated_bytes() {
+        return harness->get_counter("store_segment_bytes_total", {{"cause", "collection"}});
+    }
+};
+
+TEST_F(SteppedCollection, CompletesAlthoughNoOwnerOutlastsAPass) {
+    discard_even_blocks();
+    ASSERT_TRUE(simulation.run_until([this] { return get_relocated_bytes() > 0.05 * kDataSize; }, 1min));
+    int owner_count = 0;
+    for (; storage.get_stored_bytes() > 0.6 * kDataSize; ++owner_count) {
+        ASSERT_LT(owner_count, 40);
+        harness->crash_owners();
+        simulation.run_for(300ms);
+        expect_blocks(70 * owner_count, 70 * owner_count + 70);
+    }
+    EXPECT_GE(owner_count, 3);
+    EXPECT_LT(get_relocated_bytes(), 0.53 * kDataSize + 2 * owner_count * settings.collection_step_size);
+    simulation.run_for(1min);
+    EXPECT_EQ(get_usage().stored_bytes, storage.get_stored_bytes());
+    expect_blocks(0, kBlockCount);
+}
+
+TEST_F(SteppedCollection, KeepsWritesThatArriveBetweenSteps) {
+    discard_even_blocks();
+    ASSERT_TRUE(simulation.run_until([this] { return get_relocated_bytes() > 0.05 * kDataSize; }, 1min));
+    overwrite_blocks(kBlockCount, 500);
+    discard_blocks(1000, 1100);
+    harness->depose_owner();
+    overwrite_blocks(kBlockCount, 500);
+    simulation.run_for(1min);
+    harness->crash_owners();
+    expect_blocks(0, kBlockCount);
+}
+
+TEST_F(SteppedCollection, RelocatesAroundAnUnreadableBlock) {
+    ASSERT_EQ(storage.corrupt_bytes(get_expected_block(1)), 1U);
+    discard_even_blocks();
+    EXPECT_TRUE(wait_until_stored_at_most(0.6 * kDataSize, 1min));
+    expect_blocks(2, kBlockCount);
 }
 
 }  // namespace

@@ -100,7 +100,8 @@ private:
         return {.strip_size = random.choose_from({16 * kKiB, 40 * kKiB, 256 * kKiB}),
                 .flush_age = random.choose_from<Duration>({20ms, 30s}),
                 .write_buffer_size = random.choose_from({32 * kKiB, 256 * kKiB, 16 * kMiB}),
-                .map_cache_size = random.choose_from({1 * kKiB, 16 * kKiB, 16 * kMiB})};
+                .map_cache_size = random.choose_from({1 * kKiB, 16 * kKiB, 16 * kMiB}),
+                .collection_step_size = random.choose_from({4 * kKiB, 64 * kKiB, kGiB})};
     }
 
     static Range generate_range(SimulationRandom& random, uint64_t max_length) {
