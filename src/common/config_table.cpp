@@ -172,7 +172,8 @@ std::vector<ConfigKey> bind_keys(ControllerNodeConfig& node) {
     const std::vector<ConfigKey> keys = {
         bind_port("nbd_port", node.nbd_port, "Port for NBD clients."),
         bind_port("nvme_port", node.nvme_port, "Port for NVMe/TCP hosts."),
-        bind_port("peer_port", node.peer_port, "First of `worker_count + 1` ports for the other controller."),
+        bind_port("peer_port", node.peer_port,
+                  "First of `worker_count + 1` ports for the other controller. Drives use the first."),
     };
     return bind_node_keys(node, keys);
 }

@@ -1,6 +1,7 @@
 #include "controller/peer_link.h"
 
 #include "controller/peer_messages.h"
+#include "rpc/handshake.h"
 #include "rpc/node_channels.h"
 
 namespace vdarray {
@@ -18,6 +19,11 @@ Status PeerLink::start(ControllerIndex controller, size_t port_offset) {
     }
     tasks_.spawn(run_heartbeats());
     return {};
+}
+
+Status PeerLink::get_refusal() const {
+    const bool is_refused = client_ && channel_ == nullptr && is_handshake_refusal(client_->get_last_error());
+    return is_refused ? client_->get_last_error() : Status();
 }
 
 void PeerLink::close(const Status& reason) {

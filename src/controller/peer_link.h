@@ -28,6 +28,8 @@ public:
     Status start(ControllerIndex controller, size_t port_offset);
     // Null while there is no connection.
     Channel* get_channel() const { return channel_ != nullptr && channel_->is_open() ? channel_ : nullptr; }
+    // Ok unless controller 0 has refused the last attempt to connect.
+    Status get_refusal() const;
     void close(const Status& reason);
 
     template <typename Body>

@@ -42,7 +42,7 @@ NodeIdentity make_node_identity(const Config& config, ProcessRole role, size_t i
 Status check_compatibility(const NodeIdentity& first, const NodeIdentity& second) {
     if (first.array_id != 0 && second.array_id != 0 && first.array_id != second.array_id &&
         is_rule_enabled(Rule::kRefuseOtherArray)) {
-        return make_error(StatusCode::kFailedPrecondition, "{} belongs to array {:016x} and {} to array {:016x}",
+        return make_error(StatusCode::kPermissionDenied, "{} belongs to array {:016x} and {} to array {:016x}",
                           first.name, first.array_id, second.name, second.array_id);
     }
     Status status;

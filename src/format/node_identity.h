@@ -40,7 +40,7 @@ struct NodeRefusal {
 
 std::string format_node_address(const NodeConfig& node);
 NodeIdentity make_node_identity(const Config& config, ProcessRole role, size_t index, uint64_t process_id);
-// Gives kFailedPrecondition, with both names and values, if the processes must not work together.
+// Gives kPermissionDenied for different arrays and kFailedPrecondition for settings, with both names and values.
 Status check_compatibility(const NodeIdentity& first, const NodeIdentity& second);
 
 }  // namespace vdarray

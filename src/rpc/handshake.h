@@ -30,7 +30,8 @@ struct Authenticate {
 
 // True if a channel closed because the two nodes disagree or one is a duplicate, which no retry corrects.
 inline bool is_handshake_refusal(const Status& reason) {
-    return absl::IsUnauthenticated(reason) || absl::IsFailedPrecondition(reason) || absl::IsAlreadyExists(reason);
+    return absl::IsUnauthenticated(reason) || absl::IsFailedPrecondition(reason) || absl::IsAlreadyExists(reason) ||
+           absl::IsPermissionDenied(reason);
 }
 
 class Handshake {

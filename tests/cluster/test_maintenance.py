@@ -60,7 +60,8 @@ def test_controller_with_other_workers_stays_in_standby(cluster):
     cluster.kill_nodes("controller-1")
     cluster.config_path.write_text("controller.reserve_failover_workers = true\n" + original_config)
     cluster.start_node("controller-1")
-    wait_until(lambda: "same values" in cluster.read_log("controller-1"), "the mismatch is logged")
+    cause = "controller.reserve_failover_workers is true on controller-1 and false on controller-0"
+    wait_until(lambda: cause in cluster.read_log("controller-1"), "the mismatch is logged")
     cluster.wait_for_status(
         lambda status: [node["state"] for node in status["controllers"]] == ["up", "standby"], "controller-1 stands by"
     )

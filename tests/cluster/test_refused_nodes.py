@@ -129,6 +129,7 @@ def test_duplicates_are_refused(cluster, make_node):
     ("controller-1", "array", {"name": "other"}),
     ("controller-1", "array", {"heartbeat_interval": "2s", "failure_timeout": "10s"}),
     ("controller-1", "controller", {"worker_count": 3}),
+    ("controller-0", "controller", {"worker_count": 3}),
     ("drive-09", "array", {"name": "other"}),
 ])
 def test_a_node_with_another_setting_is_refused(cluster, make_node, name, section, settings):
@@ -161,6 +162,11 @@ def test_the_log_device_of_another_drive_is_refused(cluster, make_node):
     wait_for_refusal(cluster, "drive-03", "belongs to drive index 4", node.start().read_log)
     assert node.process.wait() == 1
     cluster.start().wait_until_healthy()
+
+
+def test_a_log_device_inside_the_data_directory_is_refused(cluster):
+    error = cluster.get_cli_error("cluster", "up", "--set", "drive-03.log_path=drive-03/data/log")
+    assert "is inside its data_directory" in error
 
 
 def test_a_drive_of_another_array_with_the_same_secret_is_refused(cluster, make_node, make_cluster):

@@ -76,7 +76,7 @@ Task<> Coordinator::run_roles() {
 
 Task<> Coordinator::run_election_round(Instant start_time) {
     const DriveSurvey survey = co_await drives_.take_survey();
-    if (const Status status = check_array_id(survey); !status.ok()) co_return on_fatal_error_(status);
+    if (const Status status = check_array_id(); !status.ok()) co_return on_fatal_error_(status);
     apply_survey(survey);
     const Duration elapsed = runtime_.executor.get_time() - start_time;
     const bool has_waited = elapsed > 2 * config_.array.failure_timeout;
@@ -110,13 +110,16 @@ Task<> Coordinator::run_election_round(Instant start_time) {
 
 // A controller can outlive its array, whose drives a restore has replaced. Its catalog and its clients' requests must
 // not reach the new array.
-Status Coordinator::check_array_id(const DriveSurvey& survey) const {
-    const CatalogSnapshot& catalog = catalog_.get_snapshot();
-    if (!catalog || !survey.has_catalog_quorum || survey.array_id == 0 || survey.array_id == catalog->array_id)
-        return {};
+Status Coordinator::check_array_id() const {
+    size_t foreign_count = 0;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        foreign_count += drives_.find_process(slot) == nullptr &&
+                         absl::IsPermissionDenied(drives_.get_catalog_group().get_last_error(slot));
+    }
+    if (!catalog_.get_snapshot() || foreign_count < kFenceQuorum) return {};
     return make_error(StatusCode::kFailedPrecondition,
-                      "this process has served array {:016x}, and its drives now belong to array {:016x}; restart it",
-                      catalog->array_id, survey.array_id);
+                      "this process has served array {:016x}, and its drives now belong to another array; restart it",
+                      catalog_.get_snapshot()->array_id);
 }
 
 Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
@@ -201,10 +204,6 @@ Task<> Coordinator::admit_follower() {
 Task<> Coordinator::follow_leader(Epoch view) {
     session_view_ = view;
     session_state_ = SessionState::kStarting;
-    if (catalog_.get_snapshot()) {
-        if (const Status status = check_array_id(co_await drives_.take_survey()); !status.ok())
-            co_return on_fatal_error_(status);
-    }
     catalog_.start_following(view);
     workers_.post_to_all([view](Worker& worker) { worker.set_session(view); });
     if (!(co_await catalog_.read()).ok()) co_return end_role();

@@ -62,7 +62,7 @@ private:
 
     Task<> run_roles();
     Task<> run_election_round(Instant start_time);
-    Status check_array_id(const DriveSurvey& survey) const;
+    Status check_array_id() const;
     Task<> try_to_lead(const DriveSurvey& survey);
     Task<Result<Catalog>> load_catalog(const Root& root);
     void apply_catalog(const Catalog& catalog);

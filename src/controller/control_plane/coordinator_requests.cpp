@@ -154,6 +154,11 @@ Task<ArrayStatus> Coordinator::get_status() {
     ArrayStatus status{.drives = drives_.get_statuses(), .catalog_shard = {kCatalogShard}};
     status.config = runtime_.directory->get_config();
     status.refusals = runtime_.directory->list_refusals(runtime_.executor.get_time());
+    // Whichever controller refuses the connection, the one that does not serve is kept out.
+    if (const Status refusal = peer_.get_refusal(); !refusal.ok() && view_ != Epoch{}) {
+        const NodeConfig& peer = status.config->controllers[1 - index_];
+        status.refusals.push_back({peer.name, format_node_address(peer), std::string(get_message(refusal))});
+    }
     for (const DriveStatus& drive : status.drives) {
         if (drive.is_responding) std::ranges::copy(drive.report.refusals, std::back_inserter(status.refusals));
     }
