@@ -17,6 +17,7 @@ import controller_faults
 import database
 import disks
 import drive_faults
+import expansion
 import performance
 import reconnection
 import scaling
@@ -28,7 +29,8 @@ from scenario import Request
 from testbed import REFERENCE_RATE, Testbed, TestbedOptions
 
 MODULES = (
-    performance, database, controller_faults, drive_faults, store_faults, disks, capacity, scaling, reconnection
+    performance, database, controller_faults, drive_faults, store_faults, disks, capacity, scaling, expansion,
+    reconnection,
 )
 SCENARIOS = {name: scenario for module in MODULES for name, scenario in module.SCENARIOS.items()}
 
