@@ -9,7 +9,7 @@
 namespace vdarray {
 namespace {
 
-constexpr uint8_t kFragmentVersion = 1;
+constexpr uint8_t kFragmentVersion = 2;  // Version 1 has the same layout, and no compressed payloads.
 
 uint32_t compute_fragment_checksum(ByteSpan fragment) {
     return compute_crc32c(fragment.subspan(sizeof(FragmentHeader::checksum)));
@@ -17,10 +17,12 @@ uint32_t compute_fragment_checksum(ByteSpan fragment) {
 
 bool is_well_formed(const FragmentHeader& header) {
     const RecordHeader& record = header.record;
-    return header.version == kFragmentVersion && header.index < kGroupSize && record.operation >= Operation::kWrite &&
-           record.operation <= Operation::kDropVolume && record.get_payload_size() <= kMaxRecordPayload &&
-           record.offset % kSectorSize == 0 && record.length % kSectorSize == 0 && record.sequence > 0 &&
-           record.commit_distance <= record.sequence && record.origin_controller < kControllerCount;
+    return header.version >= (record.is_compressed() ? 2 : 1) && header.version <= kFragmentVersion &&
+           header.index < kGroupSize && record.operation >= Operation::kWrite &&
+           record.operation <= Operation::kDropVolume && record.get_data_size() <= kMaxRecordPayload &&
+           record.get_payload_size() <= record.get_data_size() && record.offset % kSectorSize == 0 &&
+           record.length % kSectorSize == 0 && record.sequence > 0 && record.commit_distance <= record.sequence &&
+           record.origin_controller < kControllerCount;
 }
 
 std::array<ErasureCode::Piece, kDataFragmentCount> split_payload(const Buffer& payload) {

@@ -10,6 +10,8 @@ namespace vdarray {
 
 enum class Operation : uint8_t { kWrite = 1, kZeroRange = 2, kDropVolume = 3 };
 
+constexpr size_t kCompressedUnitSize = 16;
+
 // Sent and stored as it is laid out in memory. `offset` and `length` are in bytes and are multiples of kSectorSize.
 // The origin members identify one write across retries: its controller has answered every piece of the session below
 // `origin_piece - origin_open_piece_span`.
@@ -17,11 +19,12 @@ struct RecordHeader {
     Epoch epoch;
     Sequence sequence = 0;
     uint64_t offset = 0;
-    uint64_t length = 0;
+    uint64_t length : 52 = 0;
+    uint64_t compressed_unit_count : 12 = 0;  // The payload's size in kCompressedUnitSize, or 0 if it is uncompressed.
     uint64_t origin_session = 0;
     uint64_t origin_piece = 0;
     VolumeId volume = 0;
-    uint32_t payload_checksum = 0;  // CRC32C of the whole payload.
+    uint32_t payload_checksum = 0;  // CRC32C of the whole payload, after compression.
     ShardId shard = 0;
     uint16_t commit_distance = 0;  // `sequence` minus the highest sequence committed when the record was created.
     uint16_t origin_open_piece_span = 0;
@@ -29,7 +32,13 @@ struct RecordHeader {
     Operation operation = Operation::kWrite;
 
     Sequence get_commit_sequence() const { return sequence - commit_distance; }
-    size_t get_payload_size() const { return operation == Operation::kWrite ? length : 0; }
+    bool is_compressed() const { return compressed_unit_count > 0; }
+    // The bytes that the host wrote.
+    size_t get_data_size() const { return operation == Operation::kWrite ? length : 0; }
+    // The bytes that are logged.
+    size_t get_payload_size() const {
+        return is_compressed() ? compressed_unit_count * kCompressedUnitSize : get_data_size();
+    }
 };
 static_assert(sizeof(RecordHeader) == 64);
 

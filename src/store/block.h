@@ -52,7 +52,7 @@ struct VolumeRange {
 
 // A whole block in memory that the caller keeps alive.
 struct BlockView {
-    ByteSpan data;                     // kBlockSize bytes.
+    ByteSpan data;                     // Compressed if it is shorter than kBlockSize.
     std::optional<uint32_t> checksum;  // CRC32C of `data`, if the source knew it.
 };
 

@@ -1,9 +1,10 @@
 #include "store/memtable.h"
 
 #include <algorithm>
-#include <bit>
 
+#include "common/assert.h"
 #include "common/bytes.h"
+#include "format/compression.h"
 
 namespace vdarray {
 namespace {
@@ -13,6 +14,10 @@ constexpr size_t kMaxBlocksPerRecord = kMaxRecordPayload / kBlockSize + 1;
 VolumeRange get_record_range(const RecordHeader& header) {
     if (header.operation == Operation::kDropVolume) return {header.volume, 0, kMaxAddressableVolumeSize};
     return {header.volume, header.offset, header.length};
+}
+
+size_t get_block_index(const RecordHeader& header, BlockKey key) {
+    return key - make_block_key(header.volume, header.offset);
 }
 
 size_t get_missing_size(const Record& record) { return record.header.get_payload_size() - record.payload.size(); }
@@ -33,8 +38,9 @@ void Memtable::add_record(Record added_record) {
     const Record& record = record_chunks_.back().emplace_back(std::move(added_record));
     const RecordNumber number = ++record_count_;
     if (number == 1) first_sequence_ = record.header.sequence;
-    payload_bytes_ += record.header.get_payload_size();
-    size_ += sizeof(Record) + record.header.get_payload_size();
+    payload_bytes_ += record.header.get_data_size();
+    size_ += sizeof(Record) +
+             std::max(record.header.get_payload_size(), record.header.get_data_size() / kMaxCompressionRatio);
     if (get_missing_size(record) > 0) ++missing_payload_count_;
 
     const VolumeRange range = get_record_range(record.header);
@@ -114,9 +120,15 @@ void Memtable::fill_block(BlockKey key, BlockImage& image, std::vector<Sequence>
 
 void Memtable::fill_from_record(BlockKey key, const Record& record, SectorMask sectors, BlockImage& image) const {
     if (record.payload.empty()) return image.fill_zeros(sectors);
-    const size_t first_sector = std::countr_zero(sectors);
-    const size_t offset = get_block_offset(key) + first_sector * kSectorSize - record.header.offset;
-    image.fill_sectors(sectors, record.payload.get_slice(offset, record.payload.size() - offset), first_sector);
+    const size_t block_index = get_block_index(record.header, key);
+    const PayloadPart part = get_payload_part(record, block_index);
+    if (!part.is_compressed) {
+        const size_t first_sector = block_index == 0 ? record.header.offset % kBlockSize / kSectorSize : 0;
+        return image.fill_sectors(sectors, record.payload.get_slice(part.offset, part.size), first_sector);
+    }
+    const Result<Buffer> block = decompress_block(ByteSpan(record.payload).subspan(part.offset, part.size));
+    ASSERT_INVARIANT(block.ok(), "record sequence={}: {}", record.header.sequence, get_message(block.status()));
+    image.fill_sectors(sectors, *block);
 }
 
 std::optional<BlockView> Memtable::find_whole_block(BlockKey key) const {
@@ -125,10 +137,11 @@ std::optional<BlockView> Memtable::find_whole_block(BlockKey key) const {
     const RecordNumber number = block->second.front();
     if (number <= find_discard(key) || std::ranges::count(block->second, number) < std::ssize(block->second))
         return std::nullopt;
-    const auto& [header, payload] = get_record(number);
-    if (payload.empty()) return std::nullopt;
-    return BlockView{ByteSpan(payload).subspan(get_block_offset(key) - header.offset, kBlockSize),
-                     payload.size() == kBlockSize ? std::optional(header.payload_checksum) : std::nullopt};
+    const Record& record = get_record(number);
+    if (record.payload.empty()) return std::nullopt;
+    const PayloadPart part = get_payload_part(record, get_block_index(record.header, key));
+    return BlockView{ByteSpan(record.payload).subspan(part.offset, part.size),
+                     part.size == record.payload.size() ? std::optional(record.header.payload_checksum) : std::nullopt};
 }
 
 void Memtable::prefetch_records() const {

@@ -14,6 +14,9 @@ namespace vdarray {
 // without its payload. Once it is frozen and has every payload, a memtable never changes and any thread may read it.
 class Memtable {
 public:
+    // A record that compresses better counts as if it had this ratio, which bounds the memory of the indexes.
+    static constexpr size_t kMaxCompressionRatio = 4;
+
     struct Limits {
         size_t block_count = 0;
         uint64_t size = 0;
@@ -49,8 +52,8 @@ public:
     Sequence get_first_sequence() const { return first_sequence_; }
     Sequence get_last_sequence() const { return first_sequence_ + record_count_ - 1; }
     Instant get_creation_time() const { return creation_time_; }
-    uint64_t get_size() const { return size_; }  // Payloads and per-record overhead.
-    uint64_t get_payload_bytes() const { return payload_bytes_; }
+    uint64_t get_size() const { return size_; }                    // Payloads and per-record overhead.
+    uint64_t get_payload_bytes() const { return payload_bytes_; }  // Before compression.
     uint64_t get_discarded_block_count() const { return discarded_block_count_; }
 
 private:

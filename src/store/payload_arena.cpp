@@ -2,6 +2,8 @@
 
 #include <emmintrin.h>
 
+#include "common/bytes.h"
+
 namespace vdarray {
 namespace {
 
@@ -22,14 +24,14 @@ void copy_bypassing_cache(ByteSpan source, uint8_t* destination) {
 
 Buffer PayloadArena::store_payload(Buffer payload) {
     const size_t size = payload.size();
-    if (size == 0 || size > kMaxCopiedPayloadSize || size % kSectorSize != 0) return payload;
+    if (size == 0 || size > kMaxCopiedPayloadSize || size % sizeof(__m128i) != 0) return payload;
     if (used_size_ + size > slab_.size()) {
         slab_ = Buffer::allocate(kSlabSize);
         used_size_ = 0;
     }
     Buffer copy = slab_.get_slice(used_size_, size);
     copy_bypassing_cache(payload, copy.data());
-    used_size_ += size;
+    used_size_ += round_up(size, kCacheLineSize);
     return copy;
 }
 

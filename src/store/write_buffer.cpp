@@ -10,7 +10,6 @@ namespace {
 constexpr size_t kMinMemtableCount = 3;  // One fills while two are flushed.
 // A memtable that overflows its segment causes a nearly empty second one, so the ratio is used with a margin.
 constexpr double kCompressionRatioMargin = 0.92;
-constexpr double kMaxCompressionRatio = 4;
 
 // Multiples of a shard's share.
 constexpr double kMinCapacityScale = 0.25;
@@ -52,8 +51,8 @@ WriteBuffer::WriteBuffer(const StoreOptions& options, JobRunner& jobs)
 WriteBuffer::~WriteBuffer() { jobs_.dispose_value(std::move(memtables_)); }
 
 void WriteBuffer::set_compression_ratio(double ratio) {
-    limits_.block_count =
-        segment_block_capacity_ * std::clamp(kCompressionRatioMargin * ratio, 1.0, kMaxCompressionRatio);
+    limits_.block_count = segment_block_capacity_ *
+                          std::clamp<double>(kCompressionRatioMargin * ratio, 1, Memtable::kMaxCompressionRatio);
     // Overwrites add no blocks but still occupy memory and the log, so they too must lead to a flush.
     limits_.size = std::min(2 * limits_.block_count * kBlockSize, capacity_ / kMinMemtableCount);
 }

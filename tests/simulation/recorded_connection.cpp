@@ -10,7 +10,7 @@ VolumeRecord::VolumeRecord(RunContext& run_context, StallMonitor& monitor, Volum
     : context(run_context),
       stall_monitor(monitor),
       volume(std::move(catalog_entry)),
-      history(context.simulation.get_scheduler(), volume.id),
+      history(context.simulation.get_scheduler(), volume.id, context.tunables.workload.is_compressible),
       fenced_history(context.simulation.get_scheduler(), ~uint64_t{volume.id}) {}
 
 RecordedConnection::RecordedConnection(VolumeRecord& record, ControllerIndex controller,

@@ -14,7 +14,7 @@ class PrefixChecker {
 public:
     PrefixChecker(const VolumeRecord& record, uint64_t offset, ByteSpan image)
         : operations_(record.history.get_operations()), offset_(offset) {
-        const SectorPattern pattern(record.volume.id);
+        const SectorPattern pattern(record.volume.id, record.context.tunables.workload.is_compressible);
         for (size_t position = 0; position < image.size(); position += kSectorSize) {
             tags_.push_back(pattern.decode_tag(offset + position, image.subspan(position)));
         }

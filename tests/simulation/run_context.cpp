@@ -8,8 +8,9 @@ namespace {
 // About 100 times what an ordinary run needs.
 constexpr uint64_t kMaxEventCount = 30'000'000;
 
-Tunables make_tunables(SimulationRandom& random, const RunContext::TunablesEditor& edit_tunables) {
+Tunables make_tunables(uint64_t seed, SimulationRandom& random, const RunContext::TunablesEditor& edit_tunables) {
     Tunables tunables = generate_tunables(random);
+    tunables.workload.is_compressible = seed % 4 == 0;
     if (edit_tunables) edit_tunables(tunables);
     return tunables;
 }
@@ -17,7 +18,7 @@ Tunables make_tunables(SimulationRandom& random, const RunContext::TunablesEdito
 }  // namespace
 
 RunContext::RunContext(uint64_t seed, const TunablesEditor& edit_tunables)
-    : simulation(seed), tunables(make_tunables(random, edit_tunables)) {
+    : simulation(seed), tunables(make_tunables(seed, random, edit_tunables)) {
     network.options = tunables.network;
     simulation.get_bucket().latency = tunables.bucket_latency;
     simulation.get_bucket().page_size = tunables.listing_page_size;

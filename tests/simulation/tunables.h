@@ -23,7 +23,8 @@ struct WorkloadOptions {
     double zero_probability = 0;
     double large_probability = 0;
     double generation_probability = 0;  // That a host identifies itself with a client id and generation.
-    bool uses_nvme = false;             // Instead of NBD. Only then do shards move between controllers for load.
+    bool is_compressible = false;
+    bool uses_nvme = false;  // Instead of NBD. Only then do shards move between controllers for load.
 };
 
 struct Tunables {

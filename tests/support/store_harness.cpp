@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/checksum.h"
+#include "format/compression.h"
 
 namespace vdarray {
 namespace {
@@ -201,7 +202,9 @@ void StoreHarness::apply_record(Operation operation, VolumeId volume, uint64_t o
                               .volume = volume,
                               .payload_checksum = compute_crc32c(payload),
                               .operation = operation};
-    get_store().apply(state_.unflushed_records.emplace_back(Record{header, std::move(payload)}));
+    Record& record = state_.unflushed_records.emplace_back(Record{header, std::move(payload)});
+    compress_record(record);
+    get_store().apply(record);
 }
 
 Result<Buffer> StoreHarness::read(VolumeId volume, uint64_t offset, uint32_t length) {

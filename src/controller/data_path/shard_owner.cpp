@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "common/mutation.h"
+#include "format/compression.h"
 
 namespace vdarray {
 namespace {
@@ -124,7 +125,9 @@ bool ShardOwner::try_to_admit(Piece& piece) {
         // This check must be where the order of writes is decided.
         const uint64_t token = writers_.admit_write(piece.request.volume, piece.request.writer);
         if (token == 0 || !is_rule_enabled(Rule::kHoldAbandonedWrite)) {
-            log_.get_queue().append({header, std::move(piece.request.data)});
+            Record record{header, std::move(piece.request.data)};
+            compress_record(record);
+            log_.get_queue().append(std::move(record));
             return true;
         }
         result = {.status = IoStatus::kNeedsProof, .proof_token = token};

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/checksum.h"
+#include "format/compression.h"
 #include "support/test_data.h"
 
 namespace vdarray {
@@ -37,6 +38,29 @@ TEST(RecordTest, AnyTwoFragmentsRestoreThePayload) {
                 if (decoded) EXPECT_TRUE(std::ranges::equal(decoded->payload, record.payload));
             }
         }
+    }
+}
+
+TEST(RecordTest, ParityFragmentsRestoreACompressedPayload) {
+    for (const size_t random_size : {0, 1000, 2001}) {
+        Record record = make_record(kBlockSize);
+        std::fill(record.payload.begin() + random_size, record.payload.end(), 0);
+        compress_record(record);
+        ASSERT_TRUE(record.header.is_compressed());
+        const auto fragments = make_fragments(record);
+        const auto decoded = decode_record(*parse_buffer(fragments[6]), *parse_buffer(fragments[2]));
+        ASSERT_TRUE(decoded.has_value());
+        EXPECT_TRUE(std::ranges::equal(decoded->payload, record.payload));
+    }
+}
+
+TEST(RecordTest, AcceptsOnlyVersions1And2) {
+    const Buffer fragment = make_fragments(make_record(kBlockSize))[3];
+    for (const uint8_t version : {0, 1, 2, 3}) {
+        fragment.data()[offsetof(FragmentHeader, version)] = version;
+        const uint32_t checksum = compute_crc32c(ByteSpan(fragment).subspan(sizeof(checksum)));
+        std::memcpy(fragment.data(), &checksum, sizeof(checksum));
+        EXPECT_EQ(parse_buffer(fragment).has_value(), version == 1 || version == 2);
     }
 }
 
