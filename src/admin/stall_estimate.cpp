@@ -3,7 +3,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "controller/data_path/admission_queue.h"
+#include "controller/data_path/scheduler/rate_limits.h"
 #include "log/shard_log.h"
 
 namespace vdarray {

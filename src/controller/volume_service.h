@@ -72,8 +72,9 @@ struct IoResult {
     std::vector<AllocationExtent> extents;  // For kGetAllocation: a non-empty prefix of the range.
     Buffer data;                            // For kRead.
     ReadVersion version;                    // For a piece of a kRead.
+    uint8_t backpressure = 0;               // For a piece of a mutation: that of the shard, in units of 1 / UINT8_MAX.
 
-    VDARRAY_FIELDS(status, proof_token, extents, version)
+    VDARRAY_FIELDS(status, proof_token, extents, version, backpressure)
 };
 
 using CatalogSnapshot = std::shared_ptr<const Catalog>;

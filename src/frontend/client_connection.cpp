@@ -3,6 +3,7 @@
 #include <isa-l/crc64.h>
 #include <spdlog/spdlog.h>
 
+#include "controller/piece.h"
 #include "frontend/connection_pool.h"
 #include "io/async.h"
 
@@ -11,8 +12,13 @@ namespace {
 
 constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kCatalogRetryInterval = 100ms;
+constexpr BudgetAccount kOutputAccount{std::numeric_limits<VolumeId>::max(), false};
 
 }  // namespace
+
+Reservation make_reservation(const IoRequest& request) {
+    return {{request.volume, is_mutation(request.operation)}, get_data_size(request)};
+}
 
 uint64_t hash_host_name(std::string_view name) {
     return std::max<uint64_t>(crc64_ecma_refl(0, get_text_bytes(name).data(), name.size()), 1);
@@ -125,11 +131,13 @@ void ClientConnection::send_buffer(Buffer buffer) {
     if (is_open_) stream_->send_buffer(std::move(buffer));
 }
 
-bool ClientConnection::try_reserve(size_t data_size) { return is_open_ && pool_.try_charge(*this, data_size); }
+bool ClientConnection::try_reserve(const Reservation& reservation) {
+    return is_open_ && pool_.try_charge(*this, reservation);
+}
 
-void ClientConnection::release_reservation(size_t data_size) {
+void ClientConnection::release_reservation(const Reservation& reservation) {
     if (!stream_) return;
-    pool_.adjust_charge(*this, ConnectionPool::get_request_charge(data_size), 0);
+    pool_.remove_charge(*this, reservation.account, reservation.get_charge());
     update_output_charge();
 }
 
@@ -142,13 +150,19 @@ void ClientConnection::on_drain() {
 void ClientConnection::update_output_charge() {
     const size_t queued_size = stream_->get_queued_bytes();
     const size_t charge = queued_size > kDrainThreshold ? queued_size : 0;
-    if (charge != output_charge_) pool_.adjust_charge(*this, std::exchange(output_charge_, charge), charge);
+    if (charge > output_charge_) pool_.add_charge(*this, kOutputAccount, charge - output_charge_);
+    if (charge < output_charge_) pool_.remove_charge(*this, kOutputAccount, output_charge_ - charge);
+    output_charge_ = charge;
 }
 
 // A connection is stalled if it holds memory that only its client can release.
 void ClientConnection::close_if_stalled() {
     if (std::exchange(has_progressed_, false) || submitted_count_ > 0) return;
-    if (charge_ > ConnectionPool::kGuaranteedCharge) {
+    const auto is_needed_by_others = [this](const auto& entry) {
+        const auto& [account, charge] = entry;
+        return charge > kGuaranteedCharge && is_budget_exhausted(pool_.charges_, account, kMaxTransferSize);
+    };
+    if (std::ranges::any_of(charges_.get_charges(), is_needed_by_others)) {
         close_with_reason("it holds buffers that other clients need, and its client neither sends nor reads");
     }
 }

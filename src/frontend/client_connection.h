@@ -2,6 +2,7 @@
 #pragma once
 
 #include "controller/volume_service.h"
+#include "frontend/memory_budget.h"
 #include "frontend/wire.h"
 
 namespace vdarray {
@@ -26,6 +27,8 @@ struct ClientRequest {
     uint64_t tag = 0;
     uint16_t detail = 0;
 };
+
+Reservation make_reservation(const IoRequest& request);
 
 // Returns WriterIdentity::host for a host NQN or an NBD client id.
 uint64_t hash_host_name(std::string_view name);
@@ -72,10 +75,10 @@ protected:
     // Closes the connection after `timeout`, unless this is called again. A `timeout` of zero only cancels.
     void set_timeout(Duration timeout, std::string_view reason);
 
-    // Charges one request with `data_size` bytes of payload to this connection and its worker, if both have room.
-    bool try_reserve(size_t data_size);
+    // Charges one request to this connection and its worker, if both have room.
+    bool try_reserve(const Reservation& reservation);
     // Call after sending the reply, which stays charged while it is queued.
-    void release_reservation(size_t data_size);
+    void release_reservation(const Reservation& reservation);
 
     void submit(ClientRequest request);
     // Otherwise close() cancels the submitted requests, as a client that reconnects sends them again.
@@ -125,7 +128,7 @@ private:
     bool is_stream_paused_ = false;
     bool is_consuming_input_ = false;
 
-    size_t charge_ = 0;  // Reservations and output_charge_.
+    ChargeTable charges_;  // Reservations and output_charge_.
     size_t output_charge_ = 0;
     size_t submitted_count_ = 0;
     bool keeps_requests_after_close_ = false;

@@ -44,12 +44,14 @@ void ConnectionPool::close_connection(ConnectionId id) {
 }
 
 void ConnectionPool::remove_connection(ClientConnection& connection) {
-    adjust_charge(connection, connection.charge_, 0);
+    for (const auto& [account, charge] : connection.charges_.get_charges()) charges_.remove_charge(account, charge);
+    schedule_wake_up();
     std::set<ShardId> shards;
     for (size_t index = 0; connection.submitted_count_ > 0 && index < requests_.size(); ++index) {
         if (requests_[index].connection != &connection) continue;
         requests_[index].connection = nullptr;
-        charge_ += get_request_charge(get_data_size(requests_[index].request.io));
+        const Reservation reservation = make_reservation(requests_[index].request.io);
+        charges_.add_charge(reservation.account, reservation.get_charge());
         --connection.submitted_count_;
         if (!connection.keeps_requests_after_close_) shards.insert(requests_[index].request.io.shard);
     }
@@ -73,33 +75,40 @@ void ConnectionPool::reset() {
     requests_.clear();
     free_request_indexes_.clear();
     for_each_connection(&ClientConnection::close);
-    charge_ = 0;
+    charges_ = {};
 }
 
 void ConnectionPool::notify_topology_change() { for_each_connection(&ClientConnection::on_topology_change); }
 
-bool ConnectionPool::try_charge(ClientConnection& connection, size_t data_size) {
-    const size_t charge = get_request_charge(data_size);
-    const bool is_worker_full = charge_ >= kMaxWorkerCharge;
-    const bool has_room = !is_worker_full && connection.charge_ < kMaxConnectionCharge;
-    if (has_room || connection.charge_ + charge <= kGuaranteedCharge) {
-        adjust_charge(connection, 0, charge);
+bool ConnectionPool::try_charge(ClientConnection& connection, const Reservation& reservation) {
+    const BudgetAccount account = reservation.account;
+    const size_t charge = reservation.get_charge();
+    const ChargeTable& own_charges = connection.charges_;
+    if (own_charges.get_direction_charge(account) + connection.output_charge_ + charge <= kGuaranteedCharge ||
+        (own_charges.get_charge(account) + connection.output_charge_ < kMaxConnectionCharge &&
+         !is_budget_exhausted(charges_, account, charge))) {
+        add_charge(connection, account, charge);
         return true;
     }
     if (!std::exchange(connection.is_waiting_for_budget_, true)) waiting_connections_.push_back(connection.id_);
-    if (is_worker_full && !stall_timer_.is_pending()) {
+    if (!stall_timer_.is_pending()) {
         stall_timer_.start(kStallCheckInterval, [this] {
-            if (charge_ >= kMaxWorkerCharge) for_each_connection(&ClientConnection::close_if_stalled);
+            if (!waiting_connections_.empty()) for_each_connection(&ClientConnection::close_if_stalled);
             schedule_wake_up();
         });
     }
     return false;
 }
 
-void ConnectionPool::adjust_charge(ClientConnection& connection, size_t removed, size_t added) {
-    connection.charge_ += added - removed;
-    charge_ += added - removed;
-    if (removed > added) schedule_wake_up();
+void ConnectionPool::add_charge(ClientConnection& connection, BudgetAccount account, size_t charge) {
+    connection.charges_.add_charge(account, charge);
+    charges_.add_charge(account, charge);
+}
+
+void ConnectionPool::remove_charge(ClientConnection& connection, BudgetAccount account, size_t charge) {
+    connection.charges_.remove_charge(account, charge);
+    charges_.remove_charge(account, charge);
+    schedule_wake_up();
 }
 
 void ConnectionPool::schedule_wake_up() {
@@ -139,7 +148,8 @@ void ConnectionPool::complete_request(uint32_t index, IoResult result) {
     ClientRequest request = std::move(requests_[index].request);
     free_request_indexes_.push_back(index);
     if (connection != nullptr) return connection->handle_result(std::move(request), std::move(result));
-    charge_ -= get_request_charge(get_data_size(request.io));
+    const Reservation reservation = make_reservation(request.io);
+    charges_.remove_charge(reservation.account, reservation.get_charge());
     schedule_wake_up();
 }
 

@@ -10,15 +10,7 @@ namespace vdarray {
 class ConnectionPool {
 public:
     static constexpr size_t kMaxConnectionCount = 16384;
-    // A request is charged its payload and a fixed amount, so each limit bounds both bytes and request counts. A limit
-    // can be exceeded by one request.
-    static constexpr size_t kMaxConnectionCharge = 32 * kMiB;
-    static constexpr size_t kMaxWorkerCharge = 256 * kMiB;
-    // Available to each connection even when others have exhausted kMaxWorkerCharge.
-    static constexpr size_t kGuaranteedCharge = 128 * kKiB;
     static constexpr Duration kStallCheckInterval = 5s;
-
-    static constexpr size_t get_request_charge(size_t data_size) { return data_size + 4 * kKiB; }
 
     ConnectionPool(const FrontendWorker& worker, std::string_view protocol);
 
@@ -56,8 +48,9 @@ private:
     void remove_connection(ClientConnection& connection);
     void for_each_connection(void (ClientConnection::*method)());
 
-    bool try_charge(ClientConnection& connection, size_t data_size);
-    void adjust_charge(ClientConnection& connection, size_t removed, size_t added);
+    bool try_charge(ClientConnection& connection, const Reservation& reservation);
+    void add_charge(ClientConnection& connection, BudgetAccount account, size_t charge);
+    void remove_charge(ClientConnection& connection, BudgetAccount account, size_t charge);
     void schedule_wake_up();
     void wake_waiting_connections();
 
@@ -73,7 +66,7 @@ private:
     std::vector<SubmittedRequest> requests_;
     std::vector<uint32_t> free_request_indexes_;
 
-    size_t charge_ = 0;  // Of all connections, and of the submitted requests of closed ones.
+    ChargeTable charges_;  // Of all connections, and of the submitted requests of closed ones.
     std::vector<ConnectionId> waiting_connections_;
     bool is_wake_up_scheduled_ = false;
     Timer stall_timer_;

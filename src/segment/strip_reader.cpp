@@ -247,7 +247,7 @@ Task<Result<Buffer>> StripReader::read_strip(SegmentKeys keys, Lineage lineage, 
 }
 
 Duration StripReader::get_hedge_delay(uint64_t size) const {
-    return std::max(min_hedge_delay_, kHedgeDelayFactor * median_latency_) + kTransferTimePerByte * size;
+    return std::max(min_hedge_delay_ + 0ns, kHedgeDelayFactor * median_latency_) + kTransferTimePerByte * size;
 }
 
 void StripReader::record_latency(Duration latency, uint64_t size) {

@@ -9,6 +9,7 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kRootBackupDelay = 2s;
+constexpr Duration kAdmissionRetryInterval = 5ms;
 constexpr size_t kHeadersPerRead = 2048;
 
 // The tails of all of a group's shards must fit in the part of a log device that is reserved for repair.
@@ -54,7 +55,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
       next_header_sequence_(shard.holders.first_sequence),
       max_write_hold_(options.config.array.failure_timeout / 2),
       write_hold_(executor_),
-      admission_(executor_, *this),
+      admission_timer_(executor_),
       log_({options.runtime, options.batcher, options.takeover,
             compute_window_size(options.config, *catalog_, options.batcher.get_drives()), kRootBackupDelay},
            std::move(shard), *this),
@@ -94,14 +95,27 @@ void ShardOwner::submit(Piece piece) {
         tasks_.spawn(serve_read(std::move(piece)));
     } else if (piece.is_retry && is_replaying_headers_) {
         deferred_retries_.push_back(std::move(piece));
-    } else {
-        admission_.submit(std::move(piece));
+    } else if (!waiting_pieces_.empty() || !try_to_admit(piece)) {
+        waiting_pieces_.push_back(std::move(piece));
+        admit_waiting_pieces();
     }
 }
 
 void ShardOwner::discard_waiting_pieces(ControllerIndex controller) {
-    std::erase_if(deferred_retries_, [controller](const Piece& piece) { return piece.id.controller == controller; });
-    admission_.discard_pieces(controller);
+    const auto is_discarded = [controller](const Piece& piece) { return piece.id.controller == controller; };
+    std::erase_if(deferred_retries_, is_discarded);
+    std::erase_if(waiting_pieces_, is_discarded);
+}
+
+void ShardOwner::admit_waiting_pieces() {
+    while (!waiting_pieces_.empty() && try_to_admit(waiting_pieces_.front())) waiting_pieces_.pop_front();
+    if (waiting_pieces_.empty() || admission_timer_.is_pending()) return;
+    admission_timer_.start(kAdmissionRetryInterval, [this] { admit_waiting_pieces(); });
+}
+
+void ShardOwner::report_mutation_result(const PieceId& id, IoResult result) {
+    result.backpressure = static_cast<uint8_t>(get_backpressure() * UINT8_MAX);
+    listener_.on_piece_result(id, std::move(result));
 }
 
 Task<> ShardOwner::empty_log() {
@@ -118,6 +132,7 @@ double ShardOwner::get_backpressure() const {
 }
 
 bool ShardOwner::try_to_admit(Piece& piece) {
+    if (get_backpressure() >= 1) return false;
     std::optional<IoResult> result = find_early_result(piece);
     if (!result) {
         const RecordHeader header = make_header(piece);
@@ -166,8 +181,8 @@ void ShardOwner::on_commit(Record record) {
     }
     crossing_writes_.add_record(header);
     store_->apply(std::move(record));
-    admission_.resume_admission();
-    listener_.on_piece_result(
+    admit_waiting_pieces();
+    report_mutation_result(
         {header.origin_controller, header.origin_session, header.shard, header.epoch, true, header.origin_piece}, {});
 }
 
@@ -177,7 +192,9 @@ Task<> ShardOwner::serve_read(Piece piece) {
     IoResult result;
     if (request.operation == IoOperation::kRead) {
         const Sequence start_sequence = crossing_writes_.get_last_sequence();
-        Result<Buffer> data = co_await store_->read(request.volume, request.offset, request.length);
+        Result<Buffer> data =
+            co_await store_->read(request.volume, request.offset, request.length,
+                                  piece.is_backlogged ? TrafficClass::kBulk : TrafficClass::kLowLatency);
         if (!data.ok()) failed_reads_.add_read(*store_, request.volume, request.offset, request.length);
         result = data.ok() ? IoResult{.data = *std::move(data)} : IoResult{IoStatus::kDataLoss};
         result.version = crossing_writes_.get_read_version(request, start_sequence);
@@ -199,7 +216,7 @@ Task<> ShardOwner::serve_read(Piece piece) {
 Task<> ShardOwner::deliver_early_results() {
     while (true) {
         while (early_results_.empty()) co_await early_result_added_.wait();
-        for (auto& [id, result] : std::exchange(early_results_, {})) listener_.on_piece_result(id, std::move(result));
+        for (auto& [id, result] : std::exchange(early_results_, {})) report_mutation_result(id, std::move(result));
     }
 }
 

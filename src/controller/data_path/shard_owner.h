@@ -3,7 +3,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "controller/data_path/admission_queue.h"
 #include "controller/data_path/applied_piece_table.h"
 #include "controller/data_path/failed_reads.h"
 #include "controller/data_path/load_meter.h"
@@ -14,7 +13,7 @@
 
 namespace vdarray {
 
-class ShardOwner final : ShardLog::Listener, StoreLog, AdmissionQueue::Listener {
+class ShardOwner final : ShardLog::Listener, StoreLog {
 public:
     class Listener {
     public:
@@ -64,9 +63,12 @@ private:
     bool is_nearly_full() const override { return log_.get_backpressure() > 0; }
     bool is_segment_held(const SegmentId& segment) const override { return holds_->is_segment_held(segment); }
 
-    double get_backpressure() const override;
-    bool try_to_admit(Piece& piece) override;
-
+    // Between 0 and 1. The routers' schedulers apply it as a rate limit. At 1, nothing is admitted.
+    double get_backpressure() const;
+    // Returns false, and leaves `piece` unchanged, if it has to wait.
+    bool try_to_admit(Piece& piece);
+    void admit_waiting_pieces();
+    void report_mutation_result(const PieceId& id, IoResult result);
     void finish_header_replay();
     std::optional<IoResult> find_early_result(const Piece& piece) const;
     bool is_volume_deleted(VolumeId volume) const;
@@ -91,8 +93,9 @@ private:
     std::vector<Piece> deferred_retries_;
 
     Duration max_write_hold_;
-    Timer write_hold_;  // Pending while writes are held.
-    AdmissionQueue admission_;
+    Timer write_hold_;                  // Pending while writes are held.
+    std::deque<Piece> waiting_pieces_;  // For room in the log. Each router bounds its open pieces.
+    Timer admission_timer_;
     std::vector<std::pair<PieceId, IoResult>> early_results_;  // Of pieces that need no record.
     Condition early_result_added_;
 

@@ -1,17 +1,14 @@
 // Holds the requests that this controller's clients sent for one shard, until the shard's owner has answered them.
 //
-// It splits requests into pieces, takes turns between volumes, bounds what is open at the owner, and sends every open
-// piece again to each new owner. Requests for a local owner take the same path as forwarded ones.
+// It numbers the pieces that the scheduler starts, joins their results, and sends every open piece again to each new
+// owner. Requests for a local owner take the same path as forwarded ones.
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/node_hash_map.h>
-#include <absl/functional/function_ref.h>
 
 #include <deque>
 
-#include "controller/data_path/split_read.h"
-#include "controller/piece.h"
+#include "controller/data_path/scheduler/request_scheduler.h"
 
 namespace vdarray {
 
@@ -23,67 +20,45 @@ public:
         // Delivers `piece` to the owner with epoch `piece.id.epoch`, or drops it if that owner is gone.
         // Must not call the router.
         virtual void send_piece(Piece piece) = 0;
-        // Returns when a piece of a bulk request may start. If that is later, calls resume_requests then.
-        virtual Instant reserve_bulk_start_time(size_t piece_size) = 0;
-        // If this returns false, calls resume_requests later.
-        virtual bool can_start_read() const = 0;
         virtual void on_request_complete(const IoRequest& request, Duration latency) = 0;
     };
 
-    ShardRouter(const Runtime& runtime, ControllerIndex controller, Listener& listener);
+    ShardRouter(const Runtime& runtime, ControllerIndex controller, RequestScheduler& scheduler, Listener& listener);
 
     void submit(IoRequest request, Callback<IoResult> on_complete);
     // Completes the requests of which no piece has started.
     void cancel_requests(ConnectionId connection);
-    // Frees the queues that are not in use, among them those of deleted volumes.
-    void remove_idle_volumes();
     // Ignored unless `epoch` is higher than the current owner's.
     void set_owner(Epoch epoch);
     Epoch get_owner() const { return owner_epoch_; }
     void complete_piece(const PieceId& id, IoResult result);
-    void resume_requests();
 
-    // Afterwards only the thread of `executor` may use the router. Passes each open request's callback to
-    // `wrap_callback`.
-    using CallbackWrapper = absl::FunctionRef<Callback<IoResult>(Callback<IoResult>)>;
-    void prepare_transfer(Executor& executor, Listener& listener, CallbackWrapper wrap_callback);
+    // Removes the router's requests from the scheduler, and returns all that are unanswered. The router may then be
+    // destroyed, or passed to another thread, which calls join_worker.
+    std::vector<RoutedRequest*> leave_worker();
+    void join_worker(Executor& executor, RequestScheduler& scheduler, Listener& listener);
+
+    // The rest is for RequestScheduler.
+    // Between 0 and 1, as of the owner's last result.
+    double get_backpressure() const { return static_cast<double>(backpressure_) / UINT8_MAX; }
+    // If this returns false, a piece in that direction is open.
+    bool can_start_piece(bool is_mutation, uint64_t flow_open_cost) const;
+    // Sends the next piece of `request`.
+    void start_piece(const std::shared_ptr<RoutedRequest>& request, PieceCharge charge);
 
 private:
-    struct ClientRequest {
-        IoRequest request;
-        Callback<IoResult> on_complete;
-        Instant arrival_time;
-        IoResult result;
-        uint32_t piece_count = 0;
-        uint32_t started_count = 0;
-        uint32_t completed_count = 0;
-        std::vector<bool> applied_pieces;       // For a write of several pieces.
-        std::unique_ptr<SplitRead> split_read;  // For a read of several pieces. The counts are of its round.
-
-        SplitRead::Range get_piece_range(uint32_t index) const;
-    };
-    struct VolumeQueue {
-        std::deque<std::shared_ptr<ClientRequest>> requests;  // Those with pieces that have not started.
-        uint64_t open_size = 0;
-        std::deque<Instant> start_times;         // One per open piece. Any answer removes the oldest.
-        std::optional<Instant> bulk_start_time;  // Reserved for the next piece.
-    };
     struct OpenPiece {
-        std::shared_ptr<ClientRequest> parent;  // Null once answered.
-        VolumeQueue* queue = nullptr;
+        std::shared_ptr<RoutedRequest> parent;  // Null once answered.
+        PieceCharge charge;
         uint32_t index = 0;
-        uint32_t size = 0;
         bool was_sent = false;
     };
     // Mutations and reads have separate lanes, so that reads continue while writes are stalled.
     struct Lane {
         bool is_mutation = false;
-        uint64_t window_size = 0;
-        absl::node_hash_map<VolumeId, VolumeQueue> volumes;
-        std::deque<VolumeQueue*> backlogged_volumes;
         std::deque<OpenPiece> pieces;  // From `first_number` upward.
         uint64_t first_number = 0;
-        uint64_t open_size = 0;
+        uint64_t charged_cost = 0;
     };
     // A write that needs a proof after some of its pieces were applied. Those must not be applied again.
     struct PartialWrite {
@@ -91,25 +66,24 @@ private:
         std::vector<bool> applied_pieces;
     };
 
-    static VolumeQueue& get_backlogged_queue(Lane& lane, VolumeId volume);
-    void start_pieces(Lane& lane);
-    bool is_window_closed(const Lane& lane, const VolumeQueue& queue) const;
-    bool try_reserve_next_piece(const Lane& lane, VolumeQueue& queue);
-    void start_next_piece(Lane& lane, VolumeQueue& queue);
+    void release_charge(Lane& lane, OpenPiece& piece, bool should_record_latency);
     void send_piece(Lane& lane, size_t position);
-    static void merge_result(ClientRequest& parent, uint32_t index, IoResult result);
-    bool try_queue_next_read_round(const std::shared_ptr<ClientRequest>& parent);
-    void complete_request(ClientRequest& client_request);
-    void suspend_partial_write(ClientRequest& client_request);
-    void resume_partial_write(ClientRequest& client_request);
+    static void merge_result(RoutedRequest& parent, uint32_t index, IoResult result);
+    bool try_queue_next_read_round(const std::shared_ptr<RoutedRequest>& parent);
+    void complete_request(RoutedRequest& request);
+    void suspend_partial_write(RoutedRequest& request);
+    void resume_partial_write(RoutedRequest& request);
 
     Executor* executor_;
     ControllerIndex controller_;
+    RequestScheduler* scheduler_;
     Listener* listener_;
     uint64_t session_;
     Epoch owner_epoch_;  // Zero until an owner is known.
     Lane mutations_;
     Lane reads_;
+    uint8_t backpressure_ = 0;
+    RequestScheduler::RequestList unscheduled_requests_;  // Between leave_worker and join_worker.
 
     absl::btree_map<uint64_t, PartialWrite> partial_writes_;  // By the token given to the frontend.
     uint64_t next_partial_write_token_;

@@ -7,104 +7,29 @@ Worker::Worker(const Runtime& runtime, const WorkerContext& context, size_t inde
     : runtime_(runtime),
       context_(context),
       index_(index),
-      bulk_pacer_(runtime.executor, [this] { resume_requests(); }),
-      limiter_(runtime.executor,
-               [this](IoRequest request, Callback<IoResult> on_complete) {
-                   const ShardId shard = request.shard;
-                   if (homes_[shard] != index_) return submit_to_home(std::move(request), std::move(on_complete));
-                   get_router(shard).submit(std::move(request), std::move(on_complete));
-               }),
+      routers_(runtime, context, index, *this),
       shards_({runtime,
                context.config,
                {context.controller.index, context.controller.boot_id + static_cast<uint32_t>(index)},
                context.background_threads,
                catalog_,
                *this}),
-      peer_(runtime, context.config, *this),
+      transport_(runtime, context, routers_, shards_),
       gate_(runtime, context.config.array, [this] { return confirm_view(); }),
-      read_timer_(runtime.executor),
       topology_timer_(runtime.executor),
-      tasks_(runtime.executor) {
-    for (size_t shard = 0; shard < homes_.size(); ++shard) homes_[shard] = context.get_initial_home(shard);
-}
+      tasks_(runtime.executor) {}
 
 void Worker::submit(IoRequest request, Callback<IoResult> on_complete) {
-    if (homes_[request.shard] != index_) return submit_to_home(std::move(request), std::move(on_complete));
-    limiter_.submit(std::move(request), std::move(on_complete));
+    routers_.submit(std::move(request), std::move(on_complete));
 }
 
-// Deferred, because the caller can be inside a callback of the router.
-void Worker::cancel_requests(ShardId shard, ConnectionId connection) {
-    runtime_.executor.defer([this, shard, connection] {
-        limiter_.cancel_requests(connection);  // It keeps its requests when their shard moves.
-        run_on_home(shard, [shard, connection](Worker& home) {
-            home.limiter_.cancel_requests(connection);
-            if (home.routers_[shard]) home.routers_[shard]->cancel_requests(connection);
-        });
-    });
-}
-
-// A request or result that crosses a reset is dropped.
-void Worker::submit_to_home(IoRequest request, Callback<IoResult> on_complete) {
-    const ShardId shard = request.shard;
-    run_on_home(shard, [reset_count = reset_count_, request = std::move(request),
-                        on_complete = make_remote_callback(std::move(on_complete))](Worker& home) mutable {
-        if (home.reset_count_ == reset_count) home.limiter_.submit(std::move(request), std::move(on_complete));
-    });
-}
-
-Callback<IoResult> Worker::make_remote_callback(Callback<IoResult> callback) {
-    const uint64_t id = next_remote_callback_id_++;
-    remote_callbacks_.emplace(id, std::move(callback));
-    return [this, id](IoResult result) {
-        runtime_.executor.post([this, id, result = std::move(result)]() mutable {
-            if (auto entry = remote_callbacks_.extract(id)) entry.mapped()(std::move(result));
-        });
-    };
-}
+void Worker::cancel_requests(ShardId shard, ConnectionId connection) { routers_.cancel_requests(shard, connection); }
 
 void Worker::transfer_shard(ShardId shard, Worker& target) {
     shards_.release_without_flush(shard);
-    get_router(shard).prepare_transfer(target.runtime_.executor, target, [this](Callback<IoResult> callback) {
-        return make_remote_callback(std::move(callback));
-    });
-    homes_[shard] = target.index_;
-    target.runtime_.executor.post(
-        [&target, shard, reset_count = reset_count_, router = std::move(routers_[shard])]() mutable {
-            target.homes_[shard] = target.index_;
-            target.shards_.record_epoch({shard, router->get_owner()});
-            if (target.reset_count_ != reset_count) return;
-            target.routers_[shard] = std::move(router);
-            target.routers_[shard]->resume_requests();
-        });
-}
-
-ShardRouter& Worker::get_router(ShardId shard) {
-    std::unique_ptr<ShardRouter>& router = routers_.at(shard);
-    if (!router)
-        router = std::make_unique<ShardRouter>(runtime_, context_.controller.index,
-                                               static_cast<ShardRouter::Listener&>(*this));
-    return *router;
-}
-
-void Worker::count_started_read() {
-    ++started_read_count_;
-    if (can_start_read() || read_timer_.is_pending()) return;
-    read_timer_.start(0ns, [this] {
-        started_read_count_ = 0;
-        resume_requests();
-    });
-}
-
-// The router after the one that reaches the limit on reads comes first next time.
-void Worker::resume_requests() {
-    const ShardId first_shard = next_resumed_shard_;
-    for (size_t step = 0; step < routers_.size(); ++step) {
-        const ShardId shard = (first_shard + step) % routers_.size();
-        if (!routers_[shard]) continue;
-        if (can_start_read()) next_resumed_shard_ = shard + 1;
-        routers_[shard]->resume_requests();
-    }
+    const ShardEpoch last_owner{shard, routers_.get_router(shard).get_owner()};
+    target.runtime_.executor.post([&target, last_owner] { target.shards_.record_epoch(last_owner); });
+    routers_.transfer_router(shard, target.routers_);
 }
 
 void Worker::on_view_superseded(Epoch view) {
@@ -113,8 +38,7 @@ void Worker::on_view_superseded(Epoch view) {
 }
 
 void Worker::on_shard_open(ShardEpoch owner) {
-    if (session_view_ != Epoch{}) peer_.send(ShardAnnouncement{session_view_, owner});
-    get_router(owner.shard).set_owner(owner.epoch);
+    transport_.announce_owner(owner);
     broadcast_locality(owner.shard, true);
 }
 
@@ -141,23 +65,17 @@ Status Worker::open_ports() {
 }
 
 void Worker::reset() {
-    ++reset_count_;
     for (Frontend* frontend : context_.frontends) frontend->reset_clients(index_);
-    session_view_ = {};
     shards_.release_all_without_flush();
-    limiter_.discard_requests();
-    routers_ = {};
-    remote_callbacks_.clear();
+    transport_.set_session({});
+    routers_.reset();
 }
 
 void Worker::set_catalog(CatalogSnapshot catalog) {
     if (catalog_ && catalog->version <= catalog_->version) return;
     catalog_ = std::move(catalog);
-    limiter_.set_limits(*catalog_);
+    routers_.set_volume_limits(*catalog_);
     shards_.visit_owners([](ShardId, ShardOwner& owner) { owner.apply_catalog(); });
-    for (const std::unique_ptr<ShardRouter>& router : routers_) {
-        if (router) router->remove_idle_volumes();
-    }
     notify_frontends();
 }
 
@@ -198,7 +116,7 @@ void Worker::set_pool_space(const PoolSpace& pool) {
 }
 
 WorkerReport Worker::take_report() {
-    WorkerReport report{shards_.get_statuses(), {}, std::exchange(traffic_, {}), peer_.get_channel() != nullptr};
+    WorkerReport report{shards_.get_statuses(), {}, std::exchange(traffic_, {}), transport_.is_linked_to_peer()};
     for (ShardStatus& shard : report.shards) shard.worker = index_;
     for (Frontend* frontend : context_.frontends) {
         if (HostPathList paths = frontend->get_host_paths(index_)) report.host_path_lists.push_back(std::move(paths));

@@ -74,7 +74,7 @@ private:
 
     // The reservation bounds the replies that a client can leave unread.
     void on_budget_available() override {
-        if (try_reserve(0)) spawn(serve_option());
+        if (try_reserve({})) spawn(serve_option());
     }
 
     void expect_option() {
@@ -84,7 +84,7 @@ private:
 
     Task<> serve_option() {
         co_await dispatch_option();
-        release_reservation(0);
+        release_reservation({});
         expect_option();
         resume_input();
     }

@@ -1,5 +1,6 @@
 #include "frontend/nbd/transmission.h"
 
+#include "controller/piece.h"
 #include "frontend/nbd/protocol.h"
 
 namespace vdarray::nbd {
@@ -110,7 +111,9 @@ private:
 
     bool try_start_request() {
         const bool has_payload = error_ == Error::kNone && rules_ && rules_->has_payload;
-        if (!try_reserve(has_payload ? uint32_t{header_.length} : 0)) return false;
+        reservation_ = {{export_.volume, rules_ && is_mutation(rules_->operation)},
+                        has_payload ? uint32_t{header_.length} : 0};
+        if (!try_reserve(reservation_)) return false;
         ++request_count_;
         input_ = Input::kPayload;
         if (header_.command != Command::kWrite) {
@@ -130,7 +133,7 @@ private:
             // A flush succeeds at once, because every acknowledged write is durable.
             const bool returns_data = header_.command == Command::kRead || header_.command == Command::kBlockStatus;
             send_status(header_.cookie, error_, returns_data);
-            return finish_request(0);
+            return finish_request(reservation_);
         }
         submit({.io = {.operation = rules_->operation,
                        .shard = export_.shard,
@@ -157,11 +160,11 @@ private:
         } else {
             send_object(SimpleReply{.cookie = request.tag});
         }
-        finish_request(get_data_size(request.io));
+        finish_request(make_reservation(request.io));
     }
 
-    void finish_request(size_t data_size) {
-        release_reservation(data_size);
+    void finish_request(const Reservation& reservation) {
+        release_reservation(reservation);
         --request_count_;
         leave_if_finished();
     }
@@ -220,6 +223,7 @@ private:
     Request header_;
     std::optional<CommandRules> rules_;
     Error error_ = Error::kNone;
+    Reservation reservation_;
     Buffer payload_;
 };
 

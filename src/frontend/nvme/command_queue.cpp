@@ -9,6 +9,11 @@ Direction get_direction(const Command& command) {
     return static_cast<Direction>((command.opcode == kFabricsOpcode ? command.namespace_id : command.opcode) & 3);
 }
 
+// An admin command is charged as if its opcode were that of an I/O command.
+BudgetAccount get_account(const Command& command) {
+    return {command.namespace_id, static_cast<IoOpcode>(command.opcode) != IoOpcode::kRead};
+}
+
 CommandStatus validate_transfer(const Command& command, uint32_t in_capsule_size) {
     if ((command.flags & kCommandFusedMask) != 0) return CommandStatus::kInvalidField;
     const Direction direction = get_direction(command);
@@ -79,20 +84,24 @@ void CommandQueue::on_pdu_end(bool is_data_intact) {
     if (!is_data_intact) active.transfer_status = CommandStatus::kTransientTransportError;
     if (!is_receiving_capsule_) {
         if (active.missing_size == 0) finish_transfer(receiving_index_);
-    } else if (!commands_awaiting_budget_.empty() || !try_start_command(receiving_index_)) {
-        commands_awaiting_budget_.push_back(receiving_index_);
+        return;
+    }
+    const BudgetAccount account = get_account(active.command);
+    if (commands_awaiting_budget_.contains(account) || !try_start_command(receiving_index_)) {
+        commands_awaiting_budget_[account].push_back(receiving_index_);
     }
 }
 
 void CommandQueue::on_budget_available() {
-    while (!commands_awaiting_budget_.empty() && try_start_command(commands_awaiting_budget_.front())) {
-        commands_awaiting_budget_.pop_front();
+    for (auto& [account, indexes] : commands_awaiting_budget_) {
+        while (!indexes.empty() && try_start_command(indexes.front())) indexes.pop_front();
     }
+    std::erase_if(commands_awaiting_budget_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 bool CommandQueue::try_start_command(CommandIndex index) {
     ActiveCommand& active = commands_[index];
-    if (!try_reserve(active.transfer_size)) return false;
+    if (!try_reserve({get_account(active.command), active.transfer_size})) return false;
     if (get_direction(active.command) == Direction::kToController && active.data.size() < active.transfer_size) {
         active.data = Buffer::allocate(active.transfer_size);
         active.missing_size = active.transfer_size;
@@ -118,7 +127,7 @@ void CommandQueue::discard_command(CommandIndex index) {
     ActiveCommand& active = commands_[index];
     active.data = {};
     free_indexes_.push_back(index);
-    release_reservation(active.transfer_size);
+    release_reservation({get_account(active.command), active.transfer_size});
 }
 
 void CommandQueue::complete_with_data(CommandIndex index, Buffer data) {

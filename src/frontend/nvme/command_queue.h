@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "frontend/nvme/pdu_connection.h"
 
@@ -60,7 +61,7 @@ private:
     uint16_t queue_head_ = 0;
     std::deque<ActiveCommand> commands_;
     std::vector<CommandIndex> free_indexes_;
-    std::deque<CommandIndex> commands_awaiting_budget_;
+    std::map<BudgetAccount, std::deque<CommandIndex>> commands_awaiting_budget_;
 
     // The PDU being received.
     CommandIndex receiving_index_ = 0;

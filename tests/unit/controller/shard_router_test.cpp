@@ -8,11 +8,9 @@
 namespace vdarray {
 namespace {
 
-class ShardRouterTest : public testing::Test, ShardRouter::Listener {
+class ShardRouterTest : public testing::Test, public ShardRouter::Listener {
 protected:
     void send_piece(Piece piece) override { pieces.push_back(std::move(piece)); }
-    Instant reserve_bulk_start_time(size_t /*piece_size*/) override { return bulk_start_time; }
-    bool can_start_read() const override { return pieces.size() < read_limit; }
     void on_request_complete(const IoRequest& /*request*/, Duration /*latency*/) override {}
 
     void submit(IoRequest request) {
@@ -22,12 +20,11 @@ protected:
         return {IoOperation::kWrite, 0, volume, offset, length, {}, make_random_buffer(length, offset)};
     }
 
-    Instant bulk_start_time;
-    size_t read_limit = SIZE_MAX;
     Simulation simulation;
     std::vector<Piece> pieces;
     std::vector<IoResult> results;
-    ShardRouter router{simulation.get_runtime(), 0, *this};
+    RequestScheduler scheduler{simulation.get_runtime().executor};
+    ShardRouter router{simulation.get_runtime(), 0, scheduler, *this};
 };
 
 TEST_F(ShardRouterTest, KeepsAnUnalignedWriteOfTheAtomicSizeInOnePiece) {
@@ -70,32 +67,6 @@ TEST_F(ShardRouterTest, AFailedPieceFailsTheWholeRead) {
     EXPECT_EQ(results.at(0).status, IoStatus::kDataLoss);
 }
 
-TEST_F(ShardRouterTest, SmallWritePassesABulkWriteThatWaitsForItsStartTime) {
-    router.set_owner(Epoch{1});
-    bulk_start_time = simulation.get_runtime().executor.get_time() + 1ms;
-    submit(make_write(1, 0, 2 * kMaxRecordPayload));
-    submit(make_write(2, 0, kBlockSize));
-    ASSERT_EQ(pieces.size(), 1);
-    EXPECT_EQ(pieces[0].request.volume, 2);
-    simulation.run_for(1ms);
-    router.resume_requests();
-    EXPECT_EQ(pieces.size(), 3);
-}
-
-TEST_F(ShardRouterTest, ReadsBeyondTheListenersLimitWaitAndDoNotDelayWrites) {
-    router.set_owner(Epoch{1});
-    read_limit = 2;
-    for (VolumeId volume = 1; volume <= 5; ++volume) submit({IoOperation::kRead, 0, volume, 0, kBlockSize});
-    EXPECT_EQ(pieces.size(), 2);
-    submit(make_write(3, 0, kBlockSize));
-    ASSERT_EQ(pieces.size(), 3);
-    EXPECT_TRUE(pieces.back().id.is_mutation);
-    read_limit = SIZE_MAX;
-    router.resume_requests();
-    ASSERT_EQ(pieces.size(), 6);
-    EXPECT_EQ(pieces.back().request.volume, 5);
-}
-
 TEST_F(ShardRouterTest, ResendsOpenPiecesToANewOwnerAndIgnoresTheOldOwnersResults) {
     submit(make_write(1, 0, kBlockSize));
     submit(make_write(1, kBlockSize, kBlockSize));
@@ -136,10 +107,9 @@ TEST_F(ShardRouterTest, CancelsOnlyTheUnstartedRequestsOfTheConnection) {
     ASSERT_EQ(results.size(), 1);
     EXPECT_EQ(results[0].status, IoStatus::kCancelled);
     for (size_t index = 0; index < 2 * kMiB / kMaxRecordPayload; ++index) {
-        router.remove_idle_volumes();
+        simulation.run_for(10ms);
         router.complete_piece(PieceId(pieces.at(index).id), {});
     }
-    router.remove_idle_volumes();
     EXPECT_EQ(pieces.size(), 2 * kMiB / kMaxRecordPayload);
     EXPECT_EQ(pieces.back().request.connection, 2);
     ASSERT_EQ(results.size(), 3);
@@ -147,26 +117,30 @@ TEST_F(ShardRouterTest, CancelsOnlyTheUnstartedRequestsOfTheConnection) {
     EXPECT_EQ(results[2].status, IoStatus::kOk);
 }
 
-TEST_F(ShardRouterTest, KeepsTheBacklogOfAVolumeThatTheOwnerDelays) {
+TEST_F(ShardRouterTest, KeepsTheBacklogOfAStalledOwnerAndNewWritesDoNotWaitForRetries) {
     router.set_owner(Epoch{1});
-    submit(make_write(1, 0, kMaxRecordPayload));
-    simulation.run_for(100ms);
-    submit(make_write(1, 0, kBlockSize));
-    submit(make_write(2, 0, 2 * kMaxRecordPayload));
-    ASSERT_EQ(pieces.size(), 3);
-    EXPECT_EQ(pieces[1].request.volume, 2);
-    router.complete_piece(PieceId(pieces[0].id), {});
-    EXPECT_EQ(pieces.size(), 4);
+    submit(make_write(1, 0, 8 * kMiB));
+    simulation.run_for(1s);
+    const size_t open_count = pieces.size();
+    EXPECT_LE(open_count, kMiB / kMaxRecordPayload);
+    router.set_owner(Epoch{2});
+    simulation.run_for(1us);
+    ASSERT_GT(pieces.size(), 2 * open_count);
+    EXPECT_FALSE(pieces.back().is_retry);
 }
 
-TEST_F(ShardRouterTest, NewWritesDoNotWaitForRetries) {
+TEST_F(ShardRouterTest, ContinuesAPartlyStartedWriteOnAnotherWorker) {
     router.set_owner(Epoch{1});
-    submit(make_write(1, 0, kMaxRecordPayload));
-    simulation.run_for(1s);
-    submit(make_write(1, 0, kBlockSize));
-    router.set_owner(Epoch{2});
-    ASSERT_EQ(pieces.size(), 3);
-    EXPECT_FALSE(pieces[2].is_retry);
+    submit(make_write(1, 0, 2 * kMiB));
+    EXPECT_EQ(router.leave_worker().size(), 1);
+    RequestScheduler other_scheduler(simulation.get_runtime().executor);
+    router.join_worker(simulation.get_runtime().executor, other_scheduler, *this);
+    for (size_t index = 0; index < 2 * kMiB / kMaxRecordPayload; ++index) {
+        EXPECT_EQ(pieces.at(index).request.offset, index * kMaxRecordPayload);
+        router.complete_piece(PieceId(pieces[index].id), {});
+        simulation.run_for(10ms);
+    }
+    EXPECT_EQ(results.at(0).status, IoStatus::kOk);
 }
 
 TEST_F(ShardRouterTest, DoesNotRepeatAppliedPiecesAfterAProof) {

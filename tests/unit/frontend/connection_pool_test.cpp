@@ -6,12 +6,12 @@
 namespace vdarray::nbd {
 namespace {
 
-constexpr size_t kLargeRequestsPerWorker = ConnectionPool::kMaxWorkerCharge / kMaxTransferSize;
+constexpr size_t kLargeRequestsPerVolume = kMaxWorkerCharge / 2 / kMaxTransferSize;
 
 using ConnectionPoolTest = NbdFixture;
 
 TEST_F(ConnectionPoolTest, RequestsInFlightAreBoundedPerConnectionAndAllAreAnswered) {
-    constexpr size_t kLimit = ConnectionPool::kMaxConnectionCharge / ConnectionPool::get_request_charge(0);
+    constexpr size_t kLimit = kMaxConnectionCharge / Reservation{}.get_charge();
     TestClient& client = open_client();
     array.is_pausing_requests = true;
     for (size_t index = 0; index < kLimit + 500; ++index) client.send_request(Command::kTrim, 0, kBlockSize);
@@ -37,7 +37,7 @@ TEST_F(ConnectionPoolTest, UnreadRepliesStopNewRequests) {
 
 TEST_F(ConnectionPoolTest, RequestsOfClosedConnectionsCountUntilTheyComplete) {
     array.is_pausing_requests = true;
-    for (size_t index = 0; index < kLargeRequestsPerWorker; ++index) {
+    for (size_t index = 0; index < kLargeRequestsPerVolume; ++index) {
         open_client().send_request(Command::kRead, 0, kMaxTransferSize);
     }
     simulation.run_for(10ms);
@@ -45,10 +45,25 @@ TEST_F(ConnectionPoolTest, RequestsOfClosedConnectionsCountUntilTheyComplete) {
     TestClient& client = open_client();
     client.send_request(Command::kRead, 0, kMiB);
     simulation.run_for(1s);
-    EXPECT_EQ(array.paused_submissions.size(), kLargeRequestsPerWorker);
+    EXPECT_EQ(array.paused_submissions.size(), kLargeRequestsPerVolume);
     array.injected_status = IoStatus::kDataLoss;
     array.resume_requests();
     EXPECT_EQ(client.receive_error(), Error::kIo);
+}
+
+TEST_F(ConnectionPoolTest, BackloggedVolumesAreBoundedAndBlockNeitherAnotherVolumeNorTheOtherDirection) {
+    array.is_pausing_requests = true;
+    for (int index = 0; index < 12; ++index) {
+        const std::string name = fmt::format("backlog-{}", index);
+        add_granted_volume(name, 1);
+        open_client(name).send_request(Command::kRead, 0, kMaxTransferSize);
+    }
+    simulation.run_for(10ms);
+    EXPECT_EQ(std::exchange(array.paused_submissions, {}).size(), kMaxWorkerCharge / kMaxTransferSize);
+    open_client().send_request(Command::kRead, 0, kMiB);
+    open_client("backlog-0").send_request(Command::kWrite, 0, 4 * kMiB, Bytes(4 * kMiB));
+    simulation.run_for(1s);
+    EXPECT_EQ(array.paused_submissions.size(), 2);
 }
 
 TEST_F(ConnectionPoolTest, ClosingCancelsRequestsUnlessTheClientAskedToDisconnect) {
@@ -66,7 +81,7 @@ TEST_F(ConnectionPoolTest, ClosingCancelsRequestsUnlessTheClientAskedToDisconnec
 }
 
 TEST_F(ConnectionPoolTest, StalledClientsNeitherBlockSmallRequestsNorKeepTheBudget) {
-    for (size_t index = 0; index < kLargeRequestsPerWorker; ++index) {
+    for (size_t index = 0; index < kLargeRequestsPerVolume; ++index) {
         open_client().send_request(Command::kWrite, 0, kMaxTransferSize, block);
     }
     TestClient& client = open_client();

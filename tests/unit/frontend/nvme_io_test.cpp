@@ -128,6 +128,17 @@ TEST_F(NvmeIoTest, WritesBeyondTheBudgetWaitWithoutBlockingRequestedData) {
     EXPECT_EQ(array.request_counts[0], kCommandCount);
 }
 
+TEST_F(NvmeIoTest, StalledWritesBlockNeitherReadsNorAnotherVolumeOnTheirQueue) {
+    const VolumeId other_volume = add_granted_volume("other", 1);
+    TestQueue& queue = add_io_queue(association);
+    array.is_pausing_requests = true;
+    for (size_t index = 0; index < 100; ++index) queue.send_command(make_write_command(0, kMaxDataSize));
+    queue.send_command(make_io_command(IoOpcode::kRead, volume, 0, kMaxDataSize));
+    queue.send_command(make_io_command(IoOpcode::kWrite, other_volume, 0, kBlockSize), block);
+    simulation.run_for(100ms);
+    EXPECT_EQ(array.paused_submissions.size(), 2);
+}
+
 TEST_F(NvmeIoTest, HeldWriteIsReleasedByTheNextEventRequestAndNotByALogRead) {
     array.is_requiring_proofs = true;
     TestQueue& queue = add_io_queue(association);

@@ -1,0 +1,78 @@
+#include "controller/data_path/router_host.h"
+
+#include "controller/data_path/worker.h"
+
+namespace vdarray {
+
+RouterHost::RouterHost(const Runtime& runtime, const WorkerContext& context, size_t worker_index,
+                       ShardRouter::Listener& listener)
+    : runtime_(runtime),
+      context_(context),
+      worker_index_(worker_index),
+      listener_(listener),
+      scheduler_(runtime.executor) {
+    for (size_t shard = 0; shard < homes_.size(); ++shard) homes_[shard] = context.get_initial_home(shard);
+}
+
+RouterHost& RouterHost::get_host(size_t worker_index) const { return context_.workers[worker_index]->get_routers(); }
+
+// A request or result that crosses a reset is dropped.
+void RouterHost::submit(IoRequest request, Callback<IoResult> on_complete) {
+    const ShardId shard = request.shard;
+    if (homes_[shard] == worker_index_) return get_router(shard).submit(std::move(request), std::move(on_complete));
+    run_on_home(shard, [reset_count = reset_count_, request = std::move(request),
+                        on_complete = make_remote_callback(std::move(on_complete))](Worker& worker) mutable {
+        RouterHost& home = worker.get_routers();
+        if (home.reset_count_ == reset_count) home.submit(std::move(request), std::move(on_complete));
+    });
+}
+
+// Deferred, because the caller can be inside a callback of the router.
+void RouterHost::cancel_requests(ShardId shard, ConnectionId connection) {
+    runtime_.executor.defer([this, shard, connection] {
+        run_on_home(shard, [shard, connection](Worker& home) {
+            if (const auto& router = home.get_routers().routers_[shard]) router->cancel_requests(connection);
+        });
+    });
+}
+
+void RouterHost::reset() {
+    ++reset_count_;
+    for (std::unique_ptr<ShardRouter>& router : routers_) {
+        if (router) router->leave_worker();
+        router.reset();
+    }
+    remote_callbacks_.clear();
+}
+
+ShardRouter& RouterHost::get_router(ShardId shard) {
+    std::unique_ptr<ShardRouter>& router = routers_.at(shard);
+    if (!router) router = std::make_unique<ShardRouter>(runtime_, context_.controller.index, scheduler_, listener_);
+    return *router;
+}
+
+void RouterHost::transfer_router(ShardId shard, RouterHost& target) {
+    for (RoutedRequest* request : get_router(shard).leave_worker()) {
+        request->on_complete = make_remote_callback(std::move(request->on_complete));
+    }
+    homes_[shard] = target.worker_index_;
+    target.runtime_.executor.post(
+        [&target, shard, reset_count = reset_count_, router = std::move(routers_[shard])]() mutable {
+            target.homes_[shard] = target.worker_index_;
+            if (target.reset_count_ != reset_count) return;
+            target.routers_[shard] = std::move(router);
+            target.routers_[shard]->join_worker(target.runtime_.executor, target.scheduler_, target.listener_);
+        });
+}
+
+Callback<IoResult> RouterHost::make_remote_callback(Callback<IoResult> callback) {
+    const uint64_t id = next_remote_callback_id_++;
+    remote_callbacks_.emplace(id, std::move(callback));
+    return [this, id](IoResult result) {
+        runtime_.executor.post([this, id, result = std::move(result)]() mutable {
+            if (auto entry = remote_callbacks_.extract(id)) entry.mapped()(std::move(result));
+        });
+    };
+}
+
+}  // namespace vdarray

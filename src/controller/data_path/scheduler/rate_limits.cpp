@@ -1,0 +1,107 @@
+#include "controller/data_path/scheduler/rate_limits.h"
+
+#include <cmath>
+
+#include "controller/data_path/shard_router.h"
+
+namespace vdarray {
+namespace {
+
+// A volume may be this far ahead of a limit, so that random arrivals below it do not wait.
+constexpr Duration kBurstDuration = 20ms;
+// The rate halves at equal steps of backpressure, so the control loop has the same gain at every rate.
+constexpr double kMaxBacklogBytesPerSecond = 1e9;
+constexpr double kRateHalvingCount = 13;
+constexpr double kSparseRateFactor = 8;
+constexpr Duration kMaxBackpressureDelay = 50ms;  // Per piece, whose result reports the current backpressure.
+
+double compute_seconds(double amount, uint64_t limit_per_second) {
+    return limit_per_second == 0 ? 0 : amount / static_cast<double>(limit_per_second);
+}
+
+Duration convert_seconds(double seconds) { return Duration(std::llround(seconds * std::nano::den)); }
+
+}  // namespace
+
+double compute_limiting_backpressure(double bytes_per_second) {
+    return std::clamp(std::log2(kMaxBacklogBytesPerSecond / bytes_per_second) / kRateHalvingCount, 0.0, 1.0);
+}
+
+void RateLimits::set_volume_limits(const Catalog& catalog) {
+    auto previous_limits = std::exchange(volume_limits_, {});
+    for (const auto& [id, volume] : catalog.volumes) {
+        const VolumeLimit limit{volume.iops_limit, volume.bandwidth_limit};
+        if (limit != VolumeLimit{}) volume_limits_[id] = limit;
+    }
+    std::erase_if(buckets_, [&](const auto& entry) {
+        return entry.second.flows.empty() && !catalog.volumes.contains(entry.first.first);
+    });
+    for (auto& [key, bucket] : buckets_) {
+        const auto [volume, kind] = key;
+        if (kind != Kind::kAdministrator) continue;
+        if (volume_limits_.contains(volume) && volume_limits_[volume] == previous_limits[volume]) continue;
+        bucket.next_admission_time = {};
+        release_flows(kind, bucket);
+    }
+}
+
+bool RateLimits::try_to_admit(Flow& flow) {
+    if (flow.passed_limit_count == 0 && flow.key.is_mutation && flow.router->get_backpressure() > 0) {
+        const bool is_sparse = flow.flow_class == FlowClass::kSparse || flow.is_log;
+        if (!try_to_pass(is_sparse ? Kind::kSparseBackpressure : Kind::kBacklogBackpressure, flow)) return false;
+    }
+    return flow.passed_limit_count == 2 || !volume_limits_.contains(flow.key.volume) ||
+           try_to_pass(Kind::kAdministrator, flow);
+}
+
+bool RateLimits::try_to_pass(Kind kind, Flow& flow) {
+    TokenBucket& bucket = buckets_.try_emplace({flow.key.volume, kind}, executor_).first->second;
+    if (bucket.flows.empty() && bucket.next_admission_time <= executor_.get_time()) {
+        charge_piece(kind, bucket, flow);
+        return true;
+    }
+    bucket.flows.push_back(&flow);
+    if (!bucket.timer.is_pending()) start_timer(kind, bucket);
+    return false;
+}
+
+void RateLimits::charge_piece(Kind kind, TokenBucket& bucket, Flow& flow) {
+    bucket.next_admission_time = std::max(bucket.next_admission_time, executor_.get_time() - kBurstDuration) +
+                                 compute_piece_duration(kind, flow);
+    flow.passed_limit_count = kind == Kind::kAdministrator ? 2 : 1;
+}
+
+Duration RateLimits::compute_piece_duration(Kind kind, const Flow& flow) const {
+    const RoutedRequest& request = flow.get_next_request();
+    const uint64_t request_size = get_data_size(request.io);
+    const double size = request_size == 0 ? 0 : request.get_piece_range(request.next_piece_index).length;
+    if (kind != Kind::kAdministrator) {
+        const double rate = kMaxBacklogBytesPerSecond * (kind == Kind::kSparseBackpressure ? kSparseRateFactor : 1) *
+                            std::exp2(-kRateHalvingCount * flow.router->get_backpressure());
+        return std::min(convert_seconds(std::max<double>(size, kSectorSize) / rate), kMaxBackpressureDelay);
+    }
+    const auto limit = volume_limits_.find(flow.key.volume);
+    if (limit == volume_limits_.end()) return 0ns;
+    return convert_seconds(std::max(compute_seconds(request_size == 0 ? 1 : size / request_size, limit->second.iops),
+                                    compute_seconds(size, limit->second.bandwidth)));
+}
+
+void RateLimits::release_flows(Kind kind, TokenBucket& bucket) {
+    while (!bucket.flows.empty() && bucket.next_admission_time <= executor_.get_time()) {
+        Flow& flow = *bucket.flows.front();
+        bucket.flows.pop_front();
+        charge_piece(kind, bucket, flow);
+        on_release_(flow);
+    }
+    if (!bucket.flows.empty()) start_timer(kind, bucket);
+}
+
+void RateLimits::start_timer(Kind kind, TokenBucket& bucket) {
+    bucket.timer.start(bucket.next_admission_time, [this, kind, &bucket] { release_flows(kind, bucket); });
+}
+
+void RateLimits::remove_flows(absl::FunctionRef<bool(const Flow*)> should_remove) {
+    for (auto& [key, bucket] : buckets_) bucket.flows.remove_if(should_remove);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,57 @@
+// The rate limits of each volume: the one that backpressure sets, and the one that the administrator sets.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+
+#include "controller/data_path/scheduler/flow.h"
+
+namespace vdarray {
+
+class RateLimits {
+public:
+    // `on_release` returns a flow that try_to_admit has kept.
+    RateLimits(Executor& executor, Callback<Flow&> on_release)
+        : executor_(executor), on_release_(std::move(on_release)) {}
+
+    void set_volume_limits(const Catalog& catalog);
+    // Charges the next piece of `flow`, once. If a limit delays it, keeps the flow and returns false. The flows that
+    // wait for one limit take turns by piece.
+    bool try_to_admit(Flow& flow);
+    void remove_flows(absl::FunctionRef<bool(const Flow*)> should_remove);
+
+private:
+    enum class Kind : uint8_t { kSparseBackpressure, kBacklogBackpressure, kAdministrator };
+    using Key = std::pair<VolumeId, Kind>;
+
+    struct VolumeLimit {
+        uint64_t iops = 0;
+        uint64_t bandwidth = 0;
+
+        bool operator==(const VolumeLimit&) const = default;
+    };
+    struct TokenBucket {
+        explicit TokenBucket(Executor& executor) : timer(executor) {}
+
+        Instant next_admission_time;
+        std::list<Flow*> flows;
+        Timer timer;
+    };
+
+    bool try_to_pass(Kind kind, Flow& flow);
+    void charge_piece(Kind kind, TokenBucket& bucket, Flow& flow);
+    Duration compute_piece_duration(Kind kind, const Flow& flow) const;
+    void start_timer(Kind kind, TokenBucket& bucket);
+    void release_flows(Kind kind, TokenBucket& bucket);
+
+    Executor& executor_;
+    Callback<Flow&> on_release_;
+    absl::flat_hash_map<VolumeId, VolumeLimit> volume_limits_;
+    std::map<Key, TokenBucket> buckets_;
+};
+
+// Returns the backpressure, from 0 to 1, above which the backlogged flows of a volume cannot write `bytes_per_second`.
+double compute_limiting_backpressure(double bytes_per_second);
+
+}  // namespace vdarray

@@ -1,0 +1,225 @@
+#include "controller/data_path/scheduler/request_scheduler.h"
+
+#include "controller/data_path/shard_router.h"
+
+namespace vdarray {
+namespace {
+
+// The most that a sparse flow has waiting and open.
+constexpr uint64_t kMaxSparseFlowCost = 160 * kKiB;
+constexpr uint64_t kMaxSparseRequestCost = 256 * kKiB + kBlockSize;  // If that is one request.
+// A flow earns credit while it is sparse, and spends it to stay sparse through a burst or after a stall. Otherwise a
+// busy database that fell behind once would get only a checkpoint's share, and might never catch up.
+constexpr uint32_t kCostPerBurstCredit = 4;
+constexpr uint32_t kMaxBurstCredit = 16 * kMiB;
+constexpr uint64_t kMaxBurstOpenCost = 320 * kKiB;
+constexpr unsigned kBurstCreditIndexBitCount = 14;
+constexpr uint16_t kLargeRequestStream = 2;  // Detected streams have odd ids.
+// A written byte is sent 2.5 times, and is flushed later.
+constexpr uint64_t kMinMutationWindowSize = 64 * kKiB;
+constexpr uint64_t kMinReadWindowSize = 768 * kKiB;
+// If a whole backlog of reads were started, their state would leave the CPU's cache, and the worker would be slowest
+// when it is behind. See journal/read-path.md. AppendBatcher bounds the steps of mutations.
+constexpr size_t kMaxReadsPerStep = 16;
+
+size_t get_burst_credit_index(const FlowKey& key, bool is_log) {
+    constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+    const uint64_t stream = is_log ? 1 : key.stream;  // A log becomes a new stream when it wraps.
+    const uint64_t value = key.client * kMultiplier + (uint64_t{key.volume} << 17 | stream << 1 | key.is_mutation);
+    return value * kMultiplier >> (64 - kBurstCreditIndexBitCount);
+}
+
+}  // namespace
+
+RequestScheduler::RequestScheduler(Executor& executor)
+    : executor_(executor),
+      burst_credits_(1U << kBurstCreditIndexBitCount),
+      mutations_{CongestionWindow(kMinMutationWindowSize), kMaxRecordPayload, SIZE_MAX},
+      reads_{CongestionWindow(kMinReadWindowSize), kReadPieceSize, kMaxReadsPerStep},
+      limits_(executor,
+              [this](Flow& flow) {
+                  activate_flow(flow);
+                  dispatch_flows(get_direction(flow));
+              }),
+      timer_(executor) {}
+
+void RequestScheduler::add_request(ShardRouter& router, std::shared_ptr<RoutedRequest> request) {
+    const IoRequest& io = request->io;
+    StreamDetector::Stream stream = streams_.classify_request(io);
+    if (stream.id == 0 && request->piece_count > 1) stream.id = kLargeRequestStream;
+    // An NVMe host chooses a queue by CPU, so one checkpoint can use all queues of its association.
+    const FlowKey key{io.writer.is_multipath ? io.writer.association : io.connection, io.volume, stream.id,
+                      is_mutation(io.operation)};
+    Flow& flow = flows_[key];
+    flow.key = key;
+    flow.router = &router;
+    flow.is_log = stream.is_log;
+    flow.burst_credit = &burst_credits_[get_burst_credit_index(key, stream.is_log)];
+    flow.last_request_cost = request->compute_waiting_cost();
+    flow.waiting_cost += flow.last_request_cost;
+    const Flow::Entry entry{std::move(request), next_arrival_number_++};
+    flow.entries.push_back(entry);
+    if (flow.entries.size() == 1) {
+        activate_flow(flow);
+        dispatch_flows(get_direction(flow));
+    }
+    if (key.is_mutation && entry.request->has_waiting_pieces()) waiting_mutations_.add_mutation(entry);
+}
+
+RequestScheduler::RequestList RequestScheduler::remove_requests(
+    const ShardRouter& router, absl::FunctionRef<bool(const RoutedRequest&)> should_remove) {
+    std::vector<Flow::Entry> entries;
+    std::vector<const Flow*> changed_flows;
+    for (auto& [key, flow] : flows_) {
+        if (flow.router != &router) continue;
+        const size_t removed_count = flow.entries.remove_if([&, &flow = flow](const Flow::Entry& entry) {
+            if (!should_remove(*entry.request)) return false;
+            flow.waiting_cost -= entry.request->compute_waiting_cost();
+            if (flow.key.is_mutation) waiting_mutations_.remove_mutation(entry);
+            entries.push_back(entry);
+            return true;
+        });
+        if (removed_count > 0) changed_flows.push_back(&flow);
+    }
+    if (entries.empty()) return {};
+
+    const auto is_empty = [](const Flow* flow) { return flow->entries.empty(); };
+    limits_.remove_flows(is_empty);
+    for (Direction* direction : {&mutations_, &reads_}) {
+        resume_flows(router, direction == &mutations_);
+        std::erase_if(direction->sparse.flows, is_empty);
+        std::erase_if(direction->backlogged.flows, is_empty);
+    }
+    for (const Flow* flow : changed_flows) erase_if_idle(*flow);
+
+    std::ranges::sort(entries, {}, &Flow::Entry::arrival_number);
+    RequestList requests(entries.size());
+    std::ranges::transform(entries, requests.begin(), &Flow::Entry::request);
+    return requests;
+}
+
+void RequestScheduler::release_charge(const PieceCharge& charge, bool should_record_latency) {
+    CongestionWindow& window = get_direction(*charge.flow).window;
+    window.set_time(executor_.get_time());
+    if (should_record_latency) window.record_latency(charge);
+    window.remove_piece(charge);
+    charge.flow->open_cost -= charge.cost;
+    erase_if_idle(*charge.flow);
+}
+
+void RequestScheduler::resume_flows(const ShardRouter& router, bool is_mutation) {
+    if (const auto entry = blocked_flows_.extract(std::pair(&router, is_mutation))) {
+        for (Flow* flow : entry.mapped()) activate_flow(*flow);
+    }
+    const Direction& direction = is_mutation ? mutations_ : reads_;
+    if (!direction.sparse.flows.empty() || !direction.backlogged.flows.empty()) defer_dispatch();
+}
+
+// Many flows that each have little outstanding are a backlog together. Only logs and single requests are then sparse.
+bool RequestScheduler::has_little_outstanding(const Flow& flow) {
+    const uint64_t cost = flow.waiting_cost + flow.open_cost;
+    if (flow.is_log) return cost <= kMaxBurstOpenCost;
+    if (cost == flow.last_request_cost) return cost <= kMaxSparseRequestCost;
+    return cost <= kMaxSparseFlowCost && get_direction(flow).window.has_room_for_sparse_flows();
+}
+
+// dispatch_sparse_flows passes it on if it is backlogged.
+void RequestScheduler::activate_flow(Flow& flow) { get_direction(flow).sparse.flows.push_back(&flow); }
+
+void RequestScheduler::block_flow(Flow& flow) { blocked_flows_[{flow.router, flow.key.is_mutation}].push_back(&flow); }
+
+void RequestScheduler::erase_if_idle(const Flow& flow) {
+    if (flow.entries.empty() && flow.open_cost == 0) flows_.erase(FlowKey(flow.key));
+}
+
+void RequestScheduler::defer_dispatch() {
+    if (std::exchange(is_dispatch_deferred_, true)) return;
+    executor_.defer([this] {
+        is_dispatch_deferred_ = false;
+        dispatch_all_flows();
+    });
+}
+
+void RequestScheduler::dispatch_all_flows() {
+    for (Direction* direction : {&mutations_, &reads_}) dispatch_flows(*direction);
+}
+
+void RequestScheduler::dispatch_flows(Direction& direction) {
+    const Instant now = executor_.get_time();
+    direction.window.set_time(now);
+    dispatch_sparse_flows(direction, now);
+    dispatch_backlogged_flows(direction, now);
+}
+
+void RequestScheduler::dispatch_sparse_flows(Direction& direction, Instant now) {
+    auto& [flows, step_piece_count] = direction.sparse;
+    while (!flows.empty()) {
+        if (step_piece_count == direction.max_step_piece_count) return set_wake_time(now);
+        Flow& flow = *flows.front();
+        flows.pop_front();
+        const uint32_t cost = flow.get_next_cost();
+        const bool is_burst = !has_little_outstanding(flow);
+        uint32_t& credit = *flow.burst_credit;
+        flow.flow_class = is_burst && credit < cost ? FlowClass::kBacklogged : FlowClass::kSparse;
+        if (flow.flow_class == FlowClass::kBacklogged) {
+            direction.backlogged.flows.push_back(&flow);
+        } else if (flow.open_cost >= kMaxBurstOpenCost) {
+            block_flow(flow);
+        } else if (try_to_start_piece(flow)) {
+            credit = is_burst ? credit - cost : std::min(credit + cost / kCostPerBurstCredit, kMaxBurstCredit);
+            ++step_piece_count;
+            if (!flow.entries.empty()) flows.push_back(&flow);
+        }
+    }
+}
+
+void RequestScheduler::dispatch_backlogged_flows(Direction& direction, Instant now) {
+    auto& [flows, step_piece_count] = direction.backlogged;
+    while (!flows.empty()) {
+        if (step_piece_count == direction.max_step_piece_count) return set_wake_time(now);
+        if (const Instant time = direction.window.get_backlog_start_time(); time > now) return set_wake_time(time);
+        Flow& flow = *flows.front();
+        flows.pop_front();
+        if (flow.deficit <= 0) {
+            flow.deficit += direction.quantum;
+            flows.push_back(&flow);
+        } else if (const uint32_t cost = flow.get_next_cost(); try_to_start_piece(flow)) {
+            ++step_piece_count;
+            flow.deficit -= cost;
+            if (!flow.entries.empty()) flows.push_front(&flow);
+        }
+    }
+}
+
+bool RequestScheduler::try_to_start_piece(Flow& flow) {
+    const Flow::Entry& entry = flow.entries.front();
+    const bool is_mutation = flow.key.is_mutation;
+    if (!flow.router->can_start_piece(is_mutation, flow.open_cost) ||
+        (is_mutation && waiting_mutations_.has_earlier_overlap(entry))) {
+        block_flow(flow);
+        return false;
+    }
+    if (!limits_.try_to_admit(flow)) return false;
+
+    PieceCharge charge = get_direction(flow).window.add_piece(flow.flow_class, flow.get_next_cost());
+    charge.flow = &flow;
+    flow.passed_limit_count = 0;
+    flow.waiting_cost -= charge.cost;
+    flow.open_cost += charge.cost;
+    flow.router->start_piece(entry.request, charge);
+    if (entry.request->has_waiting_pieces()) return true;
+    if (is_mutation) waiting_mutations_.remove_mutation(entry);
+    flow.entries.pop_front();
+    return true;
+}
+
+void RequestScheduler::set_wake_time(Instant time) {
+    if (timer_.is_pending() && wake_time_ <= time) return;
+    wake_time_ = time;
+    timer_.start(time, [this] {
+        reads_.sparse.step_piece_count = reads_.backlogged.step_piece_count = 0;
+        dispatch_all_flows();
+    });
+}
+
+}  // namespace vdarray

@@ -1,0 +1,80 @@
+// Decides when each piece of a worker's requests starts.
+//
+// A flow with little outstanding is sparse, and starts at once. Backlogged flows share a congestion window by deficit
+// round robin. Reads and mutations have separate queues and windows, so reads continue while writes are stalled.
+//
+// Invariant: a flow with waiting pieces is in exactly one place: a run queue, `blocked_flows_` or `limits_`.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+
+#include "controller/data_path/scheduler/congestion_window.h"
+#include "controller/data_path/scheduler/rate_limits.h"
+#include "controller/data_path/scheduler/stream_detector.h"
+#include "controller/data_path/scheduler/waiting_mutations.h"
+
+namespace vdarray {
+
+class RequestScheduler {
+public:
+    using RequestList = std::vector<std::shared_ptr<RoutedRequest>>;
+
+    explicit RequestScheduler(Executor& executor);
+
+    void set_volume_limits(const Catalog& catalog) { limits_.set_volume_limits(catalog); }
+    // Calls ShardRouter::start_piece for each waiting piece of `request`, now or later.
+    void add_request(ShardRouter& router, std::shared_ptr<RoutedRequest> request);
+    // Removes the matching requests that have waiting pieces, and returns them in arrival order.
+    RequestList remove_requests(const ShardRouter& router, absl::FunctionRef<bool(const RoutedRequest&)> should_remove);
+    // Call resume_flows afterwards.
+    void release_charge(const PieceCharge& charge, bool should_record_latency);
+    // The router may have room again. Pieces start in a deferred callback.
+    void resume_flows(const ShardRouter& router, bool is_mutation);
+
+private:
+    struct RunQueue {
+        std::deque<Flow*> flows;
+        size_t step_piece_count = 0;  // Reset in the iteration after it reaches the limit.
+    };
+    struct Direction {
+        CongestionWindow window;
+        int64_t quantum = 0;
+        size_t max_step_piece_count = 0;  // For each run queue.
+        RunQueue sparse;
+        RunQueue backlogged;
+    };
+
+    Direction& get_direction(const Flow& flow) { return flow.key.is_mutation ? mutations_ : reads_; }
+    bool has_little_outstanding(const Flow& flow);
+    void block_flow(Flow& flow);
+    void activate_flow(Flow& flow);
+    void erase_if_idle(const Flow& flow);
+
+    void defer_dispatch();
+    void dispatch_all_flows();
+    void dispatch_flows(Direction& direction);
+    void dispatch_sparse_flows(Direction& direction, Instant now);
+    void dispatch_backlogged_flows(Direction& direction, Instant now);
+    // If this returns false, `flow` is in `blocked_flows_` or `limits_`.
+    bool try_to_start_piece(Flow& flow);
+    void set_wake_time(Instant time);
+
+    Executor& executor_;
+    StreamDetector streams_;
+    absl::node_hash_map<FlowKey, Flow> flows_;
+    std::vector<uint32_t> burst_credits_;  // In bytes, by the hash of a FlowKey.
+    Direction mutations_;
+    Direction reads_;
+    // These wait for a result from their shard. By router and FlowKey::is_mutation.
+    absl::flat_hash_map<std::pair<const ShardRouter*, bool>, std::vector<Flow*>> blocked_flows_;
+    RateLimits limits_;
+    WaitingMutations waiting_mutations_;
+    uint64_t next_arrival_number_ = 0;
+    bool is_dispatch_deferred_ = false;
+    Instant wake_time_;  // Of `timer_`.
+    Timer timer_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,27 @@
+// The ranges of the mutations that wait in a scheduler, so that overlapping ones start in arrival order even if they
+// are in different flows. A client that reconnects can overwrite what its closed connection has left waiting.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "controller/data_path/scheduler/flow.h"
+
+namespace vdarray {
+
+class WaitingMutations {
+public:
+    void add_mutation(const Flow::Entry& entry);
+    // Ignores a mutation that was not added.
+    void remove_mutation(const Flow::Entry& entry);
+    bool has_earlier_overlap(const Flow::Entry& entry) const;
+
+private:
+    // The size class, the offset and the arrival number. A range of class N is at most kMaxRecordPayload << N long.
+    using Key = std::tuple<unsigned, uint64_t, uint64_t>;
+
+    static Key make_key(const Flow::Entry& entry);
+
+    absl::flat_hash_map<VolumeId, absl::btree_map<Key, uint64_t>> end_offsets_;
+};
+
+}  // namespace vdarray

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "controller/volume_service.h"
+#include "log/takeover.h"
+#include "store/store.h"
+
+namespace vdarray {
+
+// What workers need from the control thread. Called on that thread.
+class ControlPlane {
+public:
+    virtual ~ControlPlane() = default;
+    virtual Task<Result<CatalogSnapshot>> read_catalog() = 0;
+    virtual Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) = 0;
+    virtual uint64_t get_allocated_size(ShardId shard, VolumeId volume) const = 0;
+    virtual void on_session_failure(Epoch view) = 0;
+    virtual void on_view_superseded(Epoch view) = 0;
+};
+
+class Worker;
+
+// Shared by the threads of a controller, and constant once they run.
+struct WorkerContext {
+    const Config& config;
+    ControllerIdentity controller;
+    TaskScope& control_tasks;
+    ControlPlane* control_plane = nullptr;
+    std::vector<Worker*> workers;
+    std::vector<BackgroundThread> background_threads;
+    std::vector<Frontend*> frontends;
+
+    // With reserved workers, each controller's preferred shards have their own set of workers.
+    size_t get_worker_set_count() const {
+        return config.controller.reserve_failover_workers && config.controller.worker_count > 1 ? kControllerCount : 1;
+    }
+    size_t get_worker_set_size() const { return config.controller.worker_count / get_worker_set_count(); }
+    size_t get_worker_set(size_t worker_index) const { return worker_index / get_worker_set_size(); }
+    size_t get_initial_home(ShardId shard) const { return get_default_home(shard, config.get_group_count()); }
+    // A worker gets shards of as few groups as possible, because it sends a batch to each of them.
+    size_t get_default_home(ShardId shard, size_t group_count) const {
+        const size_t set_size = get_worker_set_size();
+        const size_t first_worker = get_shard_group(shard, group_count) % set_size;
+        const size_t worker_count = divide_rounding_up(set_size - first_worker, group_count);
+        const size_t round_robin_index = shard / (kControllerCount * group_count) % worker_count;
+        return shard % get_worker_set_count() * set_size + first_worker + round_robin_index * group_count;
+    }
+};
+
+}  // namespace vdarray

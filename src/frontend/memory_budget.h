@@ -1,0 +1,48 @@
+// Bounds the memory of the client requests on one worker, without letting one volume's backlog delay another volume.
+//
+// Reads and writes have separate budgets. A volume may take more only while it holds less than what is free, so N
+// backlogged volumes leave 1 / (N + 1) of a budget to the others.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+
+#include "common/types.h"
+
+namespace vdarray {
+
+// A volume, or 0, and whether the requests are writes.
+using BudgetAccount = std::pair<VolumeId, bool>;
+
+struct Reservation {
+    // The fixed part makes each limit bound both bytes and request counts.
+    constexpr size_t get_charge() const { return data_size + 4 * kKiB; }
+
+    BudgetAccount account;
+    size_t data_size = 0;
+};
+
+class ChargeTable {
+public:
+    void add_charge(BudgetAccount account, size_t charge);
+    void remove_charge(BudgetAccount account, size_t charge);
+    size_t get_charge(BudgetAccount account) const;
+    // Returns the sum of all accounts with the direction of `account`.
+    size_t get_direction_charge(BudgetAccount account) const { return direction_charges_[account.second]; }
+    const absl::flat_hash_map<BudgetAccount, size_t>& get_charges() const { return charges_; }
+
+private:
+    absl::flat_hash_map<BudgetAccount, size_t> charges_;
+    std::array<size_t, 2> direction_charges_{};
+};
+
+// Each limit applies to one direction, and can be exceeded by one request.
+constexpr size_t kMaxWorkerCharge = 256 * kMiB;
+constexpr size_t kMaxConnectionCharge = 32 * kMiB;  // For one volume, together with the connection's unsent output.
+constexpr size_t kGuaranteedCharge = 128 * kKiB;    // Available to each connection whatever others hold.
+
+// Returns true if `account` may take no more of its worker's budget.
+bool is_budget_exhausted(const ChargeTable& worker_charges, BudgetAccount account, size_t requested_charge);
+
+}  // namespace vdarray
