@@ -29,3 +29,25 @@ throughput. A move must survive the failure of a controller and two drives at an
   on drives that it did not know. It now carries the catalog version.
 - A drive that is down during a move keeps the shard's records, which would pin its log for ever. Hence the retired root.
 - A drive gets its array id from its first root, so a drive group without logs never got one, and never refilled.
+
+## Measurements on separate machines
+
+docs/topology.md has the set-up. One array was expanded in turn, so the sizes did not alternate. Each figure is one phase of 10 s.
+
+| Drives | Local disks | Pending writes | Writes/s |
+|---|---|---|---|
+| 14 | On the capped disk | 448 | 9,388, 9,328, 9,376, 9,285 |
+| 28 | On the capped disk | 896 | 19,651, 19,179, 19,998, 15,424 |
+| 28 | On tmpfs | 896 | 19,054, 19,488, 20,112, 19,371 |
+| 56 | On tmpfs | 1,792 | 35,126, 34,536, 36,449, 33,674 |
+| 56, without the cap | On tmpfs | 1,792 | 30,316 to 39,151 in 4 single seconds |
+
+The phase with 15,424 had a stall of 6 s, without a warning or a view change. The guess is that the kernel wrote strip files
+back to the capped disk that also held the log. It did not recur with the local disks on tmpfs, which supports that without
+proving it.
+
+The guess for 56 drives was that 2 workers, each sending batches to 4 drive groups, would be the limit. Each used 30% of a
+core, with or without the cap, and a drive's log thread 7%. The tunnel of the virtual network used more of a controller's VM
+than the controller did. That leaves the controllers' network path, by elimination: its bandwidth was not measured.
+
+On one machine, with 32 shards and `injection.log_bandwidth=5MB`, one run gave 3,860, 7,778 and 16,300 writes/s.
