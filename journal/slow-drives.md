@@ -69,5 +69,16 @@ Collection kept running in each, with its reads rebuilt from parity.
 
 `SlowDriveTest` gives one log device 10% less bandwidth under saturation for 2 simulated minutes, and then freezes it. The p99 was 30.8 ms
 undisturbed, 31.2 with the slow drive and 31.3 with the frozen one. The test's first limit on the bytes queued for the frozen drive was a
-guess of 256 KiB, and it failed with 415 KB: the drive kept receiving fragments until `array.failure_timeout`. The likely cause is that the
-resend delay is capped at about 40 ms. The limit was raised to 640 KiB, derived from that timeout, and the product was not changed.
+guess of 256 KiB, and it failed with 415 KB: the drive kept receiving fragments until `array.failure_timeout`. The limit was then raised
+to 640 KiB, and the product was not changed.
+
+With the committed queue depth of 3, the peak was only 8 to 32 KB over 16 seeds, so the test no longer showed the fault. A depth of 12 does:
+491 KB. Appends then take 100 ms, the resend delay is capped at 40 ms, and so every record is overdue and goes to all seven drives.
+
+| Option, at depth 12 | Peak | p99 undisturbed |
+|---|---|---|
+| Unchanged | 491 KB | 149 ms |
+| No cap on the resend delay | 69 to 257 KB over 6 seeds | 183 to 186 ms. With four silent drives nothing is ever resent |
+| No resends to a drive that is twice as far behind as a quorum, and over 40 ms. Chosen | 21 to 69 KB over 10 seeds | 145 to 162 ms |
+
+The test now runs both depths, with the limit of 256 KiB.

@@ -31,6 +31,7 @@ constexpr StatusGauge kNodeGauges[] = {
     {"node_object_store_failing", "/object_store/is_failing", "1 while the node's object store requests keep failing."},
 };
 constexpr StatusGauge kControllerGauges[] = {
+    {"controller_late_percentage", "/late_percentage", "How often its network or CPUs delay the controller."},
     {"controller_shards", "/shard_count", "Shards that the controller owns."},
     {"controller_unflushed_bytes", "/unflushed_bytes", "Acknowledged writes that are only in the log."},
 };

@@ -41,6 +41,7 @@ Json describe_controller(const Config& config, const ArrayStatus& status, Contro
             {"unflushed_bytes", sum_unflushed_bytes(status, index)},
             {"replay_remaining_bytes", replay_remaining_bytes},
             {"object_store", describe_bucket_access(status.controllers[index].object_store)},
+            {"late_percentage", status.controllers[index].late_percentage},
             {"host", node.host},
             {"nbd_port", node.nbd_port},
             {"nvme_port", node.nvme_port},

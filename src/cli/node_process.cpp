@@ -12,6 +12,7 @@ namespace vdarray {
 
 void exit_with_error(const Status& error) {
     spdlog::critical("{}", get_message(error));
+    spdlog::default_logger()->flush();
     _exit(1);
 }
 

@@ -51,6 +51,9 @@ enum class Rule {
     kRelayCatalogCopy,
     kBypassDrivesWithoutBucket,
     kInheritRestorePointAge,
+    kYieldWhenSlow,
+    kSlowOnlyRelativeToPeer,
+    kTestSpeedBeforeFailback,
     // Holds and restore.
     kKeepHeldSegments,
     kSuccessorKeepsHolds,

@@ -86,12 +86,13 @@ struct ControllerStatus {
     TrafficStatus traffic;
     std::vector<VolumeId> attached_volumes;
     Fitness fitness = Fitness::kFit;
-    Duration failback_delay{};  // Until it may own shards again, if no further fault occurs.
+    uint8_t late_percentage = 0;  // See Lateness.
+    Duration failback_delay{};    // Until it may own shards again, if no further fault occurs.
     ObjectStoreStatus object_store;
     std::vector<HostPath> host_paths;
 
-    VDARRAY_FIELDS(state, is_leader, bucket_identity, host_paths, traffic, attached_volumes, fitness, failback_delay,
-                   object_store)
+    VDARRAY_FIELDS(state, is_leader, bucket_identity, host_paths, traffic, attached_volumes, fitness, late_percentage,
+                   failback_delay, object_store)
 };
 
 struct DriveStatus {

@@ -74,6 +74,10 @@ void LogService::on_message(Channel& channel, const Message& message) {
             return dispatch_request<ReadHeaders>(channel, message);
         case ReadFragments::kType:
             return dispatch_request<ReadFragments>(channel, message);
+        case Echo::kType:
+            if (channel.get_queued_bytes() > kMaxQueuedReplyBytes)
+                return close_with_warning(channel, absl::ResourceExhaustedError("echo replies are not being read"));
+            return channel.send_reply(message.request_id, Echo{}, message.retain_attachment());
         case QueryShard::kType:
             return dispatch_request<QueryShard>(channel, message);
         default:

@@ -26,8 +26,9 @@ struct ControllerPresence {
     uint32_t responding_drive_count = 0;
     Epoch last_view;  // See NodeIdentity.
     ControllerNodeConfig node;
+    Lateness lateness;
 
-    VDARRAY_FIELDS(fitness, is_handing_over, is_active, responding_drive_count, last_view, node)
+    VDARRAY_FIELDS(fitness, lateness, is_handing_over, is_active, responding_drive_count, last_view, node)
 };
 
 struct ObservedPresence {
@@ -219,6 +220,14 @@ struct ReadRecords {
 };
 using ReadHeaders = ReadRecords<MessageType::kReadHeaders>;
 using ReadFragments = ReadRecords<MessageType::kReadFragments>;
+
+// Answered at once, with the request's attachment.
+struct Echo {
+    static constexpr MessageType kType = MessageType::kEcho;
+    using Reply = Echo;
+
+    void visit_fields(auto&& /*visitor*/) const {}
+};
 
 // Changes nothing.
 struct QueryShard {

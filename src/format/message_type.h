@@ -24,6 +24,7 @@ enum class MessageType : uint16_t {
     kReadFragments = 23,
     kQueryShard = 24,
     kAnnounceDrive = 32,
+    kEcho = 40,
 
     // format/strip_messages.h: 48 to 63
     kWriteStrip = 48,

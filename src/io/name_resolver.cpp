@@ -1,15 +1,8 @@
 #include "io/name_resolver.h"
 
-#include <thread>
-
-#include "io/async.h"
+#include "io/blocking_call.h"
 
 namespace vdarray {
-namespace {
-
-constexpr Duration kPollInterval = 1ms;
-
-}  // namespace
 
 Task<Result<SocketAddress>> NameResolver::resolve(Address address) {
     if (Result<SocketAddress> numeric = resolve_address(address, NameLookup::kNumericOnly); numeric.ok()) {
@@ -18,13 +11,11 @@ Task<Result<SocketAddress>> NameResolver::resolve(Address address) {
     const Clock& clock = co_await GetExecutor{};
     Lookup& lookup = lookups_[address];
     if (!lookup.result.valid() || clock.get_time() >= lookup.expiry_time) {
-        std::packaged_task task([look_up = look_up_, address] { return look_up(address); });
-        lookup = {task.get_future()};
-        std::thread(std::move(task)).detach();
+        lookup = {start_blocking_call([look_up = look_up_, address] { return look_up(address); })};
     }
-    while (lookup.result.wait_for(0ns) != std::future_status::ready) co_await sleep_for(kPollInterval);
+    Result<SocketAddress> result = co_await wait_for_blocking_call(lookup.result);
     lookup.expiry_time = std::min(lookup.expiry_time, clock.get_time() + kResultLifetime);
-    co_return lookup.result.get();
+    co_return result;
 }
 
 }  // namespace vdarray

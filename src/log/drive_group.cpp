@@ -1,5 +1,7 @@
 #include "log/drive_group.h"
 
+#include <deque>
+
 #include "common/failure_timer.h"
 #include "rpc/node_channels.h"
 
@@ -15,9 +17,14 @@ public:
             *this);
     }
 
-    void send_heartbeat() const {
-        if (Channel* channel = client->get_channel()) channel->send(group_.make_heartbeat_());
+    void send_heartbeat() {
+        Channel* channel = client->get_channel();
+        if (channel == nullptr) return;
+        heartbeat_deadlines_.push_back(get_time() + get_lateness_threshold(group_.config_.array));
+        channel->send(group_.make_heartbeat_());
     }
+
+    bool take_lateness() { return std::exchange(had_late_reply_, false) || is_heartbeat_overdue(); }
 
     void check_silence() {
         Channel* channel = client->get_channel();
@@ -42,6 +49,8 @@ public:
         } else if (message.request_id != 0) {
             if (group_.observer_ != nullptr) group_.observer_->on_reply(slot_, channel, message);
         } else if (auto reply = channel.parse_body<DriveHeartbeat::Reply>(message)) {
+            had_late_reply_ |= is_heartbeat_overdue();
+            if (!heartbeat_deadlines_.empty()) heartbeat_deadlines_.pop_front();
             report = *std::move(reply);
             if (!has_slot(group_.responding_slots_, slot_)) group_.changed_.notify_all();
             group_.responding_slots_ |= get_slot_bit(slot_);
@@ -52,6 +61,7 @@ public:
 
     void on_close(Channel& channel, const Status& reason) override {
         if (shared_link_ != nullptr) shared_link_->on_close(channel, reason);
+        heartbeat_deadlines_.clear();
         group_.responding_slots_ &= ~get_slot_bit(slot_);
         if (group_.observer_ != nullptr) group_.observer_->on_disconnect(slot_);
         group_.changed_.notify_all();
@@ -63,10 +73,17 @@ public:
     std::unique_ptr<ChannelClient> client;
 
 private:
+    Instant get_time() const { return group_.tasks_.get_executor().get_time(); }
+    bool is_heartbeat_overdue() const {
+        return !heartbeat_deadlines_.empty() && get_time() > heartbeat_deadlines_.front();
+    }
+
     DriveGroup& group_;
     size_t slot_;
     ChannelHandler* shared_link_;
     FailureTimer silence_;
+    std::deque<Instant> heartbeat_deadlines_;  // Of the unanswered ones.
+    bool had_late_reply_ = false;
 };
 
 DriveGroup::DriveGroup(const Runtime& runtime, const Config& config, size_t group_index,
@@ -94,6 +111,12 @@ Task<> DriveGroup::run_heartbeats() {
 
 void DriveGroup::send_heartbeats() {
     for (const auto& link : links_) link->send_heartbeat();
+}
+
+void DriveGroup::collect_late_drives(std::set<size_t>& drives) {
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (links_[slot]->take_lateness()) drives.insert(first_drive_ + slot);
+    }
 }
 
 SlotMask DriveGroup::get_live_members(const std::array<Member, kGroupSize>& members) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "format/log_messages.h"
 #include "io/async.h"
@@ -15,6 +16,9 @@ constexpr SlotMask kAllSlots = (1U << kGroupSize) - 1;
 constexpr SlotMask get_slot_bit(size_t slot) { return 1U << slot; }
 constexpr bool has_slot(SlotMask mask, size_t slot) { return (mask >> slot & 1) != 0; }
 constexpr size_t count_slots(SlotMask mask) { return std::popcount(mask); }
+
+// A longer delay is late. With the default settings it is 40 ms, which the queues of a working network do not reach.
+inline Duration get_lateness_threshold(const Config::Array& timing) { return timing.failure_timeout / 25; }
 
 // A drive responds from its first heartbeat reply on a connection until that connection closes. A connection that is
 // silent for array.failure_timeout is closed.
@@ -37,6 +41,8 @@ public:
 
     void set_observer(Observer* observer) { observer_ = observer; }
     void send_heartbeats();
+    // Adds the index of each drive for which a heartbeat has been late at some time since the previous call.
+    void collect_late_drives(std::set<size_t>& drives);
 
     SlotMask get_responding_slots() const { return responding_slots_; }
     // The responding slots whose drive is the member that `members` names.

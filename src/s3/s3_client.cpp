@@ -9,6 +9,7 @@
 #include <set>
 
 #include "common/config_validation.h"
+#include "io/blocking_call.h"
 #include "io/bucket_setting_gauges.h"
 #include "io/retry.h"
 #include "io/system_random.h"
@@ -23,6 +24,7 @@
 namespace vdarray {
 namespace {
 
+constexpr Duration kCredentialsReadTimeout = 1s;
 constexpr Duration kStartUpCheckTimeout = 1s;
 
 struct MethodMetrics {
@@ -205,6 +207,7 @@ private:
             --active_count_;
             request_finished_.notify_all();
         };
+        if (reactor_.get_time() - credentials_time_ >= credentials_reload_interval_) co_await reload_credentials();
         Result<HttpResponse> response = co_await sign_and_send(operation, request);
         if (response.ok() && adopt_server_time(*response)) response = co_await sign_and_send(operation, request);
         const Status status = response.ok() ? check_response(operation, *response) : response.status();
@@ -214,7 +217,6 @@ private:
     }
 
     Task<Result<HttpResponse>> sign_and_send(ObjectOperation operation, HttpRequest request) {
-        reload_credentials_if_due();
         if (!credentials_.access_key_id.empty()) {
             sign_request(request, credentials_, config_.region, std::time(nullptr) + clock_offset_);
         }
@@ -241,12 +243,19 @@ private:
         return make_error(error.code(), "{} {}: {}", get_name(operation), target, get_message(error));
     }
 
-    void reload_credentials_if_due() {
-        if (reactor_.get_time() - credentials_time_ < credentials_reload_interval_) return;
+    // If the file system hangs, the next reload waits for the same read.
+    Task<> reload_credentials() {
         credentials_time_ = reactor_.get_time();
-        Result<S3Credentials> loaded = load_s3_credentials(config_.credentials_file);
-        if (!loaded.ok()) return spdlog::warn("keeping the previous credentials: {}", get_message(loaded.status()));
-        credentials_ = std::move(*loaded);
+        if (!credentials_read_.valid()) {
+            credentials_read_ =
+                start_blocking_call([path = config_.credentials_file] { return load_s3_credentials(path); });
+        }
+        const Result<S3Credentials> loaded =
+            (co_await await_with_timeout(wait_for_blocking_call(credentials_read_), kCredentialsReadTimeout))
+                .value_or(absl::DeadlineExceededError("the read of the credentials file does not return"));
+        if (!absl::IsDeadlineExceeded(loaded.status())) credentials_read_ = {};
+        if (!loaded.ok()) co_return spdlog::warn("keeping the previous credentials: {}", get_message(loaded.status()));
+        credentials_ = *loaded;
     }
 
     Reactor& reactor_;
@@ -255,6 +264,7 @@ private:
     S3Credentials credentials_;
     const Duration credentials_reload_interval_;
     Instant credentials_time_;
+    std::shared_future<Result<S3Credentials>> credentials_read_;
     std::time_t clock_offset_ = 0;  // The server's time minus this node's, once the server has rejected the latter.
     std::vector<MethodMetrics> metrics_;  // By ObjectOperation.
     Metrics& registry_;

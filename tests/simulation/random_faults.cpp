@@ -27,7 +27,7 @@ RandomFaults::RandomFaults(Scenario& scenario)
         {&RandomFaults::break_local_disk, 1},      {&RandomFaults::break_object_store, 2},
         {&RandomFaults::slow_down_log_devices, 2}, {&RandomFaults::deny_bucket_access, 3},
         {&RandomFaults::damage_bucket, 2},         {&RandomFaults::misdirect_node, 2},
-        {&RandomFaults::start_extra_node, 2}};
+        {&RandomFaults::start_extra_node, 2},      {&RandomFaults::delay_controller, 2}};
     while (generators_.empty()) {
         for (const auto& [generator, weight] : weights) {
             if (random_.generate_bool(0.5)) generators_.insert(generators_.end(), weight, generator);
@@ -74,6 +74,16 @@ RandomFaults::FaultIds RandomFaults::partition_controller() {
 
 RandomFaults::FaultIds RandomFaults::drain_controller() {
     return {injector_.drain_controller(random_.generate_below(kControllerCount))};
+}
+
+// No loss or bandwidth limit, whose delays have no bound that StallMonitor could allow for.
+RandomFaults::FaultIds RandomFaults::delay_controller() {
+    const std::string& host = array_.controllers[random_.generate_below(kControllerCount)].get_host();
+    const Duration delay = random_.generate_duration(20ms, kMaxExtraDelay / 2);
+    context_.network.set_interface_faults(host, {.delay = delay});
+    return {
+        injector_.add_transient_fault(fmt::format("{}: delay of {} ms on every link", host, delay / 1ms),
+                                      [&network = context_.network, host] { network.set_interface_faults(host, {}); })};
 }
 
 RandomFaults::FaultIds RandomFaults::crash_drive() {

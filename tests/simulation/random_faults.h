@@ -23,6 +23,7 @@ private:
     FaultIds pause_controller();
     FaultIds partition_controller();
     FaultIds drain_controller();
+    FaultIds delay_controller();
     FaultIds crash_drive();
     FaultIds pause_drive();
     FaultIds partition_drive();

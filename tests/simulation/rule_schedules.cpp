@@ -6,6 +6,7 @@
 #include "simulation/bucket_schedules.h"
 #include "simulation/restore_checks.h"
 #include "simulation/restore_schedules.h"
+#include "simulation/slow_controller_schedules.h"
 #include "simulation/storage_checks.h"
 #include "simulation/topology_schedules.h"
 
@@ -382,6 +383,12 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(BypassDrivesWithoutBucket), "restore point",
                       make_drive_denial_schedule({.is_silent = true})),
         make_directed(RULE(InheritRestorePointAge), "truthful status", make_restore_point_schedule()),
+        {RULE(YieldWhenSlow), "hand-over", make_slow_controller_options(0, {.network = {.delay = 25ms}}),
+         kDirectedSeedCount},
+        {RULE(SlowOnlyRelativeToPeer), "stability", make_both_slow_options({.network = {.delay = 25ms}}),
+         kDirectedSeedCount},
+        {RULE(TestSpeedBeforeFailback), "stability",
+         make_slow_controller_options(1, {.network = {.bandwidth = 2'500'000}}), kDirectedSeedCount},
         make_directed(RULE(KeepHeldSegments), "restore",
                       {.steps = restore_a_hold_after_collection, .flush_age = 100ms}),
         make_directed(RULE(SuccessorKeepsHolds), "restore",

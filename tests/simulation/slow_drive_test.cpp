@@ -6,7 +6,6 @@ namespace vdarray {
 namespace {
 
 constexpr size_t kSlowDrive = 3;
-constexpr size_t kQueueDepth = 3;
 // A fragment nearly fills a block, so a drive cannot catch up by saving padding in larger device writes.
 constexpr uint32_t kWriteSize = kDataFragmentCount * kBlockSize - kSectorSize;
 constexpr uint64_t kLogBandwidth = 512 * kKiB;  // Low, so that minutes of saturation take few events.
@@ -29,11 +28,11 @@ Task<> run_writes(RunContext& context, RecordedConnection& connection, size_t in
     }
 }
 
-PhaseResult measure_phase(RunContext& context, RecordedConnection& connection, Duration duration) {
+PhaseResult measure_phase(RunContext& context, RecordedConnection& connection, size_t queue_depth, Duration duration) {
     const Duration end_time = context.get_time() + duration;
     std::vector<Duration> latencies;
     TaskScope writers(context.client.executor);
-    for (size_t index = 0; index < kQueueDepth; ++index) {
+    for (size_t index = 0; index < queue_depth; ++index) {
         writers.spawn(run_writes(context, connection, index, end_time, latencies));
     }
     size_t peak_size = 0;
@@ -47,32 +46,37 @@ PhaseResult measure_phase(RunContext& context, RecordedConnection& connection, D
     return {latencies.at(latencies.size() * 99 / 100), peak_size};
 }
 
+// The parameter is the queue depth. With the higher one, every append takes longer than the longest resend delay.
+class SlowDriveTest : public testing::TestWithParam<size_t> {};
+
 // The load saturates the log devices, so an equal share would put the slow one further behind every second.
-TEST(SlowDriveTest, SlightlySlowThenFrozenDriveHasABoundedBacklogAndDelaysNoWrites) {
+TEST_P(SlowDriveTest, SlightlySlowThenFrozenDriveHasABoundedBacklogAndDelaysNoWrites) {
     const auto steps = [](Script& script) {
         RunContext& context = script.context;
         RecordedConnection* connection = script.connect(0);
         ASSERT_NE(connection, nullptr);
         for (SimulatedDrive& drive : script.scenario.array.drives) drive.device.write_bandwidth = kLogBandwidth;
-        const PhaseResult baseline = measure_phase(context, *connection, kPhaseDuration);
+        const PhaseResult baseline = measure_phase(context, *connection, GetParam(), kPhaseDuration);
 
         SimulatedDevice& device = script.scenario.array.drives[kSlowDrive].device;
         device.write_bandwidth = kLogBandwidth * 9 / 10;
-        const PhaseResult slow = measure_phase(context, *connection, 2min);
+        const PhaseResult slow = measure_phase(context, *connection, GetParam(), 2min);
         // The time to drain measures the backlog in the controller, the connection and the drive together.
         EXPECT_TRUE(context.wait_until([&] { return !device.has_pending_writes(); }, 500ms));
 
         script.injector.pause_drive(kSlowDrive, ClockMode::kRunning);
-        const PhaseResult frozen = measure_phase(context, *connection, kPhaseDuration);
+        const PhaseResult frozen = measure_phase(context, *connection, GetParam(), kPhaseDuration);
         for (const auto& [name, phase] : {std::pair("slow", slow), std::pair("frozen", frozen)}) {
             EXPECT_LE(1.0 * phase.write_p99 / baseline.write_p99, 1.25) << name;
-            // Fragments accumulate for array.failure_timeout, which is 1 s.
-            EXPECT_LE(phase.peak_undelivered_bytes, kLogBandwidth + context.config.store.strip_size) << name;
+            EXPECT_LE(phase.peak_undelivered_bytes, 256 * kKiB) << name;
         }
-        EXPECT_LT(measure_phase(context, *connection, 5s).peak_undelivered_bytes, kKiB) << "only handshakes may remain";
+        EXPECT_LT(measure_phase(context, *connection, GetParam(), 5s).peak_undelivered_bytes, kKiB)
+            << "only handshakes may remain";
     };
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .flush_age = 1s})).violation, std::nullopt);
 }
+
+INSTANTIATE_TEST_SUITE_P(QueueDepths, SlowDriveTest, testing::Values(3, 12));
 
 }  // namespace
 }  // namespace vdarray

@@ -52,6 +52,11 @@ void SimulatedExecutor::request_output() {
     if (scheduler_.current_executor_ != this) schedule_iteration_end(0ns);
 }
 
+void SimulatedExecutor::consume_cpu_time(Duration duration) {
+    pause();
+    scheduler_.schedule(cpu_slowdown_factor * duration, [this] { resume(); });
+}
+
 void SimulatedExecutor::resume() {
     if (--pause_count_ > 0) return;
     // A real thread that resumes can handle its expired timers before or after its input.

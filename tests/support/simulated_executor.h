@@ -35,6 +35,8 @@ public:
 
     Instant get_time() const override { return clock_.get_time(); }
     uint64_t get_unix_time_ms() const override { return clock_.get_unix_time_ms(); }
+    // Pauses the thread afterwards, for as long as the computation would have taken.
+    void consume_cpu_time(Duration duration) override;
     void defer(Callback<> callback) override;
     void post(Callback<> callback) override;
     TimerId add_timer(Instant deadline, Callback<> callback) override;
@@ -68,6 +70,8 @@ public:
     void request_output();
     // Aborts if the caller runs on another thread of the same process.
     void check_thread() const;
+
+    int cpu_slowdown_factor = 1;  // For consume_cpu_time.
 
 private:
     friend class Scheduler;

@@ -27,6 +27,8 @@ public:
 SimulatedLink& NetworkFabric::get_link(const std::string& source, const std::string& destination) {
     const SimulatedLink link{.options = options,
                              .random = scheduler_.get_random(),
+                             .source = outbound_interfaces_[source],
+                             .destination = inbound_interfaces_[destination],
                              .is_destination_powered = !unpowered_hosts_.contains(destination)};
     return links_.try_emplace({source, destination}, link).first->second;
 }

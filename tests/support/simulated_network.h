@@ -20,6 +20,10 @@ public:
     void partition_hosts(const std::string& first, const std::string& second);
     void reconnect_hosts(const std::string& first, const std::string& second);
     void set_extra_delay(const std::string& source, const std::string& destination, Duration delay);
+    // Applies `faults` to each direction.
+    void set_interface_faults(const std::string& host, const SimulatedInterface& faults) {
+        outbound_interfaces_[host] = inbound_interfaces_[host] = faults;
+    }
     // Resets each connection between the two hosts with `probability`.
     void reset_connections(const std::string& first, const std::string& second, double probability = 1);
     // A host without power answers nothing, not even with a reset.
@@ -39,6 +43,8 @@ private:
 
     Scheduler& scheduler_;
     std::map<std::pair<std::string, std::string>, SimulatedLink> links_;
+    std::map<std::string, SimulatedInterface> outbound_interfaces_;
+    std::map<std::string, SimulatedInterface> inbound_interfaces_;
     std::set<std::string> unpowered_hosts_;
     std::map<Address, std::vector<std::shared_ptr<Port>>> ports_;
     std::vector<std::weak_ptr<SimulatedSocket>> sockets_;

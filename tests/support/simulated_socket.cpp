@@ -15,6 +15,16 @@ void discard_consumed_prefix(Bytes& bytes, size_t& offset) {
 
 }  // namespace
 
+Duration SimulatedInterface::reserve_transfer(SimulationRandom& random, Duration now, size_t size) {
+    Duration total = delay;
+    for (Duration timeout = kMaxRetransmissionDelay; loss_probability > 0 && random.generate_bool(loss_probability);
+         timeout *= 2)
+        total += timeout;
+    if (bandwidth == 0) return total;
+    transfer_end_time = std::max(transfer_end_time, now) + Duration(1s) * size / bandwidth;
+    return total + transfer_end_time - now;
+}
+
 class SimulatedSocket::DetachedHandle final : public DetachedConnection {
 public:
     explicit DetachedHandle(std::shared_ptr<SimulatedSocket> detached) : socket(std::move(detached)) {}
@@ -140,6 +150,8 @@ void SimulatedSocket::send_output() {
 void SimulatedSocket::receive_packet(size_t size) {
     const Duration now = scheduler_.get_elapsed_time();
     Duration arrival_time = now + link_.generate_latency();
+    for (SimulatedInterface* interface : {&link_.source, &link_.destination})
+        arrival_time += interface->reserve_transfer(link_.random, now, size);
     if (!packets_.empty()) arrival_time = std::max(arrival_time, packets_.back().arrival_time);
     packets_.push_back({arrival_time, size});
     schedule_delivery(arrival_time - now);

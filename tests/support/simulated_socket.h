@@ -17,10 +17,23 @@ struct NetworkOptions {
     size_t window_size = kMiB;       // Unread bytes at which the sender is blocked.
 };
 
+// The faults of one direction of a host's network interface.
+struct SimulatedInterface {
+    double loss_probability = 0;  // Per send and retransmission.
+    Duration delay{};
+    uint64_t bandwidth = 0;  // Bytes per second, shared by all connections. 0: unlimited.
+    Duration transfer_end_time{};
+
+    // Returns the extra time that `size` bytes take if they are sent at `now`.
+    Duration reserve_transfer(SimulationRandom& random, Duration now, size_t size);
+};
+
 // One direction between two hosts.
 struct SimulatedLink {
     const NetworkOptions& options;
     SimulationRandom& random;
+    SimulatedInterface& source;
+    SimulatedInterface& destination;
     Duration extra_delay{};
     int block_count = 0;
     Duration blocked_since{};

@@ -412,6 +412,7 @@ components:
           type: array
           items: {type: string}
           description: NVMe hosts that are connected only to this controller, although the other one serves.
+        late_percentage: {type: integer, description: How often its network or CPUs have delayed it recently.}
         object_store: {$ref: "#/components/schemas/ObjectStoreAccess"}
         admin_url: {type: string}
     Drive:

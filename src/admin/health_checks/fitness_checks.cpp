@@ -10,6 +10,13 @@ void check_fitness(HealthAssessment& assessment) {
         const ControllerStatus& controller = assessment.status.controllers[index];
         const std::string& name = assessment.config.controllers[index].name;
         const int64_t seconds = std::chrono::ceil<std::chrono::seconds>(controller.failback_delay).count();
+        if (controller.fitness == Fitness::kSlow) {
+            assessment.add_problem(Health::kDegraded,
+                                   fmt::format("{} has yielded because it was much slower than its peer", name),
+                                   fmt::format("Check its VM for packet loss, delay, a bandwidth limit or a shortage "
+                                               "of CPU. It returns unaided after {} s without them.",
+                                               std::max<int64_t>(seconds, 1)));
+        }
         if (controller.fitness == Fitness::kRecovering) {
             assessment.add_problem(
                 Health::kDegraded,

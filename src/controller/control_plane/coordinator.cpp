@@ -32,6 +32,7 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       registry_(runtime, config_, drives_, catalog_),
       log_mover_(config_, context.controller, drives_, catalog_),
       collector_(runtime, config_, peer_, workers_, drives_),
+      speed_({runtime.executor, context, workers_, drives_, collector_}),
       bucket_verifier_(runtime.replace_object_store(unprotected_store), config_, index_, bucket_guard, drives_,
                        catalog_),
       role_tasks_(runtime.executor),
@@ -300,6 +301,7 @@ Task<> Coordinator::run_health_checks() {
     // noticed a failure of the same drives.
     FailureTimer standby_timer(config_.array, config_.array.failure_timeout / 2);
     Instant ineligible_until;
+    bool was_peer_slow = false;  // The drives still say so just after a recovered peer has joined.
     while (true) {
         co_await sleep_for(config_.array.heartbeat_interval);
         const Instant now = runtime_.executor.get_time();
@@ -307,6 +309,11 @@ Task<> Coordinator::run_health_checks() {
         apply_survey(survey);
         assess_fitness(/*may_serve=*/now >= ineligible_until);
         if (state_.view != Epoch{} && survey.catalog_epoch > state_.view) end_role();
+        // A slow controller's own close of the connection can take long to arrive. Seven drives relay its fitness.
+        const bool is_peer_slow = survey.peer && survey.peer->fitness == Fitness::kSlow;
+        const bool has_peer_yielded = !std::exchange(was_peer_slow, is_peer_slow) && is_peer_slow;
+        if (has_peer_yielded && session_state_ == SessionState::kFollowerAdmitted) end_role();
+        if (state_.fitness == Fitness::kSlow && view_ != Epoch{}) on_view_superseded(view_);
 
         const bool is_isolated = drives_.get_responding_count() == 0 && !peer_state_;
         const bool should_stand_by = view_ != Epoch{} && (is_isolated || should_yield_to_peer());
@@ -325,7 +332,13 @@ void Coordinator::assess_fitness(bool may_serve) {
     fitness_.add_observation({.is_available = may_serve && drives_.get_min_responding_count() >= kFenceQuorum &&
                                               collector_.are_workers_running() && !is_stalled_by_partition(),
                               .bucket_access = bucket_access_.get_status().access,
-                              .peer_fitness = get_peer_fitness()});
+                              .peer_fitness = get_peer_fitness(),
+                              .lateness = speed_.get_lateness(),
+                              .peer_lateness = drives_.get_last_survey().peer.value_or(ControllerPresence{}).lateness,
+                              .has_passed_load_test = speed_.has_passed_load_test()});
+    drives_.set_lateness(speed_.get_lateness());
+    speed_.set_load_test_enabled(fitness_.get_fitness() == Fitness::kSlow &&
+                                 is_rule_enabled(Rule::kTestSpeedBeforeFailback));
     change_state([this](PeerState& state) {
         state.fitness = fitness_.get_fitness();
         state.is_handing_over = fitness_.is_handing_over();
@@ -362,8 +375,10 @@ void Coordinator::change_state(const std::function<void(PeerState&)>& edit) {
     peer_.send(state_);
     if (state_.fitness != previous.fitness || state_.is_active() != previous.is_active() ||
         state_.is_handing_over != previous.is_handing_over) {
-        drives_.set_presence(
-            {.fitness = state_.fitness, .is_handing_over = state_.is_handing_over, .is_active = state_.is_active()});
+        drives_.set_presence({.fitness = state_.fitness,
+                              .is_handing_over = state_.is_handing_over,
+                              .is_active = state_.is_active(),
+                              .lateness = speed_.get_lateness()});
     }
     update_leadership();
 }

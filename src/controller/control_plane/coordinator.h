@@ -13,6 +13,7 @@
 #include "controller/control_plane/fitness_assessor.h"
 #include "controller/control_plane/leadership.h"
 #include "controller/control_plane/object_store_relay.h"
+#include "controller/control_plane/speed_monitor.h"
 #include "controller/control_plane/status_collector.h"
 
 namespace vdarray {
@@ -103,6 +104,7 @@ private:
     DriveRegistry registry_;
     LogMover log_mover_;
     StatusCollector collector_;
+    SpeedMonitor speed_;
     FillRateMeter fill_rates_{runtime_.executor};
     BucketVerifier bucket_verifier_;
 

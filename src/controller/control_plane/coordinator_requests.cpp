@@ -106,6 +106,7 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
     controller.bucket_identity = bucket_guard_.get_identity();
     controller.is_leader = state_.is_leader();
     controller.fitness = state_.fitness;
+    controller.late_percentage = speed_.get_lateness().late_percentage;
     controller.failback_delay = fitness_.get_failback_delay();
     controller.object_store = bucket_access_.get_status();
     report.is_balanced = leadership_ && leadership_->is_balanced() &&
@@ -163,6 +164,8 @@ Task<ArrayStatus> Coordinator::get_status() {
         if (drive.is_responding) std::ranges::copy(drive.report.refusals, std::back_inserter(status.refusals));
     }
     if (const auto peer = drives_.get_last_survey().peer) {
+        status.controllers[1 - index_].fitness = peer->fitness;
+        status.controllers[1 - index_].late_percentage = peer->lateness.late_percentage;
         status.controllers[1 - index_].state =
             peer->is_active && view_ == Epoch{} ? ControllerState::kUp : ControllerState::kStandby;
     }

@@ -32,6 +32,8 @@ public:
     void record_refusal_to_start(size_t drive, std::string cause);
     // ControllerPresence::responding_drive_count is filled in when a heartbeat is sent.
     void set_presence(ControllerPresence presence);
+    // Replaces that member of the presence, from the next heartbeat on.
+    void set_lateness(Lateness lateness) { presence_.lateness = lateness; }
 
     // The number of responding drives in the group that has the fewest.
     size_t get_min_responding_count() const;

@@ -14,6 +14,13 @@ constexpr Duration kPeerTrialTime = 5s;
 // The backoff halves whenever the controller has been fit for this many times its length.
 constexpr int kBackoffDecayFactor = 4;
 
+// A controller is slow if it is late this often while its peer is hardly ever.
+constexpr uint8_t kSlowPercentage = 60;
+constexpr uint8_t kPunctualPercentage = 15;
+constexpr int kMinCpuWaitRatio = 6;
+constexpr int kMinSlowObservationCount = 4;   // The peer's figures take up to three heartbeats to arrive.
+constexpr uint8_t kRecoveredPercentage = 30;  // Load tests can make a controller late.
+
 bool has_better_access(Fitness peer, BucketAccess own_access) {
     if (own_access >= BucketAccess::kUntested) return false;
     if (!is_rule_enabled(Rule::kHandOverOnlyIfPeerIsBetter)) return true;
@@ -34,6 +41,7 @@ void FitnessAssessor::add_observation(const Observation& observation) {
         start_failback_delay();
     }
     if (is_handing_over_) is_recovery_unproven_ = observation.bucket_access == BucketAccess::kRequestsFail;
+    assess_speed(observation);
     count_down_failback_delay(observation);
     fitness_ = classify(observation);
 
@@ -44,8 +52,49 @@ void FitnessAssessor::add_observation(const Observation& observation) {
     }
 }
 
+bool FitnessAssessor::is_slower_than_peer(const Observation& observation) const {
+    const Lateness& own = observation.lateness;
+    if (own.late_percentage < kSlowPercentage) return false;
+    if (!is_rule_enabled(Rule::kSlowOnlyRelativeToPeer)) return true;
+    // On shared CPUs an idle peer is rarely late, but it too waits for each wake-up.
+    const bool is_cpu_shortage_shared =
+        own.cpu_wait_percentage > kPunctualPercentage &&
+        own.cpu_wait_percentage < kMinCpuWaitRatio * observation.peer_lateness.cpu_wait_percentage;
+    return !is_cpu_shortage_shared && std::ranges::max(peer_late_percentages_) <= kPunctualPercentage;
+}
+
+void FitnessAssessor::assess_speed(const Observation& observation) {
+    peer_late_percentages_.push_back(observation.peer_lateness.late_percentage);
+    peer_late_percentages_.pop_front();
+    if (failback_delay_ == 0s || !is_eligible(observation.peer_fitness)) is_slow_ = false;
+    // Slow service is better than service that cannot flush.
+    const bool can_peer_serve =
+        is_eligible(observation.peer_fitness) &&
+        (observation.peer_fitness != Fitness::kBucketLost || observation.bucket_access == BucketAccess::kLost);
+    peer_disadvantage_time_ = can_peer_serve ? 0s : peer_disadvantage_time_ + interval_;
+    if (peer_disadvantage_time_ > AccessMonitor::kMaxDetectionSkew) is_slow_ = false;
+    slow_observation_count_ = can_peer_serve && is_slower_than_peer(observation) ? slow_observation_count_ + 1 : 0;
+    if (is_slow_ || slow_observation_count_ < kMinSlowObservationCount || !observation.is_available) return;
+    if (!is_rule_enabled(Rule::kYieldWhenSlow)) return;
+    spdlog::warn("yielding, because the network or the CPUs delay this controller {}% of the time, and its peer {}%",
+                 observation.lateness.late_percentage, observation.peer_lateness.late_percentage);
+    // Unlike a hand-over, this interrupts clients even if the shards have not returned yet.
+    failback_delay_ = {};
+    is_slow_ = true;
+    is_recovery_unproven_ = false;
+    start_failback_delay();
+}
+
+bool FitnessAssessor::is_fault_present(const Observation& observation) const {
+    if (!is_slow_) return observation.bucket_access != BucketAccess::kFull;
+    return observation.lateness.late_percentage >
+               std::max(kRecoveredPercentage, std::ranges::max(peer_late_percentages_)) ||
+           (!observation.has_passed_load_test && is_rule_enabled(Rule::kTestSpeedBeforeFailback));
+}
+
 Fitness FitnessAssessor::classify(const Observation& observation) const {
     if (!observation.is_available) return Fitness::kUnavailable;
+    if (is_slow_) return Fitness::kSlow;
     if (observation.bucket_access == BucketAccess::kLost) return Fitness::kBucketLost;
     if (observation.bucket_access < BucketAccess::kUntested) return Fitness::kBucketErrors;
     if (observation.bucket_access == BucketAccess::kUntested) return Fitness::kUntested;
@@ -62,7 +111,7 @@ void FitnessAssessor::start_failback_delay() {
 
 void FitnessAssessor::count_down_failback_delay(const Observation& observation) {
     if (failback_delay_ == 0s) return;
-    if (observation.bucket_access != BucketAccess::kFull) {
+    if (is_fault_present(observation)) {
         failback_delay_ = full_failback_delay_;
         recovery_time_ = {};
         return;

@@ -2,6 +2,8 @@
 // journal/controller-fitness.md.
 #pragma once
 
+#include <deque>
+
 #include "common/config.h"
 #include "format/log_messages.h"
 
@@ -13,9 +15,13 @@ public:
         bool is_available = false;  // See Fitness::kUnavailable.
         BucketAccess bucket_access = BucketAccess::kUntested;
         Fitness peer_fitness = Fitness::kUnavailable;
+        Lateness lateness;
+        Lateness peer_lateness;
+        bool has_passed_load_test = false;  // See SpeedMonitor.
     };
 
-    explicit FitnessAssessor(const Config::Array& timing) : interval_(timing.heartbeat_interval) {}
+    explicit FitnessAssessor(const Config::Array& timing)
+        : interval_(timing.heartbeat_interval), peer_late_percentages_(timing.failure_timeout / interval_) {}
 
     // Call once per array.heartbeat_interval.
     void add_observation(const Observation& observation);
@@ -30,12 +36,19 @@ private:
     static constexpr Duration kMinFailbackDelay = 3s;
 
     Fitness classify(const Observation& observation) const;
+    bool is_slower_than_peer(const Observation& observation) const;
+    void assess_speed(const Observation& observation);
+    bool is_fault_present(const Observation& observation) const;
     void start_failback_delay();
     void count_down_failback_delay(const Observation& observation);
 
     const Duration interval_;
+    std::deque<uint8_t> peer_late_percentages_;  // During the last array.failure_timeout.
+    bool is_slow_ = false;                       // Until the failback delay has passed.
+    int slow_observation_count_ = 0;
     Fitness fitness_ = Fitness::kUnavailable;
     Duration disadvantage_time_{};  // For which the peer has had better access.
+    Duration peer_disadvantage_time_{};
     bool is_handing_over_ = false;
     // The last hand-over was for failures that probes do not reproduce, so their end cannot be observed.
     bool is_recovery_unproven_ = false;

@@ -145,6 +145,14 @@ void ShardHost::visit_owners(const std::function<void(ShardId, ShardOwner&)>& vi
     }
 }
 
+std::set<size_t> ShardHost::take_late_drives() {
+    std::set<size_t> drives;
+    for (const auto& group : groups_) {
+        if (group) group->drives.collect_late_drives(drives);
+    }
+    return drives;
+}
+
 std::vector<ShardStatus> ShardHost::get_statuses() const {
     std::vector<ShardStatus> statuses;
     for (const auto& shard : shards_) {

@@ -52,6 +52,8 @@ public:
     }
     void visit_owners(const std::function<void(ShardId, ShardOwner&)>& visitor) const;
     std::vector<ShardStatus> get_statuses() const;
+    // See DriveGroup::collect_late_drives.
+    std::set<size_t> take_late_drives();
 
 private:
     struct Group {

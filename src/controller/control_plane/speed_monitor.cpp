@@ -1,0 +1,159 @@
+#include "controller/control_plane/speed_monitor.h"
+
+namespace vdarray {
+namespace {
+
+// A CPU quota with a period of one heartbeat interval would never delay a timer of that same period.
+constexpr int kStepsPerInterval = 5;
+constexpr size_t kMinPausesPerWindow = 5;
+constexpr Duration kPauseLifetime = 30s;
+constexpr size_t kIgnoredDriveCount = kGroupSize - kFenceQuorum;
+// Above this ShardLoad::total, late workers can be the effect of the load.
+constexpr uint64_t kHighLoad = 2000;
+
+// The test needs about 100 Mbit/s in each direction, and a quarter of a CPU.
+constexpr Duration kLoadTestInterval = 1s;
+constexpr size_t kEchoSize = kMiB;
+constexpr Duration kEchoTimeout = 170ms;
+constexpr Duration kCpuStepTime = 10ms;
+constexpr int kCpuStepCount = 10;
+constexpr Duration kCpuTimeout = 4 * kCpuStepCount * kCpuStepTime;
+
+}  // namespace
+
+SpeedMonitor::SpeedMonitor(const Options& options)
+    : options_(options),
+      timing_(options.context.config.array),
+      samples_(2 * timing_.failure_timeout / timing_.heartbeat_interval),
+      worker_samples_(options.executor),
+      load_tests_(options.executor),
+      tasks_(options.executor) {
+    tasks_.spawn(run_sampling());
+}
+
+Task<> SpeedMonitor::run_sampling() {
+    const Duration step = timing_.heartbeat_interval / kStepsPerInterval;
+    for (Instant start_time = options_.executor.get_time();;) {
+        const Instant expected_time = options_.executor.get_time() + step;
+        co_await sleep_for(step);
+        const Instant now = options_.executor.get_time();
+        current_sample_.is_thread_late |= now - expected_time > get_lateness_threshold(timing_);
+        current_sample_.cpu_wait_time += now - expected_time;
+        const size_t interval_count = (now - start_time) / timing_.heartbeat_interval;
+        if (interval_count == 0) continue;
+        start_time += interval_count * timing_.heartbeat_interval;
+
+        for (size_t index = 0; index < options_.drives.get_drive_group_count(); ++index) {
+            options_.drives.get_group(index).collect_late_drives(current_sample_.late_drives);
+        }
+        current_sample_.is_thread_late |= worker_samples_.get_task_count() > 0 && !has_high_load();
+        current_sample_.cpu_wait_time /= interval_count;
+        const Sample sample = std::exchange(current_sample_, {});
+        for (size_t count = limit_sample_count(interval_count); count > 0; --count) add_sample(sample);
+        if (worker_samples_.get_task_count() == 0) worker_samples_.spawn(sample_workers());
+    }
+}
+
+Task<> SpeedMonitor::sample_workers() {
+    const Instant deadline = options_.executor.get_time() + get_lateness_threshold(timing_);
+    const auto late_drives =
+        co_await options_.workers.run_on_all([](Worker& worker) { return worker.get_shards().take_late_drives(); });
+    if (has_high_load()) co_return;
+    current_sample_.is_thread_late |= options_.executor.get_time() > deadline;
+    for (const std::set<size_t>& drives : late_drives) current_sample_.late_drives.insert(drives.begin(), drives.end());
+}
+
+bool SpeedMonitor::has_high_load() const {
+    uint64_t load = 0;
+    for (const ShardStatus& shard : options_.collector.get_local_shards()) {
+        if (shard.replay_remaining_bytes > 0) return true;
+        load += shard.load.value_or(ShardLoad{}).total;
+    }
+    return load > kHighLoad;
+}
+
+// A single pause is left to array.failure_timeout. Repeated pauses beyond that would each start two views.
+size_t SpeedMonitor::limit_sample_count(size_t interval_count) {
+    const Instant now = options_.executor.get_time();
+    const bool is_repeated_failure =
+        interval_count >= samples_.size() / 2 && std::exchange(pause_expiry_time_, now + kPauseLifetime) > now;
+    return is_repeated_failure
+               ? samples_.size()
+               : std::min<size_t>(interval_count, divide_rounding_up(samples_.size(), kMinPausesPerWindow));
+}
+
+void SpeedMonitor::add_sample(Sample sample) {
+    samples_.pop_front();
+    samples_.push_back(std::move(sample));
+    const std::set<size_t> ignored_drives = find_worst_drives();
+    const size_t late_count = std::ranges::count_if(samples_, [&](const Sample& entry) {
+        return entry.is_thread_late || !std::ranges::includes(ignored_drives, entry.late_drives);
+    });
+    lateness_.late_percentage = 100 * late_count / samples_.size();
+    Duration wait_time{};
+    for (const Sample& entry : samples_) wait_time += std::min(entry.cpu_wait_time, timing_.heartbeat_interval);
+    lateness_.cpu_wait_percentage = 100 * wait_time / timing_.heartbeat_interval / samples_.size();
+}
+
+std::set<size_t> SpeedMonitor::find_worst_drives() const {
+    std::map<size_t, size_t> late_counts;
+    for (const Sample& sample : samples_) {
+        for (const size_t drive : sample.late_drives) ++late_counts[drive];
+    }
+    std::multimap<size_t, size_t, std::greater<>> drives_by_count;
+    for (const auto& [drive, count] : late_counts) drives_by_count.emplace(count, drive);
+    std::map<size_t, size_t> counts_by_drive_group;
+    std::set<size_t> worst_drives;
+    for (const auto& [count, drive] : drives_by_count) {
+        if (counts_by_drive_group[drive / kGroupSize]++ < kIgnoredDriveCount) worst_drives.insert(drive);
+    }
+    return worst_drives;
+}
+
+void SpeedMonitor::set_load_test_enabled(bool is_enabled) {
+    if (is_enabled && load_tests_.get_task_count() == 0) load_tests_.spawn(run_load_tests());
+    if (is_enabled) return;
+    load_tests_.cancel_all();
+    load_test_failure_count_ = kMaxLoadTestFailureCount;
+}
+
+Task<> SpeedMonitor::run_load_tests() {
+    while (true) {
+        co_await sleep_for(kLoadTestInterval);
+        const bool has_passed = co_await test_bandwidth() && co_await test_cpu();
+        load_test_failure_count_ = has_passed ? 0 : load_test_failure_count_ + 1;
+    }
+}
+
+// Waits for every reply, so that tests do not accumulate on a slow link. A silent drive's connection is closed.
+Task<bool> SpeedMonitor::test_bandwidth() {
+    const size_t drive_group_count = options_.drives.get_drive_group_count();
+    const Buffer payload = Buffer::allocate_zeroed(kEchoSize / (drive_group_count * kGroupSize));
+    const Instant deadline = options_.executor.get_time() + kEchoTimeout;
+    std::vector<size_t> timely_counts(drive_group_count);
+    std::vector<Task<>> calls;
+    for (size_t index = 0; index < drive_group_count; ++index) {
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            calls.push_back(forward_result(
+                options_.drives.get_group(index).call(slot, Echo{}, payload), [&, index](const auto& response) {
+                    timely_counts[index] += response.ok() && options_.executor.get_time() <= deadline;
+                }));
+        }
+    }
+    co_await await_all(std::move(calls));
+    co_return std::ranges::min(timely_counts) >= kFenceQuorum;
+}
+
+Task<bool> SpeedMonitor::test_cpu() {
+    Executor& background = options_.context.background_threads.front().tasks->get_executor();
+    const Instant deadline = options_.executor.get_time() + kCpuTimeout;
+    for (int step = 0; step < kCpuStepCount && options_.executor.get_time() <= deadline; ++step) {
+        co_await run_on(background, [&background] {
+            background.consume_cpu_time(kCpuStepTime);
+            return Unit{};
+        });
+    }
+    co_return options_.executor.get_time() <= deadline;
+}
+
+}  // namespace vdarray

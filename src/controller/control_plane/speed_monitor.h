@@ -1,0 +1,58 @@
+// Measures whether this controller's network or CPUs delay it. See journal/controller-fitness.md.
+#pragma once
+
+#include "controller/control_plane/status_collector.h"
+
+namespace vdarray {
+
+class SpeedMonitor {
+public:
+    // The references outlive the monitor.
+    struct Options {
+        Executor& executor;
+        const WorkerContext& context;
+        const WorkerPool& workers;
+        const DriveWatcher& drives;
+        const StatusCollector& collector;
+    };
+
+    explicit SpeedMonitor(const Options& options);
+
+    Lateness get_lateness() const { return lateness_; }
+
+    // An idle controller is not late even with little bandwidth or CPU time, so one that has yielded tests both.
+    void set_load_test_enabled(bool is_enabled);
+    bool has_passed_load_test() const { return load_test_failure_count_ < kMaxLoadTestFailureCount; }
+
+private:
+    static constexpr int kMaxLoadTestFailureCount = 2;  // In a row.
+
+    struct Sample {
+        std::set<size_t> late_drives;
+        bool is_thread_late = false;
+        Duration cpu_wait_time{};
+    };
+
+    Task<> run_sampling();
+    Task<> sample_workers();
+    bool has_high_load() const;
+    size_t limit_sample_count(size_t interval_count);
+    void add_sample(Sample sample);
+    std::set<size_t> find_worst_drives() const;
+    Task<> run_load_tests();
+    Task<bool> test_bandwidth();
+    Task<bool> test_cpu();
+
+    Options options_;
+    const Config::Array& timing_;
+    Sample current_sample_;
+    std::deque<Sample> samples_;
+    Lateness lateness_;
+    Instant pause_expiry_time_ = Instant::min();
+    int load_test_failure_count_ = kMaxLoadTestFailureCount;
+    TaskScope worker_samples_;
+    TaskScope load_tests_;
+    TaskScope tasks_;
+};
+
+}  // namespace vdarray

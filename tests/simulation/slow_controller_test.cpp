@@ -1,0 +1,68 @@
+#include <gtest/gtest.h>
+
+#include "simulation/bucket_access_schedules.h"
+#include "simulation/slow_controller_schedules.h"
+
+namespace vdarray {
+
+std::ostream& operator<<(std::ostream& stream, const Slowdown& slowdown) { return stream << slowdown.name; }
+
+namespace {
+
+class SlowControllerTest : public testing::TestWithParam<Slowdown> {};
+
+TEST_P(SlowControllerTest, PeerTakesOverWithinThreeSecondsUntilTheFaultEnds) {
+    for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
+        EXPECT_EQ(run_seed(1, make_slow_controller_options(controller, GetParam())).violation, std::nullopt)
+            << +controller;
+    }
+}
+
+TEST_P(SlowControllerTest, NeitherYieldsIfBothAreSlow) {
+    EXPECT_EQ(run_seed(1, make_both_slow_options(GetParam())).violation, std::nullopt);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, SlowControllerTest,
+                         testing::Values(Slowdown{"Loss10Percent", {.loss_probability = 0.1}},
+                                         Slowdown{"Loss30Percent", {.loss_probability = 0.3}},
+                                         Slowdown{"RoundTrip50ms", {.delay = 25ms}},
+                                         Slowdown{"Bandwidth20Mbit", {.bandwidth = 2'500'000}},
+                                         Slowdown{"ShortCpuPauses", {}, 90ms}, Slowdown{"LongCpuPauses", {}, 490ms},
+                                         Slowdown{"StarvedWorker", {}, 190ms, /*is_only_worker_paused=*/true}),
+                         testing::PrintToStringParamName());
+
+TEST(SlowLinkTest, TwoSlowLinksPerDriveGroupOrAShortPauseCauseNoTakeover) {
+    const auto steps = [](Script& script) {
+        const auto set_delays = [&](Duration delay) {
+            for (const size_t drive : {0, 1, 7, 8})
+                script.context.network.set_extra_delay("controller-0", script.context.config.drives[drive].host, delay);
+        };
+        const auto inject_faults = [&] {
+            set_delays(200ms);
+            script.wait_for(5s);
+            script.injector.heal_after(script.injector.pause_controller(0, ClockMode::kRunning), 700ms);
+            script.wait_for(5s);
+            set_delays(0s);
+        };
+        EXPECT_EQ(count_takeovers(script, inject_faults), 0);
+    };
+    EXPECT_EQ(run_seed(1, make_loaded_run_options(steps)).violation, std::nullopt);
+}
+
+TEST(RepeatedPauseTest, ControllerThatKeepsTimingOutStaysInStandby) {
+    const auto steps = [](Script& script) {
+        const auto inject_pauses = [&] {
+            for (int count = 0; count < 10; ++count) {
+                script.injector.heal_after(script.injector.pause_controller(1, ClockMode::kRunning), 1500ms);
+                script.wait_for(3s);
+            }
+        };
+        inject_pauses();
+        EXPECT_EQ(count_takeovers(script, inject_pauses), 0);
+        script.scenario.expect_recovery();
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 2})).violation, std::nullopt);
+}
+
+}  // namespace
+}  // namespace vdarray
