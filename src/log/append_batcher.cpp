@@ -103,6 +103,11 @@ void AppendBatcher::rank_slots() {
     std::array<Duration, kGroupSize> sorted = latencies;
     std::ranges::sort(sorted);
     resend_delay_ = 2 * std::min(sorted[kWriteQuorum - 1], kMaxResendCheckInterval) + kLatencySlack;
+    const Duration lag_threshold = std::max(sorted[kWriteQuorum - 1], kMaxResendCheckInterval);
+    lagging_slots_ = 0;
+    for (const size_t slot : ranking_) {
+        if (latencies[slot] / 2 > lag_threshold) lagging_slots_ |= get_slot_bit(slot);
+    }
     std::ranges::sort(ranking_, {}, [&](size_t slot) {
         return std::pair(std::max(latencies[slot], resend_delay_), (slot + kGroupSize - rotation_) % kGroupSize);
     });

@@ -34,6 +34,8 @@ public:
     SlotMask choose_slots(SlotMask candidates, size_t count) const;
     // What is sent to these drives may use their reserved log space.
     SlotMask get_full_slots() const { return full_slots_; }
+    // These drives are too far behind a quorum to help an overdue record. On saturated logs, every record is overdue.
+    SlotMask get_lagging_slots() const { return lagging_slots_; }
     // Limits the rate of resends, so that they cannot feed an overload.
     bool take_resend_budget(size_t size);
     // `record` must stay valid until plan_batch has returned for every queue.
@@ -90,6 +92,7 @@ private:
     std::vector<RecordQueue*> queues_;
     std::array<Target, kGroupSize> targets_;
     SlotMask full_slots_ = 0;
+    SlotMask lagging_slots_ = 0;
 
     Instant batch_time_;
     absl::InlinedVector<uint8_t, kGroupSize> ranking_;

@@ -80,7 +80,7 @@ void RecordQueue::plan_resends(SlotMask candidates) {
         } else if (sent_count < AppendBatcher::kSendCount) {
             slots = batcher_.choose_slots(unused_slots, AppendBatcher::kSendCount - sent_count);
         } else if (is_overdue) {
-            slots = batcher_.choose_slots(unused_slots, kGroupSize);
+            slots = batcher_.choose_slots(unused_slots & ~batcher_.get_lagging_slots(), kGroupSize);
             const size_t size = count_slots(slots) * get_fragment_size(pending.record.header);
             if (slots != 0 && !batcher_.take_resend_budget(size)) continue;
         }
