@@ -3,6 +3,7 @@
 import os
 import time
 import tomllib
+from urllib.parse import quote
 
 import pytest
 from bucket_proxy import HANG, Request, Response, make_error_response, run_bucket_proxy
@@ -96,6 +97,23 @@ def test_refill_and_restore_follow_empty_truncated_pages(proxy, cluster):
     assert cluster.wait_until_healthy(20)["drives"][DRIVES.index(drive["name"])]["disk_used_bytes"] > 0
     restore_onto_blank_drives(cluster)
     assert cluster.read_volume("volume", len(data)) == data
+
+
+def test_foreign_keys_are_ignored_and_kept(proxy, cluster):
+    array_id = cluster.get_status()["array_id"]
+    directories = ["", "roots/", "strips/", *(f"roots/{shard:04x}/" for shard in (0, 1, 0xFFFF))]
+    directories += ["strips/0000/", "strips/0000/0000/", "strips/0007/0001/"]
+    prefixes = ["", "0123456789abcdef/", *(f"{array_id}/{directory}" for directory in directories)]
+    names = ["", "0", "zz", "zz read me.txt", "a+b%2F&<\x01\u00e9"]
+    targets = [f"/{BUCKET}/{quote(prefix + name)}" for prefix in prefixes for name in names if prefix + name]
+    assert {proxy.forward_request(Request("PUT", target, body=b"foreign")).status for target in targets} == {200}
+    data = write_new_volume(cluster)
+    wait_for_restore_point(cluster)
+    time.sleep(2)  # Superseded root copies are deleted after 1 s.
+    cluster.wait_until_healthy()
+    restore_onto_blank_drives(cluster)
+    assert cluster.read_volume("volume", len(data)) == data
+    assert [target for target in targets if proxy.forward_request(Request("GET", target)).body != b"foreign"] == []
 
 
 @pytest.mark.parametrize("index, operation, response, expected_text", [
