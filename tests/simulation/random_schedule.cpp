@@ -48,8 +48,13 @@ void inject_rapid_faults(Scenario& scenario, RandomFaults& faults) {
 // A drive probes an operation that it does not use only every 10 s.
 void expect_reported_denials(Scenario& scenario) {
     RunContext& context = scenario.context;
+    const auto& denials = context.simulation.get_bucket().faults.denials;
+    if (denials.empty()) return;
+    const size_t drive_count = scenario.get_status(0).value_or(ArrayStatus{}).drives.size();
+    const auto drives_to_add = std::span(context.config.drives).subspan(drive_count);
     const auto has_denial = [&] {
-        return std::ranges::any_of(context.simulation.get_bucket().faults.denials, [](const auto& denial) {
+        return std::ranges::any_of(denials, [&](const auto& denial) {
+            if (std::ranges::count(drives_to_add, denial.host, &NodeConfig::host) > 0) return false;
             return denial.host.starts_with("controller") ||
                    denial.operation.value_or(ObjectOperation::kGet) == ObjectOperation::kGet;
         });
