@@ -1,11 +1,8 @@
 """Scenarios in which drives are dead, paused, slow or refilled. Each compares p99 with an undisturbed phase."""
 
-import itertools
 import signal
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from bench_session import BenchOptions, Json
 from bucket import Bucket
@@ -55,7 +52,7 @@ def define_repeated_pauses(pause_seconds: float, run_seconds: float, drives: tup
 
 
 def prepare_replacement(array: LocalArray, cold_bytes: float) -> None:
-    """Writes a blank log device and the spare files of an empty local disk, as a new VM has devices of its own.
+    """Writes a blank log device and an empty slot file, as a new VM has devices of its own.
 
     Otherwise the refill on tmpfs would measure how fast this machine gets memory (journal/preallocation.md).
     """
@@ -65,20 +62,21 @@ def prepare_replacement(array: LocalArray, cold_bytes: float) -> None:
     with (directory / "log").open("wb") as log:
         for _ in range((array.directory / DRIVE / "log").stat().st_size // MIB):
             log.write(zeros)
-    file_count = round((array.get_status()["drives"][0]["disk_capacity_bytes"] + cold_bytes) / MIB)
-    paths = [directory / "data" / f".temporary-{number}" for number in range(file_count)]
-    with ThreadPoolExecutor(8) as executor:
-        list(executor.map(Path.write_bytes, paths, itertools.repeat(zeros)))
+    (slot_file,) = (array.directory / DRIVE / "data").iterdir()
+    size = round(array.get_status()["drives"][0]["disk_capacity_bytes"] + cold_bytes) // MIB * MIB
+    with (directory / "data" / slot_file.name).open("wb") as file:
+        for _ in range(size // MIB):
+            file.write(zeros)
 
 
 def replace_drive(array: LocalArray) -> None:
     """Only the new process gets capacity for the cold strips, so the controllers collect garbage as before."""
     array.kill_nodes(DRIVE)
-    file_count = len(list((array.directory / REPLACEMENT / "data").iterdir()))
+    size = sum(path.stat().st_size for path in (array.directory / REPLACEMENT / "data").iterdir())
     for name in ("log", "data"):
         (array.directory / DRIVE / name).rename(array.directory / REPLACEMENT / f"old-{name}")
         (array.directory / REPLACEMENT / name).rename(array.directory / DRIVE / name)
-    array.start_modified_node(DRIVE, {"drive.data_capacity": "1TiB", "preallocation.local_disk": f"{file_count}MiB"})
+    array.start_modified_node(DRIVE, {"drive.data_capacity": "1TiB", "preallocation.local_disk": f"{size // MIB}MiB"})
 
 
 def wait_for_refill(array: LocalArray, on_start: Callable[[], None] = lambda: None) -> None:

@@ -11,10 +11,10 @@
 #include "common/config_file.h"
 #include "common/units.h"
 #include "drive/drive_node.h"
+#include "drive/slots/slot_disk.h"
 #include "format/strip.h"
 #include "frontend/nbd/nbd_frontend.h"
 #include "frontend/nvme/nvme_frontend.h"
-#include "io/directory_file_store.h"
 #include "io/file_disk.h"
 #include "local/array_setup.h"
 #include "local/latency_disk.h"
@@ -23,10 +23,6 @@
 
 namespace vdarray {
 namespace {
-
-FilePreallocation plan_strip_files(const Config& config, uint64_t total_size) {
-    return {total_size, config.store.strip_size + kStripTrailerSize};
-}
 
 // Not an error, because the drives of a local array overcommit one file system.
 void warn_if_file_system_is_small(const std::string& directory, uint64_t data_capacity) {
@@ -80,17 +76,17 @@ void warn_if_file_system_is_small(const std::string& directory, uint64_t data_ca
         inject_disk_latency(get_value_or_refuse(open_file_disk(log_reactor, drive.log_path, log_size)), log_reactor,
                             foreground.runtime.random, config.injection, drive.name);
     const FileDescriptor directory_lock = get_value_or_exit(lock_data_directory(drive.data_directory));
-    const auto file_stores =
-        get_value_or_refuse(open_file_stores({&log_reactor, &background.thread->get_reactor()}, drive.data_directory,
-                                             plan_strip_files(config, config.preallocation.local_disk)));
+    const std::unique_ptr<SlotDisk> local_disk =
+        make_slot_disk(background.thread->get_reactor(), drive.data_directory, config.preallocation.local_disk);
+    const std::unique_ptr<LocalDiskReader> foreground_reader = local_disk->make_reader(log_reactor);
     warn_if_file_system_is_small(drive.data_directory, config.drive.data_capacity);
     const auto node = make_drive_node({.config = config,
                                        .index = index,
                                        .foreground = foreground.runtime,
                                        .log_device = *log_device,
-                                       .foreground_files = *file_stores[0],
+                                       .foreground_reader = *foreground_reader,
                                        .background = background.runtime,
-                                       .background_files = *file_stores[1],
+                                       .local_disk = *local_disk,
                                        .on_fatal_error = exit_with_error});
     add_node_routes(process.get_admin_server(), process.get_metrics());
     process.run();
@@ -154,7 +150,7 @@ void add_object_store_command(CLI::App& app) {
         options->server.cpus = *cpus;
         options->server.bucket = config->object_store.bucket;
         options->server.injection = config->injection;
-        options->server.preallocation = plan_strip_files(*config, config->preallocation.bucket);
+        options->server.preallocation = {config->preallocation.bucket, config->store.strip_size + kStripTrailerSize};
         start_node_log("object-store");
         return run_object_store(options->server);
     });

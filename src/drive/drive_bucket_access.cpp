@@ -16,10 +16,14 @@ DriveBucketAccess::DriveBucketAccess(const DriveOptions& options, BucketGuard& g
 }
 
 DriveOptions DriveBucketAccess::observe_requests(const DriveOptions& options) {
-    return {options.config,           options.index,
-            options.foreground,       options.log_device,
-            options.foreground_files, monitor_.observe_requests(protected_runtime_),
-            options.background_files, options.on_fatal_error};
+    return {options.config,
+            options.index,
+            options.foreground,
+            options.log_device,
+            options.foreground_reader,
+            monitor_.observe_requests(protected_runtime_),
+            options.local_disk,
+            options.on_fatal_error};
 }
 
 void DriveBucketAccess::complete_heartbeat(DriveHeartbeat::Reply& reply) {

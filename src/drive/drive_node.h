@@ -1,6 +1,7 @@
 // One drive process.
 #pragma once
 
+#include "drive/local_disk.h"
 #include "io/runtime.h"
 
 namespace vdarray {
@@ -11,9 +12,9 @@ struct DriveOptions {
     size_t index = 0;
     Runtime foreground;  // Serves the log port.
     Disk& log_device;
-    FileStore& foreground_files;
+    LocalDiskReader& foreground_reader;
     Runtime background;  // Serves the bulk port, and runs upload, refill and scrub.
-    FileStore& background_files;
+    LocalDisk& local_disk;
     // Called on either thread if the drive must leave service, for example after a failed log write.
     std::function<void(Status)> on_fatal_error;
 };

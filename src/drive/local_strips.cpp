@@ -5,8 +5,7 @@
 namespace vdarray {
 namespace {
 
-constexpr size_t kFilesPerYield = 4096;
-constexpr size_t kMaxFailedRemovalCount = 65536;  // The next directory scan finds the files beyond this.
+constexpr size_t kMaxFailedRemovalCount = 65536;  // The next scan finds the strips beyond this.
 
 }  // namespace
 
@@ -14,7 +13,7 @@ Task<Status> LocalStrips::write_strip(StripKey key, Buffer strip) {
     Status status;
     if (index_.get_stored_size(key) || has_space_for(strip.size())) {
         writing_bytes_ += strip.size();
-        status = co_await files_.write_file(format_file_name(key), strip);
+        status = co_await disk_.write_strip(key, strip);
         writing_bytes_ -= strip.size();
         const std::scoped_lock lock(write_status_mutex_);
         write_status_ = status;
@@ -32,35 +31,20 @@ Task<Status> LocalStrips::write_strip(StripKey key, Buffer strip) {
 }
 
 Task<Result<Buffer>> LocalStrips::read_verified_strip(StripKey key) {
-    const std::string name = format_file_name(key);
+    const std::string name = format_object_key(key);
     const std::optional<uint32_t> size = index_.get_stored_size(key);
     if (!size) co_return make_error(StatusCode::kNotFound, "strip {} is not stored", name);
-    Result<Buffer> strip = co_await files_.read_file(name, {{0, *size}});
+    Result<Buffer> strip = co_await disk_.read_strip(key, {{0, *size}});
     CO_RETURN_IF_ERROR(strip.status());
     metrics_.verified_bytes.Increment(*size);
     if (is_valid_strip(*strip, key)) co_return strip;
-    co_return make_error(StatusCode::kDataLoss, "file {} has an invalid checksum or trailer", name);
+    co_return make_error(StatusCode::kDataLoss, "the local copy of {} has an invalid checksum or trailer", name);
 }
 
-Task<Result<std::vector<StripEntry>>> LocalStrips::list_strips() {
-    const Result<std::vector<FileEntry>> files = co_await files_.list_files();
-    CO_RETURN_IF_ERROR(files.status());
-    std::vector<StripEntry> strips;
-    for (const FileEntry& file : *files) {
-        const std::optional<StripKey> key = parse_file_name(file.name);
-        if (!key) continue;
-        strips.push_back({*key, static_cast<uint32_t>(file.size)});
-        if (strips.size() % kFilesPerYield == 0) co_await sleep_for(0ns);
-    }
-    co_return strips;
-}
-
-Task<bool> LocalStrips::is_readable(StripKey key) {
-    co_return (co_await files_.read_file(format_file_name(key), {{0, 1}})).ok();
-}
+Task<bool> LocalStrips::is_readable(StripKey key) { co_return (co_await disk_.read_strip(key, {{0, 1}})).ok(); }
 
 Task<> LocalStrips::remove_strip(StripKey key) {
-    const Status status = co_await files_.remove_file(format_file_name(key));
+    const Status status = co_await disk_.remove_strip(key);
     if (!status.ok() && failed_removals_.size() < kMaxFailedRemovalCount) failed_removals_.push_back(key);
     index_.erase(key);
 }
@@ -72,7 +56,7 @@ Task<> LocalStrips::retry_failed_removals() {
         const StripIndex::Lock lock(index_, key);
         // The strip may have been written again.
         if (!index_.get_stored_size(key)) {
-            const Status status = co_await files_.remove_file(format_file_name(key));
+            const Status status = co_await disk_.remove_strip(key);
             if (!status.ok()) co_return;
         }
         failed_removals_.pop_front();

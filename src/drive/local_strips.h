@@ -2,25 +2,26 @@
 
 #include <mutex>
 
+#include "drive/local_disk.h"
 #include "drive/strip_index.h"
 #include "drive/strip_metrics.h"
 
 namespace vdarray {
 
-// The strip files of the local disk. Keeps the index consistent with them. The caller holds the strip's lock.
+// The strips of the local disk. Keeps the index consistent with them. The caller holds the strip's lock.
 class LocalStrips {
 public:
-    LocalStrips(FileStore& files, StripIndex& index, StripMetrics& metrics, uint64_t capacity)
-        : files_(files), index_(index), metrics_(metrics), capacity_(capacity) {}
+    LocalStrips(LocalDisk& disk, StripIndex& index, StripMetrics& metrics, uint64_t capacity)
+        : disk_(disk), index_(index), metrics_(metrics), capacity_(capacity) {}
 
     bool has_space_for(uint64_t size) const { return index_.get_stored_bytes() + writing_bytes_ + size <= capacity_; }
 
     // On failure the strip becomes missing.
     Task<Status> write_strip(StripKey key, Buffer strip);
-    // Gives kNotFound if there is no file, and kDataLoss if the file is damaged.
+    // Gives kNotFound if there is no local copy, and kDataLoss if it is damaged.
     Task<Result<Buffer>> read_verified_strip(StripKey key);
-    // These two need no lock. The list includes the strips of other arrays and drives.
-    Task<Result<std::vector<StripEntry>>> list_strips();
+    // These two need no lock. The list includes the files of other arrays and drives.
+    Future<Result<std::vector<StripEntry>>> list_strips() { return disk_.list_strips(); }
     Task<bool> is_readable(StripKey key);
     Task<> remove_strip(StripKey key);
     // Stops at the first removal that fails again. Takes the locks itself, and must not run concurrently with itself.
@@ -29,7 +30,7 @@ public:
     std::string get_write_error() const;
 
 private:
-    FileStore& files_;
+    LocalDisk& disk_;
     StripIndex& index_;
     StripMetrics& metrics_;
     const uint64_t capacity_;

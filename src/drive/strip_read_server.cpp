@@ -31,7 +31,7 @@ Task<> StripReadServer::serve_read(std::shared_ptr<Channel> channel, uint64_t re
             request_id, make_error(StatusCode::kResourceExhausted, "refused a read of {} bytes with {} reads active",
                                    request.get_size(), reads_.get_task_count()));
     }
-    Result<Buffer> bytes = co_await files_.read_file(format_file_name(request.key), std::move(request.ranges));
+    Result<Buffer> bytes = co_await reader_.read_strip(request.key, std::move(request.ranges));
     if (bytes.ok()) co_return channel->send_batched(MessageType::kReply, StripReply{}, request_id, *std::move(bytes));
     channel->send_error(request_id, bytes.status());
     add_report(request.key);

@@ -2,17 +2,17 @@
 
 #include <absl/container/btree_set.h>
 
-#include "format/strip_messages.h"
+#include "drive/local_disk.h"
 #include "rpc/channel.h"
 
 namespace vdarray {
 
-// Serves ReadStrip and ReportStrip on one thread, from the files alone: it shares no state with the index.
+// Serves ReadStrip and ReportStrip on one thread, from the local disk alone: it shares no state with the index.
 class StripReadServer {
 public:
     // `on_reports` receives batches of the strips that were reported or could not be read.
-    StripReadServer(Executor& executor, FileStore& files, Callback<absl::btree_set<StripKey>> on_reports)
-        : files_(files), on_reports_(std::move(on_reports)), report_timer_(executor), reads_(executor) {}
+    StripReadServer(Executor& executor, LocalDiskReader& reader, Callback<absl::btree_set<StripKey>> on_reports)
+        : reader_(reader), on_reports_(std::move(on_reports)), report_timer_(executor), reads_(executor) {}
 
     // Closes `channel` if `message` has another type.
     void handle_message(Channel& channel, const Message& message);
@@ -21,7 +21,7 @@ private:
     Task<> serve_read(std::shared_ptr<Channel> channel, uint64_t request_id, ReadStrip request);
     void add_report(const StripKey& key);
 
-    FileStore& files_;
+    LocalDiskReader& reader_;
     Callback<absl::btree_set<StripKey>> on_reports_;
     absl::btree_set<StripKey> reports_;
     Timer report_timer_;

@@ -32,7 +32,7 @@ public:
           guard_(guard),
           runtime_(options.background),
           metrics_{options.background.metrics},
-          local_strips_(options.background_files, index_, metrics_, options.config.drive.data_capacity),
+          local_strips_(options.local_disk, index_, metrics_, options.config.drive.data_capacity),
           pacer_(options.background.executor, options.config.drive),
           reconciler_(runtime_.executor, index_, local_strips_, metrics_),
           auditor_(runtime_, index_, metrics_),
@@ -41,9 +41,9 @@ public:
           repair_(runtime_, index_, local_strips_, reconciler_, auditor_, metrics_),
           scheduler_(runtime_, index_, local_strips_, repair_, pacer_, metrics_),
           write_server_(runtime_.object_store, index_, local_strips_, metrics_),
-          foreground_reads_(options.foreground.executor, options.foreground_files,
+          foreground_reads_(options.foreground.executor, options.foreground_reader,
                             std::bind_front(&LocalDiskService::post_reports, this)),
-          background_reads_(options.background.executor, options.background_files,
+          background_reads_(options.background.executor, options.local_disk,
                             std::bind_front(&LocalDiskService::post_reports, this)),
           tasks_(options.background.executor),
           foreground_tasks_(options.foreground.executor) {}
@@ -61,6 +61,7 @@ public:
     void set_array_id(ArrayId array_id) override {
         options_.background.executor.post([this, array_id] {
             array_id_ = array_id;
+            options_.local_disk.set_owner(array_id, options_.index);
             tasks_.spawn(publish_status());
             tasks_.spawn(run_refill());
         });
@@ -106,31 +107,8 @@ private:
             case MessageType::kUpdateLiveSet:
                 return update_live_set(channel, message);
             default:
-                if (message.type == MessageType::kReadStrip && send_mapped_ranges(channel, message)) return;
                 return background_reads_.handle_message(channel, message);
         }
-    }
-
-    Buffer allocate_attachment(MessageType type, size_t size) override {
-        const bool is_strip = type == MessageType::kWriteStrip;
-        return is_strip ? options_.background_files.allocate_file_buffer(size) : Buffer::allocate(size);
-    }
-
-    // Answers a ReadStrip without a copy. Returns false, having done nothing, if the read needs I/O or would fail.
-    // The file can be reused before the controller has the bytes, but only after its deletion, and they are verified.
-    bool send_mapped_ranges(Channel& channel, const Message& message) {
-        const Result<ReadStrip> request = decode<ReadStrip>(message.body);
-        if (!request.ok() || channel.get_queued_bytes() + request->get_size() > ReadStrip::kMaxSize) return false;
-        const Buffer file = options_.background_files.map_file(format_file_name(request->key));
-        if (file.empty()) return false;
-        std::vector<Buffer> pages;
-        pages.reserve(request->ranges.size());
-        for (const ByteRange& range : request->ranges) {
-            if (!range.is_within(file.size())) return false;
-            pages.push_back(file.get_slice(range.offset, range.length));
-        }
-        channel.send_pages(MessageType::kReply, StripReply{}, message.request_id, pages);
-        return true;
     }
 
     template <typename Request>

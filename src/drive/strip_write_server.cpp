@@ -28,11 +28,10 @@ Task<Status> StripWriteServer::store_and_upload(StripKey key, Buffer strip) {
     if (index_.is_dead(key)) {
         co_return make_error(StatusCode::kAborted, "strip {} has been deleted", format_object_key(key));
     }
+    Future<Status> upload = object_store_.put_object(format_object_key(key), strip);
     // A strip that the disk does not store becomes missing, and is refilled when the disk can take it.
-    const bool is_stored = (co_await local_strips_.write_strip(key, strip)).ok();
-    // `strip` can be the mapping of a temporary file, which a restarted drive would overwrite while a socket reads it.
-    if (!is_stored) strip = Buffer::copy_from(strip);
-    CO_RETURN_IF_ERROR(co_await object_store_.put_object(format_object_key(key), strip));
+    std::ignore = co_await local_strips_.write_strip(key, strip);
+    CO_RETURN_IF_ERROR(co_await upload);
     metrics_.uploaded_bytes.Increment(strip.size());
     co_return Status();
 }

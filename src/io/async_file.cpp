@@ -9,6 +9,20 @@
 #include "io/ring.h"
 
 namespace vdarray {
+namespace {
+
+// `prepare` fills in the entry, and owns what the operation refers to.
+Future<Status> submit_operation(Reactor& reactor, std::string description, auto prepare) {
+    const Promise<Status> promise;
+    prepare(reactor.get_ring().prepare(
+        [promise, prepare, description = std::move(description)](const Ring::Completion& completion) {
+            promise.set_value(completion.result < 0 ? make_system_error(-completion.result, "cannot {}", description)
+                                                    : Status());
+        }));
+    return promise.get_future();
+}
+
+}  // namespace
 
 bool is_memory_backed(const std::string& path) {
     struct stat file_status{};
@@ -16,6 +30,22 @@ bool is_memory_backed(const std::string& path) {
     // The node of a block device is on devtmpfs, which reports the same type as tmpfs.
     return ::stat(path.c_str(), &file_status) == 0 && !S_ISBLK(file_status.st_mode) &&
            ::statfs(path.c_str(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
+
+Task<Result<struct statx>> get_file_status(Reactor& reactor, std::string path) {
+    const auto state = std::make_shared<std::pair<std::string, struct statx>>();
+    state->first = path;
+    CO_RETURN_IF_ERROR(co_await submit_operation(reactor, "get the status of " + path, [state](io_uring_sqe* entry) {
+        io_uring_prep_statx(entry, AT_FDCWD, state->first.c_str(), 0, STATX_INO | STATX_SIZE, &state->second);
+    }));
+    co_return state->second;
+}
+
+Future<Status> unlink_file(Reactor& reactor, std::string path) {
+    const auto shared_path = std::make_shared<const std::string>(std::move(path));
+    return submit_operation(reactor, "remove " + *shared_path, [shared_path](io_uring_sqe* entry) {
+        io_uring_prep_unlinkat(entry, AT_FDCWD, shared_path->c_str(), 0);
+    });
 }
 
 struct AsyncFile::Transfer {
@@ -51,18 +81,15 @@ struct AsyncFile::Transfer {
     Promise<Status> promise;
 };
 
-AsyncFile::AsyncFile(Reactor& reactor, FileDescriptor descriptor, bool is_inline)
-    : reactor_(&reactor), descriptor_(std::make_shared<FileDescriptor>(std::move(descriptor))), is_inline_(is_inline) {}
-
 Future<Result<AsyncFile>> AsyncFile::open_for_reading(Reactor& reactor, std::string path) {
     const Promise<Result<AsyncFile>> promise;
     const auto shared_path = std::make_shared<const std::string>(std::move(path));
-    io_uring_sqe* entry =
-        reactor.get_ring().prepare([&reactor, promise, shared_path](const Ring::Completion& completion) {
-            if (completion.result < 0)
-                return promise.set_value(make_system_error(-completion.result, "cannot open {}", *shared_path));
-            promise.set_value(AsyncFile(reactor, FileDescriptor(completion.result), /*is_inline=*/false));
-        });
+    io_uring_sqe* entry = reactor.get_ring().prepare([&reactor, promise,
+                                                      shared_path](const Ring::Completion& completion) {
+        if (completion.result < 0)
+            return promise.set_value(make_system_error(-completion.result, "cannot open {}", *shared_path));
+        promise.set_value(AsyncFile(reactor, std::make_shared<FileDescriptor>(completion.result), /*is_inline=*/false));
+    });
     io_uring_prep_openat(entry, AT_FDCWD, shared_path->c_str(), O_RDONLY | O_CLOEXEC, 0);
     return promise.get_future();
 }
@@ -80,6 +107,24 @@ Future<Status> AsyncFile::write(uint64_t offset, Buffer data, WriteMode mode) co
 
 Future<Status> AsyncFile::read(uint64_t offset, Buffer destination) const {
     return start_transfer({.offset = offset, .remaining = std::move(destination)});
+}
+
+Future<Status> AsyncFile::allocate_range(uint64_t offset, uint64_t size) const {
+    return submit_operation(*reactor_, fmt::format("allocate {} bytes", size), [=, *this](io_uring_sqe* entry) {
+        io_uring_prep_fallocate(entry, get_descriptor(), 0, offset, size);
+    });
+}
+
+Future<Status> AsyncFile::punch_hole(uint64_t offset, uint64_t size) const {
+    return submit_operation(*reactor_, fmt::format("release {} bytes", size), [=, *this](io_uring_sqe* entry) {
+        io_uring_prep_fallocate(entry, get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size);
+    });
+}
+
+Future<Status> AsyncFile::sync_data() const {
+    return submit_operation(*reactor_, "sync a file", [*this](io_uring_sqe* entry) {
+        io_uring_prep_fsync(entry, get_descriptor(), IORING_FSYNC_DATASYNC);
+    });
 }
 
 Future<Status> AsyncFile::start_transfer(Transfer transfer) const {
@@ -103,8 +148,8 @@ void AsyncFile::submit_transfer(Transfer transfer) const {
     io_uring_prep_rw(transfer.write_mode ? IORING_OP_WRITE : IORING_OP_READ, entry, get_descriptor(),
                      transfer.remaining.data(), transfer.remaining.size(), transfer.offset);
     entry->rw_flags = transfer.get_flags();
-    // Otherwise one kernel thread copies all buffered writes in turn, as another starts only when that one blocks.
-    if (transfer.write_mode == WriteMode::kBuffered) entry->flags |= IOSQE_ASYNC;
+    // Otherwise the submission of the write blocks on a frozen file system, in Linux 6.1.
+    if (transfer.write_mode == WriteMode::kUnsynced) entry->flags |= IOSQE_ASYNC;
 }
 
 }  // namespace vdarray

@@ -1,4 +1,4 @@
-// Durable devices and ephemeral files.
+// Durable devices.
 #pragma once
 
 #include <memory>
@@ -23,11 +23,6 @@ public:
     virtual Future<Result<Buffer>> read(uint64_t offset, size_t length) = 0;
 };
 
-struct FileEntry {
-    std::string name;
-    uint64_t size = 0;
-};
-
 struct ByteRange {
     uint32_t offset = 0;
     uint32_t length = 0;
@@ -41,25 +36,5 @@ inline uint64_t get_total_length(const std::vector<ByteRange>& ranges) {
     for (const ByteRange& range : ranges) length += range.length;
     return length;
 }
-
-// A flat directory on a local disk. Nothing is synced: after a crash any file can be missing, short or damaged.
-// Each thread has its own instance for the same directory.
-class FileStore {
-public:
-    virtual ~FileStore() = default;
-
-    // Returns a buffer that write_file may be able to store without a copy.
-    virtual Buffer allocate_file_buffer(size_t size) { return Buffer::allocate(size); }
-    // Returns the whole file if that needs neither a copy nor a wait, and otherwise an empty buffer.
-    virtual Buffer map_file(const std::string& /*name*/) { return {}; }
-    // Replaces the file. `name` appears only once it is complete. A full disk gives kResourceExhausted.
-    virtual Future<Status> write_file(std::string name, Buffer data) = 0;
-    // Returns the concatenation of `ranges`. A missing file gives kNotFound, and a short one kOutOfRange. A file that
-    // was removed or replaced through another instance can yield arbitrary bytes, so callers verify checksums.
-    virtual Future<Result<Buffer>> read_file(std::string name, std::vector<ByteRange> ranges) = 0;
-    // Succeeds if the file is missing.
-    virtual Future<Status> remove_file(std::string name) = 0;
-    virtual Future<Result<std::vector<FileEntry>>> list_files() = 0;
-};
 
 }  // namespace vdarray

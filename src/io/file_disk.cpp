@@ -19,7 +19,10 @@ constexpr Duration kLockRetryDelay = 5ms;
 class FileDisk final : public Disk {
 public:
     FileDisk(Reactor& reactor, FileDescriptor descriptor, uint64_t size, bool is_direct)
-        : file_(reactor, std::move(descriptor), !is_direct), size_(size), is_direct_(is_direct), reads_(reactor) {}
+        : file_(reactor, std::make_shared<FileDescriptor>(std::move(descriptor)), !is_direct),
+          size_(size),
+          is_direct_(is_direct),
+          reads_(reactor) {}
 
     uint64_t get_size() const override { return size_; }
 

@@ -7,6 +7,11 @@
 
 namespace vdarray {
 
+struct FileEntry {
+    std::string name;
+    uint64_t size = 0;
+};
+
 struct ObjectListing {
     std::vector<FileEntry> objects;  // Whole keys, in ascending order.
     bool is_truncated = false;       // Implies that `objects` is not empty.

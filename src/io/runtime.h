@@ -10,7 +10,7 @@ namespace vdarray {
 
 class NodeDirectory;
 
-// The injected environment of one thread. Protocol code reaches the outside only through this, a Disk and a FileStore.
+// The injected environment of one thread. Protocol code reaches the outside only through this, a Disk and a LocalDisk.
 //
 // A node is constructed before its threads run and destroyed after they stop, both on one thread. Callbacks that are
 // still queued then are destroyed without being called.

@@ -8,8 +8,8 @@
 #include "common/config_file.h"
 #include "common/files.h"
 #include "common/units.h"
+#include "drive/slots/strip_file_import.h"
 #include "format/object_keys.h"
-#include "io/spare_files.h"
 #include "io/system_random.h"
 #include "local/array_setup.h"
 #include "local/process.h"
@@ -185,7 +185,8 @@ void remove_strip_files(const fs::path& directory) {
     if (!fs::is_directory(directory)) return;
     for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
         const std::string name = entry.path().filename();
-        if (entry.is_regular_file() && (parse_file_name(name) || name.starts_with(SpareFiles::kTemporaryPrefix))) {
+        if (entry.is_regular_file() &&
+            (parse_slot_file_name(name) || parse_file_name(name) || name.starts_with(kTemporaryStripFilePrefix))) {
             fs::remove(entry.path());
         }
     }

@@ -5,8 +5,8 @@
 #include <mutex>
 
 #include "io/file_descriptor.h"
-#include "io/mapped_files.h"
 #include "io/object_store.h"
+#include "local/mapped_files.h"
 
 namespace vdarray {
 

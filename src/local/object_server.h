@@ -5,7 +5,7 @@
 
 #include "common/config.h"
 #include "common/status.h"
-#include "io/spare_files.h"
+#include "local/spare_files.h"
 
 namespace vdarray {
 

@@ -43,8 +43,6 @@ public:
     virtual void on_open(Channel& /*channel*/) {}
     // Receives requests, and the replies (kReply, kErrorReply) to requests that were sent with Channel::send.
     virtual void on_message(Channel& /*channel*/, const Message& /*message*/) {}
-    // Returns the destination of an attachment that arrives in several parts.
-    virtual Buffer allocate_attachment(MessageType /*type*/, size_t size) { return Buffer::allocate(size); }
     // Follows every on_open, unless the ChannelClient or ChannelServer is destroyed first.
     virtual void on_close(Channel& /*channel*/, const Status& /*reason*/) {}
 };

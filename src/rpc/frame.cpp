@@ -76,7 +76,7 @@ Status FrameReader::validate_header() const {
 bool FrameReader::assemble_contents(ByteSpan& input, Message& message) {
     if (!std::exchange(is_assembling_, true)) {
         body_.resize(header_.body_size);
-        attachment_ = allocator_.allocate_attachment(header_.type, header_.attachment_size);
+        attachment_ = Buffer::allocate(header_.attachment_size);
         filled_body_size_ = filled_attachment_size_ = 0;
     }
     if (!fill_from_stream(input, body_, filled_body_size_) ||

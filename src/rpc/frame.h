@@ -23,8 +23,6 @@ FrameHeader make_frame_header(MessageType type, uint64_t request_id, ByteSpan bo
 // Splits a byte stream into messages. A frame that lies whole in one input is neither copied nor allocated.
 class FrameReader {
 public:
-    explicit FrameReader(ChannelHandler& allocator) : allocator_(allocator) {}
-
     // Consumes `input` up to the end of the next frame and returns true, or consumes all of it and returns false.
     // The spans of `message` stay valid until the next call, and as long as `input` does. An error is permanent.
     Result<bool> read_message(ByteSpan& input, Message& message);
@@ -39,7 +37,6 @@ private:
     Status validate_header() const;
     bool assemble_contents(ByteSpan& input, Message& message);
 
-    ChannelHandler& allocator_;
     bool is_size_restricted_ = true;
     FrameHeader header_;
     size_t filled_header_size_ = 0;

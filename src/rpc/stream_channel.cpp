@@ -37,7 +37,6 @@ StreamChannel::StreamChannel(const Runtime& runtime, ChannelRole role, const Cha
       handler_(handler),
       on_finished_(std::move(on_finished)),
       connection_(std::move(connection)),
-      reader_(handler),
       handshake_(role, options, runtime),
       handshake_timer_(runtime.executor),
       batch_deadline_timer_(runtime.executor) {

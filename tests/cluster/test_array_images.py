@@ -6,8 +6,9 @@ import shutil
 
 import pytest
 
-from harness import CONTROLLERS, DRIVES, KIB, OBJECT_STORE, run_command, run_vdarray
+from harness import CONTROLLERS, DRIVES, KIB, OBJECT_STORE, run_command, run_vdarray, wait_until
 from make_array_image import IMAGE_DIRECTORY
+from slot_file import list_local_strips
 
 
 @pytest.fixture(params=sorted(IMAGE_DIRECTORY.glob("array-*.tar.xz")), ids=lambda path: path.name)
@@ -57,6 +58,15 @@ def test_image_expands(image_cluster):
     image_cluster.start(drive_count=28).run_cli("array", "expand")
     verify_array(image_cluster, image_cluster, "acknowledged")
     assert len(image_cluster.get_status()["drives"]) == 28
+
+
+def test_strip_files_that_are_the_last_copies_move_into_the_slot_file(image_cluster):
+    for path in (image_cluster.directory / OBJECT_STORE).glob("*+strips+*"):
+        path.unlink()
+    verify_array(image_cluster.start(), image_cluster, "acknowledged")
+    wait_until(lambda: not any(image_cluster.directory.glob("*/data/*-strips-*")), "no strip file remains")
+    assert all(list_local_strips(image_cluster, [name]) for name in DRIVES)
+    assert image_cluster.run_json("array", "verify")["is_whole"]
 
 
 def test_image_opens_without_local_disks(image_cluster):

@@ -11,6 +11,7 @@ import nbd
 import pytest
 
 from harness import BINARY, CONTROLLERS, DRIVES, MIB, OBJECT_STORE, run_command, wait_until
+from slot_file import list_local_strips, overwrite_strip
 
 VOLUMES = [f"vol{index}" for index in range(8)]
 
@@ -45,11 +46,6 @@ def get_bucket_directory(cluster):
 
 def list_strip_objects(directory):
     return {path.name.replace("+", "-") for path in directory.glob("*+strips+*")}
-
-
-def list_strip_files(cluster):
-    directories = (cluster.directory / cluster.get_node(name)["data_directory"] for name in DRIVES)
-    return {path.name: path for directory in directories for path in directory.glob("*-strips-*")}
 
 
 def read_objects(directory):
@@ -122,7 +118,7 @@ def wait_until_repaired(cluster, directory=None):
 
     def is_repaired(status):
         shards = {path.name.split("+")[2] for path in directory.glob("*+roots+*")}
-        has_strips = list_strip_files(cluster).keys() <= list_strip_objects(directory)
+        has_strips = list_local_strips(cluster).keys() <= list_strip_objects(directory)
         return status["health"] == "healthy" and has_strips and len(shards) == len(status["shards"]) + 1
 
     cluster.wait_for_status(is_repaired, "the bucket is repaired", timeout=40)
@@ -130,7 +126,7 @@ def wait_until_repaired(cluster, directory=None):
 
 def check_data_without_local_disks(cluster, generation_count):
     cluster.stop()
-    for path in list_strip_files(cluster).values():
+    for path in list_local_strips(cluster).values():
         path.unlink()
     cluster.start()
     check_generations(cluster, generation_count)
@@ -215,18 +211,15 @@ def test_array_at_another_empty_bucket_stores_nothing_until_it_is_adopted(cluste
         check_generations(cluster, 1)
 
 
-def flip_bit(path):
-    with path.open("r+b") as file:
-        first_byte = file.read(1)[0]
-        file.seek(0)
-        file.write(bytes([first_byte ^ 1]))
+def flip_bit(strip):
+    overwrite_strip(strip, bytes([strip.read_bytes()[0] ^ 1]))
 
 
 def test_verify_repairs_damage_that_no_listing_shows(cluster):
     assert "Every live segment is whole" in cluster.run_cli("array", "verify", "--quick").stdout
     with stop_object_store(cluster) as directory:
         path = max(directory.glob("*+strips+*"), key=lambda path: path.stat().st_size)
-        file_path = list_strip_files(cluster)[path.name.replace("+", "-")]
+        file_path = list_local_strips(cluster)[path.name.replace("+", "-")]
         expected = path.read_bytes()
         flip_bit(path)
         flip_bit(file_path)
@@ -249,8 +242,8 @@ def destroy_new_segment(cluster, volume):
     for _ in range(13):
         write_generation(cluster, 0, [volume])
     with stop_object_store(cluster) as directory:
-        files = list_strip_files(cluster)
-        largest = max(new_names & files.keys(), key=lambda name: files[name].stat().st_size)
+        files = list_local_strips(cluster)
+        largest = max(new_names & files.keys(), key=lambda name: files[name].size)
         shard, segment = largest.split("-", 4)[3:]
         objects = {path.name: path.read_bytes() for path in sorted(directory.glob(f"*+{shard}+{segment}"))[:3]}
         for name in objects:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import CONTROLLERS, DRIVES, KIB, MIB, OBJECT_STORE, wait_until
+from slot_file import list_local_strips, overwrite_strip
 
 SETTINGS = {"store.flush_age": "200ms", "store.strip_size": "128KiB", "injection.object_page_size": 10}
 VOLUMES = [f"volume-{index}" for index in range(8)]
@@ -79,8 +80,8 @@ def get_data_directory(cluster, node):
     return cluster.directory / Path(cluster.get_node(node)["data_directory"])
 
 
-def list_files(cluster, drive):
-    return sorted(get_data_directory(cluster, drive).glob("[!.]*-strips-*"))
+def list_strips(cluster, drive):
+    return list(list_local_strips(cluster, [drive]).values())
 
 
 def list_objects(cluster, drive):
@@ -101,21 +102,19 @@ def wait_until_bucket_is_stable(cluster):
 def wait_until_disk_matches_bucket(cluster, drive):
     def is_matching():
         with contextlib.suppress(FileNotFoundError):
-            files = {path.name: path.read_bytes() for path in list_files(cluster, drive)}
+            files = {path.name: path.read_bytes() for path in list_strips(cluster, drive)}
             objects = {path.name.replace("+", "-"): path.read_bytes() for path in list_objects(cluster, drive)}
             return files and files == objects
 
     wait_until(is_matching, f"the files of {drive} equal its objects", interval=0.2)
 
 
-def flip_bits(path):
-    """Flips one bit in every 4 KiB, in place."""
-    with path.open("r+b") as file:
-        content = bytearray(file.read())
-        for offset in range(0, len(content), 4 * KIB):
-            content[offset] ^= 1
-        file.seek(0)
-        file.write(content)
+def flip_bits(strip):
+    """Flips one bit in every 4 KiB of a local strip or an object's file."""
+    content = bytearray(strip.read_bytes())
+    for offset in range(0, len(content), 4 * KIB):
+        content[offset] ^= 1
+    overwrite_strip(strip, content)
 
 
 @pytest.fixture
@@ -161,7 +160,7 @@ def test_refill_resumes_after_a_restart_and_survives_a_second_failure(make_datas
         cluster.kill_nodes(second_drive)
         dataset.wait_for_writes()
         cluster.kill_nodes(first_drive)
-        inodes = {path: path.stat().st_ino for path in list_files(cluster, first_drive)}
+        old_strips = list_local_strips(cluster, [first_drive])
         cluster.start_node(first_drive)
         dataset.wait_for_writes()
     dataset.verify()
@@ -169,8 +168,8 @@ def test_refill_resumes_after_a_restart_and_survives_a_second_failure(make_datas
     cluster.wait_until_healthy()
     for drive in (first_drive, second_drive):
         wait_until_disk_matches_bucket(cluster, drive)
-    kept_paths = [path for path in inodes if path.exists()]
-    assert kept_paths and all(path.stat().st_ino == inodes[path] for path in kept_paths)
+    kept_strips = [strip for strip in list_strips(cluster, first_drive) if strip.name in old_strips]
+    assert kept_strips and all(strip == old_strips[strip.name] for strip in kept_strips)
     dataset.verify_without(DRIVES[2], DRIVES[3])
 
 
@@ -186,7 +185,7 @@ def test_reads_never_return_flipped_bits_and_trigger_repair(make_dataset):
     dataset = make_dataset()
     cluster = dataset.cluster
     for drive in DRIVES[:3]:
-        for path in list_files(cluster, drive):
+        for path in list_strips(cluster, drive):
             flip_bits(path)
     dataset.verify()
     cluster.wait_for_status(
@@ -202,7 +201,7 @@ def test_scrub_repairs_files_and_objects_that_nobody_reads(make_dataset):
     cluster.kill_nodes(*CONTROLLERS)
     wait_until_disk_matches_bucket(cluster, drive)
     cluster.pause_nodes(drive)
-    files, objects = list_files(cluster, drive), list_objects(cluster, drive)
+    files, objects = list_strips(cluster, drive), list_objects(cluster, drive)
     for path in files[0::3] + files[1::3] + objects[1::3] + objects[2::3]:
         flip_bits(path)
     cluster.resume_nodes(drive)

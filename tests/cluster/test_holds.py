@@ -1,14 +1,14 @@
 """`array hold` and `array release`, and restores of held restore points while the source is under load."""
 
 import os
-from pathlib import Path
 
 from checked_load import run_checked_load
-from harness import CONTROLLERS, DRIVES, make_credentials_environment, wait_until
+from harness import CONTROLLERS, make_credentials_environment, wait_until
 from recovery import (
     VOLUMES, get_endpoint_setting, get_problem_text, get_restore_error, list_objects, run_rclone_copy, run_restore,
     select_volumes, start_blank_cluster, start_filled_cluster, verify_bucket, verify_volumes, write_volumes,
 )
+from slot_file import list_local_strips
 
 
 def list_strip_names(cluster, array_id):
@@ -16,12 +16,8 @@ def list_strip_names(cluster, array_id):
     return {path.name.replace("+", "-") for path in list_objects(cluster, f"{array_id}/strips/")}
 
 
-def list_local_files(cluster):
-    return {path.name for name in DRIVES for path in Path(cluster.get_node(name)["data_directory"]).iterdir()}
-
-
 def wait_until_collected(cluster, strip_names):
-    wait_until(lambda: not strip_names & list_local_files(cluster), "the local disks have dropped the strips")
+    wait_until(lambda: strip_names.isdisjoint(list_local_strips(cluster)), "the local disks have dropped the strips")
 
 
 def discard_volumes(cluster):

@@ -12,6 +12,7 @@ import pytest
 
 from harness import BINARY, CONTROLLERS, DRIVES, MIB, OBJECT_STORE
 from harness import is_process_running, needs_network_namespace, run_command, run_vdarray
+from slot_file import list_local_strips
 
 
 def get_pids(cluster):
@@ -64,13 +65,15 @@ def test_wipe_removes_only_the_files_of_the_drive(make_cluster):
     cluster.wait_until_flushed()
     cluster.kill_nodes("drive-00", OBJECT_STORE)  # Without the bucket, the drive cannot refill.
     directory = Path(cluster.get_node("drive-00")["data_directory"])
-    assert any(directory.iterdir())
+    strip_name = min(list_local_strips(cluster, ["drive-00"]))
     (directory / "photos").mkdir()
     user_files = [directory / "notes.txt", directory / "photos" / "1.jpg"]
-    for path in [*user_files, directory / ".temporary-7"]:
+    for path in [*user_files, directory / ".temporary-7", directory / strip_name]:
         path.touch()
     cluster.start_node("drive-00", wipe=True)
-    assert sorted(path for path in directory.rglob("*") if path.is_file()) == user_files
+    assert not list_local_strips(cluster, ["drive-00"])
+    files = {path for path in directory.rglob("*") if path.is_file()}
+    assert sorted(files - set(directory.glob("*-slots-0000"))) == user_files
 
 
 def test_a_base_port_that_is_too_high_names_the_limit(make_cluster):

@@ -5,11 +5,11 @@ import os
 import re
 import shlex
 import shutil
-from pathlib import Path
 
 from checked_load import run_checked_load, wait_until_balanced
 from harness import BINARY, CONTROLLERS, DRIVES, MIB, OBJECT_STORE, run_command, run_vdarray, wait_until
 from recovery import wait_until_restorable
+from slot_file import list_local_strips
 
 VOLUMES = [f"volume-{shard}" for shard in range(8)]
 
@@ -85,7 +85,7 @@ def test_replace_refills_a_drive_within_the_failure_budget_only(make_cluster):
 
     for name in ["drive-01", "drive-00", "drive-02"]:
         assert re.search(r"^\[[#.]{30}\] +\d+% ", cluster.run_cli("drive", "replace", name).stderr, re.MULTILINE)
-        assert any(path.is_file() for path in Path(cluster.get_node(name)["data_directory"]).rglob("*"))
+        assert list_local_strips(cluster, [name])
     cluster.wait_until_healthy()
     verify_volumes(cluster, contents)
 

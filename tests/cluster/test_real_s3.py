@@ -10,7 +10,6 @@ import shutil
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import boto3
 import botocore.config
@@ -21,6 +20,7 @@ from harness import (
     DRIVES, MIB, REPOSITORY, create_scratch_directory, reserve_port_block, run_command, run_vdarray, wait_until,
 )
 from recovery import replace_nodes, run_rclone_copy, run_restore, set_config_values
+from slot_file import list_local_strips
 
 ROOT_USER, ROOT_PASSWORD = "test-user", "test-password"
 KMS_KEY_ID = "test-key"
@@ -169,9 +169,10 @@ def test_refill_follows_a_listing_of_several_pages(minio, make_cluster, environm
     drive = DRIVES[int(drive_index, 16)]
     cluster.kill_nodes(drive)
     cluster.start_node(drive, wipe=True)
-    strip_file = Path(cluster.get_node(drive)["data_directory"]) / strip_key.replace("/", "-")
-    wait_until(strip_file.exists, f"{drive} is refilled")
-    assert strip_file.read_bytes() == minio.s3.get_object(Bucket="refill", Key=strip_key)["Body"].read()
+    name = strip_key.replace("/", "-")
+    wait_until(lambda: name in list_local_strips(cluster, [drive]), f"{drive} is refilled")
+    strip = list_local_strips(cluster, [drive])[name]
+    assert strip.read_bytes() == minio.s3.get_object(Bucket="refill", Key=strip_key)["Body"].read()
     assert cluster.get_metrics(drive)['vdarray_object_store_requests_total{method="LIST"}'] >= 3
     cluster.wait_until_healthy()
     assert cluster.read_volume("volume", len(data)) == data

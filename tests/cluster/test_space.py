@@ -10,6 +10,7 @@ import pytest
 
 from checked_load import run_checked_load, wait_until_balanced, wait_until_sole_owner
 from harness import CONTROLLERS, DRIVES, KIB, MIB, OBJECT_STORE, wait_until
+from slot_file import list_local_strips
 
 DRIVE_CAPACITY = 32 * MIB
 ARRAY_CAPACITY = 10 * DRIVE_CAPACITY
@@ -22,7 +23,7 @@ def measure_directory(path):
     for parent, _, names in os.walk(path):
         for name in names:
             try:
-                size += os.stat(os.path.join(parent, name)).st_size
+                size += os.stat(os.path.join(parent, name)).st_blocks * 512
             except FileNotFoundError:
                 continue
     return size
@@ -120,8 +121,8 @@ def test_any_mix_of_volumes_fills_the_drive_groups_evenly(make_cluster, shares):
     assert capacity["total_bytes"] == ARRAY_CAPACITY
     assert capacity["is_low"]
 
-    nodes = cluster.get_nodes()
-    fills = [measure_directory(nodes[name]["data_directory"]) / DRIVE_CAPACITY for name in DRIVES]
+    disks = [list_local_strips(cluster, [name]).values() for name in DRIVES]
+    fills = [sum(strip.size for strip in strips) / DRIVE_CAPACITY for strips in disks]
     assert max(fills) - min(fills) < 0.03
     expected_sizes = {name: (len(data), len(data)) for name, data in contents.items()}
 

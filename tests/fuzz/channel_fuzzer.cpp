@@ -35,8 +35,7 @@ void send_to_server(const FuzzInput& chunks) {
 }
 
 void read_full_size_frames(const FuzzInput& chunks) {
-    ChannelHandler allocator;
-    FrameReader reader(allocator);
+    FrameReader reader;
     reader.allow_full_size_frames();
     for (ByteSpan input : chunks) {
         while (!input.empty()) {

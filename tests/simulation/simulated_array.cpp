@@ -68,14 +68,14 @@ SimulatedDrive::SimulatedDrive(RunContext& context, const Config& config, size_t
 void SimulatedDrive::create_objects() {
     SimulatedProcess& process = get_process();
     disk_ = device.open(process.get_thread(0).executor);
-    file_stores_ = {directory.open(process.get_thread(0).executor), directory.open(process.get_thread(1).executor)};
+    local_disks_ = {directory.open(process.get_thread(0).executor), directory.open(process.get_thread(1).executor)};
     node_ = make_drive_node({.config = get_config(),
                              .index = index_,
                              .foreground = process.get_runtime(0),
                              .log_device = *disk_,
-                             .foreground_files = *file_stores_[0],
+                             .foreground_reader = *local_disks_[0],
                              .background = process.get_runtime(1),
-                             .background_files = *file_stores_[1],
+                             .local_disk = *local_disks_[1],
                              .on_fatal_error = [this](const Status& error) { handle_fatal_error(error); }});
 }
 

@@ -84,7 +84,7 @@ private:
 
     size_t index_;
     std::unique_ptr<Disk> disk_;
-    std::array<std::unique_ptr<FileStore>, 2> file_stores_;
+    std::array<std::unique_ptr<LocalDisk>, 2> local_disks_;
     std::unique_ptr<DriveNode> node_;
 };
 

@@ -49,7 +49,7 @@ private:
     SimulatedDirectory& directory_;
     SimulatedProcess* process_ = nullptr;
     std::unique_ptr<Disk> disk_;
-    std::array<std::unique_ptr<FileStore>, 2> files_;
+    std::array<std::unique_ptr<LocalDisk>, 2> files_;
     std::unique_ptr<DriveNode> node_;
     ChannelHandler handler_;
     std::unique_ptr<ChannelClient> client_;

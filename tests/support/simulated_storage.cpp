@@ -140,12 +140,13 @@ void SimulatedDevice::flip_random_bit() {
     flip_bit(block->first * kBlockSize + random.generate_below(random.choose_from<uint32_t>({128, kBlockSize})));
 }
 
-class SimulatedDirectory::Handle final : public FileStore {
+class SimulatedDirectory::Handle final : public LocalDisk {
 public:
     Handle(SimulatedDirectory& directory, SimulatedExecutor& executor) : directory_(directory), executor_(executor) {}
 
-    Future<Status> write_file(std::string name, Buffer data) override {
-        return run_operation<Status>([name, data](SimulatedDirectory& directory) {
+    void set_owner(ArrayId /*array_id*/, uint16_t /*drive*/) override {}
+    Future<Status> write_strip(StripKey key, Buffer data) override {
+        return run_operation<Status>([name = format_file_name(key), data](SimulatedDirectory& directory) {
             uint64_t used_size = data.size();
             if (directory.capacity != UINT64_MAX) {
                 for (const auto& [other_name, file] : directory.files)
@@ -156,22 +157,25 @@ public:
             return Status();
         });
     }
-    Future<Result<Buffer>> read_file(std::string name, std::vector<ByteRange> ranges) override {
-        return run_operation<Result<Buffer>>(
-            [name, ranges](SimulatedDirectory& directory) { return read_ranges(directory.files, name, ranges); });
+    Future<Result<Buffer>> read_strip(StripKey key, std::vector<ByteRange> ranges) override {
+        return run_operation<Result<Buffer>>([name = format_file_name(key), ranges](SimulatedDirectory& directory) {
+            return read_ranges(directory.files, name, ranges);
+        });
     }
-    Future<Status> remove_file(std::string name) override {
-        return run_operation<Status>([name](SimulatedDirectory& directory) {
+    Future<Status> remove_strip(StripKey key) override {
+        return run_operation<Status>([name = format_file_name(key)](SimulatedDirectory& directory) {
             const auto file = directory.files.extract(name);
             if (file && directory.on_removal) directory.on_removal(name, file.mapped());
             return Status();
         });
     }
-    Future<Result<std::vector<FileEntry>>> list_files() override {
-        return run_operation<Result<std::vector<FileEntry>>>([](SimulatedDirectory& directory) {
-            std::vector<FileEntry> entries;
+    Future<Result<std::vector<StripEntry>>> list_strips() override {
+        return run_operation<Result<std::vector<StripEntry>>>([](SimulatedDirectory& directory) {
+            std::vector<StripEntry> entries;
             entries.reserve(directory.files.size());
-            for (const auto& [name, file] : directory.files) entries.push_back({name, file.size()});
+            for (const auto& [name, file] : directory.files) {
+                if (const std::optional<StripKey> key = parse_file_name(name)) entries.emplace_back(*key, file.size());
+            }
             std::ranges::reverse(entries);  // The interface promises no order.
             return entries;
         });
@@ -194,7 +198,7 @@ private:
     SimulatedExecutor& executor_;
 };
 
-std::unique_ptr<FileStore> SimulatedDirectory::open(SimulatedExecutor& executor) {
+std::unique_ptr<LocalDisk> SimulatedDirectory::open(SimulatedExecutor& executor) {
     return std::make_unique<Handle>(*this, executor);
 }
 

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "drive/local_disk.h"
 #include "io/object_store.h"
 #include "support/simulated_executor.h"
 
@@ -52,12 +53,12 @@ private:
     Duration transfer_end_time_{};
 };
 
-// A directory on a local disk.
+// A local disk, with each strip under its file name.
 class SimulatedDirectory {
 public:
     explicit SimulatedDirectory(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-    std::unique_ptr<FileStore> open(SimulatedExecutor& executor);
+    std::unique_ptr<LocalDisk> open(SimulatedExecutor& executor);
     // Removes, truncates or flips a bit in each file with `probability`.
     void damage_files(double probability);
 
@@ -65,7 +66,7 @@ public:
     LatencyModel latency{.minimum = 20us, .maximum = 200us};
     uint64_t capacity = UINT64_MAX;
     Status error;                                                              // If not OK, every operation returns it.
-    Callback<const std::string& /*name*/, const Buffer& /*data*/> on_removal;  // Of a file, through a FileStore.
+    Callback<const std::string& /*name*/, const Buffer& /*data*/> on_removal;  // Of a file, through a LocalDisk.
 
 private:
     class Handle;

@@ -38,11 +38,11 @@ void check_foreign_strips(HealthAssessment& assessment, size_t index) {
     if (count == 0 || !drive.is_responding) return;
     assessment.add_problem(
         Health::kHealthy,
-        fmt::format("the data_directory of {} holds {} strips of another array or drive",
+        fmt::format("the data_directory of {} holds {} files of another array or drive",
                     assessment.config.drives[index].name, count),
         fmt::format(
-            "Check that it is the right directory. If nothing needs them, remove the strip files whose names do "
-            "not start with {:016x}-strips-{:04x}, and run `vdarray array verify --quick`.",
+            "Check that it is the right directory. If nothing needs them, remove the slot and strip files other than "
+            "{0:016x}-slots-{1:04x} and {0:016x}-strips-{1:04x}-*, and run `vdarray array verify --quick`.",
             drive.report.array_id, index));
 }
 

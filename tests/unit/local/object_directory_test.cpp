@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "support/system_test.h"
 #include "support/test_data.h"
@@ -91,6 +92,28 @@ TEST_P(ObjectDirectoryTest, KeysCannotNameOtherFiles) {
         EXPECT_TRUE(has_object(keys[index], data.get_slice(index, 100))) << keys[index];
     EXPECT_EQ(count_files(), keys.size());
     EXPECT_FALSE(ObjectDirectory::is_valid_key(""));
+}
+
+TEST_P(ObjectDirectoryTest, SpareFilesAreBoundedAndReleasedWhenIdleOrAfterRestart) {
+    objects.reset();
+    const auto count_files = [&] { return std::distance(std::filesystem::directory_iterator(path), {}); };
+    SpareFiles spares(path, 2 * kMiB);
+    const auto retire_three_files = [&] {
+        for (int index = 0; index < 3; ++index) {
+            std::ofstream(path + "/a") << std::string(kMiB, 'x');
+            EXPECT_EQ(spares.retire_file(path + "/a"), 0);
+        }
+    };
+    retire_three_files();
+    EXPECT_EQ(count_files(), 2);
+    std::filesystem::remove(spares.take_file(kMiB).path);
+    EXPECT_TRUE(spares.release_if_idle());
+    EXPECT_FALSE(spares.release_if_idle());
+    EXPECT_EQ(count_files(), 0);
+
+    retire_three_files();
+    ASSERT_TRUE(ObjectDirectory::open(path).ok());
+    EXPECT_EQ(count_files(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(FileSystems, ObjectDirectoryTest, testing::Values("/dev/shm", "/var/tmp"));

@@ -207,8 +207,7 @@ Bytes make_frame(const Bytes& body, const Bytes& attachment) {
 
 TEST(FrameReaderTest, DeliversAWholeFrameWithoutACopy) {
     const Bytes frame = make_frame({1, 2}, {3, 4, 5});
-    ChannelHandler allocator;
-    FrameReader reader(allocator);
+    FrameReader reader;
     reader.allow_full_size_frames();
     ByteSpan input = frame;
     Message message;
@@ -223,8 +222,7 @@ TEST(FrameReaderTest, NeverDeliversAFrameWithAFlippedBit) {
     for (size_t bit = 0; bit < original.size() * 8; ++bit) {
         Bytes frame = original;
         frame[bit / 8] ^= 1U << bit % 8;
-        ChannelHandler allocator;
-        FrameReader reader(allocator);
+        FrameReader reader;
         ByteSpan input = frame;
         Message message;
         EXPECT_FALSE(reader.read_message(input, message).value_or(false)) << bit;

@@ -20,15 +20,15 @@ double read_counter(Metrics& metrics, const std::string& name, const Metrics::La
 TestDrive::TestDrive(Simulation& simulation, const Config& config, size_t index, SimulatedDirectory& directory)
     : process_(simulation.add_process(config.drives[index].host, 2)),
       log_device_(simulation.add_device(kMiB).open(process_.get_thread(0).executor)),
-      foreground_files_(directory.open(process_.get_thread(0).executor)),
-      background_files_(directory.open(process_.get_thread(1).executor)),
+      foreground_reader_(directory.open(process_.get_thread(0).executor)),
+      local_disk_(directory.open(process_.get_thread(1).executor)),
       options_{config,
                index,
                process_.get_runtime(0),
                *log_device_,
-               *foreground_files_,
+               *foreground_reader_,
                bucket_guard_.protect_runtime(process_.get_runtime(1)),
-               *background_files_},
+               *local_disk_},
       service_(make_strip_service(options_, bucket_guard_, process_.get_runtime(1).object_store).value()) {
     const DriveNodeConfig& node = config.drives[index];
     const ChannelOptions channel_options{{node.host, node.log_port}, node.name, config.array.secret};

@@ -29,8 +29,8 @@ private:
 
     SimulatedProcess& process_;
     std::unique_ptr<Disk> log_device_;
-    std::unique_ptr<FileStore> foreground_files_;
-    std::unique_ptr<FileStore> background_files_;
+    std::unique_ptr<LocalDisk> foreground_reader_;
+    std::unique_ptr<LocalDisk> local_disk_;
     BucketGuard bucket_guard_;
     DriveOptions options_;
     std::unique_ptr<StripService> service_;

@@ -23,7 +23,7 @@ protected:
     SimulatedDevice& device = simulation.add_device(4 * kBlockSize);
     std::unique_ptr<Disk> disk = device.open(executor);
     SimulatedDirectory& directory = simulation.add_directory();
-    std::unique_ptr<FileStore> files = directory.open(executor);
+    std::unique_ptr<LocalDisk> files = directory.open(executor);
     SimulatedBucket& bucket = simulation.get_bucket();
     ObjectStore& store = simulation.get_runtime().object_store;
     const Buffer block = make_filled_buffer(kBlockSize, 1);
@@ -60,11 +60,11 @@ TEST_F(SimulatedStorageTest, FailingDeviceReturnsItsError) {
 
 TEST_F(SimulatedStorageTest, DirectoryReportsMissingAndShortFilesAndAFullDisk) {
     directory.capacity = kBlockSize;
-    ASSERT_TRUE(simulation.run_task(files->write_file("a", block)).ok());
-    EXPECT_EQ(simulation.run_task(files->read_file("a", {{0, 3}, {10, 4}}))->size(), 7U);
-    EXPECT_TRUE(absl::IsOutOfRange(simulation.run_task(files->read_file("a", {{kBlockSize, 1}})).status()));
-    EXPECT_TRUE(absl::IsResourceExhausted(simulation.run_task(files->write_file("b", block))));
-    EXPECT_TRUE(absl::IsNotFound(simulation.run_task(files->read_file("b", {{0, 1}})).status()));
+    ASSERT_TRUE(simulation.run_task(files->write_strip({.shard = 1}, block)).ok());
+    EXPECT_EQ(simulation.run_task(files->read_strip({.shard = 1}, {{0, 3}, {10, 4}}))->size(), 7U);
+    EXPECT_TRUE(absl::IsOutOfRange(simulation.run_task(files->read_strip({.shard = 1}, {{kBlockSize, 1}})).status()));
+    EXPECT_TRUE(absl::IsResourceExhausted(simulation.run_task(files->write_strip({.shard = 2}, block))));
+    EXPECT_TRUE(absl::IsNotFound(simulation.run_task(files->read_strip({.shard = 2}, {{0, 1}})).status()));
 }
 
 TEST_F(SimulatedStorageTest, DamageChangesEveryFile) {

@@ -1,4 +1,4 @@
-#include "io/mapped_files.h"
+#include "local/mapped_files.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>

@@ -1,4 +1,4 @@
-#include "io/spare_files.h"
+#include "local/spare_files.h"
 
 #include <fmt/core.h>
 #include <sys/stat.h>

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <vector>
 
-#include "io/spare_files.h"
+#include "local/spare_files.h"
 
 namespace vdarray {
 

@@ -1,0 +1,49 @@
+#include "io/file_preallocation.h"
+
+#include <fcntl.h>
+#include <linux/mman.h>
+#include <sys/mman.h>
+
+#include "common/buffer.h"
+#include "io/parallel_allocation.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint64_t kHugePageSize = 2 * kMiB;
+
+// On tmpfs, fallocate does not touch its pages, and the first touch is what costs time. A copy to or from huge pages
+// takes a fifth of the time (journal/slot-file.md). MADV_COLLAPSE makes one from a range that has at least one page.
+Status populate_pages(const FileDescriptor& file, uint64_t size) {
+    void* area = ::mmap(nullptr, size + kHugePageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (area == MAP_FAILED) return make_system_error(errno, "cannot reserve {} bytes of address space", size);
+    const Buffer mapping = Buffer::adopt_mapping({static_cast<uint8_t*>(area), size + kHugePageSize});
+    uint8_t* pages = mapping.data() + -reinterpret_cast<uintptr_t>(area) % kHugePageSize;
+    if (::ftruncate(file.get(), size) != 0 ||
+        ::mmap(pages, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file.get(), 0) == MAP_FAILED) {
+        return make_system_error(errno, "cannot map {} bytes", size);
+    }
+    return allocate_in_parallel(divide_rounding_up(size, kHugePageSize), [&](size_t index) {
+        const MutableByteSpan range(pages + index * kHugePageSize,
+                                    std::min(kHugePageSize, size - index * kHugePageSize));
+        ::madvise(range.data(), kBlockSize, MADV_POPULATE_WRITE);
+        ::madvise(range.data(), range.size(), MADV_COLLAPSE);
+        if (::madvise(range.data(), range.size(), MADV_POPULATE_WRITE) == 0) return Status();
+        return make_system_error(errno == EFAULT ? ENOSPC : errno, "cannot allocate {} bytes", size);
+    });
+}
+
+Status allocate_blocks(const FileDescriptor& file, uint64_t size) {
+    return ::fallocate(file.get(), 0, 0, size) == 0 ? Status()
+                                                    : make_system_error(errno, "cannot allocate {} bytes", size);
+}
+
+}  // namespace
+
+Status preallocate_file(const FileDescriptor& file, uint64_t old_size, uint64_t new_size, bool is_memory_backed) {
+    Status status = is_memory_backed ? populate_pages(file, new_size) : allocate_blocks(file, new_size);
+    if (!status.ok()) std::ignore = ::ftruncate(file.get(), old_size);
+    return status;
+}
+
+}  // namespace vdarray
