@@ -43,7 +43,7 @@ long get_peak_resident_kib() {
 
 class BlockMapBenchmark {
 public:
-    explicit BlockMapBenchmark(uint64_t entry_count) : blocks_per_volume_(entry_count / kVolumeCount) {}
+    BlockMapBenchmark(uint64_t entry_count, double map_fraction) : map_fraction_(map_fraction), blocks_per_volume_(map_fraction * entry_count / kVolumeCount) {}
 
     void run_benchmark(double update_fraction, size_t write_rate, size_t read_count) {
         fmt::print("entries: {}\n", get_entry_count());
@@ -84,10 +84,12 @@ private:
     }
 
     Task<Checkpoint> build_base_run() {
-        const size_t segment_count = get_entry_count() / (0.75 * get_segment_block_capacity(kStripSize));
+        const size_t segment_count = get_entry_count() / (map_fraction_ * 0.75 * get_segment_block_capacity(kStripSize));
         std::vector<SegmentUsage> segments(segment_count);
         for (size_t number = 0; number < segment_count; ++number) {
-            segments[number] = {{.number = number}, kDataStripCount * kStripSize};
+            const uint32_t omitted_count = (1 - map_fraction_) * get_segment_block_capacity(kStripSize) *
+                                           std::lerp(kMinLiveFraction, kMaxLiveFraction, 1.0 * number / segment_count);
+            segments[number] = {{.number = number}, kDataStripCount * kStripSize, omitted_count * kBlockChunkSize, omitted_count};
         }
         const JobContext context{.executor = simulation_.get_executor(),
                                  .reader = {storage_, {.array_id = 1}},
@@ -157,8 +159,9 @@ private:
         const double io_seconds = (simulation_.get_elapsed_time() - start_time) / 1.0s;
         const double cpu_seconds = stopwatch.get_seconds();
         harness_->flush_records();
-        const double freed_bytes =
-            initial_bytes - decode<ManifestState>(harness_->get_durable_state().checkpoint.state)->stored_bytes;
+        const double relocated_bytes = harness_->get_counter("store_segment_bytes_total", {{"cause", "collection"}});
+        const uint64_t final_bytes = decode<ManifestState>(harness_->get_durable_state().checkpoint.state)->stored_bytes;
+        const double freed_bytes = map_fraction_ * (initial_bytes + relocated_bytes - final_bytes) - relocated_bytes;
         fmt::print(
             "pass: frees {:.1f} GB in {:.0f} s of simulated I/O and {:.0f} s of CPU: {:.0f} writes/s, peak memory {} "
             "MiB\n",
@@ -227,6 +230,7 @@ private:
         fmt::print("cached look-up: {:.0f} ns\n", 1e9 * stopwatch.get_seconds() / (kKeyCount * kRoundCount));
     }
 
+    const double map_fraction_;
     const uint64_t blocks_per_volume_;
     SeededRandom random_{1};
     Simulation simulation_;
@@ -240,6 +244,7 @@ private:
 int main(int argc, char** argv) {
     uint64_t entry_count = 9'000'000;
     double update_fraction = 0.03;
+    double map_fraction = 1;
     size_t write_rate = 60'000;
     size_t read_count = 2'000'000;
     CLI::App app("Measures the block map of one shard. The map is kept in memory files: 20 bytes per entry.");
@@ -250,6 +255,7 @@ int main(int argc, char** argv) {
         ->check(CLI::Range(1e3, 1e6))
         ->capture_default_str();
     app.add_option("--reads", read_count, "Look-ups to warm the cache, and again to measure")->capture_default_str();
+    app.add_option("--map-fraction", map_fraction, "Below 1, builds only this share of the entries but all segments, and times that part of a pass")->check(CLI::Range(0.01, 1.0));
     CLI11_PARSE(app, argc, argv);
-    vdarray::BlockMapBenchmark(entry_count).run_benchmark(update_fraction, write_rate, read_count);
+    vdarray::BlockMapBenchmark(entry_count, map_fraction).run_benchmark(map_fraction < 1 ? 0 : update_fraction, write_rate, read_count);
 }

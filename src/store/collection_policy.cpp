@@ -9,21 +9,24 @@ namespace {
 constexpr double kGrowthTrackingLiveFraction = 0.75;
 constexpr double kOvercommitStoredFraction = 0.82;
 constexpr double kTargetStoredFraction = 0.965;  // On average, with the pipeline reserve.
+// The space above the target absorbs the peaks of passes. As far as the write buffer can do that, the target is higher.
+constexpr double kMaxBufferedPeakFraction = 0.015;
+constexpr double kPeakShareOfWriteBuffer = 0.25;
 
 // The pipeline reserve holds the segments that are being relocated or deleted. They are proportional to the write rate
 // and the storage latency, and by Little's law so are the unflushed bytes.
 constexpr double kReserveBytesPerUnflushedByte = 4;
 // The pass of a large shard takes minutes, so the bytes flushed during it decide.
 constexpr double kReserveBytesPerPassByte = 2;
-constexpr double kMaxReserveFraction = 0.2;  // Of the spare space. A reserve raises write amplification.
+constexpr double kMaxReserveFraction = 0.26;  // Of the spare space. A reserve raises write amplification.
 
 // Busy shards overcommit the spare space that idle ones leave unused, which shows as a low stored fraction.
 constexpr double kOvercommitGain = 3;
 constexpr double kStoredBytesWeight = 1.0 / 8;  // Gives a share to a shard whose live bytes are not known yet.
 // The garbage that accumulates between passes, as a mean fraction of the allowance. Each pass merges the whole map.
-constexpr double kPassGarbageFraction = 0.18;
+constexpr double kPassGarbageFraction = 0.14;
 // A shard with a larger share of the pool makes smaller passes, because the other shards cannot average them out.
-constexpr double kMaxPassShare = 0.25;
+constexpr double kMaxPassShare = 0.33;
 // For the same reason it leaves room for the peak at the end of a pass, when its survivors are stored twice.
 constexpr double kPeakBytesPerReclaimedByte = 2;
 // A running pass counts as stored, so only the passes that start within one heartbeat divide the same free space.
@@ -57,9 +60,11 @@ double get_garbage_allowance(const CollectionInput& input, double share) {
     const PoolSpace& pool = input.pool;
     const double overcommit_fraction =
         kOvercommitGain * std::max(0.0, kOvercommitStoredFraction - get_stored_fraction(pool));
+    const double buffered_fraction =
+        std::min(kMaxBufferedPeakFraction, kPeakShareOfWriteBuffer * input.write_buffer_size / pool.capacity_bytes);
     const double spare_bytes =
-        share *
-        std::max(0.0, (kTargetStoredFraction + overcommit_fraction) * pool.capacity_bytes - pool.usage.live_bytes);
+        share * std::max(0.0, (kTargetStoredFraction + buffered_fraction + overcommit_fraction) * pool.capacity_bytes -
+                                  pool.usage.live_bytes);
     const double pipeline_bytes = std::max(share * kReserveBytesPerUnflushedByte * input.mean_pool_unflushed_bytes,
                                            kReserveBytesPerPassByte * input.bytes_flushed_during_pass);
     const double peak_fraction = share * kPeakBytesPerReclaimedByte * get_pass_garbage_fraction(share);
@@ -121,8 +126,8 @@ uint64_t CollectionPlan::get_bytes_to_reclaim(uint64_t garbage_bytes, uint64_t l
 
 std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     const auto& [shard, history, pool, mean_pool_unflushed_bytes, segment_block_capacity, pending_deletion_bytes,
-                 is_idle, is_cooldown_over, jitter, small_segment_count, bytes_to_move, bytes_flushed_during_pass] =
-        input;
+                 is_idle, is_cooldown_over, jitter, small_segment_count, bytes_to_move, bytes_flushed_during_pass,
+                 write_buffer_size] = input;
     if (shard.stored_bytes == 0 || pool.capacity_bytes == 0) return std::nullopt;
     const auto is_gain = [&](uint64_t bytes, double fraction) { return bytes >= fraction * shard.stored_bytes; };
     const double share = get_shard_share(shard, pool);

@@ -45,6 +45,7 @@ struct CollectionInput {
     size_t small_segment_count = 0;  // Readable segments smaller than get_small_segment_size().
     DriveGroupBytes bytes_to_move;   // Empty unless rebalancing is due.
     uint64_t bytes_flushed_during_pass = 0;  // During the last one.
+    uint64_t write_buffer_size = 0;          // Of a controller.
 };
 
 struct CollectionPlan {

@@ -16,6 +16,8 @@ constexpr double kSmoothing = 1.0 / 16;  // The weight of one heartbeat.
 // A pass may have this much of the shard's writes in flight. At an upload latency of 200 ms, it then relocates 5 times
 // as fast as the shard is written, and the passes of all shards together take memory in proportion to the write rate.
 constexpr double kPipelineSeconds = 1;
+// The rate is unknown after a takeover, and 0 while flush waits for the pass. Shards then divide this one by size.
+constexpr double kMinPoolBytesPerSecond = 500e6;
 
 }  // namespace
 
@@ -27,6 +29,7 @@ Compactor::Compactor(const StoreOptions& options, JobRunner& jobs, Manifest& man
       shard_(options.address.shard),
       segment_block_capacity_(get_segment_block_capacity(options.config.store.strip_size)),
       max_step_block_count_(std::max(options.config.store.collection_step_size / kBlockSize, segment_block_capacity_)),
+      write_buffer_size_(options.config.controller.write_buffer_size),
       heartbeat_interval_(options.config.array.heartbeat_interval),
       rebalancer_(random_, kDataStripCount * options.config.store.strip_size),
       last_activity_time_(options.runtime.executor.get_time()),
@@ -91,7 +94,9 @@ std::optional<CollectionPlan> Compactor::plan_next_pass() const {
                             .is_cooldown_over = now >= cooldown_end_time_,
                             .jitter = jitter_,
                             .small_segment_count = count_small_segments(),
-                            .bytes_to_move = rebalancer_.get_bytes_to_move(now)});
+                            .bytes_to_move = rebalancer_.get_bytes_to_move(now),
+                            .bytes_flushed_during_pass = bytes_flushed_during_pass_,
+                            .write_buffer_size = write_buffer_size_});
 }
 
 size_t Compactor::count_small_segments() const {
@@ -135,7 +140,9 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
     const Instant start_time = get_time();
     if (plan.is_rebalancing()) rebalancer_.record_pass_start(start_time);
     plan.max_step_block_count = max_step_block_count_;
-    plan.min_pipeline_bytes = kPipelineSeconds * flushed_bytes_per_second_;
+    const double stored_bytes = get_usage().stored_bytes;
+    const double share = stored_bytes / (stored_bytes + other_stored_bytes_);
+    plan.min_pipeline_bytes = kPipelineSeconds * std::max(flushed_bytes_per_second_, share * kMinPoolBytesPerSecond);
     RunList runs = *manifest_.get_runs();
     if (const auto partial = std::ranges::find_if(runs, &Run::is_partial); partial != runs.end()) {
         runs.erase(runs.begin(), partial);

@@ -37,6 +37,7 @@ private:
     const ShardId shard_;
     const size_t segment_block_capacity_;
     const uint64_t max_step_block_count_;
+    const uint64_t write_buffer_size_;
     const Duration heartbeat_interval_;
     Rebalancer rebalancer_;
     PoolSpace pool_;
