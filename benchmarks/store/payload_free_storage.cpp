@@ -107,15 +107,6 @@ Task<> PayloadFreeStorage::delete_segments(ShardAddress shard, std::vector<Segme
     }
 }
 
-uint64_t PayloadFreeStorage::get_home_bytes(size_t drive_group_count) const {
-    uint64_t size = 0;
-    for (const auto& [key, segment] : segments_) {
-        const auto& [shard, id] = key;
-        if (get_segment_drive_group(shard, id, drive_group_count) == get_shard_group(shard, drive_group_count)) size += segment.size;
-    }
-    return size;
-}
-
 // Benchmarks have no crashes, and so no orphans.
 Task<Result<std::vector<SegmentId>>> PayloadFreeStorage::list_segments(ShardAddress /*shard*/) {
     co_return std::vector<SegmentId>();

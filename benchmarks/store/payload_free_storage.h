@@ -25,8 +25,6 @@ public:
 
     const Buffer& get_block() const { return block_; }
     uint64_t get_stored_bytes() const { return stored_bytes_; }  // Includes segments that are being written.
-    // Returns the stored bytes that are on the drive group of their shard's log.
-    uint64_t get_home_bytes(size_t drive_group_count) const;
     uint64_t get_written_map_bytes() const { return file_size_; }
 
     size_t size_scale = 1;  // A transfer takes as long as one of this many times its size.

@@ -31,8 +31,7 @@ Compactor::Compactor(const StoreOptions& options, JobRunner& jobs, Manifest& man
       max_step_block_count_(std::max(options.config.store.collection_step_size / kBlockSize, segment_block_capacity_)),
       write_buffer_size_(options.config.controller.write_buffer_size),
       heartbeat_interval_(options.config.array.heartbeat_interval),
-      log_drive_group_(options.log_drive_group),
-      rebalancer_(random_, log_drive_group_, kDataStripCount * options.config.store.strip_size),
+      rebalancer_(random_, kDataStripCount * options.config.store.strip_size),
       last_activity_time_(options.runtime.executor.get_time()),
       scope_(options.runtime.executor) {}
 
@@ -64,7 +63,6 @@ SpaceUsage Compactor::get_usage() const {
     SpaceUsage usage = manifest_.get_usage_with_jobs();
     usage.stored_bytes += deleter_.get_pending_bytes().get_total();
     usage.drive_group_bytes.add_bytes(deleter_.get_pending_bytes());
-    usage.home_bytes.add_bytes(log_drive_group_, usage.stored_bytes);
     usage.rebalance_remaining_bytes = rebalancer_.get_remaining_bytes();
     return usage;
 }

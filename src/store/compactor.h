@@ -39,7 +39,6 @@ private:
     const uint64_t max_step_block_count_;
     const uint64_t write_buffer_size_;
     const Duration heartbeat_interval_;
-    const size_t log_drive_group_;
     Rebalancer rebalancer_;
     PoolSpace pool_;
     uint64_t other_stored_bytes_ = 0;  // Of the other shards in `pool_`.

@@ -41,7 +41,6 @@ void SpaceUsage::add_usage(const SpaceUsage& other) {
     unmerged_bytes += other.unmerged_bytes;
     rebalance_remaining_bytes += other.rebalance_remaining_bytes;
     drive_group_bytes.add_bytes(other.drive_group_bytes);
-    home_bytes.add_bytes(other.home_bytes);
 }
 
 PoolSpace PoolSpace::make(std::vector<DriveGroupCapacity> drive_groups, SpaceUsage usage) {

@@ -29,10 +29,9 @@ struct SpaceUsage {
     uint64_t unmerged_bytes = 0;  // Flushed since the last pass: either new data or overwrites.
     uint64_t rebalance_remaining_bytes = 0;
     DriveGroupBytes drive_group_bytes;  // `stored_bytes`, without the segments that jobs have yet to write.
-    DriveGroupBytes home_bytes;         // `stored_bytes`, by the drive group that holds the log of their shard.
 
     VDARRAY_FIELDS(stored_bytes, live_bytes, unflushed_bytes, unmerged_bytes, rebalance_remaining_bytes,
-                   drive_group_bytes, home_bytes)
+                   drive_group_bytes)
 };
 
 struct DriveGroupCapacity {

@@ -43,7 +43,7 @@ void Rebalancer::update_conditions(const PoolSpace& pool, const DriveGroupBytes&
         interval_start_time_ = now + kStartDelay;
         interval_fraction_ = random_.generate_fraction();  // Keeps the shards from making their passes together.
     }
-    excess_bytes_ = compute_excess_bytes(pool, home_, shard_bytes, segment_size_);
+    excess_bytes_ = compute_excess_bytes(pool, shard_bytes, segment_size_);
     shard_size_ = shard_bytes.get_total();
     pool_remaining_bytes_ = std::max(pool.usage.rebalance_remaining_bytes, get_remaining_bytes());
     are_drive_groups_available_ = std::ranges::all_of(pool.drive_groups, [](const DriveGroupCapacity& drive_group) {

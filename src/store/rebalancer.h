@@ -8,8 +8,7 @@ namespace vdarray {
 // Decides when a shard moves segments from the fuller drive groups to the emptier ones, and how many.
 class Rebalancer {
 public:
-    Rebalancer(Random& random, size_t home, uint64_t segment_size)
-        : random_(random), home_(home), segment_size_(segment_size) {}
+    Rebalancer(Random& random, uint64_t segment_size) : random_(random), segment_size_(segment_size) {}
 
     // Called about every heartbeat interval. `shard_bytes` are the segments of the shard's runs.
     void update_conditions(const PoolSpace& pool, const DriveGroupBytes& shard_bytes, Instant now);
@@ -23,7 +22,6 @@ private:
     Duration get_pass_interval() const;
 
     Random& random_;
-    const size_t home_;
     const uint64_t segment_size_;
     std::vector<double> mean_fill_deviations_;  // Of each drive group from the pool, over the last seconds.
     bool is_active_ = false;

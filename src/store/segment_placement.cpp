@@ -1,7 +1,6 @@
 #include "store/segment_placement.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 
 namespace vdarray {
@@ -20,71 +19,33 @@ constexpr double kOverflowWeight = 1e-6;
 // Keeps the credit that a drive group earned earlier from outweighing a share that has fallen to nearly 0.
 constexpr double kMinCreditDeficit = 0.1;
 
-// The rest of a shard's data is placed by capacity alone.
-constexpr double kMaxHomeAffinity = 0.9;
-// The affinity ends when the home is this much fuller than the emptiest drive group.
-constexpr double kMaxHomeFillExcess = 0.025;
-
-// Returns the shares that fill all drive groups equally if every shard uses them. At an `affinity` of 1, a shard leaves
-// its home only as far as the shards of that home exceed its capacity.
-std::vector<double> compute_balanced_shares(const PoolSpace& pool, size_t home, double affinity) {
-    const double total_bytes = pool.usage.home_bytes.get_total();
-    std::vector<double> shares;
-    std::vector<double> surpluses;  // Of each drive group's share of the capacity over its shards' share of the data.
-    for (const DriveGroupCapacity& drive_group : pool.drive_groups) {
-        shares.push_back(static_cast<double>(drive_group.capacity_bytes) / pool.capacity_bytes);
-        surpluses.push_back(shares.back() -
-                            pool.usage.home_bytes.get_bytes(surpluses.size()) / std::max(total_bytes, 1.0));
-    }
-    if (total_bytes == 0 || home >= shares.size() || shares[home] == 0) return shares;
-    const double exported_share = surpluses[home] < 0 ? surpluses[home] / (surpluses[home] - shares[home]) : 0;
-    for (double& surplus : surpluses) surplus = std::max(surplus, 0.0);
-    const double total_surplus = std::reduce(surpluses.begin(), surpluses.end());
-    for (size_t index = 0; index < shares.size(); ++index) {
-        const double imported_share = surpluses[index] > 0 ? exported_share * surpluses[index] / total_surplus : 0;
-        shares[index] = std::lerp(shares[index], index == home ? 1 - exported_share : imported_share, affinity);
-    }
-    return shares;
-}
-
-double compute_home_affinity(const PoolSpace& pool, size_t home) {
-    if (home >= pool.drive_groups.size()) return 0;
-    double excess = 0;
-    for (size_t index = 0; index < pool.drive_groups.size(); ++index) {
-        if (pool.drive_groups[index].capacity_bytes == 0) continue;
-        excess = std::max(excess, get_stored_fraction(pool, home) - get_stored_fraction(pool, index));
-    }
-    return kMaxHomeAffinity * std::max(0.0, 1 - excess / kMaxHomeFillExcess);
-}
-
 }  // namespace
 
-std::vector<double> compute_placement_shares(const PoolSpace& pool, size_t home, Placement placement) {
+std::vector<double> compute_placement_shares(const PoolSpace& pool, Placement placement) {
     if (pool.capacity_bytes == 0) return {};
     // The unflushed bytes may all be placed before the fills are next updated, and must not overcorrect them.
     const double gain = std::min(kBiasGain, 0.25 * pool.capacity_bytes / (pool.usage.unflushed_bytes + 1));
-    std::vector<double> shares = compute_balanced_shares(
-        pool, home,
-        placement == Placement::kRebalancing ? kMaxHomeAffinity : gain / kBiasGain * compute_home_affinity(pool, home));
-    for (size_t index = 0; index < shares.size(); ++index) {
-        const double deficit = -get_fill_deviation(pool, index);
-        shares[index] *= placement == Placement::kRebalancing ? std::max(deficit, kOverflowWeight)
-                                                              : 1 + std::clamp(gain * deficit, -kMaxBias, kMaxBias);
-        shares[index] *= std::clamp((1 - get_stored_fraction(pool, index)) / kLowFreeFraction, kOverflowWeight, 1.0);
-        if (!pool.drive_groups[index].is_available) shares[index] *= kUnavailableWeight;
+    std::vector<double> shares;
+    for (const DriveGroupCapacity& drive_group : pool.drive_groups) {
+        const double fill = get_stored_fraction(pool, shares.size());
+        const double deficit = -get_fill_deviation(pool, shares.size());
+        const double bias = placement == Placement::kRebalancing ? std::max(deficit, kOverflowWeight)
+                                                                 : 1 + std::clamp(gain * deficit, -kMaxBias, kMaxBias);
+        shares.push_back(drive_group.capacity_bytes * bias *
+                         std::clamp((1 - fill) / kLowFreeFraction, kOverflowWeight, 1.0) *
+                         (drive_group.is_available ? 1 : kUnavailableWeight));
     }
     const double total = std::reduce(shares.begin(), shares.end());
     for (double& share : shares) share /= total;
     return shares;
 }
 
-DriveGroupBytes compute_excess_bytes(const PoolSpace& pool, size_t home, const DriveGroupBytes& shard_bytes,
-                                     uint64_t segment_size) {
+DriveGroupBytes compute_excess_bytes(const PoolSpace& pool, const DriveGroupBytes& shard_bytes, uint64_t segment_size) {
     DriveGroupBytes excess;
     if (pool.capacity_bytes == 0) return excess;
-    const std::vector<double> shares = compute_balanced_shares(pool, home, kMaxHomeAffinity);
+    const double shard_fill = static_cast<double>(shard_bytes.get_total()) / pool.capacity_bytes;
     for (size_t index = 0; index < pool.drive_groups.size(); ++index) {
-        const double size = shard_bytes.get_bytes(index) - shares[index] * shard_bytes.get_total();
+        const double size = shard_bytes.get_bytes(index) - shard_fill * pool.drive_groups[index].capacity_bytes;
         if (size >= segment_size && get_fill_deviation(pool, index) > 0) {
             excess.add_bytes(index, size);
         }
@@ -100,7 +61,7 @@ void SegmentAllocator::Rotation::charge_drive_group(size_t drive_group, double s
 
 void SegmentAllocator::set_pool_space(const PoolSpace& pool) {
     for (const Placement placement : {Placement::kProportional, Placement::kRebalancing}) {
-        std::vector<double> shares = compute_placement_shares(pool, home_, placement);
+        std::vector<double> shares = compute_placement_shares(pool, placement);
         const std::lock_guard lock(mutex_);
         Rotation& rotation = rotations_[static_cast<size_t>(placement)];
         rotation.credits.resize(shares.size());
@@ -112,10 +73,10 @@ SegmentId SegmentAllocator::allocate_id(Placement placement) {
     const std::lock_guard lock(mutex_);
     Rotation& rotation = rotations_[static_cast<size_t>(placement)];
     // Selects the drive group whose credit would first reach one segment. Shards break ties differently.
-    size_t selected = home_;
+    size_t selected = initial_drive_group_;
     double min_delay = std::numeric_limits<double>::infinity();
     for (size_t offset = 0; offset < rotation.shares.size(); ++offset) {
-        const size_t index = (home_ + offset) % rotation.shares.size();
+        const size_t index = (initial_drive_group_ + offset) % rotation.shares.size();
         if (rotation.shares[index] == 0) continue;
         const double delay = std::max(kMinCreditDeficit, 1 - rotation.credits[index]) / rotation.shares[index];
         if (delay >= min_delay) continue;

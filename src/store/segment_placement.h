@@ -9,26 +9,23 @@
 namespace vdarray {
 
 enum class Placement : uint8_t {
-    kProportional,  // By capacity and home, with a bias toward the emptier drive groups.
+    kProportional,  // By capacity, with a bias toward the emptier drive groups.
     kRebalancing,   // Only to the drive groups that are emptier than the pool.
 };
 
-// A shard's home is the drive group of its log. Its segments prefer that drive group, where reads share the packets of
-// appends and do not depend on the other drive groups.
-//
 // Returns each drive group's share of the new bytes, or an empty vector if `pool` has no capacity.
-std::vector<double> compute_placement_shares(const PoolSpace& pool, size_t home, Placement placement);
+std::vector<double> compute_placement_shares(const PoolSpace& pool, Placement placement);
 
-// Returns the bytes that a shard with `shard_bytes` should move off each drive group: what it holds there beyond its
-// share, if that drive group is fuller than the pool. Amounts below `segment_size` are 0.
-DriveGroupBytes compute_excess_bytes(const PoolSpace& pool, size_t home, const DriveGroupBytes& shard_bytes,
-                                     uint64_t segment_size);
+// Returns the bytes that a shard with `shard_bytes` should move off each drive group: what it holds there beyond the
+// drive group's share of the capacity, if that drive group is fuller than the pool. Amounts below `segment_size` are 0.
+DriveGroupBytes compute_excess_bytes(const PoolSpace& pool, const DriveGroupBytes& shard_bytes, uint64_t segment_size);
 
 // Allocates the segment ids of one store, by weighted round robin over the drive groups. Thread-safe.
 class SegmentAllocator {
 public:
-    // Uses `home` until set_pool_space() is called.
-    SegmentAllocator(Epoch epoch, size_t home) : epoch_(epoch), home_(home) {}
+    // Uses `initial_drive_group` until set_pool_space() is called.
+    SegmentAllocator(Epoch epoch, size_t initial_drive_group)
+        : epoch_(epoch), initial_drive_group_(initial_drive_group) {}
 
     void set_pool_space(const PoolSpace& pool);
     // Accounts for a full segment.
@@ -47,7 +44,7 @@ private:
     };
 
     const Epoch epoch_;
-    const size_t home_;
+    const size_t initial_drive_group_;
     mutable std::mutex mutex_;
     uint64_t next_counter_ = 0;
     std::array<Rotation, 2> rotations_;  // By Placement.

@@ -68,7 +68,6 @@ struct StoreOptions {
     Sequence last_recovered_sequence = 0;  // Records after checkpoint.flushed_sequence up to this one are in `log`.
     uint64_t write_buffer_size = 0;
     uint64_t map_cache_size = 0;
-    size_t log_drive_group = 0;
 };
 
 // Runs on the shard's worker. Accepts records from the moment it is created, while it opens its manifest and replays

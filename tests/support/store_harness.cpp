@@ -179,8 +179,7 @@ void StoreHarness::depose_owner() {
                               .checkpoint = state_.checkpoint,
                               .last_recovered_sequence = state_.get_last_sequence(),
                               .write_buffer_size = settings_.write_buffer_size,
-                              .map_cache_size = settings_.map_cache_size,
-                              .log_drive_group = settings_.log_drive_group});
+                              .map_cache_size = settings_.map_cache_size});
 }
 
 void StoreHarness::crash_owners() {

@@ -83,7 +83,6 @@ struct StoreSettings {
     uint64_t map_cache_size = 16 * kMiB;
     ShardId shard = 0;
     uint64_t collection_step_size = Config::Store().collection_step_size;
-    size_t log_drive_group = 0;
 };
 
 class StoreHarness {

@@ -77,8 +77,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
          .checkpoint = root.checkpoint,
          .last_recovered_sequence = root.commit_sequence,
          .write_buffer_size = limits.write_buffer_size / divide_rounding_up(catalog_->shard_count, kControllerCount),
-         .map_cache_size = limits.map_cache_size / catalog_->shard_count,
-         .log_drive_group = catalog_->topology.get_log_drive_group(root.shard)});
+         .map_cache_size = limits.map_cache_size / catalog_->shard_count});
     holds_.emplace(ShardHolds::Options{options.runtime, log_, *store_, address,
                                        options.background_threads[root.shard % options.background_threads.size()]});
     apply_catalog();

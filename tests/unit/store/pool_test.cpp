@@ -163,19 +163,10 @@ TEST_F(Pool, CountsTheBlocksOfEachVolumeBetweenPasses) {
 
 TEST(SegmentPlacement, ANewDriveGroupDoesNotReceiveAllWrites) {
     const PoolSpace pool = PoolSpace::make({{100}, {100}, {100}, {0}}, {.drive_group_bytes = {{70, 70}}});
-    const std::vector<double> shares = compute_placement_shares(pool, 0, Placement::kProportional);
+    const std::vector<double> shares = compute_placement_shares(pool, Placement::kProportional);
     EXPECT_DOUBLE_EQ(shares[2], 0.5);
     EXPECT_EQ(shares[3], 0);
-    EXPECT_NEAR(compute_placement_shares(pool, 0, Placement::kRebalancing)[2], 1, 1e-4);
-}
-
-TEST(SegmentPlacement, ShardsPreferTheirHomeAndStillFillEvenly) {
-    const PoolSpace pool =
-        PoolSpace::make({{kGiB}, {kGiB}}, {.drive_group_bytes = {{50, 50}}, .home_bytes = {{60, 40}}});
-    const std::vector<double> first = compute_placement_shares(pool, 0, Placement::kProportional);
-    const std::vector<double> second = compute_placement_shares(pool, 1, Placement::kProportional);
-    EXPECT_NEAR(second[1], 0.95, 1e-9);
-    EXPECT_NEAR(60 * first[0] + 40 * second[0], 50, 1e-9);
+    EXPECT_NEAR(compute_placement_shares(pool, Placement::kRebalancing)[2], 1, 1e-4);
 }
 
 TEST(SegmentPlacement, IdsAscendAndNameTheirDriveGroup) {
