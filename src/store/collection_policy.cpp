@@ -15,10 +15,11 @@ constexpr double kPeakShareOfWriteBuffer = 0.25;
 
 // The pipeline reserve holds the segments that are being relocated or deleted. They are proportional to the write rate
 // and the storage latency, and by Little's law so are the unflushed bytes.
+// Above 75% fill they also follow the write amplification, which is about inversely proportional to the spare space.
 constexpr double kReserveBytesPerUnflushedByte = 4;
 // The pass of a large shard takes minutes, so the bytes flushed during it decide.
 constexpr double kReserveBytesPerPassByte = 2;
-constexpr double kMaxReserveFraction = 0.26;  // Of the spare space. A reserve raises write amplification.
+constexpr double kMaxReserveFraction = 0.28;  // Of the spare space. A reserve raises write amplification.
 
 // Busy shards overcommit the spare space that idle ones leave unused, which shows as a low stored fraction.
 constexpr double kOvercommitGain = 3;
@@ -65,7 +66,9 @@ double get_garbage_allowance(const CollectionInput& input, double share) {
     const double spare_bytes =
         share * std::max(0.0, (kTargetStoredFraction + buffered_fraction + overcommit_fraction) * pool.capacity_bytes -
                                   pool.usage.live_bytes);
-    const double pipeline_bytes = std::max(share * kReserveBytesPerUnflushedByte * input.mean_pool_unflushed_bytes,
+    const double live_fraction = std::min(kMaxVictimLiveFraction, 1.0 * pool.usage.live_bytes / pool.capacity_bytes);
+    const double reserve_factor = std::max(kReserveBytesPerUnflushedByte, 1 / (1 - live_fraction));
+    const double pipeline_bytes = std::max(share * reserve_factor * input.mean_pool_unflushed_bytes,
                                            kReserveBytesPerPassByte * input.bytes_flushed_during_pass);
     const double peak_fraction = share * kPeakBytesPerReclaimedByte * get_pass_garbage_fraction(share);
     return (1 - peak_fraction) * spare_bytes - std::min(pipeline_bytes, kMaxReserveFraction * spare_bytes);

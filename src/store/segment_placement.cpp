@@ -12,6 +12,7 @@ constexpr double kBiasGain = 25;
 constexpr double kMaxBias = 1.0 / 3;
 // Below this free fraction, a drive group's weight falls with its free space.
 constexpr double kLowFreeFraction = 0.05;
+constexpr double kMaxFreeOffset = 0.02;  // Bounds the gain of that weight when every drive group is nearly full.
 // A segment on an unavailable drive group is read from the bucket until the drives return, and one that does not fit on
 // the local disks until space is freed.
 constexpr double kUnavailableWeight = 1e-3;
@@ -24,7 +25,12 @@ constexpr double kMinCreditDeficit = 0.1;
 std::vector<double> compute_placement_shares(const PoolSpace& pool, Placement placement) {
     if (pool.capacity_bytes == 0) return {};
     // The unflushed bytes may all be placed before the fills are next updated, and must not overcorrect them.
-    const double gain = std::min(kBiasGain, 0.25 * pool.capacity_bytes / (pool.usage.unflushed_bytes + 1));
+    // The weight for low free space is a feedback too, so it replaces the bias.
+    const bool is_space_low = get_stored_fraction(pool) > 1 - kLowFreeFraction;
+    const double gain =
+        is_space_low ? 0 : std::min(kBiasGain, 0.25 * pool.capacity_bytes / (pool.usage.unflushed_bytes + 1));
+    const double free_offset =
+        is_space_low ? std::min(kMaxFreeOffset, 2.0 * pool.usage.unflushed_bytes / pool.capacity_bytes) : 0;
     std::vector<double> shares;
     for (const DriveGroupCapacity& drive_group : pool.drive_groups) {
         const double fill = get_stored_fraction(pool, shares.size());
@@ -32,7 +38,7 @@ std::vector<double> compute_placement_shares(const PoolSpace& pool, Placement pl
         const double bias = placement == Placement::kRebalancing ? std::max(deficit, kOverflowWeight)
                                                                  : 1 + std::clamp(gain * deficit, -kMaxBias, kMaxBias);
         shares.push_back(drive_group.capacity_bytes * bias *
-                         std::clamp((1 - fill) / kLowFreeFraction, kOverflowWeight, 1.0) *
+                         std::clamp((1 - fill + free_offset) / kLowFreeFraction, kOverflowWeight, 1.0) *
                          (drive_group.is_available ? 1 : kUnavailableWeight));
     }
     const double total = std::reduce(shares.begin(), shares.end());
