@@ -32,6 +32,9 @@ constexpr double kMaxPassShare = 0.33;
 constexpr double kPeakBytesPerReclaimedByte = 2;
 // A running pass counts as stored, so only the passes that start within one heartbeat divide the same free space.
 constexpr double kRelocationOvercommit = 2;
+// Under overload all the shards do start together. They then exceed their half of the free space by at most this
+// fraction of the capacity, which bounds the overflow of the local disks.
+constexpr double kMaxOvercommitFraction = 0.025;
 constexpr double kMaxRelocationShare = 0.45;     // Flush takes up to half of the free space at the same time.
 constexpr double kMaxGarbagePerLiveByte = 1.25;  // However much space there is.
 
@@ -77,7 +80,9 @@ double get_garbage_allowance(const CollectionInput& input, double share) {
 // Survivors are stored twice until their victims are deleted, so passes divide the pool's free space among them.
 uint64_t get_relocation_budget(const ShardSummary& shard, const PoolSpace& pool, double share) {
     const double free_bytes = std::max(0.0, 1 - get_stored_fraction(pool)) * pool.capacity_bytes;
-    return std::max(std::min(kRelocationOvercommit * share, kMaxRelocationShare) * free_bytes,
+    const double pool_budget =
+        std::min(kRelocationOvercommit * free_bytes, free_bytes / 2 + kMaxOvercommitFraction * pool.capacity_bytes);
+    return std::max(std::min(share * pool_budget, kMaxRelocationShare * free_bytes),
                     kMinRelocationBudget * shard.stored_bytes);
 }
 
