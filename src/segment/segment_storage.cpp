@@ -20,18 +20,24 @@ class StripedSegmentStorage final : public SegmentStorage {
 public:
     StripedSegmentStorage(const Runtime& runtime, const Config& config, TrafficClass traffic_class,
                           const DriveLinks* shared_links)
-        : runtime_(runtime), shared_links_(shared_links), reader_(runtime, links_, traffic_class) {
+        : runtime_(runtime),
+          config_(config),
+          traffic_class_(traffic_class),
+          shared_links_(shared_links),
+          reader_(runtime, links_, traffic_class) {
         if (shared_links != nullptr) shared_link_reader_.emplace(runtime, *shared_links, traffic_class);
         if (traffic_class == TrafficClass::kBulk) writer_.emplace(runtime);
-        add_links(config, config.drives.size(), traffic_class);
+        add_links(config.drives.size());
         if (runtime.directory == nullptr) return;
         // The control thread posts this before the catalog that lets segments use the new drives.
-        subscription_ = runtime.directory->subscribe(runtime.executor, [this, &config, traffic_class] {
-            add_links(config, runtime_.directory->get_drive_count(), traffic_class);
-        });
+        subscription_ = runtime.directory->subscribe(runtime.executor,
+                                                     [this] { add_links(runtime_.directory->get_drive_count()); });
     }
 
     Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) override {
+        // A running job can place a segment on a new drive group before this thread has been notified of it.
+        if (shard.get_drive_group(segment) * kGroupSize >= links_.size())
+            add_links(runtime_.directory->get_drive_count());
         return get_writer().write_segment(shard.get_strip_keys(segment), std::move(data));
     }
 
@@ -68,10 +74,10 @@ public:
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return get_writer().get_links(); }
 
 private:
-    void add_links(const Config& config, size_t drive_count, TrafficClass traffic_class) {
+    void add_links(size_t drive_count) {
         for (size_t drive = links_.size(); drive < drive_count; ++drive) {
-            links_.push_back(std::make_unique<DriveLink>(runtime_, config, drive, traffic_class));
-            if (writer_) writer_->add_link(std::make_unique<DriveLink>(runtime_, config, drive, traffic_class));
+            links_.push_back(std::make_unique<DriveLink>(runtime_, config_, drive, traffic_class_));
+            if (writer_) writer_->add_link(std::make_unique<DriveLink>(runtime_, config_, drive, traffic_class_));
         }
     }
 
@@ -99,6 +105,8 @@ private:
     }
 
     Runtime runtime_;
+    const Config& config_;
+    const TrafficClass traffic_class_;
     DriveLinks links_;
     const DriveLinks* shared_links_;
     StripReader reader_;
