@@ -72,3 +72,18 @@ range is exact, and is limited to about 5% of the time.
 
 Lending the whole buffer to one shard left 15 light shards with 0.31 of their share in a bucket outage, against 0.75. Beyond 4
 shares, a shard therefore borrows only from shards without unflushed data.
+
+## Preferring the drive group of the log
+
+Reads from a shard's own drive group share the packets of appends, and would not suffer from another drive group's failure. The
+commit "Prefer the drive group of a shard's log for its segments" builds this, and the next one removes it. At 75% fill:
+
+| Largest preference; difference in fill at which it ends | Data on the log's drive group | Largest difference in fill |
+|---|---|---|
+| None (chosen) | 50% | 1.4 points |
+| 0.9; 2.5 points | 80% | 3.9 |
+| 0.9; 1 point | 72% | 3.3 |
+| 0.9; 0.4 points | 66% | 3.6 |
+| 0.7; 1 point | 70% | 2.9 |
+
+The pool is 97% used, so such differences bring one drive group to its capacity. The gain for reads was not measured.

@@ -52,6 +52,38 @@ flatten that, but each merges the whole map: merges already take about 0.8 us pe
 The reference benchmark's skew puts 59% in one group and 48% in the other. On the running array WA was 1.44 at 250,000
 writes/s, and 1.55 to 1.65 under overload, when the reserve is at its maximum.
 
+## 250,000 writes/s at 75% fill
+
+A stored block costs 11.5 us of background CPU, two thirds of it in the kernel, and the background threads saturate at about 7 of
+their 8 CPUs. That allows 610,000 blocks/s, so WA must be under 2.44. The model's floor is 2.20, and segments that are being
+written or deleted take about 3% of the capacity, which makes it 2.4. Policy alone therefore cannot reach the rate.
+
+| Simulated, 32 shards in one pool | WA | Disk use: mean, peak |
+|---|---|---|
+| The pool, with a target of 96.5% and passes of 18% of the allowance | 2.85 | 95.9%, 99.3% |
+| Passes of 10%; of 6% | 2.86; 2.88 | 95.8%, 98.0%; 95.8%, 97.3% |
+| Target 97.5% | 2.73 | 96.8%, 99.2% |
+| That, and flush up to 99% | 2.73 | 96.7%, 99.4% |
+| Target 98.5%, passes of 10% | 2.66 | 97.5%, 99.4% |
+| Target 99%, flush up to 99.5%, passes of 6%, twice the budget | 2.62 | 98.0%, 99.5% |
+| **Target 98%, passes of 14%** | **2.68** | 97.1%, 99.3% |
+
+The higher target works because the write buffer absorbs the peaks. A buffer of 2 GiB cannot do that for 160 TB, so a large pool
+keeps 96.5%; its reserve is smaller instead.
+
+At twice the rate, a reserve of at most 20% of the spare space throttled writes 64% of the time, and 28% did so 8% of the time. The
+shards then fell into phase and filled the disks to 106%. Limiting their budgets to half of the free space plus 2.5% of the capacity
+gave 103%, as before these changes, for a third more passes. With 1.5% it was 100.6%, for 80% more passes.
+
+| Running array, one run each | Achieved | WA | p99 |
+|---|---|---|---|
+| a5c42ec, as reported | 180,000 to 216,000 | 3.3 | 6 to 8 s |
+| The pool, with the profiler | 199,000 | 2.91 | 7.6 s |
+| The chosen constants | 206,000 | 3.01 | 9.4 s |
+| The same, 200,000 offered | 200,000 | 3.01 | 2.3 ms |
+
+With saturated CPUs every step takes longer, the reserve stays at its maximum, and the simulated gain does not appear.
+
 ## Hot and cold data
 
 These figures are for the second policy. With the third, the chosen row is 1.15 and 1.77.

@@ -43,7 +43,8 @@ long get_peak_resident_kib() {
 
 class BlockMapBenchmark {
 public:
-    BlockMapBenchmark(uint64_t entry_count, double map_fraction) : map_fraction_(map_fraction), blocks_per_volume_(map_fraction * entry_count / kVolumeCount) {}
+    BlockMapBenchmark(uint64_t entry_count, double map_fraction)
+        : map_fraction_(map_fraction), blocks_per_volume_(map_fraction * entry_count / kVolumeCount) {}
 
     void run_benchmark(double update_fraction, size_t write_rate, size_t read_count) {
         fmt::print("entries: {}\n", get_entry_count());
@@ -84,12 +85,14 @@ private:
     }
 
     Task<Checkpoint> build_base_run() {
-        const size_t segment_count = get_entry_count() / (map_fraction_ * 0.75 * get_segment_block_capacity(kStripSize));
+        const size_t segment_count =
+            get_entry_count() / (map_fraction_ * 0.75 * get_segment_block_capacity(kStripSize));
         std::vector<SegmentUsage> segments(segment_count);
         for (size_t number = 0; number < segment_count; ++number) {
             const uint32_t omitted_count = (1 - map_fraction_) * get_segment_block_capacity(kStripSize) *
                                            std::lerp(kMinLiveFraction, kMaxLiveFraction, 1.0 * number / segment_count);
-            segments[number] = {{.number = number}, kDataStripCount * kStripSize, omitted_count * kBlockChunkSize, omitted_count};
+            segments[number] = {
+                {.number = number}, kDataStripCount * kStripSize, omitted_count * kBlockChunkSize, omitted_count};
         }
         const JobContext context{.executor = simulation_.get_executor(),
                                  .reader = {storage_, {.array_id = 1}},
@@ -160,7 +163,8 @@ private:
         const double cpu_seconds = stopwatch.get_seconds();
         harness_->flush_records();
         const double relocated_bytes = harness_->get_counter("store_segment_bytes_total", {{"cause", "collection"}});
-        const uint64_t final_bytes = decode<ManifestState>(harness_->get_durable_state().checkpoint.state)->stored_bytes;
+        const uint64_t final_bytes =
+            decode<ManifestState>(harness_->get_durable_state().checkpoint.state)->stored_bytes;
         const double freed_bytes = map_fraction_ * (initial_bytes + relocated_bytes - final_bytes) - relocated_bytes;
         fmt::print(
             "pass: frees {:.1f} GB in {:.0f} s of simulated I/O and {:.0f} s of CPU: {:.0f} writes/s, peak memory {} "
@@ -255,7 +259,10 @@ int main(int argc, char** argv) {
         ->check(CLI::Range(1e3, 1e6))
         ->capture_default_str();
     app.add_option("--reads", read_count, "Look-ups to warm the cache, and again to measure")->capture_default_str();
-    app.add_option("--map-fraction", map_fraction, "Below 1, builds only this share of the entries but all segments, and times that part of a pass")->check(CLI::Range(0.01, 1.0));
+    app.add_option("--map-fraction", map_fraction,
+                   "Below 1, builds only this share of the entries but all segments, and times that part of a pass")
+        ->check(CLI::Range(0.01, 1.0));
     CLI11_PARSE(app, argc, argv);
-    vdarray::BlockMapBenchmark(entry_count, map_fraction).run_benchmark(map_fraction < 1 ? 0 : update_fraction, write_rate, read_count);
+    vdarray::BlockMapBenchmark(entry_count, map_fraction)
+        .run_benchmark(map_fraction < 1 ? 0 : update_fraction, write_rate, read_count);
 }
