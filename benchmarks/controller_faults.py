@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterator
 
 from bench_session import BenchOptions, BenchSession, Json
-from local_array import OBJECT_STORE, LocalArray
+from local_array import OBJECT_STORE, STATUS_POLL_SECONDS, LocalArray
 from results import Result
 from scenario import EventLog, Request, Scenario
 from testbed import BLOCK_BYTES, GIB, Setup
@@ -15,17 +15,13 @@ from testbed import BLOCK_BYTES, GIB, Setup
 FAILED_CONTROLLER = "controller-0"
 UNDISTURBED_SECONDS = 3
 RECOVERY_SECONDS = 3  # After a failure, the full rate is expected from this time on.
-MIN_STORE_PAUSE_SECONDS = 4.2  # After the failure.
+STORE_PAUSE_SECONDS = 4.2  # After the failure.
 BACKLOG_BYTES = 8 * 10**9
 MAX_BACKLOG_PHASE_COUNT = 8
 TAKEOVER_SETUP = Setup(
     workload={"timeout": "25s"},  # Ends the run if the array cannot hold the backlog.
     up_arguments=["--set=store.flush_age=2s"],  # Empties the logs of an idle array. Under load, segments fill sooner.
-    sizes={
-        "controller.write_buffer_size": 24 * GIB,
-        "preallocation.controller_memory": 10 * GIB,
-        "log.device_size": 3 * GIB,
-    },
+    sizes={"log.device_size": 13 * GIB // 4},  # The backlog and STORE_PAUSE_SECONDS of the load.
 )
 
 
@@ -117,6 +113,14 @@ def build_backlog(array: LocalArray, session: BenchSession, size: float, options
     raise SystemExit(f"{FAILED_CONTROLLER} has {get_backlog_bytes(array)} unflushed bytes, expected {size:.0f}")
 
 
+def observe_paused_replay(array: LocalArray, events: EventLog, failure_time: float) -> Json:
+    """Without flush, the replay ends only if the backlog fits in controller.write_buffer_size."""
+    is_finished = array.poll_status(is_replayed, STORE_PAUSE_SECONDS - STATUS_POLL_SECONDS)
+    figures = wait_for_replay(array, events, failure_time) if is_finished else {}
+    time.sleep(max(0, failure_time + STORE_PAUSE_SECONDS - time.time()))
+    return figures | {"left_in_log_gb": round(array.get_status()["controllers"][1]["replay_remaining_bytes"] / 1e9, 1)}
+
+
 def define_takeover(
     description: str, signal_number: int, lost_drives: tuple[str, ...] = (), is_store_paused: bool = False
 ) -> Scenario:
@@ -136,13 +140,12 @@ def define_takeover(
         array.signal_nodes(signal.SIGKILL, *lost_drives)
         array.signal_nodes(signal_number, FAILED_CONTROLLER)
         failure_time = events.record_event("failed")
-        if not is_store_paused:
-            array.signal_nodes(signal.SIGCONT, OBJECT_STORE)
-        figures |= wait_for_replay(array, events, failure_time)
         if is_store_paused:
-            time.sleep(max(0, failure_time + MIN_STORE_PAUSE_SECONDS - time.time()))
-            array.signal_nodes(signal.SIGCONT, OBJECT_STORE)
-            events.record_event("resumed")
+            figures |= observe_paused_replay(array, events, failure_time)
+        array.signal_nodes(signal.SIGCONT, OBJECT_STORE)
+        events.record_event("resumed")
+        if "replay_s" not in figures:
+            figures |= wait_for_replay(array, events, failure_time)
         phase = session.wait_for_report()
         yield make_result(request, phase, events, figures | get_recovery_figures(phase, failure_time))
         array.run_cli("cluster", "stop-node", FAILED_CONTROLLER)
@@ -160,6 +163,6 @@ SCENARIOS = {
         "controller-killed, and two drives of a group die too", signal.SIGKILL, lost_drives=("drive-00", "drive-01")
     ),
     "controller-and-store": define_takeover(
-        "controller-killed; the object store stays paused until the replay ends", signal.SIGKILL, is_store_paused=True
+        "controller-killed; the object store stays paused for 4 s more", signal.SIGKILL, is_store_paused=True
     ),
 }

@@ -1,7 +1,6 @@
 #include "admin/stall_estimate.h"
 
 #include <cmath>
-#include <numeric>
 
 #include "controller/data_path/scheduler/rate_limits.h"
 #include "log/shard_log.h"
@@ -16,24 +15,6 @@ double get_write_rate(const ShardStatus& shard) { return shard.load.value_or(Sha
 // The backpressure from which the volumes of `shard`, which must have writes, cannot keep their rate.
 double get_limiting_backpressure(const ShardStatus& shard) {
     return compute_limiting_backpressure(get_write_rate(shard) / std::max(shard.load->written_volume_count, 1U));
-}
-
-// True if a write buffer would limit one of the shards of `owner` within `seconds` without flush.
-bool is_write_buffer_full_after(const Config& config, const ArrayStatus& status, ControllerIndex owner,
-                                uint64_t seconds) {
-    const uint64_t share_size =
-        config.controller.write_buffer_size / divide_rounding_up(status.shards.size(), kControllerCount);
-    std::vector<double> fills;
-    double highest_growing_fill = 0;
-    for (const ShardStatus& shard : status.shards) {
-        if (shard.owner != owner) continue;
-        const double fill_rate = std::max(shard.write_buffer_fill_rate, get_write_rate(shard) / share_size);
-        fills.push_back(shard.write_buffer_fill + fill_rate * seconds);
-        if (get_write_rate(shard) == 0) continue;
-        const double usable_fraction = std::lerp(kSlowdownWriteBufferFill, 1.0, get_limiting_backpressure(shard));
-        highest_growing_fill = std::max(highest_growing_fill, fills.back() / usable_fraction);
-    }
-    return highest_growing_fill >= compute_write_buffer_scale(fills);
 }
 
 // Absent if the group receives no writes.
@@ -68,19 +49,7 @@ std::optional<uint64_t> estimate_seconds_until_stall(const Config& config, const
         const std::optional<uint64_t> seconds = estimate_seconds_until_logs_fill(status, group);
         if (seconds && (!limit || seconds < limit)) limit = seconds;
     }
-    if (!limit) return std::nullopt;
-    // A binary search, because a shard's limit depends on the fills of the others.
-    uint64_t low = 0;
-    for (uint64_t high = *limit; low < high;) {
-        const uint64_t middle = std::midpoint(low, high);
-        if (is_write_buffer_full_after(config, status, 0, middle) ||
-            is_write_buffer_full_after(config, status, 1, middle)) {
-            high = middle;
-        } else {
-            low = middle + 1;
-        }
-    }
-    return low;
+    return limit;
 }
 
 }  // namespace vdarray

@@ -71,6 +71,11 @@ enum class Rule {
     kFlushBeforeLogMove,
     kStoreRootBeforeLogMove,
     kConfirmViewWithRestartedMembers,
+    // Write cache.
+    kReadEvictedRecords,
+    kAbandonFetchOfFlushedRecord,
+    kReadFromOtherHolders,
+    kAlwaysLoadNextMemtable,
     // Store.
     kUploadAllStripsBeforeRoot,
     kDeleteOnlyBelowSegmentFloor,

@@ -43,8 +43,7 @@ struct ShardStatus {
     Duration oldest_unflushed_age{};
     Duration restore_point_age{};  // Of the oldest acknowledged change that a restore from the bucket would lack.
     double write_buffer_fill = 0;
-    double write_buffer_fill_rate = 0;  // Per second. Measured by the controller that assembles the ArrayStatus.
-    double backpressure = 0;            // 0 to 1. At 1, writes wait.
+    double backpressure = 0;  // 0 to 1. At 1, writes wait.
     bool is_full = false;
     ShardRedundancy redundancy;
     // Records of an earlier owner are unflushed. A drive that restarted with an old log device may lack them.

@@ -25,6 +25,8 @@ LogMetrics::LogMetrics(Metrics& metrics)
       writes_(metrics.get_counter("drive_log_writes_total", "Writes to the log ring")),
       device_bytes_(metrics.get_counter("drive_log_written_bytes_total", "Bytes written to the ring, with padding")),
       fragment_bytes_(metrics.get_counter("drive_log_fragment_bytes_total", "Bytes of fragments written to the ring")),
+      reads_(metrics.get_counter("drive_log_reads_total", "Reads of the log ring for controllers")),
+      read_bytes_(metrics.get_counter("drive_log_read_bytes_total", "Bytes read from the ring for controllers")),
       used_bytes_(metrics.get_gauge("drive_log_used_bytes", "Ring space that cannot be reused yet")),
       capacity_bytes_(metrics.get_gauge("drive_log_capacity_bytes", "Ring space, less the reserve for takeover")) {}
 
@@ -48,6 +50,8 @@ void LogMetrics::publish_totals(uint64_t used_bytes, uint64_t capacity_bytes) {
     writes_.Increment(totals.write_count);
     device_bytes_.Increment(totals.device_bytes);
     fragment_bytes_.Increment(totals.fragment_bytes);
+    reads_.Increment(totals.read_count);
+    read_bytes_.Increment(totals.read_bytes);
     used_bytes_.Set(used_bytes);
     capacity_bytes_.Set(capacity_bytes);
 }

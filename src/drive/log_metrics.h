@@ -14,6 +14,10 @@ public:
 
     void record_append(Duration latency);
     void record_write(size_t device_bytes, size_t fragment_bytes);
+    void record_read(size_t device_bytes) {
+        ++unpublished_.read_count;
+        unpublished_.read_bytes += device_bytes;
+    }
     void publish_totals(uint64_t used_bytes, uint64_t capacity_bytes);
 
     prometheus::Counter& full_refusals;
@@ -28,6 +32,8 @@ private:
         double write_count = 0;
         double device_bytes = 0;
         double fragment_bytes = 0;
+        double read_count = 0;
+        double read_bytes = 0;
     };
     static Totals make_empty_totals();
 
@@ -35,6 +41,8 @@ private:
     prometheus::Counter& writes_;
     prometheus::Counter& device_bytes_;
     prometheus::Counter& fragment_bytes_;
+    prometheus::Counter& reads_;
+    prometheus::Counter& read_bytes_;
     prometheus::Gauge& used_bytes_;
     prometheus::Gauge& capacity_bytes_;
     Totals unpublished_ = make_empty_totals();

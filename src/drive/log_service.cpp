@@ -9,8 +9,7 @@
 namespace vdarray {
 namespace {
 
-// Each reader runs one step per executor iteration, so this also bounds the delay that reads add to an append.
-constexpr size_t kMaxConcurrentReads = 2;
+constexpr size_t kLookupsPerStep = 4;
 constexpr size_t kMaxWaitingRequests = 16384;
 constexpr size_t kMaxQueuedReplyBytes = 512 * kMiB;
 
@@ -50,9 +49,13 @@ LogService::LogService(const Runtime& runtime, size_t drive_index, LogDevice& de
       metrics_(metrics),
       strips_(strips),
       bucket_access_(bucket_access),
-      readers_(runtime.executor),
+      urgent_reader_(runtime.executor, device, metrics, FragmentReader::Order::kArrival),
+      bulk_reader_(runtime.executor, device, metrics, FragmentReader::Order::kPosition),
+      lookup_tasks_(runtime.executor),
       pending_replies_(runtime.executor) {
     directory_.set_array_id(device.get_array_id());
+    lookup_tasks_.spawn(run_lookups(urgent_lookups_));
+    lookup_tasks_.spawn(run_lookups(bulk_lookups_));
     if (device.get_array_id() != 0) strips.set_array_id(device.get_array_id());
 }
 
@@ -97,7 +100,7 @@ template <typename Request>
 void LogService::dispatch_request(Channel& channel, const Message& message) {
     std::optional<Request> request = channel.parse_body<Request>(message);
     if (!request) return;
-    const size_t waiting_count = queued_reads_.size() + pending_replies_.get_task_count();
+    const size_t waiting_count = urgent_lookups_.size() + bulk_lookups_.size() + pending_replies_.get_task_count();
     if (!has_valid_ids(*request)) {
         close_with_warning(channel, make_error(StatusCode::kInvalidArgument, "an id in message type {} is out of range",
                                                static_cast<uint16_t>(message.type)));
@@ -283,25 +286,36 @@ void LogService::handle_request(Caller caller, ReadRecords<Type> request) {
     if (const auto rejection = check_epoch(request.owner.shard, request.owner.epoch)) {
         return caller.send_reply(typename ReadRecords<Type>::Reply{rejection});
     }
-    const RecordPart part = Type == ReadHeaders::kType ? RecordPart::kHeader : RecordPart::kFragment;
-    queued_reads_.push_back({std::move(caller), request.owner.shard, std::move(request.records), part});
-    if (readers_.get_task_count() < kMaxConcurrentReads) readers_.spawn(serve_queued_reads());
+    std::deque<Task<>>& lookups = request.is_bulk ? bulk_lookups_ : urgent_lookups_;
+    lookups.push_back(look_up_records(std::move(caller), std::move(request)));
+    lookup_added_.notify_all();
 }
 
-Task<> LogService::serve_queued_reads() {
-    while (!queued_reads_.empty()) {
-        const QueuedRead read = std::move(queued_reads_.front());
-        queued_reads_.pop_front();
-        if (!read.caller.channel->is_open()) continue;
-        Result<Buffer> records = co_await read_records(device_, read.shard, read.records, read.part);
-        if (!records.ok()) {
-            read.caller.send_error(records.status());
-        } else if (read.part == RecordPart::kHeader) {
-            read.caller.send_reply(ReadHeaders::Reply{.header_checksum = compute_crc32c(*records)}, *records);
-        } else {
-            read.caller.send_reply(ReadFragments::Reply{}, *std::move(records));
-        }
+Task<> LogService::run_lookups(std::deque<Task<>>& lookups) {
+    for (size_t count = 1;; ++count) {
+        while (lookups.empty()) co_await lookup_added_.wait();
+        co_await std::move(lookups.front());
+        lookups.pop_front();
+        if (count % kLookupsPerStep == 0) co_await sleep_for(0ns);
     }
+}
+
+Task<> LogService::look_up_records(Caller caller, ReadHeaders request) {
+    if (!caller.channel->is_open()) co_return;
+    const Result<Buffer> headers = co_await read_headers(device_.get_index(request.owner.shard), request.records);
+    if (!headers.ok()) co_return caller.send_error(headers.status());
+    caller.send_reply(ReadHeaders::Reply{.header_checksum = compute_crc32c(*headers)}, *headers);
+}
+
+Task<> LogService::look_up_records(Caller caller, ReadFragments request) {
+    FragmentReader& reader = request.is_bulk ? bulk_reader_ : urgent_reader_;
+    co_await reader.wait_for_queue_space();
+    if (!caller.channel->is_open()) co_return;
+    auto fragments = co_await find_fragments(device_.get_index(request.owner.shard), request.records);
+    if (!fragments.ok()) co_return caller.send_error(fragments.status());
+    pending_replies_.spawn(forward_result(reader.read_fragments(*std::move(fragments)), [caller](Buffer bytes) {
+        caller.send_reply(ReadFragments::Reply{}, std::move(bytes));
+    }));
 }
 
 }  // namespace vdarray

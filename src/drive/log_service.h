@@ -35,13 +35,6 @@ private:
         const Channel* channel = nullptr;
     };
 
-    struct QueuedRead {
-        Caller caller;
-        ShardId shard = 0;
-        RecordSet records;
-        RecordPart part{};
-    };
-
     template <typename Request>
     void dispatch_request(Channel& channel, const Message& message);
     void handle_request(Caller caller, const DriveHeartbeat& request);
@@ -64,7 +57,9 @@ private:
     Status validate_root(const Root& root) const;
     template <typename Reply>
     Task<> reply_when_durable(Caller caller, ShardId shard, Reply reply);
-    Task<> serve_queued_reads();
+    Task<> run_lookups(std::deque<Task<>>& lookups);
+    Task<> look_up_records(Caller caller, ReadHeaders request);
+    Task<> look_up_records(Caller caller, ReadFragments request);
 
     Executor& executor_;
     NodeDirectory& directory_;
@@ -76,8 +71,13 @@ private:
     DriveBucketAccess& bucket_access_;
     std::array<std::optional<ReceivedPresence>, kControllerCount> presences_;
     std::vector<FragmentView> selected_fragments_;  // Of the current append. A member, to reuse its memory.
-    std::deque<QueuedRead> queued_reads_;
-    TaskScope readers_;
+    // Record reads whose fragments have not been found in the index yet.
+    std::deque<Task<>> urgent_lookups_;
+    std::deque<Task<>> bulk_lookups_;
+    Condition lookup_added_;
+    FragmentReader urgent_reader_;
+    FragmentReader bulk_reader_;
+    TaskScope lookup_tasks_;
     TaskScope pending_replies_;
 };
 

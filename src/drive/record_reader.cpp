@@ -3,32 +3,25 @@
 #include <absl/functional/function_ref.h>
 
 #include "common/bytes.h"
-#include "common/checksum.h"
 
 namespace vdarray {
 namespace {
 
 constexpr size_t kMaxResultSize = 32 * kMiB;
+constexpr size_t kMaxUnfinishedFragmentCount = 256 * 1024;
 constexpr size_t kBitmapWordsPerStep = 16;
-// A step issues its device reads together. A read spans a gap when that is cheaper than another operation.
-constexpr size_t kMaxReadsPerStep = 16;
-constexpr size_t kMaxBytesPerStep = 128 * kKiB;
-constexpr size_t kMaxStepsInFlight = 4;
+// An append waits for the transfer of the reads in flight, and for one step of the thread.
+constexpr size_t kMaxBytesInFlight = 96 * kKiB;
+constexpr size_t kMaxReadsInFlight = 12;
+constexpr size_t kMaxBytesPerStep = 32 * kKiB;
+constexpr size_t kMaxExtentSize = 64 * kKiB;
+// A read spans a gap when that is cheaper than another operation.
 constexpr size_t kMaxSpannedGap = 4 * kKiB;
-
-using FragmentList = std::span<const IndexedFragment>;
-
-// One device read, and the fragments that lie in it.
-struct Extent {
-    LogPosition begin = 0;
-    LogPosition end = 0;
-    FragmentList fragments;
-};
-
-struct Step {
-    std::vector<Extent> extents;
-    Future<std::vector<Buffer>> buffers;  // One per extent.
-};
+// A polling thread gives up a shared CPU only while it is idle.
+constexpr Duration kSweepStepPause = 60us;
+// The requests for one part of the ring come from several busy threads, so a sweep starts once they stop arriving.
+constexpr Duration kGatherInterval = 8ms;
+constexpr size_t kMaxGatherIntervalCount = 5;
 
 // Calls `visitor` with each indexed fragment of `records`, and stops if it returns false.
 Task<bool> visit_fragments(const FragmentIndex& index, const RecordSet& records,
@@ -44,76 +37,11 @@ Task<bool> visit_fragments(const FragmentIndex& index, const RecordSet& records,
     co_return !is_stopped;
 }
 
-// Consumes the fragments of one step from the front of `fragments`.
-std::vector<Extent> plan_step(FragmentList& fragments, uint64_t ring_size) {
-    std::vector<Extent> extents;
-    for (size_t step_size = 0; !fragments.empty() && step_size < kMaxBytesPerStep; fragments = fragments.subspan(1)) {
-        const LogPosition position = fragments.front().location.get_position();
-        const LogPosition begin = position / kBlockSize * kBlockSize;
-        const LogPosition end = round_up(position + get_fragment_size(fragments.front().header), kBlockSize);
-        const bool extends_last = !extents.empty() && begin >= extents.back().begin &&
-                                  begin <= extents.back().end + kMaxSpannedGap &&
-                                  end <= extents.back().begin + ring_size;
-        if (!extends_last) {
-            if (extents.size() == kMaxReadsPerStep) break;
-            extents.push_back({begin, begin, fragments.first(0)});
-        }
-        Extent& extent = extents.back();
-        step_size += std::max(end, extent.end) - extent.end;
-        extent.end = std::max(end, extent.end);
-        extent.fragments = {extent.fragments.data(), extent.fragments.size() + 1};
-    }
-    return extents;
-}
-
-Step start_step(TaskScope& scope, LogRing& ring, FragmentList& fragments) {
-    std::vector<Extent> extents = plan_step(fragments, ring.get_size());
-    std::vector<Task<Buffer>> reads;
-    reads.reserve(extents.size());
-    for (const Extent& extent : extents) reads.push_back(ring.read(extent.begin, extent.end - extent.begin));
-    return {std::move(extents), start_task(scope, await_all(std::move(reads)))};
-}
-
-// Copies the intact fragments of `extent` from `bytes` to `output`, and returns the end of the copy.
-uint8_t* copy_intact_fragments(LogDevice& device, const Extent& extent, ByteSpan bytes, uint8_t* output) {
-    for (const IndexedFragment& expected : extent.fragments) {
-        ByteSpan input = bytes.subspan(expected.location.get_position() - extent.begin);
-        const std::optional<FragmentView> fragment = parse_fragment(input);
-        if (fragment && std::memcmp(&fragment->header.record, &expected.header, sizeof(RecordHeader)) == 0) {
-            output = std::ranges::copy(fragment->bytes, output).out;
-        } else {
-            device.report_damage(expected.location.write_position);
-        }
-    }
-    return output;
-}
-
-Task<Buffer> read_fragments(LogDevice& device, FragmentList fragments, size_t total_size) {
-    const LogPosition durable_position = device.get_writer().get_durable_position();
-    const auto is_in_flight = [&](const auto& fragment) {
-        return fragment.location.write_position >= durable_position;
-    };
-    if (std::ranges::any_of(fragments, is_in_flight)) co_await device.get_writer().wait_until_durable();
-    const Buffer result = Buffer::allocate(total_size);
-    uint8_t* output = result.data();
-    TaskScope scope(co_await GetExecutor{});
-    std::deque<Step> steps;
-    while (!fragments.empty() || !steps.empty()) {
-        if (!fragments.empty()) steps.push_back(start_step(scope, device.get_ring(), fragments));
-        co_await sleep_for(0ns);
-        if (!fragments.empty() && steps.size() < kMaxStepsInFlight && !steps.front().buffers.is_ready()) continue;
-        const std::vector<Buffer> buffers = co_await steps.front().buffers;
-        for (size_t index = 0; index < buffers.size(); ++index) {
-            output = copy_intact_fragments(device, steps.front().extents[index], buffers[index], output);
-        }
-        steps.pop_front();
-    }
-    co_return result.get_slice(0, output - result.data());
-}
-
 Status make_size_error() {
     return make_error(StatusCode::kInvalidArgument, "the requested records exceed {} bytes", kMaxResultSize);
 }
+
+}  // namespace
 
 Task<Result<Buffer>> read_headers(const FragmentIndex& index, const RecordSet& records) {
     const size_t requested_count = records.sequences.count_values();
@@ -128,10 +56,7 @@ Task<Result<Buffer>> read_headers(const FragmentIndex& index, const RecordSet& r
     co_return result.get_slice(0, output - result.data());
 }
 
-}  // namespace
-
-Task<Result<Buffer>> read_records(LogDevice& device, ShardId shard, const RecordSet& records, RecordPart part) {
-    if (part == RecordPart::kHeader) co_return co_await read_headers(device.get_index(shard), records);
+Task<Result<std::vector<IndexedFragment>>> find_fragments(const FragmentIndex& index, const RecordSet& records) {
     std::vector<IndexedFragment> fragments;
     size_t total_size = 0;
     const auto add_fragment = [&](const IndexedFragment& fragment) {
@@ -139,8 +64,112 @@ Task<Result<Buffer>> read_records(LogDevice& device, ShardId shard, const Record
         total_size += get_fragment_size(fragment.header);
         return total_size <= kMaxResultSize;
     };
-    if (!co_await visit_fragments(device.get_index(shard), records, add_fragment)) co_return make_size_error();
-    co_return co_await read_fragments(device, fragments, total_size);
+    if (!co_await visit_fragments(index, records, add_fragment)) co_return make_size_error();
+    co_return fragments;
+}
+
+FragmentReader::FragmentReader(Executor& executor, LogDevice& device, LogMetrics& metrics, Order order)
+    : device_(device), metrics_(metrics), order_(order), scope_(executor) {
+    scope_.spawn(run_reads());
+}
+
+Task<> FragmentReader::wait_for_queue_space() {
+    while (unfinished_fragment_count_ >= kMaxUnfinishedFragmentCount) co_await request_finished_.wait();
+}
+
+Future<Buffer> FragmentReader::read_fragments(std::vector<IndexedFragment> fragments) {
+    if (fragments.empty()) return make_ready_future(Buffer());
+    unfinished_fragment_count_ += fragments.size();
+    const auto request = std::make_shared<Request>(Request{std::move(fragments)});
+    queue_.emplace(order_ == Order::kPosition ? request->fragments.front().location.get_position() : 0, request);
+    request_added_.notify_all();
+    return request->promise.get_future();
+}
+
+Task<> FragmentReader::run_reads() {
+    while (true) {
+        if (queue_.empty() && extents_.empty()) co_await wait_for_requests();
+        for (size_t size = 0; size < kMaxBytesPerStep && can_issue_read();) size += issue_read();
+        co_await sleep_for(order_ == Order::kPosition ? kSweepStepPause : 0ns);
+        for (size_t size = 0; size < kMaxBytesPerStep && !extents_.empty(); extents_.pop_front()) {
+            Extent& extent = extents_.front();
+            if (!extent.bytes->is_ready() && can_issue_read()) break;
+            const Buffer bytes = co_await *extent.bytes;
+            for (const std::shared_ptr<Request>& request : extent.requests) finish_fragment(*request, extent, bytes);
+            in_flight_bytes_ -= bytes.size();
+            size += bytes.size();
+        }
+    }
+}
+
+Task<> FragmentReader::wait_for_requests() {
+    while (queue_.empty()) co_await request_added_.wait();
+    if (order_ == Order::kArrival) co_return;
+    for (size_t count = 0, queue_size = 0; count < kMaxGatherIntervalCount && queue_size < queue_.size(); ++count) {
+        queue_size = queue_.size();
+        co_await sleep_for(kGatherInterval);
+    }
+}
+
+bool FragmentReader::can_issue_read() const {
+    return !queue_.empty() && in_flight_bytes_ < kMaxBytesInFlight && extents_.size() < kMaxReadsInFlight;
+}
+
+size_t FragmentReader::issue_read() {
+    Extent& extent = extents_.emplace_back();
+    while (!queue_.empty()) {
+        Request& request = *queue_.begin()->second;
+        const IndexedFragment& fragment = request.fragments[request.issued_count];
+        const LogPosition position = fragment.location.get_position();
+        const LogPosition begin = position / kBlockSize * kBlockSize;
+        const LogPosition end = round_up(position + get_fragment_size(fragment.header), kBlockSize);
+        if (extent.requests.empty()) {
+            extent.begin = begin;
+        } else if (begin < extent.begin || begin > extent.end + kMaxSpannedGap || end > extent.begin + kMaxExtentSize) {
+            break;
+        }
+        extent.end = std::max(extent.end, end);
+        extent.requests.push_back(queue_.begin()->second);
+        if (++request.issued_count == request.fragments.size()) {
+            queue_.erase(queue_.begin());
+        } else if (order_ == Order::kPosition) {
+            auto node = queue_.extract(queue_.begin());
+            node.key() = request.fragments[request.issued_count].location.get_position();
+            queue_.insert(std::move(node));
+        }
+    }
+    const size_t size = extent.end - extent.begin;
+    in_flight_bytes_ += size;
+    metrics_.record_read(size);
+    extent.bytes.emplace(start_task(scope_, read_durable_bytes(extent.begin, extent.end)));
+    return size;
+}
+
+Task<Buffer> FragmentReader::read_durable_bytes(LogPosition begin, LogPosition end) {
+    if (end > device_.get_writer().get_durable_position()) co_await device_.get_writer().wait_until_durable();
+    co_return co_await device_.get_ring().read(begin, end - begin);
+}
+
+void FragmentReader::finish_fragment(Request& request, const Extent& extent, ByteSpan bytes) {
+    if (request.finished_count == 0) {
+        size_t total_size = 0;
+        for (const IndexedFragment& fragment : request.fragments) total_size += get_fragment_size(fragment.header);
+        request.result = Buffer::allocate(total_size);
+    }
+    const IndexedFragment& expected = request.fragments[request.finished_count++];
+    ByteSpan input = bytes.subspan(expected.location.get_position() - extent.begin);
+    const std::optional<FragmentView> fragment = parse_fragment(input);
+    if (fragment && std::memcmp(&fragment->header.record, &expected.header, sizeof(RecordHeader)) == 0) {
+        std::ranges::copy(fragment->bytes, request.result.data() + request.result_size);
+        request.result_size += fragment->bytes.size();
+    } else {
+        device_.report_damage(expected.location.write_position);
+    }
+    if (request.finished_count == request.fragments.size()) {
+        request.promise.set_value(request.result.get_slice(0, request.result_size));
+        unfinished_fragment_count_ -= request.fragments.size();
+        request_finished_.notify_all();
+    }
 }
 
 }  // namespace vdarray

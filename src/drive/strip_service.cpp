@@ -1,6 +1,7 @@
 #include "drive/strip_service.h"
 
 #include "drive/bucket_witness.h"
+#include "drive/hedged_object_store.h"
 #include "drive/repair_scheduler.h"
 #include "drive/strip_read_server.h"
 #include "drive/strip_reconciler.h"
@@ -40,7 +41,8 @@ public:
           verifier_(runtime_.executor, index_, reconciler_, auditor_, metrics_),
           repair_(runtime_, index_, local_strips_, reconciler_, auditor_, metrics_),
           scheduler_(runtime_, index_, local_strips_, repair_, pacer_, metrics_),
-          write_server_(runtime_.object_store, index_, local_strips_, metrics_),
+          hedged_store_(runtime_),
+          write_server_(hedged_store_, index_, local_strips_, metrics_),
           foreground_reads_(options.foreground.executor, options.foreground_reader,
                             std::bind_front(&LocalDiskService::post_reports, this)),
           background_reads_(options.background.executor, options.local_disk,
@@ -241,6 +243,7 @@ private:
     StripVerifier verifier_;
     StripRepair repair_;
     RepairScheduler scheduler_;
+    HedgedObjectStore hedged_store_;
     StripWriteServer write_server_;
     StripReadServer foreground_reads_;
     StripReadServer background_reads_;

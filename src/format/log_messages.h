@@ -215,8 +215,9 @@ struct ReadRecords {
 
     ShardEpoch owner;
     RecordSet records;
+    bool is_bulk = false;  // No client waits for it. The drive serves all such requests in the order of its ring.
 
-    VDARRAY_FIELDS(owner, records)
+    VDARRAY_FIELDS(owner, records, is_bulk)
 };
 using ReadHeaders = ReadRecords<MessageType::kReadHeaders>;
 using ReadFragments = ReadRecords<MessageType::kReadFragments>;

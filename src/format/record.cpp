@@ -71,12 +71,12 @@ std::optional<FragmentView> parse_fragment(ByteSpan& input) {
     return fragment;
 }
 
-std::optional<Record> decode_record(const FragmentView& first, const FragmentView& second) {
+std::optional<Record> decode_record(const FragmentView& first, const FragmentView& second, Buffer payload) {
     if (first.header.index == second.header.index ||
         std::memcmp(&first.header.record, &second.header.record, sizeof(RecordHeader)) != 0) {
         return std::nullopt;
     }
-    Record record{first.header.record, Buffer::allocate(first.header.record.get_payload_size())};
+    Record record{first.header.record, std::move(payload)};
     const std::array<ErasureCode::Piece, kDataFragmentCount> inputs{
         {{first.header.index, const_cast<uint8_t*>(first.get_data().data())},
          {second.header.index, const_cast<uint8_t*>(second.get_data().data())}}};

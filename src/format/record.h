@@ -1,7 +1,9 @@
 // Log records, and the fragments in which they are sent and stored.
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <vector>
 
 #include "common/buffer.h"
 #include "common/types.h"
@@ -47,6 +49,18 @@ struct Record {
     Buffer payload;
 };
 
+using HeaderConsumer = std::function<void(const RecordHeader&)>;
+
+// Consecutive records of one shard that are read from the log together.
+struct RecordRun {
+    Sequence first_sequence = 0;
+    Sequence last_sequence = 0;
+    uint64_t size = 0;  // Approximate, in bytes. Not 0.
+    size_t round = 0;   // The runs of one round, of any shard, share device reads.
+    // Memory for the payloads. It comes from the heap of the thread that evicted them, which therefore does not grow.
+    std::vector<Buffer> slabs;
+};
+
 // Followed by get_payload_size() / kDataFragmentCount bytes of data.
 struct FragmentHeader {
     uint32_t checksum = 0;  // CRC32C of the rest of the header and the data.
@@ -74,7 +88,8 @@ void encode_fragments(const Record& record, std::span<uint8_t* const, kGroupSize
 // Consumes one fragment from the front of `input`. Returns nullopt if it is malformed or its checksum is wrong.
 std::optional<FragmentView> parse_fragment(ByteSpan& input);
 
-// Restores a record from two of its fragments. Returns nullopt if they do not match its payload checksum.
-std::optional<Record> decode_record(const FragmentView& first, const FragmentView& second);
+// Restores a record from two of its fragments into `payload`, which has the payload size of `second`. Returns nullopt
+// if they do not match its payload checksum.
+std::optional<Record> decode_record(const FragmentView& first, const FragmentView& second, Buffer payload);
 
 }  // namespace vdarray

@@ -44,6 +44,7 @@ public:
     // Adds the index of each drive for which a heartbeat has been late at some time since the previous call.
     void collect_late_drives(std::set<size_t>& drives);
 
+    size_t get_index() const { return first_drive_ / kGroupSize; }
     SlotMask get_responding_slots() const { return responding_slots_; }
     // The responding slots whose drive is the member that `members` names.
     SlotMask get_live_members(const std::array<Member, kGroupSize>& members) const;

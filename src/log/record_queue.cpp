@@ -144,11 +144,12 @@ void RecordQueue::commit_durable_records() {
     while (!records_.empty() && (is_durable(records_.front()) || (!is_rule_enabled(Rule::kCommitInOrder) &&
                                                                   std::ranges::any_of(records_, is_durable)))) {
         Record record = std::move(records_.front().record);
+        const SlotMask holders = records_.front().holding_slots;
         records_.pop_front();
         --sent_count_;
         ++commit_sequence_;
         uncommitted_size_ -= get_fragment_size(record.header);
-        listener_.on_commit(std::move(record));
+        listener_.on_commit(std::move(record), holders);
     }
 }
 

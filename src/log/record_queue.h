@@ -16,7 +16,7 @@ public:
     public:
         virtual ~Listener() = default;
         // Called in sequence order. May call append().
-        virtual void on_commit(Record record) = 0;
+        virtual void on_commit(Record record, SlotMask holders) = 0;
         virtual void on_rejection(const ShardPromise& promise) = 0;
     };
 

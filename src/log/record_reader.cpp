@@ -2,13 +2,36 @@
 
 #include <algorithm>
 #include <cstring>
+#include <deque>
+#include <numeric>
 
 #include "common/checksum.h"
+#include "common/mutation.h"
 
 namespace vdarray {
 namespace {
 
 constexpr Duration kHedgeDelay = 200ms;
+constexpr size_t kHeadersPerFetch = 1024;
+constexpr size_t kConcurrentHeaderFetchCount = 8;
+
+// Returns up to `count` of `candidates`. Appends go to each rotation of a set of slots equally often, so a choice that
+// rotates with the set loads the drives equally.
+SlotMask choose_slots(SlotMask candidates, size_t count, size_t rotation) {
+    const size_t candidate_count = count_slots(candidates);
+    if (candidate_count <= count) return candidates;
+    const auto rotate = [&](size_t shift) { return (candidates | candidates << kGroupSize) >> shift & kAllSlots; };
+    size_t first_slot = 0;
+    for (size_t slot = 1; slot < kGroupSize; ++slot) {
+        if (rotate(slot) < rotate(first_slot)) first_slot = slot;
+    }
+    SlotMask chosen = 0;
+    for (size_t step = 0, rank = rotation * count; step < kGroupSize; ++step) {
+        const size_t slot = (first_slot + step) % kGroupSize;
+        if (has_slot(candidates, slot) && rank++ % candidate_count < count) chosen |= get_slot_bit(slot);
+    }
+    return chosen;
+}
 
 }  // namespace
 
@@ -54,13 +77,29 @@ struct RecordReader::Fetch {
             if (entry.is_complete) continue;
             if (!entry.first_fragment) {
                 entry.first_fragment = fragment;
-            } else if (std::optional<Record> record = decode_record(*entry.first_fragment, *fragment)) {
+                continue;
+            }
+            Buffer payload = allocate_payload(fragment->header.record.get_payload_size());
+            if (std::optional<Record> record = decode_record(*entry.first_fragment, *fragment, std::move(payload))) {
                 complete(*index, *std::move(record));
             }
         }
     }
 
+    Buffer allocate_payload(size_t size) const {
+        for (; bulk != nullptr && !bulk->slabs.empty(); bulk->slabs.pop_back()) {
+            Buffer& slab = bulk->slabs.back();
+            if (size <= slab.size())
+                return std::exchange(slab, slab.get_slice(size, slab.size() - size)).get_slice(0, size);
+        }
+        return Buffer::allocate(size);
+    }
+
+    Duration get_hedge_delay() const { return kHedgeDelay + (bulk != nullptr ? 2 * bulk->reply_latency : 0ns); }
+
     std::vector<Sequence> sequences;
+    size_t rotation = 0;
+    BulkReadState* bulk = nullptr;
     std::vector<Entry> entries{sequences.size()};
     std::vector<Record> records{sequences.size()};
     size_t missing_count = sequences.size();
@@ -69,39 +108,58 @@ struct RecordReader::Fetch {
     Condition answered;
 };
 
-RecordReader::RecordReader(DriveGroup& drives, Epoch reader, const Root& root, RecordHolders holders,
-                           Callback<const ShardPromise&> on_rejection)
+RecordReader::RecordReader(DriveGroup& drives, RecordSource source, Callback<const ShardPromise&> on_rejection,
+                           BulkReadState* bulk)
     : drives_(drives),
-      reader_{root.shard, reader},
-      root_{.ranges = root.ranges},
-      holders_(std::move(holders)),
-      on_rejection_(std::move(on_rejection)) {}
+      reader_(source.reader),
+      root_{.ranges = std::move(source.ranges)},
+      holders_(std::move(source.holders)),
+      on_rejection_(std::move(on_rejection)),
+      bulk_(bulk) {}
 
-Task<std::vector<RecordHeader>> RecordReader::read_headers(std::vector<Sequence> sequences) {
-    std::vector<RecordHeader> headers;
-    headers.reserve(sequences.size());
-    const std::vector<Record> records = co_await fetch_records<ReadHeaders>(std::move(sequences), 1);
-    for (const Record& record : records) headers.push_back(record.header);
-    co_return headers;
+void RecordReader::remove_records_through(Sequence sequence) {
+    if (sequence < holders_.first_sequence + holders_.slots.size() / 2) return;  // Amortizes the move of the rest.
+    holders_.slots.erase(holders_.slots.begin(), holders_.slots.begin() + (sequence + 1 - holders_.first_sequence));
+    holders_.first_sequence = sequence + 1;
+}
+
+RecordSource RecordReader::get_source(Sequence first_sequence, Sequence last_sequence) const {
+    const auto first = holders_.slots.begin() + (first_sequence - holders_.first_sequence);
+    return {reader_, root_.ranges, {first_sequence, {first, first + (last_sequence + 1 - first_sequence)}}};
+}
+
+Task<> RecordReader::scan_headers(Sequence last_sequence, const HeaderConsumer& consumer) {
+    TaskScope scope(co_await GetExecutor{});
+    std::deque<Future<std::vector<Record>>> fetches;
+    for (Sequence next = holders_.first_sequence; next <= last_sequence || !fetches.empty(); fetches.pop_front()) {
+        for (; next <= last_sequence && fetches.size() < kConcurrentHeaderFetchCount; next += kHeadersPerFetch) {
+            std::vector<Sequence> sequences(std::min<size_t>(last_sequence + 1 - next, kHeadersPerFetch));
+            std::iota(sequences.begin(), sequences.end(), next);
+            fetches.push_back(
+                start_task(scope, fetch_records<ReadHeaders>({std::move(sequences), ++rotation_, bulk_}, 1)));
+        }
+        for (const Record& record : co_await fetches.front()) consumer(record.header);
+    }
 }
 
 Task<std::vector<Record>> RecordReader::read_records(std::vector<Sequence> sequences) {
-    return fetch_records<ReadFragments>(std::move(sequences), kDataFragmentCount);
+    return fetch_records<ReadFragments>({std::move(sequences), bulk_ != nullptr ? bulk_->rotation : ++rotation_, bulk_},
+                                        kDataFragmentCount);
 }
 
 template <typename Request>
-Task<std::vector<Record>> RecordReader::fetch_records(std::vector<Sequence> sequences, size_t copy_count) {
-    Fetch fetch{std::move(sequences)};
+Task<std::vector<Record>> RecordReader::fetch_records(Fetch fetch, size_t copy_count) {
     TaskScope requests(co_await GetExecutor{});
     for (bool is_first_pass = true; fetch.missing_count > 0; is_first_pass = false) {
         auto plan = plan_requests(fetch, is_first_pass ? copy_count : kGroupSize);
+        if (!is_first_pass && !is_rule_enabled(Rule::kReadFromOtherHolders)) plan = {};
         for (size_t slot = 0; slot < kGroupSize; ++slot) {
             for (RecordSet& records : plan[slot])
                 requests.spawn(fetch_from_drive<Request>(fetch, slot, std::move(records)));
         }
-        const Instant deadline = requests.get_executor().get_time() + kHedgeDelay;
+        const Instant start_time = requests.get_executor().get_time();
         while (fetch.missing_count > 0 && (requests.get_task_count() > 0 || !is_first_pass)) {
-            const Duration remaining = deadline - requests.get_executor().get_time();
+            const Duration remaining = start_time + fetch.get_hedge_delay() - requests.get_executor().get_time();
             if (remaining <= 0ns) break;
             co_await fetch.answered.wait_for(remaining);
         }
@@ -115,20 +173,20 @@ std::array<std::vector<RecordSet>, kGroupSize> RecordReader::plan_requests(const
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         if (fetch.request_counts[slot] > 0) idle_slots &= ~get_slot_bit(slot);
     }
-    rotation_ = (rotation_ + 1) % kGroupSize;
     std::array<std::vector<RecordSet>, kGroupSize> plan;
+    std::array<SlotMask, kAllSlots + 1> choices{};
     for (size_t index = 0; index < fetch.sequences.size(); ++index) {
         if (fetch.entries[index].is_complete) continue;
         const Sequence sequence = fetch.sequences[index];
         const SlotMask holders = copy_count == kGroupSize ? kAllSlots : holders_.get_slots(sequence);
         const SlotMask candidates = holders & idle_slots & ~fetch.entries[index].received_slots;
         const Epoch epoch = root_.get_assigned_epoch(sequence);
-        for (size_t step = 0, chosen_count = 0; step < kGroupSize && chosen_count < copy_count; ++step) {
-            const size_t slot = (rotation_ + step) % kGroupSize;
-            if (!has_slot(candidates, slot)) continue;
+        SlotMask& chosen = choices[candidates];
+        if (chosen == 0) chosen = choose_slots(candidates, copy_count, fetch.rotation);
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            if (!has_slot(chosen, slot)) continue;
             if (plan[slot].empty() || plan[slot].back().epoch != epoch) plan[slot].push_back({epoch, {sequence}});
             plan[slot].back().sequences.insert(sequence);
-            ++chosen_count;
         }
     }
     return plan;
@@ -137,7 +195,9 @@ std::array<std::vector<RecordSet>, kGroupSize> RecordReader::plan_requests(const
 template <typename Request>
 Task<> RecordReader::fetch_from_drive(Fetch& fetch, size_t slot, RecordSet records) {
     ++fetch.request_counts[slot];
-    const auto response = co_await drives_.call(slot, Request{reader_, records});
+    const Clock& clock = co_await GetExecutor{};
+    const Instant start_time = clock.get_time();
+    const auto response = co_await drives_.call(slot, Request{reader_, records, bulk_ != nullptr});
     --fetch.request_counts[slot];
     fetch.answered.notify_all();
     if (!response.ok()) co_return;
@@ -145,6 +205,7 @@ Task<> RecordReader::fetch_from_drive(Fetch& fetch, size_t slot, RecordSet recor
         on_rejection_(*response->body.rejection);
         co_return;
     }
+    if (bulk_ != nullptr) bulk_->reply_latency = clock.get_time() - start_time;
     fetch.add_reply(slot, *response);
     records.sequences.visit_values([&](Sequence sequence) {
         const SlotMask received_slots = fetch.entries[*fetch.find_index(sequence)].received_slots;

@@ -1,4 +1,4 @@
-// Reads the records that earlier owners left in a shard's log.
+// Reads committed records from a shard's log.
 #pragma once
 
 #include "format/record.h"
@@ -6,26 +6,48 @@
 
 namespace vdarray {
 
-// Which drives reported each record when they were fenced.
+// Which drives acknowledged each record, or reported it when they were fenced.
 struct RecordHolders {
     Sequence first_sequence = 1;
     std::vector<SlotMask> slots;
 
     Sequence get_last_sequence() const { return first_sequence + slots.size() - 1; }
-    SlotMask get_slots(Sequence sequence) const { return slots.at(sequence - first_sequence); }
+    SlotMask get_slots(Sequence sequence) const {
+        return sequence < first_sequence ? 0 : slots.at(sequence - first_sequence);
+    }
+};
+
+struct RecordSource {
+    ShardEpoch reader;               // The epoch under which the records are requested.
+    std::vector<EpochRange> ranges;  // Assigns the records to epochs.
+    RecordHolders holders;
+};
+
+// Makes a RecordReader yield to the reads that clients wait for.
+struct BulkReadState {
+    // Readers with the same value take all the records of one append from the same drives, whatever their shard.
+    size_t rotation = 0;
+    // That of the latest reply to any reader of the thread. It tells a long queue from a slow drive.
+    Duration& reply_latency;
+    std::vector<Buffer> slabs;  // Unused memory for payloads.
 };
 
 // Asks as few holders as are needed, and every drive if that fails or is slow. Calls retry until they succeed.
 class RecordReader {
 public:
-    // `root` assigns the records to epochs. `reader` is the epoch under which they are requested.
-    RecordReader(DriveGroup& drives, Epoch reader, const Root& root, RecordHolders holders,
-                 Callback<const ShardPromise&> on_rejection);
+    RecordReader(DriveGroup& drives, RecordSource source, Callback<const ShardPromise&> on_rejection,
+                 BulkReadState* bulk = nullptr);
 
-    const RecordHolders& get_holders() const { return holders_; }
-    // `sequences` are ascending and among the holders'. The results are in the same order.
-    Task<std::vector<RecordHeader>> read_headers(std::vector<Sequence> sequences);
+    // Adds the record after the last one.
+    void add_record(SlotMask holders) { holders_.slots.push_back(holders); }
+    // The records up to `sequence` are no longer needed.
+    void remove_records_through(Sequence sequence);
+    RecordSource get_source(Sequence first_sequence, Sequence last_sequence) const;
+
+    // `sequences` are ascending, and the results are in the same order. A call for a removed record may never return.
     Task<std::vector<Record>> read_records(std::vector<Sequence> sequences);
+    // Passes the headers of the records up to `last_sequence` to `consumer`, in order. None may be removed meanwhile.
+    Task<> scan_headers(Sequence last_sequence, const HeaderConsumer& consumer);
     // The drives that reported a record and then answered a request without it.
     SlotMask get_damaged_slots() const { return damaged_slots_; }
 
@@ -33,7 +55,7 @@ private:
     struct Fetch;
 
     template <typename Request>
-    Task<std::vector<Record>> fetch_records(std::vector<Sequence> sequences, size_t copy_count);
+    Task<std::vector<Record>> fetch_records(Fetch fetch, size_t copy_count);
     template <typename Request>
     Task<> fetch_from_drive(Fetch& fetch, size_t slot, RecordSet records);
     std::array<std::vector<RecordSet>, kGroupSize> plan_requests(const Fetch& fetch, size_t copy_count);
@@ -43,6 +65,7 @@ private:
     Root root_;
     RecordHolders holders_;
     Callback<const ShardPromise&> on_rejection_;
+    BulkReadState* bulk_;
     SlotMask damaged_slots_ = 0;
     size_t rotation_ = 0;
 };

@@ -9,6 +9,8 @@ namespace {
 
 // Each takeover adds a range until the next flush. This keeps the root within kMaxDataRootSize.
 constexpr size_t kMaxRangeCount = 512;
+// A planned move leaves few records, and its reads should not wait for a busy background thread.
+constexpr size_t kMaxHeaderCountOnWorker = 64;
 
 }  // namespace
 
@@ -17,9 +19,10 @@ ShardLog::ShardLog(const Options& options, RecoveredShard shard, Listener& liste
       drives_(options.batcher.get_drives()),
       takeover_(options.takeover),
       listener_(listener),
+      last_recovered_sequence_(shard.root.commit_sequence),
       roots_(runtime_.executor, drives_, shard.root, [this](const ShardPromise& promise) { on_rejection(promise); }),
       queue_(options.batcher, shard.root, options.window_size, *this),
-      reader_(drives_, shard.root.epoch, shard.root, std::move(shard.holders),
+      reader_(drives_, {{shard.root.shard, shard.root.epoch}, shard.root.ranges, std::move(shard.holders)},
               [this](const ShardPromise& promise) { on_rejection(promise); }),
       restore_point_(runtime_.executor, roots_),
       backup_(runtime_, roots_, restore_point_, options.backup_delay),
@@ -30,6 +33,7 @@ ShardLog::ShardLog(const Options& options, RecoveredShard shard, Listener& liste
 
 Future<> ShardLog::commit_checkpoint(Checkpoint checkpoint,
                                      std::array<AppliedPieces, kControllerCount> applied_pieces) {
+    reader_.remove_records_through(get_root().checkpoint.flushed_sequence);
     return roots_.update(
         [this, checkpoint = std::move(checkpoint), applied_pieces = std::move(applied_pieces)](Root& root) mutable {
             root.checkpoint = std::move(checkpoint);
@@ -41,6 +45,34 @@ Future<> ShardLog::commit_checkpoint(Checkpoint checkpoint,
                 root.ranges.erase(root.ranges.begin());
             }
         });
+}
+
+template <typename Value>
+Task<Value> ShardLog::unwrap_outcome(Task<BulkLogReader::Outcome<Value>> read) {
+    BulkLogReader::Outcome<Value> outcome = co_await std::move(read);
+    if (const auto* rejection = std::get_if<ShardPromise>(&outcome)) {
+        on_rejection(*rejection);
+        co_await std::suspend_always{};
+    }
+    co_return std::get<Value>(std::move(outcome));
+}
+
+Task<std::vector<Record>> ShardLog::load_records(RecordRun run, TaskScope& tasks, BulkLogReader& bulk_reader) {
+    RecordSource source = reader_.get_source(run.first_sequence, run.last_sequence);
+    return unwrap_outcome<std::vector<Record>>(
+        run_task_on(tasks, std::bind_front(&BulkLogReader::read_records, &bulk_reader, drives_.get_index(),
+                                           std::move(source), std::move(run))));
+}
+
+Task<> ShardLog::scan_recovered_headers(HeaderConsumer consumer, TaskScope& tasks, BulkLogReader& bulk_reader) {
+    const Sequence flushed_sequence = get_root().checkpoint.flushed_sequence;
+    if (last_recovered_sequence_ - flushed_sequence <= kMaxHeaderCountOnWorker) {
+        co_return co_await reader_.scan_headers(last_recovered_sequence_, consumer);
+    }
+    co_await unwrap_outcome<Unit>(run_task_on(
+        tasks,
+        std::bind_front(&BulkLogReader::scan_headers, &bulk_reader, drives_.get_index(),
+                        reader_.get_source(flushed_sequence + 1, last_recovered_sequence_), std::move(consumer))));
 }
 
 Future<> ShardLog::add_held_root(HeldRoot held_root) {

@@ -1,6 +1,7 @@
 // The log of one shard under one epoch: appends, checkpoints, and the replacement of members.
 #pragma once
 
+#include "log/bulk_log_reader.h"
 #include "log/record_queue.h"
 #include "log/root_backup.h"
 #include "log/takeover.h"
@@ -40,9 +41,10 @@ public:
     bool is_root_copy_absent() const { return backup_.is_copy_absent(); }
     SlotMask get_live_members() const { return queue_.get_voters(); }
 
-    bool has_inherited_records() const {
-        return get_root().checkpoint.flushed_sequence < reader_.get_holders().get_last_sequence();
-    }
+    bool has_inherited_records() const { return get_root().checkpoint.flushed_sequence < last_recovered_sequence_; }
+    // These two run on the thread of `tasks`, to which `bulk_reader` belongs. See StoreLog.
+    Task<> scan_recovered_headers(HeaderConsumer consumer, TaskScope& tasks, BulkLogReader& bulk_reader);
+    Task<std::vector<Record>> load_records(RecordRun run, TaskScope& tasks, BulkLogReader& bulk_reader);
 
     // Commits a root, whether or not the result is awaited.
     Future<> commit_checkpoint(Checkpoint checkpoint, std::array<AppliedPieces, kControllerCount> applied_pieces);
@@ -61,12 +63,15 @@ public:
     ShardOutage get_outage() const;
 
 private:
-    void on_commit(Record record) override {
+    void on_commit(Record record, SlotMask holders) override {
+        reader_.add_record(holders);
         restore_point_.record_commit(record.header.sequence);
         listener_.on_commit(std::move(record));
     }
     void on_rejection(const ShardPromise& promise) override;
 
+    template <typename Value>
+    Task<Value> unwrap_outcome(Task<BulkLogReader::Outcome<Value>> read);
     Task<> run_drive_monitor();
     double compute_backpressure() const;
     bool can_admit_drives() const;
@@ -80,6 +85,7 @@ private:
     DriveGroup& drives_;
     Takeover& takeover_;
     Listener& listener_;
+    const Sequence last_recovered_sequence_;
     Promise<> lost_;
     double backpressure_ = 0;
     RootWriter roots_;

@@ -149,7 +149,8 @@ private:
         if (sequences.empty()) co_return;
         start_step();
         timeout_cause_ = make_error(StatusCode::kUnavailable, "the last records of the log could not be read");
-        reader_.emplace(drives_, promise_.epoch, plan.root, plan.holders, make_rejection_handler());
+        reader_.emplace(drives_, RecordSource{{promise_.shard, promise_.epoch}, plan.root.ranges, plan.holders},
+                        make_rejection_handler());
         const std::vector<Record> records = co_await reader_->read_records(std::move(sequences));
 
         timeout_cause_ =

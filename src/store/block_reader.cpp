@@ -116,14 +116,16 @@ Task<BlockReader::RangeRead> BlockReader::read_snapshot(VolumeRange range, Seque
                                                         TrafficClass traffic_class) {
     if (!replay_.has_all_headers()) co_await replay_.wait_for_headers();
     const KeyRange keys = range.get_overlapped_keys();
+    FetchedRecords fetched;
     for (;;) {
         RangeRead read{range, BlockImages(keys.get_block_count())};
         BlockImages& images = read.images;
         for (size_t index = 0; index < images.size(); ++index) {
             images[index].missing_sectors = range.get_sectors(keys.begin + index);
         }
-        if (std::vector<Sequence> missing = buffer_.fill_blocks(keys.begin, images, last_sequence); !missing.empty()) {
-            co_await replay_.load_payloads(std::move(missing));
+        buffer_.fill_blocks(keys.begin, images, last_sequence, fetched);
+        if (!fetched.missing_sequences.empty()) {
+            co_await buffer_.fetch_missing_records(fetched);
             continue;
         }
         if (is_complete(images)) co_return read;

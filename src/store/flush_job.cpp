@@ -13,9 +13,10 @@ constexpr size_t kMinCompressionSampleSize = 16 * kBlockSize;
 BlockImage assemble_block(const FlushInput& input, BlockKey key) {
     if (const auto merged = input.merged_blocks.find(key); merged != input.merged_blocks.end()) return merged->second;
     BlockImage image;
-    std::vector<Sequence> missing_payloads;
-    input.memtable->fill_block(key, image, missing_payloads);
-    ASSERT_INVARIANT(image.missing_sectors == 0 && missing_payloads.empty(), "block key={} is incomplete", key);
+    FetchedRecords fetched;
+    input.memtable->fill_block(key, image, fetched);
+    ASSERT_INVARIANT(image.missing_sectors == 0 && fetched.missing_sequences.empty(), "block key={} is incomplete",
+                     key);
     return image;
 }
 

@@ -10,6 +10,8 @@ constexpr Duration kDiscardFlushAge = 1s;
 constexpr size_t kConcurrentPartialBlockReadCount = 32;
 // Without free space an idle flusher still writes one segment in this many heartbeats, in case collection is stuck.
 constexpr uint64_t kMaxHeartbeatsPerFlush = 50;
+// Flushes commit in order, so one slow upload holds back the finished ones behind it.
+constexpr size_t kUncommittedFlushesPerRunningFlush = 4;
 
 }  // namespace
 
@@ -45,28 +47,26 @@ void Flusher::set_pool_space(const PoolSpace& pool) {
 }
 
 Task<> Flusher::start_flushes() {
-    const WriteBuffer::MemtableQueue& memtables = buffer_.get_memtables();
     Condition& changed = buffer_.get_change_condition();
     for (;;) {
-        const size_t index = flushes_.size();
-        if (index >= std::min(max_flush_count_, memtables.size()) || !memtables[index]->has_all_payloads() ||
-            space_credit_ <= 0) {
+        const std::shared_ptr<const Memtable> memtable = buffer_.get_next_memtable();
+        if (!memtable || !memtable->has_records() || running_count_ >= max_flush_count_ ||
+            flushes_.size() >= kUncommittedFlushesPerRunningFlush * max_flush_count_ || space_credit_ <= 0) {
             co_await changed.wait();
             continue;
         }
         // Freezing only when the flush can start lets a memtable fill up behind a backlog.
-        if (memtables[index].get() == buffer_.get_active_memtable()) {
-            const Duration delay = get_flush_deadline(*memtables[index]) - scope_.get_executor().get_time();
-            if (delay > 0ns) {
-                co_await changed.wait_for(delay);
-                continue;
-            }
-            buffer_.freeze_active_memtable();
+        const Duration delay = get_flush_deadline(*memtable) - scope_.get_executor().get_time();
+        if (memtable.get() == buffer_.get_active_memtable() && delay > 0ns) {
+            co_await changed.wait_for(delay);
+            continue;
         }
-        const uint64_t expected_size = std::min(memtables[index]->get_size(), segment_size_);
+        co_await buffer_.start_flush();
+        const uint64_t expected_size = std::min(memtable->get_size(), segment_size_);
         space_credit_ -= expected_size;
         blocked_heartbeat_count_ = 0;
-        scope_.spawn(run_flush(flushes_.emplace_back(manifest_, memtables[index], expected_size)));
+        ++running_count_;
+        scope_.spawn(run_flush(flushes_.emplace_back(manifest_, memtable, expected_size)));
     }
 }
 
@@ -82,6 +82,8 @@ Task<> Flusher::run_flush(Flush& flush) {
     flush.output = co_await jobs_.run_job(
         [input = std::move(input)](const JobContext& context) { return write_memtable(context, input); },
         flush.pin->get_size());
+    --running_count_;
+    buffer_.finish_flush(*flush.memtable);
     flush_finished_.notify_all();
 }
 
@@ -120,7 +122,7 @@ Task<> Flusher::commit_flushes() {
         while (flushes_.empty() || !flushes_.front().output) co_await flush_finished_.wait();
         while (manifest_.get_runs()->size() >= Manifest::kMaxRunCount) co_await manifest_.get_change_condition().wait();
         size_t count = 0;
-        for (; count < flushes_.size() && flushes_[count].output; ++count) {
+        for (; count < std::min(flushes_.size(), max_flush_count_) && flushes_[count].output; ++count) {
             Flush& flush = flushes_[count];
             manifest_.add_flushed_run(flush.output->run, flush.memtable->get_last_sequence());
             flush.pin.reset();

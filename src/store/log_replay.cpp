@@ -1,89 +1,55 @@
 #include "store/log_replay.h"
 
-#include <algorithm>
+#include <spdlog/spdlog.h>
 
 namespace vdarray {
 namespace {
 
-constexpr size_t kBlocksIndexedPerStep = 512;
-constexpr size_t kFetchSize = 512 * kKiB;
-constexpr size_t kMaxSequencesPerFetch = 256;
-constexpr size_t kConcurrentFetchCount = 3;
+struct MemtableBuilder {
+    void add_header(const RecordHeader& header) {
+        if (memtables.empty() || memtables.back()->is_full() || !memtables.back()->can_add_record(header)) {
+            // Records have no time. The backlogs of all shards are assumed to have grown steadily over one period.
+            const auto age = std::chrono::duration_cast<Duration>((1 - 1.0 * indexed_count / record_count) * 1h);
+            memtables.push_back(std::make_shared<Memtable>(limits, takeover_time, takeover_time - age));
+        }
+        memtables.back()->index_record(header);
+        ++indexed_count;
+    }
+
+    Memtable::Limits limits;
+    Instant takeover_time;
+    uint64_t record_count = 0;
+    uint64_t indexed_count = 0;
+    WriteBuffer::MemtableQueue memtables;
+};
 
 }  // namespace
 
 LogReplay::LogReplay(const StoreOptions& options, WriteBuffer& buffer)
     : log_(options.log),
       buffer_(buffer),
-      last_sequence_(options.last_recovered_sequence),
-      last_header_sequence_(options.checkpoint.flushed_sequence),
-      next_payload_sequence_(last_header_sequence_ + 1),
+      record_count_(options.last_recovered_sequence - options.checkpoint.flushed_sequence),
       scope_(options.runtime.executor) {
-    scope_.spawn(load_headers());
+    scope_.spawn(load_headers(options.address.shard));
 }
 
 Task<> LogReplay::wait_for_headers() {
     while (!has_all_headers_) co_await progressed_.wait();
 }
 
-Task<> LogReplay::load_headers() {
+Task<> LogReplay::load_headers(ShardId shard) {
+    const Instant start_time = scope_.get_executor().get_time();
     // The log may not be usable until the constructor of the store's owner has returned.
     co_await sleep_for(0ns);
-    size_t block_count = 0;
-    for (auto headers = co_await log_.read_next_headers(); !headers.empty();
-         headers = co_await log_.read_next_headers()) {
-        for (const RecordHeader& header : headers) {
-            buffer_.add_recovered_header(header);
-            last_header_sequence_ = header.sequence;
-            block_count += 1 + header.get_payload_size() / kBlockSize;
-            if (block_count < kBlocksIndexedPerStep) continue;
-            block_count = 0;
-            co_await sleep_for(0ns);
-        }
-    }
-    ASSERT_INVARIANT(last_header_sequence_ == last_sequence_, "the headers end at sequence={}, expected {}",
-                     last_header_sequence_, last_sequence_);
+    const auto builder =
+        std::make_shared<MemtableBuilder>(MemtableBuilder{buffer_.get_memtable_limits(), start_time, record_count_});
+    co_await log_.scan_recovered_headers(std::bind_front(&MemtableBuilder::add_header, builder));
+    buffer_.add_recovered_memtables(std::exchange(builder->memtables, {}));
     has_all_headers_ = true;
     progressed_.notify_all();
-    for (size_t count = 0; count < kConcurrentFetchCount; ++count) scope_.spawn(load_remaining_payloads());
-}
-
-Task<> LogReplay::load_remaining_payloads() {
-    while (next_payload_sequence_ <= last_sequence_) {
-        std::vector<Sequence> sequences;
-        size_t size = 0;
-        const Sequence end = std::min(last_sequence_ + 1, next_payload_sequence_ + kMaxSequencesPerFetch);
-        for (; next_payload_sequence_ < end && size < kFetchSize; ++next_payload_sequence_) {
-            const size_t payload_size = buffer_.get_missing_payload_size(next_payload_sequence_);
-            if (payload_size > 0) sequences.push_back(next_payload_sequence_);
-            size += payload_size;
-        }
-        co_await (sequences.empty() ? sleep_for(0ns) : load_payloads(std::move(sequences)));
-    }
-}
-
-Task<> LogReplay::load_payloads(std::vector<Sequence> sequences) {
-    size_t count = 0;
-    for (size_t size = 0; count < sequences.size() && size < kFetchSize; ++count) {
-        size += buffer_.get_missing_payload_size(sequences[count]);
-    }
-    sequences.resize(count);
-    // Other fetches can load some of these records, which can then be flushed. A fetch that includes a flushed record
-    // never returns, so it is replaced by one for the records that are still missing.
-    while (!sequences.empty()) {
-        TaskScope fetch_scope(scope_.get_executor());
-        fetch_scope.spawn(fetch_payloads(sequences));
-        while (!buffer_.is_memtable_loaded(sequences.front()) && fetch_scope.get_task_count() > 0) {
-            co_await progressed_.wait();
-        }
-        std::erase_if(sequences, [this](Sequence sequence) { return buffer_.get_missing_payload_size(sequence) == 0; });
-    }
-}
-
-Task<> LogReplay::fetch_payloads(std::vector<Sequence> sequences) {
-    std::vector<Record> records = co_await log_.read_records(std::move(sequences));
-    for (Record& record : records) buffer_.set_recovered_payload(std::move(record));
-    progressed_.notify_all();
+    if (record_count_ == 0) co_return;
+    spdlog::info("shard {}: indexed {} recovered records in {} ms", shard, record_count_,
+                 (scope_.get_executor().get_time() - start_time) / 1ms);
 }
 
 }  // namespace vdarray

@@ -20,12 +20,11 @@ size_t get_block_index(const RecordHeader& header, BlockKey key) {
     return key - make_block_key(header.volume, header.offset);
 }
 
-size_t get_missing_size(const Record& record) { return record.header.get_payload_size() - record.payload.size(); }
-
 }  // namespace
 
-Memtable::Memtable(Limits limits, Instant creation_time) : limits_(limits), creation_time_(creation_time) {
-    blocks_.reserve(limits.block_count + kMaxBlocksPerRecord);
+Memtable::Memtable(Limits limits, Instant creation_time, Instant log_time)
+    : limits_(limits), creation_time_(creation_time), log_time_(log_time) {
+    blocks_.reserve(std::min<size_t>(limits.block_count, limits.size / kSectorSize) + kMaxBlocksPerRecord);
 }
 
 bool Memtable::can_add_record(const RecordHeader& header) const {
@@ -33,29 +32,52 @@ bool Memtable::can_add_record(const RecordHeader& header) const {
     return blocks_.size() + get_record_range(header).get_overlapped_keys().get_block_count() <= limits_.block_count;
 }
 
-void Memtable::add_record(Record added_record) {
-    if (record_count_ % kRecordsPerChunk == 0) record_chunks_.emplace_back().reserve(kRecordsPerChunk);
-    const Record& record = record_chunks_.back().emplace_back(std::move(added_record));
-    const RecordNumber number = ++record_count_;
-    if (number == 1) first_sequence_ = record.header.sequence;
-    payload_bytes_ += record.header.get_data_size();
-    size_ += sizeof(Record) +
-             std::max(record.header.get_payload_size(), record.header.get_data_size() / kMaxCompressionRatio);
-    if (get_missing_size(record) > 0) ++missing_payload_count_;
+uint64_t Memtable::add_record(Record record) {
+    if (record_count_ % records_per_chunk_ == 0) record_chunks_.emplace_back().reserve(records_per_chunk_);
+    return index_record(record_chunks_.back().emplace_back(std::move(record)).header);
+}
 
-    const VolumeRange range = get_record_range(record.header);
-    if (range.length == 0) return;
-    if (record.header.operation != Operation::kWrite) return index_zero_range(range, number);
-    const KeyRange keys = range.get_overlapped_keys();
-    for (BlockKey key = keys.begin; key < keys.end; ++key) index_sectors(range, key, number);
+uint64_t Memtable::index_record(const RecordHeader& header) {
+    const RecordNumber number = ++record_count_;
+    if (number == 1) first_sequence_ = header.sequence;
+    payload_bytes_ += header.get_data_size();
+    const uint64_t size =
+        sizeof(Record) + std::max(header.get_payload_size(), header.get_data_size() / kMaxCompressionRatio);
+    size_ += size;
+
+    const VolumeRange range = get_record_range(header);
+    if (range.length == 0) return size;
+    if (header.operation == Operation::kWrite) {
+        const KeyRange keys = range.get_overlapped_keys();
+        for (BlockKey key = keys.begin; key < keys.end; ++key) index_sectors(range, key, number);
+    } else {
+        index_zero_range(range, number);
+    }
+    return size;
+}
+
+Memtable::SectorRecords Memtable::get_sector_records(BlockRecords block) const {
+    if (block >= kMixedBlockFlag) return mixed_blocks_[block - kMixedBlockFlag];
+    SectorRecords numbers;
+    numbers.fill(block);
+    return numbers;
 }
 
 void Memtable::index_sectors(const VolumeRange& range, BlockKey key, RecordNumber record) {
     const SectorMask sectors = range.get_sectors(key);
-    const auto [block, is_new] = blocks_.try_emplace(key);
-    if (is_new && sectors != kAllSectors) partial_keys_.push_back(key);
+    BlockRecords& block = blocks_[key];
+    if (sectors == kAllSectors) {
+        block = record;
+        return;
+    }
+    if (block == 0) partial_keys_.push_back(key);
+    if (block < kMixedBlockFlag) {
+        mixed_blocks_.push_back(get_sector_records(block));
+        block = kMixedBlockFlag + mixed_blocks_.size() - 1;
+    }
+    SectorRecords& numbers = mixed_blocks_[block - kMixedBlockFlag];
     for (size_t sector = 0; sector < kSectorsPerBlock; ++sector) {
-        if ((sectors >> sector & 1) != 0) block->second[sector] = record;
+        if ((sectors >> sector & 1) != 0) numbers[sector] = record;
     }
 }
 
@@ -90,29 +112,40 @@ Memtable::RecordNumber Memtable::find_discard(BlockKey key) const {
     return key < range.end ? range.record : 0;
 }
 
-size_t Memtable::get_missing_payload_size(Sequence sequence) const {
-    return get_missing_size(get_record(sequence - first_sequence_ + 1));
+uint64_t Memtable::get_index_size() const {
+    constexpr size_t kMapNodeSize = 64;
+    return sizeof(Memtable) + blocks_.capacity() * (sizeof(*blocks_.begin()) + 1) +
+           mixed_blocks_.capacity() * sizeof(SectorRecords) + partial_keys_.capacity() * sizeof(BlockKey) +
+           discards_.size() * kMapNodeSize;
 }
 
-void Memtable::set_missing_payload(Record record) {
-    const size_t index = record.header.sequence - first_sequence_;
-    record_chunks_[index / kRecordsPerChunk][index % kRecordsPerChunk].payload = std::move(record.payload);
-    --missing_payload_count_;
+void Memtable::set_records(std::vector<Record> records) {
+    ASSERT_INVARIANT(!has_records() && records.size() == record_count_, "loaded {} records, expected record_count={}",
+                     records.size(), record_count_);
+    records_per_chunk_ = record_count_;
+    record_chunks_.push_back(std::move(records));
 }
 
-void Memtable::fill_block(BlockKey key, BlockImage& image, std::vector<Sequence>& missing_payloads) const {
+const Record* Memtable::find_record(RecordNumber number, FetchedRecords& fetched) const {
+    if (has_records()) return &get_record(number);
+    const Sequence sequence = first_sequence_ + number - 1;
+    if (const auto record = fetched.records.find(sequence); record != fetched.records.end()) return &record->second;
+    fetched.missing_sequences.push_back(sequence);
+    return nullptr;
+}
+
+void Memtable::fill_block(BlockKey key, BlockImage& image, FetchedRecords& fetched) const {
     const RecordNumber discard = find_discard(key);
     if (const auto block = blocks_.find(key); block != blocks_.end()) {
-        const SectorRecords& numbers = block->second;
+        const SectorRecords numbers = get_sector_records(block->second);
         for (size_t first = 0; first < kSectorsPerBlock; ++first) {
             if (numbers[first] <= discard || (image.missing_sectors >> first & 1) == 0) continue;
             SectorMask sectors = 0;
             for (size_t sector = first; sector < kSectorsPerBlock; ++sector) {
                 if (numbers[sector] == numbers[first]) sectors |= 1U << sector;
             }
-            const Record& record = get_record(numbers[first]);
-            if (get_missing_size(record) > 0) missing_payloads.push_back(record.header.sequence);
-            fill_from_record(key, record, sectors, image);
+            const Record* record = find_record(numbers[first], fetched);
+            record == nullptr ? image.fill_zeros(sectors) : fill_from_record(key, *record, sectors, image);
         }
     }
     if (discard != 0) image.fill_zeros();
@@ -134,9 +167,8 @@ void Memtable::fill_from_record(BlockKey key, const Record& record, SectorMask s
 std::optional<BlockView> Memtable::find_whole_block(BlockKey key) const {
     const auto block = blocks_.find(key);
     if (block == blocks_.end()) return std::nullopt;
-    const RecordNumber number = block->second.front();
-    if (number <= find_discard(key) || std::ranges::count(block->second, number) < std::ssize(block->second))
-        return std::nullopt;
+    const RecordNumber number = block->second;
+    if (number >= kMixedBlockFlag || number <= find_discard(key)) return std::nullopt;
     const Record& record = get_record(number);
     if (record.payload.empty()) return std::nullopt;
     const PayloadPart part = get_payload_part(record, get_block_index(record.header, key));
@@ -160,8 +192,9 @@ EntryList Memtable::collect_entries(KeyRange& range, size_t max_count) const {
     }
 
     std::vector<BlockKey> keys;
-    for (const auto& [key, numbers] : blocks_) {
-        if (key >= range.begin && key < range.end && std::ranges::max(numbers) > find_discard(key)) keys.push_back(key);
+    for (const auto& [key, block] : blocks_) {
+        if (key >= range.begin && key < range.end && std::ranges::max(get_sector_records(block)) > find_discard(key))
+            keys.push_back(key);
     }
     if (keys.size() > max_count) {
         std::ranges::nth_element(keys, keys.begin() + max_count);
@@ -179,9 +212,9 @@ EntryList Memtable::collect_entries(KeyRange& range, size_t max_count) const {
 
 uint64_t Memtable::count_surviving_payload_bytes() const {
     uint64_t sector_count = 0;
-    for (const auto& [key, numbers] : blocks_) {
+    for (const auto& [key, block] : blocks_) {
         const RecordNumber discard = find_discard(key);
-        sector_count += std::ranges::count_if(numbers, [&](RecordNumber number) {
+        sector_count += std::ranges::count_if(get_sector_records(block), [&](RecordNumber number) {
             return number > discard && (!has_zero_ranges_ || !get_record(number).payload.empty());
         });
     }

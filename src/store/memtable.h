@@ -10,8 +10,14 @@
 
 namespace vdarray {
 
-// Consecutive records of a shard, about one segment's worth, indexed by block. A recovered write record is added
-// without its payload. Once it is frozen and has every payload, a memtable never changes and any thread may read it.
+// The evicted records that one read has fetched from the log, and those that it still needs.
+struct FetchedRecords {
+    absl::flat_hash_map<Sequence, Record> records;
+    std::vector<Sequence> missing_sequences;
+};
+
+// Consecutive records of a shard, about one segment's worth, indexed by block. An evicted memtable has only the index.
+// While a memtable is being flushed it does not change, and any thread may read it.
 class Memtable {
 public:
     // A record that compresses better counts as if it had this ratio, which bounds the memory of the indexes.
@@ -22,21 +28,26 @@ public:
         uint64_t size = 0;
     };
 
-    Memtable(Limits limits, Instant creation_time);
+    // Chunks of equal capacity, so that no insertion moves the records and few allocate.
+    using RecordChunks = std::vector<std::vector<Record>>;
+
+    Memtable(Limits limits, Instant creation_time, Instant log_time);
 
     // True if the record fits within the limits. The first record always fits.
     bool can_add_record(const RecordHeader& header) const;
-    void add_record(Record record);
+    // These two return the increase of get_size(). A memtable takes all its records through the same one.
+    uint64_t add_record(Record record);
+    uint64_t index_record(const RecordHeader& header);
     bool is_full() const { return blocks_.size() >= limits_.block_count || size_ >= limits_.size; }
 
-    // Returns the size of the record's payload if it has not been loaded, and otherwise 0.
-    size_t get_missing_payload_size(Sequence sequence) const;
-    void set_missing_payload(Record record);
-    bool has_all_payloads() const { return missing_payload_count_ == 0; }
+    bool has_records() const { return !record_chunks_.empty(); }
+    RecordChunks evict_records() { return std::exchange(record_chunks_, {}); }
+    // Takes all the records of an evicted memtable.
+    void set_records(std::vector<Record> records);
 
-    // Fills the missing sectors of `image` that these records wrote or zeroed. If that needs a payload that has not
-    // been loaded, adds its sequence to `missing_payloads`, and `image` must be discarded.
-    void fill_block(BlockKey key, BlockImage& image, std::vector<Sequence>& missing_payloads) const;
+    // Fills the missing sectors of `image` that these records wrote or zeroed. If that needs an evicted record that
+    // `fetched` lacks, adds it to fetched.missing_sequences, and `image` must be discarded.
+    void fill_block(BlockKey key, BlockImage& image, FetchedRecords& fetched) const;
     // Returns the block if a single write record supplies all of it. Unlike fill_block, changes no reference count.
     std::optional<BlockView> find_whole_block(BlockKey key) const;
     // Spares find_whole_block a cache miss per block, on a thread other than the one that added the records.
@@ -54,6 +65,9 @@ public:
     Instant get_creation_time() const { return creation_time_; }
     uint64_t get_size() const { return size_; }                    // Payloads and per-record overhead.
     uint64_t get_payload_bytes() const { return payload_bytes_; }  // Before compression.
+    // Orders the memtables of different shards as their records lie in the log.
+    Instant get_log_time() const { return log_time_; }
+    uint64_t get_index_size() const;
     uint64_t get_discarded_block_count() const { return discarded_block_count_; }
 
 private:
@@ -65,11 +79,15 @@ private:
         RecordNumber record = 0;
     };
 
-    static constexpr size_t kRecordsPerChunk = 256;
+    // A RecordNumber for the whole block, or kMixedBlockFlag plus an index into `mixed_blocks_`.
+    using BlockRecords = uint32_t;
+    static constexpr BlockRecords kMixedBlockFlag = 1U << 31;
 
     const Record& get_record(RecordNumber number) const {
-        return record_chunks_[(number - 1) / kRecordsPerChunk][(number - 1) % kRecordsPerChunk];
+        return record_chunks_[(number - 1) / records_per_chunk_][(number - 1) % records_per_chunk_];
     }
+    const Record* find_record(RecordNumber number, FetchedRecords& fetched) const;
+    SectorRecords get_sector_records(BlockRecords block) const;
     void index_sectors(const VolumeRange& range, BlockKey key, RecordNumber record);
     void index_zero_range(const VolumeRange& range, RecordNumber record);
     void index_discarded_blocks(KeyRange keys, RecordNumber record);
@@ -78,18 +96,19 @@ private:
 
     const Limits limits_;
     const Instant creation_time_;
+    const Instant log_time_;
     Sequence first_sequence_ = 0;
-    // Chunks of kRecordsPerChunk, so that no insertion moves the records and few allocate.
-    std::vector<std::vector<Record>> record_chunks_;
+    RecordChunks record_chunks_;
+    RecordNumber records_per_chunk_ = 256;
     RecordNumber record_count_ = 0;
     // The newest record for each sector, unless `discards_` has a newer one. Reserved up front, so it never rehashes.
-    absl::flat_hash_map<BlockKey, SectorRecords> blocks_;
+    absl::flat_hash_map<BlockKey, BlockRecords> blocks_;
+    std::vector<SectorRecords> mixed_blocks_;
     std::map<BlockKey, DiscardedRange> discards_;  // Disjoint ranges of whole blocks, by first key.
     std::vector<BlockKey> partial_keys_;
     uint64_t size_ = 0;
     uint64_t payload_bytes_ = 0;
     uint64_t discarded_block_count_ = 0;
-    size_t missing_payload_count_ = 0;
     bool has_zero_ranges_ = false;
 };
 

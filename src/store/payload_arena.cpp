@@ -35,4 +35,12 @@ Buffer PayloadArena::store_payload(Buffer payload) {
     return copy;
 }
 
+std::vector<Buffer> PayloadArena::allocate_slabs(uint64_t total_size) {
+    std::vector<Buffer> slabs;
+    for (uint64_t size = 0; size < total_size; size += kSlabSize) {
+        slabs.push_back(Buffer::allocate(std::min(kSlabSize, total_size)));
+    }
+    return slabs;
+}
+
 }  // namespace vdarray

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "common/buffer.h"
 
 namespace vdarray {
@@ -11,6 +13,8 @@ class PayloadArena {
 public:
     // Returns a buffer with the contents of `payload`.
     Buffer store_payload(Buffer payload);
+    // Returns buffers of at least `total_size` bytes in all.
+    static std::vector<Buffer> allocate_slabs(uint64_t total_size);
 
 private:
     Buffer slab_;

@@ -38,6 +38,7 @@ void SpaceUsage::add_usage(const SpaceUsage& other) {
     stored_bytes += other.stored_bytes;
     live_bytes += other.live_bytes;
     unflushed_bytes += other.unflushed_bytes;
+    outage_bytes += other.outage_bytes;
     unmerged_bytes += other.unmerged_bytes;
     rebalance_remaining_bytes += other.rebalance_remaining_bytes;
     drive_group_bytes.add_bytes(other.drive_group_bytes);

@@ -63,10 +63,11 @@ public:
     StoreStatus get_status() const override {
         StoreStatus status{.usage = compactor_.get_usage(),
                            .replay_remaining_bytes = replay_.get_remaining_bytes(),
-                           .write_buffer_fill = buffer_.get_fill(),
+                           .write_buffer_fill = 1.0 * buffer_.get_memory_size() / buffer_.get_capacity(),
                            .is_full = is_full_,
                            .volumes = volume_usage_.get_usages()};
         status.usage.unflushed_bytes = buffer_.get_size() + replay_.estimate_unindexed_bytes();
+        status.usage.outage_bytes = buffer_.get_outage_bytes();
         if (const auto& memtables = buffer_.get_memtables(); !memtables.empty()) {
             status.oldest_unflushed_age = scope_.get_executor().get_time() - memtables.front()->get_creation_time();
         }

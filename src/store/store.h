@@ -10,6 +10,7 @@
 #include "store/pool_space.h"
 #include "store/shard_redundancy.h"
 #include "store/volume_usage.h"
+#include "store/write_cache.h"
 
 namespace vdarray {
 
@@ -19,11 +20,14 @@ class StoreLog {
 public:
     virtual ~StoreLog() = default;
 
-    // Returns the headers of the recovered records, in order and in portions, then an empty vector. One call at a time.
-    virtual Task<std::vector<RecordHeader>> read_next_headers() = 0;
-    // Returns the recovered, unflushed records with the ascending `sequences`, in that order. Concurrent calls are
+    // Passes the headers of the recovered records to `consumer`, in order. It can run on another thread, even after the
+    // task has been cancelled, so it must own its state. Called once.
+    virtual Task<> scan_recovered_headers(HeaderConsumer consumer) = 0;
+    // Returns the unflushed records with the ascending `sequences`, in that order. Concurrent calls are
     // allowed; each should ask for about 1 MiB at most. A call never returns once a checkpoint has passed its records.
     virtual Task<std::vector<Record>> read_records(std::vector<Sequence> sequences) = 0;
+    // Returns unflushed records, in order. Takes little of the worker's time, and yields to other uses of the log.
+    virtual Task<std::vector<Record>> load_records(RecordRun run) = 0;
     // Returns once a root with `checkpoint` is committed. One call at a time, and only after the last header was read.
     virtual Task<> commit_checkpoint(Checkpoint checkpoint) = 0;
     // Returns once the last committed checkpoint, or a later one, has been copied to the bucket.
@@ -38,17 +42,20 @@ public:
     static constexpr size_t kMaxCheckpointStateSize = 8 * kKiB;
 };
 
+class BulkLogReader;
+
 // A thread for packing, merging, collection and bulk transfers. Use it through run_task_on(*tasks, ...).
 struct BackgroundThread {
     TaskScope* tasks = nullptr;
     SegmentStorage* storage = nullptr;
+    BulkLogReader* log_reader = nullptr;
 };
 
 struct StoreStatus {
     SpaceUsage usage;
     uint64_t replay_remaining_bytes = 0;  // Recovered payloads that are neither in memory nor flushed.
     Duration oldest_unflushed_age{};
-    double write_buffer_fill = 0;  // In multiples of StoreOptions::write_buffer_size, without a recovered backlog.
+    double write_buffer_fill = 0;  // The memory in use, in multiples of StoreOptions::write_buffer_size.
     bool is_full = false;
     std::vector<VolumeUsage> volumes;  // Ascending. Omits the volumes without flushed data.
     ShardRedundancy redundancy;
@@ -60,6 +67,7 @@ struct StoreOptions {
     const Config& config;
     StoreLog& log;
     SegmentStorage& storage;
+    WriteCache& write_cache;  // Shared by the stores of the worker.
     std::span<const BackgroundThread> background_threads;
     ShardAddress address;
     uint32_t shard_count = 1;
@@ -107,9 +115,6 @@ public:
 };
 
 std::unique_ptr<Store> make_store(StoreOptions options);
-
-// The fraction of its limit from which a write buffer gives backpressure.
-constexpr double kSlowdownWriteBufferFill = 0.6;
 
 // Lends the write buffer memory that the light shards of a controller do not use to the heavy ones. `fills` has each
 // shard's StoreStatus::write_buffer_fill. Returns the fill that any one of them may reach.

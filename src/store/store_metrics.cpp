@@ -14,6 +14,9 @@ StoreMetrics::StoreMetrics(Metrics& metrics)
       user_bytes(metrics.get_counter("store_user_bytes_total", "Payload bytes of the write records flushed.")),
       absorbed_bytes(metrics.get_counter("store_absorbed_bytes_total",
                                          "Payload bytes that were overwritten in the write buffer.")),
+      evicted_bytes(metrics.get_counter("store_evicted_bytes_total", "Unflushed payload bytes dropped from memory.")),
+      loaded_bytes(metrics.get_counter("store_loaded_bytes_total",
+                                       "Evicted or recovered payload bytes read from the logs for flush.")),
       compression_input_bytes(
           metrics.get_counter("store_compression_input_bytes_total", "Bytes of flushed blocks before compression.")),
       compression_output_bytes(

@@ -21,6 +21,8 @@ struct StoreMetrics {
     SegmentCounters map;
     prometheus::Counter& user_bytes;
     prometheus::Counter& absorbed_bytes;
+    prometheus::Counter& evicted_bytes;
+    prometheus::Counter& loaded_bytes;
     prometheus::Counter& compression_input_bytes;
     prometheus::Counter& compression_output_bytes;
     prometheus::Counter& collection_passes;

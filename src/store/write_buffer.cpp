@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/mutation.h"
 #include "store/segment_packer.h"
 
 namespace vdarray {
@@ -10,45 +11,30 @@ namespace {
 constexpr size_t kMinMemtableCount = 3;  // One fills while two are flushed.
 // A memtable that overflows its segment causes a nearly empty second one, so the ratio is used with a margin.
 constexpr double kCompressionRatioMargin = 0.92;
-
-// Multiples of a shard's share.
-constexpr double kMinCapacityScale = 0.25;
-// Beyond this, a shard borrows only from shards without unflushed data, so that a bulk writer does not use up the
-// memory with which the others outlast a bucket outage, and only if the pool has room for that much new data.
-constexpr double kBurstCapacityScale = 4;
-constexpr double kCapacityScaleStep = 1.0 / 16;
-// A falling limit raises a shard's fill to at most this fraction of it, which throttles its writes without a stall.
-constexpr double kMaxFillAfterShrinking = 0.85;
-// A shard above its granted limit may refill only the rest of what it flushes, so that the lenders get their memory
-// back.
-constexpr double kReturnedShareOfFlush = 0.5;
+constexpr size_t kMaxRecordsPerFetch = 128;
 
 }  // namespace
 
-// Every shard keeps room to double before the next heartbeat. A throttled shard is above half of the limit, so the
-// limit does not follow its size, and the loop through the heartbeats cannot oscillate.
-double compute_write_buffer_scale(std::span<const double> fills) {
-    const double active_count = std::ranges::count_if(fills, [](double fill) { return fill > 0; });
-    double scale = std::max(kBurstCapacityScale, fills.size() - std::max(0.0, active_count - 1));
-    for (; scale > kMinCapacityScale; scale -= kCapacityScaleStep * std::ceil(scale / kBurstCapacityScale)) {
-        double total = 0;
-        for (const double fill : fills) {
-            total += std::max(fill / kMaxFillAfterShrinking, std::min(scale, 2 * fill + kMinCapacityScale));
-        }
-        if (total <= fills.size()) break;
-    }
-    return scale;
-}
-
 WriteBuffer::WriteBuffer(const StoreOptions& options, JobRunner& jobs)
-    : clock_(options.runtime.executor),
+    : log_(options.log),
+      cache_(options.write_cache),
       jobs_(jobs),
       capacity_(options.write_buffer_size),
-      segment_block_capacity_(get_segment_block_capacity(options.config.store.strip_size)) {
+      pipeline_size_(get_segment_pipeline_depth(options.config.store.strip_size) * kDataStripCount *
+                     options.config.store.strip_size),
+      segment_block_capacity_(get_segment_block_capacity(options.config.store.strip_size)),
+      last_recovered_sequence_(options.last_recovered_sequence),
+      is_recovering_(last_recovered_sequence_ > options.checkpoint.flushed_sequence),
+      throttle_(capacity_, options.shard_count, size_),
+      loads_(options.runtime.executor) {
     set_compression_ratio(1);
+    cache_.add_buffer(*this);
 }
 
-WriteBuffer::~WriteBuffer() { jobs_.dispose_value(std::move(memtables_)); }
+WriteBuffer::~WriteBuffer() {
+    cache_.remove_buffer(*this);
+    jobs_.dispose_value(std::move(memtables_));
+}
 
 void WriteBuffer::set_compression_ratio(double ratio) {
     limits_.block_count = segment_block_capacity_ *
@@ -58,93 +44,156 @@ void WriteBuffer::set_compression_ratio(double ratio) {
 }
 
 void WriteBuffer::set_pool_space(const PoolSpace& pool) {
-    const double free_bytes = 1.0 * pool.capacity_bytes - pool.usage.live_bytes - pool.usage.unmerged_bytes;
-    granted_scale_ = std::min(pool.write_buffer_scale, std::max(kBurstCapacityScale, free_bytes / capacity_));
-    capacity_scale_ = std::max(granted_scale_, std::min(capacity_scale_, get_fill() / kMaxFillAfterShrinking));
+    throttle_.update_conditions(pool, cache_.is_flush_stalled());
+    cache_.balance_memory();
 }
 
 void WriteBuffer::add_record(Record record) {
     if (record.header.operation != Operation::kWrite) changed_.notify_all();
     record.payload = payloads_.store_payload(std::move(record.payload));
-    insert_record(std::move(record), active_, memtables_.size());
+    if (active_ != nullptr && !active_->can_add_record(record.header)) freeze_active_memtable();
+    if (active_ == nullptr) active_ = &insert_memtable(memtables_.size(), loads_.get_executor().get_time());
+    size_ += active_->add_record(std::move(record));
+    if (active_->is_full()) freeze_active_memtable();
 }
 
-void WriteBuffer::add_recovered_header(const RecordHeader& header) {
-    const size_t previous_count = memtables_.size();
-    const uint64_t previous_size = size_;
-    insert_record({.header = header}, recovering_, recovered_memtable_count_);
-    recovered_memtable_count_ += memtables_.size() - previous_count;
-    backlog_allowance_ += size_ - previous_size;
-    missing_payload_bytes_ += header.get_payload_size();
+void WriteBuffer::freeze_active_memtable() {
+    evictable_.push_back(std::exchange(active_, nullptr));
+    changed_.notify_all();
+    cache_.balance_memory();
 }
 
-void WriteBuffer::insert_record(Record record, Memtable*& current, size_t position) {
-    if (current == nullptr || !current->can_add_record(record.header)) {
-        const auto memtable = std::make_shared<Memtable>(limits_, clock_.get_time());
-        memtables_.insert(memtables_.begin() + position, memtable);
-        current = memtable.get();
-        changed_.notify_all();
+Memtable& WriteBuffer::insert_memtable(size_t index, Instant log_time) {
+    changed_.notify_all();
+    return **memtables_.insert(memtables_.begin() + index,
+                               std::make_shared<Memtable>(limits_, loads_.get_executor().get_time(), log_time));
+}
+
+void WriteBuffer::add_recovered_memtables(const MemtableQueue& memtables) {
+    memtables_.insert(memtables_.begin(), memtables.begin(), memtables.end());
+    for (const std::shared_ptr<Memtable>& memtable : memtables) {
+        size_ += memtable->get_size();
+        unloaded_recovered_bytes_ += memtable->get_payload_bytes();
+        throttle_.record_recovered_bytes(memtable->get_size());
+        add_evicted_memtable(*memtable);
     }
-    size_ -= current->get_size();
-    current->add_record(std::move(record));
-    size_ += current->get_size();
-    if (current->is_full()) {
-        current = nullptr;
-        changed_.notify_all();
-    }
+    is_recovering_ = false;
+    cache_.balance_memory();
 }
 
-Memtable* WriteBuffer::find_memtable(Sequence sequence) const {
-    const auto next = std::ranges::upper_bound(memtables_, sequence, {}, &Memtable::get_first_sequence);
-    return next == memtables_.begin() ? nullptr : std::prev(next)->get();
-}
-
-size_t WriteBuffer::get_missing_payload_size(Sequence sequence) const {
-    const Memtable* memtable = find_memtable(sequence);
-    return memtable == nullptr ? 0 : memtable->get_missing_payload_size(sequence);
-}
-
-bool WriteBuffer::is_memtable_loaded(Sequence sequence) const {
-    const Memtable* memtable = find_memtable(sequence);
-    return memtable == nullptr || memtable->has_all_payloads();
-}
-
-void WriteBuffer::set_recovered_payload(Record record) {
-    const size_t size = get_missing_payload_size(record.header.sequence);
-    if (size == 0) return;
-    Memtable& memtable = *find_memtable(record.header.sequence);
-    memtable.set_missing_payload(std::move(record));
-    missing_payload_bytes_ -= size;
-    if (memtable.has_all_payloads()) changed_.notify_all();
-}
-
-std::vector<Sequence> WriteBuffer::fill_blocks(BlockKey first_key, std::span<BlockImage> images,
-                                               Sequence last_sequence) const {
-    std::vector<Sequence> missing_payloads;
+void WriteBuffer::fill_blocks(BlockKey first_key, std::span<BlockImage> images, Sequence last_sequence,
+                              FetchedRecords& fetched) const {
     for (auto memtable = memtables_.rbegin(); memtable != memtables_.rend(); ++memtable) {
         if ((*memtable)->get_last_sequence() > last_sequence) continue;
+        if (!(*memtable)->has_records() && !is_rule_enabled(Rule::kReadEvictedRecords)) continue;
         for (size_t index = 0; index < images.size(); ++index) {
             if (images[index].missing_sectors == 0) continue;
-            (*memtable)->fill_block(first_key + index, images[index], missing_payloads);
+            (*memtable)->fill_block(first_key + index, images[index], fetched);
         }
     }
-    std::ranges::sort(missing_payloads);
-    missing_payloads.erase(std::unique(missing_payloads.begin(), missing_payloads.end()), missing_payloads.end());
-    return missing_payloads;
+}
+
+Task<> WriteBuffer::fetch_missing_records(FetchedRecords& fetched) {
+    std::vector<Sequence> sequences = std::exchange(fetched.missing_sequences, {});
+    std::ranges::sort(sequences);
+    sequences.erase(std::unique(sequences.begin(), sequences.end()), sequences.end());
+    sequences.resize(std::min(sequences.size(), kMaxRecordsPerFetch));
+    const auto add_records = [&](std::vector<Record> records) {
+        for (Record& record : records) fetched.records.emplace(Sequence{record.header.sequence}, std::move(record));
+    };
+    Task<> fetch = forward_result(log_.read_records(sequences), add_records);
+    if (!is_rule_enabled(Rule::kAbandonFetchOfFlushedRecord)) co_return co_await fetch;
+    // The drives free a flushed record, and its fetch then never returns.
+    co_await await_either(std::move(fetch), wait_until_flushed(sequences.front()));
+}
+
+Task<> WriteBuffer::wait_until_flushed(Sequence sequence) {
+    while (!memtables_.empty() && memtables_.front()->get_first_sequence() <= sequence) {
+        co_await memtable_removed_.wait();
+    }
+}
+
+Task<> WriteBuffer::start_flush() {
+    is_waiting_to_flush_ = true;
+    while (!cache_.can_start_flush(*this)) co_await changed_.wait();
+    is_waiting_to_flush_ = false;
+    const Memtable* memtable = memtables_[started_flush_count_++].get();
+    if (memtable == active_) active_ = nullptr;
+    if (!evictable_.empty() && evictable_.front() == memtable) evictable_.pop_front();
+    cache_.record_flush_start();
+    flushing_size_ += memtable->get_size();
+}
+
+void WriteBuffer::finish_flush(const Memtable& memtable) {
+    cache_.record_flush_end();
+    flushing_size_ -= memtable.get_size();
+    changed_.notify_all();
 }
 
 void WriteBuffer::remove_oldest_memtable() {
     const uint64_t flushed_size = memtables_.front()->get_size();
     size_ -= flushed_size;
-    capacity_scale_ = std::max(granted_scale_, capacity_scale_ - kReturnedShareOfFlush * flushed_size / capacity_);
-    backlog_allowance_ = size_ < capacity_ / 2 ? 0 : std::min(backlog_allowance_, size_);
+    throttle_.record_flushed_bytes(flushed_size);
     jobs_.dispose_value(std::move(memtables_.front()));
     memtables_.pop_front();
+    --started_flush_count_;
+    memtable_removed_.notify_all();
+    cache_.balance_memory();
 }
 
-double WriteBuffer::get_backpressure() const {
-    return std::clamp((get_fill() / capacity_scale_ - kSlowdownWriteBufferFill) / (1 - kSlowdownWriteBufferFill), 0.0,
-                      1.0);
+Instant WriteBuffer::get_waiting_flush_time() const {
+    return is_waiting_to_flush_ ? memtables_[started_flush_count_]->get_log_time() : Instant::max();
+}
+
+Instant WriteBuffer::get_next_load_time() const {
+    return evicted_.empty() ? Instant::max() : evicted_.begin()->second->get_log_time();
+}
+
+Instant WriteBuffer::get_next_eviction_time() const {
+    if (evictable_.empty() || !throttle_.needs_eviction()) return Instant::min();
+    const bool is_about_to_flush = evictable_.back() == memtables_[started_flush_count_].get() &&
+                                   (is_waiting_to_flush_ || started_flush_count_ < kMinMemtableCount - 1);
+    return is_about_to_flush ? Instant::min() : evictable_.back()->get_log_time();
+}
+
+bool WriteBuffer::is_blocked_by_eviction() const {
+    return !evicted_.empty() && evicted_.begin()->second == memtables_.front().get();
+}
+
+void WriteBuffer::add_evicted_memtable(Memtable& memtable) {
+    evicted_.emplace(memtable.get_first_sequence(), &memtable);
+    evicted_size_ += memtable.get_size();
+    evicted_index_size_ += memtable.get_index_size();
+}
+
+void WriteBuffer::evict_next_memtable() {
+    Memtable& memtable = *evictable_.back();
+    evictable_.pop_back();
+    jobs_.dispose_value(memtable.evict_records());
+    jobs_.get_metrics().evicted_bytes.Increment(memtable.get_payload_bytes());
+    add_evicted_memtable(memtable);
+}
+
+uint64_t WriteBuffer::load_next_memtable(size_t round, Duration delay) {
+    Memtable& memtable = *evicted_.extract(evicted_.begin()).mapped();
+    evicted_size_ -= memtable.get_size();
+    evicted_index_size_ -= memtable.get_index_size();
+    loading_size_ += memtable.get_size();
+    loads_.spawn(load_memtable(memtable, round, delay));
+    return memtable.get_size();
+}
+
+Task<> WriteBuffer::load_memtable(Memtable& memtable, size_t round, Duration delay) {
+    co_await sleep_for(delay);
+    RecordRun run{memtable.get_first_sequence(), memtable.get_last_sequence(), memtable.get_size(), round,
+                  PayloadArena::allocate_slabs(memtable.get_size())};
+    memtable.set_records(co_await log_.load_records(std::move(run)));
+    loading_size_ -= memtable.get_size();
+    if (memtable.get_last_sequence() <= last_recovered_sequence_)
+        unloaded_recovered_bytes_ -= memtable.get_payload_bytes();
+    jobs_.get_metrics().loaded_bytes.Increment(memtable.get_payload_bytes());
+    changed_.notify_all();
+    cache_.balance_memory();
 }
 
 }  // namespace vdarray

@@ -5,11 +5,12 @@
 #include "store/job_runner.h"
 #include "store/memtable.h"
 #include "store/payload_arena.h"
+#include "store/write_throttle.h"
 
 namespace vdarray {
 
-// The unflushed records of a shard, as a queue of memtables in sequence order. Recovered records are inserted in front
-// of the new ones, which can arrive first.
+// The unflushed records of a shard, as a queue of memtables in sequence order. The WriteCache decides which memtables
+// have their records in memory. Recovered ones start as evicted, in front of the new ones, which can arrive first.
 class WriteBuffer {
 public:
     using MemtableQueue = std::deque<std::shared_ptr<Memtable>>;
@@ -19,56 +20,94 @@ public:
     ~WriteBuffer();
 
     void add_record(Record record);
-    void add_recovered_header(const RecordHeader& header);
-    // Returns 0 if the record needs no payload, has it, or has been flushed.
-    size_t get_missing_payload_size(Sequence sequence) const;
-    // True if the record's memtable has every payload, and so can be or has been flushed.
-    bool is_memtable_loaded(Sequence sequence) const;
-    // Ignores a record whose payload is not missing.
-    void set_recovered_payload(Record record);
+    // Called once, before any flush starts.
+    void add_recovered_memtables(const MemtableQueue& memtables);
+    Memtable::Limits get_memtable_limits() const { return limits_; }
 
-    // Fills `images`, the blocks from `first_key` on, from the memtables that end at or before `last_sequence`.
-    // Returns the ascending sequences of the payloads that must be loaded first; if there are any, `images` is invalid.
-    std::vector<Sequence> fill_blocks(BlockKey first_key, std::span<BlockImage> images, Sequence last_sequence) const;
+    // Fills `images`, the blocks from `first_key` on, from the memtables that end at or before `last_sequence`. If that
+    // adds to fetched.missing_sequences, `images` is invalid.
+    void fill_blocks(BlockKey first_key, std::span<BlockImage> images, Sequence last_sequence,
+                     FetchedRecords& fetched) const;
+    // Reads some of the missing records from the log, unless one is flushed first. Clears fetched.missing_sequences.
+    Task<> fetch_missing_records(FetchedRecords& fetched);
 
     const MemtableQueue& get_memtables() const { return memtables_; }
-    // The memtable that takes new records, or null. All others are frozen once the last recovered header is added.
+    // The memtable that takes new records, or null. All others are frozen.
     const Memtable* get_active_memtable() const { return active_; }
-    void freeze_active_memtable() { active_ = nullptr; }
+    // The oldest memtable whose flush has not started, or null.
+    std::shared_ptr<const Memtable> get_next_memtable() const {
+        return started_flush_count_ < memtables_.size() ? memtables_[started_flush_count_] : nullptr;
+    }
+    // Waits for this shard's turn, then freezes get_next_memtable(), which must have its records, and keeps them.
+    Task<> start_flush();
+    void finish_flush(const Memtable& memtable);
     void remove_oldest_memtable();
     // Sizes the next memtables so that they fill a segment at this ratio of input to output bytes.
     void set_compression_ratio(double ratio);
     void set_pool_space(const PoolSpace& pool);
 
-    // Notified when a memtable is created, frozen by its limits, given its last payload or given a discard.
+    // Notified when a memtable is created, frozen by its limits, loaded or given a discard.
     Condition& get_change_condition() { return changed_; }
-    uint64_t get_size() const { return size_; }
-    uint64_t get_missing_payload_bytes() const { return missing_payload_bytes_; }
-    double get_fill() const { return static_cast<double>(size_ - backlog_allowance_) / capacity_; }
-    double get_backpressure() const;
+    uint64_t get_size() const { return size_; }  // Evicted or not.
+    uint64_t get_unloaded_recovered_bytes() const { return unloaded_recovered_bytes_; }
+    uint64_t get_outage_bytes() const { return throttle_.get_outage_bytes(); }
+    double get_backpressure() const { return std::max(throttle_.get_backpressure(), cache_.get_backpressure()); }
+
+    // The rest is for WriteCache. A time is a Memtable::get_log_time(). Sizes are as in Memtable::get_size().
+    uint64_t get_capacity() const { return capacity_; }
+    uint64_t get_pipeline_size() const { return pipeline_size_; }
+    uint64_t get_memory_size() const { return size_ - evicted_size_ + evicted_index_size_; }
+    uint64_t get_evicted_size() const { return evicted_size_; }  // Without the memtables that are being loaded.
+    uint64_t get_evicted_index_size() const { return evicted_index_size_; }
+    uint64_t get_loading_size() const { return loading_size_; }
+    uint64_t get_flushing_size() const { return flushing_size_; }
+    bool is_recovering() const { return is_recovering_; }
+    // These two return Instant::max() if there is no such memtable.
+    Instant get_waiting_flush_time() const;
+    Instant get_next_load_time() const;
+    // Returns Instant::min() if no memtable can be evicted.
+    Instant get_next_eviction_time() const;
+    // True if no flush can start or is under way until a memtable is loaded.
+    bool is_blocked_by_eviction() const;
+    // Loads the oldest evicted memtable after `delay`, and returns its size.
+    uint64_t load_next_memtable(size_t round, Duration delay);
+    void evict_next_memtable();
 
 private:
-    // Adds `record` to `current`, or to a new memtable at `position`. Leaves `current` null if the memtable is full.
-    void insert_record(Record record, Memtable*& current, size_t position);
-    Memtable* find_memtable(Sequence sequence) const;
+    Memtable& insert_memtable(size_t index, Instant log_time);
+    void freeze_active_memtable();
+    void add_evicted_memtable(Memtable& memtable);
+    Task<> load_memtable(Memtable& memtable, size_t round, Duration delay);
+    Task<> wait_until_flushed(Sequence sequence);
 
-    const Clock& clock_;
+    StoreLog& log_;
+    WriteCache& cache_;
     JobRunner& jobs_;
     const uint64_t capacity_;
-    double granted_scale_ = 1;
-    double capacity_scale_ = 1;
+    const uint64_t pipeline_size_;
     const size_t segment_block_capacity_;
+    const Sequence last_recovered_sequence_;
     Memtable::Limits limits_;
     PayloadArena payloads_;
+
     MemtableQueue memtables_;
     Memtable* active_ = nullptr;
-    Memtable* recovering_ = nullptr;
-    size_t recovered_memtable_count_ = 0;
+    bool is_recovering_;
+    size_t started_flush_count_ = 0;  // A prefix of `memtables_`.
+    bool is_waiting_to_flush_ = false;
+    std::deque<Memtable*> evictable_;        // Frozen, never evicted, and not being flushed. Ascending.
+    std::map<Sequence, Memtable*> evicted_;  // By first sequence. Without those that are being loaded.
+
     uint64_t size_ = 0;
-    uint64_t missing_payload_bytes_ = 0;
-    // Added to `capacity_` while a recovered backlog drains, so that new writes can use the memory that flush frees.
-    uint64_t backlog_allowance_ = 0;
+    uint64_t evicted_size_ = 0;
+    uint64_t evicted_index_size_ = 0;
+    uint64_t loading_size_ = 0;
+    uint64_t flushing_size_ = 0;
+    uint64_t unloaded_recovered_bytes_ = 0;
+    WriteThrottle throttle_;
     Condition changed_;
+    Condition memtable_removed_;
+    TaskScope loads_;
 };
 
 }  // namespace vdarray

@@ -44,7 +44,7 @@ void check_name_round_trip(ByteSpan bytes, auto parse_name, auto format_name) {
 void decode_fragment_pair(ByteSpan bytes) {
     const std::optional<FragmentView> first = parse_fragment(bytes);
     const std::optional<FragmentView> second = parse_fragment(bytes);
-    if (first && second) decode_record(*first, *second);
+    if (first && second) decode_record(*first, *second, Buffer::allocate(second->header.record.get_payload_size()));
 }
 
 void plan_recovery_from_reply(ByteSpan bytes) {

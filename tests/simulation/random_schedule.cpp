@@ -71,9 +71,24 @@ void expect_reported_denials(Scenario& scenario) {
     scenario.expect_progress();
 }
 
+void start_bucket_outage(Scenario& scenario) {
+    RunContext& context = scenario.context;
+    auto& denials = context.simulation.get_bucket().faults.denials;
+    const SimulatedBucket::Denial denial =
+        denials.emplace_back(SimulatedBucket::Denial{.operation = ObjectOperation::kPut});
+    const FaultInjector::FaultId outage = scenario.injector.add_transient_fault(
+        "every node: no uploads", [&denials, denial] { denials.erase(std::ranges::find(denials, denial)); });
+    for (uint64_t count = context.random.generate_between(3, 8); count > 0; --count) {
+        scenario.start_burst();
+        context.wait_for(250ms);
+    }
+    scenario.injector.heal_after(outage, context.random.generate_log_duration(1ms, kMaxOutageDuration));
+}
+
 void run_round(Scenario& scenario, RandomFaults& faults) {
     RunContext& context = scenario.context;
     SimulationRandom& random = context.random;
+    if (context.tunables.has_bucket_outages) start_bucket_outage(scenario);
     (random.generate_bool(0.5) ? inject_slow_faults : inject_rapid_faults)(scenario, faults);
     wait_for_fault_time(scenario);
     scenario.injector.heal_transient_faults();

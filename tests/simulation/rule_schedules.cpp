@@ -4,6 +4,7 @@
 #include "format/object_keys.h"
 #include "simulation/bucket_access_schedules.h"
 #include "simulation/bucket_schedules.h"
+#include "simulation/eviction_schedules.h"
 #include "simulation/restore_checks.h"
 #include "simulation/restore_schedules.h"
 #include "simulation/slow_controller_schedules.h"
@@ -411,6 +412,10 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(FlushBeforeLogMove), "progress", make_slow_flush_expansion_schedule()),
         make_directed(RULE(StoreRootBeforeLogMove), "progress", make_stalled_target_expansion_schedule()),
         make_directed(RULE(ConfirmViewWithRestartedMembers), "fencing", make_forgotten_promises_schedule()),
+        {RULE(ReadEvictedRecords), linearizability, make_eviction_options(), kDirectedSeedCount},
+        {RULE(AbandonFetchOfFlushedRecord), "progress", make_overtaken_fetch_options(), kDirectedSeedCount},
+        {RULE(ReadFromOtherHolders), "recovery", make_lost_holder_options(), kDirectedSeedCount},
+        {RULE(AlwaysLoadNextMemtable), "progress", make_eviction_options(), kRandomSeedCount},
         make_random(RULE(UploadAllStripsBeforeRoot), "I/O error"),
         make_random(RULE(DeleteOnlyBelowSegmentFloor), "I/O error"),
         make_directed(RULE(CopyRootBeforeDelete), "restore",

@@ -11,6 +11,7 @@ constexpr uint64_t kMaxEventCount = 30'000'000;
 Tunables make_tunables(uint64_t seed, SimulationRandom& random, const RunContext::TunablesEditor& edit_tunables) {
     Tunables tunables = generate_tunables(random);
     tunables.workload.is_compressible = seed % 4 == 0;
+    if (seed % 5 == 0) add_bucket_outages(tunables);
     if (edit_tunables) edit_tunables(tunables);
     return tunables;
 }

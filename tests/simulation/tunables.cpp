@@ -94,6 +94,11 @@ Tunables generate_tunables(SimulationRandom& random) {
     return tunables;
 }
 
+void add_bucket_outages(Tunables& tunables) {
+    tunables.has_bucket_outages = true;
+    tunables.config.controller.write_buffer_size = 128 * kKiB;
+}
+
 std::string describe_tunables(const Tunables& tunables) {
     const Config& config = tunables.config;
     return fmt::format(

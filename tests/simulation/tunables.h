@@ -35,6 +35,7 @@ struct Tunables {
     size_t listing_page_size = 0;
     WorkloadOptions workload;
     bool has_drill = false;  // See RecoveryDrill.
+    bool has_bucket_outages = false;
     bool has_volume_churn = false;
     FaultScope fault_scope = FaultScope::kWithinBudget;
     size_t added_drive_group_count = 0;  // The last ones of `config`, which join only by an expansion.
@@ -43,6 +44,8 @@ struct Tunables {
 // Two controllers with one worker each, and sizes that are small but cause no backpressure.
 Config make_base_config(size_t group_count);
 Tunables generate_tunables(SimulationRandom& random);
+// Makes each round of random faults start during a bucket outage that has overflowed the write buffers.
+void add_bucket_outages(Tunables& tunables);
 std::string describe_tunables(const Tunables& tunables);
 
 }  // namespace vdarray

@@ -1,6 +1,7 @@
 #include "support/store_harness.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/checksum.h"
 #include "format/compression.h"
@@ -106,18 +107,20 @@ Task<> FakeStoreLog::confirm_epoch() {
     if (state_.epoch != epoch_) co_await wait_until_cancelled();
 }
 
-Task<std::vector<RecordHeader>> FakeStoreLog::read_next_headers() {
+Task<> FakeStoreLog::scan_recovered_headers(HeaderConsumer consumer) {
     co_await confirm_epoch();
-    std::vector<RecordHeader> headers;
-    const size_t count = random_.generate_between(1, 2000);
-    for (; headers.size() < count && next_header_sequence_ <= last_recovered_sequence_; ++next_header_sequence_) {
-        headers.push_back(
-            state_.unflushed_records.at(next_header_sequence_ - state_.checkpoint.flushed_sequence - 1).header);
+    for (; next_header_sequence_ <= last_recovered_sequence_; ++next_header_sequence_) {
+        if (random_.generate_bool(0.001)) co_await confirm_epoch();
+        consumer(state_.unflushed_records.at(next_header_sequence_ - state_.checkpoint.flushed_sequence - 1).header);
     }
-    co_return headers;
 }
 
 Task<std::vector<Record>> FakeStoreLog::read_records(std::vector<Sequence> sequences) {
+    co_await wait_until_cleared(state_.are_fetches_paused);
+    co_return co_await copy_records(std::move(sequences));
+}
+
+Task<std::vector<Record>> FakeStoreLog::copy_records(std::vector<Sequence> sequences) {
     co_await confirm_epoch();
     std::vector<Record> records;
     for (const Sequence sequence : sequences) {
@@ -125,6 +128,12 @@ Task<std::vector<Record>> FakeStoreLog::read_records(std::vector<Sequence> seque
         records.push_back(state_.unflushed_records.at(sequence - state_.checkpoint.flushed_sequence - 1));
     }
     co_return records;
+}
+
+Task<std::vector<Record>> FakeStoreLog::load_records(RecordRun run) {
+    std::vector<Sequence> sequences(run.last_sequence + 1 - run.first_sequence);
+    std::iota(sequences.begin(), sequences.end(), run.first_sequence);
+    return copy_records(std::move(sequences));
 }
 
 Task<> FakeStoreLog::commit_checkpoint(Checkpoint checkpoint) {
@@ -169,10 +178,12 @@ StoreHarness::StoreHarness(Simulation& simulation, SegmentStorage& storage, Stor
 void StoreHarness::depose_owner() {
     state_.epoch = Epoch::make(state_.epoch.get_counter() + 1, 0, 0);
     Owner& owner = owners_.emplace_back(Owner{std::make_unique<FakeStoreLog>(simulation_.get_random(), state_)});
+    owner.write_cache = std::make_unique<WriteCache>(get_executor());
     owner.store = make_store({.runtime = process_.get_runtime(),
                               .config = config_,
                               .log = *owner.log,
                               .storage = storage_,
+                              .write_cache = *owner.write_cache,
                               .background_threads = background_threads_,
                               .address = {.array_id = 1, .shard = settings_.shard},
                               .epoch = state_.epoch,

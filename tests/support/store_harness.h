@@ -54,14 +54,16 @@ struct DurableShardState {
     Checkpoint copied_checkpoint;
     std::deque<Record> unflushed_records;
     bool is_copy_paused = false;
+    bool are_fetches_paused = false;  // Holds read_records, but not load_records.
 };
 
 class FakeStoreLog final : public StoreLog {
 public:
     FakeStoreLog(SimulationRandom& random, DurableShardState& state);
 
-    Task<std::vector<RecordHeader>> read_next_headers() override;
+    Task<> scan_recovered_headers(HeaderConsumer consumer) override;
     Task<std::vector<Record>> read_records(std::vector<Sequence> sequences) override;
+    Task<std::vector<Record>> load_records(RecordRun run) override;
     Task<> commit_checkpoint(Checkpoint checkpoint) override;
     Task<> wait_until_checkpoint_is_copied() override;
     Task<> confirm_epoch() override;
@@ -69,6 +71,8 @@ public:
     bool is_nearly_full() const override { return false; }
 
 private:
+    Task<std::vector<Record>> copy_records(std::vector<Sequence> sequences);
+
     SimulationRandom& random_;
     DurableShardState& state_;
     const Epoch epoch_;
@@ -118,6 +122,7 @@ public:
 private:
     struct Owner {
         std::unique_ptr<FakeStoreLog> log;
+        std::unique_ptr<WriteCache> write_cache;
         std::unique_ptr<Store> store;
     };
 

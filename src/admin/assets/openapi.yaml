@@ -404,7 +404,7 @@ components:
         is_leader: {type: boolean, description: Whether it owns the catalog.}
         shard_count: {type: integer}
         unflushed_bytes: {type: integer}
-        replay_remaining_bytes: {type: integer, description: Log records that it has still to load after a takeover.}
+        replay_remaining_bytes: {type: integer, description: Bytes recovered at a takeover that are neither in memory nor flushed.}
         host: {type: string}
         nbd_port: {type: integer}
         nvme_port: {type: integer}

@@ -16,7 +16,7 @@ public:
                    control_tasks_} {
         for (const Runtime& runtime : options.background_threads) {
             Background& thread = background_threads_.emplace_back(wrap_runtime(runtime), options.config);
-            context_.background_threads.push_back({&thread.tasks, thread.storage.get()});
+            context_.background_threads.push_back({&thread.tasks, thread.storage.get(), &thread.log_reader});
         }
         FrontendOptions frontend_options{options.config, options.index};
         for (const Runtime& runtime : options.workers) {
@@ -55,9 +55,12 @@ public:
 private:
     struct Background {
         Background(const Runtime& runtime, const Config& config)
-            : storage(make_segment_storage(runtime, config, TrafficClass::kBulk)), tasks(runtime.executor) {}
+            : storage(make_segment_storage(runtime, config, TrafficClass::kBulk)),
+              log_reader(runtime, config),
+              tasks(runtime.executor) {}
 
         std::unique_ptr<SegmentStorage> storage;
+        BulkLogReader log_reader;
         TaskScope tasks;
     };
 

@@ -126,8 +126,6 @@ Task<> Coordinator::run_fill_measurement() {
     while (true) {
         co_await sleep_for(2 * config_.array.heartbeat_interval);
         fill_rates_.record_drives(drives_.get_statuses());
-        fill_rates_.record_shards(collector_.get_local_shards());
-        if (collector_.get_peer_report()) fill_rates_.record_shards(collector_.get_peer_report()->shards);
     }
 }
 

@@ -4,7 +4,7 @@
 
 namespace vdarray {
 
-// Measures how fast the logs and the write buffers fill. The rate of written bytes understates that, because small
+// Measures how fast the logs fill. The rate of written bytes understates that, because small
 // writes are padded. Flush hides part of the growth, so the rates are exact only while it has stopped.
 class FillRateMeter {
 public:
@@ -14,13 +14,9 @@ public:
         for (size_t index = 0; index < drives.size(); ++index)
             record_fill(logs_[index], drives[index].report.log_used_bytes);
     }
-    void record_shards(const std::vector<ShardStatus>& shards) {
-        for (const ShardStatus& shard : shards) record_fill(write_buffers_[shard.shard], shard.write_buffer_fill);
-    }
     void set_rates(ArrayStatus& status) {
         for (size_t index = 0; index < status.drives.size(); ++index)
             status.drives[index].log_fill_rate = logs_[index].rate;
-        for (ShardStatus& shard : status.shards) shard.write_buffer_fill_rate = write_buffers_[shard.shard].rate;
     }
 
 private:
@@ -45,7 +41,6 @@ private:
 
     const Clock& clock_;
     std::map<size_t, Growth> logs_;
-    std::map<ShardId, Growth> write_buffers_;
 };
 
 }  // namespace vdarray

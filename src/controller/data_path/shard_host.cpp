@@ -32,6 +32,7 @@ ShardHost::ShardHost(const Options& options)
     : options_(options),
       shared_links_(make_shared_links(options.runtime.executor, kMaxDriveCount)),
       storage_(make_segment_storage(options.runtime, options.config, TrafficClass::kLowLatency, &shared_links_)),
+      write_cache_(options.runtime.executor),
       groups_(kMaxDriveCount / kGroupSize) {}
 
 ShardHost::Group& ShardHost::get_group(size_t index) {
@@ -85,7 +86,7 @@ Task<> ShardHost::run_ownership(Shard& shard) {
 Task<> ShardHost::serve_until_lost(Shard& shard, RecoveredShard recovered) {
     shard.owner = std::make_unique<ShardOwner>(
         ShardOwner::Options{options_.runtime, options_.config, shard.group->batcher, shard.takeover, *storage_,
-                            options_.background_threads, options_.catalog, options_.listener},
+                            write_cache_, options_.background_threads, options_.catalog, options_.listener},
         std::move(recovered));
     options_.listener.on_shard_open({shard.id, shard.owner->get_epoch()});
     co_await shard.owner->wait_until_lost();

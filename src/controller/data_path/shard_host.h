@@ -86,6 +86,7 @@ private:
     Instant force_deadline_;
     DriveLinks shared_links_;  // For strip reads on the connections of `groups_`.
     std::unique_ptr<SegmentStorage> storage_;
+    WriteCache write_cache_;
     std::vector<std::unique_ptr<Group>> groups_;
     std::vector<std::unique_ptr<Shard>> shards_;  // By shard id. Null if never assigned here.
 };

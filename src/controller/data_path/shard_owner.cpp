@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kRootBackupDelay = 2s;
 constexpr Duration kAdmissionRetryInterval = 5ms;
-constexpr size_t kHeadersPerRead = 2048;
 
 // The tails of all of a group's shards must fit in the part of a log device that is reserved for repair.
 // Logs move one at a time, so the limit stays that of the original drive groups. A device can be smaller than this
@@ -47,12 +46,13 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
     : executor_(options.runtime.executor),
       catalog_(options.catalog),
       listener_(options.listener),
+      background_threads_(options.background_threads),
+      background_thread_number_(shard.root.shard / kControllerCount),
       applied_pieces_(shard.root.applied_pieces),
       writers_(options.runtime.random),
       crossing_writes_(shard.root.commit_sequence),
       load_(executor_, options.config.array.heartbeat_interval),
       is_replaying_headers_(!shard.holders.slots.empty()),
-      next_header_sequence_(shard.holders.first_sequence),
       max_write_hold_(options.config.array.failure_timeout / 2),
       write_hold_(executor_),
       admission_timer_(executor_),
@@ -70,6 +70,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
          .config = options.config,
          .log = *this,
          .storage = options.storage,
+         .write_cache = options.write_cache,
          .background_threads = options.background_threads,
          .address = address,
          .shard_count = catalog_->shard_count,
@@ -220,18 +221,20 @@ Task<> ShardOwner::deliver_early_results() {
     }
 }
 
-Task<std::vector<RecordHeader>> ShardOwner::read_next_headers() {
-    const Sequence end_sequence = log_.get_reader().get_holders().get_last_sequence() + 1;
-    std::vector<Sequence> sequences(std::min<size_t>(end_sequence - next_header_sequence_, kHeadersPerRead));
-    std::iota(sequences.begin(), sequences.end(), next_header_sequence_);
-    std::vector<RecordHeader> headers = co_await log_.get_reader().read_headers(std::move(sequences));
-    for (const RecordHeader& header : headers) applied_pieces_.add_record(header);
-    next_header_sequence_ += headers.size();
-    if (is_replaying_headers_ && next_header_sequence_ == end_sequence) finish_header_replay();
-    co_return headers;
+const BackgroundThread& ShardOwner::select_background_thread() {
+    return background_threads_[background_thread_number_++ % background_threads_.size()];
 }
 
-void ShardOwner::finish_header_replay() {
+Task<> ShardOwner::scan_recovered_headers(HeaderConsumer consumer) {
+    if (!is_replaying_headers_) co_return;
+    const auto applied_pieces = std::make_shared<AppliedPieceTable>(applied_pieces_);
+    const auto add_header = [applied_pieces, consumer = std::move(consumer)](const RecordHeader& header) {
+        applied_pieces->add_record(header);
+        consumer(header);
+    };
+    const BackgroundThread& thread = select_background_thread();
+    co_await log_.scan_recovered_headers(add_header, *thread.tasks, *thread.log_reader);
+    applied_pieces_ = *applied_pieces;
     is_replaying_headers_ = false;
     for (const RecordHeader& header : std::exchange(deferred_headers_, {})) applied_pieces_.add_record(header);
     for (Piece& piece : std::exchange(deferred_retries_, {})) submit(std::move(piece));
@@ -241,8 +244,14 @@ Task<std::vector<Record>> ShardOwner::read_records(std::vector<Sequence> sequenc
     return log_.get_reader().read_records(std::move(sequences));
 }
 
+Task<std::vector<Record>> ShardOwner::load_records(RecordRun run) {
+    const BackgroundThread& thread = select_background_thread();
+    return log_.load_records(run, *thread.tasks, *thread.log_reader);
+}
+
 Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
-    ASSERT_INVARIANT(!is_replaying_headers_, "checkpoint before header sequence={} was read", next_header_sequence_);
+    ASSERT_INVARIANT(!is_replaying_headers_, "checkpoint at sequence={} before the recovered headers were read",
+                     checkpoint.flushed_sequence);
     ASSERT_INVARIANT(checkpoint.state.size() <= kMaxCheckpointStateSize, "checkpoint state size={}",
                      checkpoint.state.size());
     co_await log_.commit_checkpoint(std::move(checkpoint), applied_pieces_.get_entries());

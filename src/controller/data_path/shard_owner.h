@@ -29,6 +29,7 @@ public:
         AppendBatcher& batcher;
         Takeover& takeover;
         SegmentStorage& storage;
+        WriteCache& write_cache;
         std::span<const BackgroundThread> background_threads;
         const CatalogSnapshot& catalog;  // Not null. Changes as the worker receives newer ones.
         Listener& listener;
@@ -55,8 +56,9 @@ private:
     void on_commit(Record record) override;
     void on_flush_request() override { store_->request_flush(); }
 
-    Task<std::vector<RecordHeader>> read_next_headers() override;
+    Task<> scan_recovered_headers(HeaderConsumer consumer) override;
     Task<std::vector<Record>> read_records(std::vector<Sequence> sequences) override;
+    Task<std::vector<Record>> load_records(RecordRun run) override;
     Task<> commit_checkpoint(Checkpoint checkpoint) override;
     Task<> wait_until_checkpoint_is_copied() override { return log_.get_backup().wait_until_copied(); }
     Task<> confirm_epoch() override;
@@ -69,7 +71,7 @@ private:
     bool try_to_admit(Piece& piece);
     void admit_waiting_pieces();
     void report_mutation_result(const PieceId& id, IoResult result);
-    void finish_header_replay();
+    const BackgroundThread& select_background_thread();
     std::optional<IoResult> find_early_result(const Piece& piece) const;
     bool is_volume_deleted(VolumeId volume) const;
     Task<> serve_read(Piece piece);
@@ -78,6 +80,8 @@ private:
     Executor& executor_;
     const CatalogSnapshot& catalog_;
     Listener& listener_;
+    const std::span<const BackgroundThread> background_threads_;
+    size_t background_thread_number_;
     AppliedPieceTable applied_pieces_;
     WriterTable writers_;
     CrossingWriteTable crossing_writes_;
@@ -88,7 +92,6 @@ private:
 
     // Until the recovered headers are in applied_pieces_, newer records and retried pieces wait.
     bool is_replaying_headers_;
-    Sequence next_header_sequence_;
     std::vector<RecordHeader> deferred_headers_;
     std::vector<Piece> deferred_retries_;
 

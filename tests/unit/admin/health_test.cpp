@@ -105,26 +105,17 @@ TEST_F(HealthTest, UnreadableDataDegradesTheArrayAndNamesItsVolume) {
     EXPECT_EQ(get_report().problems.at(0).description, "data is unreadable; volumes affected: ledger");
 }
 
-// A shard's share of the write buffer is 128 MiB / 16 = 8 MiB.
-TEST_F(HealthTest, SecondsUntilStallAreThoseOfTheFirstShardToStall) {
+TEST_F(HealthTest, SecondsUntilStallAreThoseOfTheFirstLogsToFill) {
     for (ShardId shard = 4; shard < 32; ++shard) status.shards.push_back({.shard = shard, .owner = shard % 2});
     EXPECT_EQ(get_seconds_until_stall(), nullptr);
     status.shards[3].load = {.write_bytes = kMiB};
-    EXPECT_EQ(get_seconds_until_stall(), 84);  // The only busy shard borrows up to 10.5 shares.
-    status.shards[3].write_buffer_fill = 3;
-    EXPECT_EQ(get_seconds_until_stall(), 60);
-
-    status.shards[3].write_buffer_fill = 0;
     for (size_t index = kGroupSize; index < 2 * kGroupSize; ++index)
         status.drives[index].report.log_used_bytes = 946 * kMiB;  // This rate is throttled from 952 MiB.
     EXPECT_EQ(get_seconds_until_stall(), 16);  // Its group has 40 MiB of log left, and a byte takes 2.5 of them.
     for (DriveStatus& drive : status.drives) drive.log_fill_rate = kMiB;
     EXPECT_EQ(get_seconds_until_stall(), 5);
-
-    for (DriveStatus& drive : status.drives) drive.report.log_used_bytes = 0;
-    for (ShardStatus& shard : status.shards) shard.load = {.write_bytes = kMiB};
-    EXPECT_EQ(get_seconds_until_stall(),
-              7);  // No shard has memory to lend, and the limits shrink before a share is full.
+    status.shards[3].write_buffer_fill = 16;
+    EXPECT_EQ(get_seconds_until_stall(), 5);
 }
 
 TEST_F(HealthTest, NodesThatWouldExceedTheBudgetTogetherAreNamed) {

@@ -33,7 +33,8 @@ TEST(RecordTest, AnyTwoFragmentsRestoreThePayload) {
         const auto fragments = make_fragments(record);
         for (size_t first = 0; first < kGroupSize; ++first) {
             for (size_t second = 0; second < kGroupSize; ++second) {
-                const auto decoded = decode_record(*parse_buffer(fragments[first]), *parse_buffer(fragments[second]));
+                const auto decoded = decode_record(*parse_buffer(fragments[first]), *parse_buffer(fragments[second]),
+                                                   Buffer::allocate(record.payload.size()));
                 ASSERT_EQ(decoded.has_value(), first != second);
                 if (decoded) EXPECT_TRUE(std::ranges::equal(decoded->payload, record.payload));
             }
@@ -48,7 +49,8 @@ TEST(RecordTest, ParityFragmentsRestoreACompressedPayload) {
         compress_record(record);
         ASSERT_TRUE(record.header.is_compressed());
         const auto fragments = make_fragments(record);
-        const auto decoded = decode_record(*parse_buffer(fragments[6]), *parse_buffer(fragments[2]));
+        const auto decoded = decode_record(*parse_buffer(fragments[6]), *parse_buffer(fragments[2]),
+                                           Buffer::allocate(record.payload.size()));
         ASSERT_TRUE(decoded.has_value());
         EXPECT_TRUE(std::ranges::equal(decoded->payload, record.payload));
     }

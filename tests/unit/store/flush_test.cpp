@@ -56,7 +56,7 @@ TEST_F(Flush, TrimsTheLogUnderOverwritesOfOneBlock) {
     EXPECT_GT(harness->get_counter("store_absorbed_bytes_total"), 0.9 * harness->get_counter("store_user_bytes_total"));
 }
 
-TEST_F(Flush, StallsWritesWhileTheObjectStoreIsPaused) {
+TEST_F(Flush, StallsWritesThatOutrunIt) {
     start_store({.strip_size = kMiB, .write_buffer_size = kMiB});
     storage.is_object_store_paused = true;
     write_blocks(0, 128);
@@ -65,7 +65,7 @@ TEST_F(Flush, StallsWritesWhileTheObjectStoreIsPaused) {
     EXPECT_GT(get_store().get_backpressure(), 0);
     EXPECT_LT(get_store().get_backpressure(), 1);
     write_blocks(224, 256);
-    simulation.run_for(5s);
+    simulation.run_for(WriteCache::kFlushStallTimeout - 1ms);
     EXPECT_EQ(get_store().get_backpressure(), 1);
     storage.is_object_store_paused = false;
     EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 0; }, 5s));
@@ -183,7 +183,7 @@ TEST_F(Flush, KeepsTheNewSectorsOfAnUnreadableBlock) {
 }
 
 TEST_F(Replay, NeedsNeitherManifestNorObjectStore) {
-    start_store();
+    start_store({.write_buffer_size = 20 * kMiB});
     write_block(5000);
     harness->flush_records();
     storage.is_object_store_paused = storage.are_reads_paused = true;

@@ -21,6 +21,8 @@ enum class Action {
     kRequestFlush,
     kAdvanceTime,
     kToggleObjectStore,
+    kOverflowWriteBuffer,
+    kToggleFetches,
     kDeposeOwner,
     kCrashOwners,
     kRestoreFromBucket,
@@ -59,6 +61,13 @@ public:
                 storage_.is_object_store_paused = harness_.get_durable_state().is_copy_paused =
                     random.generate_bool(.4);
                 return;
+            case Action::kOverflowWriteBuffer:
+                storage_.is_object_store_paused = true;
+                run_step(Action::kWriteBurst, seed);
+                return simulation_.run_for(2 * WriteCache::kFlushStallTimeout);
+            case Action::kToggleFetches:
+                harness_.get_durable_state().are_fetches_paused = random.generate_bool(.5);
+                return;
             case Action::kDeposeOwner:
                 return harness_.depose_owner();
             case Action::kCrashOwners:
@@ -71,10 +80,13 @@ public:
 
     // Checks all the data before and after a flush and a crash, then that deleting it leaves no segment behind.
     void check_final_state() {
+        harness_.get_durable_state().are_fetches_paused = false;
+        check_contents();
         storage_.is_object_store_paused = harness_.get_durable_state().is_copy_paused = false;
         check_contents();
         harness_.flush_records();
         check_contents();
+        RC_ASSERT(simulation_.run_until([this] { return open_read_counts_[harness_.get_durable_state().epoch] == 0; }));
         run_step(Action::kCrashOwners, 0);
         check_contents();
         for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) apply_change({Operation::kDropVolume, {volume}});
@@ -147,11 +159,14 @@ private:
     // The read runs beside the following steps. It must return the state after some record applied meanwhile.
     void start_read(const Range& range) {
         const auto initial = get_expected_bytes(range);
-        reads_.spawn(forward_result(
-            harness_.get_store().read(range.volume, range.offset, range.length),
-            [this, range, first = changes_.size(), initial = Bytes(initial.begin(), initial.end())](auto result) {
-                if (!result.ok() || !is_snapshot(range, initial, first, *result)) ++wrong_read_count_;
-            }));
+        size_t& open_count = ++open_read_counts_[harness_.get_durable_state().epoch];
+        reads_.spawn(forward_result(harness_.get_store().read(range.volume, range.offset, range.length),
+                                    [this, &open_count, range, first = changes_.size(),
+                                     initial = Bytes(initial.begin(), initial.end())](auto result) {
+                                        --open_count;
+                                        if (!result.ok() || !is_snapshot(range, initial, first, *result))
+                                            ++wrong_read_count_;
+                                    }));
     }
 
     bool is_snapshot(const Range& range, Bytes expected, size_t first_change_index, ByteSpan actual) const {
@@ -196,6 +211,7 @@ private:
     std::vector<Bytes> volumes_{kVolumeCount, Bytes(kVolumeSize)};
     std::vector<Change> changes_;  // Element `index` has sequence `index + 1`.
     size_t wrong_read_count_ = 0;
+    std::map<Epoch, size_t> open_read_counts_;
     TaskScope reads_{harness_.get_executor()};
 };
 
@@ -208,7 +224,9 @@ RC_GTEST_PROP(StoreProperty, MatchesModel, (uint64_t seed)) {
                                                           {3, Action::kCheckAllocation},
                                                           {8, Action::kRequestFlush},
                                                           {25, Action::kAdvanceTime},
-                                                          {2, Action::kToggleObjectStore},
+                                                          {5, Action::kToggleObjectStore},
+                                                          {2, Action::kOverflowWriteBuffer},
+                                                          {3, Action::kToggleFetches},
                                                           {2, Action::kDeposeOwner},
                                                           {2, Action::kCrashOwners},
                                                           {1, Action::kRestoreFromBucket}});

@@ -1,0 +1,50 @@
+// Decides which unflushed records of one worker's shards are in memory, and in which order they are flushed. Memory
+// holds the oldest records, and the oldest are flushed first, because a log is trimmed only behind its slowest shard.
+// See journal/write-cache.md.
+#pragma once
+
+#include <vector>
+
+#include "io/executor.h"
+
+namespace vdarray {
+
+class WriteBuffer;
+
+// Its capacity is the sum of its buffers' capacities.
+class WriteCache {
+public:
+    // Flush counts as stalled when none has finished for this long.
+    static constexpr Duration kFlushStallTimeout = 500ms;
+
+    explicit WriteCache(const Clock& clock) : clock_(clock) {}
+
+    void add_buffer(WriteBuffer& buffer) { buffers_.push_back(&buffer); }
+    void remove_buffer(WriteBuffer& buffer);
+
+    // Evicts the records that exceed the capacity, or starts to load evicted ones into free memory.
+    void balance_memory();
+    // True if it is the turn of `buffer`, which is waiting to flush.
+    bool can_start_flush(const WriteBuffer& buffer) const;
+    // Called before a buffer counts the flush as running or as finished.
+    void record_flush_start();
+    void record_flush_end();
+    bool is_flush_stalled() const;
+    // Rises from 0 to 1 as the indexes of evicted records grow from half of the memory to all of it.
+    double get_backpressure() const { return backpressure_; }
+
+private:
+    template <typename Getter>
+    uint64_t sum_buffers(Getter getter) const;
+    void evict_memtables(uint64_t memory_limit);
+    void load_memtables(uint64_t memory_limit);
+    void notify_waiting_buffers();
+
+    const Clock& clock_;
+    std::vector<WriteBuffer*> buffers_;
+    Instant flush_progress_time_;
+    size_t load_round_ = 0;
+    double backpressure_ = 0;
+};
+
+}  // namespace vdarray
