@@ -16,6 +16,7 @@
 #include "frontend/nbd/nbd_frontend.h"
 #include "frontend/nvme/nvme_frontend.h"
 #include "io/file_disk.h"
+#include "io/node_defaults.h"
 #include "local/array_setup.h"
 #include "local/latency_disk.h"
 #include "local/object_server.h"
@@ -33,19 +34,20 @@ void warn_if_file_system_is_small(const std::string& directory, uint64_t data_ca
                  directory, format_approximate_size(size), format_size(data_capacity));
 }
 
-[[noreturn]] void run_controller(const Config& config, ControllerIndex index) {
-    NodeProcess process(config, config.controllers[index], config.preallocation.controller_memory);
+[[noreturn]] void run_controller(Config config, ControllerIndex index) {
+    apply_controller_defaults(config, index, detect_node_resources());
+    NodeProcess process(config, config.controllers[index], *config.preallocation.controller_memory);
     std::vector<Runtime> background_threads;
-    background_threads.reserve(config.controller.background_thread_count);
+    background_threads.reserve(*config.controller.background_thread_count);
     std::vector<Runtime> workers;
     workers.reserve(config.controller.worker_count);
-    for (uint32_t thread_index = 0; thread_index < config.controller.background_thread_count; ++thread_index) {
+    for (uint32_t thread_index = 0; thread_index < *config.controller.background_thread_count; ++thread_index) {
         background_threads.push_back(process.add_background_thread(fmt::format("background-{}", thread_index)).runtime);
     }
     for (uint32_t thread_index = 0; thread_index < config.controller.worker_count; ++thread_index) {
         const std::string name = fmt::format("worker-{}", thread_index);
         workers.push_back(
-            process.add_foreground_thread(name, thread_index, config.controller.network_thread_count).runtime);
+            process.add_foreground_thread(name, thread_index, *config.controller.network_thread_count).runtime);
     }
     const Runtime control = process.add_control_thread().runtime;
     const auto node = make_controller_node({.config = config,
@@ -60,9 +62,10 @@ void warn_if_file_system_is_small(const std::string& directory, uint64_t data_ca
     process.run();
 }
 
-[[noreturn]] void run_drive(const Config& config, size_t index) {
+[[noreturn]] void run_drive(Config config, size_t index) {
+    apply_drive_defaults(config, index, detect_node_resources());
     const DriveNodeConfig& drive = config.drives[index];
-    NodeProcess process(config, drive, config.preallocation.drive_memory);
+    NodeProcess process(config, drive, *config.preallocation.drive_memory);
     const NodeThread& background = process.add_background_thread("strips");
     const NodeThread& foreground = process.add_foreground_thread("log", 0);
     Reactor& log_reactor = foreground.thread->get_reactor();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/node_log.h"
+#include "common/units.h"
 #include "io/cpu_affinity.h"
 #include "io/heap.h"
 #include "io/object_store_proxy.h"
@@ -19,6 +20,9 @@ void exit_with_error(const Status& error) {
 NodeProcess::NodeProcess(const Config& config, const NodeConfig& node, uint64_t preallocated_memory)
     : config_(config), node_(node) {
     start_node_log(node.name);
+    spdlog::info("foreground_cpus={} background_cpus={} io.poll_duration={} preallocated_memory={}",
+                 format_cpu_list(node.foreground_cpus), format_cpu_list(node.background_cpus),
+                 format_duration(*config.io.poll_duration), format_size(preallocated_memory));
     pin_current_thread(node.background_cpus, "the background threads");
     if (const Status status = preallocate_heap(preallocated_memory); !status.ok()) exit_with_error(status);
     if (const Status status = check_bucket_access(config.object_store); !status.ok()) exit_with_error(status);
@@ -38,7 +42,7 @@ const NodeThread& NodeProcess::add_foreground_thread(const std::string& name, si
         if (node_.foreground_cpus.empty()) return std::vector<int>();
         return std::vector{node_.foreground_cpus.at(index * (1 + network_thread_count) + offset)};
     };
-    ReactorThreadOptions options{name, get_cpus(0), {{config_.io.poll_duration, config_.io.yield_when_idle}}};
+    ReactorThreadOptions options{name, get_cpus(0), {{*config_.io.poll_duration, config_.io.yield_when_idle}}};
     for (size_t offset = 1; offset <= network_thread_count; ++offset) {
         options.reactor.network_thread_cpus.push_back(get_cpus(offset));
     }

@@ -1,5 +1,5 @@
 // The settings of an array. Every node reads the same TOML file; member `log.device_size` is that key in the file.
-// common/config_table.cpp describes each key and its range.
+// common/config_table.cpp describes each key and its range. An absent value is "auto"; see io/node_defaults.h.
 #pragma once
 
 #include <optional>
@@ -23,8 +23,8 @@ struct NodeConfig {
     std::string name;
     std::string host = "127.0.0.1";  // The node listens on this address, and other nodes connect to it.
     uint16_t admin_port = 8440;
-    std::vector<int> foreground_cpus;  // One per worker, or one for a drive's log thread. Empty: not pinned.
-    std::vector<int> background_cpus;  // Shared by all other threads. Empty: not pinned.
+    std::vector<int> foreground_cpus;  // One per worker, or one for a drive's log thread. Empty: automatic.
+    std::vector<int> background_cpus;  // Shared by all other threads. Empty: automatic.
 };
 
 struct ControllerNodeConfig : NodeConfig {
@@ -61,20 +61,18 @@ struct Config {
     } admin;
 
     struct Controller {
-        uint32_t worker_count = 8;
-        // Per worker. They pay off above about 100,000 requests/s per controller, and need a CPU each, so none is the
-        // default. See journal/network-threads.md.
-        uint32_t network_thread_count = 0;
-        // Halves the capacity while both controllers are up, and keeps it when one fails. See
-        // journal/write-path-speed.md.
-        bool reserve_failover_workers = false;
+        uint32_t worker_count = 4;
+        std::optional<uint32_t> network_thread_count;  // Per worker. See journal/network-threads.md.
+        // Halves the log messages and the workers' capacity while both controllers are up, and keeps both when one
+        // fails. See journal/write-path-speed.md.
+        bool reserve_failover_workers = true;
         uint32_t balance_threshold = 10000;  // Requests per second on one worker. 0: shards never move for load.
-        uint32_t background_thread_count = 8;
+        std::optional<uint32_t> background_thread_count;
         uint32_t nvme_queue_count = 16;
         uint64_t write_buffer_size = 2 * kGiB;  // Per controller, for its own half of the shards.
         uint64_t map_cache_size = 8 * kGiB;     // Per controller, divided among all shards.
 
-        uint32_t get_foreground_thread_count() const { return worker_count * (1 + network_thread_count); }
+        uint32_t get_foreground_thread_count() const { return worker_count * (1 + network_thread_count.value_or(0)); }
     } controller;
 
     struct Log {
@@ -120,14 +118,14 @@ struct Config {
     } restore_source;
 
     struct Io {
-        Duration poll_duration = 0us;  // A foreground thread polls for this long after its last event, then sleeps.
-        bool yield_when_idle = false;  // For polling threads that share a CPU.
+        std::optional<Duration> poll_duration;  // A foreground thread polls for this long after its last event.
+        bool yield_when_idle = false;           // For polling threads that share a CPU.
     } io;
 
     // Claimed at start-up, so that the data path takes no page faults. See journal/preallocation.md.
     struct Preallocation {
-        uint64_t controller_memory = 0;
-        uint64_t drive_memory = 0;
+        std::optional<uint64_t> controller_memory;
+        std::optional<uint64_t> drive_memory;
         uint64_t local_disk = 0;
         uint64_t bucket = 0;  // For the object store stand-in.
     } preallocation;

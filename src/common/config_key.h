@@ -2,6 +2,8 @@
 #pragma once
 
 #include <functional>
+#include <memory>
+#include <optional>
 
 #include "common/status.h"
 #include "common/types.h"
@@ -25,5 +27,22 @@ ConfigKey bind_duration(std::string name, Duration& value, Duration minimum, Dur
 ConfigKey bind_flag(std::string name, bool& value, std::string description);
 ConfigKey bind_text(std::string name, std::string& value, std::string description);
 ConfigKey bind_cpu_list(std::string name, std::vector<int>& value, std::string description);
+
+// Like bind(name, VALUE, arguments...), but also accepts "auto", which stands for an absent `value`.
+template <typename T>
+ConfigKey bind_automatic(auto bind, std::string name, std::optional<T>& value, auto... arguments) {
+    const auto storage = std::make_shared<T>();
+    ConfigKey key = bind(std::move(name), *storage, arguments...);
+    key.parse_value = [&value, storage, parse = key.parse_value](std::string_view text) {
+        if (text != "auto") RETURN_IF_ERROR(parse(text));
+        value = text == "auto" ? std::nullopt : std::optional(*storage);
+        return Status();
+    };
+    key.format_value = [&value, storage, format = key.format_value] {
+        *storage = value.value_or(T{});
+        return value ? format() : "auto";
+    };
+    return key;
+}
 
 }  // namespace vdarray

@@ -21,8 +21,8 @@ std::vector<ConfigKey> bind_node_keys(NodeConfig& node, const std::vector<Config
         bind_cpu_list(
             "foreground_cpus", node.foreground_cpus,
             "For each worker of a controller, its CPU and then one per network thread. For a drive, the CPU of its "
-            "log thread. Empty: not pinned."),
-        bind_cpu_list("background_cpus", node.background_cpus, "CPUs shared by all other threads. Empty: not pinned."),
+            "log thread. Empty: automatic."),
+        bind_cpu_list("background_cpus", node.background_cpus, "CPUs shared by all other threads. Empty: automatic."),
     };
     keys.insert(keys.end(), role_keys.begin(), role_keys.end());
     return keys;
@@ -49,10 +49,11 @@ std::vector<ConfigKey> bind_keys(Config& config) {
 
         bind_number("controller.worker_count", config.controller.worker_count, 1, 64,
                     "Threads per controller that serve requests."),
-        bind_number("controller.network_thread_count", config.controller.network_thread_count, 0, 8,
-                    "Threads per worker that make its network system calls. 0: the worker makes them itself."),
-        bind_number("controller.background_thread_count", config.controller.background_thread_count, 1, 64,
-                    "Threads per controller for flush and garbage collection."),
+        bind_automatic(bind_number<uint32_t>, "controller.network_thread_count", config.controller.network_thread_count,
+                       0, 8, "Threads per worker that make its network system calls. 0: the worker makes them itself."),
+        bind_automatic(bind_number<uint32_t>, "controller.background_thread_count",
+                       config.controller.background_thread_count, 1, 64,
+                       "Threads per controller for flush and garbage collection."),
         bind_flag("controller.reserve_failover_workers", config.controller.reserve_failover_workers,
                   "Whether half of the workers are kept for the other controller's shards, so that a failover does not "
                   "change latency."),
@@ -111,16 +112,19 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                   "Credentials that may list and get the source's objects. Empty: those of object_store."),
         bind_text("restore_source.ca_file", config.restore_source.ca_file, "Empty: object_store.ca_file."),
 
-        bind_duration("io.poll_duration", config.io.poll_duration, 0us, 1h,
-                      "Time for which a foreground thread polls after its last event before it sleeps. Under sustained "
-                      "load, 50 times as long."),
+        bind_automatic(
+            bind_duration, "io.poll_duration", config.io.poll_duration, 0us, 1h,
+            "Time for which a foreground thread polls after its last event before it sleeps. Under sustained "
+            "load, 50 times as long."),
         bind_flag("io.yield_when_idle", config.io.yield_when_idle,
                   "Whether a polling thread yields when it finds no work. For threads that share a CPU."),
 
-        bind_size("preallocation.controller_memory", config.preallocation.controller_memory, 0, kTiB,
-                  "Heap that a controller claims at start-up, on huge pages. About twice the write buffer avoids page "
-                  "faults."),
-        bind_size("preallocation.drive_memory", config.preallocation.drive_memory, 0, kTiB, "The same for a drive."),
+        bind_automatic(
+            bind_size, "preallocation.controller_memory", config.preallocation.controller_memory, 0, kTiB,
+            "Heap that a controller claims at start-up, on huge pages. About twice the write buffer avoids page "
+            "faults."),
+        bind_automatic(bind_size, "preallocation.drive_memory", config.preallocation.drive_memory, 0, kTiB,
+                       "The same for a drive."),
         bind_size("preallocation.local_disk", config.preallocation.local_disk, 0, kTiB,
                   "Space that a drive allocates at start-up and never returns. For a local disk on tmpfs."),
         bind_size("preallocation.bucket", config.preallocation.bucket, 0, kTiB,

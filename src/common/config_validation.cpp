@@ -26,11 +26,13 @@ Status validate_node(const Config& config, const ControllerNodeConfig& node) {
     RETURN_IF_ERROR(require(node.peer_port + worker_count <= UINT16_MAX,
                             "{}.peer_port {} must be followed by {} more ports; lower it", node.name, node.peer_port,
                             worker_count));
-    const uint32_t thread_count = config.controller.get_foreground_thread_count();
-    return require(node.foreground_cpus.empty() || node.foreground_cpus.size() == thread_count,
+    const size_t cpu_count = node.foreground_cpus.size();
+    const std::optional<uint32_t> network_count = config.controller.network_thread_count;
+    return require(cpu_count == 0 || (network_count ? cpu_count == config.controller.get_foreground_thread_count()
+                                                    : cpu_count % worker_count == 0),
                    "{}.foreground_cpus lists {} CPUs but controller.worker_count is {} and "
                    "controller.network_thread_count is {}; list one per worker and network thread, or none",
-                   node.name, node.foreground_cpus.size(), worker_count, config.controller.network_thread_count);
+                   node.name, cpu_count, worker_count, network_count ? std::to_string(*network_count) : "auto");
 }
 
 Status validate_node(const Config& /*config*/, const DriveNodeConfig& node) {

@@ -13,12 +13,16 @@ Profile make_dev_profile() {
             .settings = {
                 "array.shard_count=8",
                 "controller.worker_count=2",
+                "controller.reserve_failover_workers=false",
                 "controller.background_thread_count=2",
                 "controller.write_buffer_size=128MiB",
                 "controller.map_cache_size=64MiB",
                 "log.device_size=64MiB",
                 "drive.data_capacity=8GiB",
                 "store.strip_size=1MiB",
+                "io.poll_duration=0",
+                "preallocation.controller_memory=0",
+                "preallocation.drive_memory=0",
             }};
 }
 
@@ -27,9 +31,7 @@ Profile make_saltmarsh_profile() {
     return {.name = "saltmarsh",
             .settings =
                 {
-                    "controller.worker_count=4",
                     "controller.network_thread_count=2",
-                    "controller.reserve_failover_workers=true",
                     "controller.background_thread_count=6",
                     "controller.write_buffer_size=2GiB",
                     "controller.map_cache_size=4GiB",

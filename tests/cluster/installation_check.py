@@ -28,10 +28,9 @@ NETWORK_FILES = {
 # Small nodes that tolerate software emulation.
 CONFIG_EDITS = {
     "endpoint = .*": 'endpoint = "http://127.0.0.1:9000"',
-    "(worker_count|background_thread_count) = .*": r"\1 = 1",
+    r"\[controller\]": "[controller]\\nworker_count = 1\\nbackground_thread_count = 1",
     "(write_buffer_size|map_cache_size|device_size) = .*": r'\1 = "64MiB"',
     "data_capacity = .*": 'data_capacity = "256MiB"',
-    "poll_duration = .*": "poll_duration = 0",
     r"\[array\]": '[array]\\nshard_count = 4\\nheartbeat_interval = "500ms"\\nfailure_timeout = "5s"',
     r'"(drive-(0[1-9]|1[0-2]))"(.*)"/srv/log/log"(.*)"/srv/data"': r'"\1"\3"/srv/log/\1"\4"/srv/data/\1"',
     r'("drive-13".*)"/srv/log/log"(.*)"/srv/data"': r'\1"/dev/vdarray-log"\2"/srv/data/drive-13"',

@@ -61,7 +61,7 @@ def write_example_configuration(directory):
     """Edits the example as docs/installation.md says, for small nodes that share one file system."""
     text = (REPOSITORY / "packaging/vdarray.example.toml").read_text()
     text = re.sub(r'"(drive-..)"(.*)"/srv/log/log"(.*)"/srv/data"', r'"\1"\2"\1.log"\3"\1"', text)
-    values = {"endpoint": '"http://127.0.0.1:9000"', "device_size": '"64MiB"', "poll_duration": 0, "worker_count": 2}
+    values = {"endpoint": '"http://127.0.0.1:9000"', "device_size": '"64MiB"'}
     for key, value in values.items():
         text = re.sub(rf"^{key} = \S+", f"{key} = {value}", text, flags=re.MULTILINE)
     (directory / "vdarray.toml").write_text(text)

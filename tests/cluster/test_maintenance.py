@@ -58,7 +58,7 @@ def test_controller_with_other_workers_stays_in_standby(cluster):
     contents = fill_volumes(cluster)
     original_config = cluster.config_path.read_text()
     cluster.kill_nodes("controller-1")
-    cluster.config_path.write_text("controller.reserve_failover_workers = true\n" + original_config)
+    cluster.config_path.write_text(original_config.replace("failover_workers = false", "failover_workers = true"))
     cluster.start_node("controller-1")
     cause = "controller.reserve_failover_workers is true on controller-1 and false on controller-0"
     wait_until(lambda: cause in cluster.read_log("controller-1"), "the mismatch is logged")

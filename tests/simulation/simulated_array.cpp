@@ -24,7 +24,7 @@ void SimulatedNode::crash(CrashMode mode) {
 
 SimulatedController::SimulatedController(RunContext& context, const Config& config, ControllerIndex index)
     : SimulatedNode(context, config, config.controllers[index].host,
-                    1 + config.controller.worker_count + config.controller.background_thread_count),
+                    1 + config.controller.worker_count + *config.controller.background_thread_count),
       index_(index) {}
 
 void SimulatedController::post(Callback<ControllerNode&> callback) {

@@ -54,7 +54,8 @@ Config make_base_config(size_t group_count) {
         node.name = node.host = fmt::format("drive-{:02}", index);
     }
     config.array.secret = "simulated secret";
-    config.controller.worker_count = config.controller.background_thread_count = 1;
+    config.controller.background_thread_count = config.controller.worker_count = 1;
+    config.controller.reserve_failover_workers = false;
     config.log.device_size = 8 * kMiB;
     config.drive.scrub_interval = 10s;
     config.store.strip_size = 128 * kKiB;

@@ -29,7 +29,7 @@ TEST(CpuLayoutTest, PartitionsTheAllowedCpus) {
     });
     for (const std::vector<int>& cpus : cpu_sets) used_cpus.insert(used_cpus.end(), cpus.begin(), cpus.end());
     EXPECT_THAT(used_cpus, testing::UnorderedElementsAreArray(allowed_cpus));
-    EXPECT_GT(config.io.poll_duration, 0s);
+    EXPECT_GT(*config.io.poll_duration, 0s);
 }
 
 TEST(CpuLayoutTest, DividesTheRemainingCpusInProportion) {
@@ -49,7 +49,7 @@ TEST(CpuLayoutTest, NeitherPinsNorPollsOnFewCpus) {
     visit_nodes(config, [](const NodeConfig& node) {
         EXPECT_TRUE(node.foreground_cpus.empty() && node.background_cpus.empty());
     });
-    EXPECT_EQ(config.io.poll_duration, 0s);
+    EXPECT_EQ(*config.io.poll_duration, 0s);
 }
 
 TEST(PortLayoutTest, PortsAreDistinctAndInsideTheBlock) {

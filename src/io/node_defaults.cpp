@@ -1,0 +1,110 @@
+#include "io/node_defaults.h"
+
+#include <ifaddrs.h>
+#include <netdb.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+
+#include "io/cpu_affinity.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kPollDuration = 1ms;
+constexpr size_t kMinBackgroundCpuCount = 2;
+constexpr int kControllerBackgroundCpuCount = 4;  // For 250,000 writes/s. Network threads get only further CPUs.
+constexpr int kMaxNetworkThreadCount = 2;
+constexpr int kMaxBackgroundThreadCount = 8;
+constexpr uint64_t kControllerWorkingMemory = kGiB;  // Segments in flight, and requests.
+constexpr uint64_t kDriveWorkingMemory = 512 * kMiB;
+
+std::set<std::string> list_local_hosts() {
+    std::set<std::string> hosts;
+    ifaddrs* entries = nullptr;
+    if (::getifaddrs(&entries) != 0) return hosts;
+    for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
+        std::array<char, NI_MAXHOST> host{};
+        if (entry->ifa_addr != nullptr && ::getnameinfo(entry->ifa_addr, sizeof(sockaddr_in6), host.data(), host.size(),
+                                                        nullptr, 0, NI_NUMERICHOST) == 0) {
+            hosts.emplace(host.data());
+        }
+    }
+    ::freeifaddrs(entries);
+    return hosts;
+}
+
+bool is_machine_shared(const Config& config, const NodeConfig& node, const NodeResources& resources) {
+    bool is_shared = false;
+    visit_nodes(config, [&](const NodeConfig& other) {
+        is_shared |= &other != &node && (other.host == node.host || other.host.starts_with("127.") ||
+                                         resources.local_hosts.contains(other.host));
+    });
+    return is_shared;
+}
+
+// Returns the resources that `node` can claim for itself.
+NodeResources get_dedicated_resources(const Config& config, const NodeConfig& node, NodeResources resources) {
+    if (is_machine_shared(config, node, resources)) return {};
+    if (resources.has_cpu_quota || config.io.poll_duration == 0ns) resources.cpus.clear();
+    return resources;
+}
+
+// `cpu_offset` differs between nodes, so that containers on one machine do not all pin to the same CPUs.
+void choose_polling(Config::Io& io, NodeConfig& node, std::vector<int> cpus, size_t thread_count, size_t cpu_offset) {
+    const bool has_enough_cpus = cpus.size() >= thread_count + kMinBackgroundCpuCount;
+    io.poll_duration = io.poll_duration.value_or(has_enough_cpus ? kPollDuration : 0ns);
+    if (!has_enough_cpus || !node.foreground_cpus.empty() || !node.background_cpus.empty()) return;
+    // The lowest CPU stays in the background, as the kernel's own work tends to run there.
+    std::rotate(cpus.rbegin(), cpus.rbegin() + cpu_offset % (cpus.size() - 1), cpus.rend() - 1);
+    node.foreground_cpus.assign(cpus.end() - thread_count, cpus.end());
+    node.background_cpus.assign(cpus.begin(), cpus.end() - thread_count);
+    std::ranges::sort(node.background_cpus);
+    io.yield_when_idle = true;
+}
+
+}  // namespace
+
+// A container sees its own control group at the root. Without a limit, the files are absent or start with "max".
+NodeResources detect_node_resources() {
+    NodeResources resources{.cpus = get_allowed_cpus(),
+                            .memory_bytes = static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE)),
+                            .local_hosts = list_local_hosts()};
+    if (uint64_t quota = 0, period = 0; std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period) {
+        resources.has_cpu_quota = quota < period * resources.cpus.size();
+    }
+    if (uint64_t limit = 0; std::ifstream("/sys/fs/cgroup/memory.max") >> limit) {
+        resources.memory_bytes = std::min(resources.memory_bytes, limit);
+    }
+    return resources;
+}
+
+void apply_controller_defaults(Config& config, size_t index, const NodeResources& resources) {
+    NodeConfig& node = config.controllers[index];
+    Config::Controller& settings = config.controller;
+    const NodeResources dedicated = get_dedicated_resources(config, node, resources);
+    const int foreground_cpu_count = node.foreground_cpus.empty()
+                                         ? std::ssize(dedicated.cpus) - kControllerBackgroundCpuCount
+                                         : std::ssize(node.foreground_cpus);
+    settings.network_thread_count = settings.network_thread_count.value_or(
+        std::clamp(foreground_cpu_count / static_cast<int>(settings.worker_count) - 1, 0, kMaxNetworkThreadCount));
+    const int thread_count = settings.get_foreground_thread_count();
+    settings.background_thread_count = settings.background_thread_count.value_or(
+        std::clamp<int>(std::ssize(resources.cpus) - thread_count, kMinBackgroundCpuCount, kMaxBackgroundThreadCount));
+    choose_polling(config.io, node, dedicated.cpus, thread_count, index * thread_count);
+
+    const uint64_t heap_size = kControllerCount * settings.write_buffer_size + kControllerWorkingMemory;
+    std::optional<uint64_t>& memory = config.preallocation.controller_memory;
+    memory = memory.value_or(std::min(heap_size, dedicated.memory_bytes / 4));
+}
+
+void apply_drive_defaults(Config& config, size_t index, const NodeResources& resources) {
+    const NodeResources dedicated = get_dedicated_resources(config, config.drives[index], resources);
+    choose_polling(config.io, config.drives[index], dedicated.cpus, 1, index);
+    std::optional<uint64_t>& memory = config.preallocation.drive_memory;
+    memory = memory.value_or(std::min(kDriveWorkingMemory, dedicated.memory_bytes / 4));
+}
+
+}  // namespace vdarray

@@ -1,0 +1,93 @@
+#include "io/node_defaults.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "common/config_file.h"
+
+namespace vdarray {
+namespace {
+
+class NodeDefaultsTest : public testing::Test {
+protected:
+    NodeDefaultsTest() {
+        config.controllers.resize(kControllerCount);
+        config.drives.resize(kGroupSize);
+        size_t node_count = 0;
+        visit_nodes(config, [&](NodeConfig& node) { node.host = "node-" + std::to_string(node_count++); });
+    }
+
+    Config resolve_controller(size_t cpu_count) {
+        resources.cpus.resize(cpu_count);
+        std::iota(resources.cpus.begin(), resources.cpus.end(), 0);
+        Config resolved = config;
+        apply_controller_defaults(resolved, 1, resources);
+        return resolved;
+    }
+
+    void expect_no_polling() {
+        const Config resolved = resolve_controller(32);
+        EXPECT_EQ(resolved.io.poll_duration, 0ns);
+        EXPECT_EQ(resolved.controller.network_thread_count, 0U);
+        EXPECT_TRUE(resolved.controllers[1].foreground_cpus.empty());
+    }
+
+    Config config;
+    NodeResources resources{.memory_bytes = 32 * kGiB};
+};
+
+TEST_F(NodeDefaultsTest, ControllerThreadsFollowTheCpuCount) {
+    for (const auto& [cpu_count, network_count, background_count] :
+         {std::array{6U, 0U, 2U}, {8, 0, 4}, {12, 1, 4}, {16, 2, 4}, {64, 2, 8}}) {
+        const Config resolved = resolve_controller(cpu_count);
+        EXPECT_EQ(resolved.controller.network_thread_count, network_count);
+        EXPECT_EQ(resolved.controller.background_thread_count, background_count);
+        EXPECT_EQ(resolved.io.poll_duration, 1ms);
+        std::vector<int> cpus = resolved.controllers[1].foreground_cpus;
+        EXPECT_EQ(cpus.size(), 4 * (1 + network_count));
+        std::ranges::copy(resolved.controllers[1].background_cpus, std::back_inserter(cpus));
+        EXPECT_THAT(cpus, testing::UnorderedElementsAreArray(resources.cpus));
+    }
+    EXPECT_EQ(resolve_controller(4).io.poll_duration, 0ns);
+}
+
+TEST_F(NodeDefaultsTest, HeapCoversAFailoverWithinAQuarterOfTheMemory) {
+    EXPECT_EQ(resolve_controller(16).preallocation.controller_memory, 5 * kGiB);
+    resources.memory_bytes = 4 * kGiB;
+    EXPECT_EQ(resolve_controller(16).preallocation.controller_memory, kGiB);
+}
+
+TEST_F(NodeDefaultsTest, ClaimsNothingOnAMachineWithAnotherNode) {
+    resources.local_hosts = {config.drives[3].host};
+    expect_no_polling();
+    EXPECT_EQ(resolve_controller(32).preallocation.controller_memory, 0U);
+}
+
+TEST_F(NodeDefaultsTest, DoesNotPollUnderACpuQuota) {
+    resources.has_cpu_quota = true;
+    expect_no_polling();
+}
+
+TEST_F(NodeDefaultsTest, ExplicitSettingsWin) {
+    ASSERT_TRUE(apply_setting(config, "io.poll_duration=0").ok());
+    expect_no_polling();
+    ASSERT_TRUE(apply_setting(config, "io.poll_duration=auto").ok());
+    config.controllers[1].foreground_cpus = {8, 9, 10, 11, 12, 13, 14, 15};
+    const Config resolved = resolve_controller(32);
+    EXPECT_EQ(resolved.io.poll_duration, 1ms);
+    EXPECT_EQ(resolved.controller.network_thread_count, 1U);
+    EXPECT_EQ(resolved.controllers[1].foreground_cpus, config.controllers[1].foreground_cpus);
+}
+
+TEST_F(NodeDefaultsTest, DrivesPinTheirLogThreadsToDifferentCpus) {
+    resources.cpus = {0, 1, 2, 3};
+    for (const size_t index : {0, 1, 2}) {
+        apply_drive_defaults(config, index, resources);
+        EXPECT_THAT(config.drives[index].foreground_cpus, testing::ElementsAre(3 - index));
+        EXPECT_EQ(config.drives[index].background_cpus.size(), 3);
+    }
+}
+
+}  // namespace
+}  // namespace vdarray
