@@ -8,6 +8,19 @@ namespace vdarray {
 
 constexpr size_t kCatalogDriveGroup = 0;
 
+// A controller sends a stream of batches to each drive group that has one of its logs. So from 4 drive groups on, if
+// they can be halved, each controller has its own. See journal/cpu-layout.md.
+constexpr size_t count_drive_groups_per_controller(size_t drive_group_count) {
+    const bool is_divided = drive_group_count > kControllerCount && drive_group_count % kControllerCount == 0;
+    return is_divided ? drive_group_count / kControllerCount : drive_group_count;
+}
+
+constexpr size_t choose_log_drive_group(ShardId shard, size_t drive_group_count) {
+    const size_t count = count_drive_groups_per_controller(drive_group_count);
+    if (shard == kCatalogShard) return kCatalogDriveGroup;
+    return (shard % kControllerCount * count + get_shard_group(shard, count)) % drive_group_count;
+}
+
 struct LogLocation {
     uint8_t drive_group = 0;
     // The epoch under which the log last moved, or zero. Its records of lower epochs are flushed or void.
@@ -27,17 +40,21 @@ struct Topology {
         return shard == kCatalogShard ? kCatalogDriveGroup : logs[shard].drive_group;
     }
     // Where the log moves after an expansion.
-    size_t get_target_drive_group(ShardId shard) const { return get_shard_group(shard, get_drive_group_count()); }
+    size_t get_target_drive_group(ShardId shard) const {
+        return choose_log_drive_group(shard, get_drive_group_count());
+    }
 
     VDARRAY_FIELDS(original_drive_group_count, drives, logs)
 };
 
-// The topology of an array that was created on the first `drive_group_count` drive groups of `config`.
-inline Topology make_initial_topology(const Config& config, size_t shard_count, size_t drive_group_count) {
+// The topology of an array that was created on the first `drive_group_count` drive groups of `config`. The logs of
+// format version 1 are at get_shard_group.
+inline Topology make_initial_topology(const Config& config, size_t shard_count, size_t drive_group_count,
+                                      size_t (*get_log_drive_group)(ShardId, size_t) = choose_log_drive_group) {
     Topology topology{static_cast<uint32_t>(drive_group_count), config.drives};
     topology.drives.resize(drive_group_count * kGroupSize);
     for (size_t shard = 0; shard < shard_count; ++shard) {
-        topology.logs.push_back({static_cast<uint8_t>(get_shard_group(shard, drive_group_count))});
+        topology.logs.push_back({static_cast<uint8_t>(get_log_drive_group(shard, drive_group_count))});
     }
     return topology;
 }

@@ -210,7 +210,8 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     CO_RETURN_IF_ERROR(catalog.status());
     if (catalog->topology.drives.empty()) {
         CO_RETURN_IF_ERROR(co_await check_strip_placement(bucket, array.array_id, config.get_group_count()));
-        catalog->topology = make_initial_topology(config, catalog->shard_count, config.get_group_count());
+        catalog->topology =
+            make_initial_topology(config, catalog->shard_count, config.get_group_count(), get_shard_group);
     }
     // A shard's root copy can refer to added drive groups that the catalog's copy does not have yet.
     if (config.drives.size() > catalog->topology.drives.size()) catalog->topology.drives = config.drives;

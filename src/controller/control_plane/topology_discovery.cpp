@@ -40,7 +40,7 @@ Task<Result<Topology>> discover_topology(const Config& config, DriveGroup& catal
                              "the array has {} drives, and the configuration file lists {}",
                              drive_group_count * kGroupSize, config.drives.size());
     }
-    co_return make_initial_topology(config, shard_count, drive_group_count);
+    co_return make_initial_topology(config, shard_count, drive_group_count, get_shard_group);
 }
 
 }  // namespace vdarray
