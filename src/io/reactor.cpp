@@ -46,13 +46,15 @@ Ring& Reactor::select_ring(TrafficClass traffic_class) {
 }
 
 // A thread can fall behind because it has the busiest connections or a slower CPU. Its sends then go to another one, at
-// the cost of more cache misses.
+// the cost of more cache misses. The reactor itself relieves a single network thread; see journal/cpu-layout.md.
 Ring& Reactor::select_send_ring(Ring& home_ring) {
-    constexpr size_t kMinBacklogDifference = 4;
     if (&home_ring == ring_.get()) return home_ring;
-    Ring& idlest_ring = *std::ranges::min(std::span(rings_).subspan(1), {}, &Ring::get_pending_send_count);
+    const bool has_single_thread = network_threads_.size() == 1;
+    const size_t min_difference = has_single_thread ? 3 : 4;
+    Ring& idlest_ring =
+        *std::ranges::min(std::span(rings_).subspan(has_single_thread ? 0 : 1), {}, &Ring::get_pending_send_count);
     const size_t difference = home_ring.get_pending_send_count() - idlest_ring.get_pending_send_count();
-    return difference >= kMinBacklogDifference ? idlest_ring : home_ring;
+    return difference >= min_difference ? idlest_ring : home_ring;
 }
 
 void Reactor::consume_cpu_time(Duration duration) {

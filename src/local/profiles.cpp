@@ -31,7 +31,6 @@ Profile make_saltmarsh_profile() {
     return {.name = "saltmarsh",
             .settings =
                 {
-                    "controller.network_thread_count=2",
                     "controller.background_thread_count=6",
                     "controller.write_buffer_size=2GiB",
                     "controller.map_cache_size=4GiB",
@@ -91,15 +90,19 @@ Config make_local_config(const Profile& profile, size_t drive_count) {
 }
 
 std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus) {
-    constexpr size_t kDriveCpuCount = kGroupSize;  // The drives that share a CPU are in different groups.
-    constexpr size_t kClientCpuCount = 5;
-    constexpr size_t kBackgroundCpuCount = 8;
-    constexpr size_t kMinRemainingCpuCount = 5;  // 4 for the background threads, and 1 for clients.
-    const size_t thread_count = config.controller.get_foreground_thread_count();
+    constexpr size_t kMaxDriveCpuCount = kGroupSize;  // The drives that share a CPU are then in different drive groups.
+    constexpr size_t kMaxClientCpuCount = 5;
+    // For the drives' log threads, the clients and the background threads together.
+    constexpr size_t kMinRemainingCpuCount = 12;
+    constexpr size_t kMinRemainingCpuCountForTwoNetworkThreads = 17;
     // Reserved workers sleep while the other controller is up, so they can have the CPUs of its busy workers.
     const bool shares_worker_cpus = config.controller.reserve_failover_workers;
-    const size_t foreground_cpu_count = (shares_worker_cpus ? 1 : kControllerCount) * thread_count + kDriveCpuCount;
-    const bool is_pinned = cpus.size() >= foreground_cpu_count + kMinRemainingCpuCount;
+    const size_t worker_cpu_count = (shares_worker_cpus ? 1 : kControllerCount) * config.controller.worker_count;
+    const size_t threads_per_worker =
+        1 + config.controller.network_thread_count.value_or(
+                cpus.size() >= 3 * worker_cpu_count + kMinRemainingCpuCountForTwoNetworkThreads ? 2 : 1);
+    const size_t thread_count = config.controller.worker_count * threads_per_worker;
+    const bool is_pinned = cpus.size() >= worker_cpu_count * threads_per_worker + kMinRemainingCpuCount;
 
     // Foreground threads take the highest CPUs, as the kernel's own work tends to run on the lowest.
     std::vector<int> background_cpus = is_pinned ? cpus : std::vector<int>();
@@ -112,14 +115,14 @@ std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus) {
     config.controllers[0].foreground_cpus = take_cpus(thread_count);
     config.controllers[1].foreground_cpus =
         shares_worker_cpus ? config.controllers[0].foreground_cpus : take_cpus(thread_count);
+    const size_t client_cpu_count = std::min(kMaxClientCpuCount, background_cpus.size() / 3);
+    const size_t drive_cpu_count =
+        std::clamp<size_t>((background_cpus.size() - client_cpu_count + 1) / 2, 1, kMaxDriveCpuCount);
     for (size_t index = 0; index < config.drives.size(); ++index) {
         config.drives[index].foreground_cpus =
-            index < kDriveCpuCount ? take_cpus(1) : config.drives[index % kDriveCpuCount].foreground_cpus;
+            index < drive_cpu_count ? take_cpus(1) : config.drives[index % drive_cpu_count].foreground_cpus;
     }
-    // With fewer CPUs than both need, clients and background threads get proportional shares.
-    const size_t remaining_count = background_cpus.size();
-    std::vector<int> client_cpus = take_cpus(
-        std::min(kClientCpuCount, remaining_count * kClientCpuCount / (kClientCpuCount + kBackgroundCpuCount)));
+    std::vector<int> client_cpus = take_cpus(client_cpu_count);
     visit_nodes(config, [&](NodeConfig& node) { node.background_cpus = background_cpus; });
     // A thread that changes its CPU loses its cache, so each drive prefers one, and they share the last for bursts.
     for (size_t index = 0; is_pinned && index < config.drives.size(); ++index) {

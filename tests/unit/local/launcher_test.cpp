@@ -32,14 +32,14 @@ TEST(CpuLayoutTest, PartitionsTheAllowedCpus) {
     EXPECT_GT(*config.io.poll_duration, 0s);
 }
 
-TEST(CpuLayoutTest, DividesTheRemainingCpusInProportion) {
+TEST(CpuLayoutTest, GivesUpANetworkThreadBeforeClientCpus) {
     Config config = make_local_config(*find_profile("saltmarsh"));
-    EXPECT_EQ(assign_cpus(config, make_cpu_range(0, 32)).size(), 5);
-    EXPECT_EQ(config.controllers[0].background_cpus.size(), 8);
-    EXPECT_EQ(assign_cpus(config, make_cpu_range(0, 28)).size(), 3);
-    EXPECT_EQ(config.controllers[0].background_cpus.size(), 6);
-    EXPECT_EQ(assign_cpus(config, make_cpu_range(0, 24)).size(), 1);
-    EXPECT_EQ(config.controllers[0].background_cpus.size(), 4);
+    for (const auto& [cpu_count, controller_count, client_count, background_count] :
+         {std::array{32, 12, 5, 8}, {28, 8, 5, 8}, {24, 8, 5, 5}, {20, 8, 4, 4}}) {
+        EXPECT_EQ(assign_cpus(config, make_cpu_range(0, cpu_count)).size(), client_count);
+        EXPECT_EQ(config.controllers[0].foreground_cpus.size(), controller_count);
+        EXPECT_EQ(config.controllers[0].background_cpus.size(), background_count);
+    }
 }
 
 TEST(CpuLayoutTest, NeitherPinsNorPollsOnFewCpus) {
