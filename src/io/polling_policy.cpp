@@ -3,6 +3,11 @@
 #include <sched.h>
 
 namespace vdarray {
+namespace {
+
+constexpr uint64_t kSustainedIterationCount = 256;
+
+}  // namespace
 
 // Heartbeats alone must not start polling, or an idle thread would take time from one that shares its CPU.
 bool PollingPolicy::is_polling() const {
@@ -12,7 +17,6 @@ bool PollingPolicy::is_polling() const {
 
 // In a sustained load, a gap means that another thread has stalled. Sleeping would add a wake-up at every later stage.
 Duration PollingPolicy::get_idle_limit() const {
-    constexpr uint64_t kSustainedIterationCount = 256;
     constexpr int kSustainedLoadFactor = 50;
     return options_.poll_duration * (busy_iteration_count_ >= kSustainedIterationCount ? kSustainedLoadFactor : 1);
 }
@@ -22,6 +26,10 @@ void PollingPolicy::finish_iteration(Instant start_time, bool has_event) {
     const bool was_idle = !has_event || !is_polling();
     if (was_idle && start_time - last_event_time_ >= get_idle_limit()) busy_iteration_count_ = 0;
     if (has_event) {
+        // The heartbeats of many peers leave no gap of the idle limit, so a series of gaps also ends a sustained load.
+        if (start_time - last_event_time_ >= options_.poll_duration) {
+            busy_iteration_count_ = std::min(busy_iteration_count_ / 4, kSustainedIterationCount);
+        }
         last_event_time_ = start_time;
         ++busy_iteration_count_;
     }
