@@ -1,4 +1,4 @@
-// A block is compressed once, before its record is logged, and keeps that form in the write buffer and in segments.
+// A block that is compressed before its record is logged keeps that form in the write buffer and in segments.
 // docs/formats/roots.md has the layout of a compressed payload.
 #pragma once
 

@@ -12,6 +12,8 @@ namespace {
 // one while the next is encoded. See journal/overload.md.
 constexpr size_t kMaxBatchSize = 128 * kKiB;
 
+constexpr Duration kMaxBatchLateness = 25us;  // See journal/compression-before-the-log.md.
+
 // A drive with more than this unanswered is skipped.
 constexpr size_t kMaxUnansweredSize = 4 * kMiB;
 constexpr size_t kMaxTrackedRequestCount = 4096;
@@ -45,7 +47,20 @@ AppendBatcher::AppendBatcher(Executor& executor, DriveGroup& drives, Duration ba
 AppendBatcher::~AppendBatcher() { drives_.set_observer(nullptr); }
 
 void AppendBatcher::schedule_batch() {
-    if (!batch_timer_.is_pending()) batch_timer_.start(batch_time_ + batch_interval_, [this] { send_batch(); });
+    if (!batch_timer_.is_pending()) start_batch_timer(batch_time_ + batch_interval_);
+}
+
+void AppendBatcher::start_batch_timer(Instant earliest_time) {
+    batch_deadline_ = std::max(earliest_time, executor_.get_time());
+    batch_timer_.start(earliest_time, [this] {
+        was_last_batch_late_ = executor_.get_time() - batch_deadline_ > kMaxBatchLateness;
+        send_batch();
+    });
+}
+
+bool AppendBatcher::is_behind_schedule() const {
+    return was_last_batch_late_ ||
+           (batch_timer_.is_pending() && executor_.get_time() - batch_deadline_ > kMaxBatchLateness);
 }
 
 void AppendBatcher::send_batch() {
@@ -74,7 +89,7 @@ void AppendBatcher::send_batch() {
     for (size_t slot = 0; slot < kGroupSize; ++slot) send_requests(slot, std::move(fragments[slot]));
     has_urgent_check_ = false;
     rotation_ = (rotation_ + kSendCount) % kGroupSize;
-    if (size_limit) batch_timer_.start(executor_.get_time(), [this] { send_batch(); });
+    if (size_limit) start_batch_timer(executor_.get_time());
 }
 
 // Returns the bytes that each queue may add to this batch, or nullopt if all their records fit.

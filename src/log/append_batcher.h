@@ -25,6 +25,8 @@ public:
     void remove_queue(RecordQueue& queue) { std::erase(queues_, &queue); }
     // Makes sure that RecordQueue::plan_batch is called within the batch interval.
     void schedule_batch();
+    // True if the worker is too busy to send its batches on time.
+    bool is_behind_schedule() const;
 
     // The rest is for RecordQueue::plan_batch.
     Instant get_batch_time() const { return batch_time_; }
@@ -76,6 +78,7 @@ private:
     void on_disconnect(size_t slot) override;
     void on_reply(size_t slot, Channel& channel, const Message& message) override;
 
+    void start_batch_timer(Instant earliest_time);
     void send_batch();
     std::optional<size_t> find_size_limit() const;
     void rank_slots();
@@ -102,6 +105,8 @@ private:
     std::vector<PlannedRecord> planned_records_;
     bool has_urgent_check_ = false;
 
+    Instant batch_deadline_;
+    bool was_last_batch_late_ = false;
     Timer batch_timer_;
     Timer resend_timer_;
 };

@@ -27,6 +27,7 @@ public:
     bool has_room_for(const RecordHeader& header) const {
         return records_.empty() || uncommitted_size_ + get_fragment_size(header) <= window_size_;
     }
+    bool is_behind_schedule() const { return batcher_.is_behind_schedule(); }
     // Assigns the record's shard, epoch and sequence. Requires has_room_for.
     void append(Record record);
     // Ready once kWriteQuorum members have confirmed the epoch in reply to a message sent after this call.

@@ -13,15 +13,16 @@ constexpr std::array<uint8_t, kBlockSize> kZeroBlock{};
 }  // namespace
 
 EncodedBlock BlockEncoder::encode_block(const BlockView& block) {
+    if (const size_t size = block.data.size() == kBlockSize ? compress_block(block.data, scratch_.data()) : 0) {
+        const ByteSpan compressed(scratch_.data(), size);
+        return {compressed, compute_crc32c(compressed)};
+    }
     return {block.data, block.checksum ? *block.checksum : compute_crc32c(block.data)};
 }
 
 EncodedBlock BlockEncoder::encode_block(const BlockImage& image) {
     const ByteSpan block = image.data.empty() ? ByteSpan(kZeroBlock) : ByteSpan(image.data);
-    if (image.missing_sectors == 0) {
-        const size_t compressed_size = compress_block(block, scratch_.data());
-        return encode_block(BlockView{.data = compressed_size > 0 ? ByteSpan(scratch_).first(compressed_size) : block});
-    }
+    if (image.missing_sectors == 0) return encode_block(BlockView{.data = block});
     std::ranges::copy(block, scratch_.begin());
     scratch_.back() = image.missing_sectors;
     return {scratch_, compute_crc32c(scratch_)};

@@ -21,7 +21,7 @@ struct EncodedBlock {
 class BlockEncoder {
 public:
     // The result is valid until the next call, and for as long as the input exists.
-    static EncodedBlock encode_block(const BlockView& block);
+    EncodedBlock encode_block(const BlockView& block);
     EncodedBlock encode_block(const BlockImage& image);
 
 private:

@@ -214,7 +214,7 @@ void StoreHarness::apply_record(Operation operation, VolumeId volume, uint64_t o
                               .payload_checksum = compute_crc32c(payload),
                               .operation = operation};
     Record& record = state_.unflushed_records.emplace_back(Record{header, std::move(payload)});
-    compress_record(record);
+    if (header.sequence % 3 != 0) compress_record(record);  // A busy worker skips this.
     get_store().apply(record);
 }
 

@@ -142,7 +142,8 @@ bool ShardOwner::try_to_admit(Piece& piece) {
         const uint64_t token = writers_.admit_write(piece.request.volume, piece.request.writer);
         if (token == 0 || !is_rule_enabled(Rule::kHoldAbandonedWrite)) {
             Record record{header, std::move(piece.request.data)};
-            compress_record(record);
+            // A busy worker leaves compression to flush.
+            if (!log_.get_queue().is_behind_schedule()) compress_record(record);
             log_.get_queue().append(std::move(record));
             return true;
         }
