@@ -67,6 +67,7 @@ protected:
 
     // Creates the volume "data", whose home is worker 1, and grants it to the test's host.
     explicit FrontendFixture(const FrontendFactory& factory) {
+        config.controller.reserve_failover_workers = false;
         config.controllers.resize(kControllerCount);
         config.controllers[0].host = process.get_host();
         array.start_frontend(factory, config);
