@@ -12,7 +12,7 @@ namespace {
 // one while the next is encoded. See journal/overload.md.
 constexpr size_t kMaxBatchSize = 128 * kKiB;
 
-constexpr Duration kMaxBatchLateness = 25us;  // See journal/compression-before-the-log.md.
+constexpr Duration kMaxBatchLateness = 70us;  // See journal/compression-before-the-log.md.
 
 // A drive with more than this unanswered is skipped.
 constexpr size_t kMaxUnansweredSize = 4 * kMiB;
