@@ -21,9 +21,9 @@ bool is_failure(const Status& status) {
     return !status.ok() && !absl::IsNotFound(status) && !absl::IsOutOfRange(status);
 }
 
-const Status& extract_status(const Status& status) { return status; }
+Status extract_status(const Status& status) { return status; }
 template <typename T>
-const Status& extract_status(const Result<T>& result) {
+Status extract_status(const Result<T>& result) {
     return result.status();
 }
 
@@ -80,7 +80,7 @@ private:
         TaskScope watchers(executor);
         if (is_on_monitor_thread()) watchers.spawn(fail_with_probe(request_class.first, result));
         Value value = co_await response;
-        const Status& status = extract_status(value);
+        const Status status = extract_status(value);
         if (is_failure(status)) throttles.successes = Throttle(kTickInterval);
         if (is_failure(status) || throttles.successes.try_acquire(executor.get_time())) {
             monitor_.runtime_.executor.post(

@@ -64,8 +64,11 @@ void run_parser(Selector selector, ByteSpan bytes) {
         case kStrip:
             return static_cast<void>(is_valid_strip(bytes, kKey));
         case kListing:
-            make_response_error(404, bytes).IgnoreError();
-            return parse_object_listing(bytes, "").IgnoreError();
+            for (const int status_code : {200, 404}) {
+                check_response(ObjectOperation::kGet, {status_code, {}, Buffer::copy_from(bytes)}).IgnoreError();
+            }
+            is_deletion_complete(bytes);
+            return parse_listing_page(bytes, "").IgnoreError();
         case kFragments:
             return decode_fragment_pair(bytes);
         case kFenceReply:
