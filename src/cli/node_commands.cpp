@@ -88,7 +88,7 @@ void warn_if_file_system_is_small(const std::string& directory, uint64_t data_ca
                                        .foreground = foreground.runtime,
                                        .log_device = *log_device,
                                        .foreground_reader = *foreground_reader,
-                                       .background = background.runtime,
+                                       .background = process.add_tls_threads(background),
                                        .local_disk = *local_disk,
                                        .on_fatal_error = exit_with_error});
     add_node_routes(process.get_admin_server(), process.get_metrics());

@@ -6,6 +6,7 @@
 #include "common/units.h"
 #include "io/cpu_affinity.h"
 #include "io/heap.h"
+#include "io/object_store_pool.h"
 #include "io/object_store_proxy.h"
 #include "s3/s3_client.h"
 
@@ -65,6 +66,33 @@ const NodeThread& NodeProcess::add_thread(ReactorThreadOptions options, const No
     }
     const Runtime runtime{reactor, thread->get_network(), *object_store, thread->get_random(), metrics_, source.get()};
     return threads_.emplace_back(std::move(thread), std::move(object_store), std::move(source), runtime);
+}
+
+Runtime NodeProcess::add_tls_threads(const NodeThread& thread) {
+    constexpr size_t kMaxThreadCount = 4;  // With `thread`.
+    constexpr uint64_t kLocalTransferBytes = 24 * kMiB;
+    const size_t cpu_count =
+        node_.background_cpus.empty() ? get_allowed_cpus().size() - 1 : node_.background_cpus.size();
+    const size_t thread_count =
+        config_.object_store.endpoint.starts_with("https://") ? std::min(cpu_count, kMaxThreadCount) : 1;
+    Runtime runtime = thread.runtime;
+    if (thread_count <= 1) return runtime;
+    std::vector<const NodeThread*> helpers;
+    for (size_t index = 1; index < thread_count; ++index)
+        helpers.push_back(&add_background_thread(fmt::format("tls-{}", index)));
+    const auto add_pool = [&](std::unique_ptr<ObjectStore> NodeThread::* store) {
+        std::vector<std::unique_ptr<ObjectStore>> proxies;
+        proxies.reserve(helpers.size());
+        for (const NodeThread* helper : helpers) {
+            proxies.push_back(make_object_store_proxy(runtime.executor, helper->runtime.executor, *(helper->*store)));
+        }
+        return object_store_pools_
+            .emplace_back(make_object_store_pool(runtime.executor, *(thread.*store), std::move(proxies),
+                                                 kLocalTransferBytes / config_.store.strip_size))
+            .get();
+    };
+    if (thread.source_object_store) runtime.source_object_store = add_pool(&NodeThread::source_object_store);
+    return runtime.replace_object_store(*add_pool(&NodeThread::object_store));
 }
 
 void NodeProcess::run() {

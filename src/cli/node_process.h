@@ -36,6 +36,10 @@ public:
     const NodeThread& add_control_thread();
     const NodeThread& add_foreground_thread(const std::string& name, size_t index, size_t network_thread_count = 0);
 
+    // Returns the runtime of `thread`, whose bursts of HTTPS transfers go to new threads on the other background CPUs.
+    // No thread may be added afterwards.
+    Runtime add_tls_threads(const NodeThread& thread);
+
     Metrics& get_metrics() { return metrics_; }
     HttpServer& get_admin_server() { return *admin_server_; }
 
@@ -51,6 +55,7 @@ private:
     Metrics source_metrics_;  // Not exported, so that the object store metrics describe the array's own bucket.
     std::unique_ptr<HttpServer> admin_server_;
     std::deque<NodeThread> threads_;
+    std::vector<std::unique_ptr<ObjectStore>> object_store_pools_;
     size_t background_thread_count_ = 0;
 };
 

@@ -1,5 +1,5 @@
-// Readiness notification for the descriptors that are not driven through the ring: listeners, connection attempts and
-// libcurl's sockets. An io_uring operation keeps its file open, even for some time after the process is killed.
+// Readiness notification for the descriptors that are not driven through the ring: listeners and connection
+// attempts. An io_uring operation keeps its file open, even for some time after the process is killed.
 // epoll does not, so a port is free as soon as its listener's descriptor is closed.
 #pragma once
 

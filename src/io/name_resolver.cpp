@@ -4,8 +4,9 @@
 
 namespace vdarray {
 
-Task<Result<SocketAddress>> NameResolver::resolve(Address address) {
-    if (Result<SocketAddress> numeric = resolve_address(address, NameLookup::kNumericOnly); numeric.ok()) {
+Task<Result<std::vector<SocketAddress>>> NameResolver::resolve(Address address) {
+    if (Result<std::vector<SocketAddress>> numeric = resolve_addresses(address, NameLookup::kNumericOnly);
+        numeric.ok()) {
         co_return numeric;
     }
     const Clock& clock = co_await GetExecutor{};
@@ -13,7 +14,7 @@ Task<Result<SocketAddress>> NameResolver::resolve(Address address) {
     if (!lookup.result.valid() || clock.get_time() >= lookup.expiry_time) {
         lookup = {start_blocking_call([look_up = look_up_, address] { return look_up(address); })};
     }
-    Result<SocketAddress> result = co_await wait_for_blocking_call(lookup.result);
+    Result<std::vector<SocketAddress>> result = co_await wait_for_blocking_call(lookup.result);
     lookup.expiry_time = std::min(lookup.expiry_time, clock.get_time() + kResultLifetime);
     co_return result;
 }

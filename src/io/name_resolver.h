@@ -16,14 +16,14 @@ public:
     static constexpr Duration kResultLifetime = 1s;
 
     // `look_up` blocks. It runs on a detached thread, as getaddrinfo cannot be cancelled.
-    using LookupFunction = std::function<Result<SocketAddress>(const Address&)>;
+    using LookupFunction = std::function<Result<std::vector<SocketAddress>>(const Address&)>;
     explicit NameResolver(LookupFunction look_up) : look_up_(std::move(look_up)) {}
 
-    Task<Result<SocketAddress>> resolve(Address address);
+    Task<Result<std::vector<SocketAddress>>> resolve(Address address);
 
 private:
     struct Lookup {
-        std::shared_future<Result<SocketAddress>> result;
+        std::shared_future<Result<std::vector<SocketAddress>>> result;
         Instant expiry_time = Instant::max();  // Set when a caller first receives the result.
     };
 

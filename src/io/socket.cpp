@@ -40,19 +40,28 @@ Address query_socket_address(int socket, int (*query)(int, sockaddr*, socklen_t*
 
 }  // namespace
 
-Result<SocketAddress> resolve_address(const Address& address, NameLookup lookup) {
+Result<std::vector<SocketAddress>> resolve_addresses(const Address& address, NameLookup lookup) {
     const addrinfo hints{.ai_flags = AI_NUMERICSERV | (lookup == NameLookup::kNumericOnly ? AI_NUMERICHOST : 0),
                          .ai_socktype = SOCK_STREAM};
     addrinfo* entries = nullptr;
     if (const int error = ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &entries)) {
         return make_error(StatusCode::kUnavailable, "cannot resolve host {}: {}", address.host, ::gai_strerror(error));
     }
-    const addrinfo* entry = entries;
-    while (entry->ai_family != AF_INET && entry->ai_next != nullptr) entry = entry->ai_next;
-    SocketAddress resolved{.size = entry->ai_addrlen};
-    std::memcpy(&resolved.storage, entry->ai_addr, entry->ai_addrlen);
+    std::vector<SocketAddress> resolved;
+    ptrdiff_t ipv4_count = 0;
+    for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
+        const auto position = entry->ai_family == AF_INET ? resolved.begin() + ipv4_count++ : resolved.end();
+        std::memcpy(&resolved.insert(position, {.size = entry->ai_addrlen})->storage, entry->ai_addr,
+                    entry->ai_addrlen);
+    }
     ::freeaddrinfo(entries);
     return resolved;
+}
+
+Result<SocketAddress> resolve_address(const Address& address, NameLookup lookup) {
+    const Result<std::vector<SocketAddress>> resolved = resolve_addresses(address, lookup);
+    RETURN_IF_ERROR(resolved.status());
+    return resolved->front();
 }
 
 void set_tcp_options(int socket) {

@@ -17,7 +17,9 @@ struct SocketAddress {
 
 enum class NameLookup { kNumericOnly, kBlocking };
 
-// Prefers IPv4 if `address.host` has addresses of both families.
+// Returns at least one address, and those of IPv4 first.
+Result<std::vector<SocketAddress>> resolve_addresses(const Address& address, NameLookup lookup);
+// Returns the first of them.
 Result<SocketAddress> resolve_address(const Address& address, NameLookup lookup);
 
 // Selects a congestion control without pacing, disables Nagle's algorithm and enables keepalive probes.

@@ -62,13 +62,27 @@ private:
     bool is_failing_ = false;
 };
 
-Task<> wait_until_writable(DescriptorPoller& poller, int socket) {
+Task<Result<FileDescriptor>> connect_socket(DescriptorPoller& poller, SocketAddress address) {
+    Result<FileDescriptor> socket = start_connecting(address);
+    CO_RETURN_IF_ERROR(socket.status());
     const Promise<> writable;
-    const DescriptorPoller::Watch watch(poller, socket, EPOLLOUT, [writable](uint32_t) { writable.set_value(); });
+    const DescriptorPoller::Watch watch(poller, socket->get(), EPOLLOUT,
+                                        [writable](uint32_t) { writable.set_value(); });
     co_await writable.get_future();
+    CO_RETURN_IF_ERROR(get_connect_status(socket->get()));
+    co_return socket;
 }
 
 }  // namespace
+
+Task<Result<FileDescriptor>> connect_to_any(Reactor& reactor, std::vector<SocketAddress> addresses) {
+    constexpr Duration kAttemptTimeout = 1s;
+    for (const SocketAddress& address : std::span(addresses).first(addresses.size() - 1)) {
+        auto socket = co_await await_with_timeout(connect_socket(reactor.get_poller(), address), kAttemptTimeout);
+        if (socket && socket->ok()) co_return *std::move(socket);
+    }
+    co_return co_await connect_socket(reactor.get_poller(), addresses.back());
+}
 
 Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address, TrafficClass traffic_class,
                                                      Callback<std::unique_ptr<Connection>> on_accept) {
@@ -101,12 +115,10 @@ Task<> TcpNetwork::run_attempt(Address address, TrafficClass traffic_class, Prom
 }
 
 Task<TcpNetwork::ConnectResult> TcpNetwork::establish_connection(Address address, TrafficClass traffic_class) {
-    const Result<SocketAddress> resolved = co_await resolver_.resolve(address);
+    const Result<std::vector<SocketAddress>> resolved = co_await resolver_.resolve(address);
     CO_RETURN_IF_ERROR(resolved.status());
-    Result<FileDescriptor> socket = start_connecting(*resolved);
+    Result<FileDescriptor> socket = co_await connect_to_any(reactor_, *resolved);
     CO_RETURN_IF_ERROR(socket.status());
-    co_await wait_until_writable(reactor_.get_poller(), socket->get());
-    CO_RETURN_IF_ERROR(get_connect_status(socket->get()));
     co_return make_tcp_connection(*this, std::move(*socket), traffic_class);
 }
 

@@ -12,8 +12,8 @@
 #include "format/object_keys.h"
 #include "io/system_random.h"
 #include "local/array_setup.h"
+#include "local/certificate.h"
 #include "local/process.h"
-#include "local/tls_connection.h"
 #include "local/wait.h"
 
 namespace vdarray {

@@ -6,7 +6,7 @@
 
 #include "io/reactor_thread.h"
 #include "local/object_session.h"
-#include "local/tls_connection.h"
+#include "tls/tls_connection.h"
 
 namespace vdarray {
 namespace {
@@ -50,7 +50,8 @@ public:
     }
 
     Status start() {
-        if (!options_.certificate_file.empty()) tls_ = load_tls_context(options_.certificate_file, options_.key_file);
+        if (!options_.certificate_file.empty())
+            tls_ = load_tls_server_context(options_.certificate_file, options_.key_file);
         RETURN_IF_ERROR(tls_.status());
         do {
             ReactorThreadOptions thread_options{fmt::format("objects-{}", workers_.size())};

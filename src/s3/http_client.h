@@ -5,7 +5,7 @@
 
 #include "common/buffer.h"
 #include "common/status.h"
-#include "io/task.h"
+#include "io/network.h"
 
 namespace vdarray {
 
@@ -32,7 +32,6 @@ class HttpClient {
 public:
     static constexpr size_t kMaxConnectionCount = 256;  // The caller has at most this many requests in flight.
     static constexpr size_t kMaxResponseSize = kGiB;
-    static constexpr Duration kConnectTimeout = 3s;
 
     virtual ~HttpClient() = default;
 
@@ -42,8 +41,6 @@ public:
     virtual Task<Result<HttpResponse>> send_request(HttpRequest request) = 0;
 };
 
-inline Status make_inactivity_error(Duration timeout) {
-    return make_error(StatusCode::kUnavailable, "no bytes were transferred for {} ms", timeout / 1ms);
-}
+Result<std::unique_ptr<HttpClient>> make_http_client(Network& network, const Config::ObjectStore& config);
 
 }  // namespace vdarray

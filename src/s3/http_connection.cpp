@@ -85,7 +85,9 @@ void HttpConnection::complete_response() {
 
 void HttpConnection::close(const Status& reason) {
     connection_.reset();
-    if (response_) std::exchange(response_, std::nullopt)->set_value(absl::UnavailableError(reason.message()));
+    if (!response_) return;
+    const bool is_permanent = absl::IsFailedPrecondition(reason);
+    std::exchange(response_, std::nullopt)->set_value(is_permanent ? reason : absl::UnavailableError(reason.message()));
 }
 
 }  // namespace vdarray

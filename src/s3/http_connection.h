@@ -9,7 +9,7 @@
 
 namespace vdarray {
 
-// One HTTP/1.1 client connection, with at most one request in flight. Bodies are not copied in user space.
+// One HTTP/1.1 client connection, with at most one request in flight. It does not copy bodies.
 class HttpConnection final : private ConnectionHandler {
 public:
     explicit HttpConnection(std::unique_ptr<Connection> connection);

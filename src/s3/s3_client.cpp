@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/strip.h>
+#include <curl/curl.h>
 #include <spdlog/spdlog.h>
 
 #include <set>
@@ -14,9 +15,8 @@
 #include "io/retry.h"
 #include "io/system_random.h"
 #include "s3/credentials.h"
-#include "s3/curl_driver.h"
 #include "s3/deletion_batcher.h"
-#include "s3/plain_http_client.h"
+#include "s3/http_client.h"
 #include "s3/request_signature.h"
 #include "s3/s3_response.h"
 #include "s3/url_encoding.h"
@@ -42,24 +42,10 @@ struct MethodMetrics {
     prometheus::Counter& bytes;
 };
 
-// These are the variables that libcurl reads for an http:// URL. A proxy cannot reach this machine's loopback
-// interface.
-bool may_use_proxy(const std::string& endpoint) {
-    const auto is_set = [](const char* name) { return std::getenv(name) != nullptr; };
-    return !endpoint.starts_with("http://127.") &&
-           std::ranges::any_of(std::array{"http_proxy", "all_proxy", "ALL_PROXY"}, is_set);
-}
-
-std::unique_ptr<HttpClient> make_http_client(Reactor& reactor, const Config::ObjectStore& config) {
-    std::unique_ptr<HttpClient> client;
-    if (!may_use_proxy(config.endpoint)) client = make_plain_http_client(reactor.get_network(), config);
-    return client ? std::move(client) : std::make_unique<CurlDriver>(reactor, config);
-}
-
 class S3Client final : public ObjectStore {
 public:
-    S3Client(Reactor& reactor, const Config::ObjectStore& config, S3Credentials credentials,
-             Duration credentials_reload_interval, Metrics& metrics)
+    S3Client(Reactor& reactor, const Config::ObjectStore& config, std::unique_ptr<HttpClient> http_client,
+             S3Credentials credentials, Duration credentials_reload_interval, Metrics& metrics)
         : reactor_(reactor),
           config_(config),
           bucket_url_(std::string(absl::StripSuffix(config.endpoint, "/")) + '/' + config.bucket),
@@ -67,7 +53,7 @@ public:
           credentials_reload_interval_(credentials_reload_interval),
           credentials_time_(reactor.get_time()),
           registry_(metrics),
-          http_client_(make_http_client(reactor, config_)),
+          http_client_(std::move(http_client)),
           deletions_(reactor, bucket_url_, [this](HttpRequest request) { return run_deletion(std::move(request)); }),
           requests_(reactor) {
         for (const ObjectOperation operation : kObjectOperations)
@@ -284,7 +270,10 @@ Result<std::unique_ptr<ObjectStore>> make_s3_client(Reactor& reactor, const Conf
     RETURN_IF_ERROR(validate_object_store(config));
     Result<S3Credentials> credentials = load_s3_credentials(config.credentials_file);
     RETURN_IF_ERROR(credentials.status());
-    return std::make_unique<S3Client>(reactor, config, std::move(*credentials), credentials_reload_interval, metrics);
+    Result<std::unique_ptr<HttpClient>> http_client = make_http_client(reactor.get_network(), config);
+    RETURN_IF_ERROR(http_client.status());
+    return std::make_unique<S3Client>(reactor, config, *std::move(http_client), std::move(*credentials),
+                                      credentials_reload_interval, metrics);
 }
 
 Status check_bucket_access(const Config::ObjectStore& config) {

@@ -1,5 +1,6 @@
 #include "io/name_resolver.h"
 
+#include "io/tcp_network.h"
 #include "support/system_test.h"
 
 namespace vdarray {
@@ -13,7 +14,7 @@ TEST_F(NameResolverTest, ASlowLookupServesTheRetriesOfCallersThatTimedOut) {
     NameResolver resolver([&, is_answered = answer.get_future().share()](const Address& address) {
         ++lookup_count;
         is_answered.wait();
-        return resolve_address({"127.0.0.1", address.port}, NameLookup::kNumericOnly);
+        return resolve_addresses({"127.0.0.1", address.port}, NameLookup::kNumericOnly);
     });
     const Address address{"drive-00", 7500};
     for (int attempt = 0; attempt < 3; ++attempt) {
@@ -22,6 +23,14 @@ TEST_F(NameResolverTest, ASlowLookupServesTheRetriesOfCallersThatTimedOut) {
     answer.set_value();
     EXPECT_TRUE(wait_for_result(resolver.resolve(address)).ok());
     EXPECT_EQ(lookup_count, 1);
+}
+
+TEST_F(NameResolverTest, ConnectionSkipsAnAddressThatRefusesIt) {
+    const FileDescriptor listener = open_listening_socket({"127.0.0.1", 0}).value();
+    const Address address = get_local_socket_address(listener.get());
+    const std::vector addresses{*resolve_address(find_unused_address(), NameLookup::kNumericOnly),
+                                *resolve_address(address, NameLookup::kNumericOnly)};
+    EXPECT_EQ(get_peer_socket_address(wait_for_result(connect_to_any(*reactor, addresses)).value().get()), address);
 }
 
 }  // namespace

@@ -5,11 +5,12 @@
 
 #include "common/bytes.h"
 #include "io/object_listing.h"
+#include "io/object_store_pool.h"
 #include "io/object_store_proxy.h"
 #include "io/reactor_thread.h"
+#include "local/certificate.h"
 #include "local/object_server.h"
-#include "local/tls_connection.h"
-#include "s3/plain_http_client.h"
+#include "s3/http_client.h"
 #include "s3/url_encoding.h"
 #include "support/system_test.h"
 #include "support/test_data.h"
@@ -21,15 +22,7 @@ using testing::ElementsAre;
 using testing::FieldsAre;
 using testing::HasSubstr;
 
-// With a proxy variable, libcurl makes the requests to "localhost", as it does for HTTPS. It bypasses the proxy.
-std::string prepare_endpoint(const std::string& host, uint16_t port) {
-    const std::string endpoint = fmt::format("http://{}:{}/", host, port);
-    ::setenv("http_proxy", endpoint.c_str(), 1);
-    ::setenv("no_proxy", "*", 1);
-    return endpoint;
-}
-
-// The parameter is the host of the endpoint, which selects the HTTP client.
+// The parameter is the scheme of the endpoint.
 class S3ClientTest : public ReactorFixture, public testing::WithParamInterface<std::string> {
 protected:
     void restart_server(const Config::Injection& injection = {}) {
@@ -41,11 +34,15 @@ protected:
                                       {},
                                       injection,
                                       {},
-                                      config.ca_file,
+                                      GetParam() == "https" ? certificate_path : "",
                                       directory.get_path("key")})
                      .value();
     }
-    void SetUp() override { restart_server(); }
+    void replace_certificate(const std::string& host) {
+        ASSERT_EQ(create_certificate(host, certificate_path, directory.get_path("key")), Status());
+        restart_server();
+    }
+    void SetUp() override { replace_certificate(address.host); }
     void put_object(const std::string& key, const Buffer& body) {
         ASSERT_EQ(wait_for_result(client->put_object(key, body)), Status());
     }
@@ -57,27 +54,28 @@ protected:
     }
     // Returns the HTTP status code.
     int set_denials(std::string_view rules) {
-        const auto http_client = make_plain_http_client(reactor->get_network(), config);
+        const auto http_client = make_http_client(reactor->get_network(), config).value();
         const HttpRequest request{"PUT", config.endpoint + "?denials", {}, Buffer::copy_from(get_text_bytes(rules))};
         return wait_for_result(http_client->send_request(request)).value().status_code;
     }
 
     const TemporaryDirectory directory;
+    const std::string certificate_path = directory.get_path("certificate");
     const Address address = find_unused_address();
     const Buffer data = make_random_buffer(kMiB + 100, 1);
-    Config::ObjectStore config{.endpoint = prepare_endpoint(GetParam(), address.port), .bucket = "bucket"};
+    Config::ObjectStore config{.endpoint = fmt::format("{}://{}:{}/", GetParam(), address.host, address.port),
+                               .bucket = "bucket",
+                               .ca_file = certificate_path};
     Metrics metrics;
     std::unique_ptr<ObjectServer> server;
     std::unique_ptr<ObjectStore> client = make_s3_client(*reactor, config, metrics).value();
 };
 
-TEST_P(S3ClientTest, StandInServesHttpsAndStallsRequests) {
-    config.endpoint = fmt::format("https://{}:{}", address.host, address.port);
-    config.ca_file = directory.get_path("certificate");
-    ASSERT_EQ(create_certificate(address.host, config.ca_file, directory.get_path("key")), Status());
+class PlainS3ClientTest : public S3ClientTest {};
+class TlsS3ClientTest : public S3ClientTest {};
+
+TEST_P(S3ClientTest, StandInStallsRequests) {
     restart_server({.object_stall_probability = 1, .object_stall_duration = 50ms});
-    EXPECT_FALSE(get_object("plain-http").ok());
-    client = make_s3_client(*reactor, config, metrics).value();
     const auto start = std::chrono::steady_clock::now();
     put_object("key", data);
     expect_object("key", data);
@@ -189,7 +187,7 @@ TEST_P(S3ClientTest, WaitingForAConnectionDoesNotCountTowardTheTimeout) {
 }
 
 // The upload fits in the client's send buffer, so only TCP sees its progress.
-TEST_P(S3ClientTest, SlowTransferOutlastsTheTimeoutInBothDirections) {
+TEST_P(PlainS3ClientTest, SlowTransferOutlastsTheTimeoutInBothDirections) {
     server.reset();
     const FileDescriptor listener = open_listening_socket(address).value();
     constexpr int kStepSize = 32 * kKiB;
@@ -292,7 +290,49 @@ TEST_P(S3ClientTest, StartUpCheckNamesAnInvalidSetting) {
     EXPECT_THAT(get_message(check_bucket_access(config)), HasSubstr("object_store.endpoint"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Clients, S3ClientTest, testing::Values("127.0.0.1", "localhost"));
+TEST_P(TlsS3ClientTest, CertificateMustBeTrustedAndNameTheHost) {
+    const auto expect_refusal = [&](const char* reason) {
+        EXPECT_THAT(get_message(check_bucket_access(config)), AllOf(HasSubstr("ca_file"), HasSubstr(reason)));
+    };
+    ::setenv("no_proxy", "localhost", 1);
+    replace_certificate("localhost");
+    expect_refusal("IP address mismatch");
+    config.endpoint = fmt::format("https://localhost:{}", address.port);
+    EXPECT_EQ(wait_for_result(make_s3_client(*reactor, config, metrics).value()->put_object("a", data)), Status());
+    replace_certificate("other.test");
+    expect_refusal("hostname mismatch");
+    replace_certificate("localhost");
+    config.ca_file = "";
+    EXPECT_THAT(get_message(wait_for_result(make_s3_client(*reactor, config, metrics).value()->put_object("a", data))),
+                HasSubstr("self-signed certificate"));
+    config.ca_file = directory.get_path("absent");
+    expect_refusal("cannot load");
+}
+
+TEST_P(TlsS3ClientTest, PlainRequestFails) {
+    config.endpoint = fmt::format("http://{}:{}", address.host, address.port);
+    client = make_s3_client(*reactor, config, metrics).value();
+    EXPECT_TRUE(absl::IsUnavailable(get_object("a").status()));
+}
+
+TEST_P(TlsS3ClientTest, PoolUsesItsHelperOnlyInBursts) {
+    Metrics helper_metrics;
+    const prometheus::Counter& helper_bytes =
+        helper_metrics.get_counter("object_store_put_bytes_total", "Body bytes of successful PUT requests.");
+    std::vector<std::unique_ptr<ObjectStore>> helpers;
+    helpers.push_back(make_s3_client(*reactor, config, helper_metrics).value());
+    const auto pool = make_object_store_pool(*reactor, *client, std::move(helpers), 3);
+    for (const auto& [count, expected_helper_count] : {std::pair(3, 0), {10, 5}, {3, 5}}) {
+        std::vector<Future<Status>> puts;
+        while (std::ssize(puts) < count) puts.push_back(pool->put_object("a", data));
+        EXPECT_THAT(wait_for_result(await_all(std::move(puts))), testing::Each(Status()));
+        EXPECT_EQ(helper_bytes.Value(), expected_helper_count * data.size());
+    }
+}
+
+INSTANTIATE_TEST_SUITE_P(Schemes, S3ClientTest, testing::Values("http", "https"));
+INSTANTIATE_TEST_SUITE_P(Schemes, PlainS3ClientTest, testing::Values("http"));
+INSTANTIATE_TEST_SUITE_P(Schemes, TlsS3ClientTest, testing::Values("https"));
 
 }  // namespace
 }  // namespace vdarray
