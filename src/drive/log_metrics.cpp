@@ -9,8 +9,8 @@
 namespace vdarray {
 namespace {
 
-constexpr std::array kLatencyBoundaries{50e-6,  100e-6, 200e-6, 250e-6, 300e-6, 400e-6, 500e-6,
-                                        750e-6, 1e-3,   2.5e-3, 10e-3,  100e-3, 1.0};
+constexpr std::array kLatencyBoundaries{50e-6,   100e-6, 200e-6, 250e-6, 300e-6, 400e-6, 500e-6, 600e-6, 750e-6, 1e-3,
+                                        1.25e-3, 1.5e-3, 2e-3,   2.5e-3, 3.5e-3, 5e-3,   10e-3,  100e-3, 1.0};
 
 }  // namespace
 
