@@ -79,6 +79,10 @@ void warn_if_file_system_is_small(const std::string& directory, uint64_t data_ca
         inject_disk_latency(get_value_or_refuse(open_file_disk(log_reactor, drive.log_path, log_size)), log_reactor,
                             foreground.runtime.random, config.injection, drive.name);
     const FileDescriptor directory_lock = get_value_or_exit(lock_data_directory(drive.data_directory));
+    if (const Status status = create_blank_slot_file(drive.data_directory, config.preallocation.local_disk);
+        !status.ok()) {
+        exit_with_error(status);
+    }
     const std::unique_ptr<SlotDisk> local_disk =
         make_slot_disk(background.thread->get_reactor(), drive.data_directory, config.preallocation.local_disk);
     const std::unique_ptr<LocalDiskReader> foreground_reader = local_disk->make_reader(log_reactor);

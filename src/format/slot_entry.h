@@ -54,6 +54,8 @@ constexpr Extent get_data_area(size_t region_index) {
     return {region_index * kSlotRegionSize + kRegionTableSize, kSlotRegionSize - kRegionTableSize};
 }
 
+// A preallocated slot file has this name until its drive knows its array.
+constexpr const char* kBlankSlotFileName = "blank-slots";
 // "ARRAY-slots-DRIVE"
 std::string format_slot_file_name(ArrayId array_id, uint16_t drive);
 // Only the array id and the drive of the result are set.

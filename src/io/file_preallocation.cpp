@@ -40,10 +40,8 @@ Status allocate_blocks(const FileDescriptor& file, uint64_t size) {
 
 }  // namespace
 
-Status preallocate_file(const FileDescriptor& file, uint64_t old_size, uint64_t new_size, bool is_memory_backed) {
-    Status status = is_memory_backed ? populate_pages(file, new_size) : allocate_blocks(file, new_size);
-    if (!status.ok()) std::ignore = ::ftruncate(file.get(), old_size);
-    return status;
+Status preallocate_file(const FileDescriptor& file, uint64_t size, bool is_memory_backed) {
+    return is_memory_backed ? populate_pages(file, size) : allocate_blocks(file, size);
 }
 
 }  // namespace vdarray

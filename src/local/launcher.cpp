@@ -185,8 +185,8 @@ void remove_strip_files(const fs::path& directory) {
     if (!fs::is_directory(directory)) return;
     for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
         const std::string name = entry.path().filename();
-        if (entry.is_regular_file() &&
-            (parse_slot_file_name(name) || parse_file_name(name) || name.starts_with(kTemporaryStripFilePrefix))) {
+        if (entry.is_regular_file() && (name == kBlankSlotFileName || parse_slot_file_name(name) ||
+                                        parse_file_name(name) || name.starts_with(kTemporaryStripFilePrefix))) {
             fs::remove(entry.path());
         }
     }

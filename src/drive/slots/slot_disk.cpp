@@ -1,8 +1,11 @@
 #include "drive/slots/slot_disk.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "common/files.h"
 #include "drive/slots/strip_file_import.h"
+#include "io/file_preallocation.h"
 #include "io/ring.h"
 
 namespace vdarray {
@@ -104,9 +107,7 @@ private:
 
     Task<Result<std::shared_ptr<SlotFile>>> open_file(std::string path) {
         CO_RETURN_IF_ERROR((co_await import_.scan_directory(owner_)).status());
-        // Strip files occupy the space that preallocation would take.
-        const uint64_t initial_size = import_.has_files() ? 0 : preallocated_size_;
-        co_return co_await SlotFile::open(reactor_, std::move(path), initial_size, preallocated_size_);
+        co_return co_await SlotFile::open(reactor_, std::move(path), preallocated_size_);
     }
 
     Task<> maintain_until_stale(SlotFile& file) {
@@ -165,6 +166,24 @@ private:
 };
 
 }  // namespace
+
+Status create_blank_slot_file(const std::string& directory, uint64_t size) {
+    if (size == 0) return {};
+    RETURN_IF_ERROR(create_private_directory(directory));
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+        const std::string name = entry->path().filename();
+        if (parse_slot_file_name(name) || parse_file_name(name)) return {};
+        if (name.starts_with(kTemporaryStripFilePrefix)) std::filesystem::remove(entry->path(), error);
+    }
+    const std::string path = directory + '/' + kBlankSlotFileName;
+    const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+    if (!file.is_valid()) return make_system_error(errno, "cannot create {}", path);
+    const Status status = preallocate_file(file, size, is_memory_backed(directory));
+    if (status.ok()) return {};
+    std::filesystem::remove(path, error);
+    return make_error(status.code(), "preallocation.local_disk failed in {}: {}", directory, get_message(status));
+}
 
 std::unique_ptr<SlotDisk> make_slot_disk(Reactor& reactor, const std::string& directory, uint64_t preallocated_size) {
     return std::make_unique<DirectoryDisk>(reactor, directory, preallocated_size);

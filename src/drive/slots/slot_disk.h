@@ -12,7 +12,11 @@ public:
     virtual std::unique_ptr<LocalDiskReader> make_reader(Reactor& reactor) = 0;
 };
 
-// The slot file takes `preallocated_size` bytes when it is opened, and keeps them.
+// Preallocates `size` bytes for a later SlotDisk, unless `directory` has a slot file or strip files. Blocks. On tmpfs
+// it stalls the other threads of the process too, so it must precede service.
+Status create_blank_slot_file(const std::string& directory, uint64_t size);
+
+// The slot file never returns its first `preallocated_size` bytes to the file system.
 std::unique_ptr<SlotDisk> make_slot_disk(Reactor& reactor, const std::string& directory, uint64_t preallocated_size);
 
 }  // namespace vdarray

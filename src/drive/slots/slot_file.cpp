@@ -1,12 +1,10 @@
 #include "drive/slots/slot_file.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 
 #include "common/files.h"
 #include "drive/slots/read_plan.h"
 #include "io/blocking_call.h"
-#include "io/file_preallocation.h"
 
 namespace vdarray {
 namespace {
@@ -29,20 +27,21 @@ SlotFile::SlotFile(Reactor& reactor, std::string path, const Handle& handle)
       handle_(handle),
       file_(reactor, handle.descriptor, !handle.is_direct) {}
 
-Task<Result<std::shared_ptr<SlotFile>>> SlotFile::open(Reactor& reactor, std::string path, uint64_t initial_size,
-                                                       uint64_t retained_size) {
-    const Result<Handle> handle = co_await wait_for_blocking_call(
-        start_blocking_call([path, initial_size] { return open_handle(path, initial_size); }));
+Task<Result<std::shared_ptr<SlotFile>>> SlotFile::open(Reactor& reactor, std::string path, uint64_t retained_size) {
+    const Result<Handle> handle =
+        co_await wait_for_blocking_call(start_blocking_call([path] { return open_handle(path); }));
     CO_RETURN_IF_ERROR(handle.status());
     const std::shared_ptr<SlotFile> file(new SlotFile(reactor, std::move(path), *handle));
     CO_RETURN_IF_ERROR(co_await file->load_table(round_up(retained_size, kBlockSize)));
     co_return file;
 }
 
-Result<SlotFile::Handle> SlotFile::open_handle(const std::string& path, uint64_t initial_size) {
+Result<SlotFile::Handle> SlotFile::open_handle(const std::string& path) {
     const std::string directory = std::filesystem::absolute(path).parent_path();
     RETURN_IF_ERROR(create_private_directory(directory));
     const bool is_direct = !is_memory_backed(directory);
+    const std::string blank_path = directory + '/' + kBlankSlotFileName;
+    ::renameat2(AT_FDCWD, blank_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE);
     // An update of the access time would make a read wait for the file system's journal.
     const int flags = O_RDWR | O_CREAT | O_CLOEXEC | O_NOATIME | (is_direct ? O_DIRECT : 0);
     FileDescriptor descriptor(::open(path.c_str(), flags, 0600));
@@ -50,12 +49,7 @@ Result<SlotFile::Handle> SlotFile::open_handle(const std::string& path, uint64_t
     if (!descriptor.is_valid() || ::fstat(descriptor.get(), &status) != 0) {
         return make_system_error(errno, "cannot open {}{}", path, is_direct ? " with O_DIRECT" : "");
     }
-    uint64_t size = status.st_size;
-    if (size < initial_size) {
-        const Status error = preallocate_file(descriptor, size, initial_size, !is_direct);
-        if (error.ok()) size = initial_size;
-        if (!error.ok()) spdlog::warn("ignoring preallocation.local_disk for {}: {}", path, get_message(error));
-    }
+    const uint64_t size = status.st_size;
     // sync_writes does not cover the file's name.
     const FileDescriptor parent(::open(directory.c_str(), O_RDONLY | O_CLOEXEC));
     if (::fsync(parent.get()) != 0) return make_system_error(errno, "cannot sync {}", directory);

@@ -14,10 +14,9 @@ Task<std::unique_lock<std::mutex>> lock_without_blocking(std::mutex& mutex);
 // cancelled unless it is destroyed too.
 class SlotFile {
 public:
-    // Creates the file and its directory if they are missing, and extends the file to `initial_size`. Never returns
+    // If the file is missing, takes the blank slot file of its directory, or else creates both. Never returns
     // space below `retained_size` to the file system.
-    static Task<Result<std::shared_ptr<SlotFile>>> open(Reactor& reactor, std::string path, uint64_t initial_size,
-                                                        uint64_t retained_size);
+    static Task<Result<std::shared_ptr<SlotFile>>> open(Reactor& reactor, std::string path, uint64_t retained_size);
 
     // See LocalDisk for these four. `reactor` is the caller's.
     Task<Result<Buffer>> read_strip(Reactor& reactor, StripKey key, std::span<const ByteRange> ranges);
@@ -49,7 +48,7 @@ private:
 
     SlotFile(Reactor& reactor, std::string path, const Handle& handle);
 
-    static Result<Handle> open_handle(const std::string& path, uint64_t initial_size);
+    static Result<Handle> open_handle(const std::string& path);
     Task<Status> load_table(uint64_t retained_size);
     Task<Result<Buffer>> read_region_table(size_t region_index);
     Task<SlotTable::Slots> find_slots(StripKey key);

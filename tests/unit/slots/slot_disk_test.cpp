@@ -40,6 +40,7 @@ Buffer make_strip(uint64_t number, size_t size) {
 class SlotDiskTest : public ReactorFixture, public testing::WithParamInterface<std::string> {
 protected:
     void open_disk(uint64_t preallocated_size = 0, ArrayId array_id = kArrayId) {
+        ASSERT_EQ(create_blank_slot_file(directory, preallocated_size), Status());
         disk = make_slot_disk(*reactor, directory, preallocated_size);
         disk->set_owner(array_id, kDrive);
         std::ignore = wait_for_result(disk->list_strips());
