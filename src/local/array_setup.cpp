@@ -56,6 +56,11 @@ Task<Result<ArrayId>> check_bucket_and_create_array(Runtime runtime, const Confi
     co_return co_await create_array(runtime, config);
 }
 
+Task<Result<bool>> await_completion(Task<> task) {
+    co_await std::move(task);
+    co_return true;
+}
+
 }  // namespace
 
 Result<Config> load_node_config(const std::filesystem::path& path) {
@@ -69,10 +74,9 @@ Result<Config> load_node_config(const std::filesystem::path& path) {
 
 void run_announce_refusal(const Config& config, size_t drive, const Status& cause) {
     const auto directory = std::make_shared<NodeDirectory>(config, ProcessRole::kDrive, drive, 0);
-    const auto announce = [&](Runtime runtime) -> Task<Result<bool>> {
+    const auto announce = [&](Runtime runtime) {
         runtime.directory = directory.get();
-        co_await announce_refusal(runtime, cause);
-        co_return true;
+        return await_completion(announce_refusal(runtime, cause));
     };
     run_with_runtime<bool>(config, announce).IgnoreError();
 }
