@@ -6,6 +6,7 @@ namespace vdarray {
 namespace {
 
 constexpr uint64_t kSustainedIterationCount = 256;
+constexpr Duration kDecayInterval = 50ms;
 
 }  // namespace
 
@@ -26,9 +27,9 @@ void PollingPolicy::finish_iteration(Instant start_time, bool has_event) {
     const bool was_idle = !has_event || !is_polling();
     if (was_idle && start_time - last_event_time_ >= get_idle_limit()) busy_iteration_count_ = 0;
     if (has_event) {
-        // The heartbeats of many peers leave no gap of the idle limit, so a series of gaps also ends a sustained load.
-        if (start_time - last_event_time_ >= options_.poll_duration) {
-            busy_iteration_count_ = std::min(busy_iteration_count_ / 4, kSustainedIterationCount);
+        // The heartbeats of many peers leave no gap of the idle limit, so the count also decays.
+        if (start_time.time_since_epoch() / kDecayInterval != last_event_time_.time_since_epoch() / kDecayInterval) {
+            busy_iteration_count_ = std::min(busy_iteration_count_ / 2, 4 * kSustainedIterationCount);
         }
         last_event_time_ = start_time;
         ++busy_iteration_count_;

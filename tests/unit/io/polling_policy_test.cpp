@@ -32,12 +32,19 @@ TEST_F(PollingPolicyTest, SustainedLoadPollsThroughAStallButNotFromOneHeartbeatT
 
 TEST_F(PollingPolicyTest, StaggeredHeartbeatsDoNotProlongASustainedLoad) {
     run_iterations(100'000, 10us, true);
-    for (int peer = 0; peer < 3; ++peer) {
+    for (int peer = 0; peer < 35; ++peer) {
         run_iterations(7, 1ms, false);
         run_iterations(4, 10us, true);
     }
     run_iterations(1, 1ms, false);
     EXPECT_FALSE(policy.is_polling());
+}
+
+TEST_F(PollingPolicyTest, LongIterationsDoNotEndASustainedLoad) {
+    run_iterations(100'000, 10us, true);
+    run_iterations(30, 2ms, true);
+    run_iterations(5, 1ms, false);
+    EXPECT_TRUE(policy.is_polling());
 }
 
 }  // namespace
