@@ -37,6 +37,19 @@ def draw_curve(results: list[dict[str, str]]) -> Any:
     return figure
 
 
+def draw_log_latency(results: list[dict[str, str]]) -> Any:
+    """Draws the results of the log-latency-* scenarios."""
+    figure = Figure(figsize=(8, 4), layout="constrained")
+    axes = figure.subplots()
+    runs = [result for result in results if result["scenario"].startswith("log-latency-")]
+    for column, color in (("p50", "C2"), ("p99", "C0")):
+        points = sorted((int(run["scenario"].rpartition("-")[2]), int(run[column]) / 1000) for run in runs)
+        axes.plot(*zip(*points), ".-", color=color, label=column)
+    configure_latency_axis(axes)
+    axes.set(xlabel="minimum latency of the log device, us", xlim=0, yscale="linear", ylim=0)
+    return figure
+
+
 def parse_series(text: str) -> list[float]:
     return [float(value) for value in text.split(",")]
 
@@ -63,7 +76,7 @@ def draw_timelines(results: list[dict[str, str]]) -> Any:
 
 
 def main() -> None:
-    plots = {"curve": draw_curve, "timeline": draw_timelines}
+    plots = {"curve": draw_curve, "log-latency": draw_log_latency, "timeline": draw_timelines}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kind", choices=plots)
     parser.add_argument("inputs", nargs="+", type=Path, help="text files; lines that are not results are ignored")

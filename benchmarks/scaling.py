@@ -100,6 +100,13 @@ SCENARIOS = {
         for count in (28, 56)
     },
     **{f"drive-bound-{count}": define_drive_bound_peak(count) for count in (14, 28, 56)},
+    **{
+        f"log-latency-{latency}": define_steady_state(
+            f"fill-53 with a log device of {latency} us",
+            Setup(up_arguments=[f"--set=injection.log_latency={latency}us"]),
+        )
+        for latency in (100, 200, 300, 400, 500, 700, 1000)
+    },
     "400-hosts": Scenario("NVMe hosts with 64 CPUs connect, 25 at a time, until some are refused", measure_hosts),
     "cold-map": Scenario("70% reads with a block map as cold as at 120 TB", measure_cold_map),
 }
