@@ -1,4 +1,5 @@
 #include "format/strip.h"
+#include "common/knobs.h"
 
 #include <cstring>
 
@@ -56,7 +57,8 @@ bool is_valid_strip(ByteSpan strip, const StripKey& key) {
     const ByteSpan payload = strip.first(strip.size() - kStripTrailerSize);
     StripTrailer trailer;
     std::memcpy(&trailer, &strip[payload.size()], sizeof(trailer));
-    return trailer == make_trailer(key, payload.size(), compute_crc32c(payload));
+    uint32_t c = 0; for (size_t o = 0; o < payload.size(); o += 65536) { c = compute_crc32c(payload.subspan(o, std::min<size_t>(65536, payload.size() - o)), c); yield_if_due(8); }
+    return trailer == make_trailer(key, payload.size(), c);
 }
 
 SegmentKeys get_segment_keys(ArrayId array_id, size_t group, ShardId shard, SegmentId segment) {

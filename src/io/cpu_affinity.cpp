@@ -1,4 +1,5 @@
 #include "io/cpu_affinity.h"
+#include "common/knobs.h"
 
 #include <pthread.h>
 #include <sched.h>
@@ -28,6 +29,7 @@ void pin_current_thread(const std::vector<int>& cpus, std::string_view descripti
 void configure_current_thread(const std::string& name, const std::vector<int>& cpus) {
     constexpr size_t kMaxThreadNameLength = 15;
     ::pthread_setname_np(::pthread_self(), name.substr(0, kMaxThreadNameLength).c_str());
+    thread_role = name.starts_with("worker") ? 1 : name == "network" ? 2 : name == "log" ? 3 : name.starts_with("bench") ? 4 : 0;
     pin_current_thread(cpus, "thread " + name);
 }
 

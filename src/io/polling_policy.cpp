@@ -1,4 +1,5 @@
 #include "io/polling_policy.h"
+#include "common/knobs.h"
 
 #include <sched.h>
 
@@ -33,7 +34,19 @@ void PollingPolicy::finish_iteration(Instant start_time, bool has_event) {
         last_event_time_ = start_time;
         ++busy_iteration_count_;
     }
-    if (!has_event && is_polling() && options_.yield_when_idle) ::sched_yield();
+    if (!is_polling()) return;
+    static thread_local Instant last, last_yield; static thread_local int64_t busy; static thread_local bool had_event;
+    Instant t = std::chrono::steady_clock::now();
+    if ((has_event || had_event) && t - last < 5ms) busy += (t - last).count();
+    if (busy > 2000000) get_knobs()[128 + thread_role * 8] += std::exchange(busy, 0);
+    had_event = has_event;
+    if (has_event ? knob(5) > 0 && t - last_yield > knob(5) * 1us : (options_.yield_when_idle || knob(4) != 0) && start_time - last_event_time_ >= knob(6) * 1us) {
+        ::sched_yield();
+        const Instant u = std::chrono::steady_clock::now();
+        if (u - t > 150us) get_knobs()[129 + thread_role * 8] += (u - t).count();
+        last_yield = t = u;
+    }
+    last = t;
 }
 
 }  // namespace vdarray

@@ -1,4 +1,5 @@
 #include "io/reactor.h"
+#include "common/knobs.h"
 
 #include "io/descriptor_poller.h"
 #include "io/network_thread.h"
@@ -50,7 +51,7 @@ Ring& Reactor::select_ring(TrafficClass traffic_class) {
 Ring& Reactor::select_send_ring(Ring& home_ring) {
     if (&home_ring == ring_.get()) return home_ring;
     const bool has_single_thread = network_threads_.size() == 1;
-    const size_t min_difference = has_single_thread ? 3 : 4;
+    const size_t min_difference = knob(12) ? knob(12) : has_single_thread ? 3 : 4;
     Ring& idlest_ring =
         *std::ranges::min(std::span(rings_).subspan(has_single_thread ? 0 : 1), {}, &Ring::get_pending_send_count);
     const size_t difference = home_ring.get_pending_send_count() - idlest_ring.get_pending_send_count();
@@ -121,22 +122,23 @@ void Reactor::dispatch_events() {
     for (Ring* ring : rings_) has_event |= ring->dispatch_completions();
     posted_.consume_all([&](Callback<>& callback) {
         callback();
-        has_event = true;
+ yield_if_due(2);       has_event = true;
     });
     // A result that has arrived takes effect before its timeout can fire.
     run_deferred();
     while (Callback<> callback = timers_.take_due_callback()) {
         callback();
-        has_event = true;
+ yield_if_due(3);       has_event = true;
     }
     run_deferred();
+    yield_if_due(4);
     polling_.finish_iteration(now, has_event);
 }
 
 void Reactor::run_deferred() {
     while (!deferred_.empty()) {
         deferred_.swap(running_deferred_);
-        for (Callback<>& callback : running_deferred_) std::exchange(callback, nullptr)();
+        for (Callback<>& callback : running_deferred_) { std::exchange(callback, nullptr)(); yield_if_due(1); }
         running_deferred_.clear();
     }
 }

@@ -1,4 +1,5 @@
 #include "io/ring.h"
+#include "common/knobs.h"
 
 #include <poll.h>
 
@@ -181,6 +182,7 @@ void Ring::enter_kernel(unsigned min_completion_count, std::optional<Duration> t
     check_enter_result(io_uring_enter2(ring_.ring_fd, tail - head, min_completion_count,
                                        IORING_ENTER_GETEVENTS | IORING_ENTER_EXT_ARG,
                                        reinterpret_cast<sigset_t*>(&argument), sizeof(argument)));
+    if (min_completion_count > 0 && is_on_shared_cpu()) { sched_yield(); restart_step(); } else yield_if_due(5);
 }
 
 void Ring::disable_overdue_entries(unsigned head, unsigned tail) const {
@@ -203,6 +205,7 @@ bool Ring::dispatch_completions() {
     const unsigned count = io_uring_cq_ready(&ring_);
     for (unsigned index = 0; index < count; ++index) {
         dispatch_completion(ring_.cq.cqes[(head + index) % kCompletionEntryCount]);
+        yield_if_due(6);
     }
     io_uring_cq_advance(&ring_, count);
     return count > 0;

@@ -1,4 +1,5 @@
 #include "io/tcp_connection.h"
+#include "common/knobs.h"
 
 #include <poll.h>
 
@@ -14,6 +15,7 @@ constexpr size_t kMaxBulkHeaderReceiveSize = 16 * kKiB;
 
 // The kernel copies the bytes during the reactor's system call, which delays all its other connections.
 size_t get_send_size_limit(TrafficClass traffic_class) {
+    if (is_on_shared_cpu()) return knob(3) * kKiB;
     return traffic_class == TrafficClass::kBulk ? 2 * kMiB : 256 * kKiB;
 }
 
@@ -157,7 +159,7 @@ void TcpConnection::start_page_send() {
 
 int TcpConnection::send_queued_pages() {
     stream_.output.gather(shared_->send_vectors, get_send_size_limit(stream_.traffic_class));
-    return static_cast<int>(network_.get_page_sender().send_pages(stream_.socket.get(), shared_->send_vectors));
+    const int r = static_cast<int>(network_.get_page_sender().send_pages(stream_.socket.get(), shared_->send_vectors)); yield_if_due(7); return r;
 }
 
 void TcpConnection::start_receive() {
@@ -167,7 +169,7 @@ void TcpConnection::start_receive() {
     io_uring_sqe* entry = ring_.prepare([shared = shared_](const Ring::Completion& completion) {
         if (shared->connection != nullptr) shared->connection->complete_receive(completion);
     });
-    const size_t size = is_bulk && buffer.empty() ? kMaxBulkHeaderReceiveSize : buffer.size();
+    const size_t size = is_bulk && buffer.empty() ? kMaxBulkHeaderReceiveSize : is_on_shared_cpu() ? std::min<size_t>(buffer.size(), knob(2) * kKiB) : buffer.size();
     io_uring_prep_recv(entry, stream_.socket.get(), buffer.data(), size, 0);
     if (buffer.empty()) Ring::select_receive_buffer(entry);
     if (!is_bulk) entry->ioprio |= IORING_RECV_MULTISHOT;

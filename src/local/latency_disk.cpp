@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/knobs.h"
 #include "io/async.h"
 #include "local/latency_model.h"
 
@@ -58,7 +59,7 @@ private:
 
     Instant sample_completion_time(size_t size) {
         const Instant now = executor_.get_time();
-        Duration latency = model_.log_latency + sample_jitter(random_, model_.log_jitter);
+        Duration latency = (knob(9) ? Duration(knob(9) * 1us) : model_.log_latency) + sample_jitter(random_, model_.log_jitter);
         if (random_.generate_fraction() < model_.log_stall_probability) latency += model_.log_stall_duration;
         transfer_end_time_ = std::max(transfer_end_time_, now) + get_transfer_duration(size, model_.log_bandwidth);
         return std::max(now + latency, transfer_end_time_);

@@ -1,4 +1,5 @@
 #include "log/append_batcher.h"
+#include "common/knobs.h"
 
 #include <algorithm>
 
@@ -47,20 +48,21 @@ AppendBatcher::AppendBatcher(Executor& executor, DriveGroup& drives, Duration ba
 AppendBatcher::~AppendBatcher() { drives_.set_observer(nullptr); }
 
 void AppendBatcher::schedule_batch() {
+    if (knob(8) > 0) batch_interval_ = knob(8) * 1us;
     if (!batch_timer_.is_pending()) start_batch_timer(batch_time_ + batch_interval_);
 }
 
 void AppendBatcher::start_batch_timer(Instant earliest_time) {
     batch_deadline_ = std::max(earliest_time, executor_.get_time());
     batch_timer_.start(earliest_time, [this] {
-        was_last_batch_late_ = executor_.get_time() - batch_deadline_ > kMaxBatchLateness;
+        was_last_batch_late_ = executor_.get_time() - batch_deadline_ > (knob(11) ? Duration(knob(11) * 1us) : kMaxBatchLateness);
         send_batch();
     });
 }
 
 bool AppendBatcher::is_behind_schedule() const {
     return was_last_batch_late_ ||
-           (batch_timer_.is_pending() && executor_.get_time() - batch_deadline_ > kMaxBatchLateness);
+           (batch_timer_.is_pending() && executor_.get_time() - batch_deadline_ > (knob(11) ? Duration(knob(11) * 1us) : kMaxBatchLateness));
 }
 
 void AppendBatcher::send_batch() {

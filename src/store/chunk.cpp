@@ -1,4 +1,5 @@
 #include "store/chunk.h"
+#include "common/knobs.h"
 
 #include <algorithm>
 #include <cstring>
@@ -37,7 +38,7 @@ bool verify_chunks(const StripBatch& batch, ByteSpan bytes) {
         std::memcpy(&trailer, bytes.data() + length, kChunkTrailerSize);
         const uint32_t checksum = compute_crc32c(bytes.first(length));
         if (trailer != (checksum ^ compute_identity_checksum(batch.shard, identity))) return false;
-        batch.results[index].checksum = checksum;
+        batch.results[index].checksum = checksum; yield_if_due(9);
         bytes = bytes.subspan(length + kChunkTrailerSize);
     }
     return true;

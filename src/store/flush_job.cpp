@@ -1,4 +1,5 @@
 #include "store/flush_job.h"
+#include "common/knobs.h"
 
 #include "common/bytes.h"
 #include "store/block_codec.h"
@@ -31,6 +32,7 @@ using OptionalView = std::optional<BlockView>;
 std::vector<OptionalView> find_whole_blocks(const Memtable& memtable, std::span<const MapEntry> entries) {
     std::vector<OptionalView> views(entries.size() + 1);
     for (size_t index = 0; index < entries.size(); ++index) {
+        if (index % 64 == 0) yield_if_due(13);
         if (!entries[index].is_tombstone()) views[index] = memtable.find_whole_block(entries[index].keys.begin);
     }
     return views;
@@ -59,6 +61,7 @@ void write_entries(const FlushInput& input, std::span<MapEntry> entries, std::sp
 
 Task<FlushOutput> write_memtable(const JobContext& context, const FlushInput& input) {
     input.memtable->prefetch_records();
+    yield_if_due(14);
     KeyRange keys = kAllKeys;
     EntryList entries = input.memtable->collect_entries(keys, std::numeric_limits<size_t>::max());
     const std::vector<OptionalView> views = find_whole_blocks(*input.memtable, entries);

@@ -1,4 +1,5 @@
 #include "store/map_entry.h"
+#include "common/knobs.h"
 
 #include <algorithm>
 
@@ -16,7 +17,7 @@ EntryList overlay_pair(const EntryList& newer, EntryList older) {
         if (next != older.end() && next->keys.begin < entry.keys.begin) {
             result.push_back({.keys = {next->keys.begin, entry.keys.begin}});
         }
-        result.push_back(entry);
+        result.push_back(entry); if ((&entry - newer.data()) % 128 == 0) yield_if_due(12);
         while (next != older.end() && next->keys.end <= entry.keys.end) ++next;
         if (next != older.end()) next->keys.begin = std::max(next->keys.begin, entry.keys.end);
     }

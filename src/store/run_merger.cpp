@@ -1,4 +1,5 @@
 #include "store/run_merger.h"
+#include "common/knobs.h"
 
 #include "store/map_page.h"
 #include "store/run_writer.h"
@@ -97,7 +98,7 @@ Task<Status> RunMerger::read_next_partition(Cursor& cursor) {
     EntryList& blocks = lists.emplace_back(std::move(cursor.entries));
     blocks.clear();
     blocks.reserve((*partition)->pages.size() * kMaxPageEntryCount);
-    for (const Partition::CachedPage& page : (*partition)->cached_pages) MapPage(page.bytes).append_entries(blocks);
+    for (const Partition::CachedPage& page : (*partition)->cached_pages) { MapPage(page.bytes).append_entries(blocks); yield_if_due(11); }
     for (MapEntry& entry : blocks) entry.location.segment_index = cursor.segment_indexes[entry.location.segment_index];
     cursor.entries = overlay_entries(std::move(lists));
     co_return Status();

@@ -1,4 +1,5 @@
 #include "store/segment_packer.h"
+#include "common/knobs.h"
 
 #include <algorithm>
 
@@ -42,6 +43,7 @@ ChunkAddress SegmentPacker::append_chunk(BlockKey key, ByteSpan bytes, uint32_t 
     const uint32_t trailer = checksum ^ compute_identity_checksum(context_.reader.shard, {address, key});
     segment_->append_bytes(strip_index_, bytes);
     segment_->append_bytes(strip_index_, get_object_bytes(trailer));
+    yield_if_due(10);
     return address;
 }
 
