@@ -5,17 +5,14 @@ import time
 from collections.abc import Callable, Iterator
 
 from bench_session import BenchOptions, Json
-from bucket import Bucket
 from local_array import LocalArray, is_healthy
 from results import Result, compute_p99_ratios
 from scenario import EventLog, Request, Scenario
-from testbed import GIB, MIB, Setup
+from testbed import MIB, Setup
 
 DRIVE, SECOND_DRIVE = "drive-00", "drive-01"
 LEAD_IN_SECONDS = 1
 CATCH_UP_SECONDS = 5
-COLD_BYTES = 10**10
-REFILL_SETUP = Setup(sizes={"preallocation.bucket": 34 * GIB})  # With room for the cold strips.
 REPLACEMENT = "replacement"
 READ_MIX: BenchOptions = {"read-share": 0.7}
 
@@ -51,7 +48,7 @@ def define_repeated_pauses(pause_seconds: float, run_seconds: float, drives: tup
     return pause_repeatedly
 
 
-def prepare_replacement(array: LocalArray, cold_bytes: float) -> None:
+def prepare_replacement(array: LocalArray) -> None:
     """Writes a blank log device and an empty slot file, as a new VM has devices of its own.
 
     Otherwise the refill on tmpfs would measure how fast this machine gets memory (journal/preallocation.md).
@@ -63,20 +60,18 @@ def prepare_replacement(array: LocalArray, cold_bytes: float) -> None:
         for _ in range((array.directory / DRIVE / "log").stat().st_size // MIB):
             log.write(zeros)
     (slot_file,) = (array.directory / DRIVE / "data").iterdir()
-    size = round(array.get_status()["drives"][0]["disk_capacity_bytes"] + cold_bytes) // MIB * MIB
+    size = slot_file.stat().st_size
     with (directory / "data" / slot_file.name).open("wb") as file:
         for _ in range(size // MIB):
             file.write(zeros)
 
 
 def replace_drive(array: LocalArray) -> None:
-    """Only the new process gets capacity for the cold strips, so the controllers collect garbage as before."""
     array.kill_nodes(DRIVE)
-    size = sum(path.stat().st_size for path in (array.directory / REPLACEMENT / "data").iterdir())
     for name in ("log", "data"):
         (array.directory / DRIVE / name).rename(array.directory / REPLACEMENT / f"old-{name}")
         (array.directory / REPLACEMENT / name).rename(array.directory / DRIVE / name)
-    array.start_modified_node(DRIVE, {"drive.data_capacity": "1TiB", "preallocation.local_disk": f"{size // MIB}MiB"})
+    array.run_cli("cluster", "start-node", DRIVE)
 
 
 def wait_for_refill(array: LocalArray, on_start: Callable[[], None] = lambda: None) -> None:
@@ -148,11 +143,10 @@ def define_pause_scenario(description: str, fault: Fault, overrides: BenchOption
 
 def define_refill_scenario(description: str, fault: Fault, has_load: bool = True) -> Scenario:
     def measure_refill(request: Request) -> Iterator[Result]:
-        array, _ = request.testbed.acquire_array(REFILL_SETUP)
-        Bucket(array).upload_cold_strips(COLD_BYTES * request.testbed.scale)
-        prepare_replacement(array, COLD_BYTES * request.testbed.scale)
+        array, _ = request.testbed.acquire_array()
+        prepare_replacement(array)
         if has_load:
-            yield from measure_fault(request, fault, {}, REFILL_SETUP)
+            yield from measure_fault(request, fault, {})
         else:
             yield Result(request.name, figures=fault(array, EventLog(), request.duration))
         request.testbed.release_array()
@@ -177,7 +171,7 @@ SCENARIOS = {
         f"{name}-reads": define_pause_scenario(f"{name} with 70% reads", fault, READ_MIX)
         for name, (_, fault) in PAUSES.items()
     },
-    "refill": define_refill_scenario("a wiped drive gets its share and 10 GB of cold strips", define_refill()),
+    "refill": define_refill_scenario("a wiped drive downloads its strips", define_refill()),
     "refill-degraded": define_refill_scenario("refill, and a second drive dies meanwhile", define_refill(SECOND_DRIVE)),
     "refill-idle": define_refill_scenario("refill without load", define_refill(), has_load=False),
 }
