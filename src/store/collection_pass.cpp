@@ -142,8 +142,7 @@ private:
     void mark_entries(const EntryList& entries, const std::vector<bool>& is_candidate) {
         const uint64_t limit = input_.plan.max_step_block_count;
         for (const MapEntry& entry : entries) {
-            if (entry.is_tombstone()) continue;
-            const bool is_marked = is_candidate[entry.location.segment_index];
+            const bool is_marked = !entry.is_tombstone() && is_candidate[entry.location.segment_index];
             if ((is_marked && blocks_.size() == limit) || ++merged_entry_count_ > kMergedEntriesPerBlock * limit) {
                 progress_.next_key = entry.keys.begin;
                 return;
