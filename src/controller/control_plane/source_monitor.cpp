@@ -12,9 +12,10 @@ constexpr Duration kPollInterval = 200ms;
 constexpr Duration kSourceProbeInterval = 5s;
 constexpr Duration kRemovedSourceProbeInterval = 1h;
 
+// A drive without [restore_source] finds every inherited strip lost.
 bool has_uploaded_every_strip(const DriveStatus& drive) {
     const LocalDiskStatus& disk = drive.report.local_disk;
-    return drive.is_responding && disk.is_reconciled && disk.absent_object_count == 0;
+    return drive.is_responding && disk.is_reconciled && disk.absent_object_count == 0 && disk.lost_strip_count == 0;
 }
 
 }  // namespace
