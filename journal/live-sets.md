@@ -47,6 +47,12 @@ restart, an emptied bucket and a wrong empty one look the same, so the catalog s
 - A controller in standby has no catalog, so it was never verified, and could not replace a leader without bucket access. It now
   reads the stored locations from the drives.
 - A new owner made its first root copy after 2 s, and was `healthy` meanwhile although the bucket had lost the previous one.
+- After the bucket was emptied, the strips returned within a second and the array was `healthy`, but an owner probed its root
+  copy only every 5 s. A drive's audit now makes the owners verify theirs, and they count as absent until then.
+- When every drive's route changed, they outvoted the controllers and uploaded to the other bucket. After their return, the
+  array was `healthy` for the 2 s before they read the new token. A controller is now verified only after that.
+- A drive that resumed from a pause took the objects that had been deleted meanwhile for a loss, and listed its whole prefix.
+  It now waits for current live sets.
 - Verification delays the first root copy by a few round trips, and a total loss in that time left no catalog to restore.
 
 ## Every path that deletes
@@ -56,7 +62,7 @@ restart, an emptied bucket and a wrong empty one look the same, so the catalog s
 | Repair and listings dropped local strips | Removed. |
 | The directory scan removed other arrays' and drives' files | It keeps and reports them. Exiting was rejected: it costs a log member, and blocks a restore onto used disks. |
 | Writing a strip first removed its file | Only a file that failed its checksum is removed first. |
-| Deletion of segments and orphans | Needs a committed and copied root, and now a verified bucket. With old copies of all log devices it deleted every newer segment, so verification now compares the root copies with the drives. |
+| Deletion of segments and orphans | Needs a committed and copied root, and now a verified bucket. With old copies of all log devices it deleted every newer segment, so a takeover now [compares the root copies with the drives](old-log-devices.md). |
 | Deletion of old root copies | Follows the upload of a newer one. After a rollback, that one can precede its strips, so the bucket is no restore point until `status` is `healthy`. |
 | A read took an absent object for a deletion | It returned an I/O error while the strip's drive was only down. It now waits. |
 

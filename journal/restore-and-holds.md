@@ -25,7 +25,8 @@ first ancestor's id therefore stays in them. Only the 48-byte trailer is rewritt
 
 "The source is no longer needed" is stored in the catalog once no live strip is absent. Leaving lost strips out of that
 count looked natural, since the source does not have them. But a node without `[restore_source]` finds every strip lost,
-and the array would then have advised deleting the only copy.
+and the array then advises deleting the only copy. The first version still did, as the drives' count of absent strips omits lost
+ones. Its test missed that, because controllers without the setting send no live set.
 
 ## Identifiers that hosts see
 
@@ -51,6 +52,21 @@ So the restore drops only the candidates that cannot have newer data, and otherw
 
 The catalog alone cannot bind a new owner, as its worker's copy can be older than the hold. The shard's root can, but 16
 manifests of up to 8 KiB do not fit in its 28 KiB, so it has only the version of the held root, which is in the bucket.
+
+Held objects were at first checked only through their root copy, so a hold could lose every strip while the array was
+`healthy`. Running the restore's inspection on the leader would name volumes exactly, but indexes 800,000 strips per shard
+on the control thread. Each owner instead reuses the listing of its orphan sweep, on a background thread.
+
+## A running source without a hold
+
+The restore first only warned, and the drill then lost its block maps within seconds.
+
+| Option | Result |
+|---|---|
+| The source delays every deletion | Rejected: the bucket grows at the write rate, and no delay covers a copy of several hours. |
+| The drill requests a hold through an object that the source polls | Rejected: it needs a prefix that both can use, a discarded drill would leave its hold, and a restore would no longer only read. |
+| Use the newest existing hold | Rejected: whoever made it can release it at any time. |
+| Refuse, and print the two commands | Chosen. It also stops a real restore from becoming a drill because one old controller still runs. |
 
 ## Missing data
 

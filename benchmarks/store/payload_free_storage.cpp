@@ -108,7 +108,8 @@ Task<> PayloadFreeStorage::delete_segments(ShardAddress shard, std::vector<Segme
 }
 
 // Benchmarks have no crashes, and so no orphans.
-Task<Result<std::vector<SegmentId>>> PayloadFreeStorage::list_segments(ShardAddress /*shard*/) {
+Task<Result<std::vector<SegmentId>>> PayloadFreeStorage::list_segments(ShardAddress /*shard*/,
+                                                                       size_t /*min_strip_count*/) {
     co_return std::vector<SegmentId>();
 }
 

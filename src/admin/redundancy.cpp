@@ -6,7 +6,6 @@ namespace vdarray {
 namespace {
 
 void add_bucket_identity(RedundancySummary& summary, BucketIdentity identity, const std::string& node_name) {
-    summary.is_bucket_ahead_of_logs |= identity == BucketIdentity::kAheadOfLogs;
     if (identity == BucketIdentity::kMismatched) summary.wrong_bucket_nodes.push_back(node_name);
     if (identity == BucketIdentity::kUnverified) summary.unverified_bucket_nodes.push_back(node_name);
 }

@@ -15,7 +15,6 @@ struct RedundancySummary {
     bool has_unreadable_data = false;
     std::vector<std::string> unreadable_volumes;
     std::vector<std::string> degraded_volumes;  // Their shard has a strip that lacks a copy.
-    bool is_bucket_ahead_of_logs = false;
     bool has_verified_drive = false;
     std::vector<std::string> wrong_bucket_nodes;
     std::vector<std::string> unverified_bucket_nodes;

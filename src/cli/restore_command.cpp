@@ -73,11 +73,6 @@ Status restore_array_from_file(const std::string& config_path, const RestoreOpti
     const Result<RestoredArray> array = run_restore_array(*config, options);
     RETURN_IF_ERROR(array.status());
     is_json ? fmt::print("{}\n", format_json(describe_restored_array(*array))) : print_restored_array(*array);
-    if (array->is_source_running && options.source.hold_name.empty()) {
-        fmt::print(stderr,
-                   "warning: the running source can delete objects before the drill has copied them. Run\n"
-                   "`vdarray array hold NAME` on the source, and repeat this command with --hold NAME.\n");
-    }
     return {};
 }
 
@@ -157,7 +152,8 @@ void add_restore_command(CLI::App& group) {
     add_config_option(command, *config_path);
     const auto selection = add_selection_options(command);
     const auto accepts_data_loss =
-        add_flag(command, "--accept-data-loss", "Continue if data is missing; reads of the lost ranges then fail");
+        add_flag(command, "--accept-data-loss",
+                 "Continue if data is missing, or the source runs without --hold; reads of lost ranges then fail");
     const auto is_drill =
         add_flag(command, "--drill", "Give the volumes new NVMe identifiers; implied if the source is running");
     const auto is_json = add_flag(command, "--json", "Print the result as JSON");

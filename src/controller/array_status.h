@@ -26,7 +26,7 @@ struct ShardLoad {
 
 struct ShardHoldStatus {
     std::vector<HoldId> taken_ids;    // A committed root records these holds.
-    std::vector<HoldId> damaged_ids;  // The bucket has lost the root or the manifest of these holds.
+    std::vector<HoldId> damaged_ids;  // The bucket has lost a root or a strip of these holds.
 
     VDARRAY_FIELDS(taken_ids, damaged_ids)
 };

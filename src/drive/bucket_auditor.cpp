@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kStepInterval = 5s;
 constexpr size_t kObjectsPerStep = 1000;
 constexpr Duration kMinAuditInterval = 200ms;
-constexpr int kFailureCountForError = 5;  // Single failures are normal for an object store.
+constexpr Duration kLiveSetDelay = 1500ms;  // For a drive that was paused or cut off to get current live sets.
+constexpr int kFailureCountForError = 5;    // Single failures are normal for an object store.
 
 }  // namespace
 
@@ -19,6 +20,15 @@ void BucketAuditor::request_audit() {
     ++request_number_;
     error_ = {};
     requested_.notify_all();
+    index_.get_change_condition().notify_all();
+}
+
+Task<> BucketAuditor::audit_if_live(StripKey key) {
+    const uint64_t request_number = request_number_;
+    ++unexplained_absence_count_;
+    co_await sleep_for(kLiveSetDelay);
+    if (index_.is_live(key) && request_number_ == request_number) request_audit();
+    --unexplained_absence_count_;
     index_.get_change_condition().notify_all();
 }
 
@@ -90,7 +100,7 @@ void BucketAuditor::compare_page(std::span<const StripEntry> live_strips, std::s
         if (object != objects.end() && object->key == strip.key && object->size == strip.size) continue;
         if (!index_.is_live(strip.key) || index_.is_lost(strip.key)) continue;
         index_.add_suspect(strip.key, StripIndex::Verification::kBothCopies);
-        if (index_.mark_object_absent(strip.key) && !is_requested) request_audit();
+        if (index_.mark_object_absent(strip.key) && !is_requested) report_absent_object(strip.key);
     }
 }
 

@@ -13,11 +13,14 @@ namespace vdarray {
 class BucketAuditor {
 public:
     BucketAuditor(const Runtime& runtime, StripIndex& index, StripMetrics& metrics)
-        : runtime_(runtime), index_(index), metrics_(metrics) {}
+        : runtime_(runtime), index_(index), metrics_(metrics), absence_checks_(runtime.executor) {}
 
     // Never returns. Start it once the index includes the local files.
     Task<> run(ArrayId array_id, uint16_t drive);
     void request_audit();
+    // Requests an audit, unless the next live sets show that the strip's owner has deleted it.
+    void report_absent_object(const StripKey& key) { absence_checks_.spawn(audit_if_live(key)); }
+    bool has_unexplained_absence() const { return unexplained_absence_count_ > 0; }
     // True if a whole listing has been compared since the last request.
     bool is_current() const { return completed_request_number_ == request_number_; }
     uint64_t get_request_number() const { return request_number_; }
@@ -25,6 +28,7 @@ public:
     const Status& get_error() const { return error_; }
 
 private:
+    Task<> audit_if_live(StripKey key);
     Task<std::vector<FileEntry>> read_page(ObjectPager& pager);
     Task<> compare_prefix(StripKey previous, bool is_requested);
     void compare_page(std::span<const StripEntry> live_strips, std::span<const StripEntry> objects, bool is_requested);
@@ -37,6 +41,8 @@ private:
     Condition requested_;
     Status error_;
     Throttle warning_throttle_;
+    size_t unexplained_absence_count_ = 0;
+    TaskScope absence_checks_;
 };
 
 }  // namespace vdarray

@@ -1,5 +1,7 @@
 #include "drive/bucket_witness.h"
 
+#include "common/mutation.h"
+
 namespace vdarray {
 
 Task<Result<ReadBucketToken::Reply>> BucketWitness::read_token(ReadBucketToken request) {
@@ -17,7 +19,9 @@ Task<Result<ReadBucketToken::Reply>> BucketWitness::read_token(ReadBucketToken r
 }
 
 void BucketWitness::set_verdict(bool is_array_bucket) {
-    if (is_array_bucket && guard_.get_identity() != BucketIdentity::kVerified) auditor_.request_audit();
+    // What this drive uploaded just before a mismatch can be in the other bucket.
+    const bool has_returned = is_array_bucket && guard_.get_identity() != BucketIdentity::kVerified;
+    if (has_returned && is_rule_enabled(Rule::kRepeatMisroutedUploads)) auditor_.request_audit();
     guard_.set_verdict(is_array_bucket);
 }
 

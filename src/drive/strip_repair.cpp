@@ -88,7 +88,7 @@ Task<Status> StripRepair::restore_object(StripKey key, Result<Buffer> local_copy
     }
     const bool is_inherited = get_lineage().is_inherited(key.segment);
     if (index_.mark_object_absent(key) && absl::IsNotFound(object_error) && auditor_.is_current()) {
-        auditor_.request_audit();
+        auditor_.report_absent_object(key);
     }
     Result<Buffer> strip = local_copy;
     if (!strip.ok()) strip = co_await recover_strip(key);

@@ -23,6 +23,7 @@ struct SharedStatus {
     std::atomic<uint64_t> absent_object_count = 0;
     std::atomic<uint64_t> lost_strip_count = 0;
     std::atomic<uint64_t> foreign_strip_count = 0;
+    std::atomic<uint64_t> audit_number = 0;
     std::atomic<bool> is_reconciled = false;  // Written last and read first.
 };
 
@@ -94,6 +95,7 @@ public:
                 .absent_object_count = status_.absent_object_count,
                 .lost_strip_count = status_.lost_strip_count,
                 .foreign_strip_count = status_.foreign_strip_count,
+                .audit_number = status_.audit_number,
                 .bucket_identity = guard_.get_identity(),
                 .verification = verifier_.get_progress(),
                 .write_error = local_strips_.get_write_error()};
@@ -202,11 +204,13 @@ private:
         while (true) {
             status_.used_bytes = index_.get_stored_bytes();
             status_.refill_remaining_bytes = index_.get_missing_bytes();
-            status_.absent_object_count = index_.get_absent_object_count();
+            // In this order, a reader never misses an absent strip that becomes lost.
             status_.lost_strip_count = index_.get_lost_count();
+            status_.absent_object_count = index_.get_absent_object_count();
             status_.foreign_strip_count = reconciler_.get_foreign_strip_count();
-            status_.is_reconciled =
-                index_.get_live_sets().is_complete() && reconciler_.is_current() && auditor_.is_current();
+            status_.audit_number = auditor_.get_request_number();
+            status_.is_reconciled = index_.get_live_sets().is_complete() && reconciler_.is_current() &&
+                                    auditor_.is_current() && !auditor_.has_unexplained_absence();
             metrics_.stored_bytes.Set(index_.get_stored_bytes());
             metrics_.missing_bytes.Set(index_.get_missing_bytes());
             co_await index_.get_change_condition().wait();

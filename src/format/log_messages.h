@@ -39,7 +39,7 @@ struct ObservedPresence {
 };
 
 // Whether the bucket that a node reaches is the array's.
-enum class BucketIdentity : uint8_t { kUnverified, kVerified, kMismatched, kAheadOfLogs };
+enum class BucketIdentity : uint8_t { kUnverified, kVerified, kMismatched };
 
 // The progress of the last VerifyStrips request.
 struct StripVerification {
@@ -62,13 +62,14 @@ struct LocalDiskStatus {
     uint64_t absent_object_count = 0;  // Live strips whose absent or damaged object awaits repair.
     uint64_t lost_strip_count = 0;     // Live strips that have no valid copy and could not be rebuilt.
     uint64_t foreign_strip_count = 0;  // Local strips of another array or drive.
+    uint64_t audit_number = 0;         // Changes when the drive suspects that the bucket has lost objects.
     BucketIdentity bucket_identity = BucketIdentity::kVerified;
     StripVerification verification;
     std::string write_error;  // Of the latest write of a strip file. Empty if it succeeded.
 
     VDARRAY_FIELDS(capacity_bytes, used_bytes, is_reconciled, refill_remaining_bytes, refill_bytes_per_second,
-                   repaired_strip_count, absent_object_count, lost_strip_count, foreign_strip_count, bucket_identity,
-                   verification, write_error)
+                   repaired_strip_count, absent_object_count, lost_strip_count, foreign_strip_count, audit_number,
+                   bucket_identity, verification, write_error)
 };
 
 // Answered at once. The first request on every connection.

@@ -66,6 +66,19 @@ struct HeldRoot {
     VDARRAY_FIELDS(hold_id, epoch, revision)
 };
 
+// A takeover from so many restarted drives that all of its sources can be old copies. See log/stale_log_check.h.
+struct UnconfirmedRestart {
+    // Of the highest root that it found.
+    Epoch epoch;
+    uint64_t revision = 0;
+    Sequence flushed_sequence = 0;
+    uint32_t state_checksum = 0;
+
+    uint64_t unix_time_ms = 0;
+
+    VDARRAY_FIELDS(epoch, revision, flushed_sequence, state_checksum, unix_time_ms)
+};
+
 struct Root {
     // Marks the last root of a log that has moved to another drive group. It assigns no records, and is never served.
     static constexpr uint64_t kRetiredRevision = UINT64_MAX;
@@ -84,6 +97,7 @@ struct Root {
     // Unix time of the oldest acknowledged change that the copies in the bucket lack. 0: none. Only for reports.
     uint64_t oldest_uncopied_change_ms = 0;
     std::vector<HeldRoot> held_roots;
+    std::optional<UnconfirmedRestart> unconfirmed_restart;  // Until an owner has compared it with the root copies.
 
     auto get_version() const { return std::tuple(epoch, revision); }
 
@@ -96,7 +110,7 @@ struct Root {
     }
 
     VDARRAY_FIELDS(array_id, shard, epoch, revision, view, members, ranges, commit_sequence, applied_pieces, checkpoint,
-                   kSinceVersion2, lineage, oldest_uncopied_change_ms, held_roots)
+                   kSinceVersion2, lineage, oldest_uncopied_change_ms, held_roots, unconfirmed_restart)
 };
 
 }  // namespace vdarray

@@ -64,6 +64,7 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
         if (has_slot(restarted, slot)) plan.root.members[slot] = reports[slot]->member;
     }
     plan.may_have_missed_fence = count_slots(plan.replied_members) <= kGroupSize - kFenceQuorum;
+    plan.may_have_missed_root = count_slots(plan.replied_members) <= kGroupSize - kWriteQuorum;
     plan.replied_members |= restarted;
     plan.relies_on_all_slots = replied == kAllSlots;
     return {};

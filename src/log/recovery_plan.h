@@ -24,6 +24,7 @@ struct RecoveryPlan {
     SlotMask replied_members = 0;
     bool may_have_missed_fence = false;  // The members that still run need not include one of a fence quorum.
     bool relies_on_all_slots = false;    // Restarted drives stand for members because every slot has replied.
+    bool may_have_missed_root = false;   // The members that still run need not include one of a write quorum.
 };
 
 // Fails, with the reason, if `reports` are not enough to block the old owner and to find every committed record.

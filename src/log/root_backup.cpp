@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/mutation.h"
 #include "format/object_keys.h"
 #include "format/root_copy.h"
 #include "io/retry.h"
@@ -40,7 +41,13 @@ Task<> RootBackup::wait_until_copied() {
     while (copied_revision_ < revision) co_await copied_.wait();
 }
 
+void RootBackup::request_verification() {
+    ++request_count_;
+    verification_requested_.notify_all();
+}
+
 Task<> RootBackup::run_copies() {
+    while (roots_.get_root().unconfirmed_restart) co_await roots_.get_committed().wait();
     Backoff backoff(runtime_.random);
     bool is_urgent = true;  // The bucket can have lost the previous owner's copy.
     while (true) {
@@ -72,9 +79,13 @@ Task<> RootBackup::run_copies() {
     }
 }
 
-Task<Result<std::vector<RootCopyKey>>> RootBackup::list_copies() const {
+Task<Result<std::vector<RootCopyKey>>> RootBackup::list_copies() {
     const Root& root = roots_.get_root();
-    return list_root_copies(runtime_, get_shard_roots_prefix(root.array_id, kNoHold, root.shard));
+    auto keys = co_await list_root_copies(runtime_, get_shard_roots_prefix(root.array_id, kNoHold, root.shard));
+    if (keys.ok())
+        is_copy_superseded_ =
+            !keys->empty() && keys->back().epoch > root.epoch && is_rule_enabled(Rule::kReportForeignRootCopy);
+    co_return keys;
 }
 
 // Listing also finds the copies of earlier owners, and those whose PUT was applied without a reply.
@@ -96,29 +107,37 @@ Task<> RootBackup::run_deletions() {
     }
 }
 
-// The catalog and an idle shard can keep one copy for months. A failed request is repeated in the next interval.
+// The catalog and an idle shard can keep one copy for months.
 Task<> RootBackup::run_verifications() {
+    Backoff backoff(runtime_.random);
     for (uint64_t probe_count = 1;; ++probe_count) {
-        co_await sleep_for(kProbeInterval);
-        if (copied_key_.empty()) continue;
-        if (probe_count % kProbesPerVerification != 0 &&
-            (co_await runtime_.object_store.get_object(copied_key_, ByteRange{0, 1})).ok()) {
-            continue;
+        if (!is_verification_pending()) co_await verification_requested_.wait_for(kProbeInterval);
+        const uint64_t request_count = request_count_;
+        bool is_valid = copied_key_.empty();
+        if (!is_valid && !is_verification_pending() && !is_copy_superseded_ &&
+            probe_count % kProbesPerVerification != 0) {
+            is_valid = (co_await runtime_.object_store.get_object(copied_key_, ByteRange{0, 1})).ok();
         }
-        (co_await verify_copy(copied_key_, copied_object_)).IgnoreError();
+        if (!is_valid) is_valid = (co_await verify_copy(copied_key_, copied_object_)).ok();
+        if (is_valid) {
+            completed_request_count_ = request_count;
+            backoff.reset();
+        } else if (is_verification_pending()) {
+            co_await backoff.wait();
+        }
     }
 }
 
 Task<Status> RootBackup::verify_copy(std::string key, Buffer expected_object) {
     ObjectStore& object_store = runtime_.object_store;
     const Result<Buffer> object = co_await object_store.get_object(key, std::nullopt);
+    if (!object.ok() && !absl::IsNotFound(object.status())) co_return object.status();
+    const Result<std::vector<RootCopyKey>> keys = co_await list_copies();
     if (object.ok() && std::ranges::equal(*object, expected_object)) {
         absent_key_.reset();
         co_return Status();
     }
-    if (!object.ok() && !absl::IsNotFound(object.status())) co_return object.status();
     // This owner or its successor can have replaced the copy.
-    const Result<std::vector<RootCopyKey>> keys = co_await list_copies();
     if (!keys.ok() || (!keys->empty() && format_root_copy_key(keys->back()) > key)) co_return keys.status();
     absent_key_ = key;
     CO_RETURN_IF_ERROR(co_await object_store.put_object(key, std::move(expected_object)));

@@ -14,12 +14,20 @@ public:
 
     // Returns once the root that is committed now, or a later one, is in the bucket.
     Task<> wait_until_copied();
-    // True before the first copy, and while the last one is known to be absent or damaged.
-    bool is_copy_absent() const { return copied_key_.empty() || absent_key_ == copied_key_; }
+    // True before the first copy, and while the last one is known or suspected to be absent or damaged.
+    bool is_copy_absent() const {
+        return copied_key_.empty() || absent_key_ == copied_key_ || is_verification_pending();
+    }
+    // True if the last listing had a copy of a later epoch: that of a successor, or of a clone of the drives.
+    bool is_copy_superseded() const { return is_copy_superseded_; }
+    // Call it on any sign that the bucket has lost objects.
+    void request_verification();
+    uint64_t get_verification_request_count() const { return request_count_; }
 
 private:
+    bool is_verification_pending() const { return completed_request_count_ != request_count_; }
     Task<> run_copies();
-    Task<Result<std::vector<RootCopyKey>>> list_copies() const;
+    Task<Result<std::vector<RootCopyKey>>> list_copies();
     Task<> run_deletions();
     Task<> run_verifications();
     Task<Status> verify_copy(std::string key, Buffer expected_object);
@@ -30,13 +38,17 @@ private:
     Duration delay_;
     uint64_t copied_revision_ = 0;
     uint64_t awaited_revision_ = 0;
+    uint64_t request_count_ = 0;
+    uint64_t completed_request_count_ = 0;
     Bytes copied_content_;
     std::string copied_key_;
     std::optional<std::string> absent_key_;
+    bool is_copy_superseded_ = false;
     Buffer copied_object_;
     prometheus::Counter& repair_count_;
     Condition awaited_;
     Condition copied_;
+    Condition verification_requested_;
     TaskScope tasks_;
 };
 

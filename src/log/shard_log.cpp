@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/mutation.h"
+#include "log/stale_log_check.h"
 
 namespace vdarray {
 namespace {
@@ -27,6 +28,7 @@ ShardLog::ShardLog(const Options& options, RecoveredShard shard, Listener& liste
       restore_point_(runtime_.executor, roots_),
       backup_(runtime_, roots_, restore_point_, options.backup_delay),
       tasks_(runtime_.executor) {
+    if (get_root().unconfirmed_restart) tasks_.spawn(confirm_restart());
     tasks_.spawn(run_drive_monitor());
     tasks_.spawn(run_member_replacement());
 }
@@ -96,8 +98,28 @@ void ShardLog::on_rejection(const ShardPromise& promise) {
     lost_.set_value();
 }
 
+Task<> ShardLog::confirm_restart() {
+    const Result<Epoch> copy_epoch = co_await check_restarted_logs(runtime_, drives_, get_root());
+    stale_log_error_ = copy_epoch.status();
+    if (!copy_epoch.ok()) co_return;
+    // A restore reads the highest copy, so the shard is acquired again with a higher epoch.
+    if (*copy_epoch > get_root().epoch) co_return on_rejection({.epoch = *copy_epoch});
+    co_await roots_.update([](Root& root) { root.unconfirmed_restart.reset(); });
+}
+
+// Whatever took a drive's objects can have taken the root copy.
+void ShardLog::follow_drive_audits() {
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        const DriveHeartbeat::Reply& report = drives_.get_report(slot);
+        const std::pair audit(report.member, report.local_disk.audit_number);
+        if (std::exchange(drive_audits_[slot], audit) == audit) continue;
+        if (is_rule_enabled(Rule::kVerifyRootCopyAfterLoss)) backup_.request_verification();
+    }
+}
+
 Task<> ShardLog::run_drive_monitor() {
     while (true) {
+        follow_drive_audits();
         backpressure_ = compute_backpressure();
         co_await drives_.get_updated().wait();
         const SlotMask former_members = get_candidate_slots() | get_vacant_slots();
@@ -126,6 +148,7 @@ double ShardLog::compute_backpressure() const {
 }
 
 std::string ShardLog::describe_stall() const {
+    if (!stale_log_error_.ok()) return std::string(get_message(stale_log_error_));
     const SlotMask voters = queue_.get_voters();
     if (count_slots(voters) >= kFenceQuorum) return {};
     const ShardOutage outage = get_outage();
@@ -139,6 +162,7 @@ std::string ShardLog::describe_stall() const {
 }
 
 ShardOutage ShardLog::get_outage() const {
+    if (!stale_log_error_.ok()) return {OutageCause::kStaleLogs};
     const SlotMask responding = drives_.get_slots_of_array(get_root().array_id);
     const bool is_admitting = can_admit_drives() && count_slots(responding) >= kFenceQuorum;
     return {is_admitting ? OutageCause::kAdmission : OutageCause::kSilentDrives,

@@ -39,6 +39,7 @@ public:
     const Root& get_root() const { return roots_.get_root(); }
     Duration get_restore_point_age() const { return restore_point_.get_age(); }
     bool is_root_copy_absent() const { return backup_.is_copy_absent(); }
+    bool is_root_copy_superseded() const { return backup_.is_copy_superseded(); }
     SlotMask get_live_members() const { return queue_.get_voters(); }
 
     bool has_inherited_records() const { return get_root().checkpoint.flushed_sequence < last_recovered_sequence_; }
@@ -72,7 +73,9 @@ private:
 
     template <typename Value>
     Task<Value> unwrap_outcome(Task<BulkLogReader::Outcome<Value>> read);
+    Task<> confirm_restart();
     Task<> run_drive_monitor();
+    void follow_drive_audits();
     double compute_backpressure() const;
     bool can_admit_drives() const;
     SlotMask get_vacant_slots() const;
@@ -88,6 +91,8 @@ private:
     const Sequence last_recovered_sequence_;
     Promise<> lost_;
     double backpressure_ = 0;
+    Status stale_log_error_;
+    std::array<std::pair<Member, uint64_t>, kGroupSize> drive_audits_;  // Each process, and its last audit number.
     RootWriter roots_;
     RecordQueue queue_;
     RecordReader reader_;

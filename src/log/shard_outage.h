@@ -12,6 +12,7 @@ enum class OutageCause : uint8_t {
     kAdmission,   // Enough drives answer, but they become members only after a flush.
     kLostLogs,    // Every drive answers, and too few of them have the shard's log.
     kNoArray,     // Every drive answers, and all are blank.
+    kStaleLogs,   // The bucket has a later root than the log devices.
 };
 
 struct ShardOutage {

@@ -4,6 +4,7 @@
 
 #include "common/mutation.h"
 #include "log/root_writer.h"
+#include "log/stale_log_check.h"
 
 namespace vdarray {
 namespace {
@@ -22,8 +23,10 @@ Buffer encode_fragments_for_slot(const std::vector<Record>& records, size_t slot
 }
 
 // Closes the previous owner's range after the recovered records, and opens one for `promise.epoch`.
-Root make_successor_root(const RecoveryPlan& plan, const ShardPromise& promise) {
+Root make_successor_root(const RecoveryPlan& plan, const ShardPromise& promise, uint64_t unix_time_ms) {
     Root root = plan.root;
+    if (plan.may_have_missed_root && is_rule_enabled(Rule::kStaleLogsChangeNoBucket))
+        record_restart(root, unix_time_ms);
     root.epoch = promise.epoch;
     root.view = promise.view;
     root.revision = 1;
@@ -72,7 +75,8 @@ private:
 
         start_step();
         timeout_cause_ = make_error(StatusCode::kUnavailable, "too few drives stored the new root");
-        RootWriter writer(executor_, drives_, make_successor_root(plan, promise_), make_rejection_handler());
+        RootWriter writer(executor_, drives_, make_successor_root(plan, promise_, executor_.get_unix_time_ms()),
+                          make_rejection_handler());
         co_await writer.wait_until_first_root_is_committed();
         spdlog::info("shard {}: acquired with epoch {} and {} unflushed records; fence {} us, repair {} us, root {} us",
                      promise_.shard, promise_.epoch.get_counter(), plan.holders.slots.size(),

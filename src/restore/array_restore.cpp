@@ -31,6 +31,24 @@ Status select_started_source(const Root& started_root, ArraySelection& selection
     return {};
 }
 
+std::string describe_holds(const ArraySummary& source) {
+    std::string text;
+    for (const auto& [name, id] : source.hold_ids)
+        text += fmt::format("--hold {} selects a held restore point.\n", name);
+    return text;
+}
+
+// A busy source deletes the block map of a restore point within seconds, and copying takes up to hours.
+Status check_running_source(const ArraySummary& source, const RestoreOptions& options) {
+    if (!options.source.hold_name.empty() || options.accepts_data_loss) return {};
+    if (!is_rule_enabled(Rule::kRunningSourceNeedsHold)) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "array {:016x} is running, and can delete objects before the new array has copied them.\n"
+                      "For a drill, run `vdarray array hold NAME` on it, and repeat this command with --hold NAME.\n"
+                      "{}To replace it, stop its controllers first. To continue regardless, add --accept-data-loss.",
+                      source.array_id, describe_holds(source));
+}
+
 Status check_missing_data(const ArraySummary& source, const RestorePoint& point) {
     const std::vector<std::string> names = point.list_volume_names(&InspectedVolume::is_unreadable);
     if (names.empty() || !is_rule_enabled(Rule::kRefuseMissingData)) return {};
@@ -41,8 +59,7 @@ Status check_missing_data(const ArraySummary& source, const RestorePoint& point)
             "[restore_source].\n",
             fmt::join(source_ids, ", "));
     }
-    for (const auto& [name, id] : source.hold_ids)
-        advice += fmt::format("--hold {} selects a held restore point.\n", name);
+    advice += describe_holds(source);
     return make_error(StatusCode::kDataLoss,
                       "array {:016x} lacks data of these volumes: {}\n{}Put the missing objects back, or add "
                       "--accept-data-loss, after which reads of the lost ranges fail.",
@@ -108,6 +125,7 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     const ArraySummary& source = arrays->front();
     // This can take seconds, so it precedes the inspection, whose result a running source outdates.
     const bool is_source_running = co_await probe_array_activity(runtime, source.array_id) == ArrayActivity::kRunning;
+    if (is_source_running) CO_RETURN_IF_ERROR(check_running_source(source, options));
     Result<RestorePoint> point = co_await inspect_restore_point(runtime, config, source, {options.source.hold_name});
     CO_RETURN_IF_ERROR(point.status());
     if (const size_t drive_count = point->catalog.topology.drives.size(); drive_count > config.drives.size()) {

@@ -75,9 +75,6 @@ Status BucketGuard::check_access() const {
     if (identity == BucketIdentity::kMismatched) {
         return absl::UnavailableError("the bucket that this node reaches is not the array's, or is a stale copy");
     }
-    if (identity == BucketIdentity::kAheadOfLogs) {
-        return absl::UnavailableError("the bucket holds newer data than the log devices");
-    }
     const std::scoped_lock lock(token_error_mutex_);
     return make_error(StatusCode::kUnavailable, "the bucket has not yet been verified to be the array's{}{}",
                       token_error_.ok() ? "" : ": ", get_message(token_error_));

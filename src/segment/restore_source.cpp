@@ -1,6 +1,8 @@
 #include "segment/restore_source.h"
 
 #include "common/checksum.h"
+#include "common/codec.h"
+#include "format/live_set_messages.h"
 #include "format/strip.h"
 #include "format/strip_messages.h"
 #include "io/retry.h"
@@ -8,7 +10,7 @@
 namespace vdarray {
 namespace {
 
-constexpr int kTokenPollCount = 10;  // Together longer than two renewals.
+constexpr int kTokenPollCount = 10;  // For each renewal. Together longer than two of their intervals.
 constexpr Duration kTokenPollInterval = 500ms;
 
 struct SourceObject {
@@ -35,6 +37,10 @@ Task<Result<Buffer>> read_object_range(Runtime runtime, Lineage lineage, StripKe
         if (!absl::IsNotFound(bytes.status())) result = std::move(bytes);
     }
     co_return result;
+}
+
+uint64_t get_serial_number(const Result<Buffer>& object) {
+    return object.ok() ? decode<BucketToken>(*object).value_or(BucketToken()).serial_number : 0;
 }
 
 }  // namespace
@@ -81,7 +87,7 @@ Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id) {
     struct Token {
         ObjectStore* object_store = nullptr;
         std::string key;
-        Buffer first_value;
+        uint64_t first_serial_number = 0;
     };
     std::vector<Token> tokens;
     for (ObjectStore* object_store : get_object_stores(runtime)) {
@@ -89,15 +95,18 @@ Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id) {
             const std::string key = get_token_key(array_id, controller);
             const Result<Buffer> value =
                 co_await retry_request(runtime.random, [&] { return object_store->get_object(key, std::nullopt); });
-            if (value.ok()) tokens.push_back({object_store, key, *value});
+            if (value.ok()) tokens.push_back({object_store, key, get_serial_number(value)});
         }
     }
     if (tokens.empty()) co_return ArrayActivity::kUnknown;
-    for (int poll_index = 0; poll_index < kTokenPollCount; ++poll_index) {
+    // One renewal can be a late PUT of a controller that has stopped.
+    for (int poll_index = 0, poll_count = kTokenPollCount; poll_index < poll_count; ++poll_index) {
         co_await sleep_for(kTokenPollInterval);
         for (const Token& token : tokens) {
             const Result<Buffer> value = co_await token.object_store->get_object(token.key, std::nullopt);
-            if (value.ok() && !std::ranges::equal(token.first_value, *value)) co_return ArrayActivity::kRunning;
+            const uint64_t serial_number = get_serial_number(value);
+            if (serial_number > token.first_serial_number + 1) co_return ArrayActivity::kRunning;
+            if (serial_number > token.first_serial_number) poll_count = 2 * kTokenPollCount;
         }
     }
     co_return ArrayActivity::kStopped;

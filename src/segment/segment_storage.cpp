@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include "io/object_listing.h"
 #include "io/retry.h"
@@ -60,20 +60,26 @@ public:
         co_await await_all(std::move(deletions));
     }
 
-    Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard) override {
-        absl::btree_set<SegmentId> segments;
+    Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard, size_t min_strip_count) override {
+        StripCounts strip_counts;
         std::vector<Task<Status>> listings;
         listings.reserve(links_.size());
         for (size_t drive = 0; drive < links_.size(); ++drive) {
-            listings.push_back(add_listed_segments(get_shard_prefix(shard.array_id, drive, shard.shard), segments));
+            listings.push_back(add_listed_segments(get_shard_prefix(shard.array_id, drive, shard.shard), strip_counts));
         }
         for (const Status& status : co_await await_all(std::move(listings))) CO_RETURN_IF_ERROR(status);
-        co_return std::vector<SegmentId>(segments.begin(), segments.end());
+        std::vector<SegmentId> segments;
+        for (const auto& [segment, strip_count] : strip_counts) {
+            if (strip_count >= min_strip_count) segments.push_back(segment);
+        }
+        co_return segments;
     }
 
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return get_writer().get_links(); }
 
 private:
+    using StripCounts = absl::btree_map<SegmentId, size_t>;
+
     void add_links(size_t drive_count) {
         for (size_t drive = links_.size(); drive < drive_count; ++drive) {
             links_.push_back(std::make_unique<DriveLink>(runtime_, config_, drive, traffic_class_));
@@ -92,13 +98,13 @@ private:
         return *writer_;
     }
 
-    Task<Status> add_listed_segments(std::string prefix, absl::btree_set<SegmentId>& segments) {
+    Task<Status> add_listed_segments(std::string prefix, StripCounts& strip_counts) {
         for (ObjectPager pager(runtime_.object_store, std::move(prefix)); !pager.is_finished();) {
             // A shard's listing has hundreds of pages, so it would often fail if no page were retried.
             const auto page = co_await retry_request(runtime_.random, [&] { return pager.read_next_page(); });
             CO_RETURN_IF_ERROR(page.status());
             for (const FileEntry& object : *page) {
-                if (const std::optional<StripKey> key = parse_object_key(object.name)) segments.insert(key->segment);
+                if (const std::optional<StripKey> key = parse_object_key(object.name)) ++strip_counts[key->segment];
             }
         }
         co_return Status();

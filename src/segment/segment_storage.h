@@ -48,8 +48,8 @@ public:
     virtual Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) = 0;
     // Removes 1 to kDeletionBatchSize segments from the drives and the object store. Retries until done.
     virtual Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> segments) = 0;
-    // Returns every segment with at least one strip in the object store, or an error if any page failed.
-    virtual Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard) = 0;
+    // Returns every segment with at least `min_strip_count` strips in the object store, or an error if a page failed.
+    virtual Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard, size_t min_strip_count) = 0;
     // The links that carry writes and deletions, by drive. Needs traffic_class=kBulk.
     virtual std::span<const std::unique_ptr<DriveLink>> get_write_links() = 0;
 };

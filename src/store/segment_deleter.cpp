@@ -13,7 +13,7 @@ constexpr Duration kMinSweepInterval = 2s;
 constexpr Duration kMaxSweepInterval = 1h;
 
 Task<Result<std::vector<SegmentUsage>>> find_orphans(const JobContext& context, const RunList& runs, SegmentId floor) {
-    const auto listed = co_await context.reader.storage.list_segments(context.reader.shard);
+    const auto listed = co_await context.reader.storage.list_segments(context.reader.shard, /*min_strip_count=*/1);
     CO_RETURN_IF_ERROR(listed.status());
     std::vector<SegmentId> held;
     for (const RunPointer& run : runs) {

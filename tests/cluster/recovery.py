@@ -16,12 +16,13 @@ VOLUMES = [f"volume-{shard}" for shard in range(8)]  # One in each shard.
 DATA_SIZE = 512 * KIB
 
 
-def write_volumes(cluster):
-    """Replaces the data of every volume, and returns it by volume once it is flushed."""
+def write_volumes(cluster, waits_for_flush=True):
+    """Replaces the data of every volume, and returns it by volume."""
     contents = {volume: os.urandom(DATA_SIZE) for volume in VOLUMES}
     for volume, data in contents.items():
         cluster.write_volume(volume, data)
-    cluster.wait_until_flushed()
+    if waits_for_flush:
+        cluster.wait_until_flushed()
     return contents
 
 

@@ -274,18 +274,35 @@ def test_unreadable_data_is_reported_by_volume_until_it_is_replaced(cluster, rem
     assert cluster.run_json("array", "verify")["is_whole"]
 
 
-def test_old_copies_of_all_drives_delete_nothing_in_the_bucket(cluster):
+@pytest.mark.parametrize("drives", [DRIVES, DRIVES[7:]], ids=["all_drives", "one_drive_group"])
+def test_old_copies_of_drives_serve_nothing_and_delete_nothing(cluster, drives):
+    names = drives + CONTROLLERS
+
+    def exchange_drive_directories():
+        for name in drives:
+            spare_path = (cluster.directory / name).rename(cluster.scratch_directory / "spare")
+            (cluster.scratch_directory / name).rename(cluster.directory / name)
+            spare_path.rename(cluster.scratch_directory / name)
+
     cluster.stop()
-    for name in DRIVES:
+    for name in drives:
         run_command("cp", "-a", "--sparse=always", cluster.directory / name, cluster.scratch_directory)
     cluster.start()
     write_generation(cluster, 1)
     cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the roots are copied")
-    cluster.stop()
+    cluster.kill_nodes(*names)
     object_names = list_strip_objects(get_bucket_directory(cluster))
-    for name in DRIVES:
-        shutil.rmtree(cluster.directory / name)
-        (cluster.scratch_directory / name).rename(cluster.directory / name)
-    cluster.start()
-    wait_for_problem(cluster, "the bucket holds newer data than the log devices")
+    exchange_drive_directories()
+    for name in names:
+        cluster.start_node(name)
+    cluster.wait_for_status(lambda status: all("serving nothing" in cluster.read_log(name) for name in CONTROLLERS),
+                            "both controllers refuse the drives", timeout=30)
+    assert wait_for_problem(cluster, "the bucket holds newer data than the log devices")["health"] == "stalled"
+    for name in CONTROLLERS:
+        wait_until(lambda: not is_listening(cluster.get_node(name)["nbd_port"]), f"{name} closes its NBD port")
     assert list_strip_objects(get_bucket_directory(cluster)) == object_names
+
+    cluster.stop()
+    exchange_drive_directories()
+    cluster.start().wait_until_healthy()
+    check_generations(cluster, 2)

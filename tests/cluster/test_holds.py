@@ -3,7 +3,7 @@
 import os
 
 from checked_load import run_checked_load
-from harness import CONTROLLERS, make_credentials_environment, wait_until
+from harness import CONTROLLERS, OBJECT_STORE, make_credentials_environment, wait_until
 from recovery import (
     VOLUMES, get_endpoint_setting, get_problem_text, get_restore_error, list_objects, run_rclone_copy, run_restore,
     select_volumes, start_blank_cluster, start_filled_cluster, verify_bucket, verify_volumes, write_volumes,
@@ -78,6 +78,24 @@ def test_hold_commands_report_errors(cluster):
     list_objects(cluster, f"{array_id}/holds/")[0].unlink()
     cluster.start().wait_for_status(lambda status: "hold hold-0" in get_problem_text(status), "the loss is reported")
     cluster.run_cli("array", "release", "hold-0")
+    cluster.wait_until_healthy()
+
+
+def test_status_names_the_volumes_of_a_hold_that_has_lost_a_strip(make_cluster):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.run_cli("array", "hold", "nightly")
+    held_strips = list_strip_names(cluster, array_id)
+    path = list_objects(cluster, f"{array_id}/strips/*/{cluster.list_volumes()[VOLUMES[3]]['shard']:04x}/")[0]
+    discard_volumes(cluster)
+    wait_until_collected(cluster, held_strips)
+    cluster.kill_nodes(OBJECT_STORE)
+    path.unlink()
+    cluster.start_node(OBJECT_STORE)
+    cluster.run_cli("array", "verify", "--quick", check=False)  # Otherwise, the next audit is up to 30 s away.
+    expected_text = f"the bucket has lost objects of hold nightly; volumes affected: {VOLUMES[3]}"
+    status = cluster.wait_for_status(lambda status: get_problem_text(status) == expected_text, "the loss is reported")
+    assert status["health"] == "degraded"
+    cluster.run_cli("array", "release", "nightly")
     cluster.wait_until_healthy()
 
 

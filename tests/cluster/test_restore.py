@@ -7,7 +7,7 @@ from datetime import datetime
 import nbd
 import pytest
 
-from harness import CONTROLLERS, DRIVES, KIB, MIB, run_vdarray, wait_until
+from harness import CONTROLLERS, DRIVES, KIB, MIB, wait_until
 from nvme_host import IDENTIFY, create_association
 from recovery import (
     DATA_SIZE, VOLUMES, get_endpoint_setting, get_problem_text, get_restore_error, list_named_volumes, list_objects,
@@ -55,7 +55,8 @@ def test_a_drill_does_not_harm_the_running_source(make_cluster):
     source, source_id, contents = start_filled_cluster(make_cluster)
     wait_until_restorable(source)
     drill = start_blank_cluster(make_cluster, {"object_store": get_endpoint_setting(source)})
-    result = run_vdarray("array", "restore", "--config", drill.config_path)
+    assert "vdarray array hold" in get_restore_error(drill)
+    run_restore(drill, "--accept-data-loss")
     drill_contents = dict(contents)
     append_to_volumes(source, contents)
     list_unreadable_volumes(drill.start(), drill_contents)  # Without a hold, a read can fail but is never wrong.
@@ -64,7 +65,6 @@ def test_a_drill_does_not_harm_the_running_source(make_cluster):
     source.start().wait_until_healthy()
     verify_volumes(source, contents)
     assert verify_bucket(source, "--array-id", source_id)["is_whole"]
-    assert "vdarray array hold" in result.stderr
     assert read_namespace_guid(drill) != read_namespace_guid(source)
 
 
@@ -73,7 +73,7 @@ def test_a_discarded_drill_does_not_replace_the_source(make_cluster):
     wait_until_restorable(source)
     guid = read_namespace_guid(source)
     drill = start_blank_cluster(make_cluster, {"object_store": get_endpoint_setting(source)})
-    run_restore(drill)
+    run_restore(drill, "--accept-data-loss")
     append_to_volumes(drill.start(), dict(contents))
     drill.stop()
     start_time = time.time()
@@ -174,7 +174,7 @@ def test_deletions_by_the_source_harm_only_a_drill_without_a_hold(make_cluster):
     source, source_id, old_contents = start_filled_cluster(make_cluster)
     wait_until_restorable(source)
     drill = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(source)})
-    run_restore(drill)
+    run_restore(drill, "--accept-data-loss")
     old_strips = list_objects(source, f"{source_id}/strips/*/0000/")
     source.run_cli("volume", "delete", VOLUMES[0])
     wait_until(lambda: not any(path.exists() for path in old_strips), "the source has deleted the strips")
@@ -202,6 +202,20 @@ def test_a_node_without_the_source_setting_does_not_release_the_source(make_clus
 
     verify_volumes(source.start(), contents)
     cluster.wait_for_status(lambda status: "same NVMe identifiers" in get_problem_text(status), "the source is noticed")
+
+
+def test_drives_without_the_source_setting_do_not_release_the_source(make_cluster):
+    source, _, contents = start_filled_cluster(make_cluster)
+    source.run_cli("array", "hold", "drill")
+    cluster = start_blank_cluster(make_cluster, {})
+    set_config_values(cluster, "restore_source", get_endpoint_setting(source))
+    run_restore(cluster, "--hold", "drill")
+    cluster.start()
+    wait_until(lambda: all("cannot repair strip" in cluster.read_log(name) for name in DRIVES), "all strips are lost")
+    assert cluster.get_status()["restore"]["is_source_needed"]
+    cluster.stop()
+    assert not cluster.start().wait_until_healthy()["restore"]["is_source_needed"]
+    verify_volumes(cluster, contents)
 
 
 def test_nodes_of_the_old_array_that_return_harm_nothing(make_cluster):

@@ -30,8 +30,8 @@ public:
         return fake.delete_segments(shard, std::move(ids));
     }
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return {}; }
-    Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard) override {
-        return fake.list_segments(shard);
+    Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard, size_t min_strip_count) override {
+        return fake.list_segments(shard, min_strip_count);
     }
 
     FakeSegmentStorage fake;

@@ -21,6 +21,17 @@ void restart_drive_at_bucket(Script& script, BucketDamage::Objects objects) {
     }
 }
 
+void expect_whole_bucket_once_healthy(Script& script) {
+    script.scenario.expect_recovery();
+    const auto names = script.context.try_run_task(script.scenario.live_data_monitor.list_missing_copies(), 1s);
+    if (!names.value().empty())
+        script.context.abort_run("truthful status", "the array is healthy without " + *names->begin());
+    script.scenario.expect_within("restore point", 5s, [&] {
+        return script.scenario.get_status(0).value().shards.at(0).restore_point_age == 0s ? "" : "it is not current";
+    });
+    expect_restore(script.scenario, /*is_flushed=*/true);
+}
+
 }  // namespace
 
 void roll_back_the_bucket(Script& script) {
@@ -89,26 +100,68 @@ void restart_every_node_at_another_endpoint(Script& script) {
     other_buckets.clear();
 }
 
-void restart_every_drive_on_old_disks(Script& script) {
+void restart_every_drive_on_old_disks(Script& script, OldDiskOptions options) {
     write_and_flush(script);
-    std::map<size_t, LogDamage> damage;
-    for (size_t drive = 0; drive < kGroupSize; ++drive) {
-        script.injector.save_log_device(drive);
-        damage[drive] = LogDamage::kOld;
-    }
+    for (size_t drive = 0; drive < kGroupSize; ++drive) script.injector.save_log_device(drive);
     write_and_flush(script, 1);
     script.wait_for(3s);
-    const std::vector<Script::FaultId> crashes = script.cut_power(damage);
-    script.wait_for(1s);
     script.scenario.live_data_monitor.stop_checks();
+    for (size_t drive = 0; drive < kGroupSize; ++drive)
+        script.injector.crash_drive(drive, CrashMode::kKill, LogDamage::kOld);
+    for (ControllerIndex index = 0; index < options.restarted_controller_count; ++index) script.crash_controller(index);
+    script.wait_for(1s);
     const BucketDamage::Objects& objects = script.context.simulation.get_bucket().objects;
     const std::vector<BucketDamage::Objects::value_type> original_objects(objects.begin(), objects.end());
-    for (const Script::FaultId crash : crashes) script.injector.heal(crash);
+    script.context.simulation.get_bucket().latency = {.minimum = 100ms, .maximum = 200ms};
+    script.set_bucket_reachable(!options.has_bucket_outage);
+    script.injector.heal_all();
+    if (options.reads_at_once) script.read(script.connect(0), 1);
     script.wait_for(10s);
-    for (const auto& [key, data] : original_objects) {
-        if (!objects.contains(key)) script.context.abort_run("live copies", key + " was deleted by stale drives");
+    if (options.has_bucket_outage) {
+        script.injector.heal(script.crash_controller(0));
+        script.wait_for(5s);
+        script.set_bucket_reachable(true);
+        script.wait_for(30s);
     }
+    for (const auto& [key, data] : original_objects) {
+        if (objects.contains(key) || key.find("/probes/") != std::string::npos) continue;
+        script.context.abort_run("live copies", key + " was deleted by stale drives");
+    }
+    if (script.connect(0) != nullptr) script.context.abort_run("refusal", "a controller serves the stale drives");
+    script.scenario.check_histories();
     expect_restore(script.scenario, /*is_flushed=*/true);
+}
+
+void lose_the_array_once_an_emptied_bucket_is_healthy(Script& script, bool pauses_controllers) {
+    write_and_flush(script);
+    script.wait_for(script.context.random.generate_duration(3s, 8s));
+    for (ControllerIndex index = 0; pauses_controllers && index < kControllerCount; ++index) {
+        script.injector.pause_controller(index, ClockMode::kRunning);
+    }
+    BucketDamage(script.scenario).replace_objects({});
+    if (pauses_controllers) script.wait_for(3s);
+    script.injector.heal_all();
+    // The array knows of the loss once it has replaced the marker, and a heartbeat has reported the drives' audits.
+    const BucketDamage::Objects& objects = script.context.simulation.get_bucket().objects;
+    script.context.wait_until([&] { return objects.contains(get_marker_key(script.scenario.array_id)); }, 10s);
+    script.wait_for(2 * script.context.config.array.heartbeat_interval);
+    expect_whole_bucket_once_healthy(script);
+}
+
+void reroute_running_nodes(Script& script, const std::vector<std::string>& hosts, bool is_copy, Duration duration) {
+    write_and_flush(script);
+    script.wait_for(script.context.random.generate_duration(3s, 8s));
+    SimulatedBucket& bucket = script.context.simulation.get_bucket();
+    const auto other_bucket =
+        std::make_shared<BucketDamage::Objects>(is_copy ? bucket.objects : BucketDamage::Objects());
+    for (const std::string& host : hosts) bucket.other_buckets[host] = other_bucket;
+    script.write(script.connect(0), 1);
+    script.wait_for(duration);
+    bucket.other_buckets.clear();
+    // Only the periodic listing finds the uploads of a change that no token showed.
+    const bool is_every_node = hosts.size() == kGroupSize + kControllerCount;
+    if (duration < 5s || is_every_node) script.wait_for(6s);
+    expect_whole_bucket_once_healthy(script);
 }
 
 void read_from_an_emptied_bucket_with_three_drives_down(Script& script) {

@@ -11,16 +11,16 @@ constexpr const char* kHoldName = "drill";
 constexpr Duration kMaxPhaseDuration = 3s;
 constexpr Duration kCompletionTimeout = 60s;
 
-Config make_second_config(Config config) {
+}  // namespace
+
+Config make_drill_config(Config config) {
     visit_nodes(config, [](NodeConfig& node) { node.host = kHostPrefix + node.host; });
     config.store.flush_age = 200ms;
     return config;
 }
 
-}  // namespace
-
 RecoveryDrill::RecoveryDrill(Scenario& scenario, bool uses_hold)
-    : scenario_(scenario), uses_hold_(uses_hold), config_(make_second_config(context_.config)) {
+    : scenario_(scenario), uses_hold_(uses_hold), config_(make_drill_config(context_.config)) {
     context_.simulation.get_bucket().on_request = std::bind_front(&RecoveryDrill::check_request, this);
     task_.spawn(run_drill());
 }

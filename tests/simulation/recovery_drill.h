@@ -4,6 +4,9 @@
 
 namespace vdarray {
 
+// For a second array on the same bucket.
+Config make_drill_config(Config config);
+
 // Restores the scenario's array onto a second set of nodes that use the same bucket, while its load and faults
 // continue. The second array is read, overwritten and discarded. It must not change an object of the first.
 class RecoveryDrill {

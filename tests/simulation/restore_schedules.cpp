@@ -1,5 +1,6 @@
 #include "simulation/restore_schedules.h"
 
+#include "admin/health.h"
 #include "simulation/recovery_drill.h"
 #include "simulation/restore_checks.h"
 
@@ -40,6 +41,11 @@ void lose_the_array_and_its_newest_segment(Script& script) {
     std::erase_if(objects, [&](const auto& object) { return get_segment(object) == newest_segment; });
 }
 
+bool is_healthy(Scenario& scenario) {
+    const ArrayStatus status = scenario.get_status(0).value();
+    return assess_health(*status.config, status).health == Health::kHealthy;
+}
+
 bool is_source_needed(Scenario& scenario) {
     const std::optional<ArrayStatus> status = scenario.get_status(0);
     return !status || !status->catalog || !status->catalog->restore.needed_source_ids.empty();
@@ -57,6 +63,61 @@ void create_a_hold_while_flush_fails(Script& script) {
     script.write(script.connect(0));
     if (try_create_hold(script)) expect_restore(script.scenario, {.source = {.hold_name = kHoldName}}, Instant::max());
     denials.clear();
+}
+
+void remove_an_object_that_only_a_hold_keeps(Script& script) {
+    script.write(script.connect(0));
+    if (!try_create_hold(script)) script.context.abort_run("progress", "the hold is not active");
+    std::map<std::string, Buffer>& objects = script.context.simulation.get_bucket().objects;
+    const std::string key = objects.lower_bound(get_strips_prefix(script.scenario.array_id))->first;
+    write_and_collect(script);
+    auto object = objects.extract(key);
+    script.scenario.expect_within("truthful status", 31s,
+                                  [&] { return is_healthy(script.scenario) ? "the hold lacks " + key : ""; });
+    objects.insert(std::move(object));
+    script.scenario.expect_recovery();
+}
+
+void overwrite_the_source_of_a_drill_without_a_hold(Script& script) {
+    RunContext& context = script.context;
+    write_and_collect(script);
+    const Config config = make_drill_config(context.config);
+    SimulatedArray drill(context, config);
+    for (SimulatedDrive& drive : drill.drives) drive.start();
+    if (!context.try_run_task(restore_array(context.client, config, {}), kTimeout).value().ok()) return;
+    write_and_collect(script);
+    for (SimulatedController& controller : drill.controllers) controller.start();
+    VolumeWorkload& workload = *script.scenario.get_permanent_workloads().front();
+    const auto image = context.try_run_task(read_restored_range(context, config, workload), kTimeout);
+    check_restored_range(context, workload, image.value(), Instant::min());
+}
+
+void run_and_discard_a_clone_of_the_drives(Script& script) {
+    Scenario& scenario = script.scenario;
+    write_and_collect(script);
+    const Config config = make_drill_config(script.context.config);
+    scenario.live_data_monitor.stop_checks();  // The clone deletes live objects.
+    SimulatedArray clone(script.context, config);
+    for (size_t index = 0; index < clone.drives.size(); ++index) {
+        clone.drives[index].device.contents = scenario.array.drives[index].device.contents;
+        clone.drives[index].start();
+    }
+    for (SimulatedController& controller : clone.controllers) {
+        visit_nodes(script.context.config, [&](const NodeConfig& node) {
+            script.context.network.partition_hosts(controller.get_host(), node.host);
+        });
+        controller.start();
+    }
+    script.wait_for(kCollectionTime);
+    clone.crash_all(CrashMode::kKill);
+    write_and_collect(script);
+    if (!is_healthy(scenario)) {
+        std::erase_if(script.context.simulation.get_bucket().objects, [&](const auto& object) {
+            return object.first.starts_with(get_roots_prefix(scenario.array_id));
+        });
+        scenario.expect_recovery();
+    }
+    expect_restore(scenario, /*is_flushed=*/true);
 }
 
 void run_a_drill_beside_the_source(Script& script) {

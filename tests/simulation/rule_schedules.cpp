@@ -315,8 +315,9 @@ RuleSchedule make_random(Rule rule, std::string name, std::string check) {
 RunOptions make_large_read_options() {
     return {.edit_tunables = [](Tunables& tunables) {
         tunables.config.drive.data_capacity = kGiB;
-        // Slower links cannot carry this load within the clients' request timeout.
-        tunables.network.latency = {.minimum = 5us, .maximum = 200us};
+        // Slow links need longer for these reads than the shorter timeouts, after which clients only resend them.
+        const LatencyModel& latency = tunables.network.latency;
+        if (latency.maximum > 200us || latency.spike_probability > 0) tunables.workload.request_timeout = 3s;
         tunables.workload.active_size = 2 * kMiB;
         tunables.workload.hot_size = 16 * kKiB;
         tunables.workload.queue_depth = 4;
@@ -367,8 +368,25 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_random(RULE(ResetClientsWhenDeposed), "fencing"),
         make_directed(RULE(RejectEndedSession), linearizability, {forward_a_write_after_the_session_ended}),
         make_directed(RULE(ApplyWriteOnce), linearizability, {retry_a_forwarded_write_that_was_overwritten}),
-        make_directed(RULE(StaleLogsChangeNoBucket), "live copies",
-                      {.steps = restart_every_drive_on_old_disks, .flush_age = 100ms}),
+        make_directed(
+            RULE(StaleLogsChangeNoBucket), "live copies",
+            {.steps = [](Script& script) { restart_every_drive_on_old_disks(script, {}); }, .flush_age = 100ms}),
+        make_directed(
+            RULE(StaleLogsServeNoHost), linearizability,
+            {.steps = [](Script& script) { restart_every_drive_on_old_disks(script, {.reads_at_once = true}); },
+             .flush_age = 100ms}),
+        make_directed(RULE(ReportForeignRootCopy), "restore",
+                      {.steps = run_and_discard_a_clone_of_the_drives, .flush_age = 100ms}),
+        make_directed(RULE(VerifyRootCopyAfterLoss), "truthful status",
+                      {.steps =
+                           [](Script& script) {
+                               lose_the_array_once_an_emptied_bucket_is_healthy(script, /*pauses_controllers=*/false);
+                           },
+                       .flush_age = 100ms}),
+        make_directed(
+            RULE(RepeatMisroutedUploads), "truthful status",
+            {.steps = [](Script& script) { reroute_running_nodes(script, {"drive-00"}, /*is_copy=*/true, 20s); },
+             .flush_age = 100ms}),
         make_directed(RULE(VerifyWithFreshToken), "wrong bucket",
                       {.steps = restart_a_drive_at_a_recent_copy, .flush_age = 100ms}),
         make_directed(RULE(AdoptEmptyBucketOnlyAtKnownLocation), "wrong bucket",
@@ -396,6 +414,10 @@ std::vector<RuleSchedule> list_rule_schedules() {
                       {.steps = restore_a_hold_after_a_takeover_and_collection, .flush_age = 100ms}),
         make_directed(RULE(HoldNeedsEveryShard), "restore",
                       {.steps = create_a_hold_while_flush_fails, .flush_age = 100ms}),
+        make_directed(RULE(AuditHeldSegments), "truthful status",
+                      {.steps = remove_an_object_that_only_a_hold_keeps, .flush_age = 100ms}),
+        make_directed(RULE(RunningSourceNeedsHold), "restore",
+                      {.steps = overwrite_the_source_of_a_drill_without_a_hold, .flush_age = 100ms}),
         make_directed(RULE(RestoreUnderNewId), "foreign prefix",
                       {.steps = run_a_drill_beside_the_source, .flush_age = 100ms}),
         make_directed(RULE(RefuseMissingData), "restore",

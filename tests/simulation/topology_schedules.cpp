@@ -54,10 +54,13 @@ void resume_an_owner_whose_log_has_moved(Script& script) {
         script.restart_drives({kGroupSize + slot}, LogDamage::kOld);
         script.context.wait_until([&] { return script.scenario.budget.list_failed_drives().empty(); }, 10s);
     }
+    // Otherwise, the root copies would stop the owner too.
+    script.context.simulation.get_bucket().other_buckets["controller-0"] = std::make_shared<SimulatedBucket::Objects>();
     injector.heal(pause);
     injector.pause_controller_thread(0, 0);
     script.read(connection);
     script.write(connection, 1);
+    script.context.simulation.get_bucket().other_buckets.clear();
 }
 
 }  // namespace

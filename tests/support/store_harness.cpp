@@ -65,7 +65,8 @@ Task<> FakeSegmentStorage::delete_segments(ShardAddress /*shard*/, std::vector<S
     co_await wait_for_object_store();
 }
 
-Task<Result<std::vector<SegmentId>>> FakeSegmentStorage::list_segments(ShardAddress /*shard*/) {
+Task<Result<std::vector<SegmentId>>> FakeSegmentStorage::list_segments(ShardAddress /*shard*/,
+                                                                       size_t /*min_strip_count*/) {
     co_await wait_for_object_store();
     if (is_listing_failing) co_return make_error(StatusCode::kUnavailable, "injected listing failure");
     std::vector<SegmentId> ids;

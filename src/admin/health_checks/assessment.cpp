@@ -1,5 +1,7 @@
 #include "admin/health_checks/assessment.h"
 
+#include <fmt/format.h>
+
 namespace vdarray {
 
 void HealthAssessment::add_problem(Health health, std::string description, std::string action) {
@@ -14,6 +16,15 @@ std::vector<const ShardStatus*> HealthAssessment::list_drive_group_shards(size_t
         if (shard.log_drive_group == group) shards.push_back(&shard);
     }
     return shards;
+}
+
+std::string format_volume_names(std::span<const std::string> names) {
+    constexpr size_t kMaxNameCount = 20;
+    if (names.empty()) return "";
+    const std::span shown = names.first(std::min(names.size(), kMaxNameCount));
+    const size_t hidden_count = names.size() - shown.size();
+    return fmt::format("; volumes affected: {}{}", fmt::join(shown, ", "),
+                       hidden_count > 0 ? fmt::format(" and {} more, listed in the JSON status", hidden_count) : "");
 }
 
 }  // namespace vdarray

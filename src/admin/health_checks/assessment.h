@@ -22,6 +22,9 @@ struct HealthAssessment {
     std::vector<const ShardStatus*> list_drive_group_shards(size_t group) const;
 };
 
+// The end of a description that names volumes, or nothing if `names` is empty.
+std::string format_volume_names(std::span<const std::string> names);
+
 // Sets report.drives, which later checks read.
 void check_membership(HealthAssessment& assessment);
 

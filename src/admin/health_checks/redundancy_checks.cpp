@@ -7,15 +7,6 @@
 namespace vdarray {
 namespace {
 
-std::string format_volume_names(std::span<const std::string> names) {
-    constexpr size_t kMaxNameCount = 20;
-    if (names.empty()) return "";
-    const std::span shown = names.first(std::min(names.size(), kMaxNameCount));
-    const size_t hidden_count = names.size() - shown.size();
-    return fmt::format("; volumes affected: {}{}", fmt::join(shown, ", "),
-                       hidden_count > 0 ? fmt::format(" and {} more, listed in the JSON status", hidden_count) : "");
-}
-
 void check_unreadable_data(HealthAssessment& assessment, const RedundancySummary& summary) {
     if (summary.has_unreadable_data) {
         assessment.add_problem(
@@ -56,13 +47,6 @@ void check_missing_copies(HealthAssessment& assessment, const RedundancySummary&
 }
 
 void check_bucket_identity(HealthAssessment& assessment, const RedundancySummary& summary) {
-    if (summary.is_bucket_ahead_of_logs) {
-        return assessment.add_problem(
-            Health::kDegraded,
-            "the bucket holds newer data than the log devices, which are old copies, so nothing is flushed or deleted",
-            "Stop these nodes. Start the array on its current log devices, or restore it from the bucket onto blank "
-            "drives.");
-    }
     if (!summary.wrong_bucket_nodes.empty()) {
         assessment.add_problem(
             Health::kDegraded,

@@ -5,6 +5,14 @@
 namespace vdarray {
 namespace {
 
+std::string describe_affected_volumes(const ArrayStatus& status, const auto& is_shard_affected) {
+    std::vector<std::string> names;
+    for (const auto& [id, volume] : status.catalog->volumes) {
+        if (!volume.is_deleting && is_shard_affected(status.shards.at(volume.shard))) names.push_back(volume.name);
+    }
+    return format_volume_names(names);
+}
+
 void check_source(HealthAssessment& assessment, const RestoreRecord& restore) {
     if (!restore.needed_source_ids.empty()) {
         assessment.add_problem(
@@ -37,14 +45,31 @@ void check_lost_maps(HealthAssessment& assessment, const Catalog& catalog) {
         "Copy what is readable, or a backup, to new volumes, and delete these.");
 }
 
+void check_foreign_root_copies(HealthAssessment& assessment, const Catalog& catalog) {
+    const auto is_superseded = [](const ShardStatus& shard) { return shard.redundancy.is_root_copy_superseded; };
+    const ArrayStatus& status = assessment.status;
+    if (!is_superseded(status.catalog_shard) && std::ranges::none_of(status.shards, is_superseded)) return;
+    assessment.add_problem(
+        Health::kDegraded,
+        "a clone of the drives has written to the bucket, and a restore would return its data" +
+            describe_affected_volumes(status, is_superseded),
+        fmt::format("Stop the clone. Then delete every object under {}; this array uploads its own again.",
+                    get_roots_prefix(catalog.array_id)));
+}
+
 void check_holds(HealthAssessment& assessment, const Catalog& catalog) {
     for (const auto& [id, hold] : catalog.holds) {
         const auto is_damaged = [id](const ShardStatus& shard) {
             return std::ranges::count(shard.holds.damaged_ids, id) > 0;
         };
         if (hold.state == HoldState::kReleasing || std::ranges::none_of(assessment.status.shards, is_damaged)) continue;
-        assessment.add_problem(Health::kDegraded, fmt::format("The bucket has lost objects of hold {}.", hold.name),
-                               fmt::format("Put them back, or run `vdarray array release {}`.", hold.name));
+        assessment.add_problem(
+            Health::kDegraded,
+            fmt::format("the bucket has lost objects of hold {}{}", hold.name,
+                        describe_affected_volumes(assessment.status, is_damaged)),
+            fmt::format("`vdarray array verify --bucket-only --hold {0}` shows what it can still restore. Put the "
+                        "objects back, or run `vdarray array release {0}`.",
+                        hold.name));
     }
 }
 
@@ -55,6 +80,7 @@ void check_restore(HealthAssessment& assessment) {
     const Catalog& catalog = *assessment.status.catalog;
     check_source(assessment, catalog.restore);
     check_lost_maps(assessment, catalog);
+    check_foreign_root_copies(assessment, catalog);
     check_holds(assessment, catalog);
 }
 

@@ -76,6 +76,9 @@ std::string get_outage_action(const HealthAssessment& assessment, const ShardSta
             return kAdmissionAction;
         case OutageCause::kLostLogs:
             return kLostLogAction;
+        case OutageCause::kStaleLogs:
+            return "Start the drives on their current log devices, and then restart both controllers. If those devices "
+                   "are destroyed, follow \"The log devices are old copies\" in docs/recovery.md.";
         case OutageCause::kNoArray:
             if (!std::ranges::all_of(assessment.status.drives, is_blank)) return kLostLogAction;
             return fmt::format("For a new array, run `vdarray array create`. Otherwise: {}", kLostLogAction);

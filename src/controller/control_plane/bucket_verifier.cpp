@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/mutation.h"
-#include "controller/control_plane/stale_log_check.h"
 
 namespace vdarray {
 namespace {
@@ -20,6 +19,7 @@ BucketVerifier::BucketVerifier(const Runtime& runtime, const Config& config, Con
                                DriveWatcher& drives, CatalogService& catalog)
     : runtime_(runtime),
       location_(get_bucket_location(config)),
+      heartbeat_interval_(config.array.heartbeat_interval),
       index_(index),
       guard_(guard),
       drives_(drives),
@@ -79,20 +79,18 @@ Task<bool> BucketVerifier::run_round(ArrayId array_id) {
     if (!is_acceptable.ok()) co_return false;
     if (!*is_acceptable) {
         // What this controller uploaded since the last round can be in the other bucket.
-        needs_new_history_ |= survey.own_reply->is_verified;
+        needs_new_history_ |= survey.own_reply->is_verified && is_rule_enabled(Rule::kRepeatMisroutedUploads);
         guard_.set_verdict(false);
         co_return false;
     }
-    if (is_current) {
-        guard_.set_verdict(true);
-    } else if (!survey.has_verified_voter && is_rule_enabled(Rule::kStaleLogsChangeNoBucket)) {
-        if (!known_locations_) co_return false;  // Too few drives answer for a comparison.
-        const Result<bool> is_ahead = co_await is_bucket_ahead_of_logs(runtime_, drives_, array_id);
-        if (is_ahead.value_or(false)) guard_.set_identity(BucketIdentity::kAheadOfLogs);
-        if (is_ahead.value_or(true)) co_return false;
-    }
+    // The drives start their audits when they read a new history. Until they report that, the array must not be
+    // healthy.
+    const bool is_verified = is_current && !needs_new_history_;
+    if (is_verified && guard_.get_identity() == BucketIdentity::kMismatched)
+        co_await sleep_for(2 * heartbeat_interval_);
+    if (is_verified) guard_.set_verdict(true);
     co_await write_next_token(array_id, survey.array_view);
-    co_return is_current&& are_drives_verified;
+    co_return is_verified&& are_drives_verified;
 }
 
 Task<BucketVerifier::Survey> BucketVerifier::take_survey(ReadBucketToken request) {

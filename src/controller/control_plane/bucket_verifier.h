@@ -17,6 +17,8 @@ public:
     BucketVerifier(const Runtime& runtime, const Config& config, ControllerIndex index, BucketGuard& guard,
                    DriveWatcher& drives, CatalogService& catalog);
 
+    void stop_rounds() { tasks_.cancel_all(); }
+
 private:
     using View = std::optional<BucketToken>;
     using Connections = std::map<size_t, uint64_t>;  // The connection number of each responding drive.
@@ -46,6 +48,7 @@ private:
 
     Runtime runtime_;
     const std::string location_;
+    const Duration heartbeat_interval_;
     const ControllerIndex index_;
     BucketGuard& guard_;
     DriveWatcher& drives_;

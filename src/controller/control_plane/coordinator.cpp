@@ -55,6 +55,7 @@ Task<> Coordinator::run_roles() {
     Instant election_start_time = runtime_.executor.get_time();
     while (true) {
         if (std::exchange(pending_change_, RoleChange::kNone) == RoleChange::kStandBy) enter_standby();
+        if (!stale_log_problem_.empty()) co_return enter_standby();
         const bool is_peer_leading = peer_state_ && peer_state_->is_leader() &&
                                      (peer_state_->array_id == runtime_.directory->get_identity().array_id ||
                                       !is_rule_enabled(Rule::kRefuseOtherArray));
@@ -307,7 +308,8 @@ Task<> Coordinator::run_health_checks() {
         const Instant now = runtime_.executor.get_time();
         const DriveSurvey survey = drives_.get_last_survey();
         apply_survey(survey);
-        assess_fitness(/*may_serve=*/now >= ineligible_until);
+        stop_if_logs_are_stale();
+        assess_fitness(/*may_serve=*/now >= ineligible_until && stale_log_problem_.empty());
         if (state_.view != Epoch{} && survey.catalog_epoch > state_.view) end_role();
         // A slow controller's own close of the connection can take long to arrive. Seven drives relay its fitness.
         const bool is_peer_slow = survey.peer && survey.peer->fitness == Fitness::kSlow;
@@ -324,6 +326,22 @@ Task<> Coordinator::run_health_checks() {
         if (is_stalled_by_partition()) ineligible_until = now + 2 * config_.array.failure_timeout;
         on_view_superseded(view_);
     }
+}
+
+// The other shards on those log devices can have lost unflushed writes, which the bucket cannot show.
+void Coordinator::stop_if_logs_are_stale() {
+    if (stale_log_problem_.empty()) {
+        const ShardLog* log = catalog_.get_log();
+        if (log != nullptr && log->get_outage().cause == OutageCause::kStaleLogs)
+            stale_log_problem_ = log->describe_stall();
+        for (const ShardStatus& shard : collector_.get_local_shards()) {
+            if (shard.outage.cause == OutageCause::kStaleLogs) stale_log_problem_ = shard.problem;
+        }
+        if (stale_log_problem_.empty()) return;
+        spdlog::error("serving nothing until this controller is restarted: {}", stale_log_problem_);
+        bucket_verifier_.stop_rounds();
+    }
+    on_view_superseded(view_);
 }
 
 void Coordinator::assess_fitness(bool may_serve) {

@@ -80,6 +80,7 @@ private:
     Task<> run_fill_measurement();
     Task<> run_balancing();
     Task<> run_health_checks();
+    void stop_if_logs_are_stale();
     void assess_fitness(bool may_serve);
     Fitness get_peer_fitness() const;
     bool is_stalled_by_partition() const;
@@ -118,6 +119,7 @@ private:
     bool is_restore_source_running_ = false;
     std::string catalog_problem_;
     ShardOutage catalog_outage_;
+    std::string stale_log_problem_;  // Once it is set, this process stays in standby.
     Condition changed_;
 
     std::optional<Leadership> leadership_;

@@ -111,10 +111,14 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
     controller.object_store = bucket_access_.get_status();
     report.is_balanced = leadership_ && leadership_->is_balanced() &&
                          (session_state_ == SessionState::kFollowerAdmitted || !peer_state_);
-    if (const ShardLog* log = catalog_.get_log()) {
+    if (!stale_log_problem_.empty()) {
+        report.shards.push_back(
+            {.shard = kCatalogShard, .problem = stale_log_problem_, .outage = {OutageCause::kStaleLogs}});
+    } else if (const ShardLog* log = catalog_.get_log()) {
         report.shards.push_back({kCatalogShard, index_, view_, log->get_live_members(), log->describe_stall()});
         report.shards.back().restore_point_age = log->get_restore_point_age();
         report.shards.back().redundancy.is_root_copy_absent = log->is_root_copy_absent();
+        report.shards.back().redundancy.is_root_copy_superseded = log->is_root_copy_superseded();
         report.shards.back().outage = log->get_outage();
     } else if (!catalog_problem_.empty()) {
         report.shards.push_back({.shard = kCatalogShard, .problem = catalog_problem_, .outage = catalog_outage_});

@@ -8,7 +8,10 @@
 namespace vdarray {
 namespace {
 
-constexpr Duration kVerificationInterval = 30s;
+constexpr Duration kAuditCheckInterval = 100ms;
+constexpr Duration kMinAuditInterval = 30s;
+constexpr Duration kAuditIntervalPerSegment = 40ms;  // 80 minutes for a shard of 5 TB, like a drive's listing.
+constexpr int kAuditsPerIntervalAfterFailure = 10;
 
 bool is_damage(const Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
 
@@ -25,7 +28,7 @@ Task<Result<std::vector<SegmentId>>> list_manifest_segments(ChunkReader reader, 
 
 }  // namespace
 
-ShardHolds::ShardHolds(const Options& options) : options_(options) {
+ShardHolds::ShardHolds(const Options& options) : options_(options), audits_(options.runtime.executor) {
     if (!is_rule_enabled(Rule::kSuccessorKeepsHolds)) return;
     for (const HeldRoot& held_root : options_.log.get_root().held_roots) {
         Entry& entry = entries_.try_emplace(held_root.hold_id, options_.runtime.executor).first->second;
@@ -44,6 +47,7 @@ void ShardHolds::apply_catalog(const Catalog& catalog) {
     }
     if (std::erase_if(entries_, is_released) > 0) options_.store.request_orphan_sweep();
     for (const auto& [id, hold] : catalog.holds) {
+        if (entries_.contains(id)) entries_.at(id).is_active = hold.state == HoldState::kActive;
         if (hold.state != HoldState::kPending) continue;
         const auto [position, is_new] = entries_.try_emplace(id, options_.runtime.executor);
         if (is_new) position->second.tasks.spawn(take_hold(id, position->second));
@@ -91,11 +95,60 @@ Task<> ShardHolds::load_hold(HeldRoot held_root, Entry& entry) {
         break;
     }
     options_.store.request_orphan_sweep();
-    while (true) {
-        co_await sleep_for(kVerificationInterval);
-        const Status status = (co_await read_held_root(held_root)).status();
-        if (status.ok() || is_damage(status)) entry.is_damaged = !status.ok();
+    entry.held_root = held_root;
+    if (audits_.get_task_count() == 0) audits_.spawn(run_audits());
+}
+
+// The drives know only live segments, so no other check would notice the loss of a held one.
+Task<> ShardHolds::run_audits() {
+    const Executor& executor = options_.runtime.executor;
+    const RootBackup& backup = options_.log.get_backup();
+    while (!entries_.empty()) {
+        const uint64_t request_count = backup.get_verification_request_count();
+        bool has_failed = !(co_await audit_holds()).ok();
+        Duration interval = kMinAuditInterval;
+        for (const auto& [id, entry] : entries_) {
+            if (entry.segments)
+                interval = std::max<Duration>(interval, kAuditIntervalPerSegment * entry.segments->size());
+            has_failed |= entry.is_damaged;
+        }
+        const Instant deadline = executor.get_time() + interval / (has_failed ? kAuditsPerIntervalAfterFailure : 1);
+        do {
+            co_await sleep_for(kAuditCheckInterval);
+        } while (executor.get_time() < deadline && backup.get_verification_request_count() == request_count);
     }
+}
+
+Task<Status> ShardHolds::audit_holds() {
+    std::vector<HeldRoot> held_roots;
+    for (const auto& [id, entry] : entries_) {
+        if (entry.segments) held_roots.push_back(entry.held_root);
+    }
+    const Result<std::vector<SegmentId>> whole_segments = co_await run_task_on(
+        *options_.background_thread.tasks, [storage = options_.background_thread.storage, address = options_.address] {
+            return storage->list_segments(address, /*min_strip_count=*/kGroupSize);
+        });
+    CO_RETURN_IF_ERROR(whole_segments.status());
+    for (const HeldRoot& held_root : held_roots) {
+        const Status status = co_await check_held_roots(held_root);
+        if (!status.ok() && !is_damage(status)) co_return status;
+        const auto entry = entries_.find(held_root.hold_id);
+        if (entry == entries_.end()) continue;
+        const bool lacks_strips = !std::ranges::includes(*whole_segments, *entry->second.segments);
+        entry->second.is_damaged = !status.ok() || (lacks_strips && is_rule_enabled(Rule::kAuditHeldSegments));
+    }
+    co_return Status();
+}
+
+// The owner of shard 0 also checks the hold's catalog, which exists once the hold is active.
+Task<Status> ShardHolds::check_held_roots(HeldRoot held_root) const {
+    const Result<Root> root = co_await read_held_root(held_root);
+    CO_RETURN_IF_ERROR(root.status());
+    const auto entry = entries_.find(held_root.hold_id);
+    if (options_.address.shard != 0 || entry == entries_.end() || !entry->second.is_active) co_return Status();
+    co_return (
+        co_await read_newest_root_copy(options_.runtime, options_.address.array_id, held_root.hold_id, kCatalogShard))
+        .status();
 }
 
 Task<Result<Root>> ShardHolds::read_held_root(const HeldRoot& held_root) const {

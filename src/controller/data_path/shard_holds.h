@@ -36,17 +36,23 @@ private:
         std::optional<Epoch> epoch;  // Of the held root. Absent until it is chosen.
         // Ascending. While it is absent, every segment up to `epoch` is protected.
         std::optional<std::vector<SegmentId>> segments;
+        HeldRoot held_root;  // Set with `segments`.
+        bool is_active = false;
         bool is_damaged = false;
         TaskScope tasks;
     };
 
     Task<> take_hold(HoldId id, Entry& entry);
     Task<> load_hold(HeldRoot held_root, Entry& entry);
+    Task<> run_audits();
+    Task<Status> audit_holds();
+    Task<Status> check_held_roots(HeldRoot held_root) const;
     Task<Result<Root>> read_held_root(const HeldRoot& held_root) const;
     Task<Result<std::vector<SegmentId>>> read_held_segments(HeldRoot held_root) const;
 
     Options options_;
     std::map<HoldId, Entry> entries_;
+    TaskScope audits_;
 };
 
 }  // namespace vdarray

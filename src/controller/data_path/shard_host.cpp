@@ -4,6 +4,7 @@
 
 #include "common/mutation.h"
 #include "io/retry.h"
+#include "log/stale_log_check.h"
 
 namespace vdarray {
 namespace {
@@ -70,6 +71,7 @@ Task<> ShardHost::run_ownership(Shard& shard) {
                 while (!co_await options_.listener.confirm_view()) shard.problem = "waiting for the catalog";
             }
             shard.problem.clear();
+            if (is_rule_enabled(Rule::kStaleLogsServeNoHost)) co_await refuse_stale_logs(shard, recovered->root);
             co_await serve_until_lost(shard, *std::move(recovered));
             backoff.reset();
             continue;
@@ -81,6 +83,17 @@ Task<> ShardHost::run_ownership(Shard& shard) {
         co_await backoff.wait();
     }
     options_.listener.on_view_superseded(shard.view);
+}
+
+// Never returns if the logs are old. The coordinator then releases every shard.
+Task<> ShardHost::refuse_stale_logs(Shard& shard, const Root& root) const {
+    // A later root in any bucket is proof, so this does not wait for the verification, which needs a PUT.
+    const Runtime runtime = options_.runtime.replace_object_store(options_.unprotected_store);
+    const Status status = co_await check_restarted_logs_with_timeout(runtime, shard.group->drives, root);
+    if (status.ok()) co_return;
+    shard.problem = get_message(status);
+    shard.has_stale_logs = true;
+    while (true) co_await shard.closed.wait();
 }
 
 Task<> ShardHost::serve_until_lost(Shard& shard, RecoveredShard recovered) {
@@ -158,10 +171,10 @@ std::vector<ShardStatus> ShardHost::get_statuses() const {
     std::vector<ShardStatus> statuses;
     for (const auto& shard : shards_) {
         if (!shard || shard->ownership.get_task_count() == 0) continue;
-        statuses.push_back(
-            shard->owner
-                ? shard->owner->get_status()
-                : ShardStatus{.shard = shard->id, .problem = shard->problem, .outage = shard->takeover.get_outage()});
+        const ShardOutage outage =
+            shard->has_stale_logs ? ShardOutage{OutageCause::kStaleLogs} : shard->takeover.get_outage();
+        statuses.push_back(shard->owner ? shard->owner->get_status()
+                                        : ShardStatus{.shard = shard->id, .problem = shard->problem, .outage = outage});
     }
     return statuses;
 }

@@ -21,6 +21,7 @@ public:
     // The references outlive the host.
     struct Options {
         Runtime runtime;
+        ObjectStore& unprotected_store;
         const Config& config;
         ControllerIdentity controller;
         std::span<const BackgroundThread> background_threads;
@@ -70,6 +71,7 @@ private:
         Takeover takeover;
         Epoch view;
         std::string problem;
+        bool has_stale_logs = false;
         std::unique_ptr<ShardOwner> owner;
         TaskScope flushes;  // Tasks that use `owner`.
         Condition closed;
@@ -79,6 +81,7 @@ private:
     Group& get_group(size_t index);
     Shard& get_shard(ShardId id);
     Task<> run_ownership(Shard& shard);
+    Task<> refuse_stale_logs(Shard& shard, const Root& root) const;
     Task<> serve_until_lost(Shard& shard, RecoveredShard recovered);
     void close(Shard& shard);
 

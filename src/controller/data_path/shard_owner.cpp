@@ -263,6 +263,7 @@ Task<> ShardOwner::confirm_epoch() { co_await log_.get_queue().confirm_epoch(); 
 ShardStatus ShardOwner::get_status() const {
     StoreStatus store = store_->get_status();
     store.redundancy.is_root_copy_absent = log_.is_root_copy_absent();
+    store.redundancy.is_root_copy_superseded = log_.is_root_copy_superseded();
     return {.shard = log_.get_root().shard,
             .owner = get_epoch().get_controller(),
             .epoch = get_epoch(),

@@ -9,6 +9,7 @@ Worker::Worker(const Runtime& runtime, const WorkerContext& context, size_t inde
       index_(index),
       routers_(runtime, context, index, *this),
       shards_({runtime,
+               *context.unprotected_stores[index],
                context.config,
                {context.controller.index, context.controller.boot_id + static_cast<uint32_t>(index)},
                context.background_threads,

@@ -28,6 +28,7 @@ struct WorkerContext {
     std::vector<Worker*> workers;
     std::vector<BackgroundThread> background_threads;
     std::vector<Frontend*> frontends;
+    std::vector<ObjectStore*> unprotected_stores;  // By worker. See BucketGuard.
 
     // With reserved workers, each controller's preferred shards have their own set of workers.
     size_t get_worker_set_count() const {

@@ -11,7 +11,7 @@ public:
         return simulation.get_elapsed_time() - start_time;
     }
     Result<std::vector<SegmentId>> list_segments() {
-        return simulation.run_task(get_executor(), bulk_storage->list_segments(kShard));
+        return simulation.run_task(get_executor(), bulk_storage->list_segments(kShard, /*min_strip_count=*/1));
     }
 };
 
@@ -34,7 +34,7 @@ TEST_F(SegmentWrite, SmallSegmentMakesSmallStripsWithValidParity) {
     EXPECT_TRUE(simulation.run_task(get_executor(), start_read(0, 0, {{0, 100}})).ok());
 }
 
-TEST_F(SegmentWrite, PausedDriveDelaysOneSegmentAndCatchesUp) {
+TEST_F(SegmentWrite, PausedDriveDelaysOneSegmentAndCatchesUpWithoutListing) {
     write_segments(0, 10);
     drives[2]->get_process().pause();
     EXPECT_LT(measure_write(10), 200ms);
@@ -49,6 +49,7 @@ TEST_F(SegmentWrite, PausedDriveDelaysOneSegmentAndCatchesUp) {
     delete_orphans();
     EXPECT_TRUE(is_in_sync(2));
     EXPECT_EQ(count_strip_objects(), 20 * kGroupSize);
+    EXPECT_EQ(drives[2]->get_counter("strip_listings_total"), kStartupListingCount);
     EXPECT_EQ(drives[2]->get_counter("strip_refilled_bytes_total"), 15 * kStripSize);
 }
 
@@ -62,6 +63,7 @@ TEST_F(SegmentWrite, RepeatedShortPausesDoNotStallWrites) {
         }
     }
     EXPECT_TRUE(wait_until_in_sync());
+    EXPECT_EQ(drives[4]->get_counter("strip_listings_total"), kStartupListingCount);
 }
 
 TEST_F(SegmentWrite, DelayedWriteOfADeletedSegmentLeavesAtMostAnOrphanedObject) {
@@ -182,6 +184,7 @@ TEST_F(SegmentWrite, RemovalThatFailedOnABrokenDiskIsRepeated) {
     directories[1]->error = {};
     simulation.run_for(2s);
     EXPECT_TRUE(directories[1]->files.empty());
+    EXPECT_EQ(drives[1]->get_counter("strip_listings_total"), kStartupListingCount);
 }
 
 TEST_F(SegmentWrite, DriveStaysWithinItsDataCapacity) {

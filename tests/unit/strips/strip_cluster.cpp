@@ -125,7 +125,8 @@ void StripCluster::delete_segments(uint64_t first_number, uint64_t count) {
 }
 
 void StripCluster::delete_orphans() {
-    std::vector<SegmentId> segments = simulation.run_task(get_executor(), bulk_storage->list_segments(kShard)).value();
+    std::vector<SegmentId> segments =
+        simulation.run_task(get_executor(), bulk_storage->list_segments(kShard, /*min_strip_count=*/1)).value();
     std::erase_if(segments, [&](const SegmentId& segment) { return manifest_[segment] != 0; });
     simulation.run_task(get_executor(), delete_in_batches(segments));
 }

@@ -41,6 +41,7 @@ private:
 
 class StripCluster : public testing::Test {
 public:
+    static constexpr int kStartupListingCount = 2;  // Once the bucket is verified, and once every live set has arrived.
     static constexpr ShardAddress kShard{0xa11a7, 3};
     static constexpr uint32_t kPayloadSize = 16 * kKiB;
     static constexpr uint32_t kStripSize = kPayloadSize + kStripTrailerSize;

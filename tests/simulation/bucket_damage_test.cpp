@@ -1,0 +1,105 @@
+// Variants of the schedules in bucket_schedules.h.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "simulation/bucket_schedules.h"
+#include "simulation/restore_checks.h"
+
+namespace vdarray {
+namespace {
+
+void expect_no_violation(const std::function<void(Script&)>& steps, size_t drive_group_count = 1) {
+    const RunOptions options = make_run_options({.steps = steps, .group_count = drive_group_count, .flush_age = 100ms});
+    for (uint64_t seed = 1; seed <= 3; ++seed)
+        EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
+}
+
+TEST(BucketDamageTest, OldLogDevicesAreRefusedWhicheverOtherNodesKeepRunning) {
+    for (const size_t drive_group_count : {1, 2}) {
+        for (const size_t controller_count : {1, 2}) {
+            SCOPED_TRACE(fmt::format("drive_group_count={} controller_count={}", drive_group_count, controller_count));
+            const OldDiskOptions options{.restarted_controller_count = controller_count, .reads_at_once = true};
+            expect_no_violation([&](Script& script) { restart_every_drive_on_old_disks(script, options); },
+                                drive_group_count);
+        }
+    }
+}
+
+TEST(BucketDamageTest, OldLogDevicesAreRefusedOnceTheBucketReturns) {
+    expect_no_violation([](Script& script) { restart_every_drive_on_old_disks(script, {.has_bucket_outage = true}); });
+}
+
+// The catalog and shard 1 do not change, so the old devices copy their roots.
+TEST(BucketDamageTest, CurrentLogDevicesServeAfterOldOnesWereRefused) {
+    const auto steps = [](Script& script) {
+        std::deque<SimulatedDrive>& drives = script.scenario.array.drives;
+        std::vector<decltype(SimulatedDevice::contents)> other_contents;
+        script.wait_for(5s);
+        for (const SimulatedDrive& drive : drives) other_contents.push_back(drive.device.contents);
+        script.write(script.connect(0));
+        script.wait_for(5s);
+        script.scenario.live_data_monitor.stop_checks();
+        for (const bool exchanges_devices : {true, false, false, true}) {
+            script.cut_power();
+            script.wait_for(1s);
+            for (size_t index = 0; exchanges_devices && index < drives.size(); ++index) {
+                std::swap(drives[index].device.contents, other_contents[index]);
+            }
+            script.injector.heal_all();
+            script.wait_for(5s);
+        }
+        script.scenario.expect_recovery();
+        script.write(script.connect(1, 1));
+        script.wait_for(5s);
+        expect_restore(script.scenario, /*is_flushed=*/true);
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 2, .flush_age = 100ms})).violation,
+              std::nullopt);
+}
+
+TEST(BucketDamageTest, OnlyTheFirstTakeoverAfterAPowerCutWaitsForTheBucket) {
+    expect_no_violation([](Script& script) {
+        const auto expect_service_after = [&](Duration delay) {
+            script.wait_for(delay);
+            const Duration start_time = script.context.get_time();
+            script.write(script.connect(1));
+            EXPECT_LT((script.context.get_time() - start_time) / 1ms, 100);
+        };
+        script.write(script.connect(0));
+        script.cut_power();
+        script.set_bucket_reachable(false);
+        script.injector.heal_all();
+        expect_service_after(6s);
+        script.injector.crash_controller(0, CrashMode::kKill);
+        expect_service_after(500ms);
+    });
+}
+
+TEST(BucketDamageTest, EmptiedBucketIsARestorePointOnceTheArrayIsHealthy) {
+    for (const bool pauses_controllers : {false, true}) {
+        SCOPED_TRACE(fmt::format("pauses_controllers={}", pauses_controllers));
+        expect_no_violation(
+            [&](Script& script) { lose_the_array_once_an_emptied_bucket_is_healthy(script, pauses_controllers); });
+    }
+}
+
+TEST(BucketDamageTest, UploadsThatWentToAnotherBucketAreRepeated) {
+    std::vector<std::string> drives;
+    for (const DriveNodeConfig& drive : make_base_config(1).drives) drives.push_back(drive.host);
+    std::vector<std::string> nodes = drives;
+    nodes.insert(nodes.end(), {"controller-0", "controller-1"});
+    const std::vector<std::vector<std::string>> host_sets = {
+        {"drive-00", "drive-01", "drive-02"}, {"controller-0"}, {"controller-0", "controller-1"}, drives, nodes};
+    for (const std::vector<std::string>& hosts : host_sets) {
+        for (const bool is_copy : {false, true}) {
+            for (const Duration duration : {500ms, 3000ms, 10000ms}) {
+                SCOPED_TRACE(
+                    fmt::format("hosts={} is_copy={} duration={} ms", fmt::join(hosts, ","), is_copy, duration / 1ms));
+                expect_no_violation([&](Script& script) { reroute_running_nodes(script, hosts, is_copy, duration); });
+            }
+        }
+    }
+}
+
+}  // namespace
+}  // namespace vdarray
