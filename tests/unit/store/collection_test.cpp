@@ -34,6 +34,7 @@ TEST_F(Collection, StaysWithinCapacityAtThreeQuartersFill) {
         simulation.run_for(100ms);
         ASSERT_FALSE(get_store().is_full());
         ASSERT_LE(storage.get_local_disk_bytes(), harness->pool_capacity);
+        ASSERT_LE(storage.get_stored_bytes(), harness->pool_capacity);
     }
     expect_blocks(0, kBlockCount);
 }
@@ -48,7 +49,8 @@ TEST_F(Collection, StaysWithinCapacityWhileABacklogDrains) {
     uint64_t peak_stored_bytes = 0;
     EXPECT_TRUE(simulation.run_until(
         [&] {
-            peak_stored_bytes = std::max(peak_stored_bytes, storage.get_local_disk_bytes());
+            peak_stored_bytes =
+                std::max({peak_stored_bytes, storage.get_local_disk_bytes(), storage.get_stored_bytes()});
             return get_usage().unflushed_bytes == 0;
         },
         1min));

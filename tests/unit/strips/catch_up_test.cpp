@@ -38,10 +38,11 @@ private:
     std::vector<std::string> downloaded_keys_;
 };
 
-TEST_P(CatchUpTest, PausedDrivesDownloadOnlyMissedStrips) {
+TEST_P(CatchUpTest, PausedDrivesDownloadOnlyMissedStripsWithoutListing) {
     expect_only_missed_downloads(2, [this](size_t drive, bool is_active) {
         is_active ? drives[drive]->get_process().pause() : drives[drive]->get_process().resume();
     });
+    for (const auto& drive : drives) EXPECT_EQ(drive->get_counter("strip_listings_total"), kStartupListingCount);
 }
 
 TEST_P(CatchUpTest, FivePartitionedDrivesDownloadOnlyMissedStrips) {
@@ -51,6 +52,7 @@ TEST_P(CatchUpTest, FivePartitionedDrivesDownloadOnlyMissedStrips) {
         is_active ? network.partition_hosts(controller->get_host(), host)
                   : network.reconnect_hosts(controller->get_host(), host);
     });
+    for (const auto& drive : drives) EXPECT_LE(drive->get_counter("strip_listings_total"), kStartupListingCount + 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Durations, CatchUpTest, testing::Values(200ms, 5s, 60s));

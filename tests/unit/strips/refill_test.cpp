@@ -129,6 +129,7 @@ TEST_F(Refill, DiskThatCouldNotBeListedAtStartDropsDeletedStripsOnceItRecovers) 
     directories[0]->error = absl::InternalError("EIO");
     start_drive(0);
     simulation.run_for(30s);
+    EXPECT_EQ(drives[0]->get_counter("strip_listings_total"), kStartupListingCount);
     directories[0]->error = {};
     EXPECT_TRUE(wait_until_in_sync());
 }
