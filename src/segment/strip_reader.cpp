@@ -12,7 +12,7 @@
 namespace vdarray {
 namespace {
 
-constexpr int kHedgeDelayFactor = 3;
+constexpr int kHedgeDelayFactor = 5;  // Above the tail of a busy worker, to which each rebuild adds 5 reads.
 constexpr Duration kTransferTimePerByte = 10ns;
 constexpr int kMedianStepDivisor = 16;
 // Damage in transit and drives that are briefly unavailable must not be reported as data loss.

@@ -11,7 +11,6 @@ namespace vdarray {
 namespace {
 
 constexpr size_t kBlocksPerStep = 32;
-constexpr size_t kMinBackgroundBlockCount = 12;  // Fewer blocks cost less than a wake-up of another thread.
 constexpr size_t kMaxScansPerAllocationQuery = 32;
 constexpr size_t kMaxMemtableEntriesPerAllocationQuery = 1024;
 
@@ -57,69 +56,32 @@ Status make_data_loss_error(const VolumeRange& range) {
 
 }  // namespace
 
-struct BlockReader::RangeRead {
-    // Reads `chunks` into `images`.
-    Task<Status> fetch_chunks(const ChunkReader& reader) {
-        const Result<std::vector<Chunk>> contents = co_await reader.read_chunks(chunks);
-        CO_RETURN_IF_ERROR(contents.status());
-        const BlockKey first_key = range.get_overlapped_keys().begin;
-        for (size_t index = 0; index < chunks.size(); ++index) {
-            if (index > 0 && index % kBlocksPerStep == 0) co_await sleep_for(0ns);
-            CO_RETURN_IF_ERROR(decode_block((*contents)[index].bytes, images[chunks[index].key - first_key]));
-        }
-        co_return Status();
-    }
-
-    // Replaces `images` with `data`, if they are complete.
-    void assemble_data() {
-        if (!images.empty() && is_complete(images)) data = assemble_range(range, std::exchange(images, {}));
-    }
-
-    static Task<Result<RangeRead>> run_job(RangeRead read, const JobContext& context) {
-        CO_RETURN_IF_ERROR(co_await read.fetch_chunks(context.reader));
-        read.assemble_data();
-        co_return read;
-    }
-
-    VolumeRange range;
-    BlockImages images;
-    std::vector<ChunkIdentity> chunks;
-    Buffer data;
-};
-
-BlockReader::BlockReader(const StoreOptions& options, JobRunner& jobs, WriteBuffer& buffer, LogReplay& replay,
-                         Manifest& manifest)
+BlockReader::BlockReader(const StoreOptions& options, const StoreMetrics& metrics, WriteBuffer& buffer,
+                         LogReplay& replay, Manifest& manifest)
     : log_(options.log),
-      jobs_(jobs),
+      metrics_(metrics),
       buffer_(buffer),
       replay_(replay),
       manifest_(manifest),
       chunk_reader_{options.storage, options.address},
-      map_(chunk_reader_, options.map_cache_size, jobs.get_metrics()) {}
+      map_(chunk_reader_, options.map_cache_size, metrics) {}
 
 void BlockReader::set_map_cache_size(size_t size) {
     if (manifest_.is_open()) map_.set_cache_size(*manifest_.get_runs(), size);
 }
 
-Task<Result<Buffer>> BlockReader::read_range(VolumeRange range, TrafficClass traffic_class) {
-    RangeRead read = co_await read_snapshot(range, std::numeric_limits<Sequence>::max(), traffic_class);
-    read.assemble_data();
-    if (!read.images.empty()) co_return make_data_loss_error(range);
-    co_return std::move(read.data);
+Task<Result<Buffer>> BlockReader::read_range(VolumeRange range) {
+    const BlockImages images = co_await read_blocks(range, std::numeric_limits<Sequence>::max());
+    if (!is_complete(images)) co_return make_data_loss_error(range);
+    co_return assemble_range(range, images);
 }
 
 Task<BlockReader::BlockImages> BlockReader::read_blocks(VolumeRange range, Sequence last_sequence) {
-    co_return (co_await read_snapshot(range, last_sequence, TrafficClass::kLowLatency)).images;
-}
-
-Task<BlockReader::RangeRead> BlockReader::read_snapshot(VolumeRange range, Sequence last_sequence,
-                                                        TrafficClass traffic_class) {
     if (!replay_.has_all_headers()) co_await replay_.wait_for_headers();
     const KeyRange keys = range.get_overlapped_keys();
     FetchedRecords fetched;
     for (;;) {
-        RangeRead read{range, BlockImages(keys.get_block_count())};
-        BlockImages& images = read.images;
+        BlockImages images(keys.get_block_count());
         for (size_t index = 0; index < images.size(); ++index) {
             images[index].missing_sectors = range.get_sectors(keys.begin + index);
         }
@@ -128,40 +90,38 @@ Task<BlockReader::RangeRead> BlockReader::read_snapshot(VolumeRange range, Seque
             co_await buffer_.fetch_missing_records(fetched);
             continue;
         }
-        if (is_complete(images)) co_return read;
+        if (is_complete(images)) co_return images;
         if (!manifest_.is_open()) {
             if (co_await try_open_manifest()) continue;
-            co_return read;
+            co_return images;
         }
         const std::shared_ptr<const RunList> runs = manifest_.get_runs();
         const uint64_t merge_count = manifest_.get_merge_count();
-        const Status status = co_await fill_from_segments(*runs, read, traffic_class);
-        if (status.ok() || !co_await is_retryable(status, merge_count)) co_return read;
+        const Status status = co_await fill_from_segments(*runs, keys.begin, images);
+        if (status.ok() || !co_await is_retryable(status, merge_count)) co_return images;
     }
 }
 
-Task<Status> BlockReader::fill_from_segments(const RunList& runs, RangeRead& read, TrafficClass traffic_class) {
-    const BlockKey first_key = read.range.get_overlapped_keys().begin;
-    BlockImages& images = read.images;
+Task<Status> BlockReader::fill_from_segments(const RunList& runs, BlockKey first_key, std::span<BlockImage> images) {
+    std::vector<ChunkIdentity> identities;
     for (size_t index = 0; index < images.size(); ++index) {
         if ((index + 1) % kBlocksPerStep == 0) co_await sleep_for(0ns);
         if (images[index].missing_sectors == 0) continue;
         const Result<std::optional<ChunkAddress>> address = co_await map_.find_block(runs, first_key + index);
         CO_RETURN_IF_ERROR(address.status());
         if (address->has_value()) {
-            read.chunks.push_back({**address, first_key + index});
+            identities.push_back({**address, first_key + index});
         } else {
             images[index].fill_zeros();
         }
     }
-    if (read.chunks.empty()) co_return Status();
-    if (traffic_class != TrafficClass::kBulk || read.chunks.size() < kMinBackgroundBlockCount) {
-        co_return co_await read.fetch_chunks(chunk_reader_);
+    if (identities.empty()) co_return Status();
+    const Result<std::vector<Chunk>> chunks = co_await chunk_reader_.read_chunks(identities);
+    CO_RETURN_IF_ERROR(chunks.status());
+    for (size_t index = 0; index < identities.size(); ++index) {
+        if ((index + 1) % kBlocksPerStep == 0) co_await sleep_for(0ns);
+        CO_RETURN_IF_ERROR(decode_block((*chunks)[index].bytes, images[identities[index].key - first_key]));
     }
-    Result<RangeRead> result =
-        co_await jobs_.run_job([read](const JobContext& context) { return RangeRead::run_job(read, context); });
-    CO_RETURN_IF_ERROR(result.status());
-    read = *std::move(result);
     co_return Status();
 }
 
@@ -211,7 +171,7 @@ Task<bool> BlockReader::is_retryable(Status error, uint64_t merge_count) {
     // A successor may have deleted the segment, in which case this does not return.
     co_await log_.confirm_epoch();
     if (has_merged) co_return true;
-    jobs_.get_metrics().read_errors.Increment();
+    metrics_.read_errors.Increment();
     if (!std::exchange(has_logged_error_, true)) {
         spdlog::error("shard {}: flushed data is unreadable: {}", chunk_reader_.shard.shard, get_message(error));
     }

@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include "store/block_map.h"
-#include "store/job_runner.h"
 #include "store/log_replay.h"
 #include "store/manifest.h"
 
@@ -14,23 +13,20 @@ class BlockReader {
 public:
     using BlockImages = absl::InlinedVector<BlockImage, 1>;
 
-    BlockReader(const StoreOptions& options, JobRunner& jobs, WriteBuffer& buffer, LogReplay& replay,
+    BlockReader(const StoreOptions& options, const StoreMetrics& metrics, WriteBuffer& buffer, LogReplay& replay,
                 Manifest& manifest);
 
     // Returns the blocks that `range` overlaps, as of `last_sequence`, the end of a memtable that is not yet in the
     // manifest. Sectors of `range` that no source can provide are left missing.
     Task<BlockImages> read_blocks(VolumeRange range, Sequence last_sequence);
     // See Store::read and Store::get_allocation.
-    Task<Result<Buffer>> read_range(VolumeRange range, TrafficClass traffic_class);
+    Task<Result<Buffer>> read_range(VolumeRange range);
     Task<Result<std::vector<AllocationExtent>>> get_allocation(VolumeRange range);
     void set_map_cache_size(size_t size);
     void forget_restore_sources() { chunk_reader_.shard.lineage.source_ids = {}; }
 
 private:
-    struct RangeRead;
-
-    Task<RangeRead> read_snapshot(VolumeRange range, Sequence last_sequence, TrafficClass traffic_class);
-    Task<Status> fill_from_segments(const RunList& runs, RangeRead& read, TrafficClass traffic_class);
+    Task<Status> fill_from_segments(const RunList& runs, BlockKey first_key, std::span<BlockImage> images);
     Task<Result<MapScan>> scan_snapshot(KeyRange range);
     // Returns false if the manifest is unreadable.
     Task<bool> try_open_manifest();
@@ -38,7 +34,7 @@ private:
     Task<bool> is_retryable(Status error, uint64_t merge_count);
 
     StoreLog& log_;
-    JobRunner& jobs_;
+    const StoreMetrics& metrics_;
     WriteBuffer& buffer_;
     LogReplay& replay_;
     Manifest& manifest_;

@@ -21,7 +21,7 @@ public:
           buffer_(options, jobs_),
           replay_(options, buffer_),
           manifest_(options, jobs_),
-          reader_(options, jobs_, buffer_, replay_, manifest_),
+          reader_(options, jobs_.get_metrics(), buffer_, replay_, manifest_),
           deleter_(options, jobs_, manifest_),
           publisher_(options, jobs_, manifest_, deleter_),
           flusher_(options, jobs_, buffer_, manifest_, reader_),
@@ -37,8 +37,8 @@ public:
         ++applied_sequence_;
         buffer_.add_record(std::move(record));
     }
-    Task<Result<Buffer>> read(VolumeId volume, uint64_t offset, uint32_t length, TrafficClass traffic_class) override {
-        return reader_.read_range({volume, offset, length}, traffic_class);
+    Task<Result<Buffer>> read(VolumeId volume, uint64_t offset, uint32_t length) override {
+        return reader_.read_range({volume, offset, length});
     }
     Task<Result<std::vector<AllocationExtent>>> get_allocation(VolumeId volume, uint64_t offset,
                                                                uint64_t length) override {

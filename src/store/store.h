@@ -89,12 +89,7 @@ public:
     virtual void apply(Record record) = 0;
     // The result includes every record applied before the task started, and each record wholly or not at all.
     // `length` is at most kMaxTransferSize. The only error is kDataLoss.
-    // A large read with TrafficClass::kBulk fetches its blocks on a background thread.
-    virtual Task<Result<Buffer>> read(VolumeId volume, uint64_t offset, uint32_t length,
-                                      TrafficClass traffic_class) = 0;
-    Task<Result<Buffer>> read(VolumeId volume, uint64_t offset, uint32_t length) {
-        return read(volume, offset, length, TrafficClass::kLowLatency);
-    }
+    virtual Task<Result<Buffer>> read(VolumeId volume, uint64_t offset, uint32_t length) = 0;
     // Describes a non-empty prefix of the range, with bounded work.
     virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(VolumeId volume, uint64_t offset,
                                                                        uint64_t length) = 0;

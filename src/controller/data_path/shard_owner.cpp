@@ -194,9 +194,7 @@ Task<> ShardOwner::serve_read(Piece piece) {
     IoResult result;
     if (request.operation == IoOperation::kRead) {
         const Sequence start_sequence = crossing_writes_.get_last_sequence();
-        Result<Buffer> data =
-            co_await store_->read(request.volume, request.offset, request.length,
-                                  piece.is_backlogged ? TrafficClass::kBulk : TrafficClass::kLowLatency);
+        Result<Buffer> data = co_await store_->read(request.volume, request.offset, request.length);
         if (!data.ok()) failed_reads_.add_read(*store_, request.volume, request.offset, request.length);
         result = data.ok() ? IoResult{.data = *std::move(data)} : IoResult{IoStatus::kDataLoss};
         result.version = crossing_writes_.get_read_version(request, start_sequence);

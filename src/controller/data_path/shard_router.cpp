@@ -7,10 +7,10 @@
 namespace vdarray {
 namespace {
 
-// Bounds what a stalled owner holds in each lane. The rest stays in the scheduler, where it can be cancelled.
+// Bounds what a stalled owner holds per lane and FlowClass. The rest can still be cancelled.
 constexpr uint64_t kMaxLaneCost = 1 * kMiB;
 constexpr Duration kMaxMutationAge = 50ms;  // A lane with an older open mutation is full too.
-// A flow with less than this open ignores those bounds, so that it never waits behind a bulk transfer.
+// A sparse flow with less than this open ignores those bounds, so that it never waits behind a bulk transfer.
 constexpr uint64_t kGuaranteedFlowCost = 16 * kKiB;
 // Bounds the bitmap that a root keeps for retries.
 constexpr size_t kMaxMutationSpan = 4096;
@@ -69,26 +69,28 @@ void ShardRouter::join_worker(Executor& executor, RequestScheduler& scheduler, L
     for (auto& request : std::exchange(unscheduled_requests_, {})) scheduler.add_request(*this, std::move(request));
 }
 
-bool ShardRouter::can_start_piece(bool is_mutation, uint64_t flow_open_cost) const {
+bool ShardRouter::can_start_piece(const Flow& flow) const {
+    const bool is_mutation = flow.key.is_mutation;
     const Lane& lane = is_mutation ? mutations_ : reads_;
     if (lane.pieces.size() >= (is_mutation ? kMaxMutationSpan : kMaxReadSpan)) return false;
-    if (flow_open_cost < kGuaranteedFlowCost) return true;
+    if (lane.pieces.empty() || (flow.flow_class == FlowClass::kSparse && flow.open_cost < kGuaranteedFlowCost))
+        return true;
     const PieceCharge& oldest = lane.pieces.front().charge;
-    return lane.charged_cost < kMaxLaneCost &&
+    return lane.charged_costs[static_cast<size_t>(flow.flow_class)] < kMaxLaneCost &&
            !(is_mutation && oldest.flow != nullptr && executor_->get_time() - oldest.start_time > kMaxMutationAge);
 }
 
 void ShardRouter::start_piece(const std::shared_ptr<RoutedRequest>& request, PieceCharge charge) {
     Lane& lane = is_mutation(request->io.operation) ? mutations_ : reads_;
     lane.pieces.push_back({request, charge, request->next_piece_index++});
-    lane.charged_cost += charge.cost;
+    lane.charged_costs[static_cast<size_t>(charge.flow_class)] += charge.cost;
     request->skip_applied_pieces();
     if (owner_epoch_ != Epoch{}) send_piece(lane, lane.pieces.size() - 1);
 }
 
 void ShardRouter::release_charge(Lane& lane, OpenPiece& piece, bool should_record_latency) {
     if (piece.charge.flow != nullptr) {
-        lane.charged_cost -= piece.charge.cost;
+        lane.charged_costs[static_cast<size_t>(piece.charge.flow_class)] -= piece.charge.cost;
         scheduler_->release_charge(std::exchange(piece.charge, {}), should_record_latency);
     }
     scheduler_->resume_flows(*this, lane.is_mutation);
@@ -101,7 +103,6 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
         .id = {controller_, session_, parent.io.shard, owner_epoch_, lane.is_mutation, lane.first_number + position},
         .open_piece_span = static_cast<uint16_t>(lane.is_mutation ? position : 0),
         .is_retry = std::exchange(open_piece.was_sent, true),
-        .is_backlogged = open_piece.charge.flow_class == FlowClass::kBacklogged,
         .request = parent.io};
     IoRequest& request = piece.request;
     if (const auto [offset, length] = parent.get_piece_range(open_piece.index); length != request.length) {

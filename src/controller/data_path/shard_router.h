@@ -42,7 +42,7 @@ public:
     // Between 0 and 1, as of the owner's last result.
     double get_backpressure() const { return static_cast<double>(backpressure_) / UINT8_MAX; }
     // If this returns false, a piece in that direction is open.
-    bool can_start_piece(bool is_mutation, uint64_t flow_open_cost) const;
+    bool can_start_piece(const Flow& flow) const;
     // Sends the next piece of `request`.
     void start_piece(const std::shared_ptr<RoutedRequest>& request, PieceCharge charge);
 
@@ -58,7 +58,7 @@ private:
         bool is_mutation = false;
         std::deque<OpenPiece> pieces;  // From `first_number` upward.
         uint64_t first_number = 0;
-        uint64_t charged_cost = 0;
+        std::array<uint64_t, 2> charged_costs{};  // By FlowClass.
     };
     // A write that needs a proof after some of its pieces were applied. Those must not be applied again.
     struct PartialWrite {

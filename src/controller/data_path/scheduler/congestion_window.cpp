@@ -7,17 +7,20 @@ namespace {
 
 constexpr uint64_t kMaxSize = 4 * kMiB;
 constexpr uint64_t kMaxSparseCost = 512 * kKiB;
-constexpr int kTargetLatencyPercent = 115;
+constexpr int kTargetLatencyPercent = 140;
 // Without a sparse flow for this long, there is no latency to protect.
 constexpr Duration kSparseIdleTimeout = 100ms;
+constexpr Duration kOverloadWaitingTime = 100ms;
+constexpr uint64_t kOverloadSize = 1 * kMiB;
+constexpr Duration kOverloadDuration = 500ms;  // Long enough to empty the queue.
+constexpr uint64_t kSizePerSparsePiece = 2 * kBlockSize;
 constexpr int kSamplesBelowPerSampleAbove = 19;  // At the 95th percentile.
 constexpr int kGainDivisor = 16;
 
 int64_t get_period_number(Instant time) { return time.time_since_epoch() / CongestionWindow::kPeriod; }
 
-void update_percentile(Duration& estimate, Duration sample) {
-    const Duration step = estimate / 2048;
-    estimate += sample > estimate ? kSamplesBelowPerSampleAbove * step + 1ns : -step;
+void update_median(Duration& estimate, Duration sample) {
+    estimate += sample > estimate ? estimate / 256 + 1ns : -estimate / 256;
 }
 
 }  // namespace
@@ -32,17 +35,25 @@ void CongestionWindow::set_time(Instant now) {
 
 bool CongestionWindow::has_room_for_sparse_flows() const { return sparse_.get_total() < kMaxSparseCost; }
 
-// Backlogged flows may always have as much open as sparse ones. A busy volume that fell behind therefore catches up,
-// even if the sparse flows alone keep the latency above its target.
-uint64_t CongestionWindow::get_backlog_limit() const { return std::max(size_, mean_sparse_cost_ / 1); }
+void CongestionWindow::record_waiting_time(Duration duration) {
+    if (duration > kOverloadWaitingTime) overload_end_time_ = now_ + kOverloadDuration;
+}
+
+// The lower bounds let busy volumes of small requests catch up, even if the latency stays above its target.
+uint64_t CongestionWindow::get_backlog_limit() const {
+    return std::max({size_, proportional_size_, now_ < overload_end_time_ ? kOverloadSize : 0});
+}
 
 Instant CongestionWindow::get_backlog_start_time() const {
     return backlogged_.get_total() < get_backlog_limit() ? paced_start_time_ : Instant((period_number_ + 1) * kPeriod);
 }
 
 PieceCharge CongestionWindow::add_piece(FlowClass flow_class, uint32_t cost) {
-    const PieceCharge charge{nullptr, now_, cost, flow_class, backlogged_.get_total() > 0};
-    mean_sparse_cost_ = (63 * mean_sparse_cost_ + sparse_.get_total()) / 64;
+    const PieceCharge charge{nullptr, now_, cost, flow_class};
+    open_sparse_count_ += flow_class == FlowClass::kSparse;
+    // The second bound excludes the pieces of stalled shards.
+    const uint64_t size = std::min(open_sparse_count_ * kSizePerSparsePiece, 2 * sparse_.get_total());
+    proportional_size_ = (63 * proportional_size_ + size) / 64;
     get_open_cost(flow_class).by_age[0] += cost;
     if (flow_class == FlowClass::kBacklogged) {
         // A window is spread over most of a round trip, so that no batch carries all of it.
@@ -54,6 +65,7 @@ PieceCharge CongestionWindow::add_piece(FlowClass flow_class, uint32_t cost) {
 }
 
 void CongestionWindow::remove_piece(const PieceCharge& charge) {
+    open_sparse_count_ -= charge.flow_class == FlowClass::kSparse;
     auto& costs = get_open_cost(charge.flow_class).by_age;
     const size_t age = period_number_ - get_period_number(charge.start_time);
     if (age < costs.size()) costs[age] -= charge.cost;
@@ -67,8 +79,8 @@ void CongestionWindow::record_latency(const PieceCharge& charge) {
         return;
     }
     sparse_completion_time_ = now_;
-    update_percentile(sparse_latency_, latency);
-    if (!charge.was_backlog_open) update_percentile(unloaded_latency_, latency);
+    update_median(sparse_latency_, latency);
+    if (!charge.was_backlog_open) update_median(unloaded_latency_, latency);
     unloaded_latency_ = std::min(unloaded_latency_, sparse_latency_);
     if (latency > unloaded_latency_ * kTargetLatencyPercent / 100) {
         size_ = std::max(min_size_, size_ - size_ / kGainDivisor);

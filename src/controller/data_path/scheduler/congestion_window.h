@@ -1,7 +1,7 @@
 // Limits what a worker has open in one direction, so that the queues after its scheduler stay short.
 //
 // The latency of sparse flows' pieces measures all of those queues together. The window of backlogged flows grows until
-// they raise its 95th percentile by a fixed factor. See journal/request-scheduler.md.
+// its 95th percentile is a fixed multiple of its median without them. See journal/request-scheduler.md.
 #pragma once
 
 #include <array>
@@ -20,9 +20,12 @@ public:
 
     // The other methods use this time.
     void set_time(Instant now);
+    bool has_recent_backlog() const { return now_ < paced_start_time_ + 2 * kPeriod; }
     bool has_room_for_sparse_flows() const;
     // Returns when a backlogged flow may start a piece, unless a completion makes room earlier.
     Instant get_backlog_start_time() const;
+    // Call with the age of each small request that has waited for this window.
+    void record_waiting_time(Duration duration);
     PieceCharge add_piece(FlowClass flow_class, uint32_t cost);
     void remove_piece(const PieceCharge& charge);
     // Call before remove_piece, if the piece was successful.
@@ -47,11 +50,13 @@ private:
     int64_t period_number_ = 0;
     OpenCost sparse_;
     OpenCost backlogged_;
-    uint64_t mean_sparse_cost_ = 0;
+    uint64_t open_sparse_count_ = 0;
+    uint64_t proportional_size_ = 0;  // Follows the mean of open_sparse_count_.
+    Instant overload_end_time_;
     Instant paced_start_time_;
     Instant sparse_completion_time_;
     Duration mean_backlog_latency_{};
-    Duration sparse_latency_ = kInitialLatency;    // 95th percentile.
+    Duration sparse_latency_ = kInitialLatency;    // The median.
     Duration unloaded_latency_ = kInitialLatency;  // The same, of pieces that started while no backlog was open.
 };
 

@@ -14,7 +14,7 @@ struct PieceCharge {
     Instant start_time;
     uint32_t cost = 0;
     FlowClass flow_class = FlowClass::kSparse;
-    bool was_backlog_open = false;  // At `start_time`, in the same direction.
+    bool was_backlog_open = false;  // Shortly before `start_time`, in either direction.
 };
 
 }  // namespace vdarray

@@ -10,9 +10,10 @@ namespace {
 // A volume may be this far ahead of a limit, so that random arrivals below it do not wait.
 constexpr Duration kBurstDuration = 20ms;
 // The rate halves at equal steps of backpressure, so the control loop has the same gain at every rate.
-constexpr double kMaxBacklogBytesPerSecond = 1e9;
+constexpr double kMaxBytesPerSecond = 1e9;
 constexpr double kRateHalvingCount = 13;
-constexpr double kSparseRateFactor = 8;
+// Above the backpressure that a shard gets when its share of the write buffer shrinks.
+constexpr double kMinSparseBackpressure = 2.0 / 3;
 constexpr Duration kMaxBackpressureDelay = 50ms;  // Per piece, whose result reports the current backpressure.
 
 double compute_seconds(double amount, uint64_t limit_per_second) {
@@ -24,7 +25,7 @@ Duration convert_seconds(double seconds) { return Duration(std::llround(seconds 
 }  // namespace
 
 double compute_limiting_backpressure(double bytes_per_second) {
-    return std::clamp(std::log2(kMaxBacklogBytesPerSecond / bytes_per_second) / kRateHalvingCount, 0.0, 1.0);
+    return std::clamp(std::log2(kMaxBytesPerSecond / bytes_per_second) / kRateHalvingCount, 0.0, 1.0);
 }
 
 void RateLimits::set_volume_limits(const Catalog& catalog) {
@@ -54,6 +55,10 @@ bool RateLimits::try_to_admit(Flow& flow) {
            try_to_pass(Kind::kAdministrator, flow);
 }
 
+bool RateLimits::is_limited(const Flow& flow) const {
+    return (flow.key.is_mutation && flow.router->get_backpressure() > 0) || volume_limits_.contains(flow.key.volume);
+}
+
 bool RateLimits::try_to_pass(Kind kind, Flow& flow) {
     TokenBucket& bucket = buckets_.try_emplace({flow.key.volume, kind}, executor_).first->second;
     if (bucket.flows.empty() && bucket.next_admission_time <= executor_.get_time()) {
@@ -76,8 +81,10 @@ Duration RateLimits::compute_piece_duration(Kind kind, const Flow& flow) const {
     const uint64_t request_size = get_data_size(request.io);
     const double size = request_size == 0 ? 0 : request.get_piece_range(request.next_piece_index).length;
     if (kind != Kind::kAdministrator) {
-        const double rate = kMaxBacklogBytesPerSecond * (kind == Kind::kSparseBackpressure ? kSparseRateFactor : 1) *
-                            std::exp2(-kRateHalvingCount * flow.router->get_backpressure());
+        double backpressure = flow.router->get_backpressure();
+        if (kind == Kind::kSparseBackpressure)
+            backpressure = (backpressure - kMinSparseBackpressure) / (1 - kMinSparseBackpressure);
+        const double rate = kMaxBytesPerSecond * std::exp2(-kRateHalvingCount * backpressure);
         return std::min(convert_seconds(std::max<double>(size, kSectorSize) / rate), kMaxBackpressureDelay);
     }
     const auto limit = volume_limits_.find(flow.key.volume);

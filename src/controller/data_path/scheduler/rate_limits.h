@@ -19,6 +19,7 @@ public:
     // Charges the next piece of `flow`, once. If a limit delays it, keeps the flow and returns false. The flows that
     // wait for one limit take turns by piece.
     bool try_to_admit(Flow& flow);
+    bool is_limited(const Flow& flow) const;
     void remove_flows(absl::FunctionRef<bool(const Flow*)> should_remove);
 
 private:

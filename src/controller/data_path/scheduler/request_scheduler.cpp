@@ -6,6 +6,7 @@ namespace vdarray {
 namespace {
 
 // The most that a sparse flow has waiting and open.
+constexpr uint64_t kMaxAlwaysSparseCost = 16 * kKiB;
 constexpr uint64_t kMaxSparseFlowCost = 160 * kKiB;
 constexpr uint64_t kMaxSparseRequestCost = 256 * kKiB + kBlockSize;  // If that is one request.
 // A flow earns credit while it is sparse, and spends it to stay sparse through a burst or after a stall. Otherwise a
@@ -17,7 +18,7 @@ constexpr unsigned kBurstCreditIndexBitCount = 14;
 constexpr uint16_t kLargeRequestStream = 2;  // Detected streams have odd ids.
 // A written byte is sent 2.5 times, and is flushed later.
 constexpr uint64_t kMinMutationWindowSize = 64 * kKiB;
-constexpr uint64_t kMinReadWindowSize = 768 * kKiB;
+constexpr uint64_t kMinReadWindowSize = 256 * kKiB;
 // If a whole backlog of reads were started, their state would leave the CPU's cache, and the worker would be slowest
 // when it is behind. See journal/read-path.md. AppendBatcher bounds the steps of mutations.
 constexpr size_t kMaxReadsPerStep = 16;
@@ -115,12 +116,11 @@ void RequestScheduler::resume_flows(const ShardRouter& router, bool is_mutation)
     if (!direction.sparse.flows.empty() || !direction.backlogged.flows.empty()) defer_dispatch();
 }
 
-// Many flows that each have little outstanding are a backlog together. Only logs and single requests are then sparse.
-bool RequestScheduler::has_little_outstanding(const Flow& flow) {
+// Many flows that each have little outstanding are a backlog together.
+bool RequestScheduler::is_sparse_without_credit(const Flow& flow) {
     const uint64_t cost = flow.waiting_cost + flow.open_cost;
-    if (flow.is_log) return cost <= kMaxBurstOpenCost;
-    if (cost == flow.last_request_cost) return cost <= kMaxSparseRequestCost;
-    return cost <= kMaxSparseFlowCost && get_direction(flow).window.has_room_for_sparse_flows();
+    if (cost <= (cost == flow.last_request_cost ? kMaxSparseRequestCost : kMaxAlwaysSparseCost)) return true;
+    return (flow.is_log || cost <= kMaxSparseFlowCost) && get_direction(flow).window.has_room_for_sparse_flows();
 }
 
 // dispatch_sparse_flows passes it on if it is backlogged.
@@ -158,7 +158,7 @@ void RequestScheduler::dispatch_sparse_flows(Direction& direction, Instant now) 
         Flow& flow = *flows.front();
         flows.pop_front();
         const uint32_t cost = flow.get_next_cost();
-        const bool is_burst = !has_little_outstanding(flow);
+        const bool is_burst = !is_sparse_without_credit(flow);
         uint32_t& credit = *flow.burst_credit;
         flow.flow_class = is_burst && credit < cost ? FlowClass::kBacklogged : FlowClass::kSparse;
         if (flow.flow_class == FlowClass::kBacklogged) {
@@ -180,13 +180,23 @@ void RequestScheduler::dispatch_backlogged_flows(Direction& direction, Instant n
         if (const Instant time = direction.window.get_backlog_start_time(); time > now) return set_wake_time(time);
         Flow& flow = *flows.front();
         flows.pop_front();
+        if (const RoutedRequest& request = flow.get_next_request();
+            request.piece_count == 1 && !limits_.is_limited(flow)) {
+            direction.window.record_waiting_time(now - request.arrival_time);
+        }
         if (flow.deficit <= 0) {
             flow.deficit += direction.quantum;
             flows.push_back(&flow);
         } else if (const uint32_t cost = flow.get_next_cost(); try_to_start_piece(flow)) {
             ++step_piece_count;
             flow.deficit -= cost;
-            if (!flow.entries.empty()) flows.push_front(&flow);
+            if (flow.entries.empty()) continue;
+            if (flow.is_log && is_sparse_without_credit(flow)) {
+                activate_flow(flow);
+                defer_dispatch();
+            } else {
+                flows.push_front(&flow);
+            }
         }
     }
 }
@@ -194,8 +204,7 @@ void RequestScheduler::dispatch_backlogged_flows(Direction& direction, Instant n
 bool RequestScheduler::try_to_start_piece(Flow& flow) {
     const Flow::Entry& entry = flow.entries.front();
     const bool is_mutation = flow.key.is_mutation;
-    if (!flow.router->can_start_piece(is_mutation, flow.open_cost) ||
-        (is_mutation && waiting_mutations_.has_earlier_overlap(entry))) {
+    if (!flow.router->can_start_piece(flow) || (is_mutation && waiting_mutations_.has_earlier_overlap(entry))) {
         block_flow(flow);
         return false;
     }
@@ -203,6 +212,7 @@ bool RequestScheduler::try_to_start_piece(Flow& flow) {
 
     PieceCharge charge = get_direction(flow).window.add_piece(flow.flow_class, flow.get_next_cost());
     charge.flow = &flow;
+    charge.was_backlog_open = mutations_.window.has_recent_backlog() || reads_.window.has_recent_backlog();
     flow.passed_limit_count = 0;
     flow.waiting_cost -= charge.cost;
     flow.open_cost += charge.cost;

@@ -47,7 +47,7 @@ private:
     };
 
     Direction& get_direction(const Flow& flow) { return flow.key.is_mutation ? mutations_ : reads_; }
-    bool has_little_outstanding(const Flow& flow);
+    bool is_sparse_without_credit(const Flow& flow);
     void block_flow(Flow& flow);
     void activate_flow(Flow& flow);
     void erase_if_idle(const Flow& flow);
