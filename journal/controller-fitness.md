@@ -51,3 +51,11 @@ Each cell has the leader, then the follower, in seconds.
 A full pipe on standard error blocked the first thread that logged, and a takeover logs. A thread of its own now writes the lines. Making
 the descriptor non-blocking would change it for every process that shares it, and has no effect on a file. With the output of the survivor and
 three drives blocked, the longest request during a takeover took 0.04 to 0.07 s. The credentials file is also read on another thread now.
+
+## Equally slow links under uneven load
+
+With both controllers at 20 Mbit/s, one simulator seed had a controller yield. Lateness cannot tell an idle link from a fast one.
+A controller whose peer is late 25% of the time now runs the bandwidth test, which makes it late too if its links are slow.
+
+That alone left 3 needless yields in 20 runs at 20 Mbit/s or 30% loss, each soon after the fault began, with the peer at 10 to 15%.
+Slow links delay its figures too. Unless the peer reports 0%, a controller now waits 12 observations in place of 4.

@@ -355,6 +355,8 @@ void Coordinator::assess_fitness(bool may_serve) {
                               .peer_lateness = drives_.get_last_survey().peer.value_or(ControllerPresence{}).lateness,
                               .has_passed_load_test = speed_.has_passed_load_test()});
     drives_.set_lateness(speed_.get_lateness());
+    if (is_eligible(get_peer_fitness()))
+        speed_.record_peer_lateness(drives_.get_last_survey().peer.value_or(ControllerPresence{}).lateness);
     speed_.set_load_test_enabled(fitness_.get_fitness() == Fitness::kSlow &&
                                  is_rule_enabled(Rule::kTestSpeedBeforeFailback));
     change_state([this](PeerState& state) {

@@ -18,7 +18,8 @@ constexpr int kBackoffDecayFactor = 4;
 constexpr uint8_t kSlowPercentage = 60;
 constexpr uint8_t kPunctualPercentage = 15;
 constexpr int kMinCpuWaitRatio = 6;
-constexpr int kMinSlowObservationCount = 4;   // The peer's figures take up to three heartbeats to arrive.
+constexpr int kMinSlowObservationCount = 4;  // The peer's figures take up to three heartbeats to arrive.
+constexpr int kMaxSlowObservationCount = 12;
 constexpr uint8_t kRecoveredPercentage = 30;  // Load tests can make a controller late.
 
 bool has_better_access(Fitness peer, BucketAccess own_access) {
@@ -74,7 +75,10 @@ void FitnessAssessor::assess_speed(const Observation& observation) {
     peer_disadvantage_time_ = can_peer_serve ? 0s : peer_disadvantage_time_ + interval_;
     if (peer_disadvantage_time_ > AccessMonitor::kMaxDetectionSkew) is_slow_ = false;
     slow_observation_count_ = can_peer_serve && is_slower_than_peer(observation) ? slow_observation_count_ + 1 : 0;
-    if (is_slow_ || slow_observation_count_ < kMinSlowObservationCount || !observation.is_available) return;
+    // Over slow links, a peer's small figure can be an outdated one from the start of the same fault.
+    const bool is_peer_ever_late = std::ranges::max(peer_late_percentages_) > 0;
+    const int required_count = is_peer_ever_late ? kMaxSlowObservationCount : kMinSlowObservationCount;
+    if (is_slow_ || slow_observation_count_ < required_count || !observation.is_available) return;
     if (!is_rule_enabled(Rule::kYieldWhenSlow)) return;
     spdlog::warn("yielding, because the network or the CPUs delay this controller {}% of the time, and its peer {}%",
                  observation.lateness.late_percentage, observation.peer_lateness.late_percentage);

@@ -10,6 +10,7 @@ constexpr Duration kPauseLifetime = 30s;
 constexpr size_t kIgnoredDriveCount = kGroupSize - kFenceQuorum;
 // Above this ShardLoad::total, late workers can be the effect of the load.
 constexpr uint64_t kHighLoad = 2000;
+constexpr uint8_t kSuspectPeerPercentage = 25;  // Early enough for a test to end before the peer yields.
 
 // The test needs about 100 Mbit/s in each direction, and a quarter of a CPU.
 constexpr Duration kLoadTestInterval = 1s;
@@ -27,6 +28,7 @@ SpeedMonitor::SpeedMonitor(const Options& options)
       samples_(2 * timing_.failure_timeout / timing_.heartbeat_interval),
       worker_samples_(options.executor),
       load_tests_(options.executor),
+      comparisons_(options.executor),
       tasks_(options.executor) {
     tasks_.spawn(run_sampling());
 }
@@ -115,6 +117,17 @@ void SpeedMonitor::set_load_test_enabled(bool is_enabled) {
     if (is_enabled) return;
     load_tests_.cancel_all();
     load_test_failure_count_ = kMaxLoadTestFailureCount;
+}
+
+void SpeedMonitor::record_peer_lateness(const Lateness& lateness) {
+    if (lateness.late_percentage < kSuspectPeerPercentage || comparisons_.get_task_count() > 0) return;
+    comparisons_.spawn(expose_slow_links());
+}
+
+// Under uneven load, the peer would yield to equally slow links that are merely idle. The test makes such links late.
+Task<> SpeedMonitor::expose_slow_links() {
+    co_await test_bandwidth();
+    co_await sleep_for(kLoadTestInterval);
 }
 
 Task<> SpeedMonitor::run_load_tests() {

@@ -23,6 +23,7 @@ public:
     // An idle controller is not late even with little bandwidth or CPU time, so one that has yielded tests both.
     void set_load_test_enabled(bool is_enabled);
     bool has_passed_load_test() const { return load_test_failure_count_ < kMaxLoadTestFailureCount; }
+    void record_peer_lateness(const Lateness& lateness);
 
 private:
     static constexpr int kMaxLoadTestFailureCount = 2;  // In a row.
@@ -39,6 +40,7 @@ private:
     size_t limit_sample_count(size_t interval_count);
     void add_sample(Sample sample);
     std::set<size_t> find_worst_drives() const;
+    Task<> expose_slow_links();
     Task<> run_load_tests();
     Task<bool> test_bandwidth();
     Task<bool> test_cpu();
@@ -52,6 +54,7 @@ private:
     int load_test_failure_count_ = kMaxLoadTestFailureCount;
     TaskScope worker_samples_;
     TaskScope load_tests_;
+    TaskScope comparisons_;
     TaskScope tasks_;
 };
 
