@@ -176,7 +176,7 @@ def test_outage_shows_on_an_idle_array_and_moves_no_shard(proxy, cluster, respon
     assert [(shard["owner"], shard["epoch"]) for shard in cluster.wait_until_healthy()["shards"]] == owners
 
 
-@pytest.mark.parametrize("buffer_size, log_size", [("48MiB", "128MiB"), ("1GiB", "64MiB")])
+@pytest.mark.parametrize("buffer_size, log_size", [("48MiB", "64MiB"), ("1GiB", "64MiB")])
 def test_time_until_stall_predicts_when_writes_fall_behind(proxy, settings, make_cluster, buffer_size, log_size):
     limits = {"store.flush_age": "1s", "log.device_size": log_size, "controller.write_buffer_size": buffer_size}
     cluster = make_cluster().start(settings | limits)
