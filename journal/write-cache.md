@@ -36,7 +36,8 @@ bucket paused it cannot reach 0 at all. We kept that meaning, and made service i
 ## Runs
 
 One run per cell, at 250,000 writes/s on 400 volumes, with charged log reads, 2 GiB write buffers and 3.25 GiB logs. All data verified. A
-script sampled status twice a second. The pause followed the takeover on the same array.
+script sampled status twice a second. The pause followed the takeover on the same array. In the manual's plot, B's latencies come from the
+progress output, and so are by the second of the reply, not of the arrival.
 
 | | A: first version | B: background headers, paced sweep | C: B with the flow scheduler, two drives lost |
 |---|---|---|---|
