@@ -80,3 +80,5 @@ SIGBUS. Files on a real disk are not mapped, because a page fault would block th
 | Huge pages for strip files | Not built: files of 1 MiB are too small. It would need several strips per file. |
 
 HTTPS still uses libcurl and copies as before, and a real disk still costs the drive one more copy. Neither was measured.
+
+The [slot file](slot-file.md) has since replaced the drives' mapped files, and [one HTTP client](tls.md) has replaced libcurl.
