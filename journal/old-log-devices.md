@@ -41,5 +41,10 @@ A clone with current roots passes the comparison. After it was discarded, the or
 the clone's data, whose root copies have higher epochs. An owner now reports any copy of a later epoch. It does not delete
 it, because it cannot know which of the two the operator means to keep.
 
+The leader also raises the catalog's version every 30 s, which costs one root commit and one root copy. Any older copy of the
+devices then fails the comparison on the catalog. A clone that starts within that time is still accepted. That alone was not
+enough: the clone's idle shards passed their own comparisons and copied their roots before the catalog's refusal stopped them.
+After a restart, the leader therefore places no shard until the catalog has been compared, or 1 s has passed.
+
 Not built: a clone could watch the tokens before it writes one. That adds over 2 s to every start, and fails whenever the
 original is slow or stopped.

@@ -40,6 +40,7 @@ enum class Rule {
     kStaleLogsChangeNoBucket,
     kStaleLogsServeNoHost,
     kReportForeignRootCopy,
+    kAdvanceIdleCatalog,
     kVerifyRootCopyAfterLoss,
     kRepeatMisroutedUploads,
     kVerifyWithFreshToken,

@@ -46,6 +46,22 @@ bool is_healthy(Scenario& scenario) {
     return assess_health(*status.config, status).health == Health::kHealthy;
 }
 
+void copy_log_devices(const SimulatedArray& original, SimulatedArray& clone) {
+    for (size_t index = 0; index < clone.drives.size(); ++index) {
+        clone.drives[index].device.contents = original.drives[index].device.contents;
+    }
+}
+
+void start_clone(Script& script, SimulatedArray& clone) {
+    for (SimulatedDrive& drive : clone.drives) drive.start();
+    for (SimulatedController& controller : clone.controllers) {
+        visit_nodes(script.context.config, [&](const NodeConfig& node) {
+            script.context.network.partition_hosts(controller.get_host(), node.host);
+        });
+        controller.start();
+    }
+}
+
 bool is_source_needed(Scenario& scenario) {
     const std::optional<ArrayStatus> status = scenario.get_status(0);
     return !status || !status->catalog || !status->catalog->restore.needed_source_ids.empty();
@@ -98,16 +114,8 @@ void run_and_discard_a_clone_of_the_drives(Script& script) {
     const Config config = make_drill_config(script.context.config);
     scenario.live_data_monitor.stop_checks();  // The clone deletes live objects.
     SimulatedArray clone(script.context, config);
-    for (size_t index = 0; index < clone.drives.size(); ++index) {
-        clone.drives[index].device.contents = scenario.array.drives[index].device.contents;
-        clone.drives[index].start();
-    }
-    for (SimulatedController& controller : clone.controllers) {
-        visit_nodes(script.context.config, [&](const NodeConfig& node) {
-            script.context.network.partition_hosts(controller.get_host(), node.host);
-        });
-        controller.start();
-    }
+    copy_log_devices(scenario.array, clone);
+    start_clone(script, clone);
     script.wait_for(kCollectionTime);
     clone.crash_all(CrashMode::kKill);
     write_and_collect(script);
@@ -118,6 +126,23 @@ void run_and_discard_a_clone_of_the_drives(Script& script) {
         scenario.expect_recovery();
     }
     expect_restore(scenario, /*is_flushed=*/true);
+}
+
+void start_a_clone_of_an_idle_array(Script& script) {
+    write_and_collect(script);
+    const Config config = make_drill_config(script.context.config);
+    SimulatedArray clone(script.context, config);
+    copy_log_devices(script.scenario.array, clone);
+    script.wait_for(31s);
+    const std::map<std::string, Buffer>& objects = script.context.simulation.get_bucket().objects;
+    const std::string root_key = objects.lower_bound(get_roots_prefix(script.scenario.array_id))->first;
+    start_clone(script, clone);
+    script.wait_for(kCollectionTime);
+    if (!objects.contains(root_key)) script.context.abort_run("live copies", "the clone deleted " + root_key);
+    write_and_collect(script);
+    script.scenario.expect_recovery();
+    clone.crash_all(CrashMode::kKill);
+    expect_restore(script.scenario, /*is_flushed=*/true);
 }
 
 void run_a_drill_beside_the_source(Script& script) {

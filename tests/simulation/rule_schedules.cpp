@@ -377,6 +377,8 @@ std::vector<RuleSchedule> list_rule_schedules() {
              .flush_age = 100ms}),
         make_directed(RULE(ReportForeignRootCopy), "restore",
                       {.steps = run_and_discard_a_clone_of_the_drives, .flush_age = 100ms}),
+        make_directed(RULE(AdvanceIdleCatalog), "live copies",
+                      {.steps = start_a_clone_of_an_idle_array, .flush_age = 100ms}),
         make_directed(RULE(VerifyRootCopyAfterLoss), "truthful status",
                       {.steps =
                            [](Script& script) {

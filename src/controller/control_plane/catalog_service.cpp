@@ -1,11 +1,14 @@
 #include "controller/control_plane/catalog_service.h"
 
+#include "common/mutation.h"
+
 namespace vdarray {
 namespace {
 
 constexpr size_t kMaxCatalogSize = kMaxCatalogRootSize - 4 * kKiB;
 constexpr int kMaxConflictCount = 64;
 constexpr size_t kMaxBatchSize = 4096;  // Heartbeats share this thread.
+constexpr Duration kVersionAdvanceInterval = 30s;
 
 Status make_role_error() { return make_error(StatusCode::kUnavailable, "the catalog is changing owner; try again"); }
 
@@ -22,7 +25,8 @@ CatalogService::CatalogService(const Runtime& runtime, const Config& config, Dri
       batcher_(runtime.executor, drives, config.log.batch_interval),
       reads_(runtime.executor),
       commits_(runtime.executor),
-      updates_(runtime.executor) {}
+      updates_(runtime.executor),
+      leader_tasks_(runtime.executor) {}
 
 void CatalogService::start_leading(RecoveredShard shard, Catalog catalog) {
     const bool is_stored = shard.root.checkpoint.state == encode_catalog(catalog);
@@ -30,6 +34,7 @@ void CatalogService::start_leading(RecoveredShard shard, Catalog catalog) {
     log_ = std::make_unique<ShardLog>(ShardLog::Options{runtime_, batcher_, takeover_}, std::move(shard),
                                       static_cast<ShardLog::Listener&>(*this));
     publish_catalog(catalog);
+    if (is_rule_enabled(Rule::kAdvanceIdleCatalog)) leader_tasks_.spawn(advance_version_periodically());
     if (is_stored) return;
     ++catalog.version;
     commits_.spawn(commit_catalog(catalog, encode_catalog(catalog)));
@@ -41,6 +46,7 @@ void CatalogService::start_following(Epoch view) {
 }
 
 void CatalogService::stop() {
+    leader_tasks_.cancel_all();
     commits_.cancel_all();
     log_.reset();
     start_following({});
@@ -195,6 +201,16 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
     while (request.view == view_ && snapshot_->version < version) co_await changed_.wait();
     if (request.view != view_) co_return make_role_error();
     co_return EmptyReply{};
+}
+
+// Outdates every copy of the log devices even if the array is idle, so that log/stale_log_check.h refuses a clone.
+Task<> CatalogService::advance_version_periodically() {
+    while (true) {
+        co_await sleep_for(kVersionAdvanceInterval);
+        ReplaceCatalog request{view_, *snapshot_};
+        ++request.catalog.version;
+        (co_await replace_as_leader(std::move(request))).IgnoreError();
+    }
 }
 
 Task<> CatalogService::commit_catalog(Catalog catalog, Bytes state) {

@@ -57,6 +57,7 @@ private:
     Task<Status> commit_updates(std::span<PendingUpdate> updates);
     Task<Status> confirm_leadership(Epoch view);
     Task<Result<EmptyReply>> replace_as_leader(ReplaceCatalog request);
+    Task<> advance_version_periodically();
     Task<> commit_catalog(Catalog catalog, Bytes state);
     void publish_catalog(Catalog catalog);
 
@@ -77,6 +78,7 @@ private:
     TaskScope reads_;    // At most one task.
     TaskScope commits_;  // At most one task.
     TaskScope updates_;  // At most one task.
+    TaskScope leader_tasks_;
 };
 
 }  // namespace vdarray
