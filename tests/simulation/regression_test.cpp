@@ -2,6 +2,7 @@
 // bucket-damage.md.
 #include <gtest/gtest.h>
 
+#include "format/object_keys.h"
 #include "simulation/script.h"
 #include "simulation/storage_checks.h"
 
@@ -124,6 +125,30 @@ TEST(RegressionTest, TakeoverFinishesOnSlowLogDevices) {
         script.set_log_latency(700ms);
         script.injector.crash_controller(0, CrashMode::kKill);
         script.scenario.read_back_volumes();
+    }});
+}
+
+// The drive answers heartbeats, but no QueryShard after the catalog's fence. A controller that writes no token is never
+// verified, and so cannot flush.
+TEST(RegressionTest, RestartedControllerVerifiesItsBucketDespiteAHungLogDevice) {
+    expect_no_violation({[](Script& script) {
+        const auto read_token = [&] {
+            const Buffer& object =
+                script.context.simulation.get_bucket().objects.at(get_token_key(script.scenario.array_id, 0));
+            return std::vector(object.data(), object.data() + object.size());
+        };
+        script.write(script.connect(0));
+        script.wait_for(2s);
+        script.scenario.array.drives[3].device.latency = {.minimum = 20s, .maximum = 20s};
+        const Script::FaultId crash = script.injector.crash_controller(0, CrashMode::kKill);
+        script.wait_for(2s);
+        const auto old_token = read_token();
+        script.partition_controllers();  // The restarted controller must read the catalog from the drives.
+        script.injector.heal(crash);
+        script.wait_for(1500ms);
+        EXPECT_NE(read_token(), old_token);
+        script.set_log_latency(50us);
+        script.wait_for(20s);
     }});
 }
 

@@ -168,17 +168,22 @@ Task<> BucketVerifier::update_known_locations(ArrayId array_id) {
         co_return;
     }
     if (guard_.get_identity() == BucketIdentity::kVerified) co_return;
-    std::vector<Task<Result<Response<QueryShard::Reply>>>> calls;
-    calls.reserve(kGroupSize);
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        calls.push_back(drives_.get_catalog_group().call(slot, QueryShard{kCatalogShard}));
-    }
+    // A drive with a hung log device never replies, so a quorum of roots ends the wait.
     std::vector<Root> roots;
-    for (const auto& response : co_await await_all(std::move(calls))) {
-        if (response.ok() && response->body.root && response->body.root->array_id == array_id) {
-            roots.push_back(*response->body.root);
-        }
+    size_t open_count = kGroupSize;
+    const Promise<> completion;
+    TaskScope queries(runtime_.executor);
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        auto query = drives_.get_catalog_group().call(slot, QueryShard{kCatalogShard});
+        queries.spawn(forward_result(std::move(query), [&](const auto& response) {
+            if (response.ok() && response->body.root && response->body.root->array_id == array_id) {
+                roots.push_back(*response->body.root);
+            }
+            if (--open_count == 0 || roots.size() >= kFenceQuorum) completion.set_value();
+        }));
     }
+    co_await await_with_timeout(completion.get_future(), kRoundInterval);
+    queries.cancel_all();
     if (roots.size() < kFenceQuorum) co_return;
     const Result<Catalog> catalog = decode_catalog(std::ranges::max(roots, {}, &Root::get_version).checkpoint.state);
     if (catalog.ok()) known_locations_ = catalog->bucket_locations;
