@@ -179,6 +179,7 @@ private:
 
     // An absent object does not show a deletion, as the bucket can have lost it.
     bool can_silent_drives_help() const {
+        if (answered_drives_.all()) return false;  // `received_strips_` includes damaged copies.
         const bool is_own_drive_silent = !answered_drives_[read_.strip_index];
         return (received_strips_ | ~answered_drives_).count() >= kDataStripCount ||
                (is_own_drive_silent && received_strips_.any());
