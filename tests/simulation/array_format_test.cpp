@@ -6,6 +6,7 @@
 
 #include "admin/catalog_edits.h"
 #include "format/object_keys.h"
+#include "format/root_copy.h"
 #include "restore/array_restore.h"
 #include "simulation/simulated_array.h"
 
@@ -149,13 +150,24 @@ TEST_F(ArrayFormatTest, RestoreSurvivesFlippedBitsAndFailedRequests) {
 TEST_F(ArrayFormatTest, OwnerRepairsADamagedOrAbsentRootCopy) {
     create_and_run_array();
     context.wait_for(1min);
-    const std::map<std::string, Buffer> original_objects = bucket.objects;
-    const std::vector<std::string> keys = list_root_keys();
-    flip_bit(keys.back(), 20);
-    bucket.objects.erase(keys.front());
+    const std::string key = list_root_keys().front();
+    const Buffer original_object = bucket.objects.at(key);
+    flip_bit(key, 20);
     context.wait_for(1min);
-    for (const std::string& key : keys) EXPECT_TRUE(std::ranges::equal(bucket.objects[key], original_objects.at(key)));
+    EXPECT_TRUE(std::ranges::equal(bucket.objects[key], original_object));
+    bucket.objects.erase(key);
+    context.wait_for(1min);
+    EXPECT_TRUE(std::ranges::equal(bucket.objects[key], original_object));
     EXPECT_EQ(count_root_repairs(), 2);
+
+    // The catalog's copy can also be replaced by that of a later version.
+    flip_bit(list_root_keys().back(), 20);
+    context.wait_for(1min);
+    const std::string catalog_key = list_root_keys().back();
+    const Result<Root> root = decode_root_copy(catalog_key, bucket.objects[catalog_key]);
+    ASSERT_EQ(root.status(), Status());
+    EXPECT_EQ(root->shard, kCatalogShard);
+    EXPECT_TRUE(std::ranges::equal(bucket.objects[catalog_key], encode_root_copy(*root)));
 }
 
 TEST_F(ArrayFormatTest, CreateAndRestoreResumeAfterAnInterruption) {
