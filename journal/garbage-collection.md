@@ -104,3 +104,18 @@ Sorting survivors by age, which I expected to matter, gains almost nothing. Weig
 relocated, and costs nothing under uniform traffic (1.52 and 3.28 either way). The count of newer live segments needs no
 stored time, and works across epochs. A short skewed run showed 1.04 for greedy: cold data needs many overwrites of the
 working set to reach steady state.
+
+## Deletions in flight
+
+`StaysWithinCapacityWhileABacklogDrains` failed on 10 of 60 seeds. In those runs the local disks peaked at 98.4% of the capacity,
+and the bucket at 102.5%. A batch of deletions, 7% of the capacity on seed 1, counted as free when it was sent, and uploads into
+that space finished before the bucket had deleted the objects.
+
+| Option | Result |
+|---|---|
+| Bound only the local disks in the test | Rejected: docs/operations.md sizes the bucket by the capacity. |
+| Count the whole batch until the response | Not rerun. overload.md has 455,000 and 457,000 writes/s for it, against 454,000 and 479,000. |
+| **Release at most 1% of the shard when the batch is sent** | 200 of 200 seeds pass. |
+
+Accounting is unchanged for a shard of at least 3,200 full segments, where 1% covers a batch of 32. The throughput of smaller
+shards was not measured.

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kFirstSweepDelay = 200ms;
 constexpr Duration kMinSweepInterval = 2s;
 constexpr Duration kMaxSweepInterval = 1h;
+// Of the shard's stored bytes. The bucket holds this in the capacity above kFlushLimitStoredFraction.
+constexpr double kMaxEarlyReleaseFraction = 0.01;
 
 Task<Result<std::vector<SegmentUsage>>> find_orphans(const JobContext& context, const RunList& runs, SegmentId floor) {
     const auto listed = co_await context.reader.storage.list_segments(context.reader.shard, /*min_strip_count=*/1);
@@ -66,16 +68,29 @@ Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunLi
 }
 
 // A drive frees its local copies at once, and answers only when the object store has deleted the objects too.
+// Up to kMaxEarlyReleaseFraction of the shard counts as free when the request is sent, and the rest on the response.
 Task<> SegmentDeleter::delete_batch(std::span<const SegmentUsage> segments) {
+    const auto release_bytes = [this](const SegmentUsage& segment) {
+        pending_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), -int64_t{segment.stored_bytes});
+    };
+    const double max_early_release_bytes = kMaxEarlyReleaseFraction * manifest_.get_usage().stored_bytes;
+    uint64_t batch_bytes = 0;
+    size_t released_count = 0;
     std::vector<SegmentId> ids;
     for (const SegmentUsage& segment : segments) {
-        pending_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), -int64_t{segment.stored_bytes});
+        batch_bytes += segment.stored_bytes;
+        if (batch_bytes <= max_early_release_bytes) {
+            release_bytes(segment);
+            ++released_count;
+        }
         if (!log_.is_segment_held(segment.id)) ids.push_back(segment.id);
     }
-    if (ids.empty()) co_return;
-    co_await jobs_.run_job([ids = std::move(ids)](const JobContext& context) {
-        return context.reader.storage.delete_segments(context.reader.shard, ids);
-    });
+    if (!ids.empty()) {
+        co_await jobs_.run_job([ids = std::move(ids)](const JobContext& context) {
+            return context.reader.storage.delete_segments(context.reader.shard, ids);
+        });
+    }
+    std::ranges::for_each(segments.subspan(released_count), release_bytes);
 }
 
 Task<Status> SegmentDeleter::delete_orphans() {

@@ -58,15 +58,14 @@ TEST_F(Collection, StaysWithinCapacityWhileABacklogDrains) {
     expect_blocks(0, kBlockCount);
 }
 
-TEST_F(Collection, CountsTheSegmentsWhoseDeletionHasNotStarted) {
+TEST_F(Collection, CountsTheSegmentsWhoseDeletionHasNotFinished) {
     const size_t segment_count = storage.segments.size();
     const uint64_t stored_bytes = get_usage().stored_bytes;
     ASSERT_GT(segment_count, SegmentStorage::kDeletionBatchSize);
     storage.are_deletions_paused = true;
     discard_blocks(0, kBlockCount);
     simulation.run_for(10s);
-    const double waiting_share = 1 - static_cast<double>(SegmentStorage::kDeletionBatchSize) / segment_count;
-    EXPECT_NEAR(get_usage().stored_bytes, waiting_share * stored_bytes, 0.05 * stored_bytes);
+    EXPECT_NEAR(get_usage().stored_bytes, stored_bytes, 0.05 * stored_bytes);
     storage.are_deletions_paused = false;
     EXPECT_TRUE(wait_until_stored_at_most(0));
 }
