@@ -34,6 +34,7 @@ TEST(BucketDamageTest, CurrentLogDevicesServeAfterOldOnesWereRefused) {
     const auto steps = [](Script& script) {
         std::deque<SimulatedDrive>& drives = script.scenario.array.drives;
         std::vector<decltype(SimulatedDevice::contents)> other_contents;
+        other_contents.reserve(drives.size());
         script.wait_for(5s);
         for (const SimulatedDrive& drive : drives) other_contents.push_back(drive.device.contents);
         script.write(script.connect(0));

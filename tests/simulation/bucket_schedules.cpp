@@ -108,7 +108,7 @@ void restart_every_drive_on_old_disks(Script& script, OldDiskOptions options) {
     script.scenario.live_data_monitor.stop_checks();
     for (size_t drive = 0; drive < kGroupSize; ++drive)
         script.injector.crash_drive(drive, CrashMode::kKill, LogDamage::kOld);
-    for (ControllerIndex index = 0; index < options.restarted_controller_count; ++index) script.crash_controller(index);
+    for (size_t index = 0; index < options.restarted_controller_count; ++index) script.crash_controller(index);
     script.wait_for(1s);
     const BucketDamage::Objects& objects = script.context.simulation.get_bucket().objects;
     const std::vector<BucketDamage::Objects::value_type> original_objects(objects.begin(), objects.end());

@@ -12,6 +12,7 @@ protected:
     BulkReadTest() {
         for (Sequence sequence = 1; sequence <= kAppendCount; ++sequence) {
             std::vector<Buffer> fragments;
+            fragments.reserve(kShardCount);
             for (ShardId shard = 0; shard < kShardCount; ++shard) {
                 fragments.push_back(make_test_fragment(shard, kFirstEpoch, sequence));
             }

@@ -166,18 +166,19 @@ TEST_P(SlotDiskTest, ReadOnAnotherThreadNeverReturnsTheNextStripOfAReusedSlot) {
     const auto thread = ReactorThread::create({}).value();
     const auto reader = disk->make_reader(thread->get_reactor());
     std::atomic<int> read_count = 0;
-    const auto read_repeatedly = [&](uint64_t number) -> Task<> {
+    const auto read_repeatedly = [](auto& reader, StripKey key, Buffer expected,
+                                    std::atomic<int>& read_count) -> Task<> {
         while (true) {
-            const Result<Buffer> bytes = co_await reader->read_strip(make_key(number), {8, ByteRange{0, kSize}});
-            EXPECT_TRUE(bytes.ok() ? get_text(*bytes).ends_with(get_text(contents[number]))
-                                   : absl::IsNotFound(bytes.status()));
+            const Result<Buffer> bytes = co_await reader.read_strip(key, {8, ByteRange{0, kSize}});
+            EXPECT_TRUE(bytes.ok() ? get_text(*bytes).ends_with(get_text(expected)) : absl::IsNotFound(bytes.status()));
             read_count += bytes.ok();
             co_await sleep_for(0ns);
         }
     };
     TaskScope reads(thread->get_reactor());
     for (const uint64_t number : {0, 1})
-        thread->get_reactor().post([&, number] { reads.spawn(read_repeatedly(number)); });
+        thread->get_reactor().post(
+            [&, number] { reads.spawn(read_repeatedly(*reader, make_key(number), contents[number], read_count)); });
     thread->start();
     for (int index = 0; index < 200 || read_count < 10; ++index) {
         EXPECT_EQ(wait_for_result(disk->write_strip(make_key(index % 2), contents[index % 2])), Status());
