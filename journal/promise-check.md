@@ -162,6 +162,28 @@ These were not examined further:
 - In the rehearsal, an NVMe/TCP client took 7.7 s to reconnect during the final reads of the 19 other volumes. The
   read-heavy volumes now do their final read first.
 
+## Findings on `70c058b` and `c37f8cf`
+
+The 18 VMs now had a nearly full array, and logs larger than the write buffers, so that an outage evicts. Clock offsets were
+not measured: outages were recorded as starting 0.2 s later and ending 0.15 s earlier than observed. An isolation of the object
+store excused stalls only from about 6 s before the logs were full.
+
+**One slow log device kept a restarted controller without shards (`70c058b`, fixed in `deef6c3`).** Its bucket stayed unverified
+for 7.6 s, until two throttled disks recovered. It read the catalog from all 7 drives without a timeout, and a drive replies
+only once its metadata is durable. Five replies now suffice. We expected a write stall if the peer then failed, but two
+simulated schedules showed none without the fix. The regression test therefore checks that the controller writes a token.
+With the fix, the same fault delayed verification by about 4 s.
+
+**A cold start without the bucket stalls for 6.4 s, against 1.8 s on `70c058b`.** The controller took 2.1 s to start, of which 1 s
+was its object store check, and 1 s for the takeovers. The check for old log devices then waited 3 s for the bucket.
+
+These were not fixed:
+
+- After a takeover with full logs and no bucket, `status` said `degraded` and "writes stall in 0 s" for about 5 s while writes
+  already waited. It then said `stalled`, with a flush lag that counted from the takeover.
+- On `70c058b`, a controller yielded as slow to its idle peer while it flushed the backlog of an outage. No volume stalled for 2 s.
+- A power loss leaves about 20 torn strips in each slot file, which is never synced. They are repaired and logged like corruption.
+
 ## Earlier runs
 
 | Commit | Machines | Duration | Operations | Node faults | Violations |
@@ -195,6 +217,16 @@ These were not examined further:
 | `6677a6a` | 1, on disk | 30 min | 6,470,184 | 1,060 | 0 |
 | `6677a6a` | 1, on tmpfs | 30 min | 6,712,209 | 1,438 | 0 |
 | `6677a6a` | 18, of which none was destroyed | 36 min, 19 with faults | 6,895,294 | 196 | 0 |
+| `74c7ce2` | 1, on disk | 30 min | 6,353,466 | 1,286 | 0 |
+| `74c7ce2` | 1, on tmpfs, with network threads | 30 min | 6,468,763 | 1,255 | 0 |
+| `74c7ce2` | 18 | 22 min | 3,955,199 | 221 | 0 |
+| `70c058b` | 1, on disk | 9 min | 2,093,261 | 405 | 0 |
+| `70c058b` | 18 | 9 min | 1,048,579 | 102 | 0 |
+| `70c058b` | 18, with bucket damage and full logs | 5.5 min | 678,058 | 28 | 0 |
+
+On `74c7ce2`, with 64 MiB logs, the longest stalls were 7.5 s with wrong clocks, 7.3 s in a partition that left each controller
+without 3 drives of a drive group, and 7.2 s after an isolation of the object store. Simulator seeds 1 to 300,000 passed. A build
+without log sync lost power on all 18 VMs 11 s after its last sync, and the check reported 2,103 lost writes and 3 stale reads.
 
 On `e5aa9c5`, the longest stall was 7.8 s, and seed 101453 was the only failure in 180,000. Without log sync, the check
 reported 244 lost writes on that commit, 1,099 on `8f4cdd2`, and 1,158 on `1d6f81e`.
