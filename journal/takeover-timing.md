@@ -26,7 +26,7 @@ has proved that it is alive. Refusals were delivered one iteration later, so eac
 and the first proven write waited behind all of them. Delivering refusals within the iteration gave 1,241 ms in the next
 run.
 
-The figures for all variants are in [performance](../docs/performance.md).
+The figures for all variants are in [the measurements of 0.1](measurements-0.1.md).
 
 ## A second stall after a power cut
 
