@@ -79,3 +79,13 @@ database-shared-nvme 125000 124961 711 11135 21375 34952 12031 18175 53 188 1.2 
 controller-killed 250000 250144 747 819199 1212415 1356042 1204223 1212415 213 98 1.33 1 -180 0.76 stall_ms=990 unflushed_gb=8.3 replay_s=8.9 rate_after_3s=249838 p99_after_3s=4863 events=failed@0.9,resumed@0.9,replayed@9.8 p99_ms=893,1204,750,138,2.8,4.0,3.6,3.4,4.3,4.9,4.7,3.3 max_ms=1356,1291,819,229,7.2,14,11,13,17,23,11,7.0 replies_k=238,209,291,261,250,251,250,250,250,251,251,250
 verified_bytes=17178808320 stop_s=15.2 start_s=84.7 prefill_s=12.4 settle_s=0.4 verify_s=11.9
 ```
+
+## Two more runs on machine A
+
+The same source, each on a new array. The pause followed 10 s of warm-up, and not an overload.
+
+```
+scenario offered achieved p50 p99 p99.9 max second volume delay cpu wa absorbed trend stolen
+store-pause-5s 250000 249971 481 1447 5471 21792 5151 2223 71 94 1.46 1 -27 0.02 unflushed_gb=5.4 catch_up_s=10.0 memory_growth_mb=2068
+reference 250000 250090 515 1399 6431 35611 8703 3487 83 94 1.38 1 0 0.11
+```
