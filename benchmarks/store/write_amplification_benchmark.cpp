@@ -38,7 +38,8 @@ public:
             const StoreSettings settings{.strip_size = kStripSize / options.size_divisor,
                                          .write_buffer_size = 128 * kMiB / options.size_divisor,
                                          .map_cache_size = 128 * kMiB,
-                                         .shard = index};
+                                         .shard = index,
+                                         .is_encrypted = false};
             shards_.push_back({std::make_unique<StoreHarness>(simulation_, storage_, settings), share,
                                static_cast<uint64_t>(share * options.fill * capacity_ / kBlockSize)});
         }
@@ -57,7 +58,7 @@ public:
         fmt::print("write amplification {:.2f} (flush {:.2f}, collection {:.2f}, map {:.3f}), {:.0f} PUTs per GB, ",
                    stored_bytes / user_bytes, get_increase(&Totals::flush_bytes) / user_bytes,
                    get_increase(&Totals::collection_bytes) / user_bytes, get_increase(&Totals::map_bytes) / user_bytes,
-                   kGroupSize * get_increase(&Totals::segment_count) * 1e9 / user_bytes);
+                   kDriveGroupSize * get_increase(&Totals::segment_count) * 1e9 / user_bytes);
         fmt::print("drive groups differ by at most {:.1f} points, ", 100 * samples.peak_fill_spread);
         fmt::print("disk use mean {:.1f}% peak {:.1f}%, unflushed peak {} MiB, backpressure in {:.2f}% of the time\n",
                    100 * samples.stored_sum / samples.tick_count / capacity_, 100.0 * samples.peak_stored / capacity_,

@@ -133,9 +133,14 @@ Result<Json> AdminClient::get_status() const {
 Result<Json> AdminClient::call(const std::string& method, const std::string& path, const Json& body) const {
     const Result<StatusReply> controller = select_controller();
     RETURN_IF_ERROR(controller.status());
-    HttpRequest request(endpoints_, controller->url + path, kCallTimeout);
+    return call_node(controller->url, method, path, body);
+}
+
+Result<Json> AdminClient::call_node(const std::string& url, const std::string& method, const std::string& path,
+                                    const Json& body) const {
+    HttpRequest request(endpoints_, url + path, kCallTimeout);
     const std::string text = body.is_null() ? "{}" : format_json(body);
-    return parse_response(request.perform(method, text), controller->url);
+    return parse_response(request.perform(method, text), url);
 }
 
 Result<std::string> AdminClient::fetch_text(const std::string& url) const {

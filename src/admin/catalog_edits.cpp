@@ -6,54 +6,10 @@
 #include <set>
 
 #include "common/names.h"
-#include "common/units.h"
+#include "controller/snapshot_edits.h"
 
 namespace vdarray {
 namespace {
-
-Result<uint64_t> round_volume_size(uint64_t size_bytes) {
-    if (size_bytes >= kBlockSize && size_bytes <= kMaxVolumeSize) return round_up(size_bytes, kSectorSize);
-    return make_error(StatusCode::kInvalidArgument,
-                      "volume size {} is out of range; use a size from {} to {}, with its unit, such as 300GB",
-                      format_size(size_bytes), format_size(kBlockSize), format_size(kMaxVolumeSize));
-}
-
-class ShardSelector {
-public:
-    explicit ShardSelector(const Catalog& catalog) : volume_counts_(catalog.shard_count) {
-        for (const auto& [id, volume] : catalog.volumes) {
-            if (!volume.is_deleting) record_volume(volume);
-        }
-    }
-
-    void assign_shard(Volume& volume) {
-        const auto group = group_shards_.find(volume.group);
-        volume.shard = group != group_shards_.end() ? group->second : find_emptiest_shard();
-        record_volume(volume);
-    }
-
-private:
-    // Ties go in the order 0, 3, 2, 1, 4, 7, ..., so that each pair of new volumes uses both controllers and two drive
-    // groups.
-    ShardId find_emptiest_shard() const {
-        const auto get_rank = [this](size_t shard) {
-            return std::pair(volume_counts_[shard], shard ^ (shard % 2 * 2));
-        };
-        ShardId emptiest = 0;
-        for (size_t shard = 1; shard < volume_counts_.size(); ++shard) {
-            if (get_rank(shard) < get_rank(emptiest)) emptiest = shard;
-        }
-        return emptiest;
-    }
-
-    void record_volume(const Volume& volume) {
-        ++volume_counts_.at(volume.shard);
-        if (!volume.group.empty()) group_shards_[volume.group] = volume.shard;
-    }
-
-    std::vector<size_t> volume_counts_;
-    std::map<std::string, ShardId> group_shards_;
-};
 
 // Returns the form in which the frontends report a client's address.
 Result<std::string> normalize_address(const std::string& address) {
@@ -88,71 +44,55 @@ Status check_identity_is_unique(const Catalog& catalog, const Host& host) {
     return {};
 }
 
-}  // namespace
-
-Result<const Volume*> get_volume(const Catalog& catalog, const std::string& name) {
-    if (const Volume* volume = catalog.find_volume(name)) return volume;
-    return make_error(StatusCode::kNotFound, "volume {:?} does not exist; `vdarray volume list` shows the names", name);
+Result<VolumeId> add_granted_snapshot(Catalog& catalog, Volume snapshot) {
+    if (catalog.granted_snapshots.size() >= kMaxGrantedSnapshotCount) {
+        return make_error(StatusCode::kResourceExhausted, "at most {} snapshots can be granted; revoke some first",
+                          kMaxGrantedSnapshotCount);
+    }
+    const Result<VolumeId> id = allocate_volume_id(catalog);
+    RETURN_IF_ERROR(id.status());
+    snapshot.id = *id;
+    catalog.granted_snapshots[*id] = std::move(snapshot);
+    return *id;
 }
+
+// Omits the snapshots that have no id, unless `is_granted`.
+Result<std::set<VolumeId>> resolve_grants(Catalog& catalog, const std::vector<std::string>& names, bool is_granted) {
+    std::vector<std::string> volume_names;
+    std::vector<std::string> snapshot_names;
+    for (const std::string& name : names) (SnapshotName::parse(name) ? snapshot_names : volume_names).push_back(name);
+    if (snapshot_names.size() > kMaxGrantedSnapshotCount) {
+        return make_error(StatusCode::kInvalidArgument, "give at most {} snapshots", kMaxGrantedSnapshotCount);
+    }
+    const Result<std::vector<VolumeId>> volume_ids = get_volume_ids(catalog, volume_names);
+    RETURN_IF_ERROR(volume_ids.status());
+    const Result<std::vector<MemberReference>> references = resolve_snapshot_names(catalog, snapshot_names);
+    RETURN_IF_ERROR(references.status());
+    std::set<VolumeId> ids(volume_ids->begin(), volume_ids->end());
+    for (const auto& [snapshot, source] : *references) {
+        const Volume member = catalog.describe_member(*snapshot, *source);
+        const bool has_id = catalog.granted_snapshots.contains(member.id);
+        if (!has_id && !is_granted) continue;
+        const Result<VolumeId> id = has_id ? member.id : add_granted_snapshot(catalog, member);
+        RETURN_IF_ERROR(id.status());
+        ids.insert(*id);
+    }
+    return ids;
+}
+
+void remove_ungranted_snapshots(Catalog& catalog) {
+    std::erase_if(catalog.granted_snapshots, [&](const auto& snapshot) {
+        return std::ranges::none_of(catalog.hosts, [&](const auto& host) {
+            return std::ranges::binary_search(host.second.granted_volumes, snapshot.first);
+        });
+    });
+}
+
+}  // namespace
 
 Result<const Host*> get_host(const Catalog& catalog, const std::string& name) {
     if (const auto entry = catalog.hosts.find(name); entry != catalog.hosts.end()) return &entry->second;
     return make_error(StatusCode::kNotFound, "host {:?} does not exist; register it with `vdarray host add`", name);
-}
-
-Status create_volumes(Catalog& catalog, const std::vector<std::string>& names, uint64_t size_bytes,
-                      const std::string& group) {
-    const Result<uint64_t> rounded_size = round_volume_size(size_bytes);
-    RETURN_IF_ERROR(rounded_size.status());
-    if (!group.empty()) RETURN_IF_ERROR(validate_name(group, "group name"));
-    if (catalog.volumes.size() + names.size() > kMaxVolumeCount) {
-        return make_error(StatusCode::kResourceExhausted,
-                          "{} more volumes would exceed the limit of {}, as {} exist; delete some first", names.size(),
-                          kMaxVolumeCount, catalog.volumes.size());
-    }
-    if (catalog.next_volume_id + names.size() - 1 > kMaxAddressableVolumeId) {
-        return make_error(StatusCode::kResourceExhausted, "all {} volume ids have been used; create a new array",
-                          kMaxAddressableVolumeId);
-    }
-    std::set<std::string> used_names;
-    for (const auto& [id, volume] : catalog.volumes) {
-        if (!volume.is_deleting) used_names.insert(volume.name);
-    }
-    ShardSelector selector(catalog);
-    for (const std::string& name : names) {
-        RETURN_IF_ERROR(validate_name(name, "volume name"));
-        if (!used_names.insert(name).second) {
-            return make_error(StatusCode::kAlreadyExists,
-                              "volume {:?} already exists or is listed twice; choose another name", name);
-        }
-        Volume volume{.id = catalog.next_volume_id++, .name = name, .group = group, .size_bytes = *rounded_size};
-        selector.assign_shard(volume);
-        catalog.volumes[volume.id] = volume;
-    }
-    return {};
-}
-
-Status change_volume(Catalog& catalog, const std::string& name, const VolumeChanges& changes) {
-    const Result<const Volume*> current = get_volume(catalog, name);
-    RETURN_IF_ERROR(current.status());
-    Volume& volume = catalog.volumes.at((*current)->id);
-    const Result<uint64_t> size_bytes = round_volume_size(changes.size_bytes.value_or(volume.size_bytes));
-    RETURN_IF_ERROR(size_bytes.status());
-    if (*size_bytes < volume.size_bytes) {
-        return make_error(StatusCode::kFailedPrecondition,
-                          "volume {} cannot shrink to {}; use a size of at least {}, or copy it to a new volume", name,
-                          format_size(*size_bytes), format_size(volume.size_bytes));
-    }
-    volume.size_bytes = *size_bytes;
-    volume.iops_limit = changes.iops_limit.value_or(volume.iops_limit);
-    volume.bandwidth_limit = changes.bandwidth_limit.value_or(volume.bandwidth_limit);
-    return {};
-}
-
-Status delete_volume(Catalog& catalog, VolumeId id) {
-    if (const auto entry = catalog.volumes.find(id); entry != catalog.volumes.end()) entry->second.is_deleting = true;
-    for (auto& [name, host] : catalog.hosts) std::erase(host.granted_volumes, id);
-    return {};
 }
 
 Status add_host(Catalog& catalog, const std::string& name, const std::string& nqn,
@@ -185,6 +125,7 @@ Status add_host(Catalog& catalog, const std::string& name, const std::string& nq
 Status remove_host(Catalog& catalog, const std::string& name) {
     RETURN_IF_ERROR(get_host(catalog, name).status());
     catalog.hosts.erase(name);
+    remove_ungranted_snapshots(catalog);
     return {};
 }
 
@@ -192,13 +133,12 @@ Status set_grants(Catalog& catalog, const std::string& host_name, const std::vec
                   bool is_granted) {
     RETURN_IF_ERROR(get_host(catalog, host_name).status());
     std::vector<VolumeId>& grants = catalog.hosts.at(host_name).granted_volumes;
-    for (const std::string& name : std::set(volume_names.begin(), volume_names.end())) {
-        const Result<const Volume*> volume = get_volume(catalog, name);
-        RETURN_IF_ERROR(volume.status());
-        std::erase(grants, (*volume)->id);
-        if (is_granted) grants.push_back((*volume)->id);
-    }
+    const Result<std::set<VolumeId>> ids = resolve_grants(catalog, volume_names, is_granted);
+    RETURN_IF_ERROR(ids.status());
+    std::erase_if(grants, [&](VolumeId id) { return ids->contains(id); });
+    if (is_granted) grants.insert(grants.end(), ids->begin(), ids->end());
     std::ranges::sort(grants);
+    if (!is_granted) remove_ungranted_snapshots(catalog);
     return {};
 }
 

@@ -1,40 +1,20 @@
-// The administrator's changes to the catalog. After an error the catalog may be partly changed, and is discarded.
+// Catalog edits of hosts and grants. After an error the catalog may be partly changed, and is discarded.
 #pragma once
 
-#include <optional>
-
-#include "common/status.h"
-#include "controller/catalog.h"
-#include "store/block.h"
+#include "controller/volume_edits.h"
 
 namespace vdarray {
 
-constexpr uint64_t kMaxVolumeSize = kMaxAddressableVolumeSize;
 constexpr size_t kMaxHostCount = 1024;
 constexpr size_t kMaxHostAddressCount = 16;
 
-// These give kNotFound, with the fix.
-Result<const Volume*> get_volume(const Catalog& catalog, const std::string& name);
+// Gives kNotFound, with the fix.
 Result<const Host*> get_host(const Catalog& catalog, const std::string& name);
-
-// Rounds `size_bytes` up to whole sectors. A volume joins the shard of its group, or else the one with fewest volumes.
-Status create_volumes(Catalog& catalog, const std::vector<std::string>& names, uint64_t size_bytes,
-                      const std::string& group);
-
-struct VolumeChanges {
-    std::optional<uint64_t> size_bytes;  // Not below the current size.
-    std::optional<uint64_t> iops_limit;
-    std::optional<uint64_t> bandwidth_limit;
-};
-
-Status change_volume(Catalog& catalog, const std::string& name, const VolumeChanges& changes);
-// Marks the volume, for the leader to drop, and revokes its grants.
-Status delete_volume(Catalog& catalog, VolumeId id);
 
 Status add_host(Catalog& catalog, const std::string& name, const std::string& nqn,
                 const std::vector<std::string>& addresses);
 Status remove_host(Catalog& catalog, const std::string& name);
-// Grants or revokes. Idempotent.
+// Grants or revokes. Idempotent. A name can be VOLUME@SNAPSHOT.
 Status set_grants(Catalog& catalog, const std::string& host_name, const std::vector<std::string>& volume_names,
                   bool is_granted);
 

@@ -34,6 +34,8 @@ int get_http_status(StatusCode code) {
             return 400;
         case StatusCode::kUnauthenticated:
             return 401;
+        case StatusCode::kPermissionDenied:
+            return 403;
         case StatusCode::kNotFound:
             return 404;
         case StatusCode::kAlreadyExists:
@@ -54,31 +56,53 @@ void set_json_content(httplib::Response& response, const Json& body) {
 
 void set_result(httplib::Response& response, const Result<Json>& result) {
     response.status = result.ok() ? 200 : get_http_status(result.status().code());
+    if (response.status == 401) response.set_header("WWW-Authenticate", "Bearer");
     set_json_content(response, result.ok() ? *result : Json{{"error", get_message(result.status())}});
 }
 
-Result<Json> call_handler(const auto& handler, const httplib::Request& request) {
-    // The library copies values recursively, so their depth must be bounded.
-    const auto limit_depth = [](int depth, Json::parse_event_t, Json&) { return depth < 4; };
+ApiRequest parse_target(const httplib::Request& request) {
+    return {.name = request.matches.size() > 1 ? request.matches.str(1) : "",
+            .is_forced = request.get_param_value("force") == "true",
+            .parameters = {request.params.begin(), request.params.end()}};
+}
+
+Result<Json> catch_json_errors(const std::function<Result<Json>()>& function) {
     try {
-        const ApiRequest api_request{.name = request.matches.str(1),
-                                     .body = Json::parse(request.body.empty() ? "{}" : request.body, limit_depth),
-                                     .is_forced = request.get_param_value("force") == "true"};
-        if (api_request.body.is_object()) return handler(api_request);
-        return make_error(StatusCode::kInvalidArgument, "the request body must be a JSON object");
+        return function();
+    } catch (const Json::parse_error& error) {
+        // The library's message quotes the input, which can hold a secret.
+        return make_error(StatusCode::kInvalidArgument, "the request body is not valid JSON at byte {}", error.byte);
     } catch (const Json::exception& error) {
         return make_error(StatusCode::kInvalidArgument, "malformed request body: {}; see /v1/openapi.yaml",
                           error.what());
     }
 }
 
-void describe_protocol_error(const httplib::Request& request, httplib::Response& response) {
-    if (!response.body.empty()) return;
-    const std::string message =
-        response.status == 413
-            ? fmt::format("the request body exceeds {} bytes, or is not application/json", HttpServer::kMaxBodySize)
-            : fmt::format("cannot serve {} {}; see /v1/openapi.yaml", request.method, request.path);
-    set_json_content(response, {{"error", message}});
+Result<Json> parse_body(const httplib::Request& request) {
+    // The library's time is quadratic in the number of fields of an object, and of objects in an array.
+    constexpr ptrdiff_t kMaxFieldCount = 8192;
+    if (std::ranges::count(request.body, ':') + std::ranges::count(request.body, '{') > kMaxFieldCount) {
+        return make_error(StatusCode::kInvalidArgument, "the request body has over {} fields and objects",
+                          kMaxFieldCount);
+    }
+    // The library copies values recursively, so their depth must be bounded.
+    const auto limit_depth = [](int depth, Json::parse_event_t, Json&) { return depth < 4; };
+    Result<Json> body =
+        catch_json_errors([&] { return Json::parse(request.body.empty() ? "{}" : request.body, limit_depth); });
+    if (!body.ok() || body->is_object()) return body;
+    return make_error(StatusCode::kInvalidArgument, "the request body must be a JSON object");
+}
+
+AuditedRequest describe_request(const httplib::Request& request, const ApiRequest& arguments) {
+    return {arguments.user, request.remote_addr,
+            fmt::format("{} {}{}", request.method, request.path, describe_arguments(arguments))};
+}
+
+// Empty if there is none.
+std::string get_bearer_token(const httplib::Request& request) {
+    constexpr std::string_view kScheme = "Bearer ";
+    const std::string credentials = request.get_header_value("Authorization");
+    return credentials.starts_with(kScheme) ? credentials.substr(kScheme.size()) : "";
 }
 
 bool is_equal_in_constant_time(const std::string& left, const std::string& right) {
@@ -101,6 +125,8 @@ Result<std::unique_ptr<httplib::Server>> make_transport(const Config::Admin& con
 
 }  // namespace
 
+bool is_refusal(const Status& status) { return get_http_status(status.code()) < 500; }
+
 Result<std::unique_ptr<HttpServer>> HttpServer::create(const Config::Admin& config, const Address& address) {
     const Result<std::string> token = read_secret_file(config.token_file);
     RETURN_IF_ERROR(token.status());
@@ -111,7 +137,8 @@ Result<std::unique_ptr<HttpServer>> HttpServer::create(const Config::Admin& conf
     return server;
 }
 
-HttpServer::HttpServer(std::unique_ptr<httplib::Server> server, std::string token) : server_(std::move(server)) {
+HttpServer::HttpServer(std::unique_ptr<httplib::Server> server, std::string token)
+    : server_(std::move(server)), built_in_token_(std::move(token)) {
     server_->new_task_queue = [] { return new BoundedThreadPool; };
     server_->set_keep_alive_max_count(1);
     server_->set_keep_alive_timeout(kIoTimeout.count());
@@ -123,16 +150,12 @@ HttpServer::HttpServer(std::unique_ptr<httplib::Server> server, std::string toke
         {{"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
          {"X-Content-Type-Options", "nosniff"},
          {"Cache-Control", "no-store"}});
-    server_->set_error_handler(httplib::Server::Handler(describe_protocol_error));
-    server_->set_pre_routing_handler([this, credentials = "Bearer " + token](const auto& request, auto& response) {
-        if ((request.method == "GET" && std::ranges::count(public_paths_, request.path) > 0) ||
-            is_equal_in_constant_time(request.get_header_value("Authorization"), credentials)) {
-            return httplib::Server::HandlerResponse::Unhandled;
-        }
-        response.set_header("WWW-Authenticate", "Bearer");
-        set_result(response, make_error(StatusCode::kUnauthenticated,
-                                        "the admin token is missing or wrong; send the content of admin.token_file as "
-                                        "a bearer token, or pass --token-file"));
+    server_->set_error_handler(httplib::Server::Handler(std::bind_front(&HttpServer::handle_protocol_error, this)));
+    // This runs before the body is read.
+    server_->set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
+        const Status status = needs_token(request) ? authenticate(request).status() : Status();
+        if (status.ok()) return httplib::Server::HandlerResponse::Unhandled;
+        set_result(response, record_refusal(request, parse_target(request), status));
         return httplib::Server::HandlerResponse::Handled;
     });
 }
@@ -154,11 +177,74 @@ Status HttpServer::bind_port(const Address& address) {
                       address.host, address.port, std::strerror(errno));
 }
 
-void HttpServer::add_api_route(HttpMethod method, const std::string& path,
-                               std::function<Result<Json>(const ApiRequest&)> handler) {
+void HttpServer::set_access_control(UserFinder find_user, std::shared_ptr<AuditLog> audit_log) {
+    find_user_ = std::move(find_user);
+    audit_log_ = std::move(audit_log);
+}
+
+bool HttpServer::needs_token(const httplib::Request& request) const {
+    return request.method != "GET" || std::ranges::count(public_paths_, request.path) == 0;
+}
+
+Result<AdminUser> HttpServer::authenticate(const httplib::Request& request) const {
+    const std::string token = get_bearer_token(request);
+    if (is_equal_in_constant_time(token, built_in_token_))
+        return AdminUser{kBuiltInTokenName, AdminRole::kAdministrator};
+    const Result<std::optional<AdminUser>> user = find_user_ ? find_user_(token) : std::nullopt;
+    RETURN_IF_ERROR(user.status());
+    if (user->has_value()) return **user;
+    return make_error(StatusCode::kUnauthenticated,
+                      "the token is {}; send the content of admin.token_file{} as a bearer token, or pass --token-file",
+                      token.empty() ? "missing" : "wrong", find_user_ ? " or a named token that is not revoked" : "");
+}
+
+Status HttpServer::record_refusal(const httplib::Request& request, const ApiRequest& arguments, Status reason) const {
+    audit_log_->record_refusal(describe_request(request, arguments), reason);
+    return reason;
+}
+
+void HttpServer::handle_protocol_error(const httplib::Request& request, httplib::Response& response) const {
+    if (!response.body.empty()) return;
+    const std::string message =
+        response.status == 413
+            ? fmt::format("the request body exceeds {} bytes, or is not application/json", kMaxBodySize)
+            : fmt::format("cannot serve {} {}; see /v1/openapi.yaml", request.method, request.path);
+    set_json_content(response, {{"error", message}});
+    // The library sets the address once it has parsed the headers.
+    if (request.method == "GET" || request.remote_addr.empty()) return;
+    ApiRequest arguments = parse_target(request);
+    arguments.user = authenticate(request).value_or(AdminUser{}).name;
+    record_refusal(request, arguments, absl::InvalidArgumentError(message)).IgnoreError();
+}
+
+Result<Json> HttpServer::serve_change(const httplib::Request& request, const Handler& handler, bool is_recovery) const {
+    ApiRequest arguments = parse_target(request);
+    const Result<AdminUser> user = authenticate(request);
+    if (!user.ok()) return record_refusal(request, arguments, user.status());
+    arguments.user = user->name;
+    const Result<Json> body = parse_body(request);
+    if (body.ok()) arguments.body = *body;
+    if (user->role != AdminRole::kAdministrator) {
+        return record_refusal(request, arguments,
+                              make_error(StatusCode::kPermissionDenied,
+                                         "token {} is read-only; a change needs the administrator role", user->name));
+    }
+    if (!body.ok()) return record_refusal(request, arguments, body.status());
+    const auto make_change = [&]() -> Result<Json> {
+        // Storing the record has brought a catalog that was outdated up to date.
+        RETURN_IF_ERROR(authenticate(request).status());
+        return catch_json_errors([&] { return handler(arguments); });
+    };
+    return audit_log_->run_change(describe_request(request, arguments), is_recovery, make_change);
+}
+
+void HttpServer::add_route(HttpMethod method, const std::string& path, Handler handler, bool is_recovery) {
     const std::string pattern = absl::StrReplaceAll(path, {{"{name}", "([^/]{1,256})"}});
-    const httplib::Server::Handler serve = [handler = std::move(handler)](const auto& request, auto& response) {
-        set_result(response, call_handler(handler, request));
+    const httplib::Server::Handler serve = [this, method, is_recovery, handler = std::move(handler)](
+                                               const auto& request, auto& response) {
+        set_result(response, method == HttpMethod::kGet
+                                 ? catch_json_errors([&] { return handler(parse_target(request)); })
+                                 : serve_change(request, handler, is_recovery));
     };
     if (method == HttpMethod::kGet) server_->Get(pattern, serve);
     if (method == HttpMethod::kPost) server_->Post(pattern, serve);
@@ -166,12 +252,26 @@ void HttpServer::add_api_route(HttpMethod method, const std::string& path,
     if (method == HttpMethod::kDelete) server_->Delete(pattern, serve);
 }
 
+void HttpServer::add_api_route(HttpMethod method, const std::string& path, Handler handler) {
+    add_route(method, path, std::move(handler), /*is_recovery=*/false);
+}
+
+void HttpServer::add_recovery_route(const std::string& path, Handler handler, HttpMethod method) {
+    add_route(method, path, std::move(handler), /*is_recovery=*/true);
+}
+
+// A drive cannot check a named token, and ignores it, so that one scrape configuration serves every node.
 void HttpServer::add_public_document(const std::string& path, const std::string& content_type,
-                                     std::function<std::string()> make_content) {
+                                     std::function<std::string(bool)> make_content) {
     public_paths_.push_back(path);
-    server_->Get(path, [content_type, make_content = std::move(make_content)](const auto&, auto& response) {
-        response.set_content(make_content(), content_type);
-    });
+    server_->Get(path,
+                 [this, content_type, make_content = std::move(make_content)](const auto& request, auto& response) {
+                     const Status status = authenticate(request).status();
+                     if (find_user_ && absl::IsUnauthenticated(status) && !get_bearer_token(request).empty()) {
+                         return set_result(response, record_refusal(request, parse_target(request), status));
+                     }
+                     response.set_content(make_content(status.ok()), content_type);
+                 });
 }
 
 Status HttpServer::run() {

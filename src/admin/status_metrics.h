@@ -6,6 +6,6 @@
 namespace vdarray {
 
 // Exports the result of describe_status as gauges.
-void export_status_metrics(const Json& status, Metrics& metrics);
+void export_status_metrics(const Json& status, bool may_name_volumes, Metrics& metrics);
 
 }  // namespace vdarray

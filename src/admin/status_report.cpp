@@ -2,11 +2,13 @@
 
 #include <numeric>
 
+#include "admin/encryption_report.h"
 #include "admin/endpoints.h"
 #include "admin/health.h"
 #include "admin/holds.h"
 #include "admin/redundancy.h"
 #include "admin/stall_estimate.h"
+#include "admin/traffic_report.h"
 #include "common/units.h"
 #include "controller/pool_status.h"
 #include "frontend/nvme/host_setup.h"
@@ -63,7 +65,7 @@ Json describe_drive(const Config& config, size_t index, const DriveStatus& drive
         {"name", config.drives[index].name},
         {"state", drive.is_responding ? "up" : "down"},
         {"activity", get_activity(drive, health)},
-        {"group", index / kGroupSize},
+        {"group", index / kDriveGroupSize},
         {"is_member", health.is_member},
         {"can_stop", health.can_stop},
         {"replacement_obstacle", health.replacement_obstacle},
@@ -95,6 +97,11 @@ Json describe_shard(const Config& config, const ShardStatus& shard) {
             {"is_full", shard.is_full}};
 }
 
+VolumeUsage get_volume_usage(const ArrayStatus& status, const Volume& volume) {
+    return volume.shard < status.shards.size() ? find_volume_usage(status.shards[volume.shard].volumes, volume.id)
+                                               : VolumeUsage();
+}
+
 Json describe_capacity(const Config& config, const ArrayStatus& status, const Catalog& catalog) {
     const PoolSpace pool = make_pool_space(config, status);
     const SpaceUsage& usage = pool.usage;
@@ -110,44 +117,24 @@ Json describe_capacity(const Config& config, const ArrayStatus& status, const Ca
         ++volume_count;
         provisioned_bytes += volume.size_bytes;
     }
-    return {{"total_bytes", pool.capacity_bytes},     {"used_bytes", usage.stored_bytes},
-            {"live_bytes", usage.live_bytes},         {"is_low", is_pool_nearly_full(pool)},
-            {"drive_groups", drive_groups},           {"rebalance_remaining_bytes", usage.rebalance_remaining_bytes},
-            {"provisioned_bytes", provisioned_bytes}, {"volume_count", volume_count}};
-}
-
-// The latencies are the higher of the two controllers' values.
-TrafficStatus sum_traffic(const ArrayStatus& status) {
-    TrafficStatus total;
-    for (const ControllerStatus& controller : status.controllers) {
-        const TrafficStatus& traffic = controller.traffic;
-        total.read_count += traffic.read_count;
-        total.write_count += traffic.write_count;
-        total.read_bytes += traffic.read_bytes;
-        total.write_bytes += traffic.write_bytes;
-        total.read_p99 = std::max(total.read_p99, traffic.read_p99);
-        total.write_p99 = std::max(total.write_p99, traffic.write_p99);
-        for (const auto& [volume, count] : traffic.volume_request_counts) total.volume_request_counts[volume] += count;
+    uint64_t snapshot_bytes = 0;
+    for (const ShardStatus& shard : status.shards) snapshot_bytes += shard.snapshot_bytes;
+    uint64_t deleted_volume_bytes = 0;
+    for (const RecoverableVolume& deleted : catalog.recoverable_volumes) {
+        deleted_volume_bytes += get_volume_usage(status, deleted.volume).stored_bytes;
     }
-    return total;
-}
-
-Json describe_traffic(const TrafficStatus& traffic, const Catalog& catalog) {
-    std::multimap<uint64_t, VolumeId, std::greater<>> volumes_by_count;
-    for (const auto& [id, count] : traffic.volume_request_counts) volumes_by_count.emplace(count, id);
-    Json busiest_volumes = Json::array();
-    for (const auto& [count, id] : volumes_by_count) {
-        const Volume* volume = catalog.find_volume(id);
-        if (volume == nullptr || busiest_volumes.size() == kBusiestVolumeCount) continue;
-        busiest_volumes.push_back({{"name", volume->name}, {"requests_per_second", count}});
-    }
-    return {{"reads_per_second", traffic.read_count},
-            {"writes_per_second", traffic.write_count},
-            {"read_bytes_per_second", traffic.read_bytes},
-            {"write_bytes_per_second", traffic.write_bytes},
-            {"read_p99_seconds", convert_to_seconds(traffic.read_p99)},
-            {"write_p99_seconds", convert_to_seconds(traffic.write_p99)},
-            {"busiest_volumes", busiest_volumes}};
+    return {{"total_bytes", pool.capacity_bytes},
+            {"used_bytes", usage.stored_bytes},
+            {"live_bytes", usage.live_bytes},
+            {"is_low", is_pool_nearly_full(pool)},
+            {"drive_groups", drive_groups},
+            {"rebalance_remaining_bytes", usage.rebalance_remaining_bytes},
+            {"provisioned_bytes", provisioned_bytes},
+            {"volume_count", volume_count},
+            {"snapshot_count", catalog.snapshots.get_member_count()},
+            {"snapshot_bytes", snapshot_bytes},
+            {"deleted_volume_count", catalog.recoverable_volumes.size()},
+            {"deleted_volume_bytes", deleted_volume_bytes}};
 }
 
 Json describe_object_store(const Config& config, const ArrayStatus& status, const HealthReport& report) {
@@ -180,7 +167,6 @@ Json describe_problems(const HealthReport& report) {
 Json describe_status(const Config& config, ControllerIndex reporter, const ArrayStatus& status,
                      const Catalog& catalog) {
     const HealthReport report = assess_health(config, status);
-    const TrafficStatus traffic = sum_traffic(status);
     Json result = {
         {"health", get_name(report.health)},
         {"array_name", config.array.name},
@@ -197,11 +183,12 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         {"capacity", describe_capacity(config, status, catalog)},
         {"object_store", describe_object_store(config, status, report)},
         {"redundancy", describe_redundancy(config, status)},
-        {"traffic", describe_traffic(traffic, catalog)},
+        {"traffic", describe_array_traffic(status, catalog)},
         {"controllers", {describe_controller(config, status, 0), describe_controller(config, status, 1)}},
         {"logs_to_move", count_logs_to_move(config, status)},
         {"connect_commands", make_connect_commands(config, "")},
         {"restore", describe_restore(catalog.restore)},
+        {"encryption", describe_encryption(config, status, catalog)},
         {"holds", describe_holds(catalog)},
         {"drives", Json::array()},
         {"shards", Json::array()}};
@@ -216,9 +203,7 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
 }
 
 Json describe_volume(const Config& config, const ArrayStatus& status, const Volume& volume) {
-    const VolumeUsage usage = volume.shard < status.shards.size()
-                                  ? find_volume_usage(status.shards[volume.shard].volumes, volume.id)
-                                  : VolumeUsage();
+    const VolumeUsage usage = get_volume_usage(status, volume);
     return {
         {"name", volume.name},
         {"size_bytes", volume.size_bytes},
@@ -227,9 +212,10 @@ Json describe_volume(const Config& config, const ArrayStatus& status, const Volu
         {"owner", volume.shard < status.shards.size() ? get_owner_name(config, status.shards[volume.shard]) : Json()},
         {"id", volume.id},
         {"shard", volume.shard},
-        {"group", volume.group},
+        {"group", volume.volume_group},
         {"iops_limit", volume.iops_limit},
         {"bandwidth_limit", volume.bandwidth_limit},
+        {"origin", volume.origin_name.empty() ? Json() : Json(volume.origin_name)},
         {"is_attached", is_volume_attached(status, volume.id)}};
 }
 
@@ -237,7 +223,7 @@ Json describe_host(const Config& config, const Catalog& catalog, const std::stri
     const Host& host = catalog.hosts.at(name);
     Json volume_names = Json::array();
     for (const VolumeId id : host.granted_volumes) {
-        if (const Volume* volume = catalog.find_volume(id)) volume_names.push_back(volume->name);
+        if (const Volume* volume = catalog.find_namespace(id)) volume_names.push_back(volume->name);
     }
     return {{"name", name},
             {"nqn", host.nqn},

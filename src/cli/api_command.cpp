@@ -27,6 +27,9 @@ void set_api_request(CLI::App& command, std::function<Result<Json>(const AdminCl
 
 Result<Json> call_resource(const AdminClient& client, const std::string& method, const std::string& kind,
                            const std::string& name, const std::string& suffix, const Json& body) {
+    if (kind == "volume" && name.find('@') != std::string::npos) {
+        return make_error(StatusCode::kInvalidArgument, "{:?} is a snapshot name; see `vdarray snapshot --help`", name);
+    }
     RETURN_IF_ERROR(validate_name(name, kind + " name"));
     return client.call(method, fmt::format("/v1/{}s/{}{}", kind, name, suffix), body);
 }

@@ -72,7 +72,7 @@ Status force_takeover(const AdminClient& client) {
             client.restrict_to(node.at("admin_url")).call("POST", "/v1/controller/force-takeover").status();
         if (!result.ok() && !absl::IsUnavailable(reply)) result = reply;
         if (!reply.ok()) continue;
-        fmt::print("{} proceeds with 5 drives per group.\n", format_cell(node.at("name")));
+        fmt::print("{} proceeds with 5 drives per drive group.\n", format_cell(node.at("name")));
     }
     return result;
 }
@@ -133,8 +133,8 @@ Status replace_drive(const AdminClient& client, const ArrayTarget& target, const
 
 }  // namespace
 
-void add_controller_maintenance_commands(CLI::App& group) {
-    CLI::App& drain = *group.add_subcommand("drain", "Move a controller's shards to its peer, so that it can stop");
+void add_controller_maintenance_commands(CLI::App& parent) {
+    CLI::App& drain = *parent.add_subcommand("drain", "Move a controller's shards to its peer, so that it can stop");
     const CLI::Option* force_flag =
         drain.add_flag("--force")->description("Drain it although an NVMe host has no path to its peer");
     set_api_action(drain, [force_flag, name = add_value<std::string>(drain, "name", "NAME", "Name of the controller")](
@@ -145,7 +145,7 @@ void add_controller_maintenance_commands(CLI::App& group) {
         return Status();
     });
 
-    CLI::App& resume = *group.add_subcommand("resume", "Cancel a drain");
+    CLI::App& resume = *parent.add_subcommand("resume", "Cancel a drain");
     set_api_action(resume, [name = add_value<std::string>(resume, "name", "NAME", "Name of the controller")](
                                const AdminClient& client, const ArrayTarget&) {
         const Result<AdminClient> controller = connect_to_controller(client, *name);
@@ -153,23 +153,23 @@ void add_controller_maintenance_commands(CLI::App& group) {
         return controller->call("POST", "/v1/controller/resume").status();
     });
 
-    CLI::App& force = *group.add_subcommand(
-        "force-takeover", "After a power loss, serve with 5 restarted drives per group in place of all 7");
+    CLI::App& force = *parent.add_subcommand(
+        "force-takeover", "After a power loss, serve with 5 restarted drives per drive group in place of all 7");
     force.add_flag("--accept-data-loss")
         ->description("Acknowledged writes are lost if one of the drives has an old copy of its log device")
         ->required();
     set_api_action(force, [](const AdminClient& client, const ArrayTarget&) { return force_takeover(client); });
 }
 
-void add_drive_maintenance_commands(CLI::App& group) {
-    CLI::App& check = *group.add_subcommand("can-stop", "Succeed if stopping a drive stays within the failure budget");
+void add_drive_maintenance_commands(CLI::App& parent) {
+    CLI::App& check = *parent.add_subcommand("can-stop", "Succeed if stopping a drive stays within the failure budget");
     set_api_action(check, [name = add_value<std::string>(check, "name", "NAME", "Name of the drive")](
                               const AdminClient& client, const ArrayTarget&) {
         const Result<Json> drive = get_settled_drive_status(client, *name);
         return drive.ok() ? check_failure_budget(*drive) : drive.status();
     });
 
-    CLI::App& replace = *group.add_subcommand(
+    CLI::App& replace = *parent.add_subcommand(
         "replace", "Check the failure budget, then follow a drive's replacement. With --directory, also carry it out");
     set_api_action(replace, [name = add_value<std::string>(replace, "name", "NAME", "Name of the drive")](
                                 const AdminClient& client, const ArrayTarget& target) {

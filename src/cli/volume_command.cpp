@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "cli/api_command.h"
 #include "cli/output.h"
 #include "common/units.h"
@@ -7,7 +9,7 @@ namespace {
 
 void print_volumes(const Json& volumes) {
     Table table = {
-        {"NAME", "SIZE", "ALLOCATED", "STORED", "OWNER", "GROUP", "ATTACHED", "IOPS LIMIT", "BANDWIDTH LIMIT"}};
+        {"NAME", "SIZE", "ALLOCATED", "STORED", "OWNER", "VOLUME GROUP", "ATTACHED", "IOPS LIMIT", "BANDWIDTH LIMIT"}};
     for (const Json& volume : volumes) {
         const uint64_t bandwidth_limit = volume.at("bandwidth_limit");
         table.push_back({volume.at("name"), format_size(volume.at("size_bytes")),
@@ -39,14 +41,14 @@ Status check_names_are_not_units(const std::vector<std::string>& names, const st
     return {};
 }
 
-void add_create_command(CLI::App& group) {
-    CLI::App& command = *group.add_subcommand("create", "Create thin volumes, all or none");
+void add_create_command(CLI::App& parent) {
+    CLI::App& command = *parent.add_subcommand("create", "Create thin volumes, all or none");
     const auto names = add_value<std::vector<std::string>>(command, "names", "NAME", "Names of the new volumes");
     const auto size = add_size_option(command, "Size of each volume");
     const auto size_text = std::make_shared<std::string>();
     command.get_option("--size")->transform([size_text](const std::string& text) { return *size_text = text; });
-    const auto volume_group =
-        add_value<std::string>(command, "--group", "GROUP", "Volumes of one group share a shard and a write order");
+    const auto volume_group = add_value<std::string>(command, "--group", "GROUP",
+                                                     "Volumes of one volume group share a shard and a write order");
     const auto request = [=](const AdminClient& client) -> Result<Json> {
         RETURN_IF_ERROR(check_names_are_not_units(*names, *size_text));
         return client.call("POST", "/v1/volumes", {{"names", *names}, {"size_bytes", *size}, {"group", *volume_group}});
@@ -54,8 +56,8 @@ void add_create_command(CLI::App& group) {
     set_api_request(command, request, print_volumes);
 }
 
-void add_resize_command(CLI::App& group) {
-    CLI::App& command = *group.add_subcommand("resize", "Grow a volume, also while it is attached");
+void add_resize_command(CLI::App& parent) {
+    CLI::App& command = *parent.add_subcommand("resize", "Grow a volume, also while it is attached");
     const auto name = add_value<std::string>(command, "name", "NAME", "Name of the volume");
     const auto size = add_size_option(command, "New size");
     const auto request = [=](const AdminClient& client) {
@@ -64,8 +66,8 @@ void add_resize_command(CLI::App& group) {
     set_api_request(command, request, print_volume);
 }
 
-void add_limit_command(CLI::App& group) {
-    CLI::App& command = *group.add_subcommand("limit", "Limit a volume's request rate or bandwidth, per controller");
+void add_limit_command(CLI::App& parent) {
+    CLI::App& command = *parent.add_subcommand("limit", "Limit a volume's request rate or bandwidth, per controller");
     const auto name = add_value<std::string>(command, "name", "NAME", "Name of the volume");
     const auto iops =
         add_value<std::optional<uint32_t>>(command, "--iops", "COUNT", "Requests per second; 0: no limit");
@@ -81,28 +83,145 @@ void add_limit_command(CLI::App& group) {
     set_api_request(command, request, print_volume);
 }
 
-void add_delete_command(CLI::App& group) {
-    CLI::App& command = *group.add_subcommand("delete", "Delete a volume and its data. This cannot be undone");
+void print_deleted_volumes(const Json& volumes) {
+    Table table = {{"NAME", "ID", "SIZE", "STORED", "SNAPSHOTS", "DELETED", "TIME LEFT"}};
+    for (const Json& volume : volumes) {
+        const int64_t minute_count = volume.at("remaining_seconds").get<int64_t>() / 60;
+        table.push_back({volume.at("name"), format_cell(volume.at("id")), format_size(volume.at("size_bytes")),
+                         format_size_cell(volume.at("stored_bytes")), format_cell(volume.at("snapshot_count")),
+                         volume.at("deletion_time"), fmt::format("{}h{:02}m", minute_count / 60, minute_count % 60)});
+    }
+    print_table(table);
+}
+
+void add_list_command(CLI::App& parent) {
+    CLI::App& command = *parent.add_subcommand("list", "List the volumes");
+    const auto is_deleted = add_flag(command, "--deleted", "List those that `volume undelete` can restore");
+    set_api_request(
+        command,
+        [=](const AdminClient& client) {
+            return client.call("GET", *is_deleted ? "/v1/deleted-volumes" : "/v1/volumes");
+        },
+        [=](const Json& volumes) { *is_deleted ? print_deleted_volumes(volumes) : print_volumes(volumes); });
+}
+
+void add_rename_command(CLI::App& parent) {
+    CLI::App& command =
+        *parent.add_subcommand("rename", "Rename a volume. Its connections, grants and snapshots remain");
+    const auto name = add_value<std::string>(command, "name", "NAME", "Name of the volume");
+    const auto new_name = add_value<std::string>(command, "new_name", "NEW_NAME", "Its new name");
+    const auto request = [=](const AdminClient& client) {
+        return call_resource(client, "PATCH", "volume", *name, "", {{"name", *new_name}});
+    };
+    set_api_request(command, request, [](const Json& volume) {
+        print_volume(volume);
+        if (volume.at("is_attached") == true) fmt::print("Its NBD clients need the new name when they reconnect.\n");
+    });
+}
+
+void add_clone_command(CLI::App& parent) {
+    CLI::App& command = *parent.add_subcommand("clone", "Create a writable volume with the contents of a snapshot");
+    const auto snapshot = add_value<std::string>(command, "snapshot", "VOLUME@NAME", "Name of the snapshot");
+    const auto name = add_value<std::string>(command, "new_volume", "NEW_VOLUME", "Name of the new volume");
+    const auto request = [=](const AdminClient& client) {
+        return client.call("POST", "/v1/clones", {{"snapshot", *snapshot}, {"name", *name}});
+    };
+    set_api_request(command, request, print_volume);
+}
+
+void print_rollback(const Json& result) {
+    constexpr size_t kMaxNameCount = 8;
+    const std::vector<std::string> undo_names = result.at("undo_snapshots");
+    const std::vector<std::string> omitted_names = result.at("omitted_volumes");
+    fmt::print(
+        "Rolled back {} volume(s). A snapshot keeps the previous contents until you delete it. To undo:\n"
+        "  vdarray volume rollback {}\n",
+        undo_names.size(), fmt::join(undo_names, " "));
+    if (omitted_names.empty()) return;
+    fmt::print(
+        "Warning: the snapshot has other volumes, which were not rolled back: {}{}\n"
+        "A database needs all of its volumes from the same snapshot.\n",
+        fmt::join(std::span(omitted_names).first(std::min(omitted_names.size(), kMaxNameCount)), ", "),
+        omitted_names.size() > kMaxNameCount ? ", ..." : "");
+}
+
+void add_rollback_command(CLI::App& parent) {
+    CLI::App& command =
+        *parent.add_subcommand("rollback", "Return volumes to snapshots, all or none. It can be undone");
+    const auto names =
+        add_value<std::vector<std::string>>(command, "snapshots", "VOLUME@NAME", "One snapshot of each volume");
+    const auto is_forced = add_flag(command, "--force", "Although clients are attached. Unmount the volumes first");
+    const auto request = [=](const AdminClient& client) {
+        return client.call("POST", fmt::format("/v1/rollbacks?force={}", *is_forced), {{"snapshots", *names}});
+    };
+    set_api_request(command, request, print_rollback);
+}
+
+void add_delete_command(CLI::App& parent) {
+    CLI::App& command =
+        *parent.add_subcommand("delete", "Delete a volume and its snapshots. It can be undone for 24 hours");
     const auto name = add_value<std::string>(command, "name", "NAME", "Name of the volume");
     const auto is_forced = add_flag(command, "--force", "Delete it although clients are attached");
+    const auto should_purge = add_flag(command, "--purge", "Free its space now. This cannot be undone");
     const auto request = [=](const AdminClient& client) {
-        return call_resource(client, "DELETE", "volume", *name, *is_forced ? "?force=true" : "");
+        return call_resource(client, "DELETE", "volume", *name,
+                             fmt::format("?force={}&purge={}", *is_forced, *should_purge));
     };
-    set_api_request(command, request, [name](const Json&) { fmt::print("Deleted volume {}.\n", *name); });
+    set_api_request(command, request, [=](const Json&) {
+        if (*should_purge) return fmt::print("Deleted and purged volume {}.\n", *name);
+        fmt::print(
+            "Deleted volume {0}.\n`vdarray volume undelete {0}` restores it for 24 hours, unless the array is "
+            "nearly full.\n",
+            *name);
+    });
+}
+
+std::shared_ptr<std::optional<uint32_t>> add_id_option(CLI::App& command) {
+    auto id = add_value<std::optional<uint32_t>>(
+        command, "--id", "ID", "From `volume list --deleted`. Default: the last one deleted under that name");
+    command.get_option("--id")->check(make_non_empty_check());
+    return id;
+}
+
+void add_undelete_command(CLI::App& parent) {
+    CLI::App& command = *parent.add_subcommand("undelete", "Restore a deleted volume, with its snapshots and grants");
+    const auto name = add_value<std::string>(command, "name", "NAME", "Name of the deleted volume");
+    const auto new_name = add_value<std::optional<std::string>>(command, "--as", "NEW_NAME", "Another name for it");
+    const auto id = add_id_option(command);
+    const auto request = [=](const AdminClient& client) {
+        Json body = {{"name", new_name->value_or(*name)}};
+        if (*id) body["id"] = **id;
+        return call_resource(client, "POST", "deleted-volume", *name, "/undelete", body);
+    };
+    set_api_request(command, request, print_volume);
+}
+
+void add_purge_command(CLI::App& parent) {
+    CLI::App& command = *parent.add_subcommand("purge", "Free the space of a deleted volume. This cannot be undone");
+    const auto name = add_value<std::string>(command, "name", "NAME", "Name of the deleted volume");
+    const auto id = add_id_option(command);
+    const auto request = [=](const AdminClient& client) {
+        return call_resource(client, "DELETE", "deleted-volume", *name, *id ? fmt::format("?id={}", **id) : "");
+    };
+    set_api_request(command, request, [name](const Json&) { fmt::print("Purged the deleted volume {}.\n", *name); });
 }
 
 }  // namespace
 
 void add_volume_command(CLI::App& app) {
-    CLI::App& group = *app.add_subcommand("volume", "Create, list, grow, limit and delete volumes");
-    group.require_subcommand(1);
-    add_create_command(group);
-    set_api_request(
-        *group.add_subcommand("list", "List the volumes"),
-        [](const AdminClient& client) { return client.call("GET", "/v1/volumes"); }, print_volumes);
-    add_resize_command(group);
-    add_limit_command(group);
-    add_delete_command(group);
+    CLI::App& parent = *app.add_subcommand("volume", "Create, show, change, clone, roll back and delete volumes");
+    parent.require_subcommand(1);
+    add_create_command(parent);
+    add_list_command(parent);
+    add_volume_show_command(parent);
+    add_resize_command(parent);
+    add_limit_command(parent);
+    add_rename_command(parent);
+    add_clone_command(parent);
+    add_rollback_command(parent);
+    add_delete_command(parent);
+    add_undelete_command(parent);
+    add_purge_command(parent);
 }
 
 }  // namespace vdarray

@@ -69,6 +69,7 @@ enum class Rule {
     kRefuseMissingData,
     kLostMapGivesErrors,
     kSourceNeededUntilCopied,
+    kCopyDataKeyBeforeUse,
     // Topology.
     kCompareSettings,
     kRefuseOtherArray,
@@ -90,6 +91,10 @@ enum class Rule {
     kPublishOnlyCommittedFloor,
     kWaitForSilentDrives,
     kRelocationBelowNewerWrites,
+    // Snapshots.
+    kHoldWritesAtBarrier,
+    kAbandonExpiredBarrier,
+    kFindNewerVersionInBase,
     kCount,
 };
 

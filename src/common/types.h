@@ -36,7 +36,8 @@ constexpr uint32_t kMaxRecordPayload = 64 * kKiB;  // A write of up to this size
 constexpr uint32_t kMaxTransferSize = 32 * kMiB;
 
 constexpr size_t kControllerCount = 2;
-constexpr size_t kGroupSize = 7;  // Drive `index` is slot `index % kGroupSize` of group `index / kGroupSize`.
+constexpr size_t kDriveGroupSize =
+    7;  // Drive `index` is slot `index % kDriveGroupSize` of drive group `index / kDriveGroupSize`.
 constexpr size_t kDataFragmentCount = 2;
 constexpr size_t kWriteQuorum = 4;
 constexpr size_t kFenceQuorum = 5;
@@ -62,9 +63,9 @@ using ControllerIndex = uint8_t;
 constexpr size_t kMaxShardCount = 256;
 constexpr ShardId kCatalogShard = 0xffff;
 
-// Consecutive pairs of shards share a group, so that each controller owns shards of every group.
-constexpr size_t get_shard_group(ShardId shard, size_t group_count) {
-    return shard == kCatalogShard ? 0 : shard / kControllerCount % group_count;
+// Consecutive pairs of shards share a drive group, so that each controller owns shards of every drive group.
+constexpr size_t get_shard_drive_group(ShardId shard, size_t drive_group_count) {
+    return shard == kCatalogShard ? 0 : shard / kControllerCount % drive_group_count;
 }
 
 // One ownership period of a shard: counter (31 bits), controller (1 bit), controller boot id (32 bits).
@@ -109,7 +110,7 @@ struct SegmentId {
 // `original_drive_group_count` is the number of drive groups that the array was created with.
 constexpr size_t get_segment_drive_group(ShardId shard, SegmentId segment, size_t original_drive_group_count) {
     return segment.has_drive_group() ? segment.number % kMaxDriveGroupCount
-                                     : get_shard_group(shard, original_drive_group_count);
+                                     : get_shard_drive_group(shard, original_drive_group_count);
 }
 
 // A range of a volume, as reported by block status.

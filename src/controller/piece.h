@@ -21,14 +21,15 @@ struct Piece {
     PieceId id;
     uint16_t open_piece_span = 0;  // Every piece below `id.number - open_piece_span` has been answered.
     bool is_retry = false;         // It was also sent to an earlier epoch, which may have applied it.
-    uint32_t data_checksum = 0;    // CRC32C of request.data.
+    bool is_backlogged = false;    // Its flow values throughput over latency.
     IoRequest request;
 
-    VDARRAY_FIELDS(id, open_piece_span, is_retry, data_checksum, request)
+    VDARRAY_FIELDS(id, open_piece_span, is_retry, is_backlogged, request)
 };
 
 constexpr bool is_mutation(IoOperation operation) {
-    return operation != IoOperation::kRead && operation != IoOperation::kGetAllocation;
+    return operation == IoOperation::kWrite || operation == IoOperation::kZeroRange;
 }
+constexpr bool is_control_operation(IoOperation operation) { return operation >= IoOperation::kGetSnapshotUsage; }
 
 }  // namespace vdarray

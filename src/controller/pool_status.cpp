@@ -13,16 +13,17 @@ DriveGroupCapacity get_drive_group_capacity(const Config& config, std::span<cons
         responding_count += drive.is_responding;
     }
     // No drive has answered since this controller started, or the drive group has not been formatted.
-    if (capacities.empty()) return {stored_bytes == 0 ? 0 : std::max(stored_bytes, config.get_group_capacity()), false};
+    if (capacities.empty())
+        return {stored_bytes == 0 ? 0 : std::max(stored_bytes, config.get_drive_group_capacity()), false};
     return {kDataStripCount * std::ranges::min(capacities), responding_count >= kDataStripCount};
 }
 
 }  // namespace
 
 PoolSpace make_pool_space(const Config& config, std::span<const DriveStatus> drives, SpaceUsage usage) {
-    std::vector<DriveGroupCapacity> drive_groups(drives.size() / kGroupSize);
+    std::vector<DriveGroupCapacity> drive_groups(drives.size() / kDriveGroupSize);
     for (size_t index = 0; index < drive_groups.size(); ++index) {
-        drive_groups[index] = get_drive_group_capacity(config, drives.subspan(index * kGroupSize, kGroupSize),
+        drive_groups[index] = get_drive_group_capacity(config, drives.subspan(index * kDriveGroupSize, kDriveGroupSize),
                                                        usage.drive_group_bytes.get_bytes(index));
     }
     return PoolSpace::make(std::move(drive_groups), std::move(usage));
@@ -32,6 +33,17 @@ PoolSpace make_pool_space(const Config& config, const ArrayStatus& status) {
     SpaceUsage usage;
     for (const ShardStatus& shard : status.shards) usage.add_usage(shard.usage);
     return make_pool_space(config, status.drives, std::move(usage));
+}
+
+bool has_undersized_drive(std::span<const DriveStatus> drives, const PoolSpace& pool) {
+    constexpr double kMaxStoredFraction = 1.1;  // Backpressure stops writes below this.
+    for (size_t index = 0; index < drives.size(); ++index) {
+        const size_t drive_group = index / kDriveGroupSize;
+        const bool exceeds_smallest_drive = kDataStripCount * drives[index].report.local_disk.capacity_bytes >
+                                            pool.drive_groups[drive_group].capacity_bytes;
+        if (exceeds_smallest_drive && get_stored_fraction(pool, drive_group) > kMaxStoredFraction) return true;
+    }
+    return false;
 }
 
 }  // namespace vdarray

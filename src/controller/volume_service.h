@@ -6,11 +6,23 @@
 
 #include "controller/catalog.h"
 #include "controller/host_path.h"
+#include "format/versions.h"
 #include "io/runtime.h"
 
 namespace vdarray {
 
-enum class IoOperation : uint8_t { kRead, kWrite, kZeroRange, kGetAllocation, kDropVolume };
+enum class IoOperation : uint8_t {
+    kRead,
+    kWrite,
+    kZeroRange,
+    kGetAllocation,
+    kGetChanges,
+    // The rest are not scheduled. See data_path/snapshot_requests.h.
+    kGetSnapshotUsage,
+    kPrepareMarker,
+    kOrderMarker,
+    kReleaseMarker,
+};
 
 // Keeps a write that a host abandoned on one path from landing after its later writes on another.
 struct WriterIdentity {
@@ -35,8 +47,12 @@ struct IoRequest {
     WriterIdentity writer;
     Buffer data;  // For kWrite. The write buffer retains it, so a frontend must not pass a slice of a larger one.
     ConnectionId connection = 0;
+    VolumeView view;              // Branch 0 stands for the first branch of `volume`.
+    VolumeView base_view;         // For kGetChanges: a snapshot.
+    uint8_t hold_timeout_ms = 0;  // For kOrderMarker.
 
-    VDARRAY_FIELDS(operation, shard, volume, offset, length, writer)
+    VolumeView get_view() const { return {view.branch == 0 ? volume : view.branch, view.generation}; }
+    VDARRAY_FIELDS(operation, shard, volume, offset, length, writer, view, base_view, hold_timeout_ms)
 };
 
 // Returns the number of bytes that the request or its result carries.
@@ -69,11 +85,16 @@ struct ReadVersion {
 struct IoResult {
     IoStatus status = IoStatus::kOk;
     uint64_t proof_token = 0;
-    std::vector<AllocationExtent> extents;  // For kGetAllocation: a non-empty prefix of the range.
-    Buffer data;                            // For kRead.
-    ReadVersion version;                    // For a piece of a kRead.
-    uint8_t backpressure = 0;               // For a piece of a mutation: that of the shard, in units of 1 / UINT8_MAX.
+    // A non-empty prefix of the range, for kGetAllocation. For kGetChanges, `is_allocated` means that it may differ.
+    std::vector<AllocationExtent> extents;
+    Buffer data;                      // For kRead.
+    ReadVersion version;              // For a piece of a kRead.
+    uint8_t backpressure = 0;         // For a piece of a mutation: that of the shard, in units of 1 / UINT8_MAX.
+    bool is_backlogged = false;       // Its flow was, when its last piece started.
+    std::vector<Buffer> data_pieces;  // Replaces `data` for a kRead that was split, so that no copy joins the pieces.
 
+    // Returns the consecutive parts of a kRead's data.
+    std::span<Buffer> get_read_data() { return data_pieces.empty() ? std::span(&data, 1) : std::span(data_pieces); }
     VDARRAY_FIELDS(status, proof_token, extents, version, backpressure)
 };
 
@@ -127,9 +148,12 @@ public:
     virtual HostPathList get_host_paths(size_t /*worker_index*/) { return nullptr; }
 };
 
+class TrafficMeter;
+
 struct FrontendWorker {
     Runtime runtime;
     VolumeService& service;
+    TrafficMeter& traffic_meter;
 };
 
 // The references outlive the frontend.

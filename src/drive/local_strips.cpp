@@ -47,6 +47,7 @@ Task<> LocalStrips::remove_strip(StripKey key) {
     const Status status = co_await disk_.remove_strip(key);
     if (!status.ok() && failed_removals_.size() < kMaxFailedRemovalCount) failed_removals_.push_back(key);
     index_.erase(key);
+    strip_removed_.notify_all();
 }
 
 Task<> LocalStrips::retry_failed_removals() {

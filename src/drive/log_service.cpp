@@ -43,7 +43,7 @@ LogService::LogService(const Runtime& runtime, size_t drive_index, LogDevice& de
                        StripService& strips, DriveBucketAccess& bucket_access)
     : executor_(runtime.executor),
       directory_(*runtime.directory),
-      slot_(drive_index % kGroupSize),
+      slot_(drive_index % kDriveGroupSize),
       member_{device.get_log_id(), runtime.random.generate_id()},
       device_(device),
       metrics_(metrics),
@@ -51,6 +51,7 @@ LogService::LogService(const Runtime& runtime, size_t drive_index, LogDevice& de
       bucket_access_(bucket_access),
       urgent_reader_(runtime.executor, device, metrics, FragmentReader::Order::kArrival),
       bulk_reader_(runtime.executor, device, metrics, FragmentReader::Order::kPosition),
+      eraser_(runtime.executor, device, strips),
       lookup_tasks_(runtime.executor),
       pending_replies_(runtime.executor) {
     directory_.set_array_id(device.get_array_id());
@@ -200,13 +201,15 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
         presences_[request.controller] = {*request.presence, now, caller.channel.get()};
         directory_.renew_claim(caller.channel->get_peer(), request.presence->last_view, now);
     }
+    if (request.must_erase_free_space) eraser_.start_erasure();
     DriveHeartbeat::Reply reply{.member = member_,
                                 .array_id = device_.get_array_id(),
                                 .catalog_epoch = device_.get_metadata(kCatalogShard).promise.epoch,
                                 .log_capacity_bytes = device_.get_capacity_bytes(),
                                 .log_used_bytes = device_.get_used_bytes(),
                                 .shards_to_flush = device_.get_shards_to_flush(),
-                                .local_disk = strips_.get_status()};
+                                .local_disk = strips_.get_status(),
+                                .unerased_bytes = eraser_.get_remaining_bytes()};
     if (request.presence) reply.refusals = directory_.list_refusals(now);
     for (size_t index = 0; index < kControllerCount; ++index) {
         if (const auto& received = presences_[index])

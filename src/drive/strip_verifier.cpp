@@ -36,8 +36,9 @@ Task<> StripVerifier::run_verification(VerifyStrips request) {
 Task<Status> StripVerifier::verify_strips(VerifyStrips request) {
     reconciler_.request_scan();
     auditor_.request_audit();
+    const Instant deadline = tasks_.get_executor().get_time() + kRetryTimeout;
     while (!reconciler_.is_current() || !auditor_.is_current()) {
-        CO_RETURN_IF_ERROR(auditor_.get_error());
+        if (tasks_.get_executor().get_time() >= deadline) CO_RETURN_IF_ERROR(auditor_.get_error());
         co_await index_.get_change_condition().wait();
     }
     index_.add_lost_suspects();

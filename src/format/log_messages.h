@@ -21,14 +21,14 @@ struct ShardPromise {
 // What a controller says about itself, for its peer to read through the drives.
 struct ControllerPresence {
     Fitness fitness = Fitness::kUnavailable;
-    bool is_handing_over = false;  // Its peer has better access to the bucket.
-    bool is_active = false;        // It serves clients, or is acquiring the catalog in order to.
-    uint32_t responding_drive_count = 0;
-    Epoch last_view;  // See NodeIdentity.
+    bool is_handing_over = false;                   // Its peer has better access to the bucket.
+    bool is_active = false;                         // It serves clients, or is acquiring the catalog in order to.
+    std::vector<uint32_t> responding_drive_counts;  // By drive group.
+    Epoch last_view;                                // See NodeIdentity.
     ControllerNodeConfig node;
     Lateness lateness;
 
-    VDARRAY_FIELDS(fitness, lateness, is_handing_over, is_active, responding_drive_count, last_view, node)
+    VDARRAY_FIELDS(fitness, lateness, is_handing_over, is_active, responding_drive_counts, last_view, node)
 };
 
 struct ObservedPresence {
@@ -87,15 +87,17 @@ struct DriveHeartbeat {
         std::array<std::optional<ObservedPresence>, kControllerCount> controllers;
         LocalDiskStatus local_disk;
         ObjectStoreStatus object_store;
+        uint64_t unerased_bytes = 0;  // 0 once this process has fulfilled `must_erase_free_space`.
 
         VDARRAY_FIELDS(member, array_id, catalog_epoch, log_capacity_bytes, log_used_bytes, shards_to_flush, refusals,
-                       controllers, local_disk, object_store)
+                       controllers, local_disk, object_store, unerased_bytes)
     };
 
     ControllerIndex controller = 0;
     std::optional<ControllerPresence> presence;  // Sent by one connection per controller.
+    bool must_erase_free_space = false;          // True during PlaintextStage::kInFreeSpace.
 
-    VDARRAY_FIELDS(controller, presence)
+    VDARRAY_FIELDS(controller, presence, must_erase_free_space)
 };
 
 struct ShardEpoch {

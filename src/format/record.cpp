@@ -9,7 +9,7 @@
 namespace vdarray {
 namespace {
 
-constexpr uint8_t kFragmentVersion = 2;  // Version 1 has the same layout, and no compressed payloads.
+constexpr uint8_t kFragmentVersion = 2;  // Version 1 has the same layout, without compression or encryption.
 
 uint32_t compute_fragment_checksum(ByteSpan fragment) {
     return compute_crc32c(fragment.subspan(sizeof(FragmentHeader::checksum)));
@@ -17,10 +17,11 @@ uint32_t compute_fragment_checksum(ByteSpan fragment) {
 
 bool is_well_formed(const FragmentHeader& header) {
     const RecordHeader& record = header.record;
-    return header.version >= (record.is_compressed() ? 2 : 1) && header.version <= kFragmentVersion &&
-           header.index < kGroupSize && record.operation >= Operation::kWrite &&
-           record.operation <= Operation::kDropVolume && record.get_data_size() <= kMaxRecordPayload &&
-           record.get_payload_size() <= record.get_data_size() && record.offset % kSectorSize == 0 &&
+    return header.version >= (record.is_compressed() || record.is_encrypted ? 2 : 1) &&
+           header.version <= kFragmentVersion && header.index < kDriveGroupSize &&
+           record.operation >= Operation::kWrite && record.operation <= Operation::kMarker &&
+           record.get_data_size() <= kMaxRecordPayload && record.get_plaintext_size() <= record.get_data_size() &&
+           (!record.is_encrypted || record.get_data_size() > 0) && record.offset % kSectorSize == 0 &&
            record.length % kSectorSize == 0 && record.sequence > 0 && record.commit_distance <= record.sequence &&
            record.origin_controller < kControllerCount;
 }
@@ -31,12 +32,12 @@ std::array<ErasureCode::Piece, kDataFragmentCount> split_payload(const Buffer& p
 
 }  // namespace
 
-void encode_fragments(const Record& record, std::span<uint8_t* const, kGroupSize> destinations) {
+void encode_fragments(const Record& record, std::span<uint8_t* const, kDriveGroupSize> destinations) {
     const size_t data_size = record.payload.size() / kDataFragmentCount;
     const auto data_pieces = split_payload(record.payload);
-    std::array<ErasureCode::Piece, kGroupSize> parity_pieces;
+    std::array<ErasureCode::Piece, kDriveGroupSize> parity_pieces;
     size_t parity_count = 0;
-    for (size_t index = 0; index < kGroupSize && data_size > 0; ++index) {
+    for (size_t index = 0; index < kDriveGroupSize && data_size > 0; ++index) {
         if (destinations[index] == nullptr) continue;
         uint8_t* data = destinations[index] + sizeof(FragmentHeader);
         if (index < kDataFragmentCount) {
@@ -47,7 +48,7 @@ void encode_fragments(const Record& record, std::span<uint8_t* const, kGroupSize
     }
     get_fragment_code().compute_pieces(data_pieces, {parity_pieces.data(), parity_count}, data_size);
 
-    for (size_t index = 0; index < kGroupSize; ++index) {
+    for (size_t index = 0; index < kDriveGroupSize; ++index) {
         uint8_t* fragment = destinations[index];
         if (fragment == nullptr) continue;
         const FragmentHeader header{

@@ -1,4 +1,4 @@
-// The root: the durable description of one shard, replicated on the log devices of its group.
+// The root: the durable description of one shard, replicated on the log devices of its drive group.
 #pragma once
 
 #include <array>
@@ -88,7 +88,7 @@ struct Root {
     Epoch epoch;
     uint64_t revision = 0;
     Epoch view;  // The catalog epoch under which the owner acquired the shard.
-    std::array<Member, kGroupSize> members;
+    std::array<Member, kDriveGroupSize> members;
     std::vector<EpochRange> ranges;  // Ascending. The last range has no end.
     Sequence commit_sequence = 0;
     std::array<AppliedPieces, kControllerCount> applied_pieces;

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kCatalogRetryInterval = 100ms;
+// A connection that also carries commits or page reads rarely has this many backlogged results in a row.
+constexpr size_t kMinBulkResultCount = 3;
 constexpr BudgetAccount kOutputAccount{std::numeric_limits<VolumeId>::max(), false};
 
 }  // namespace
@@ -37,6 +39,7 @@ VolumeService& ClientConnection::get_service() const { return pool_.get_service(
 void ClientConnection::start(Buffer unread_input) {
     unread_input_ = std::move(unread_input);
     stream_->enable_output_gate();
+    stream_->enable_arrival_times();
     stream_->start(*this);
     on_start();
     resume_input();
@@ -167,6 +170,17 @@ void ClientConnection::close_if_stalled() {
     }
 }
 
+RequestMeasurement ClientConnection::start_measurement(const Reservation& reservation) {
+    const std::optional<Instant> arrival_time = stream_->get_arrival_time();
+    const auto [volume, is_mutation] = reservation.account;
+    return pool_.get_traffic_meter().start_request(volume, is_mutation, reservation.data_size,
+                                                   arrival_time ? *arrival_time : pool_.get_executor().get_time());
+}
+
+void ClientConnection::finish_measurement(RequestMeasurement& measurement) const {
+    measurement.finish(pool_.get_executor().get_time());
+}
+
 void ClientConnection::submit(ClientRequest request) {
     if (!is_open_) return;
     ++submitted_count_;
@@ -177,7 +191,13 @@ void ClientConnection::submit(ClientRequest request) {
 void ClientConnection::handle_result(ClientRequest request, IoResult result) {
     --submitted_count_;
     has_progressed_ = true;
-    if (result.status != IoStatus::kNeedsProof) return on_result(request, std::move(result));
+    if (result.status == IoStatus::kOk) finish_measurement(request.measurement);
+    if (result.status != IoStatus::kNeedsProof) {
+        backlogged_result_count_ = result.is_backlogged ? backlogged_result_count_ + 1 : 0;
+        on_result(request, std::move(result));
+        if (is_open_ && backlogged_result_count_ >= kMinBulkResultCount) stream_->mark_output_as_bulk();
+        return;
+    }
     request.io.writer.proof_token = result.proof_token;
     writes_awaiting_proof_.push_back(std::move(request));
     start_next_proof();

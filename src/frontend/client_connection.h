@@ -1,6 +1,7 @@
 // The part of a client connection that does not depend on its protocol.
 #pragma once
 
+#include "controller/data_path/traffic_meter.h"
 #include "controller/volume_service.h"
 #include "frontend/memory_budget.h"
 #include "frontend/wire.h"
@@ -21,11 +22,12 @@ struct ConnectionContext {
 
 using ConnectionFactory = absl::AnyInvocable<std::unique_ptr<ClientConnection>(ConnectionContext)>;
 
-// `tag` and `detail` belong to the protocol.
+// All but `io` belong to the protocol.
 struct ClientRequest {
     IoRequest io;
     uint64_t tag = 0;
     uint16_t detail = 0;
+    RequestMeasurement measurement;  // Finished when the request succeeds.
 };
 
 Reservation make_reservation(const IoRequest& request);
@@ -80,6 +82,10 @@ protected:
     // Call after sending the reply, which stays charged while it is queued.
     void release_reservation(const Reservation& reservation);
 
+    // For a request whose header is the input that has just been consumed.
+    RequestMeasurement start_measurement(const Reservation& reservation);
+    void finish_measurement(RequestMeasurement& measurement) const;
+
     void submit(ClientRequest request);
     // Otherwise close() cancels the submitted requests, as a client that reconnects sends them again.
     void keep_requests_after_close() { keeps_requests_after_close_ = true; }
@@ -131,6 +137,7 @@ private:
     ChargeTable charges_;  // Reservations and output_charge_.
     size_t output_charge_ = 0;
     size_t submitted_count_ = 0;
+    size_t backlogged_result_count_ = 0;  // Since the last other result.
     bool keeps_requests_after_close_ = false;
     bool is_waiting_for_budget_ = false;
     bool has_progressed_ = true;  // Since the last close_if_stalled().

@@ -50,6 +50,7 @@ void ConnectionPool::remove_connection(ClientConnection& connection) {
     for (size_t index = 0; connection.submitted_count_ > 0 && index < requests_.size(); ++index) {
         if (requests_[index].connection != &connection) continue;
         requests_[index].connection = nullptr;
+        requests_[index].request.measurement = {};
         const Reservation reservation = make_reservation(requests_[index].request.io);
         charges_.add_charge(reservation.account, reservation.get_charge());
         --connection.submitted_count_;
@@ -84,8 +85,9 @@ bool ConnectionPool::try_charge(ClientConnection& connection, const Reservation&
     const BudgetAccount account = reservation.account;
     const size_t charge = reservation.get_charge();
     const ChargeTable& own_charges = connection.charges_;
+    const size_t limit = kMaxConnectionCharge + (reservation.is_small_transfer() ? kSmallTransferReserve : 0);
     if (own_charges.get_direction_charge(account) + connection.output_charge_ + charge <= kGuaranteedCharge ||
-        (own_charges.get_charge(account) + connection.output_charge_ < kMaxConnectionCharge &&
+        (own_charges.get_charge(account) + connection.output_charge_ < limit &&
          !is_budget_exhausted(charges_, account, charge))) {
         add_charge(connection, account, charge);
         return true;
@@ -136,9 +138,9 @@ void ConnectionPool::submit(ClientConnection& connection, ClientRequest request)
     }
     const uint32_t index = free_request_indexes_.back();
     free_request_indexes_.pop_back();
-    requests_[index] = {&connection, request};
+    requests_[index] = {&connection, std::move(request)};
     // The captures fit the 16 inline bytes of a Callback.
-    get_service().submit(std::move(request.io), [this, index, reset_count = reset_count_](IoResult result) {
+    get_service().submit(requests_[index].request.io, [this, index, reset_count = reset_count_](IoResult result) {
         if (reset_count == reset_count_) complete_request(index, std::move(result));
     });
 }

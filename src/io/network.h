@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 
 #include "common/buffer.h"
 #include "common/config.h"
@@ -49,9 +50,15 @@ public:
     virtual void send_pages(std::span<const Buffer> buffers) {
         for (const Buffer& buffer : buffers) send_buffer(buffer);
     }
+    // The queued output is not urgent, so a thread outside the polling CPUs may send it. Later output waits behind it.
+    virtual void mark_output_as_bulk() {}
     virtual size_t get_queued_bytes() const = 0;
     // The bytes that the peer has acknowledged plus those received, or 0 if unknown. May make a system call.
     virtual uint64_t count_transferred_bytes() const { return 0; }
+    // Only for a low-latency connection, and before its first start.
+    virtual void enable_arrival_times() {}
+    // When the bytes of the last on_receive reached the socket. Absent unless the transport records that.
+    virtual std::optional<Instant> get_arrival_time() const { return std::nullopt; }
     // No on_receive call is made while paused. The peer is eventually blocked by flow control.
     virtual void set_receive_paused(bool is_paused) = 0;
     // Subjects this connection's output to Network::set_output_gate. Destroying it without close_after_send then also

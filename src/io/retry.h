@@ -31,20 +31,26 @@ private:
     Duration limit_ = initial_delay_;
 };
 
-// Awaits `start_request()`, which gives a Status or a Result, and repeats it a few times while it gives kUnavailable.
+inline Status extract_status(const Status& status) { return status; }
+template <typename T>
+Status extract_status(const Result<T>& result) {
+    return result.status();
+}
+
+// Awaits `start_request()`, which gives a Status or a Result, and repeats it for a short time while it gives
+// kUnavailable.
 template <typename Function, typename Value = AwaitedValue<std::invoke_result_t<Function>>>
 Task<Value> retry_request(Random& random, Function start_request) {
-    constexpr int kMaxAttemptCount = 6;
-    Backoff backoff(random);
+    // A restore of 120 TB makes tens of thousands of requests, and fails with any one of them.
+    constexpr int kMinAttemptCount = 6;
+    constexpr Duration kMinDuration = 1500ms;
+    const Executor& executor = co_await GetExecutor{};
+    const Instant deadline = executor.get_time() + kMinDuration;
+    Backoff backoff(random, 20ms, 250ms);
     for (int attempt_count = 1;; ++attempt_count) {
         Value result = co_await start_request();
-        bool is_unavailable = false;
-        if constexpr (std::is_same_v<Value, Status>) {
-            is_unavailable = absl::IsUnavailable(result);
-        } else {
-            is_unavailable = absl::IsUnavailable(result.status());
-        }
-        if (!is_unavailable || attempt_count == kMaxAttemptCount) co_return result;
+        const bool is_last_attempt = attempt_count >= kMinAttemptCount && executor.get_time() >= deadline;
+        if (is_last_attempt || !absl::IsUnavailable(extract_status(result))) co_return result;
         co_await backoff.wait();
     }
 }

@@ -82,6 +82,13 @@ uint64_t count_transferred_socket_bytes(int socket) {
     return info.tcpi_bytes_acked + info.tcpi_bytes_received;
 }
 
+int get_incoming_cpu(int socket) {
+    int cpu = -1;
+    socklen_t size = sizeof(cpu);
+    ::getsockopt(socket, SOL_SOCKET, SO_INCOMING_CPU, &cpu, &size);
+    return cpu;
+}
+
 Result<FileDescriptor> open_listening_socket(const Address& address) {
     Result<SocketAddress> resolved = resolve_address(address, NameLookup::kBlocking);
     RETURN_IF_ERROR(resolved.status());

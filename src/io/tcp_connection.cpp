@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMinPageSendSize = 64 * kKiB;  // Fewer bytes cost less to copy than three more system calls.
 // What a bulk connection receives before its handler has named a destination is copied twice.
 constexpr size_t kMaxBulkHeaderReceiveSize = 16 * kKiB;
+constexpr size_t kMinBulkSendSize = 64 * kKiB;  // Fewer bytes cost less to send than a thread costs to wake.
+constexpr size_t kMaxReadAheadSize = 32 * kKiB;
 
 // The kernel copies the bytes during the reactor's system call, which delays all its other connections.
 size_t get_send_size_limit(TrafficClass traffic_class) {
@@ -40,7 +42,10 @@ std::unique_ptr<Connection> make_tcp_connection(TcpNetwork& network, FileDescrip
 
 TcpConnection::TcpConnection(TcpNetwork& network, TcpStream stream)
     : network_(network),
-      ring_(network.get_reactor().select_ring(stream.traffic_class)),
+      assignment_(stream.traffic_class == TrafficClass::kBulk
+                      ? ConnectionBalancer::Assignment()
+                      : network.get_reactor().get_balancer().assign_connection()),
+      ring_(&network.get_reactor().get_assigned_ring(assignment_)),
       shared_(std::make_shared<SharedState>(this, std::move(stream))),
       stream_(shared_->stream) {
     handle_new_output();
@@ -88,6 +93,18 @@ void TcpConnection::send_pages(std::span<const Buffer> buffers) {
 
 uint64_t TcpConnection::count_transferred_bytes() const { return count_transferred_socket_bytes(stream_.socket.get()); }
 
+void TcpConnection::enable_arrival_times() {
+    if (stream_.arrival_time) return;
+    enable_receive_timestamps(stream_.socket.get());
+    stream_.arrival_time = network_.get_reactor().get_time();
+}
+
+// The kernel merges the small segments that wait in a socket, and keeps only the last one's timestamp.
+bool TcpConnection::should_read_ahead() const {
+    const size_t size = stream_.undelivered_input.get_memory_size();
+    return size > 0 && size < kMaxReadAheadSize && stream_.arrival_time && is_active() && close_reason_.ok();
+}
+
 // The receive is cancelled only if input arrives during the pause, so a short pause costs nothing.
 void TcpConnection::set_receive_paused(bool is_paused) {
     if (std::exchange(is_paused_, is_paused) && !is_paused) defer_state_change();
@@ -118,21 +135,37 @@ void TcpConnection::handle_new_output() {
 
 void TcpConnection::start_operations(std::optional<Instant> gate_deadline) {
     is_scheduled_ = false;
-    if (!close_reason_.ok() && stream_.undelivered_input.empty()) return;
+    if (!close_reason_.ok() && stream_.undelivered_input.is_empty()) return;
     if (is_ready_to_send())
         is_gated_ && !gate_deadline ? schedule() : start_send(is_gated_ ? gate_deadline : std::nullopt);
-    if (is_delivering() && !receive_id_ && stream_.undelivered_input.empty()) start_receive();
+    if (!receive_id_ && ((is_delivering() && stream_.undelivered_input.is_empty()) || should_read_ahead()))
+        start_receive();
+}
+
+Ring& TcpConnection::select_send_ring() {
+    if (stream_.traffic_class == TrafficClass::kBulk) return *ring_;
+    Reactor& reactor = network_.get_reactor();
+    reactor.get_balancer().record_send(assignment_,
+                                       std::min(get_queued_bytes(), get_send_size_limit(stream_.traffic_class)));
+    if (ConnectionBalancer::is_rarely_used(assignment_)) return reactor.select_send_ring(*ring_);
+    if (reactor.get_balancer().rebalance_connection(assignment_, is_gated_)) cancel_receive();
+    return *ring_;
 }
 
 void TcpConnection::start_send(std::optional<Instant> deadline) {
     if (stream_.output.starts_with_pages()) return start_page_send();
     std::vector<iovec>& vectors = shared_->send_vectors;
-    const bool precedes_pages = stream_.output.gather(vectors, get_send_size_limit(stream_.traffic_class));
+    Reactor& reactor = network_.get_reactor();
+    Ring* bulk_ring = bulk_output_size_ >= kMinBulkSendSize ? reactor.find_bulk_send_ring() : nullptr;
+    const size_t size_limit = get_send_size_limit(bulk_ring != nullptr ? TrafficClass::kBulk : stream_.traffic_class);
+    const bool precedes_pages = stream_.output.gather(vectors, size_limit);
     const int flags = MSG_NOSIGNAL | (precedes_pages ? MSG_MORE : 0);
     auto on_complete = [shared = shared_](const Ring::Completion& completion) {
         if (shared->connection != nullptr) shared->connection->complete_send(completion.result);
     };
-    send_ring_ = &network_.get_reactor().select_send_ring(ring_);
+    send_ring_ = bulk_ring != nullptr ? bulk_ring : &select_send_ring();
+    if (bulk_ring == nullptr && send_ring_ != &reactor.get_ring())
+        shared_->staged_output = network_.get_staging_pool().stage_output(vectors);
     io_uring_sqe* entry = send_ring_->prepare_send(std::move(on_complete), deadline);
     if (vectors.size() == 1) {
         io_uring_prep_send(entry, stream_.socket.get(), vectors[0].iov_base, vectors[0].iov_len, flags);
@@ -145,8 +178,8 @@ void TcpConnection::start_send(std::optional<Instant> deadline) {
 
 // io_uring would hand a splice to a kernel thread, so it only waits for space in the socket.
 void TcpConnection::start_page_send() {
-    send_ring_ = &ring_;
-    io_uring_sqe* entry = ring_.prepare([shared = shared_](const Ring::Completion& completion) {
+    send_ring_ = ring_;
+    io_uring_sqe* entry = ring_->prepare([shared = shared_](const Ring::Completion& completion) {
         TcpConnection* connection = shared->connection;
         if (connection == nullptr) return;
         connection->complete_send(completion.result < 0 ? completion.result : connection->send_queued_pages());
@@ -164,29 +197,37 @@ void TcpConnection::start_receive() {
     const bool is_bulk = stream_.traffic_class == TrafficClass::kBulk;
     Buffer& buffer = shared_->receive_buffer;
     if (is_bulk) buffer = handler_->get_receive_buffer();
-    io_uring_sqe* entry = ring_.prepare([shared = shared_](const Ring::Completion& completion) {
+    ring_ = &network_.get_reactor().get_assigned_ring(assignment_);
+    io_uring_sqe* entry = ring_->prepare([shared = shared_](const Ring::Completion& completion) {
         if (shared->connection != nullptr) shared->connection->complete_receive(completion);
     });
     const size_t size = is_bulk && buffer.empty() ? kMaxBulkHeaderReceiveSize : buffer.size();
-    io_uring_prep_recv(entry, stream_.socket.get(), buffer.data(), size, 0);
+    if (stream_.arrival_time) {
+        prepare_timestamped_receive(entry, stream_.socket.get());
+    } else {
+        io_uring_prep_recv(entry, stream_.socket.get(), buffer.data(), size, 0);
+    }
     if (buffer.empty()) Ring::select_receive_buffer(entry);
     if (!is_bulk) entry->ioprio |= IORING_RECV_MULTISHOT;
+    if (is_gated_) Ring::set_low_priority(entry);
     receive_id_ = entry->user_data;
     is_receive_cancelled_ = false;
 }
 
 void TcpConnection::cancel_receive() {
-    if (receive_id_ && !std::exchange(is_receive_cancelled_, true)) ring_.cancel(*receive_id_);
+    if (receive_id_ && !std::exchange(is_receive_cancelled_, true)) ring_->cancel(*receive_id_);
 }
 
 void TcpConnection::complete_send(int result) {
     send_id_.reset();
+    shared_->staged_output.reset();
     if (result >= 0) {
         stream_.output.consume(result);
+        bulk_output_size_ -= std::min<size_t>(bulk_output_size_, result);
     } else if (!is_retryable(result)) {
         close_reason_.Update(make_stream_error(result));
         // A handler that pauses until its output drains would never resume.
-        if (is_paused_) stream_.undelivered_input.clear();
+        if (is_paused_) stream_.undelivered_input = {};
     }
     if (!close_reason_.ok() || is_closing_ || detachment_) return defer_state_change();
     if (get_queued_bytes() > 0) return schedule();
@@ -199,17 +240,29 @@ void TcpConnection::complete_receive(const Ring::Completion& completion) {
         receive_id_.reset();
         schedule();
     }
-    if (completion.result <= 0 && !is_retryable(completion.result)) {
-        close_reason_.Update(make_stream_error(completion.result));
+    ByteSpan bytes = buffer.empty() ? completion.received : buffer.get_span().first(std::max(completion.result, 0));
+    Instant arrival_time;
+    if (stream_.arrival_time && !bytes.empty()) {
+        const TimestampedInput input = parse_timestamped_input(bytes);
+        bytes = input.payload;
+        arrival_time = input.unix_time ? network_.get_timestamp_converter().convert_timestamp(*input.unix_time)
+                                       : network_.get_reactor().get_time();
+    }
+    if (bytes.empty() && !is_retryable(completion.result)) {
+        close_reason_.Update(make_stream_error(std::min(completion.result, 0)));
     }
     if (!close_reason_.ok() || detachment_) defer_state_change();
-    if (completion.result <= 0) return;
+    if (bytes.empty()) return;
 
-    const ByteSpan bytes = buffer.empty() ? completion.received : buffer.get_span().first(completion.result);
-    std::vector<uint8_t>& undelivered = stream_.undelivered_input;
-    if (is_delivering() && undelivered.empty()) return handler_->on_receive(bytes);
-    undelivered.insert(undelivered.end(), bytes.begin(), bytes.end());
-    cancel_receive();
+    network_.get_reactor().get_balancer().record_receive(assignment_, bytes.size());
+    if (is_delivering() && stream_.undelivered_input.is_empty()) return deliver_input(bytes, arrival_time);
+    stream_.undelivered_input.push_chunk(bytes, arrival_time);
+    if (!should_read_ahead()) cancel_receive();
+}
+
+void TcpConnection::deliver_input(ByteSpan bytes, Instant arrival_time) {
+    if (stream_.arrival_time) stream_.arrival_time = arrival_time;
+    handler_->on_receive(bytes);
 }
 
 void TcpConnection::defer_state_change() {
@@ -225,14 +278,15 @@ void TcpConnection::handle_state_change() {
     if (is_closing_ && get_queued_bytes() == 0) {
         ::shutdown(stream_.socket.get(), SHUT_WR);
         close_reason_.Update(absl::CancelledError("the connection was closed locally"));
-        stream_.undelivered_input.clear();
+        stream_.undelivered_input = {};
     }
     if (handler_ == nullptr) return;
     schedule();
-    if (!stream_.undelivered_input.empty()) {
+    if (!stream_.undelivered_input.is_empty()) {
         if (is_paused_) return;
         defer_state_change();
-        return handler_->on_receive(std::exchange(stream_.undelivered_input, {}));
+        const InputQueue::Chunk chunk = stream_.undelivered_input.pop_chunk();
+        return deliver_input(chunk.bytes, chunk.arrival_time);
     }
     if (close_reason_.ok()) return;
     is_closed_ = true;

@@ -85,10 +85,10 @@ void AppendBatcher::send_batch() {
         batch_time_ = previous_batch_time;  // An empty batch must not delay the next request.
         return;
     }
-    std::array<Buffer, kGroupSize> fragments = encode_planned_records();
-    for (size_t slot = 0; slot < kGroupSize; ++slot) send_requests(slot, std::move(fragments[slot]));
+    std::array<Buffer, kDriveGroupSize> fragments = encode_planned_records();
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) send_requests(slot, std::move(fragments[slot]));
     has_urgent_check_ = false;
-    rotation_ = (rotation_ + kSendCount) % kGroupSize;
+    rotation_ = (rotation_ + kSendCount) % kDriveGroupSize;
     if (size_limit) start_batch_timer(executor_.get_time());
 }
 
@@ -101,11 +101,11 @@ std::optional<size_t> AppendBatcher::find_size_limit() const {
 
 // Drives of about equal latency take turns, which spreads the load and the log space. Slow drives come last.
 void AppendBatcher::rank_slots() {
-    std::array<Duration, kGroupSize> latencies;
+    std::array<Duration, kDriveGroupSize> latencies;
     latencies.fill(Duration::max());
     ranking_.clear();
-    for (size_t step = 0; step < kGroupSize; ++step) {
-        const size_t slot = (rotation_ + step) % kGroupSize;
+    for (size_t step = 0; step < kDriveGroupSize; ++step) {
+        const size_t slot = (rotation_ + step) % kDriveGroupSize;
         const Target& target = targets_[slot];
         if (drives_.get_channel(slot) == nullptr || target.unanswered_size > kMaxUnansweredSize ||
             target.requests.size() > kMaxTrackedRequestCount) {
@@ -115,7 +115,7 @@ void AppendBatcher::rank_slots() {
         latencies[slot] = std::max(target.mean_latency, silence);
         ranking_.push_back(slot);
     }
-    std::array<Duration, kGroupSize> sorted = latencies;
+    std::array<Duration, kDriveGroupSize> sorted = latencies;
     std::ranges::sort(sorted);
     resend_delay_ = 2 * std::min(sorted[kWriteQuorum - 1], kMaxResendCheckInterval) + kLatencySlack;
     const Duration lag_threshold = std::max(sorted[kWriteQuorum - 1], kMaxResendCheckInterval);
@@ -124,7 +124,8 @@ void AppendBatcher::rank_slots() {
         if (latencies[slot] / 2 > lag_threshold) lagging_slots_ |= get_slot_bit(slot);
     }
     std::ranges::sort(ranking_, {}, [&](size_t slot) {
-        return std::pair(std::max(latencies[slot], resend_delay_), (slot + kGroupSize - rotation_) % kGroupSize);
+        return std::pair(std::max(latencies[slot], resend_delay_),
+                         (slot + kDriveGroupSize - rotation_) % kDriveGroupSize);
     });
 }
 
@@ -149,7 +150,7 @@ void AppendBatcher::add_record(const Record& record, SlotMask slots) {
     if (slots == 0) return;
     planned_records_.push_back({&record, slots});
     const RecordHeader& header = record.header;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (!has_slot(slots, slot)) continue;
         Request& request = targets_[slot].next_append;
         request.size += get_fragment_size(header);
@@ -163,21 +164,21 @@ void AppendBatcher::add_record(const Record& record, SlotMask slots) {
 
 void AppendBatcher::add_epoch_check(ShardEpoch owner, uint64_t round, SlotMask slots, bool is_urgent) {
     has_urgent_check_ |= is_urgent;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (has_slot(slots, slot)) targets_[slot].next_check.runs.push_back({owner, round});
     }
 }
 
-std::array<Buffer, kGroupSize> AppendBatcher::encode_planned_records() {
-    std::array<Buffer, kGroupSize> buffers;
-    std::array<uint8_t*, kGroupSize> cursors{};
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+std::array<Buffer, kDriveGroupSize> AppendBatcher::encode_planned_records() {
+    std::array<Buffer, kDriveGroupSize> buffers;
+    std::array<uint8_t*, kDriveGroupSize> cursors{};
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         buffers[slot] = Buffer::allocate(targets_[slot].next_append.size);
         cursors[slot] = buffers[slot].data();
     }
     for (const auto& [record, slots] : planned_records_) {
-        std::array<uint8_t*, kGroupSize> destinations{};
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        std::array<uint8_t*, kDriveGroupSize> destinations{};
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (!has_slot(slots, slot)) continue;
             destinations[slot] = cursors[slot];
             cursors[slot] += get_fragment_size(record->header);
@@ -190,8 +191,9 @@ std::array<Buffer, kGroupSize> AppendBatcher::encode_planned_records() {
 
 void AppendBatcher::send_requests(size_t slot, Buffer fragments) {
     // A client's read waits for the next batch's epoch check anyway, so its strip read can share that packet.
+    // A batch skips two drives, which are in the one after it.
     if (Channel* channel = drives_.get_channel(slot))
-        channel->set_batch_deadline(batch_time_ + std::min(batch_interval_, ReadStrip::kMaxBatchDelay));
+        channel->set_batch_deadline(batch_time_ + std::min(2 * batch_interval_, ReadStrip::kMaxBatchDelay));
     Target& target = targets_[slot];
     auto& checks = target.next_check.runs;
     Append append{.may_use_reserve = has_slot(full_slots_, slot)};

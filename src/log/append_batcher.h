@@ -1,4 +1,4 @@
-// Sends the records and epoch checks of all of a worker's shards in one group, with one send per drive per batch.
+// Sends the records and epoch checks of all of a worker's shards in one drive group, with one send per drive per batch.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -82,7 +82,7 @@ private:
     void send_batch();
     std::optional<size_t> find_size_limit() const;
     void rank_slots();
-    std::array<Buffer, kGroupSize> encode_planned_records();
+    std::array<Buffer, kDriveGroupSize> encode_planned_records();
     void send_requests(size_t slot, Buffer fragments);
     uint64_t track_request(Target& target, Request& request);
     void complete_request(size_t slot, const Request& request, bool is_successful,
@@ -93,12 +93,12 @@ private:
     DriveGroup& drives_;
     Duration batch_interval_;
     std::vector<RecordQueue*> queues_;
-    std::array<Target, kGroupSize> targets_;
+    std::array<Target, kDriveGroupSize> targets_;
     SlotMask full_slots_ = 0;
     SlotMask lagging_slots_ = 0;
 
     Instant batch_time_;
-    absl::InlinedVector<uint8_t, kGroupSize> ranking_;
+    absl::InlinedVector<uint8_t, kDriveGroupSize> ranking_;
     size_t rotation_ = 0;
     Duration resend_delay_{};
     Instant resend_budget_time_;  // The budget is what has accrued since this time.

@@ -80,7 +80,7 @@ void RecordQueue::plan_resends(SlotMask candidates) {
         } else if (sent_count < AppendBatcher::kSendCount) {
             slots = batcher_.choose_slots(unused_slots, AppendBatcher::kSendCount - sent_count);
         } else if (is_overdue) {
-            slots = batcher_.choose_slots(unused_slots & ~batcher_.get_lagging_slots(), kGroupSize);
+            slots = batcher_.choose_slots(unused_slots & ~batcher_.get_lagging_slots(), kDriveGroupSize);
             const size_t size = count_slots(slots) * get_fragment_size(pending.record.header);
             if (slots != 0 && !batcher_.take_resend_budget(size)) continue;
         }
@@ -115,7 +115,7 @@ void RecordQueue::plan_epoch_check() {
     const bool is_overdue = now - get_epoch_check_time() >= batcher_.get_resend_delay();
     if (!has_new_waiter && !is_overdue) return;
     if (is_overdue) repeat_time_ = now;
-    const SlotMask slots = batcher_.choose_slots(voters_, is_overdue ? kGroupSize : AppendBatcher::kSendCount);
+    const SlotMask slots = batcher_.choose_slots(voters_, is_overdue ? kDriveGroupSize : AppendBatcher::kSendCount);
     batcher_.add_epoch_check(owner_, ++sent_round_, slots, is_overdue);
 }
 

@@ -38,6 +38,7 @@ public:
     SlotMask get_voters() const { return voters_; }
     bool has_uncommitted_records() const { return !records_.empty(); }
     Sequence get_commit_sequence() const { return commit_sequence_; }
+    Sequence get_last_sequence() const { return commit_sequence_ + records_.size(); }
     const ShardEpoch& get_owner() const { return owner_; }
 
     // The rest is for AppendBatcher.
@@ -73,7 +74,7 @@ private:
     Listener& listener_;
     ShardEpoch owner_;
     size_t window_size_;
-    std::array<Member, kGroupSize> members_;
+    std::array<Member, kDriveGroupSize> members_;
     SlotMask voters_ = 0;
 
     Sequence commit_sequence_;
@@ -86,7 +87,7 @@ private:
     std::deque<EpochWaiter> epoch_waiters_;
     uint64_t sent_round_ = 0;
     Instant repeat_time_;  // Of the last overdue round.
-    std::array<uint64_t, kGroupSize> confirmed_rounds_{};
+    std::array<uint64_t, kDriveGroupSize> confirmed_rounds_{};
 };
 
 }  // namespace vdarray

@@ -20,7 +20,7 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
     SlotMask replied = 0;
     SlotMask restarted = 0;
     SlotMask vacant = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         const Member& member = plan.root.members[slot];
         if (member.is_vacant()) vacant |= get_slot_bit(slot);
         if (!reports[slot]) continue;
@@ -53,18 +53,18 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
         return make_error(
             StatusCode::kUnavailable,
             "takeover needs all {} drives, at least {} of them with intact log devices, and has {} such devices",
-            kGroupSize, needed_count, intact_count);
+            kDriveGroupSize, needed_count, intact_count);
     }
     if (replied != kAllSlots && !is_forced && is_rule_enabled(Rule::kRestartedMembersNeedAllSlots)) {
         return make_error(StatusCode::kUnavailable,
                           "{} drives have restarted, and one may have an old log device, so all {} drives must answer",
-                          count_slots(restarted), kGroupSize);
+                          count_slots(restarted), kDriveGroupSize);
     }
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (has_slot(restarted, slot)) plan.root.members[slot] = reports[slot]->member;
     }
-    plan.may_have_missed_fence = count_slots(plan.replied_members) <= kGroupSize - kFenceQuorum;
-    plan.may_have_missed_root = count_slots(plan.replied_members) <= kGroupSize - kWriteQuorum;
+    plan.may_have_missed_fence = count_slots(plan.replied_members) <= kDriveGroupSize - kFenceQuorum;
+    plan.may_have_missed_root = count_slots(plan.replied_members) <= kDriveGroupSize - kWriteQuorum;
     plan.replied_members |= restarted;
     plan.relies_on_all_slots = replied == kAllSlots;
     return {};
@@ -81,7 +81,7 @@ void find_record_holders(const FenceReports& reports, RecoveryPlan& plan) {
         if (!report) continue;
         for (const HeldRecords& held : report->reply.held) reported_count += held.records.sequences.count_values();
     }
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (!reports[slot]) continue;
         for (const HeldRecords& held : reports[slot]->reply.held) {
             const Epoch epoch = held.records.epoch;

@@ -12,6 +12,7 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kProbeInterval = 5s;
+constexpr Duration kMaxCopyRetryDelay = 500ms;  // Collection waits for the copy, and in a full pool so does flush.
 constexpr uint64_t kProbesPerVerification = 6;
 
 // Roots with equal results need only one copy.
@@ -48,7 +49,7 @@ void RootBackup::request_verification() {
 
 Task<> RootBackup::run_copies() {
     while (roots_.get_root().unconfirmed_restart) co_await roots_.get_committed().wait();
-    Backoff backoff(runtime_.random);
+    Backoff backoff(runtime_.random, 20ms, kMaxCopyRetryDelay);
     bool is_urgent = true;  // The bucket can have lost the previous owner's copy.
     while (true) {
         while (roots_.get_root().revision == copied_revision_) co_await roots_.get_committed().wait();

@@ -16,7 +16,7 @@ RootWriter::RootWriter(Executor& executor, DriveGroup& drives, Root first_root,
       committed_(first_root),
       latest_{std::move(first_root)},
       tasks_(executor) {
-    for (size_t slot = 0; slot < kGroupSize; ++slot) tasks_.spawn(run_replica(slot));
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) tasks_.spawn(run_replica(slot));
     tasks_.spawn(run_updates());
     tasks_.spawn(relay_notifications(drives_.get_changed(), progress_));
 }
@@ -36,7 +36,7 @@ Task<> RootWriter::run_updates() {
         while (!has_quorum()) co_await progress_.wait();
         committed_ = latest_.root;
         committed_revision_ = committed_.revision;
-        for (size_t slot = 0; slot < kGroupSize; ++slot) announce_commit(slot);
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) announce_commit(slot);
         committed_condition_.notify_all();
         promise.set_value();
 
@@ -52,7 +52,7 @@ Task<> RootWriter::run_updates() {
 bool RootWriter::has_quorum() const {
     size_t stored_count = 0;
     size_t vote_count = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         const Replica& replica = replicas_[slot];
         if (replica.stored_revision != latest_.root.revision) continue;
         ++stored_count;

@@ -1,8 +1,8 @@
 // Commits the successive roots of one shard under one epoch.
 //
 // Invariant: one root is uncommitted at a time. It is committed when kWriteQuorum drives that are members of both it
-// and its predecessor hold it. Every drive of the group, member or not, is brought up to date so that it can trim its
-// log.
+// and its predecessor hold it. Every drive of the drive group, member or not, is brought up to date so that it can trim
+// its log.
 //
 // An epoch's first root must also be on kFenceQuorum slots, members or not. That set shares three slots with a rival's
 // fence, so the rivals meet even if two drives come back with old devices and have forgotten a promise.
@@ -52,7 +52,7 @@ private:
     StoreRoot latest_;
     uint64_t committed_revision_ = 0;
     std::deque<Update> updates_;
-    std::array<Replica, kGroupSize> replicas_;
+    std::array<Replica, kDriveGroupSize> replicas_;
     Condition progress_;
     Condition committed_condition_;
     TaskScope tasks_;

@@ -105,11 +105,16 @@ Task<> ShardLog::confirm_restart() {
     // A restore reads the highest copy, so the shard is acquired again with a higher epoch.
     if (*copy_epoch > get_root().epoch) co_return on_rejection({.epoch = *copy_epoch});
     co_await roots_.update([](Root& root) { root.unconfirmed_restart.reset(); });
+    restart_confirmed_.notify_all();
+}
+
+Task<> ShardLog::wait_until_restart_confirmed() const {
+    while (get_root().unconfirmed_restart) co_await restart_confirmed_.wait();
 }
 
 // Whatever took a drive's objects can have taken the root copy.
 void ShardLog::follow_drive_audits() {
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         const DriveHeartbeat::Reply& report = drives_.get_report(slot);
         const std::pair audit(report.member, report.local_disk.audit_number);
         if (std::exchange(drive_audits_[slot], audit) == audit) continue;
@@ -124,11 +129,11 @@ Task<> ShardLog::run_drive_monitor() {
         co_await drives_.get_updated().wait();
         const SlotMask former_members = get_candidate_slots() | get_vacant_slots();
         bool is_flush_requested = false;
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             is_flush_requested |= has_slot(drives_.get_responding_slots(), slot) &&
                                   std::ranges::count(drives_.get_report(slot).shards_to_flush, get_root().shard) > 0;
         }
-        if (kGroupSize - count_slots(former_members) < kWriteQuorum) lost_.set_value();
+        if (kDriveGroupSize - count_slots(former_members) < kWriteQuorum) lost_.set_value();
         if (is_flush_requested) listener_.on_flush_request();
     }
 }
@@ -136,9 +141,9 @@ Task<> ShardLog::run_drive_monitor() {
 // A record needs kWriteQuorum members with room, so the fullest members do not count.
 double ShardLog::compute_backpressure() const {
     if (get_root().ranges.size() >= kMaxRangeCount) return 1;
-    std::array<double, kGroupSize> fills;
+    std::array<double, kDriveGroupSize> fills;
     fills.fill(1);
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         const DriveHeartbeat::Reply& report = drives_.get_report(slot);
         if (!has_slot(queue_.get_voters(), slot) || report.log_capacity_bytes == 0) continue;
         fills[slot] = static_cast<double>(report.log_used_bytes) / static_cast<double>(report.log_capacity_bytes);
@@ -156,8 +161,9 @@ std::string ShardLog::describe_stall() const {
         return fmt::format("writes need {} members; waiting for the admission of {}", kFenceQuorum,
                            drives_.get_drive_names(kAllSlots & ~voters & ~outage.silent_slots));
     }
-    const std::string condition =
-        can_admit_drives() ? fmt::format("writes need {} of {} drives", kFenceQuorum, kGroupSize) : kTakeoverCondition;
+    const std::string condition = can_admit_drives()
+                                      ? fmt::format("writes need {} of {} drives", kFenceQuorum, kDriveGroupSize)
+                                      : kTakeoverCondition;
     return fmt::format("{}; waiting for {}", condition, drives_.get_drive_names(outage.silent_slots));
 }
 
@@ -174,7 +180,7 @@ bool ShardLog::can_admit_drives() const { return count_slots(queue_.get_voters()
 
 SlotMask ShardLog::get_vacant_slots() const {
     SlotMask slots = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (get_root().members[slot].is_vacant()) slots |= get_slot_bit(slot);
     }
     return slots;

@@ -55,6 +55,7 @@ public:
     Task<> flush();
     // Ready once this epoch cannot continue: a drive has promised a higher one, or too few members are left.
     Future<> wait_until_lost() const { return lost_.get_future(); }
+    Task<> wait_until_restart_confirmed() const;  // See log/stale_log_check.h.
 
     // 0 while the log devices have room, rising to 1 as they fill.
     double get_backpressure() const { return backpressure_; }
@@ -90,9 +91,10 @@ private:
     Listener& listener_;
     const Sequence last_recovered_sequence_;
     Promise<> lost_;
+    mutable Condition restart_confirmed_;
     double backpressure_ = 0;
     Status stale_log_error_;
-    std::array<std::pair<Member, uint64_t>, kGroupSize> drive_audits_;  // Each process, and its last audit number.
+    std::array<std::pair<Member, uint64_t>, kDriveGroupSize> drive_audits_;  // Each process, and its last audit number.
     RootWriter roots_;
     RecordQueue queue_;
     RecordReader reader_;

@@ -15,7 +15,7 @@ Task<bool> is_epoch_current(DriveGroup& drives, const Root& root) {
     size_t member_count = 0;
     const Promise<> quorum;
     TaskScope queries(co_await GetExecutor{});
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (!has_slot(drives.get_live_members(root.members), slot)) continue;
         queries.spawn(forward_result(drives.call(slot, QueryShard{root.shard}), [&](const auto& response) {
             member_count += response.ok() && response->body.promise.epoch == root.epoch;
@@ -40,6 +40,13 @@ void record_restart(Root& root, uint64_t unix_time_ms) {
     root.unconfirmed_restart->unix_time_ms = unix_time_ms;
 }
 
+Duration get_remaining_restart_timeout(const Executor& executor, const Root& root, Duration timeout) {
+    if (!root.unconfirmed_restart) return 0s;
+    const uint64_t now_ms = executor.get_unix_time_ms();
+    const std::chrono::milliseconds elapsed(now_ms - std::min(now_ms, root.unconfirmed_restart->unix_time_ms));
+    return timeout - std::min<Duration>(timeout, elapsed);
+}
+
 Task<Result<Epoch>> check_restarted_logs(Runtime runtime, DriveGroup& drives, Root root) {
     const UnconfirmedRestart& restart = *root.unconfirmed_restart;
     const std::string prefix = get_shard_roots_prefix(root.array_id, kNoHold, root.shard);
@@ -62,14 +69,10 @@ Task<Result<Epoch>> check_restarted_logs(Runtime runtime, DriveGroup& drives, Ro
     }
 }
 
-// The timeout counts from the restart, so that later failovers during the same outage do not wait again.
 Task<Status> check_restarted_logs_with_timeout(Runtime runtime, DriveGroup& drives, Root root) {
-    if (!root.unconfirmed_restart) co_return Status();
-    const uint64_t now_ms = runtime.executor.get_unix_time_ms();
-    const std::chrono::milliseconds elapsed(now_ms - std::min(now_ms, root.unconfirmed_restart->unix_time_ms));
-    if (elapsed >= kBucketTimeout) co_return Status();
-    const auto result =
-        co_await await_with_timeout(check_restarted_logs(runtime, drives, root), kBucketTimeout - elapsed);
+    const Duration timeout = get_remaining_restart_timeout(runtime.executor, root, kBucketTimeout);
+    if (timeout == 0s) co_return Status();
+    const auto result = co_await await_with_timeout(check_restarted_logs(runtime, drives, root), timeout);
     co_return result ? result->status() : Status();
 }
 

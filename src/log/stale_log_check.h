@@ -11,6 +11,9 @@ namespace vdarray {
 
 // `root` is the highest one that a takeover has found.
 void record_restart(Root& root, uint64_t unix_time_ms);
+// Returns what is left of `timeout` since the unconfirmed restart, or 0 if there is none. Counting from the restart
+// keeps later failovers during the same bucket outage from waiting again.
+Duration get_remaining_restart_timeout(const Executor& executor, const Root& root, Duration timeout);
 
 // Returns the epoch of the newest copy, or gives kDataLoss if that copy is later and has other data. Retries until the
 // bucket has answered. `root` is committed, and has an unconfirmed restart.

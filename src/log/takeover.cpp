@@ -13,7 +13,7 @@ Buffer encode_fragments_for_slot(const std::vector<Record>& records, size_t slot
     size_t size = 0;
     for (const Record& record : records) size += get_fragment_size(record.header);
     Buffer fragments = Buffer::allocate(size);
-    std::array<uint8_t*, kGroupSize> destinations{};
+    std::array<uint8_t*, kDriveGroupSize> destinations{};
     destinations[slot] = fragments.data();
     for (const Record& record : records) {
         encode_fragments(record, destinations);
@@ -88,11 +88,11 @@ private:
     // A reply can come from a drive that has since been lost and replaced, and then says nothing about its slot. If the
     // same drives answer twice, all of them were running at one moment after the first round.
     Task<RecoveryPlan> fence_drives() {
-        std::array<Member, kGroupSize> previous_drives;
+        std::array<Member, kDriveGroupSize> previous_drives;
         while (true) {
             RecoveryPlan plan = co_await run_fence_round();
             if (!plan.relies_on_all_slots) co_return plan;
-            std::array<Member, kGroupSize> drives;
+            std::array<Member, kDriveGroupSize> drives;
             std::ranges::transform(reports_, drives.begin(), [](const auto& report) { return report->member; });
             if (std::exchange(previous_drives, drives) == drives) co_return plan;
             reports_ = {};
@@ -101,7 +101,7 @@ private:
 
     Task<RecoveryPlan> run_fence_round() {
         start_step();
-        for (size_t slot = 0; slot < kGroupSize; ++slot) tasks_.spawn(fence_drive(slot));
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) tasks_.spawn(fence_drive(slot));
         while (true) {
             Result<RecoveryPlan> plan = plan_recovery(reports_, is_forced());
             if (plan.ok()) co_return *std::move(plan);
@@ -160,7 +160,7 @@ private:
         timeout_cause_ =
             make_error(StatusCode::kUnavailable, "fewer than {} members stored the last records", kWriteQuorum);
         const SlotMask members = drives_.get_live_members(plan.root.members) & ~excluded_slots_;
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (has_slot(members, slot)) tasks_.spawn(repair_drive(slot, encode_fragments_for_slot(records, slot)));
         }
         while (repaired_count_ < kWriteQuorum) co_await progress_.wait();
@@ -186,7 +186,7 @@ private:
 
     SlotMask get_silent_slots() const {
         SlotMask slots = 0;
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (!reports_[slot]) slots |= get_slot_bit(slot);
         }
         return slots;
@@ -203,7 +203,7 @@ private:
     Status make_timeout_error() const {
         const SlotMask silent_slots = get_silent_slots();
         SlotMask blank_slots = 0;
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (reports_[slot] && !reports_[slot]->reply.root) blank_slots |= get_slot_bit(slot);
         }
         std::string message(get_message(timeout_cause_));

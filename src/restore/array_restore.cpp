@@ -5,13 +5,15 @@
 #include "common/mutation.h"
 #include "controller/control_plane/array_format.h"
 #include "segment/restore_source.h"
+#include "store/manifest.h"
 
 namespace vdarray {
 namespace {
 
-// The copies in the bucket can be older than the last epoch and the last volume id that the source used.
+// The copies in the bucket can be older than the last epoch, ids and generation that the source used.
 constexpr uint32_t kRestoredEpochGap = 1U << 16;
 constexpr VolumeId kRestoredVolumeIdGap = 1U << 16;
+constexpr Generation kRestoredGenerationGap = 1U << 16;
 
 // Drives keep the array id of their first root, so an interrupted restore continues under that id and with its source.
 Status select_started_source(const Root& started_root, ArraySelection& selection) {
@@ -88,22 +90,31 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_dr
     Catalog catalog = source;
     ++catalog.version;
     catalog.next_volume_id += kRestoredVolumeIdGap;
-    catalog.must_repeat_deletions = !catalog.recent_deletions.empty();
+    catalog.branches.next_branch_id += kRestoredVolumeIdGap;
+    for (const InspectedShard& shard : point.shards) {
+        catalog.branches.next_generation =
+            std::max(catalog.branches.next_generation, get_checkpoint_generation(shard.root.checkpoint) + 1);
+    }
+    catalog.branches.next_generation += kRestoredGenerationGap;
     catalog.inherited_host_visible_id = is_drill ? 0 : source.get_host_visible_id();
     catalog.restore = {source.array_id, is_drill, {source_ids.begin(), source_ids.end()}};
     catalog.holds.clear();
+    if (source.event_log.archived_batch_count > 0) catalog.event_log.source_id = source.array_id;
+    catalog.event_log.states.clear();
     catalog.bucket_locations.fill(get_bucket_location(config));
     // The logs are empty, so they start where those of a new array do.
-    catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_group_count());
+    catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_drive_group_count());
     catalog.topology.original_drive_group_count = source.topology.original_drive_group_count;
     return catalog;
 }
 
-std::map<ShardId, Root> make_roots(const RestorePoint& point, const Lineage& lineage) {
+std::map<ShardId, Root> make_roots(const RestorePoint& point, const Lineage& lineage, Generation generation) {
     std::map<ShardId, Root> roots{{kCatalogShard, {.lineage = lineage}}};
     for (const InspectedShard& shard : point.shards) {
         Root& root = roots[shard.root.shard] = {.checkpoint = shard.root.checkpoint, .lineage = lineage};
         root.lineage.lost_map_volume_limit = shard.root.lineage.lost_map_volume_limit;
+        // The origin of a rollback can be later than the checkpoint, and must not include the new writes.
+        set_checkpoint_generation(root.checkpoint, generation);
     }
     return roots;
 }
@@ -142,7 +153,8 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
         catalog.array_id = started_root->array_id != 0 ? started_root->array_id : runtime.random.generate_id();
     }
     catalog.creation_time_ms = runtime.executor.get_unix_time_ms();
-    CO_RETURN_IF_ERROR(co_await formatter.store_roots(catalog, lineage->first_epoch, make_roots(*point, *lineage)));
+    CO_RETURN_IF_ERROR(co_await formatter.store_roots(
+        catalog, lineage->first_epoch, make_roots(*point, *lineage, catalog.branches.next_generation - 1)));
     co_return RestoredArray{std::move(catalog), *std::move(point), is_source_running};
 }
 

@@ -1,5 +1,7 @@
 #include "restore/restore_point.h"
 
+#include "controller/lost_map.h"
+#include "encryption/data_keys.h"
 #include "io/retry.h"
 #include "log/root_copies.h"
 #include "restore/bucket_segments.h"
@@ -25,11 +27,11 @@ Task<Status> check_strip_placement(Runtime runtime, ArrayId array_id, size_t dri
         start_after = page->objects.front().name;
         const std::optional<StripKey> key = parse_object_key(start_after);
         if (!key || key->segment.has_drive_group()) continue;
-        if (key->drive / kGroupSize != get_segment_drive_group(key->shard, key->segment, drive_group_count)) {
+        if (key->drive / kDriveGroupSize != get_segment_drive_group(key->shard, key->segment, drive_group_count)) {
             co_return make_error(StatusCode::kFailedPrecondition,
                                  "array {:016x} did not have {} drives, as the bucket holds shard {} under drive index "
                                  "{}; list as many drives as that array had",
-                                 array_id, drive_group_count * kGroupSize, key->shard, key->drive);
+                                 array_id, drive_group_count * kDriveGroupSize, key->shard, key->drive);
         }
         // The drives of a drive group hold the same shards, so one of them is enough.
         const bool is_new_shard = checked_shards.insert(key->shard).second;
@@ -75,10 +77,14 @@ private:
         Root& root = result_.root;
         const Result<ManifestState> state = decode_manifest_state(root.checkpoint.state);
         CO_RETURN_IF_ERROR(state.status());
-        ManifestState readable_state;
+        ManifestState readable_state{.generation = state->generation};
         for (const RunReference& reference : state->runs) {
             Result<RunPointer> run = co_await load_run(reader_, reference);
             if (absl::IsDataLoss(run.status())) {
+                if (!runs_.empty() && runs_.back()->footer.has_superseded_versions) {
+                    readable_state.runs.pop_back();
+                    runs_.pop_back();
+                }
                 root.checkpoint.state = encode(readable_state);
                 root.lineage.lost_map_volume_limit = catalog_.next_volume_id;
                 break;
@@ -98,28 +104,34 @@ private:
                 co_await segments_.find_strips(segment.id, segment.stored_bytes / kDataStripCount, options_.reads_data);
             CO_RETURN_IF_ERROR(array_ids.status());
             ++result_.segment_count;
-            result_.missing_strip_count += kGroupSize - array_ids->size();
+            result_.missing_strip_count += kDriveGroupSize - array_ids->size();
             result_.array_ids.insert(array_ids->begin(), array_ids->end());
-            if (array_ids->size() == kGroupSize) continue;
+            if (array_ids->size() == kDriveGroupSize) continue;
             (array_ids->size() < kDataStripCount ? lost_segments : degraded_segments).insert(segment.id);
         }
-        if (options_.finds_degraded_volumes)
-            CO_RETURN_IF_ERROR(co_await find_volumes(degraded_segments, result_.degraded_volumes));
-        co_return co_await find_volumes(lost_segments, result_.unreadable_volumes);
+        if (options_.finds_degraded_volumes) {
+            const Result<AffectedViews> degraded = co_await find_views(degraded_segments);
+            CO_RETURN_IF_ERROR(degraded.status());
+            result_.degraded_volumes = degraded->volumes;
+        }
+        const Result<AffectedViews> unreadable = co_await find_views(lost_segments);
+        CO_RETURN_IF_ERROR(unreadable.status());
+        result_.unreadable_volumes = unreadable->volumes;
+        result_.unreadable_snapshots = unreadable->snapshots;
+        co_return Status();
     }
 
-    Task<Status> find_volumes(const std::set<SegmentId>& segments, std::set<VolumeId>& volumes) {
-        if (segments.empty()) co_return Status();
-        Result<std::set<VolumeId>> found = co_await find_volumes_in_segments(reader_, runs_, segments);
-        if (found.ok()) volumes = *found;
-        if (!absl::IsDataLoss(found.status())) co_return found.status();
-        add_volumes_below(catalog_.next_volume_id, volumes);
-        co_return Status();
+    Task<Result<AffectedViews>> find_views(const std::set<SegmentId>& segments) {
+        if (segments.empty()) co_return AffectedViews();
+        Result<AffectedViews> found = co_await find_views_in_segments(reader_, runs_, *catalog_.version_tree, segments);
+        if (absl::IsDataLoss(found.status())) add_volumes_below(catalog_.next_volume_id, found.emplace().volumes);
+        co_return found;
     }
 
     void add_volumes_below(VolumeId limit, std::set<VolumeId>& volumes) const {
         for (const auto& [id, volume] : catalog_.volumes) {
-            if (id < limit && volume.shard == address_.shard) volumes.insert(id);
+            if (volume.shard == address_.shard && has_lost_map(*catalog_.version_tree, volume, limit))
+                volumes.insert(id);
         }
     }
 
@@ -157,12 +169,42 @@ struct RestorePointInspection {
         }
     }
 
+    Task<Status> omit_unrestorable_views() const {
+        const Result<Root> root =
+            co_await read_newest_root_copy(bucket, point.catalog.array_id, hold_id, kCatalogShard);
+        CO_RETURN_IF_ERROR(root.status());
+        Result<Catalog> later_catalog = decode_catalog(root->checkpoint.state);
+        CO_RETURN_IF_ERROR(later_catalog.status());
+        std::vector<Generation> generations;
+        generations.reserve(point.shards.size());
+        for (const InspectedShard& shard : point.shards) {
+            // Every read of such a shard fails, so its snapshots are kept for their members in other shards.
+            const bool is_root_lost = shard.root.checkpoint.state.empty() &&
+                                      shard.root.lineage.lost_map_volume_limit == point.catalog.next_volume_id;
+            generations.push_back(is_root_lost ? point.catalog.branches.next_generation
+                                               : get_checkpoint_generation(shard.root.checkpoint));
+        }
+        point.omitted_views = remove_unrestorable_views(point.catalog, generations, *std::move(later_catalog));
+        co_return Status();
+    }
+
     Runtime runtime;
     Runtime bucket;  // Has the object store that holds the roots.
     HoldId hold_id = kNoHold;
     const InspectionOptions& options;
-    const RestorePoint& point;
+    RestorePoint& point;
 };
+
+// The newest catalog has every data key of a hold, so the current key restores a hold from before a rotation.
+void adapt_held_encryption(EncryptionState& held, HoldId hold_id, const ArraySummary& array, const KeyList& keys) {
+    const PlaintextStage stage =
+        held.can_hold_have_plaintext(hold_id) ? PlaintextStage::kInSegments : PlaintextStage::kNone;
+    if (!unwrap_data_keys(held, keys).ok() && array.catalog.ok() &&
+        array.catalog->encryption.data_key_count > held.data_key_count) {
+        held = array.catalog->encryption;
+    }
+    held.plaintext_stage = stage;
+}
 
 }  // namespace
 
@@ -173,6 +215,16 @@ std::vector<InspectedVolume> RestorePoint::list_volumes() const {
         const InspectedShard& shard = shards.at(volume.shard);
         volumes.push_back({volume.name, shard.root.checkpoint.restore_point_ms, shard.unreadable_volumes.contains(id),
                            shard.degraded_volumes.contains(id)});
+    }
+    for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
+        for (const SnapshotMember& member : snapshot.members) {
+            const Volume* source = catalog.find_volume(member.volume);
+            if (source != nullptr &&
+                shards.at(source->shard).unreadable_snapshots.contains({member.branch, snapshot.generation})) {
+                volumes.push_back(
+                    {source->name + '@' + snapshot.name, snapshot.creation_time_ms, /*is_unreadable=*/true});
+            }
+        }
     }
     return volumes;
 }
@@ -209,12 +261,18 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     Result<Catalog> catalog = decode_catalog(catalog_root->checkpoint.state);
     CO_RETURN_IF_ERROR(catalog.status());
     if (catalog->topology.drives.empty()) {
-        CO_RETURN_IF_ERROR(co_await check_strip_placement(bucket, array.array_id, config.get_group_count()));
+        CO_RETURN_IF_ERROR(co_await check_strip_placement(bucket, array.array_id, config.get_drive_group_count()));
         catalog->topology =
-            make_initial_topology(config, catalog->shard_count, config.get_group_count(), get_shard_group);
+            make_initial_topology(config, catalog->shard_count, config.get_drive_group_count(), get_shard_drive_group);
     }
     // A shard's root copy can refer to added drive groups that the catalog's copy does not have yet.
     if (config.drives.size() > catalog->topology.drives.size()) catalog->topology.drives = config.drives;
+    if (hold_id != kNoHold) adapt_held_encryption(catalog->encryption, hold_id, array, config.encryption.keys);
+    if (const Status status = unwrap_data_keys(catalog->encryption, config.encryption.keys).status(); !status.ok()) {
+        co_return make_error(status.code(), "array {:016x} cannot be restored: {}", array.array_id,
+                             get_message(status));
+    }
+    catalog->version_tree = make_version_tree(*catalog);
     RestorePoint point{*std::move(catalog), *std::move(catalog_root)};
     const RestorePointInspection inspection{runtime, bucket, hold_id, options, point};
     for (size_t shard = 0; shard < point.catalog.shard_count;) {
@@ -227,6 +285,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
             point.shards.push_back(*std::move(result));
         }
     }
+    CO_RETURN_IF_ERROR(co_await inspection.omit_unrestorable_views());
     co_return point;
 }
 

@@ -6,6 +6,7 @@
 #include "common/config.h"
 #include "format/root.h"
 #include "restore/bucket_discovery.h"
+#include "restore/restorable_views.h"
 
 namespace vdarray {
 
@@ -16,7 +17,8 @@ struct InspectedShard {
     uint64_t missing_strip_count = 0;
     std::set<VolumeId> unreadable_volumes;
     std::set<VolumeId> degraded_volumes;  // With missing strips that parity can rebuild.
-    std::set<ArrayId> array_ids;          // Of the prefixes that hold its strips.
+    std::set<VolumeView> unreadable_snapshots;
+    std::set<ArrayId> array_ids;  // Of the prefixes that hold its strips.
 };
 
 struct InspectedVolume {
@@ -30,7 +32,9 @@ struct RestorePoint {
     Catalog catalog;  // Has a topology in any format version.
     Root catalog_root;
     std::vector<InspectedShard> shards;  // By shard id.
+    OmittedViews omitted_views;          // They were removed from `catalog`.
 
+    // Also lists the snapshots that are unreadable.
     std::vector<InspectedVolume> list_volumes() const;
     std::vector<std::string> list_volume_names(bool InspectedVolume::* filter) const;
     std::set<ArrayId> list_array_ids() const;
@@ -43,6 +47,7 @@ struct InspectionOptions {
     bool reads_data = false;              // Verifies the checksum of every strip, besides its existence and size.
 };
 
+// Fails before it reads a shard unless `config` has the array's key.
 Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& config, const ArraySummary& array,
                                                  InspectionOptions options);
 

@@ -13,7 +13,7 @@ namespace vdarray {
 namespace {
 
 // More would delay the replies to appends behind it.
-constexpr uint64_t kMaxSharedLinkReadSize = 9 * kKiB;
+constexpr uint64_t kMaxSharedLinkReadSize = 33 * kKiB;
 constexpr uint64_t kMaxSharedLinkPendingBytes = 256 * kKiB;
 
 class StripedSegmentStorage final : public SegmentStorage {
@@ -36,7 +36,7 @@ public:
 
     Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) override {
         // A running job can place a segment on a new drive group before this thread has been notified of it.
-        if (shard.get_drive_group(segment) * kGroupSize >= links_.size())
+        if (shard.get_drive_group(segment) * kDriveGroupSize >= links_.size())
             add_links(runtime_.directory->get_drive_count());
         return get_writer().write_segment(shard.get_strip_keys(segment), std::move(data));
     }

@@ -40,7 +40,7 @@ public:
 
     virtual ~SegmentStorage() = default;
 
-    // Returns once all kGroupSize strips are in the object store. Retries until then.
+    // Returns once all kDriveGroupSize strips are in the object store. Retries until then.
     virtual Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) = 0;
     // Returns bytes that passed `read.is_valid`: from the strip's drive, else rebuilt from other drives, else from the
     // object store. Retries transient failures. Gives kNotFound if the segment has been deleted, and kDataLoss if no

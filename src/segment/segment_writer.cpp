@@ -12,7 +12,7 @@ namespace {
 constexpr int kFailureCountForOutage = 3;  // Single failures are normal for an object store.
 // In an outage, the other uploads wait in order. If all were retried, they would share the link when it ends, and no
 // segment would be complete until nearly all are.
-constexpr size_t kMaxOutageUploadCount = 2 * kGroupSize;
+constexpr size_t kMaxOutageUploadCount = 2 * kDriveGroupSize;
 
 }  // namespace
 
@@ -27,18 +27,18 @@ SegmentWriter::SegmentWriter(const Runtime& runtime)
                                                "Failed uploads and deletions that the controller retried")) {}
 
 Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
-    std::array<Buffer, kGroupSize> strips = std::move(data).finish_strips(keys);
-    written_bytes_.Increment(strips[0].size() * kGroupSize);
-    GroupDeadline deadline(runtime_.executor, peak_latencies_, keys[0].drive / kGroupSize);
+    std::array<Buffer, kDriveGroupSize> strips = std::move(data).finish_strips(keys);
+    written_bytes_.Increment(strips[0].size() * kDriveGroupSize);
+    DriveGroupDeadline deadline(runtime_.executor, peak_latencies_, keys[0].drive / kDriveGroupSize);
     std::vector<Task<>> writes;
-    writes.reserve(kGroupSize);
-    for (size_t index = 0; index < kGroupSize; ++index) {
+    writes.reserve(kDriveGroupSize);
+    for (size_t index = 0; index < kDriveGroupSize; ++index) {
         writes.push_back(write_strip(keys[index], std::move(strips[index]), deadline));
     }
     co_await await_all(std::move(writes));
 }
 
-Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, GroupDeadline& deadline) {
+Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, DriveGroupDeadline& deadline) {
     if (!co_await delegate_request(key.drive, WriteStrip{key}, strip, deadline)) {
         direct_upload_count_.Increment();
         if (is_rule_enabled(Rule::kUploadAllStripsBeforeRoot)) co_await change_object(key, strip);
@@ -49,18 +49,18 @@ Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, GroupDeadline& dea
 Task<> SegmentWriter::delete_segments(std::vector<SegmentKeys> segments) {
     ASSERT_INVARIANT(!segments.empty() && segments.size() <= SegmentStorage::kDeletionBatchSize, "segment_count={}",
                      segments.size());
-    std::array<DeleteStrips, kGroupSize> requests;
+    std::array<DeleteStrips, kDriveGroupSize> requests;
     for (const SegmentKeys& keys : segments) {
-        for (const StripKey& key : keys) requests[key.drive % kGroupSize].keys.push_back(key);
+        for (const StripKey& key : keys) requests[key.drive % kDriveGroupSize].keys.push_back(key);
     }
-    GroupDeadline deadline(runtime_.executor, peak_latencies_, segments[0][0].drive / kGroupSize);
+    DriveGroupDeadline deadline(runtime_.executor, peak_latencies_, segments[0][0].drive / kDriveGroupSize);
     std::vector<Task<>> deletions;
-    deletions.reserve(kGroupSize);
+    deletions.reserve(kDriveGroupSize);
     for (DeleteStrips& request : requests) deletions.push_back(delete_strips(std::move(request), deadline));
     co_await await_all(std::move(deletions));
 }
 
-Task<> SegmentWriter::delete_strips(DeleteStrips request, GroupDeadline& deadline) {
+Task<> SegmentWriter::delete_strips(DeleteStrips request, DriveGroupDeadline& deadline) {
     const size_t drive = request.keys.front().drive;
     if (!co_await delegate_request(drive, request, {}, deadline)) {
         std::vector<Task<>> deletions;
@@ -72,7 +72,8 @@ Task<> SegmentWriter::delete_strips(DeleteStrips request, GroupDeadline& deadlin
 }
 
 template <typename Request>
-Task<bool> SegmentWriter::delegate_request(size_t drive, Request request, Buffer attachment, GroupDeadline& deadline) {
+Task<bool> SegmentWriter::delegate_request(size_t drive, Request request, Buffer attachment,
+                                           DriveGroupDeadline& deadline) {
     DriveLink& link = *links_[drive];
     if (!link.has_recovered()) co_return false;
     const Promise<bool> outcome;
@@ -95,7 +96,7 @@ Task<> SegmentWriter::change_object(StripKey key, Buffer strip) {
         --outage_upload_count_;
         outage_upload_finished_.notify_all();
     };
-    for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
+    for (Backoff backoff(runtime_.random);; co_await outage_ended_.wait_for(backoff.get_next_delay())) {
         // Deletions never wait for uploads, which in a full bucket wait for them.
         if (failure_count == kFailureCountForOutage && !strip.empty()) {
             while (outage_upload_count_ == kMaxOutageUploadCount) co_await outage_upload_finished_.wait();
@@ -105,6 +106,7 @@ Task<> SegmentWriter::change_object(StripKey key, Buffer strip) {
         Future<Status> attempt =
             strip.empty() ? object_store.delete_object(name) : object_store.put_object(name, strip);
         const Status status = co_await attempt;
+        if (status.ok() && failure_count >= kFailureCountForOutage) outage_ended_.notify_all();
         if (status.ok()) co_return;
         retry_count_.Increment();
         if (++failure_count >= kFailureCountForOutage && warning_throttle_.try_acquire(runtime_.executor.get_time())) {

@@ -3,13 +3,13 @@
 #include "common/throttle.h"
 #include "format/strip.h"
 #include "io/async.h"
-#include "segment/group_deadline.h"
+#include "segment/drive_group_deadline.h"
 #include "segment/segment_storage.h"
 
 namespace vdarray {
 
 // Writes and deletes segments. Each drive is asked to change its own object. If it fails, or takes much longer than
-// the rest of its group, this thread changes the object, and the drive catches up from the live set.
+// the rest of its drive group, this thread changes the object, and the drive catches up from the live set.
 class SegmentWriter {
 public:
     explicit SegmentWriter(const Runtime& runtime);
@@ -18,15 +18,15 @@ public:
     void add_link(std::unique_ptr<DriveLink> link) { links_.push_back(std::move(link)); }
 
     Task<> write_segment(SegmentKeys keys, SegmentData data);
-    // `segments` belong to one group.
+    // `segments` belong to one drive group.
     Task<> delete_segments(std::vector<SegmentKeys> segments);
     const DriveLinks& get_links() const { return links_; }
 
 private:
-    Task<> write_strip(StripKey key, Buffer strip, GroupDeadline& deadline);
-    Task<> delete_strips(DeleteStrips request, GroupDeadline& deadline);
+    Task<> write_strip(StripKey key, Buffer strip, DriveGroupDeadline& deadline);
+    Task<> delete_strips(DeleteStrips request, DriveGroupDeadline& deadline);
     template <typename Request>
-    Task<bool> delegate_request(size_t drive, Request request, Buffer attachment, GroupDeadline& deadline);
+    Task<bool> delegate_request(size_t drive, Request request, Buffer attachment, DriveGroupDeadline& deadline);
     // Uploads `strip`, or deletes the object if `strip` is empty. Retries until it succeeds.
     Task<> change_object(StripKey key, Buffer strip);
 
@@ -35,6 +35,7 @@ private:
     PeakLatencies peak_latencies_;
     size_t outage_upload_count_ = 0;
     Condition outage_upload_finished_;
+    Condition outage_ended_;
     Throttle warning_throttle_;
     prometheus::Counter& written_bytes_;
     prometheus::Counter& direct_upload_count_;

@@ -63,7 +63,7 @@ private:
     // False under general overload, when a rebuild would only multiply the load.
     bool is_rebuild_faster() const {
         size_t responsive_count = 0;
-        for (size_t index = 0; index < kGroupSize; ++index) {
+        for (size_t index = 0; index < kDriveGroupSize; ++index) {
             responsive_count += index != read_.strip_index && is_responsive(index);
         }
         return responsive_count >= kDataStripCount;
@@ -85,14 +85,15 @@ private:
     // Asks only 5 at first, if that many are responsive. A read that is late already asks all 6.
     Task<> read_other_drives(Duration timeout) {
         const bool has_choice = pending_count_ == 0 && is_rebuild_faster();
-        for (size_t index = 0, count = 0; index < kGroupSize && (!has_choice || count < kDataStripCount); ++index) {
+        for (size_t index = 0, count = 0; index < kDriveGroupSize && (!has_choice || count < kDataStripCount);
+             ++index) {
             if (index == read_.strip_index || (has_choice && !is_responsive(index))) continue;
             start_drive_read(index);
             ++count;
         }
         if (can_drives_succeed()) co_await wait_for_pieces();
         if (result_) co_return;
-        for (size_t index = 0; index < kGroupSize; ++index) {
+        for (size_t index = 0; index < kDriveGroupSize; ++index) {
             if (!calls_[index]) start_drive_read(index);
         }
         if (can_drives_succeed()) co_await wait_for_pieces();
@@ -117,7 +118,7 @@ private:
         start_object_read(read_.strip_index);
         co_await wait_for_objects();
         if (result_ || absl::IsUnavailable(object_error_)) co_return;
-        for (size_t index = 0; index < kGroupSize; ++index) {
+        for (size_t index = 0; index < kDriveGroupSize; ++index) {
             if (index != read_.strip_index) start_object_read(index);
         }
         co_await wait_for_objects();
@@ -208,14 +209,14 @@ private:
     std::optional<Buffer> result_;
     size_t pending_count_ = 0;  // Of `calls_`.
     size_t piece_count_ = 0;
-    std::bitset<kGroupSize> answered_drives_;  // By strip index.
-    std::bitset<kGroupSize> received_strips_;
+    std::bitset<kDriveGroupSize> answered_drives_;  // By strip index.
+    std::bitset<kDriveGroupSize> received_strips_;
     Instant own_start_time_;
     bool is_object_absent_ = false;
     Status object_error_;
     std::optional<Promise<>> wakeup_;
     Timer timer_;
-    std::array<std::optional<DriveCall>, kGroupSize> calls_;
+    std::array<std::optional<DriveCall>, kDriveGroupSize> calls_;
     TaskScope object_reads_;
 };
 
@@ -238,9 +239,12 @@ Task<Result<Buffer>> StripReader::read_strip(SegmentKeys keys, Lineage lineage, 
     for (Backoff backoff(runtime_.random, 20ms, 500ms);; co_await backoff.wait()) {
         Attempt attempt(*this, keys, lineage, read, request);
         Result<Buffer> result = co_await attempt.run();
-        if (result.ok() || absl::IsNotFound(result.status())) co_return result;
-        if (absl::IsDataLoss(result.status()) && ++data_loss_count == kDataLossAttemptCount) co_return result;
-        if (++failure_count >= kFailureCountForWarning && warning_throttle_.try_acquire(runtime_.executor.get_time())) {
+        if (result.ok()) co_return result;
+        // An absent object looks like a deletion while local disks fail briefly.
+        const bool is_lost = absl::IsDataLoss(result.status()) || absl::IsNotFound(result.status());
+        if (is_lost && ++data_loss_count == kDataLossAttemptCount) co_return result;
+        if (!absl::IsNotFound(result.status()) && ++failure_count >= kFailureCountForWarning &&
+            warning_throttle_.try_acquire(runtime_.executor.get_time())) {
             spdlog::warn("retrying read of strip {}: {}", format_object_key(keys[read.strip_index]),
                          get_message(result.status()));
         }

@@ -5,8 +5,15 @@
 
 #include "store/run.h"
 #include "store/store_metrics.h"
+#include "store/version_tree.h"
 
 namespace vdarray {
+
+struct BlockLookup {
+    bool is_pending = true;
+    std::optional<BlockVersion> version;  // The highest visible one so far.
+    std::optional<ChunkAddress> address;  // Absent for a block that reads as zeros.
+};
 
 // The entries of a prefix of a requested range.
 struct MapScan {
@@ -18,9 +25,10 @@ class BlockMap {
 public:
     BlockMap(const ChunkReader& reader, size_t cache_size, const StoreMetrics& metrics);
 
-    // Returns nullopt for a block that reads as zeros. Suspends only on a cache miss.
-    Task<Result<std::optional<ChunkAddress>>> find_block(const RunList& runs, BlockKey key);
-    // Covers a non-empty prefix of `range` and reads at most one page of each run. Locations are not usable.
+    // Resolves the pending ones of `lookups`, which are of the keys from `first_key` on. Suspends only on a cache miss.
+    Task<Status> find_blocks(const RunList& runs, const VersionFilter& filter, BlockKey first_key,
+                             std::span<BlockLookup> lookups);
+    // Covers a non-empty prefix of `range` and reads one page or stack of each run. Locations are not usable.
     Task<Result<MapScan>> scan_entries(const RunList& runs, KeyRange range);
     // Each call evicts a bounded number of items, so that an idle shard shrinks over several calls.
     void set_cache_size(const RunList& runs, size_t size);

@@ -14,15 +14,20 @@ public:
 
     // Requires an open manifest, and a log that accepts checkpoints.
     void start_compacting();
+    // See SpaceUsage::released_bytes.
+    void set_released_bytes(uint64_t size) { released_bytes_ = size; }
     // Also serves as the periodic tick. `applied_sequence` tells whether the shard is idle.
     void update_conditions(const PoolSpace& pool, Sequence applied_sequence);
     // Leaves SpaceUsage::unflushed_bytes at 0.
     SpaceUsage get_usage() const;
 
 private:
+    void schedule_start_draw();
     Task<> schedule_merges();
     std::optional<CollectionPlan> plan_next_pass() const;
+    SpaceUsage get_deletion_usage() const;
     size_t count_small_segments() const;
+    bool has_plaintext_to_encrypt() const;
     RunList select_tier() const;
     Task<> merge_tier(RunList runs);
     Task<> collect_garbage(CollectionPlan plan);
@@ -31,6 +36,7 @@ private:
     Instant get_time() const { return scope_.get_executor().get_time(); }
 
     Random& random_;
+    const BlockCipher& cipher_;
     JobRunner& jobs_;
     Manifest& manifest_;
     SegmentDeleter& deleter_;
@@ -44,6 +50,7 @@ private:
     uint64_t other_stored_bytes_ = 0;  // Of the other shards in `pool_`.
     double mean_unflushed_bytes_ = 0;  // Of the pool.
     uint64_t unmerged_bytes_ = 0;
+    uint64_t released_bytes_ = 0;
     double flushed_bytes_per_second_ = 0;
     uint64_t bytes_flushed_during_pass_ = 0;
     Sequence applied_sequence_ = 0;
@@ -53,6 +60,8 @@ private:
     Instant retry_time_;         // All passes wait until then.
     CollectionHistory history_;
     double jitter_ = random_.generate_fraction();
+    double start_draw_ = 0;
+    Timer draw_timer_;
     std::set<SegmentId> unreadable_segments_;
     // Tier merges use only the runs that are newer than both of these.
     RunPointer newest_collected_run_;  // Null unless a pass is running.

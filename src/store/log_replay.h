@@ -17,7 +17,7 @@ public:
     uint64_t estimate_unindexed_bytes() const { return has_all_headers_ ? 0 : record_count_ * kBlockSize; }
 
 private:
-    Task<> load_headers(ShardId shard);
+    Task<> load_headers(ShardId shard, Duration backlog_age);
 
     StoreLog& log_;
     WriteBuffer& buffer_;

@@ -20,6 +20,18 @@ Result<ManifestState> decode_manifest_state(ByteSpan bytes) {
     return decode<ManifestState>(bytes, bytes.front());
 }
 
+Generation get_checkpoint_generation(const Checkpoint& checkpoint) {
+    return decode_manifest_state(checkpoint.state).value_or(ManifestState()).generation;
+}
+
+void set_checkpoint_generation(Checkpoint& checkpoint, Generation generation) {
+    Result<ManifestState> state = decode_manifest_state(checkpoint.state);
+    if (!state.ok() || state->generation == generation) return;
+    state->version = kFormatVersion;
+    state->generation = generation;
+    checkpoint.state = encode(*state);
+}
+
 Task<Result<RunList>> load_runs(const ChunkReader& reader, const Result<ManifestState>& state) {
     CO_RETURN_IF_ERROR(state.status());
     std::vector<Task<Result<RunPointer>>> loads;
@@ -80,9 +92,16 @@ SpaceUsage Manifest::get_usage_with_jobs() const {
     return usage;
 }
 
+uint64_t Manifest::get_plaintext_bytes() const {
+    if (!is_open()) return state_.stored_bytes;
+    uint64_t size = 0;
+    for (const RunPointer& run : *runs_) size += run->plaintext_bytes;
+    return size;
+}
+
 void Manifest::set_runs(RunList runs) {
     std::erase(runs, nullptr);
-    state_ = {};
+    state_ = {.generation = state_.generation};
     unmerged_bytes_ = 0;
     for (const RunPointer& run : runs) {
         state_.runs.push_back(run->reference);
@@ -98,11 +117,12 @@ void Manifest::set_runs(RunList runs) {
     changed_.notify_all();
 }
 
-void Manifest::add_flushed_run(RunPointer run, Sequence flushed_sequence) {
+void Manifest::add_flushed_run(RunPointer run, Sequence flushed_sequence, Generation next_generation) {
     if (run && flush_observer_) flush_observer_(*run);
     RunList runs{std::move(run)};
     runs.insert(runs.end(), runs_->begin(), runs_->end());
     flushed_sequence_ = flushed_sequence;
+    state_.generation = next_generation;
     set_runs(std::move(runs));
 }
 

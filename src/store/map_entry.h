@@ -1,10 +1,12 @@
 // Entries of the block map, and the precedence of newer entries over older ones.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
 #include "store/block.h"
+#include "store/block_version.h"
 #include "store/volume_usage.h"
 
 namespace vdarray {
@@ -24,14 +26,34 @@ struct ChunkLocation {
 struct MapEntry {
     KeyRange keys;
     ChunkLocation location;  // Of length 0 in a tombstone.
+    BlockVersion version = 0;
 
     bool is_tombstone() const { return location.length == 0; }
 };
 
-// Ascending and disjoint.
+// Entries with the same keys, in descending order of version. Without snapshots, there is only one.
+using EntryStack = std::span<const MapEntry>;
+// Stacks whose keys are ascending and disjoint.
 using EntryList = std::vector<MapEntry>;
 
-// Combines lists that are ordered from newest to oldest. For each key, the newest list that covers it wins.
+// `entries` must not be empty.
+inline EntryStack get_first_stack(std::span<const MapEntry> entries) {
+    size_t count = 1;
+    while (count < entries.size() && entries[count].keys.begin == entries.front().keys.begin) ++count;
+    return entries.first(count);
+}
+
+void visit_stacks(std::span<const MapEntry> entries, const auto& visitor) {
+    while (!entries.empty()) {
+        const EntryStack stack = get_first_stack(entries);
+        visitor(stack);
+        entries = entries.subspan(stack.size());
+    }
+}
+
+inline bool has_block(EntryStack stack) { return !std::ranges::all_of(stack, &MapEntry::is_tombstone); }
+
+// Combines lists that are ordered from newest to oldest. For each key and version, the newest list that has it wins.
 EntryList overlay_entries(std::vector<EntryList> lists);
 
 // Adds `entry` to `volumes`. Entries must be added in ascending order.

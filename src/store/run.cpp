@@ -10,8 +10,8 @@ namespace {
 
 constexpr size_t kMaxFooterDepth = 3;
 
-bool is_index_well_formed(std::span<const IndexEntry> index, const RunFooter& footer) {
-    return std::ranges::adjacent_find(index, std::greater_equal(), &IndexEntry::first_key) == index.end() &&
+bool is_index_well_formed(std::span<const IndexEntry> index, const RunFooter& footer, auto is_misordered) {
+    return std::ranges::adjacent_find(index, is_misordered, &IndexEntry::first_key) == index.end() &&
            std::ranges::all_of(index,
                                [&](auto& entry) { return entry.location.segment_index < footer.segments.size(); });
 }
@@ -52,14 +52,31 @@ size_t count_index_entries_up_to(std::span<const IndexEntry> index, BlockKey key
     return std::ranges::upper_bound(index, key, {}, &IndexEntry::first_key) - index.begin();
 }
 
-bool Partition::is_in_tombstone(BlockKey key) const {
+const KeyRange* Partition::find_tombstone(BlockKey key) const {
     const auto tombstone = std::ranges::upper_bound(tombstones, key, {}, &KeyRange::end);
-    return tombstone != tombstones.end() && tombstone->begin <= key;
+    return tombstone != tombstones.end() && tombstone->begin <= key ? &*tombstone : nullptr;
 }
 
-EntryList Partition::get_tombstone_entries() const {
+Partition::PageRange Partition::find_pages(BlockKey key) const {
+    const size_t end = count_index_entries_up_to(pages, key);
+    size_t begin = end;
+    while (begin > 0 && pages[begin - 1].first_key == pages[end - 1].first_key) --begin;
+    return {begin, end};
+}
+
+EntryList Partition::add_tombstones(EntryList rows) const {
+    if (tombstones.empty()) return rows;
     EntryList entries;
-    for (const KeyRange& keys : tombstones) entries.push_back({.keys = keys});
+    entries.reserve(rows.size() + tombstones.size());
+    auto row = rows.begin();
+    for (const KeyRange& keys : tombstones) {
+        for (; row != rows.end() && row->keys.begin < keys.begin; ++row) entries.push_back(*row);
+        if (row == rows.end() || row->keys.begin >= keys.end) entries.push_back({.keys = keys});
+        for (; row != rows.end() && row->keys.begin < keys.end; ++row) {
+            entries.push_back({.keys = keys, .version = row->version});
+        }
+    }
+    entries.insert(entries.end(), row, rows.end());
     return entries;
 }
 
@@ -75,7 +92,8 @@ size_t Partition::get_memory_size() const {
 }
 
 ChunkLocation RunFooter::register_chunk(const ChunkAddress& address) {
-    if (segments.empty() || segments.back().id != address.segment) segments.push_back({.id = address.segment});
+    if (segments.empty() || segments.back().id != address.segment)
+        segments.push_back({.id = address.segment, .has_plaintext = false});
     uint32_t& stored_bytes = segments.back().stored_bytes;
     stored_bytes = std::max<uint32_t>(stored_bytes, kDataStripCount * address.get_end_offset());
     return {static_cast<uint32_t>(segments.size() - 1), address.offset, address.length, address.strip_index};
@@ -93,6 +111,10 @@ Run::Run(const ShardAddress& shard, RunReference reference, RunFooter stored_foo
         usage.live_bytes += segment.live_bytes;
         drive_group_bytes.add_bytes(shard.get_drive_group(segment.id), segment.stored_bytes);
         if (segment.live_block_count > 0 && !is_partial()) segment_sizes.push_back(segment.stored_bytes);
+        if (segment.has_plaintext && !segment.is_released()) {
+            ++plaintext_segment_count;
+            plaintext_bytes += segment.stored_bytes;
+        }
     }
     std::ranges::sort(segment_sizes);
 }
@@ -110,7 +132,7 @@ Task<Result<RunPointer>> load_run(const ChunkReader& reader, RunReference refere
     CO_RETURN_IF_ERROR(bytes.status());
     Result<RunFooter> footer = decode<RunFooter>(*bytes, reference.format_version);
     CO_RETURN_IF_ERROR(footer.status());
-    if (footer->partitions.empty() || !is_index_well_formed(footer->partitions, *footer)) {
+    if (footer->partitions.empty() || !is_index_well_formed(footer->partitions, *footer, std::greater_equal())) {
         co_return make_structure_error("footer", reference);
     }
     co_return std::make_shared<const Run>(reader.shard, reference, *std::move(footer), footer_chunks);
@@ -125,7 +147,8 @@ Task<Result<PartitionList>> load_partitions(const ChunkReader& reader, const Run
     for (const Chunk& chunk : *chunks) {
         Result<Partition> partition = decode<Partition>(chunk.bytes, run.reference.format_version);
         CO_RETURN_IF_ERROR(partition.status());
-        if (!is_index_well_formed(partition->pages, run.footer) || !are_ranges_ascending(partition->tombstones)) {
+        if (!is_index_well_formed(partition->pages, run.footer, std::greater()) ||
+            !are_ranges_ascending(partition->tombstones)) {
             co_return make_structure_error("partition", run.reference);
         }
         partitions.push_back(std::make_shared<Partition>(*std::move(partition)));

@@ -24,14 +24,17 @@ struct SegmentUsage {
     uint32_t stored_bytes = 0;  // 0 once the segment is released: only shadowed entries still refer to it.
     uint32_t live_bytes = 0;    // Chunks of this run, including the blocks that newer runs shadow.
     uint32_t live_block_count = 0;
+    bool has_plaintext = true;  // In any block, live or not.
 
     bool is_released() const { return stored_bytes == 0; }
     uint32_t get_garbage_bytes() const { return stored_bytes - live_bytes; }
     double get_live_fraction() const { return static_cast<double>(live_bytes) / stored_bytes; }
-    VDARRAY_FIELDS(id, stored_bytes, live_bytes, live_block_count)
+    VDARRAY_FIELDS(id, stored_bytes, live_bytes, live_block_count, kSinceVersion2, has_plaintext)
 };
 
 // Refers to the page or partition that holds the entries from `first_key` up to the `first_key` of the next one.
+// A stack lies in one partition, and in one page if it fits. Otherwise it starts a page, and continues in pages with
+// the same `first_key`.
 struct IndexEntry {
     BlockKey first_key = 0;
     ChunkLocation location;
@@ -48,13 +51,22 @@ struct Partition {
         Buffer bytes;
     };
 
-    bool is_in_tombstone(BlockKey key) const;
-    EntryList get_tombstone_entries() const;
+    struct PageRange {
+        size_t begin = 0;
+        size_t end = 0;
+    };
+
+    const KeyRange* find_tombstone(BlockKey key) const;
+    // Returns the pages that hold the last stack at or before `key`.
+    PageRange find_pages(BlockKey key) const;
+    // Turns the rows of consecutive pages into entries. The result is valid only for the keys of those pages.
+    EntryList add_tombstones(EntryList rows) const;
     const Buffer* find_cached_page(size_t index) const;
     size_t get_memory_size() const;  // Without cached pages.
 
-    BloomFilter filter;                // Of the keys in `pages`.
-    std::vector<KeyRange> tombstones;  // Ascending, and disjoint from the keys in `pages`.
+    BloomFilter filter;  // Of the keys in `pages`.
+    // Ascending: the keys of the stacks without a block. Rows at the first key give the versions, unless only 0 exists.
+    std::vector<KeyRange> tombstones;
     std::vector<IndexEntry> pages;
     std::vector<CachedPage> cached_pages;
 
@@ -78,6 +90,9 @@ struct RunFooter {
     std::vector<IndexEntry> partitions;
     std::vector<VolumeUsage> volumes;      // Ascending.
     std::optional<PassProgress> progress;  // Only in a partial base run.
+    FamilyUsageMap families;               // Only in a base run.
+    // Only in a run of relocated blocks: the base run below it may have higher versions of its keys.
+    bool has_superseded_versions = false;
 
     // Adds the chunk's segment to `segments` unless it is the last one, and extends its stored_bytes over the chunk.
     ChunkLocation register_chunk(const ChunkAddress& address);
@@ -85,7 +100,8 @@ struct RunFooter {
         return {segments[location.segment_index].id, location.strip_index, location.offset, location.length};
     }
 
-    VDARRAY_FIELDS(tier, entry_count, tombstone_block_count, segments, partitions, kSinceVersion2, volumes, progress)
+    VDARRAY_FIELDS(tier, entry_count, tombstone_block_count, segments, partitions, kSinceVersion2, volumes, progress,
+                   families, has_superseded_versions)
 };
 
 // A footer that exceeds one chunk is split, and the list of its chunks is stored in the same way, `depth` times over.
@@ -118,6 +134,8 @@ struct Run {
     RunUsage usage;
     DriveGroupBytes drive_group_bytes;
     std::vector<uint32_t> segment_sizes;  // Ascending: the stored bytes of each segment that has live blocks.
+    size_t plaintext_segment_count = 0;
+    uint64_t plaintext_bytes = 0;  // The stored bytes of those segments.
     size_t resident_bytes = 0;
     // Parallel to footer.partitions. In a resident run, every partition and page is present and never changes, so any
     // thread may use them. In other runs, they belong to the BlockMap on the shard's worker.

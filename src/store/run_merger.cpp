@@ -2,6 +2,7 @@
 
 #include "store/map_page.h"
 #include "store/run_writer.h"
+#include "store/version_pruner.h"
 
 namespace vdarray {
 namespace {
@@ -55,7 +56,10 @@ void RunMerger::set_key_range(KeyRange keys) {
 std::vector<SegmentUsage> RunMerger::get_uncounted_segments() const {
     std::vector<SegmentUsage> segments;
     segments.reserve(segments_.size());
-    for (const SegmentUsage& segment : segments_) segments.push_back({segment.id, segment.stored_bytes});
+    for (const SegmentUsage& segment : segments_) {
+        segments.push_back(
+            {.id = segment.id, .stored_bytes = segment.stored_bytes, .has_plaintext = segment.has_plaintext});
+    }
     return segments;
 }
 
@@ -93,13 +97,14 @@ Task<Result<std::shared_ptr<Partition>>> RunMerger::get_partition(Cursor& cursor
 Task<Status> RunMerger::read_next_partition(Cursor& cursor) {
     const auto partition = co_await get_partition(cursor, cursor.next_partition_index++);
     CO_RETURN_IF_ERROR(partition.status());
-    std::vector<EntryList> lists{(*partition)->get_tombstone_entries()};
-    EntryList& blocks = lists.emplace_back(std::move(cursor.entries));
-    blocks.clear();
-    blocks.reserve((*partition)->pages.size() * kMaxPageEntryCount);
-    for (const Partition::CachedPage& page : (*partition)->cached_pages) MapPage(page.bytes).append_entries(blocks);
-    for (MapEntry& entry : blocks) entry.location.segment_index = cursor.segment_indexes[entry.location.segment_index];
-    cursor.entries = overlay_entries(std::move(lists));
+    EntryList rows = std::move(cursor.entries);
+    rows.clear();
+    rows.reserve((*partition)->pages.size() * kMaxPageEntryCount);
+    for (const Partition::CachedPage& page : (*partition)->cached_pages) MapPage(page.bytes).append_entries(rows);
+    for (MapEntry& row : rows) {
+        row.location.segment_index = row.is_tombstone() ? 0 : cursor.segment_indexes[row.location.segment_index];
+    }
+    cursor.entries = (*partition)->add_tombstones(std::move(rows));
     co_return Status();
 }
 
@@ -128,9 +133,11 @@ Task<Result<MergeOutput>> merge_runs(const JobContext& context, const RunList& r
     const uint8_t tier = runs.front()->footer.tier + 1;
     RunWriter writer(context, context.metrics.map,
                      {.tier = tier, .inherited_segments = merger.get_uncounted_segments()});
+    VersionPruner pruner(*context.version_tree, context.reader.shard, /*is_base=*/false);
     while (!merger.is_finished()) {
-        const Result<EntryList> entries = co_await merger.read_next_entries();
+        Result<EntryList> entries = co_await merger.read_next_entries();
         CO_RETURN_IF_ERROR(entries.status());
+        pruner.prune_entries(*entries);
         for (const MapEntry& entry : *entries) writer.add_entry(entry);
         co_await writer.yield_thread();
     }

@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kFirstSweepDelay = 200ms;
 constexpr Duration kMinSweepInterval = 2s;
 constexpr Duration kMaxSweepInterval = 1h;
-// Of the shard's stored bytes. The bucket holds this in the capacity above kFlushLimitStoredFraction.
-constexpr double kMaxEarlyReleaseFraction = 0.01;
+// A read that found a segment in the map before a merge has this long to fetch it, and then needs the bucket.
+constexpr Duration kReadGracePeriod = 10ms;
 
 Task<Result<std::vector<SegmentUsage>>> find_orphans(const JobContext& context, const RunList& runs, SegmentId floor) {
     const auto listed = co_await context.reader.storage.list_segments(context.reader.shard, /*min_strip_count=*/1);
@@ -46,8 +46,9 @@ void SegmentDeleter::schedule_deletion(std::vector<SegmentUsage> segments, RunLi
 }
 
 Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunList retired_runs) {
+    const Instant start_time = scope_.get_executor().get_time();
     for (const SegmentUsage& segment : segments) {
-        pending_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), segment.stored_bytes);
+        local_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), segment.stored_bytes);
     }
     co_await manifest_.commit_changes();
     if (!segments.empty()) {
@@ -56,33 +57,33 @@ Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunLi
                manifest_.get_committed_segment_floor() <= highest_id) {
             co_await manifest_.wait_for_commit();
         }
-        if (is_rule_enabled(Rule::kCopyRootBeforeDelete)) co_await log_.wait_until_checkpoint_is_copied();
+        std::vector<Task<>> steps;
+        steps.push_back(drop_local_copies(segments));
+        if (is_rule_enabled(Rule::kCopyRootBeforeDelete)) steps.push_back(log_.wait_until_checkpoint_is_copied());
+        co_await await_all(std::move(steps));
     }
     for (std::span remaining(segments); !remaining.empty();) {
         const std::span batch = remaining.first(std::min(remaining.size(), SegmentStorage::kDeletionBatchSize));
         remaining = remaining.subspan(batch.size());
         co_await delete_batch(batch);
     }
+    if (!segments.empty()) last_duration_ = scope_.get_executor().get_time() - start_time;
     jobs_.get_metrics().deleted_segments.Increment(segments.size());
     jobs_.dispose_value(std::move(retired_runs));
 }
 
-// A drive frees its local copies at once, and answers only when the object store has deleted the objects too.
-// Up to kMaxEarlyReleaseFraction of the shard counts as free when the request is sent, and the rest on the response.
+Task<> SegmentDeleter::drop_local_copies(std::span<const SegmentUsage> segments) {
+    co_await sleep_for(kReadGracePeriod);
+    segments_died_.notify_all();
+    for (const SegmentUsage& segment : segments) {
+        local_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), -int64_t{segment.stored_bytes});
+        dropped_bytes_ += segment.stored_bytes;
+    }
+}
+
 Task<> SegmentDeleter::delete_batch(std::span<const SegmentUsage> segments) {
-    const auto release_bytes = [this](const SegmentUsage& segment) {
-        pending_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), -int64_t{segment.stored_bytes});
-    };
-    const double max_early_release_bytes = kMaxEarlyReleaseFraction * manifest_.get_usage().stored_bytes;
-    uint64_t batch_bytes = 0;
-    size_t released_count = 0;
     std::vector<SegmentId> ids;
     for (const SegmentUsage& segment : segments) {
-        batch_bytes += segment.stored_bytes;
-        if (batch_bytes <= max_early_release_bytes) {
-            release_bytes(segment);
-            ++released_count;
-        }
         if (!log_.is_segment_held(segment.id)) ids.push_back(segment.id);
     }
     if (!ids.empty()) {
@@ -90,7 +91,14 @@ Task<> SegmentDeleter::delete_batch(std::span<const SegmentUsage> segments) {
             return context.reader.storage.delete_segments(context.reader.shard, ids);
         });
     }
-    std::ranges::for_each(segments.subspan(released_count), release_bytes);
+    for (const SegmentUsage& segment : segments) dropped_bytes_ -= segment.stored_bytes;
+}
+
+SpaceUsage SegmentDeleter::get_usage(uint64_t max_dropped_bytes) const {
+    const uint64_t dropped_bytes = std::min(dropped_bytes_, max_dropped_bytes);
+    return {.stored_bytes = local_bytes_.get_total() + dropped_bytes_ - dropped_bytes,
+            .dropped_bytes = dropped_bytes,
+            .drive_group_bytes = local_bytes_};
 }
 
 Task<Status> SegmentDeleter::delete_orphans() {
@@ -101,6 +109,14 @@ Task<Status> SegmentDeleter::delete_orphans() {
     std::erase_if(*orphans, [this](const SegmentUsage& segment) { return log_.is_segment_held(segment.id); });
     if (!orphans->empty()) co_await delete_segments(*std::move(orphans), {});
     co_return Status();
+}
+
+Task<> SegmentDeleter::delete_unreferenced_segments() {
+    const SegmentId next_id = jobs_.get_next_segment_id();
+    while (manifest_.get_segment_floor() < next_id) co_await manifest_.wait_for_commit();
+    co_await manifest_.commit_changes();
+    co_await log_.wait_until_checkpoint_is_copied();
+    while (!(co_await delete_orphans()).ok()) co_await sleep_for(kMinSweepInterval);
 }
 
 Task<> SegmentDeleter::sweep_orphans() {

@@ -19,6 +19,23 @@ constexpr double kUnavailableWeight = 1e-3;
 constexpr double kOverflowWeight = 1e-6;
 // Keeps the credit that a drive group earned earlier from outweighing a share that has fallen to nearly 0.
 constexpr double kMinCreditDeficit = 0.1;
+// Reads from the drive group of a shard's log share the packets of its appends. The preference for that drive group
+// falls to nothing as its fill exceeds the pool's by kMaxPreferredDeviation.
+constexpr double kLogDriveGroupPreference = 30;
+constexpr double kMaxPreferredDeviation = 0.002;  // Too little to keep the Rebalancer active.
+// The preference ends once a shard has written this fraction of the pool since the fills were reported.
+constexpr double kMaxPreferredFraction = 0.005;
+
+void prefer_drive_group(const PoolSpace& pool, size_t drive_group, std::vector<double>& shares) {
+    if (drive_group >= shares.size() || !pool.drive_groups[drive_group].is_available ||
+        get_stored_fraction(pool) > 1 - kLowFreeFraction) {
+        return;
+    }
+    const double strength = std::clamp(1 - get_fill_deviation(pool, drive_group) / kMaxPreferredDeviation, 0.0, 1.0);
+    const double added_share = shares[drive_group] * kLogDriveGroupPreference * strength * strength;
+    shares[drive_group] += added_share;
+    for (double& share : shares) share /= 1 + added_share;
+}
 
 }  // namespace
 
@@ -67,22 +84,27 @@ void SegmentAllocator::Rotation::charge_drive_group(size_t drive_group, double s
 
 void SegmentAllocator::set_pool_space(const PoolSpace& pool) {
     for (const Placement placement : {Placement::kProportional, Placement::kRebalancing}) {
-        std::vector<double> shares = compute_placement_shares(pool, placement);
+        std::vector<double> shares_without_preference = compute_placement_shares(pool, placement);
+        std::vector<double> shares = shares_without_preference;
+        if (placement == Placement::kProportional) prefer_drive_group(pool, log_drive_group_, shares);
         const std::lock_guard lock(mutex_);
         Rotation& rotation = rotations_[static_cast<size_t>(placement)];
         rotation.credits.resize(shares.size());
         rotation.shares.swap(shares);
+        rotation.shares_without_preference.swap(shares_without_preference);
+        rotation.preferred_segment_count = kMaxPreferredFraction * pool.capacity_bytes / segment_size_;
     }
 }
 
 SegmentId SegmentAllocator::allocate_id(Placement placement) {
     const std::lock_guard lock(mutex_);
     Rotation& rotation = rotations_[static_cast<size_t>(placement)];
+    if (rotation.preferred_segment_count-- == 0) rotation.shares = rotation.shares_without_preference;
     // Selects the drive group whose credit would first reach one segment. Shards break ties differently.
-    size_t selected = initial_drive_group_;
+    size_t selected = log_drive_group_;
     double min_delay = std::numeric_limits<double>::infinity();
     for (size_t offset = 0; offset < rotation.shares.size(); ++offset) {
-        const size_t index = (initial_drive_group_ + offset) % rotation.shares.size();
+        const size_t index = (log_drive_group_ + offset) % rotation.shares.size();
         if (rotation.shares[index] == 0) continue;
         const double delay = std::max(kMinCreditDeficit, 1 - rotation.credits[index]) / rotation.shares[index];
         if (delay >= min_delay) continue;

@@ -23,9 +23,9 @@ DriveGroupBytes compute_excess_bytes(const PoolSpace& pool, const DriveGroupByte
 // Allocates the segment ids of one store, by weighted round robin over the drive groups. Thread-safe.
 class SegmentAllocator {
 public:
-    // Uses `initial_drive_group` until set_pool_space() is called.
-    SegmentAllocator(Epoch epoch, size_t initial_drive_group)
-        : epoch_(epoch), initial_drive_group_(initial_drive_group) {}
+    // Prefers `log_drive_group`, and uses no other until set_pool_space() is called.
+    SegmentAllocator(Epoch epoch, size_t log_drive_group, uint64_t segment_size)
+        : epoch_(epoch), log_drive_group_(log_drive_group), segment_size_(segment_size) {}
 
     void set_pool_space(const PoolSpace& pool);
     // Accounts for a full segment.
@@ -41,10 +41,14 @@ private:
 
         std::vector<double> shares;
         std::vector<double> credits;  // In segments: each drive group's share so far, minus what it received.
+        // These replace `shares` after `preferred_segment_count` more allocations.
+        std::vector<double> shares_without_preference;
+        int64_t preferred_segment_count = 0;
     };
 
     const Epoch epoch_;
-    const size_t initial_drive_group_;
+    const size_t log_drive_group_;
+    const uint64_t segment_size_;
     mutable std::mutex mutex_;
     uint64_t next_counter_ = 0;
     std::array<Rotation, 2> rotations_;  // By Placement.

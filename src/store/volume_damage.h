@@ -6,9 +6,14 @@
 
 namespace vdarray {
 
-// Returns the volumes that have a block in one of `segments`. Reads the whole block map. After an error, any volume of
-// the shard can be affected.
-Task<Result<std::set<VolumeId>>> find_volumes_in_segments(const ChunkReader& reader, const RunList& runs,
-                                                          const std::set<SegmentId>& segments);
+struct AffectedViews {
+    std::set<VolumeId> volumes;
+    std::set<VolumeView> snapshots;
+};
+
+// Returns the views that see a block in one of `segments`. Reads the whole block map. After an error, any view of the
+// shard can be affected.
+Task<Result<AffectedViews>> find_views_in_segments(const ChunkReader& reader, const RunList& runs,
+                                                   const VersionTree& tree, const std::set<SegmentId>& segments);
 
 }  // namespace vdarray

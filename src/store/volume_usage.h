@@ -1,12 +1,13 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 
-#include "common/types.h"
+#include "format/versions.h"
 
 namespace vdarray {
 
-// The blocks of one volume, in a run or in a shard.
+// The blocks that one volume sees, or in a run, all the versions of one family.
 struct VolumeUsage {
     VolumeId volume = 0;
     uint64_t block_count = 0;
@@ -15,6 +16,18 @@ struct VolumeUsage {
 
     VDARRAY_FIELDS(volume, block_count, stored_bytes, tombstone_block_count)
 };
+
+// How the views of a family that is not plain share its blocks.
+struct FamilyUsage {
+    uint64_t fingerprint = 0;     // VersionTree::get_fingerprint when the count began.
+    uint64_t snapshot_bytes = 0;  // The stored bytes that no head sees.
+    std::map<VolumeId, VolumeUsage> volumes;
+    std::map<VolumeView, uint64_t> exclusive_bytes;  // Of the snapshots that have any. See SnapshotUsage.
+
+    VDARRAY_FIELDS(fingerprint, snapshot_bytes, volumes, exclusive_bytes)
+};
+
+using FamilyUsageMap = std::map<VolumeId, FamilyUsage>;
 
 // `volumes` is ascending. Returns zero counts if it lacks `volume`.
 inline VolumeUsage find_volume_usage(std::span<const VolumeUsage> volumes, VolumeId volume) {

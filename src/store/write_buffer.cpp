@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/mutation.h"
+#include "store/manifest.h"
 #include "store/segment_packer.h"
 
 namespace vdarray {
@@ -17,6 +18,7 @@ constexpr size_t kMaxRecordsPerFetch = 128;
 
 WriteBuffer::WriteBuffer(const StoreOptions& options, JobRunner& jobs)
     : log_(options.log),
+      cipher_(options.cipher),
       cache_(options.write_cache),
       jobs_(jobs),
       capacity_(options.write_buffer_size),
@@ -24,6 +26,8 @@ WriteBuffer::WriteBuffer(const StoreOptions& options, JobRunner& jobs)
                      options.config.store.strip_size),
       segment_block_capacity_(get_segment_block_capacity(options.config.store.strip_size)),
       last_recovered_sequence_(options.last_recovered_sequence),
+      flush_age_(options.config.store.flush_age),
+      generation_(get_checkpoint_generation(options.checkpoint)),
       is_recovering_(last_recovered_sequence_ > options.checkpoint.flushed_sequence),
       throttle_(capacity_, options.shard_count, size_),
       loads_(options.runtime.executor) {
@@ -44,20 +48,27 @@ void WriteBuffer::set_compression_ratio(double ratio) {
 }
 
 void WriteBuffer::set_pool_space(const PoolSpace& pool) {
-    throttle_.update_conditions(pool, cache_.is_flush_stalled());
-    cache_.balance_memory();
+    throttle_.update_conditions(pool, cache_.get_flush_delay());
+    cache_.set_controller_backlog(pool.controller_backlog);
 }
 
 void WriteBuffer::add_record(Record record) {
     if (record.header.operation != Operation::kWrite) changed_.notify_all();
-    record.payload = payloads_.store_payload(std::move(record.payload));
+    // encode_payload has put an encrypted payload into an arena already.
+    if (!record.header.is_encrypted) record.payload = payloads_.store_payload(std::move(record.payload));
     if (active_ != nullptr && !active_->can_add_record(record.header)) freeze_active_memtable();
-    if (active_ == nullptr) active_ = &insert_memtable(memtables_.size(), loads_.get_executor().get_time());
+    if (active_ == nullptr) {
+        active_ = &insert_memtable(memtables_.size(), loads_.get_executor().get_time());
+        active_->set_generation(generation_);
+    }
     size_ += active_->add_record(std::move(record));
     if (active_->is_full()) freeze_active_memtable();
 }
 
 void WriteBuffer::freeze_active_memtable() {
+    // While recovering, `generation_` stays that of the checkpoint.
+    if (!is_recovering_) generation_ = active_->get_next_generation();
+    cache_.record_flush_demand();
     evictable_.push_back(std::exchange(active_, nullptr));
     changed_.notify_all();
     cache_.balance_memory();
@@ -70,25 +81,35 @@ Memtable& WriteBuffer::insert_memtable(size_t index, Instant log_time) {
 }
 
 void WriteBuffer::add_recovered_memtables(const MemtableQueue& memtables) {
+    cache_.record_flush_demand();
     memtables_.insert(memtables_.begin(), memtables.begin(), memtables.end());
     for (const std::shared_ptr<Memtable>& memtable : memtables) {
         size_ += memtable->get_size();
         unloaded_recovered_bytes_ += memtable->get_payload_bytes();
+        evicted_recovered_size_ += memtable->get_size();
         throttle_.record_recovered_bytes(memtable->get_size());
         add_evicted_memtable(*memtable);
     }
-    is_recovering_ = false;
+    if (std::exchange(is_recovering_, false)) {
+        for (const std::shared_ptr<Memtable>& memtable : memtables_) {
+            memtable->set_generation(generation_);
+            generation_ = memtable->get_next_generation();
+        }
+    }
     cache_.balance_memory();
 }
 
-void WriteBuffer::fill_blocks(BlockKey first_key, std::span<BlockImage> images, Sequence last_sequence,
-                              FetchedRecords& fetched) const {
+void WriteBuffer::fill_blocks(const VersionFilter& filter, uint64_t offset, std::span<BlockImage> images,
+                              Sequence last_sequence, FetchedRecords& fetched) const {
     for (auto memtable = memtables_.rbegin(); memtable != memtables_.rend(); ++memtable) {
         if ((*memtable)->get_last_sequence() > last_sequence) continue;
         if (!(*memtable)->has_records() && !is_rule_enabled(Rule::kReadEvictedRecords)) continue;
+        const BranchId branch = filter.find_visible_branch((*memtable)->get_generation());
+        if (branch == 0) continue;
+        const BlockKey first_key = make_block_key(branch, offset);
         for (size_t index = 0; index < images.size(); ++index) {
             if (images[index].missing_sectors == 0) continue;
-            (*memtable)->fill_block(first_key + index, images[index], fetched);
+            (*memtable)->fill_block(first_key + index, images[index], fetched, cipher_);
         }
     }
 }
@@ -113,10 +134,19 @@ Task<> WriteBuffer::wait_until_flushed(Sequence sequence) {
     }
 }
 
+bool WriteBuffer::is_flush_deferred() const {
+    if (cache_.get_replay_age() == 0ns || !throttle_.is_catching_up() || log_.is_nearly_full()) return false;
+    const std::shared_ptr<const Memtable> memtable = get_next_memtable();
+    return memtable && memtable->get_first_sequence() > last_recovered_sequence_ &&
+           loads_.get_executor().get_time() - memtable->get_creation_time() <
+               std::min(cache_.get_replay_age(), flush_age_);
+}
+
 Task<> WriteBuffer::start_flush() {
     is_waiting_to_flush_ = true;
     while (!cache_.can_start_flush(*this)) co_await changed_.wait();
     is_waiting_to_flush_ = false;
+    cache_.record_flush_demand();
     const Memtable* memtable = memtables_[started_flush_count_++].get();
     if (memtable == active_) active_ = nullptr;
     if (!evictable_.empty() && evictable_.front() == memtable) evictable_.pop_front();
@@ -156,6 +186,16 @@ Instant WriteBuffer::get_next_eviction_time() const {
     return is_about_to_flush ? Instant::min() : evictable_.back()->get_log_time();
 }
 
+uint64_t WriteBuffer::get_evictable_size_after(Instant time) const {
+    uint64_t size = 0;
+    if (get_next_eviction_time() <= time) return size;
+    for (auto memtable = evictable_.rbegin(); memtable != evictable_.rend() && (*memtable)->get_log_time() > time;
+         ++memtable) {
+        size += (*memtable)->get_size();
+    }
+    return size;
+}
+
 bool WriteBuffer::is_blocked_by_eviction() const {
     return !evicted_.empty() && evicted_.begin()->second == memtables_.front().get();
 }
@@ -178,6 +218,7 @@ uint64_t WriteBuffer::load_next_memtable(size_t round, Duration delay) {
     Memtable& memtable = *evicted_.extract(evicted_.begin()).mapped();
     evicted_size_ -= memtable.get_size();
     evicted_index_size_ -= memtable.get_index_size();
+    if (memtable.get_last_sequence() <= last_recovered_sequence_) evicted_recovered_size_ -= memtable.get_size();
     loading_size_ += memtable.get_size();
     loads_.spawn(load_memtable(memtable, round, delay));
     return memtable.get_size();

@@ -100,6 +100,7 @@ class Cluster:
         self.scratch_directory = create_scratch_directory()  # For a test's own files too.
         self.directory = self.scratch_directory / "array"
         self.config_path = self.directory / "vdarray.toml"
+        self.key_path = self.directory / "encryption.key"
         self.base_port, self._port_reservation = reserve_port_block(port_block_count)
         self._stopped_nodes = set()
 
@@ -217,7 +218,9 @@ class Cluster:
 
     def get_metrics(self, name):
         """Returns a node's samples by series, such as 'vdarray_array_health{health="healthy"}'."""
-        with HTTP_OPENER.open(self.get_admin_url(name) + "/metrics", timeout=10) as response:
+        headers = {"Authorization": f"Bearer {self.get_token()}"}
+        request = urllib.request.Request(self.get_admin_url(name) + "/metrics", headers=headers)
+        with HTTP_OPENER.open(request, timeout=10) as response:
             samples = re.findall(r"^([^#\s].*) (\S+)$", response.read().decode(), re.MULTILINE)
         return {series: float(value) for series, value in samples}
 

@@ -49,6 +49,18 @@ def test_image_opens(image_cluster):
     verify_array(image_cluster.start(), image_cluster, "acknowledged")
 
 
+def test_image_can_be_snapshotted_cloned_and_rolled_back(image_cluster):
+    cluster = image_cluster.start()
+    for snapshot in cluster.run_json("snapshot", "create", "upgraded", "--all"):
+        name = snapshot["volume"]
+        content = (cluster.scratch_directory / "expected" / f"{name}.acknowledged").read_bytes()
+        cluster.write_volume(name, os.urandom(len(content)))
+        cluster.run_cli("volume", "clone", snapshot["name"], f"{name}-clone")
+        cluster.run_cli("volume", "rollback", snapshot["name"])
+        for export_name in [snapshot["name"], f"{name}-clone", name]:
+            assert cluster.read_volume(export_name, len(content)) == content, export_name
+
+
 def test_image_ignores_drives_appended_during_the_upgrade(image_cluster):
     verify_array(image_cluster.start(drive_count=21), image_cluster, "acknowledged")
     assert len(image_cluster.get_status()["drives"]) == 14
@@ -63,9 +75,11 @@ def test_image_expands(image_cluster):
 def test_strip_files_that_are_the_last_copies_move_into_the_slot_file(image_cluster):
     for path in (image_cluster.directory / OBJECT_STORE).glob("*+strips+*"):
         path.unlink()
+    drives_with_strips = {path.parts[-3] for path in image_cluster.directory.glob("*/data/*-strips-*")}
+    assert len(drives_with_strips) >= 7
     verify_array(image_cluster.start(), image_cluster, "acknowledged")
     wait_until(lambda: not any(image_cluster.directory.glob("*/data/*-strips-*")), "no strip file remains")
-    assert all(list_local_strips(image_cluster, [name]) for name in DRIVES)
+    assert all(list_local_strips(image_cluster, [name]) for name in drives_with_strips)
     assert image_cluster.run_json("array", "verify")["is_whole"]
 
 

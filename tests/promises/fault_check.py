@@ -60,10 +60,10 @@ def check_deposed_controllers(writes, faults, result):
                 result.counts["writes sent to a deposed controller"] += 1
 
 
-def check_failure_budget(writes, faults, group_index, result):
-    """P4: no write is both sent and acknowledged while 3 or more drives of its group are out."""
+def check_failure_budget(writes, faults, drive_group_index, result):
+    """P4: no write is both sent and acknowledged while 3 or more drives of its drive group are out."""
     for min_count, detection_time in ((3, DETECTION_TIME), (4, 0)):
-        for start_time, end_time in find_outages(faults, DRIVE_GROUPS[group_index], min_count):
+        for start_time, end_time in find_outages(faults, DRIVE_GROUPS[drive_group_index], min_count):
             if min_count == 3:
                 result.counts["writes sent beyond the budget"] += len(select_writes(writes, start_time, end_time))
             summary = f"at least {min_count} drives were out from {start_time:.3f} to {end_time:.3f}"
@@ -73,7 +73,7 @@ def check_failure_budget(writes, faults, group_index, result):
 
 
 def find_restart_waits(faults, group):
-    """Returns the intervals from when most drives of group have exited until all of its drives have returned."""
+    """Returns the intervals from when most drives of a drive group have exited until all of them have returned."""
     exit_faults = [fault for fault in faults if fault.kind not in SILENT_KINDS]
     outages = find_outages(faults, group, 1)
     return [(exit_time, end_time) for exit_time, _ in find_outages(exit_faults, group, len(group) // 2 + 1)
@@ -104,14 +104,14 @@ def check_stalls(writes, faults, protocol, time_range, result):
             result.violations.append(Violation("stall", summary))
 
 
-def check_faults(operations, faults, group_index):
+def check_faults(operations, faults, drive_group_index):
     result = FaultResult()
     writes = sorted((operation for operation in operations if operation.kind != "read"),
                     key=lambda write: write.send_time)
     result.violations += [create_violation("I/O error", operation.error, operation)
                           for operation in operations if operation.error]
     check_deposed_controllers(writes, faults, result)
-    check_failure_budget(writes, faults, group_index, result)
+    check_failure_budget(writes, faults, drive_group_index, result)
     time_range = (writes[0].send_time, max([writes[-1].send_time, *(fault.end_time for fault in faults)]))
     for protocol in ("any", "nbd", "nvme"):
         check_stalls(writes, faults, protocol, time_range, result)

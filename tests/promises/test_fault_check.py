@@ -18,7 +18,7 @@ def create_faults(kind, nodes):
 
 
 def get_violation_kinds(operations, faults):
-    return {violation.kind for violation in check_faults(operations, faults, group_index=0).violations}
+    return {violation.kind for violation in check_faults(operations, faults, drive_group_index=0).violations}
 
 
 @pytest.mark.parametrize("latency, expected_kinds", [

@@ -9,7 +9,8 @@ namespace vdarray {
 namespace {
 
 void expect_no_violation(const std::function<void(Script&)>& steps, size_t drive_group_count = 1) {
-    const RunOptions options = make_run_options({.steps = steps, .group_count = drive_group_count, .flush_age = 100ms});
+    const RunOptions options =
+        make_run_options({.steps = steps, .drive_group_count = drive_group_count, .flush_age = 100ms});
     for (uint64_t seed = 1; seed <= 3; ++seed)
         EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
 }

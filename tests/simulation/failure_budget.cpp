@@ -14,11 +14,12 @@ const auto has_lost_log = [](const auto& drive) { return drive.log_loss != LogLo
 
 FailureBudget::FailureBudget(RunContext& context, DriveObserver& observer)
     : context_(context), observer_(observer), drives_(context.config.drives.size()), tasks_(context.client.executor) {
-    for (size_t group = 0; group < context.config.get_group_count(); ++group) tasks_.spawn(track_recovery(group));
+    for (size_t drive_group = 0; drive_group < context.config.get_drive_group_count(); ++drive_group)
+        tasks_.spawn(track_recovery(drive_group));
 }
 
-std::span<const FailureBudget::DriveState> FailureBudget::get_group(size_t group) const {
-    return std::span(drives_).subspan(group * kGroupSize, kGroupSize);
+std::span<const FailureBudget::DriveState> FailureBudget::get_drive_group(size_t drive_group) const {
+    return std::span(drives_).subspan(drive_group * kDriveGroupSize, kDriveGroupSize);
 }
 
 bool FailureBudget::can_fail_controller(ControllerIndex controller) const {
@@ -27,17 +28,18 @@ bool FailureBudget::can_fail_controller(ControllerIndex controller) const {
 
 bool FailureBudget::can_fail_drive(size_t drive) const {
     if (context_.tunables.fault_scope != FaultScope::kWithinBudget) return true;
-    const auto failed_count = std::ranges::count(get_group(drive / kGroupSize), true, &DriveState::is_failed);
+    const auto failed_count =
+        std::ranges::count(get_drive_group(drive / kDriveGroupSize), true, &DriveState::is_failed);
     return failed_count + (drives_[drive].is_failed ? 0 : 1) <= kMaxFailedDriveCount;
 }
 
 bool FailureBudget::can_lose_log(size_t drive, LogLoss loss) const {
-    const auto group = get_group(drive / kGroupSize);
-    const auto lost_count = std::ranges::count_if(group, has_lost_log) + (has_lost_log(drives_[drive]) ? 0 : 1);
+    const auto drive_group = get_drive_group(drive / kDriveGroupSize);
+    const auto lost_count = std::ranges::count_if(drive_group, has_lost_log) + (has_lost_log(drives_[drive]) ? 0 : 1);
     if (loss == LogLoss::kNone || lost_count <= kMaxFailedDriveCount) return true;
     // With a third lost log, no protocol can tell an old device from a current one.
     return context_.tunables.fault_scope == FaultScope::kDataLoss && loss == LogLoss::kDetectable &&
-           std::ranges::count(group, LogLoss::kUndetectable, &DriveState::log_loss) == 0;
+           std::ranges::count(drive_group, LogLoss::kUndetectable, &DriveState::log_loss) == 0;
 }
 
 void FailureBudget::begin_drive_fault(size_t drive) {
@@ -50,17 +52,18 @@ void FailureBudget::begin_drive_fault(size_t drive) {
 
 bool FailureBudget::is_progress_required() const {
     if (std::ranges::count(controller_fault_counts_, 0) == 0 || is_data_loss_possible()) return false;
-    for (size_t group = 0; group < context_.config.get_group_count(); ++group) {
-        const auto failed_count = std::ranges::count(get_group(group), true, &DriveState::is_failed);
-        const bool are_all_present = std::ranges::count(get_group(group), 0, &DriveState::fault_count) == kGroupSize;
+    for (size_t drive_group = 0; drive_group < context_.config.get_drive_group_count(); ++drive_group) {
+        const auto failed_count = std::ranges::count(get_drive_group(drive_group), true, &DriveState::is_failed);
+        const bool are_all_present =
+            std::ranges::count(get_drive_group(drive_group), 0, &DriveState::fault_count) == kDriveGroupSize;
         if (failed_count > kMaxFailedDriveCount && !are_all_present) return false;
     }
     return true;
 }
 
 bool FailureBudget::is_data_loss_possible() const {
-    for (size_t group = 0; group < context_.config.get_group_count(); ++group) {
-        if (std::ranges::count_if(get_group(group), has_lost_log) > kMaxFailedDriveCount) return true;
+    for (size_t drive_group = 0; drive_group < context_.config.get_drive_group_count(); ++drive_group) {
+        if (std::ranges::count_if(get_drive_group(drive_group), has_lost_log) > kMaxFailedDriveCount) return true;
     }
     return false;
 }
@@ -73,14 +76,14 @@ std::vector<size_t> FailureBudget::list_failed_drives() const {
     return indexes;
 }
 
-Task<> FailureBudget::track_recovery(size_t group) {
+Task<> FailureBudget::track_recovery(size_t drive_group) {
     while (true) {
         co_await sleep_for(kRecoveryPollInterval);
-        co_await update_recovery(group);
+        co_await update_recovery(drive_group);
     }
 }
 
-Task<> FailureBudget::update_recovery(size_t group) {
+Task<> FailureBudget::update_recovery(size_t drive_group) {
     struct Candidate {
         size_t drive;
         uint64_t fault_serial;
@@ -88,7 +91,7 @@ Task<> FailureBudget::update_recovery(size_t group) {
         bool has_recovered = true;
     };
     std::vector<Candidate> candidates;
-    for (size_t drive = group * kGroupSize; drive < (group + 1) * kGroupSize; ++drive) {
+    for (size_t drive = drive_group * kDriveGroupSize; drive < (drive_group + 1) * kDriveGroupSize; ++drive) {
         if (!drives_[drive].is_failed || drives_[drive].fault_count > 0) continue;
         const uint64_t fault_serial = drives_[drive].fault_serial;
         if (const auto member = co_await observer_.query_member(drive))
@@ -98,13 +101,13 @@ Task<> FailureBudget::update_recovery(size_t group) {
 
     for (uint32_t index = 0; index <= context_.config.array.shard_count; ++index) {
         const ShardId shard = index == context_.config.array.shard_count ? kCatalogShard : index;
-        if (context_.get_group(shard) != group) continue;
+        if (context_.get_drive_group(shard) != drive_group) continue;
         const std::vector<QueryShard::Reply> replies = co_await observer_.query_shard(shard);
         for (Candidate& candidate : candidates) {
             DriveState& state = drives_[candidate.drive];
             candidate.has_recovered &=
                 state.fault_serial == candidate.fault_serial &&
-                has_recovered(state, candidate.drive % kGroupSize, candidate.member, shard, replies);
+                has_recovered(state, candidate.drive % kDriveGroupSize, candidate.member, shard, replies);
         }
     }
     for (const Candidate& candidate : candidates) {

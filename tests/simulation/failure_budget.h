@@ -12,7 +12,7 @@ enum class LogLoss {
 };
 
 // Tracks which nodes count as failed, and so what the array must still do. A drive counts as failed from the start of
-// a fault until every shard of its group has readmitted it and flushed the records that it may have missed.
+// a fault until every shard of its drive group has readmitted it and flushed the records that it may have missed.
 class FailureBudget {
 public:
     FailureBudget(RunContext& context, DriveObserver& observer);
@@ -31,7 +31,7 @@ public:
     }
 
     bool is_progress_required() const;
-    // True if some group has lost so many logs that it may stay offline.
+    // True if some drive group has lost so many logs that it may stay offline.
     bool is_data_loss_possible() const;
     std::vector<size_t> list_failed_drives() const;
 
@@ -45,9 +45,9 @@ private:
         std::map<ShardId, Sequence> admission_sequences;
     };
 
-    std::span<const DriveState> get_group(size_t group) const;
-    Task<> track_recovery(size_t group);
-    Task<> update_recovery(size_t group);
+    std::span<const DriveState> get_drive_group(size_t drive_group) const;
+    Task<> track_recovery(size_t drive_group);
+    Task<> update_recovery(size_t drive_group);
     static bool has_recovered(DriveState& drive, size_t slot, Member member, ShardId shard,
                               const std::vector<QueryShard::Reply>& replies);
 

@@ -128,12 +128,12 @@ void run_and_discard_a_clone_of_the_drives(Script& script) {
     expect_restore(scenario, /*is_flushed=*/true);
 }
 
-void start_a_clone_of_an_idle_array(Script& script) {
+void start_a_clone_after(Script& script, const std::function<void()>& run_original) {
     write_and_collect(script);
     const Config config = make_drill_config(script.context.config);
     SimulatedArray clone(script.context, config);
     copy_log_devices(script.scenario.array, clone);
-    script.wait_for(31s);
+    run_original();
     const std::map<std::string, Buffer>& objects = script.context.simulation.get_bucket().objects;
     const std::string root_key = objects.lower_bound(get_roots_prefix(script.scenario.array_id))->first;
     start_clone(script, clone);
@@ -143,6 +143,10 @@ void start_a_clone_of_an_idle_array(Script& script) {
     script.scenario.expect_recovery();
     clone.crash_all(CrashMode::kKill);
     expect_restore(script.scenario, /*is_flushed=*/true);
+}
+
+void start_a_clone_of_an_idle_array(Script& script) {
+    start_a_clone_after(script, [&] { script.wait_for(31s); });
 }
 
 void run_a_drill_beside_the_source(Script& script) {

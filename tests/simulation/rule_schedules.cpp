@@ -4,10 +4,12 @@
 #include "format/object_keys.h"
 #include "simulation/bucket_access_schedules.h"
 #include "simulation/bucket_schedules.h"
+#include "simulation/encryption_schedules.h"
 #include "simulation/eviction_schedules.h"
 #include "simulation/restore_checks.h"
 #include "simulation/restore_schedules.h"
 #include "simulation/slow_controller_schedules.h"
+#include "simulation/snapshot_schedules.h"
 #include "simulation/storage_checks.h"
 #include "simulation/topology_schedules.h"
 
@@ -41,7 +43,7 @@ void cut_power_during_a_write(Script& script) {
 
 void cut_power_after_failed_writes(Script& script) {
     RecordedConnection* connection = script.connect(0);
-    for (size_t drive = 0; drive < kGroupSize; ++drive) script.injector.fail_log_writes(drive);
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) script.injector.fail_log_writes(drive);
     script.start_write(connection);
     script.cut_power();
 }
@@ -143,10 +145,10 @@ void write_with_three_drives_down(Script& script) {
     script.write(connection);
 }
 
-void lose_every_log_of_the_second_group(Script& script) {
+void lose_every_log_of_the_second_drive_group(Script& script) {
     script.write(script.connect(0, 2));
     std::map<size_t, LogDamage> damage;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) damage[kGroupSize + slot] = kBlank;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) damage[kDriveGroupSize + slot] = kBlank;
     std::vector<Script::FaultId> faults = script.cut_power(damage);
     faults.resize(script.scenario.array.drives.size());
     for (const Script::FaultId fault : faults) script.injector.heal(fault);
@@ -228,7 +230,7 @@ void lose_two_holders_after_an_uncommitted_checkpoint(Script& script) {
     // This record shows that the first one committed, so that takeover does not repair it.
     script.write(script.connect(0), 1);
     const auto& objects = script.context.simulation.get_bucket().objects;
-    script.context.wait_until([&] { return std::ranges::count_if(objects, is_strip) == kGroupSize; },
+    script.context.wait_until([&] { return std::ranges::count_if(objects, is_strip) == kDriveGroupSize; },
                               Script::kStepTimeout);
     script.partition(0, {2, 3, 4, 5, 6}, kOutbound);
     script.wait_for(100ms);
@@ -339,7 +341,7 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(FlushBeforeReplacingMember), linearizability, {replace_two_holders_then_miss_the_others}),
         make_directed(RULE(StallBeyondFailureBudget), "stall beyond the budget", {write_with_three_drives_down}),
         make_directed(RULE(TakeoverNeverCreatesShard), linearizability,
-                      {.steps = lose_every_log_of_the_second_group, .shard_count = 4, .group_count = 2}),
+                      {.steps = lose_every_log_of_the_second_drive_group, .shard_count = 4, .drive_group_count = 2}),
         make_random(RULE(FenceQuorum), linearizability),
         make_directed(RULE(TakeoverOnFenceQuorumOfSlots), linearizability,
                       {complete_a_superseded_takeover_on_old_devices}),
@@ -428,6 +430,7 @@ std::vector<RuleSchedule> list_rule_schedules() {
                       {.steps = accept_the_loss_of_the_newest_segment, .flush_age = 100ms}),
         make_directed(RULE(SourceNeededUntilCopied), "restore",
                       {.steps = delete_the_source_once_it_is_not_needed, .flush_age = 100ms}),
+        {RULE(CopyDataKeyBeforeUse), "restore", make_uncopied_key_options(), kDirectedSeedCount},
         make_directed(RULE(CompareSettings), "refusal", {replace_a_drive_with_another_bucket}),
         make_directed(RULE(RefuseOtherArray), "refusal", {replace_a_drive_with_one_of_another_array}),
         make_directed(RULE(RefuseDuplicateNode), "refusal", {run_duplicates}),
@@ -448,6 +451,9 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(WaitForSilentDrives), "I/O error",
                       {.steps = read_from_an_emptied_bucket_with_three_drives_down, .flush_age = 100ms}),
         make_random(RULE(RelocationBelowNewerWrites), linearizability),
+        make_directed(RULE(HoldWritesAtBarrier), "consistent snapshots", make_delayed_barrier_schedule(3ms)),
+        make_directed(RULE(AbandonExpiredBarrier), "consistent snapshots", make_delayed_barrier_schedule(15ms)),
+        {RULE(FindNewerVersionInBase), "immutable snapshots", make_random_snapshot_options(), kRandomSeedCount},
     };
 }
 

@@ -4,6 +4,7 @@
 
 #include "admin/catalog_edits.h"
 #include "admin/holds.h"
+#include "controller/volume_deletion.h"
 
 namespace vdarray {
 
@@ -52,7 +53,8 @@ Task<VolumeWorkload*> VolumeAdmin::create_volume() {
     const uint64_t size = unused_size + context_.tunables.workload.active_size;
     const std::string name = fmt::format("volume{}", created_count_++);
     const CatalogSnapshot catalog = co_await update_catalog([name, size](Catalog& catalog) {
-        return catalog.find_volume(name) != nullptr ? Status() : create_volumes(catalog, {name}, size, /*group=*/"");
+        return catalog.find_volume(name) != nullptr ? Status()
+                                                    : create_volumes(catalog, {name}, size, /*volume_group=*/"");
     });
     const Volume& created = *catalog->find_volume(name);
     spdlog::info("created {} with id {} in shard {}", created.name, created.id, created.shard);
@@ -79,7 +81,8 @@ Task<> VolumeAdmin::delete_volume(VolumeWorkload& workload) {
     spdlog::info("deleting {}", workload.get_record().volume.name);
     workload.get_record().is_being_deleted = true;
     co_await update_catalog([id](Catalog& catalog) {
-        return catalog.find_volume(id) == nullptr ? Status() : vdarray::delete_volume(catalog, id);
+        purge_volume(catalog, id);
+        return Status();
     });
     while ((co_await read_catalog())->volumes.contains(id)) co_await sleep_for(kRetryDelay);
     workload.stop();

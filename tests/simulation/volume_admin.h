@@ -22,11 +22,11 @@ public:
     // These return once the hold is active, and once it is removed.
     Task<> create_hold(std::string name);
     Task<> release_hold(std::string name);
-
-private:
     Task<CatalogSnapshot> read_catalog();
     // `update` must be idempotent.
     Task<CatalogSnapshot> update_catalog(CatalogUpdate update);
+
+private:
     Task<CatalogSnapshot> call_any_controller(std::function<Task<Result<CatalogSnapshot>>(ControllerNode&)> function);
 
     RunContext& context_;

@@ -169,6 +169,9 @@ public:
             return Status();
         });
     }
+    Future<Status> erase_free_space() override {
+        return run_operation<Status>([](SimulatedDirectory& /*directory*/) { return Status(); });
+    }
     Future<Result<std::vector<StripEntry>>> list_strips() override {
         return run_operation<Result<std::vector<StripEntry>>>([](SimulatedDirectory& directory) {
             std::vector<StripEntry> entries;

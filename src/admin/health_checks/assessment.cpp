@@ -9,11 +9,12 @@ void HealthAssessment::add_problem(Health health, std::string description, std::
     report.problems.insert(position, {health, std::move(description), std::move(action)});
 }
 
-std::vector<const ShardStatus*> HealthAssessment::list_drive_group_shards(size_t group) const {
+std::vector<const ShardStatus*> HealthAssessment::list_drive_group_shards(size_t drive_group) const {
     std::vector<const ShardStatus*> shards;
-    if (group == get_shard_group(kCatalogShard, config.get_group_count())) shards = {&status.catalog_shard};
+    if (drive_group == get_shard_drive_group(kCatalogShard, config.get_drive_group_count()))
+        shards = {&status.catalog_shard};
     for (const ShardStatus& shard : status.shards) {
-        if (shard.log_drive_group == group) shards.push_back(&shard);
+        if (shard.log_drive_group == drive_group) shards.push_back(&shard);
     }
     return shards;
 }

@@ -7,7 +7,7 @@ namespace vdarray {
 
 // A problem with this action does not hold up the rolling restart that adds the capacity.
 constexpr const char* kCapacityAction =
-    "Discard or delete data, or enlarge the local disks and raise drive.data_capacity.";
+    "Discard data, delete volumes or snapshots, or enlarge the local disks and raise drive.data_capacity.";
 
 constexpr const char* kAdmissionAction = "Wait. Admission needs a flush, so check the object store if this lasts.";
 
@@ -19,7 +19,7 @@ struct HealthAssessment {
     // `action` must work in the state that `status` describes.
     void add_problem(Health health, std::string description, std::string action);
     // The shards whose logs are on the drive group, including the catalog shard.
-    std::vector<const ShardStatus*> list_drive_group_shards(size_t group) const;
+    std::vector<const ShardStatus*> list_drive_group_shards(size_t drive_group) const;
 };
 
 // The end of a description that names volumes, or nothing if `names` is empty.
@@ -38,11 +38,15 @@ void check_local_disks(HealthAssessment& assessment);
 
 void check_restore(HealthAssessment& assessment);
 
+void check_encryption(HealthAssessment& assessment);
+
 void check_capacity(HealthAssessment& assessment);
 
 void check_node_placement(HealthAssessment& assessment);
 
 void check_hosts(HealthAssessment& assessment);
+// Reports only what no earlier check has.
+void check_degraded_volumes(HealthAssessment& assessment);
 
 void check_shards(HealthAssessment& assessment);
 

@@ -29,38 +29,39 @@ void check_drive(HealthAssessment& assessment, size_t index, size_t member_count
 }
 
 std::string find_replacement_obstacle(const HealthAssessment& assessment, size_t index) {
-    const size_t group = index / kGroupSize;
+    const size_t drive_group = index / kDriveGroupSize;
     const std::string& name = assessment.config.drives[index].name;
     if (!assessment.report.drives[index].can_stop) {
         return fmt::format("without {}, drive group {} would exceed the failure budget of 2 drives, or is not serving",
-                           name, group);
+                           name, drive_group);
     }
     const auto lacks_objects = [](const DriveStatus& drive) {
         return drive.is_responding && drive.report.local_disk.absent_object_count > 0;
     };
-    if (std::ranges::none_of(std::span(assessment.status.drives).subspan(group * kGroupSize, kGroupSize),
-                             lacks_objects))
+    if (std::ranges::none_of(
+            std::span(assessment.status.drives).subspan(drive_group * kDriveGroupSize, kDriveGroupSize), lacks_objects))
         return "";
-    return fmt::format("the bucket lacks strips of drive group {}, so {} may hold their last copies", group, name);
+    return fmt::format("the bucket lacks strips of drive group {}, so {} may hold their last copies", drive_group,
+                       name);
 }
 
-void check_members(HealthAssessment& assessment, size_t group) {
-    std::bitset<kGroupSize> members;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        members[slot] = assessment.status.drives[group * kGroupSize + slot].is_responding;
+void check_members(HealthAssessment& assessment, size_t drive_group) {
+    std::bitset<kDriveGroupSize> members;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        members[slot] = assessment.status.drives[drive_group * kDriveGroupSize + slot].is_responding;
     }
-    bool is_group_owned = !assessment.status.shards.empty();
-    for (const ShardStatus* shard : assessment.list_drive_group_shards(group)) {
+    bool is_drive_group_owned = !assessment.status.shards.empty();
+    for (const ShardStatus* shard : assessment.list_drive_group_shards(drive_group)) {
         if (shard->owner) members &= shard->live_member_mask;
-        is_group_owned &= shard->owner.has_value();
+        is_drive_group_owned &= shard->owner.has_value();
     }
     const size_t spare_count = std::max(members.count(), kFenceQuorum) - kFenceQuorum;
     assessment.report.tolerable_drive_failures =
-        std::min(assessment.report.tolerable_drive_failures, is_group_owned ? spare_count : 0);
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        const size_t index = group * kGroupSize + slot;
+        std::min(assessment.report.tolerable_drive_failures, is_drive_group_owned ? spare_count : 0);
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        const size_t index = drive_group * kDriveGroupSize + slot;
         const size_t other_count = members.count() - members[slot];
-        assessment.report.drives[index] = {members[slot], is_group_owned && other_count >= kFenceQuorum};
+        assessment.report.drives[index] = {members[slot], is_drive_group_owned && other_count >= kFenceQuorum};
         assessment.report.drives[index].replacement_obstacle = find_replacement_obstacle(assessment, index);
         check_drive(assessment, index, members.count());
     }
@@ -69,8 +70,9 @@ void check_members(HealthAssessment& assessment, size_t group) {
 }  // namespace
 
 void check_membership(HealthAssessment& assessment) {
-    assessment.report.tolerable_drive_failures = kGroupSize - kFenceQuorum;
-    for (size_t group = 0; group < assessment.config.get_group_count(); ++group) check_members(assessment, group);
+    assessment.report.tolerable_drive_failures = kDriveGroupSize - kFenceQuorum;
+    for (size_t drive_group = 0; drive_group < assessment.config.get_drive_group_count(); ++drive_group)
+        check_members(assessment, drive_group);
 }
 
 }  // namespace vdarray

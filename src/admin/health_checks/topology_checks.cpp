@@ -41,7 +41,7 @@ void check_log_moves(HealthAssessment& assessment) {
 
 size_t count_logs_to_move(const Config& config, const ArrayStatus& status) {
     return std::ranges::count_if(status.shards, [&](const ShardStatus& shard) {
-        return shard.log_drive_group != choose_log_drive_group(shard.shard, config.get_group_count());
+        return shard.log_drive_group != choose_log_drive_group(shard.shard, config.get_drive_group_count());
     });
 }
 

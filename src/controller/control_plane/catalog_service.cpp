@@ -1,14 +1,16 @@
 #include "controller/control_plane/catalog_service.h"
 
 #include "common/mutation.h"
+#include "controller/catalog_size.h"
 
 namespace vdarray {
 namespace {
 
-constexpr size_t kMaxCatalogSize = kMaxCatalogRootSize - 4 * kKiB;
 constexpr int kMaxConflictCount = 64;
 constexpr size_t kMaxBatchSize = 4096;  // Heartbeats share this thread.
 constexpr Duration kVersionAdvanceInterval = 30s;
+// Lets the other shards find that their logs are old, in which case the current devices must remain acceptable.
+constexpr Duration kVersionAdvanceDelayAfterRestart = 4s;
 
 Status make_role_error() { return make_error(StatusCode::kUnavailable, "the catalog is changing owner; try again"); }
 
@@ -56,7 +58,9 @@ void CatalogService::stop() {
 void CatalogService::publish_catalog(Catalog catalog) {
     changed_.notify_all();
     if (snapshot_ && catalog.version <= snapshot_->version) return;
-    snapshot_ = std::make_shared<const Catalog>(std::move(catalog));
+    catalog.version_tree = make_version_tree(catalog);
+    std::erase_if(replaced_snapshots_, [](const CatalogSnapshot& replaced) { return replaced.use_count() <= 1; });
+    replaced_snapshots_.push_back(std::exchange(snapshot_, std::make_shared<const Catalog>(std::move(catalog))));
     on_catalog_(*snapshot_);
     workers_.post_to_all([snapshot = snapshot_](Worker& worker) { worker.set_catalog(snapshot); });
 }
@@ -193,10 +197,7 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
         co_return make_error(StatusCode::kUnavailable, "{}", stall);
     }
     Bytes state = encode_catalog(request.catalog);
-    if (state.size() > kMaxCatalogSize) {
-        co_return make_error(StatusCode::kResourceExhausted, "the catalog would take {} bytes, and the limit is {}",
-                             state.size(), kMaxCatalogSize);
-    }
+    CO_RETURN_IF_ERROR(check_catalog_size(request.catalog, state.size(), *snapshot_));
     commits_.spawn(commit_catalog(std::move(request.catalog), std::move(state)));
     while (request.view == view_ && snapshot_->version < version) co_await changed_.wait();
     if (request.view != view_) co_return make_role_error();
@@ -205,8 +206,12 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
 
 // Outdates every copy of the log devices even if the array is idle, so that log/stale_log_check.h refuses a clone.
 Task<> CatalogService::advance_version_periodically() {
-    while (true) {
-        co_await sleep_for(kVersionAdvanceInterval);
+    // A copy that was made while the array was stopped is current however old it is.
+    const bool has_restarted = log_->get_root().unconfirmed_restart.has_value();
+    co_await log_->wait_until_restart_confirmed();
+    for (Duration delay = has_restarted ? kVersionAdvanceDelayAfterRestart : kVersionAdvanceInterval;;
+         delay = kVersionAdvanceInterval) {
+        co_await sleep_for(delay);
         ReplaceCatalog request{view_, *snapshot_};
         ++request.catalog.version;
         (co_await replace_as_leader(std::move(request))).IgnoreError();

@@ -35,6 +35,8 @@ public:
     bool has_role() const { return view_ != Epoch{}; }
     // Null unless this controller leads.
     const ShardLog* get_log() const { return log_.get(); }
+    // Returns once the bucket has the current catalog or a later one. The caller must end with the leadership.
+    Task<> wait_until_copied() { return log_->get_backup().wait_until_copied(); }
 
 private:
     struct PendingUpdate {
@@ -70,6 +72,8 @@ private:
     AppendBatcher batcher_;
     Epoch view_;  // Zero without a role.
     CatalogSnapshot snapshot_;
+    // Kept until the workers have released them, because freeing a large catalog would delay a worker for milliseconds.
+    std::vector<CatalogSnapshot> replaced_snapshots_;
     std::deque<Promise<Result<CatalogSnapshot>>> pending_reads_;
     std::deque<PendingUpdate> pending_updates_;
     Condition changed_;

@@ -4,15 +4,18 @@
 
 #include "common/failure_timer.h"
 #include "common/mutation.h"
+#include "controller/control_plane/deletion_service.h"
 #include "controller/control_plane/election.h"
+#include "controller/control_plane/encryption_service.h"
 #include "controller/control_plane/hold_service.h"
+#include "controller/control_plane/snapshot_service.h"
 #include "controller/control_plane/source_monitor.h"
 #include "controller/control_plane/topology_discovery.h"
 
 namespace vdarray {
 
 Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, AccessMonitor& bucket_access,
-                         BucketGuard& bucket_guard, ObjectStore& unprotected_store,
+                         BucketGuard& bucket_guard, ObjectStore& unprotected_store, KeyManager& keys,
                          std::function<void(Status)> on_fatal_error)
     : bucket_guard_(bucket_guard),
       runtime_(runtime),
@@ -20,6 +23,7 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       index_(context.controller.index),
       on_fatal_error_(std::move(on_fatal_error)),
       bucket_access_(bucket_access),
+      keys_(keys),
       fitness_(config_.array),
       workers_(context),
       placement_(runtime.executor, context, workers_),
@@ -27,14 +31,15 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       peer_(runtime, config_, *this),
       catalog_store_(runtime, peer_),
       catalog_takeover_(config_, context.controller, kCatalogShard),
-      catalog_(runtime.replace_object_store(catalog_store_), config_, drives_.get_catalog_group(), catalog_takeover_,
-               peer_, workers_, std::bind_front(&Coordinator::apply_catalog, this)),
+      catalog_(runtime.replace_object_store(catalog_store_), config_, drives_.get_catalog_drive_group(),
+               catalog_takeover_, peer_, workers_, std::bind_front(&Coordinator::apply_catalog, this)),
       registry_(runtime, config_, drives_, catalog_),
       log_mover_(config_, context.controller, drives_, catalog_),
       collector_(runtime, config_, peer_, workers_, drives_),
       speed_({runtime.executor, context, workers_, drives_, collector_}),
       bucket_verifier_(runtime.replace_object_store(unprotected_store), config_, index_, bucket_guard, drives_,
                        catalog_),
+      traffic_({runtime, context, peer_, collector_, catalog_.get_snapshot(), view_}),
       role_tasks_(runtime.executor),
       peer_requests_(runtime.executor),
       tasks_(runtime.executor) {
@@ -83,12 +88,12 @@ Task<> Coordinator::run_election_round(Instant start_time) {
     const Duration elapsed = runtime_.executor.get_time() - start_time;
     const bool has_waited = elapsed > 2 * config_.array.failure_timeout;
     if (!survey.has_catalog_quorum || survey.catalog_epoch == Epoch{}) {
-        const DriveGroup& group = drives_.get_catalog_group();
-        const SlotMask silent_slots = kAllSlots & ~group.get_responding_slots();
+        const DriveGroup& drive_group = drives_.get_catalog_drive_group();
+        const SlotMask silent_slots = kAllSlots & ~drive_group.get_responding_slots();
         if (silent_slots != 0) {
             catalog_outage_ = {OutageCause::kSilentDrives, silent_slots};
             catalog_problem_ =
-                fmt::format("{}; waiting for {}", kTakeoverCondition, group.get_drive_names(silent_slots));
+                fmt::format("{}; waiting for {}", kTakeoverCondition, drive_group.get_drive_names(silent_slots));
         } else if (survey.is_complete) {
             catalog_outage_ = {OutageCause::kNoArray};
             catalog_problem_ = "the log devices hold no catalog";
@@ -114,9 +119,9 @@ Task<> Coordinator::run_election_round(Instant start_time) {
 // not reach the new array.
 Status Coordinator::check_array_id() const {
     size_t foreign_count = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         foreign_count += drives_.find_process(slot) == nullptr &&
-                         absl::IsPermissionDenied(drives_.get_catalog_group().get_last_error(slot));
+                         absl::IsPermissionDenied(drives_.get_catalog_drive_group().get_last_error(slot));
     }
     if (!catalog_.get_snapshot() || foreign_count < kFenceQuorum) return {};
     return make_error(StatusCode::kFailedPrecondition,
@@ -125,10 +130,14 @@ Status Coordinator::check_array_id() const {
 }
 
 Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
+    if (!catalog_.get_snapshot()) {
+        const Status status = co_await keys_.check_stored_catalog(drives_.get_catalog_drive_group(), survey.array_id);
+        if (!status.ok()) co_return on_fatal_error_(status);
+    }
     change_state([](PeerState& state) { state.role = ControllerRole::kCandidate; });
     catalog_takeover_.record_promise({.epoch = survey.catalog_epoch});
     Result<RecoveredShard> shard =
-        co_await catalog_takeover_.try_to_acquire(drives_.get_catalog_group(), survey.array_id, std::nullopt);
+        co_await catalog_takeover_.try_to_acquire(drives_.get_catalog_drive_group(), survey.array_id, std::nullopt);
     Result<Catalog> catalog = shard.ok() ? co_await load_catalog(shard->root) : shard.status();
     if (!catalog.ok()) {
         if (!absl::IsAborted(catalog.status())) {
@@ -148,8 +157,8 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     spdlog::info("leading view {}", view_.get_counter());
     catalog_problem_.clear();
     pending_change_ = RoleChange::kNone;
-    leadership_.emplace(Leadership::Options{runtime_.executor, config_, index_, view_, catalog_, peer_, workers_,
-                                            placement_, log_mover_});
+    leadership_.emplace(
+        Leadership::Options{runtime_.executor, config_, index_, view_, catalog_, peer_, placement_, log_mover_});
     change_state([this](PeerState& state) {
         state.role = ControllerRole::kLeader;
         state.view = view_;
@@ -157,7 +166,11 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     role_tasks_.spawn(forward_result(catalog_.get_log()->wait_until_lost(), [this](Unit) { end_role(); }));
     role_tasks_.spawn(open_ports());
     role_tasks_.spawn(admit_follower());
+    role_tasks_.spawn(run_snapshot_barriers(catalog_, workers_, collector_));
+    role_tasks_.spawn(run_snapshot_schedules(catalog_, collector_));
+    role_tasks_.spawn(run_deletion_service(catalog_, collector_, drives_));
     role_tasks_.spawn(run_hold_service(runtime_, catalog_, [this] { return get_status(); }));
+    role_tasks_.spawn(run_encryption_service(keys_, catalog_, [this] { return get_status(); }));
     role_tasks_.spawn(release_source_when_copied(catalog_, [this] { return get_status(); }));
 }
 
@@ -166,16 +179,19 @@ Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
     if (!catalog.ok()) {
         on_fatal_error_(catalog.status());
     } else if (catalog->topology.drives.empty()) {
-        auto topology = co_await discover_topology(config_, drives_.get_catalog_group(), root, catalog->shard_count);
+        auto topology =
+            co_await discover_topology(config_, drives_.get_catalog_drive_group(), root, catalog->shard_count);
         CO_RETURN_IF_ERROR(topology.status());
         catalog->topology = *std::move(topology);
     } else if (!is_rule_enabled(Rule::kUseStoredTopology)) {
-        catalog->topology = make_initial_topology(config_, catalog->shard_count, config_.get_group_count());
+        catalog->topology = make_initial_topology(config_, catalog->shard_count, config_.get_drive_group_count());
     }
     co_return catalog;
 }
 
 void Coordinator::apply_catalog(const Catalog& catalog) {
+    if (const Status status = keys_.load_data_keys(catalog); !status.ok()) on_fatal_error_(status);
+    drives_.set_erasure_required(catalog.encryption.plaintext_stage == PlaintextStage::kInFreeSpace);
     registry_.apply_catalog(catalog);
     change_state([&](PeerState& state) {
         state.array_id = catalog.array_id;
@@ -317,7 +333,7 @@ Task<> Coordinator::run_health_checks() {
         if (has_peer_yielded && session_state_ == SessionState::kFollowerAdmitted) end_role();
         if (state_.fitness == Fitness::kSlow && view_ != Epoch{}) on_view_superseded(view_);
 
-        const bool is_isolated = drives_.get_responding_count() == 0 && !peer_state_;
+        const bool is_isolated = !drives_.is_any_drive_responding() && !peer_state_;
         const bool should_stand_by = view_ != Epoch{} && (is_isolated || should_yield_to_peer());
         standby_timer.count_interval();
         if (!should_stand_by) standby_timer.restart();
@@ -378,7 +394,7 @@ bool Coordinator::is_stalled_by_partition() const {
     const bool is_catalog_stalled = log != nullptr ? !log->describe_stall().empty() : !catalog_problem_.empty();
     if (!is_catalog_stalled && !collector_.has_stalled_shard()) return false;
     const std::optional<ControllerPresence> peer = drives_.get_last_survey().peer;
-    return peer && is_eligible(peer->fitness) && peer->responding_drive_count > drives_.get_responding_count();
+    return peer && is_eligible(peer->fitness) && drives_.reaches_fewer_drives_than(*peer);
 }
 
 // Without a connection between the controllers only one of them can serve, so a hand-over needs an election.

@@ -32,6 +32,12 @@ void Coordinator::on_peer_message(Channel& channel, const Message& message) {
             return serve_request<ReleaseShard>(channel, message);
         case MessageType::kRelayObjectRequest:
             return serve_request<RelayObjectRequest>(channel, message);
+        case MessageType::kGetPendingEvents:
+            return serve_request<GetPendingEvents>(channel, message);
+        case MessageType::kGetVolumeReport:
+            return serve_request<GetVolumeReport>(channel, message);
+        case MessageType::kGetTrafficHistory:
+            return serve_request<GetTrafficHistory>(channel, message);
         case MessageType::kForceTakeover:
             return force_local_takeovers();
         default:
@@ -104,7 +110,9 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
                        : report.shards.empty() ? ControllerState::kDrained
                                                : ControllerState::kDraining;
     controller.bucket_identity = bucket_guard_.get_identity();
+    controller.key_file = keys_.get_file_status();
     controller.is_leader = state_.is_leader();
+    controller.traffic = traffic_.get_status();
     controller.fitness = state_.fitness;
     controller.late_percentage = speed_.get_lateness().late_percentage;
     controller.failback_delay = fitness_.get_failback_delay();
@@ -133,10 +141,17 @@ Task<> Coordinator::run_fill_measurement() {
     }
 }
 
+Task<CatalogSnapshot> Coordinator::wait_for_newer_catalog(uint64_t version) {
+    if (catalog_.get_snapshot()->version <= version) {
+        co_await catalog_.get_changed().wait_for(config_.array.heartbeat_interval);
+    }
+    co_return catalog_.get_snapshot();
+}
+
 Task<uint64_t> Coordinator::start_verification(bool is_quick) {
     const VerifyStrips request{runtime_.random.generate_id(), is_quick};
-    for (size_t drive = 0; drive < drives_.get_drive_group_count() * kGroupSize; ++drive) {
-        Channel* channel = drives_.get_group(drive / kGroupSize).get_channel(drive % kGroupSize);
+    for (size_t drive = 0; drive < drives_.get_drive_group_count() * kDriveGroupSize; ++drive) {
+        Channel* channel = drives_.get_drive_group(drive / kDriveGroupSize).get_channel(drive % kDriveGroupSize);
         if (channel != nullptr) channel->send(request);
     }
     const auto is_starting = [&](const DriveStatus& drive) {
@@ -147,6 +162,10 @@ Task<uint64_t> Coordinator::start_verification(bool is_quick) {
         co_await sleep_for(config_.array.heartbeat_interval);
     }
     co_return request.id;
+}
+
+Task<Status> Coordinator::rotate_key(bool is_forced) {
+    co_return co_await keys_.adopt_newest_key(catalog_, co_await get_status(), is_forced);
 }
 
 Task<ArrayStatus> Coordinator::get_status() {

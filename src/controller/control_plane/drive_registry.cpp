@@ -134,10 +134,11 @@ Task<Status> DriveRegistry::probe_new_drives(Config config, size_t first_drive_g
     const auto directory = std::make_shared<NodeDirectory>(config, identity.role, identity.index, identity.process_id);
     directory->set_array_id(identity.array_id);
     directory->set_last_view(identity.last_view);
+    directory->set_secrets(directory_.get_secrets());
     Runtime runtime = runtime_;
     runtime.directory = directory.get();
     const Instant deadline = runtime.executor.get_time() + 3 * config.array.failure_timeout;
-    for (size_t index = first_drive_group * kGroupSize; index < config.drives.size(); ++index) {
+    for (size_t index = first_drive_group * kDriveGroupSize; index < config.drives.size(); ++index) {
         for (const TrafficClass traffic_class : {TrafficClass::kLowLatency, TrafficClass::kBulk}) {
             const ChannelOptions options = make_drive_channel_options(runtime, config, index, traffic_class);
             while (true) {
@@ -156,10 +157,11 @@ Task<Status> DriveRegistry::probe_new_drives(Config config, size_t first_drive_g
 }
 
 Status check_expansion(const Topology& topology, const std::vector<DriveNodeConfig>& drives) {
-    if (drives.size() < topology.drives.size() || drives.size() % kGroupSize != 0 || drives.size() > kMaxDriveCount) {
+    if (drives.size() < topology.drives.size() || drives.size() % kDriveGroupSize != 0 ||
+        drives.size() > kMaxDriveCount) {
         return make_error(StatusCode::kInvalidArgument,
                           "{} drives are listed; list the array's {}, then whole drive groups of {}, up to {} drives",
-                          drives.size(), topology.drives.size(), kGroupSize, kMaxDriveCount);
+                          drives.size(), topology.drives.size(), kDriveGroupSize, kMaxDriveCount);
     }
     std::set<std::string> names;
     for (size_t index = 0; index < drives.size(); ++index) {

@@ -1,63 +1,73 @@
 #include "controller/control_plane/drive_watcher.h"
 
+#include <numeric>
+
 #include "rpc/handshake.h"
 
 namespace vdarray {
 
 DriveWatcher::DriveWatcher(const Runtime& runtime, const Config& config, ControllerIndex controller)
     : runtime_(runtime), config_(config), controller_(controller) {
-    set_drive_group_count(config.get_group_count());
+    set_drive_group_count(config.get_drive_group_count());
 }
 
 void DriveWatcher::set_drive_group_count(size_t count) {
-    while (groups_.size() < count) {
-        groups_.push_back(
-            std::make_unique<DriveGroup>(runtime_, config_, groups_.size(), [this] { return make_heartbeat(); }));
+    while (drive_groups_.size() < count) {
+        drive_groups_.push_back(
+            std::make_unique<DriveGroup>(runtime_, config_, drive_groups_.size(), [this] { return make_heartbeat(); }));
     }
-    groups_.resize(count);
+    drive_groups_.resize(count);
 }
 
 const NodeIdentity* DriveWatcher::find_process(size_t drive) const {
-    if (drive / kGroupSize >= groups_.size()) return nullptr;
-    const Channel* channel = get_group(drive / kGroupSize).get_channel(drive % kGroupSize);
+    if (drive / kDriveGroupSize >= drive_groups_.size()) return nullptr;
+    const Channel* channel = get_drive_group(drive / kDriveGroupSize).get_channel(drive % kDriveGroupSize);
     return channel == nullptr ? nullptr : &channel->get_peer();
 }
 
 void DriveWatcher::record_refusal_to_start(size_t drive, std::string cause) {
-    refusals_to_start_[drive] = {std::move(cause),
-                                 get_group(drive / kGroupSize).get_connection_number(drive % kGroupSize)};
+    refusals_to_start_[drive] = {
+        std::move(cause), get_drive_group(drive / kDriveGroupSize).get_connection_number(drive % kDriveGroupSize)};
 }
 
 void DriveWatcher::set_presence(ControllerPresence presence) {
     presence_ = presence;
-    get_catalog_group().send_heartbeats();
+    get_catalog_drive_group().send_heartbeats();
 }
 
-size_t DriveWatcher::get_min_responding_count() const {
-    size_t count = kGroupSize;
-    for (const auto& group : groups_) count = std::min(count, count_slots(group->get_responding_slots()));
-    return count;
+std::vector<uint32_t> DriveWatcher::count_responding_drives() const {
+    std::vector<uint32_t> counts;
+    counts.reserve(drive_groups_.size());
+    for (const auto& drive_group : drive_groups_) counts.push_back(count_slots(drive_group->get_responding_slots()));
+    return counts;
 }
 
-uint32_t DriveWatcher::get_responding_count() const {
-    uint32_t count = 0;
-    for (const auto& group : groups_) count += count_slots(group->get_responding_slots());
-    return count;
+size_t DriveWatcher::get_min_responding_count() const { return std::ranges::min(count_responding_drives()); }
+
+bool DriveWatcher::is_any_drive_responding() const { return std::ranges::max(count_responding_drives()) > 0; }
+
+// A controller without a catalog also watches the drive groups that its configuration lists for a later expansion.
+bool DriveWatcher::reaches_fewer_drives_than(const ControllerPresence& peer) const {
+    const size_t common_count = std::min(drive_groups_.size(), peer.responding_drive_counts.size());
+    const auto sum_counts = [common_count](const std::vector<uint32_t>& counts) {
+        return std::reduce(counts.begin(), counts.begin() + common_count);
+    };
+    return sum_counts(count_responding_drives()) < sum_counts(peer.responding_drive_counts);
 }
 
 DriveHeartbeat DriveWatcher::make_heartbeat() const {
-    DriveHeartbeat heartbeat{controller_, presence_};
-    heartbeat.presence->responding_drive_count = get_responding_count();
+    DriveHeartbeat heartbeat{controller_, presence_, is_erasure_required_};
+    heartbeat.presence->responding_drive_counts = count_responding_drives();
     heartbeat.presence->last_view = runtime_.directory->get_identity().last_view;
     heartbeat.presence->node = config_.controllers[controller_];
     return heartbeat;
 }
 
 DriveSurvey DriveWatcher::get_last_survey() const {
-    const DriveGroup& group = get_catalog_group();
+    const DriveGroup& drive_group = get_catalog_drive_group();
     Reports reports;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        if (has_slot(group.get_responding_slots(), slot)) reports[slot] = group.get_report(slot);
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        if (has_slot(drive_group.get_responding_slots(), slot)) reports[slot] = drive_group.get_report(slot);
     }
     return make_survey(reports);
 }
@@ -68,9 +78,9 @@ Task<DriveSurvey> DriveWatcher::take_survey() {
     const Promise<> quorum;
     const Promise<> completion;
     TaskScope requests(co_await GetExecutor{});
-    size_t open_count = kGroupSize;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        requests.spawn(forward_result(get_catalog_group().call(slot, make_heartbeat()), [&, slot](auto response) {
+    size_t open_count = kDriveGroupSize;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        requests.spawn(forward_result(get_catalog_drive_group().call(slot, make_heartbeat()), [&, slot](auto response) {
             if (response.ok()) reports[slot] = std::move(response->body);
             reply_count += response.ok();
             if (--open_count == 0) completion.set_value();
@@ -105,24 +115,24 @@ DriveSurvey DriveWatcher::make_survey(const Reports& reports) const {
         peer_age = peer->age;
         survey.peer = peer->presence;
     }
-    survey.is_complete = reply_count == kGroupSize;
+    survey.is_complete = reply_count == kDriveGroupSize;
     survey.has_catalog_quorum = reply_count >= kFenceQuorum;
     return survey;
 }
 
 std::vector<DriveStatus> DriveWatcher::get_statuses() const {
     std::vector<DriveStatus> statuses;
-    for (const auto& group : groups_) {
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
-            const bool is_responding = has_slot(group->get_responding_slots(), slot);
+    for (const auto& drive_group : drive_groups_) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+            const bool is_responding = has_slot(drive_group->get_responding_slots(), slot);
             statuses.push_back({is_responding,
-                                std::string(is_responding ? "" : get_message(group->get_last_error(slot))),
-                                group->get_report(slot)});
+                                std::string(is_responding ? "" : get_message(drive_group->get_last_error(slot))),
+                                drive_group->get_report(slot)});
             DriveStatus& status = statuses.back();
-            status.is_refused = !is_responding && is_handshake_refusal(group->get_last_error(slot));
+            status.is_refused = !is_responding && is_handshake_refusal(drive_group->get_last_error(slot));
             const auto refusal = refusals_to_start_.find(statuses.size() - 1);
             if (!is_responding && !status.is_refused && refusal != refusals_to_start_.end() &&
-                refusal->second.connection_number == group->get_connection_number(slot)) {
+                refusal->second.connection_number == drive_group->get_connection_number(slot)) {
                 status.is_refused = true;
                 status.problem = refusal->second.cause;
             }

@@ -10,7 +10,7 @@ namespace vdarray {
 // What the drives know at one moment.
 struct DriveSurvey {
     bool is_complete = false;                // Every drive of the catalog's drive group answered.
-    bool has_catalog_quorum = false;         // A fence quorum of the catalog's group answered.
+    bool has_catalog_quorum = false;         // A fence quorum of the catalog's drive group answered.
     ArrayId array_id = 0;                    // The one that most drives report.
     bool has_array_quorum = false;           // A write quorum reports it.
     Epoch catalog_epoch;                     // The highest promised.
@@ -21,23 +21,25 @@ class DriveWatcher {
 public:
     DriveWatcher(const Runtime& runtime, const Config& config, ControllerIndex controller);
 
-    size_t get_drive_group_count() const { return groups_.size(); }
-    DriveGroup& get_group(size_t index) const { return *groups_[index]; }
-    DriveGroup& get_catalog_group() const { return get_group(kCatalogDriveGroup); }
+    size_t get_drive_group_count() const { return drive_groups_.size(); }
+    DriveGroup& get_drive_group(size_t index) const { return *drive_groups_[index]; }
+    DriveGroup& get_catalog_drive_group() const { return get_drive_group(kCatalogDriveGroup); }
     // Until this is called, the drive groups are those of the configuration file.
     void set_drive_group_count(size_t count);
     // Null unless the drive responds.
     const NodeIdentity* find_process(size_t drive) const;
     // `cause` is the drive's problem until it responds.
     void record_refusal_to_start(size_t drive, std::string cause);
-    // ControllerPresence::responding_drive_count is filled in when a heartbeat is sent.
+    // ControllerPresence::responding_drive_counts is filled in when a heartbeat is sent.
     void set_presence(ControllerPresence presence);
+    void set_erasure_required(bool is_required) { is_erasure_required_ = is_required; }
     // Replaces that member of the presence, from the next heartbeat on.
     void set_lateness(Lateness lateness) { presence_.lateness = lateness; }
 
-    // The number of responding drives in the group that has the fewest.
+    // The number of responding drives in the drive group that has the fewest.
     size_t get_min_responding_count() const;
-    uint32_t get_responding_count() const;
+    bool is_any_drive_responding() const;
+    bool reaches_fewer_drives_than(const ControllerPresence& peer) const;
     // From the last heartbeats, which are old if this thread was paused.
     DriveSurvey get_last_survey() const;
     // From replies to requests sent after the call. Waits only briefly for drives beyond a fence quorum.
@@ -45,8 +47,9 @@ public:
     std::vector<DriveStatus> get_statuses() const;
 
 private:
-    using Reports = std::array<std::optional<DriveHeartbeat::Reply>, kGroupSize>;
+    using Reports = std::array<std::optional<DriveHeartbeat::Reply>, kDriveGroupSize>;
 
+    std::vector<uint32_t> count_responding_drives() const;
     DriveHeartbeat make_heartbeat() const;
     DriveSurvey make_survey(const Reports& reports) const;
 
@@ -60,7 +63,8 @@ private:
     const Config& config_;
     ControllerIndex controller_;
     ControllerPresence presence_;
-    std::vector<std::unique_ptr<DriveGroup>> groups_;
+    bool is_erasure_required_ = false;  // See DriveHeartbeat::must_erase_free_space.
+    std::vector<std::unique_ptr<DriveGroup>> drive_groups_;
 };
 
 }  // namespace vdarray

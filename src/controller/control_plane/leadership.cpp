@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/mutation.h"
+#include "log/stale_log_check.h"
 
 namespace vdarray {
 
@@ -10,7 +11,6 @@ namespace {
 
 // A shard moves to the other controller only if this much of its load follows. The rest would be forwarded.
 constexpr double kMinMultipathShare = 0.9;
-constexpr size_t kMaxRecentDeletionCount = 1024;
 // Each attempt stalls the shard.
 constexpr Duration kLogMoveRetryDelay = 5s;
 
@@ -19,16 +19,10 @@ uint64_t get_min_controller_load(const Config::Controller& settings) {
     return settings.reserve_failover_workers ? 0 : uint64_t{settings.balance_threshold} * settings.worker_count;
 }
 
-// An idle shard of a clone passes its own comparison with the bucket, and would then copy its root. The timeout counts
-// from the restart, so that later failovers during a bucket outage do not wait again.
-Task<> wait_for_catalog_comparison(const CatalogService& catalog) {
-    constexpr uint64_t kTimeoutMs = 1000;
-    const Executor& executor = co_await GetExecutor{};
-    while (catalog.get_log() != nullptr) {
-        const auto& restart = catalog.get_log()->get_root().unconfirmed_restart;
-        if (!restart || executor.get_unix_time_ms() - restart->unix_time_ms >= kTimeoutMs) break;
-        co_await sleep_for(10ms);
-    }
+// An idle shard of a clone passes its own comparison with the bucket, and would then copy its root.
+Task<> wait_for_catalog_comparison(const ShardLog& log) {
+    const Duration timeout = get_remaining_restart_timeout(co_await GetExecutor{}, log.get_root(), 1s);
+    if (timeout > 0s) co_await await_with_timeout(log.wait_until_restart_confirmed(), timeout);
 }
 
 }  // namespace
@@ -38,7 +32,6 @@ Leadership::Leadership(const Options& options)
       view_(options.view),
       catalog_(options.catalog),
       peer_(options.peer),
-      workers_(options.workers),
       local_shards_(options.local_shards),
       log_mover_(options.log_mover),
       balancer_(kControllerCount, get_min_controller_load(options.config.controller)),
@@ -48,7 +41,6 @@ Leadership::Leadership(const Options& options)
         placements_[shard] = {controller_, static_cast<ControllerIndex>(shard % kControllerCount)};
         tasks_.spawn(run_placement(shard));
     }
-    tasks_.spawn(run_deletions());
     tasks_.spawn(run_log_moves(options.config.array.heartbeat_interval));
     tasks_.spawn(log_mover_.run_retirements());
 }
@@ -108,7 +100,7 @@ void Leadership::balance_controllers(const std::vector<ShardStatus>& statuses) {
 
 // A request to the follower fails only when the session ends, and the next view starts from scratch.
 Task<> Leadership::run_placement(ShardId shard) {
-    co_await wait_for_catalog_comparison(catalog_);
+    co_await wait_for_catalog_comparison(*catalog_.get_log());
     Placement& placement = placements_[shard];
     while (true) {
         if (placement.owner == controller_) {
@@ -171,47 +163,6 @@ Task<> Leadership::move_log(ShardId shard) {
         placements_[shard].next_log_move_time = tasks_.get_executor().get_time() + kLogMoveRetryDelay;
     }
     moving_log_.reset();
-}
-
-Task<> Leadership::run_deletions() {
-    while (true) {
-        const CatalogSnapshot catalog = catalog_.get_snapshot();
-        if (catalog->must_repeat_deletions ||
-            std::ranges::any_of(catalog->volumes, [](const auto& entry) { return entry.second.is_deleting; })) {
-            co_await delete_volumes(catalog);
-        } else {
-            co_await catalog_.get_changed().wait();
-        }
-    }
-}
-
-Task<> Leadership::delete_volumes(CatalogSnapshot catalog) {
-    // Every owner must refuse writes to a volume before it is dropped, or they would occupy space for ever.
-    while (follower_ && follower_->catalog_version < catalog->version) co_await states_changed_.wait();
-    std::vector<DeletedVolume> deletions;
-    std::vector<Task<IoResult>> drops;
-    for (const auto& [id, volume] : catalog->volumes) {
-        if (volume.is_deleting) deletions.push_back({id, volume.shard});
-    }
-    const auto drop_volumes = [&](const std::vector<DeletedVolume>& volumes) {
-        for (const auto& [id, shard] : volumes) {
-            drops.push_back(workers_.submit({.operation = IoOperation::kDropVolume, .shard = shard, .volume = id}));
-        }
-    };
-    drop_volumes(deletions);
-    if (catalog->must_repeat_deletions) drop_volumes(catalog->recent_deletions);
-    co_await await_all(std::move(drops));
-    const CatalogUpdate remove_entries = [deletions](Catalog& updated) {
-        std::vector<DeletedVolume>& recent = updated.recent_deletions;
-        for (const DeletedVolume& volume : deletions) {
-            if (updated.volumes.erase(volume.id) > 0) recent.push_back(volume);
-            for (auto& [name, host] : updated.hosts) std::erase(host.granted_volumes, volume.id);
-        }
-        recent.erase(recent.begin(), recent.end() - std::min(recent.size(), kMaxRecentDeletionCount));
-        updated.must_repeat_deletions = false;
-        return Status();
-    };
-    while (!(co_await catalog_.update(remove_entries)).ok()) co_await sleep_for(100ms);
 }
 
 }  // namespace vdarray

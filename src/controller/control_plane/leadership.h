@@ -1,5 +1,5 @@
-// What the leader does during one view: it decides which controller owns each shard, moves logs after an
-// expansion, and completes volume deletions.
+// What the leader does during one view: it decides which controller owns each shard, and moves logs after an
+// expansion.
 #pragma once
 
 #include "controller/control_plane/log_mover.h"
@@ -17,7 +17,6 @@ public:
         Epoch view;
         CatalogService& catalog;
         PeerLink& peer;
-        const WorkerPool& workers;
         ShardPlacement& local_shards;
         LogMover& log_mover;
     };
@@ -50,14 +49,11 @@ private:
     Task<> run_placement(ShardId shard);
     Task<> run_log_moves(Duration interval);
     Task<> move_log(ShardId shard);
-    Task<> run_deletions();
-    Task<> delete_volumes(CatalogSnapshot catalog);
 
     ControllerIndex controller_;
     Epoch view_;
     CatalogService& catalog_;
     PeerLink& peer_;
-    const WorkerPool& workers_;
     ShardPlacement& local_shards_;
     LogMover& log_mover_;
     std::optional<ShardId> moving_log_;

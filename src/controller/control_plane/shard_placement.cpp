@@ -11,7 +11,7 @@ ShardPlacement::ShardPlacement(Executor& executor, const WorkerContext& context,
       moves_(executor) {
     for (size_t shard = 0; shard < shards_.size(); ++shard) {
         shards_[shard] = {.home = context.get_initial_home(shard),
-                          .drive_group_count = context.config.get_group_count()};
+                          .drive_group_count = context.config.get_drive_group_count()};
     }
 }
 
@@ -71,7 +71,8 @@ bool ShardPlacement::follow_moved_log(ShardId shard, const Topology& topology) {
     return true;
 }
 
-// A worker sends a batch to each group in which it has a shard, so a second group would double its messages.
+// A worker sends a batch to each drive group in which it has a shard, so a second drive group would double its
+// messages.
 bool ShardPlacement::can_move(ShardId shard, size_t target, std::span<const LoadBalancer::Shard> placement) const {
     if (context_.get_worker_set(target) != context_.get_worker_set(shards_[shard].home)) return false;
     bool is_target_empty = true;

@@ -13,7 +13,6 @@ StatusCollector::StatusCollector(const Runtime& runtime, const Config& config, P
       peer_(peer),
       workers_(workers),
       drives_(drives),
-      traffic_start_time_(runtime.executor.get_time()),
       refreshes_(runtime.executor),
       tasks_(runtime.executor) {
     tasks_.spawn(run_local_collection());
@@ -29,12 +28,6 @@ Task<> StatusCollector::run_local_collection() {
         } else {
             distribute_pool_space();
         }
-
-        const Instant now = runtime_.executor.get_time();
-        if (now - traffic_start_time_ < 1s) continue;
-        traffic_.publish_metrics(runtime_.metrics);
-        local_report_.controller.traffic =
-            std::exchange(traffic_, {}).make_status(now - std::exchange(traffic_start_time_, now));
     }
 }
 
@@ -73,11 +66,12 @@ Task<> StatusCollector::refresh_local_report() {
     std::set<VolumeId> attached_volumes;
     for (const WorkerReport& report : reports) {
         local_report_.shards.insert(local_report_.shards.end(), report.shards.begin(), report.shards.end());
-        attached_volumes.insert(report.attached_volumes.begin(), report.attached_volumes.end());
+        for (const auto& [volume, attachment] : *report.attachments) {
+            if (!attachment.expired()) attached_volumes.insert(volume);
+        }
         for (const HostPathList& paths : report.host_path_lists) {
             std::ranges::copy(*paths, std::back_inserter(local_report_.controller.host_paths));
         }
-        traffic_.merge(report.traffic);
     }
     local_report_.controller.attached_volumes.assign(attached_volumes.begin(), attached_volumes.end());
     record_usage(local_report_.shards);
@@ -108,12 +102,13 @@ Duration StatusCollector::estimate_restore_point_age(ShardId shard) const {
     return entry == oldest_uncopied_change_times_.end() ? 0s : runtime_.executor.get_time() - entry->second;
 }
 
-uint64_t StatusCollector::get_allocated_size(ShardId shard, VolumeId volume) const {
-    const auto count_blocks = [&](const ControllerReport& report) -> uint64_t {
-        const auto status = std::ranges::find(report.shards, shard, &ShardStatus::shard);
-        return status == report.shards.end() ? 0 : find_volume_usage(status->volumes, volume).block_count;
-    };
-    return std::max(count_blocks(local_report_), peer_report_ ? count_blocks(*peer_report_) : 0) * kBlockSize;
+VolumeUsage StatusCollector::get_volume_usage(ShardId shard, VolumeId volume) const {
+    for (const ControllerReport* report : list_reports()) {
+        const auto status = std::ranges::find(report->shards, shard, &ShardStatus::shard);
+        if (status == report->shards.end()) continue;
+        if (const VolumeUsage usage = find_volume_usage(status->volumes, volume); usage.block_count > 0) return usage;
+    }
+    return {volume};
 }
 
 void StatusCollector::record_usage(const std::vector<ShardStatus>& shards) {
@@ -122,15 +117,30 @@ void StatusCollector::record_usage(const std::vector<ShardStatus>& shards) {
     }
 }
 
-void StatusCollector::distribute_pool_space() const {
-    if (!are_workers_running()) return;
+std::vector<const ControllerReport*> StatusCollector::list_reports() const {
+    if (peer_report_) return {&local_report_, &*peer_report_};
+    return {&local_report_};
+}
+
+PoolSpace StatusCollector::get_pool_space() const {
     SpaceUsage total;
     for (const auto& [shard, usage] : shard_usages_) total.add_usage(usage);
-    PoolSpace pool = make_pool_space(config_, drives_.get_statuses(), std::move(total));
+    return make_pool_space(config_, drives_.get_statuses(), std::move(total));
+}
+
+void StatusCollector::distribute_pool_space() const {
+    if (!are_workers_running()) return;
+    PoolSpace pool = get_pool_space();
     std::vector<double> write_buffer_fills;
     for (const ShardStatus& shard : local_report_.shards) {
         write_buffer_fills.push_back(shard.write_buffer_fill);
         pool.controller_stored_bytes += shard.usage.stored_bytes;
+        ControllerBacklog& backlog = pool.controller_backlog;
+        ++backlog.shard_count;
+        backlog.flushable_bytes += shard.usage.unflushed_bytes - shard.usage.deferred_bytes;
+        backlog.replay_remaining_bytes += shard.replay_remaining_bytes;
+        if (shard.replay_remaining_bytes > 0)
+            backlog.replay_age = std::max(backlog.replay_age, shard.oldest_unflushed_age);
     }
     pool.write_buffer_scale = compute_write_buffer_scale(write_buffer_fills);
     workers_.post_to_all([pool](Worker& worker) { worker.set_pool_space(pool); });

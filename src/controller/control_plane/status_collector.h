@@ -29,7 +29,10 @@ public:
     const std::optional<ControllerReport>& get_peer_report() const { return peer_report_; }
     // For a shard that is between owners, from the report of the last one.
     Duration estimate_restore_point_age(ShardId shard) const;
-    uint64_t get_allocated_size(ShardId shard, VolumeId volume) const;
+    VolumeUsage get_volume_usage(ShardId shard, VolumeId volume) const;
+    PoolSpace get_pool_space() const;
+    // From the last reports of both controllers. Valid until the caller suspends.
+    std::vector<const ControllerReport*> list_reports() const;
     bool are_workers_linked_to_peer() const { return are_workers_linked_to_peer_; }
 
 private:
@@ -53,8 +56,6 @@ private:
     std::map<ShardId, Instant> oldest_uncopied_change_times_;
     int missed_report_count_ = 0;
     bool are_workers_linked_to_peer_ = false;
-    TrafficMeter traffic_;
-    Instant traffic_start_time_;
     TaskScope refreshes_;
     TaskScope tasks_;
 };

@@ -1,6 +1,7 @@
 // The control thread's access to the workers. Each worker runs the calls in the order in which they were made.
 #pragma once
 
+#include "controller/data_path/snapshot_requests.h"
 #include "controller/data_path/worker.h"
 
 namespace vdarray {
@@ -32,13 +33,16 @@ public:
         co_await run_on_all([](Worker&) { return Unit{}; });
     }
 
-    Task<IoResult> submit(IoRequest request) const {
+    Task<Status> run_snapshot_barrier(SnapshotBarrier barrier) const {
         Worker& worker = *context_.workers.front();
-        return run_task_on(worker.get_tasks(), [&worker, request = std::move(request)] {
-            const Promise<IoResult> promise;
-            worker.submit(request, [promise](IoResult result) { promise.set_value(std::move(result)); });
-            return promise.get_future();
+        return run_task_on(worker.get_tasks(), [&worker, barrier = std::move(barrier)] {
+            return vdarray::run_snapshot_barrier(worker, barrier);
         });
+    }
+
+    Task<Result<std::vector<SnapshotUsage>>> get_snapshot_usage(ShardId shard) const {
+        Worker& worker = *context_.workers.front();
+        return run_task_on(worker.get_tasks(), [&worker, shard] { return fetch_snapshot_usage(worker, shard); });
     }
 
 private:

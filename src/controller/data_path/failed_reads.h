@@ -4,42 +4,50 @@
 
 #include "io/async.h"
 #include "store/store.h"
+#include "store/version_tree.h"
 
 namespace vdarray {
 
 // The client reads of one shard that failed with kDataLoss. Each is repeated until it succeeds, which follows a repair,
-// an overwrite or the deletion of the volume.
+// an overwrite or the removal of the view.
 class FailedReads {
 public:
     explicit FailedReads(Executor& executor) : retries_(executor) {}
 
     // `store` must outlive this object.
-    void add_read(Store& store, VolumeId volume, uint64_t offset, uint32_t length) {
-        std::map<uint64_t, uint32_t>& ranges = ranges_[volume];
+    void add_read(Store& store, VolumeView view, uint64_t offset, uint32_t length) {
+        std::map<uint64_t, uint32_t>& ranges = ranges_[view];
         const bool is_first = ranges.empty();
-        if (ranges.size() < kMaxRangesPerVolume) ranges.emplace(offset, length);
-        if (is_first) retries_.spawn(retry_reads(store, volume));
+        if (ranges.size() < kMaxRangesPerView) ranges.emplace(offset, length);
+        if (is_first) retries_.spawn(retry_reads(store, view));
     }
 
-    ShardRedundancy add_volumes(ShardRedundancy redundancy) const {
-        for (const auto& [volume, ranges] : ranges_) redundancy.unreadable_volumes.push_back(volume);
+    ShardRedundancy add_views(ShardRedundancy redundancy, const VersionTree& tree) const {
+        for (const auto& [view, ranges] : ranges_) {
+            if (const OwnedView* owned = tree.find_view(view); view.is_head()) {
+                redundancy.unreadable_volumes.push_back(owned != nullptr ? owned->volume : view.branch);
+            } else if (redundancy.unreadable_snapshots.size() < ShardRedundancy::kMaxReportedSnapshotCount) {
+                redundancy.unreadable_snapshots.push_back(view);
+            }
+        }
         return redundancy;
     }
 
 private:
-    static constexpr size_t kMaxRangesPerVolume = 64;
+    static constexpr size_t kMaxRangesPerView = 64;
     static constexpr Duration kRetryInterval = 2s;
 
-    Task<> retry_reads(Store& store, VolumeId volume) {
-        for (std::map<uint64_t, uint32_t>& ranges = ranges_[volume]; !ranges.empty();) {
+    Task<> retry_reads(Store& store, VolumeView view) {
+        for (std::map<uint64_t, uint32_t>& ranges = ranges_[view]; !ranges.empty();) {
             const auto [offset, length] = *ranges.begin();
-            while (!(co_await store.read(volume, offset, length)).ok()) co_await sleep_for(kRetryInterval);
+            while (absl::IsDataLoss((co_await store.read(view, offset, length)).status()))
+                co_await sleep_for(kRetryInterval);
             ranges.erase(offset);
         }
-        ranges_.erase(volume);
+        ranges_.erase(view);
     }
 
-    std::map<VolumeId, std::map<uint64_t, uint32_t>> ranges_;  // Lengths by offset.
+    std::map<VolumeView, std::map<uint64_t, uint32_t>> ranges_;  // Lengths by offset.
     TaskScope retries_;
 };
 

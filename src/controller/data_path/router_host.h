@@ -17,6 +17,7 @@ public:
     // Discards every request. Must be called on all workers.
     void reset();
     void set_volume_limits(const Catalog& catalog) { scheduler_.set_volume_limits(catalog); }
+    auto count_throttled_requests() const { return scheduler_.count_throttled_requests(); }
 
     // Only on the shard's home.
     ShardRouter& get_router(ShardId shard);

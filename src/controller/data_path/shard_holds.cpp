@@ -126,7 +126,7 @@ Task<Status> ShardHolds::audit_holds() {
     }
     const Result<std::vector<SegmentId>> whole_segments = co_await run_task_on(
         *options_.background_thread.tasks, [storage = options_.background_thread.storage, address = options_.address] {
-            return storage->list_segments(address, /*min_strip_count=*/kGroupSize);
+            return storage->list_segments(address, /*min_strip_count=*/kDriveGroupSize);
         });
     CO_RETURN_IF_ERROR(whole_segments.status());
     for (const HeldRoot& held_root : held_roots) {

@@ -17,7 +17,7 @@ DriveLinks make_shared_links(Executor& executor, size_t drive_count) {
 
 }  // namespace
 
-ShardHost::Group::Group(const Options& options, size_t index, const DriveLinks& shared_links)
+ShardHost::DriveGroupLinks::DriveGroupLinks(const Options& options, size_t index, const DriveLinks& shared_links)
     : drives(
           options.runtime, options.config, index,
           [controller = options.controller.index] { return DriveHeartbeat{controller}; }, &shared_links),
@@ -33,12 +33,13 @@ ShardHost::ShardHost(const Options& options)
     : options_(options),
       shared_links_(make_shared_links(options.runtime.executor, kMaxDriveCount)),
       storage_(make_segment_storage(options.runtime, options.config, TrafficClass::kLowLatency, &shared_links_)),
+      cipher_(options.data_keys, options.runtime.random),
       write_cache_(options.runtime.executor),
-      groups_(kMaxDriveCount / kGroupSize) {}
+      drive_groups_(kMaxDriveCount / kDriveGroupSize) {}
 
-ShardHost::Group& ShardHost::get_group(size_t index) {
-    if (!groups_[index]) groups_[index] = std::make_unique<Group>(options_, index, shared_links_);
-    return *groups_[index];
+ShardHost::DriveGroupLinks& ShardHost::get_drive_group(size_t index) {
+    if (!drive_groups_[index]) drive_groups_[index] = std::make_unique<DriveGroupLinks>(options_, index, shared_links_);
+    return *drive_groups_[index];
 }
 
 ShardHost::Shard& ShardHost::get_shard(ShardId id) {
@@ -49,9 +50,9 @@ ShardHost::Shard& ShardHost::get_shard(ShardId id) {
 
 void ShardHost::acquire(ShardId id, Epoch view, size_t log_drive_group) {
     Shard& shard = get_shard(id);
-    if (Group& group = get_group(log_drive_group); shard.group != &group) {
+    if (DriveGroupLinks& drive_group = get_drive_group(log_drive_group); shard.drive_group != &drive_group) {
         release_without_flush(id);
-        shard.group = &group;
+        shard.drive_group = &drive_group;
     }
     shard.view = view;
     shard.takeover.force_until(force_deadline_);
@@ -63,7 +64,7 @@ Task<> ShardHost::run_ownership(Shard& shard) {
     shard.problem.clear();
     while (shard.takeover.get_highest_view() <= shard.view) {
         Result<RecoveredShard> recovered =
-            co_await shard.takeover.try_to_acquire(shard.group->drives, options_.catalog->array_id, shard.view);
+            co_await shard.takeover.try_to_acquire(shard.drive_group->drives, options_.catalog->array_id, shard.view);
         if (recovered.ok()) {
             // Nobody renews the promises on a drive group that a log has left, so in time all its drives can forget
             // them.
@@ -89,7 +90,7 @@ Task<> ShardHost::run_ownership(Shard& shard) {
 Task<> ShardHost::refuse_stale_logs(Shard& shard, const Root& root) const {
     // A later root in any bucket is proof, so this does not wait for the verification, which needs a PUT.
     const Runtime runtime = options_.runtime.replace_object_store(options_.unprotected_store);
-    const Status status = co_await check_restarted_logs_with_timeout(runtime, shard.group->drives, root);
+    const Status status = co_await check_restarted_logs_with_timeout(runtime, shard.drive_group->drives, root);
     if (status.ok()) co_return;
     shard.problem = get_message(status);
     shard.has_stale_logs = true;
@@ -98,8 +99,9 @@ Task<> ShardHost::refuse_stale_logs(Shard& shard, const Root& root) const {
 
 Task<> ShardHost::serve_until_lost(Shard& shard, RecoveredShard recovered) {
     shard.owner = std::make_unique<ShardOwner>(
-        ShardOwner::Options{options_.runtime, options_.config, shard.group->batcher, shard.takeover, *storage_,
-                            write_cache_, options_.background_threads, options_.catalog, options_.listener},
+        ShardOwner::Options{options_.runtime, options_.config, shard.drive_group->batcher, shard.takeover, *storage_,
+                            cipher_, write_cache_, options_.background_threads, options_.bulk_read_threads,
+                            options_.catalog, options_.listener},
         std::move(recovered));
     options_.listener.on_shard_open({shard.id, shard.owner->get_epoch()});
     co_await shard.owner->wait_until_lost();
@@ -161,8 +163,8 @@ void ShardHost::visit_owners(const std::function<void(ShardId, ShardOwner&)>& vi
 
 std::set<size_t> ShardHost::take_late_drives() {
     std::set<size_t> drives;
-    for (const auto& group : groups_) {
-        if (group) group->drives.collect_late_drives(drives);
+    for (const auto& drive_group : drive_groups_) {
+        if (drive_group) drive_group->drives.collect_late_drives(drives);
     }
     return drives;
 }

@@ -3,6 +3,7 @@
 
 #include "controller/data_path/shard_owner.h"
 #include "controller/peer_messages.h"
+#include "encryption/block_cipher.h"
 
 namespace vdarray {
 
@@ -25,6 +26,8 @@ public:
         const Config& config;
         ControllerIdentity controller;
         std::span<const BackgroundThread> background_threads;
+        std::span<const BackgroundThread> bulk_read_threads;
+        const KeyRing& data_keys;
         const CatalogSnapshot& catalog;
         Listener& listener;
     };
@@ -34,7 +37,7 @@ public:
     // Starts to acquire `shard`. If it is already assigned here, only records `view` for later attempts.
     void acquire(ShardId shard, Epoch view, size_t log_drive_group);
     // These two make a later acquire() quicker.
-    void connect_drives(size_t drive_group) { get_group(drive_group); }
+    void connect_drives(size_t drive_group) { get_drive_group(drive_group); }
     void record_epoch(ShardEpoch last_owner) {
         get_shard(last_owner.shard).takeover.record_promise({.epoch = last_owner.epoch});
     }
@@ -57,8 +60,8 @@ public:
     std::set<size_t> take_late_drives();
 
 private:
-    struct Group {
-        Group(const Options& options, size_t index, const DriveLinks& shared_links);
+    struct DriveGroupLinks {
+        DriveGroupLinks(const Options& options, size_t index, const DriveLinks& shared_links);
 
         DriveGroup drives;
         AppendBatcher batcher;
@@ -67,7 +70,7 @@ private:
         Shard(const Options& options, ShardId id);
 
         ShardId id;
-        Group* group = nullptr;  // That of the last assignment.
+        DriveGroupLinks* drive_group = nullptr;  // That of the last assignment.
         Takeover takeover;
         Epoch view;
         std::string problem;
@@ -78,7 +81,7 @@ private:
         TaskScope ownership;  // Has a task while the shard is assigned here.
     };
 
-    Group& get_group(size_t index);
+    DriveGroupLinks& get_drive_group(size_t index);
     Shard& get_shard(ShardId id);
     Task<> run_ownership(Shard& shard);
     Task<> refuse_stale_logs(Shard& shard, const Root& root) const;
@@ -89,8 +92,9 @@ private:
     Instant force_deadline_;
     DriveLinks shared_links_;  // For strip reads on the connections of `groups_`.
     std::unique_ptr<SegmentStorage> storage_;
+    BlockCipher cipher_;
     WriteCache write_cache_;
-    std::vector<std::unique_ptr<Group>> groups_;
+    std::vector<std::unique_ptr<DriveGroupLinks>> drive_groups_;
     std::vector<std::unique_ptr<Shard>> shards_;  // By shard id. Null if never assigned here.
 };
 

@@ -1,15 +1,15 @@
 // Serves one shard under one epoch: orders its writes in the log, applies them to the store, and answers reads.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include "controller/data_path/applied_piece_table.h"
 #include "controller/data_path/failed_reads.h"
 #include "controller/data_path/load_meter.h"
+#include "controller/data_path/shard_barrier.h"
 #include "controller/data_path/shard_holds.h"
 #include "controller/data_path/split_read.h"
 #include "controller/data_path/writer_table.h"
 #include "log/shard_log.h"
+#include "store/payload_arena.h"
 
 namespace vdarray {
 
@@ -29,8 +29,10 @@ public:
         AppendBatcher& batcher;
         Takeover& takeover;
         SegmentStorage& storage;
+        BlockCipher& cipher;
         WriteCache& write_cache;
         std::span<const BackgroundThread> background_threads;
+        std::span<const BackgroundThread> bulk_read_threads;
         const CatalogSnapshot& catalog;  // Not null. Changes as the worker receives newer ones.
         Listener& listener;
     };
@@ -73,27 +75,32 @@ private:
     void report_mutation_result(const PieceId& id, IoResult result);
     const BackgroundThread& select_background_thread();
     std::optional<IoResult> find_early_result(const Piece& piece) const;
-    bool is_volume_deleted(VolumeId volume) const;
+    const VersionTree& get_version_tree() const { return *catalog_->version_tree; }
+    bool must_defer(const Piece& piece) const;
+    void submit_deferred_pieces();
     Task<> serve_read(Piece piece);
+    bool can_order_marker(Generation generation) const;
+    Task<> serve_control_request(Piece piece);
+    void add_early_result(const PieceId& id, IoResult result);
     Task<> deliver_early_results();
+    Task<> remove_plaintext();
 
     Executor& executor_;
     const CatalogSnapshot& catalog_;
     Listener& listener_;
+    BlockCipher& cipher_;
+    PayloadArena encrypted_payloads_;
     const std::span<const BackgroundThread> background_threads_;
     size_t background_thread_number_;
     AppliedPieceTable applied_pieces_;
     WriterTable writers_;
     CrossingWriteTable crossing_writes_;
     LoadMeter load_;
-    // A look-up in the catalog costs several cache misses.
-    mutable absl::flat_hash_set<VolumeId> existing_volumes_;
-    mutable uint64_t checked_catalog_version_ = 0;
 
     // Until the recovered headers are in applied_pieces_, newer records and retried pieces wait.
     bool is_replaying_headers_;
     std::vector<RecordHeader> deferred_headers_;
-    std::vector<Piece> deferred_retries_;
+    std::vector<Piece> deferred_pieces_;  // Also those whose view needs a later catalog.
 
     Duration max_write_hold_;
     Timer write_hold_;                  // Pending while writes are held.
@@ -102,7 +109,11 @@ private:
     std::vector<std::pair<PieceId, IoResult>> early_results_;  // Of pieces that need no record.
     Condition early_result_added_;
 
+    enum class PlaintextRemoval { kNotStarted, kFlushing, kRewritingSegments, kComplete };
+    PlaintextRemoval plaintext_removal_ = PlaintextRemoval::kNotStarted;
+
     ShardLog log_;
+    ShardBarrier barrier_;
     std::unique_ptr<Store> store_;
     FailedReads failed_reads_;
     std::optional<ShardHolds> holds_;

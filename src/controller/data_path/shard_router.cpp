@@ -2,8 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "common/checksum.h"
-
 namespace vdarray {
 namespace {
 
@@ -12,6 +10,8 @@ constexpr uint64_t kMaxLaneCost = 1 * kMiB;
 constexpr Duration kMaxMutationAge = 50ms;  // A lane with an older open mutation is full too.
 // A sparse flow with less than this open ignores those bounds, so that it never waits behind a bulk transfer.
 constexpr uint64_t kGuaranteedFlowCost = 16 * kKiB;
+// Sparse flows alone can keep a slow shard above kMaxMutationAge, and must not starve the backlogged ones.
+constexpr uint64_t kGuaranteedBacklogCost = 128 * kKiB;
 // Bounds the bitmap that a root keeps for retries.
 constexpr size_t kMaxMutationSpan = 4096;
 constexpr size_t kMaxReadSpan = 256 * 1024;  // Bounds the entries of answered reads behind one that waits.
@@ -31,6 +31,8 @@ ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, Req
 
 void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
     auto routed = std::make_shared<RoutedRequest>(std::move(request), std::move(on_complete), executor_->get_time());
+    // The writes that a barrier holds must not delay its release.
+    if (is_control_operation(routed->io.operation)) return start_piece(routed, {});
     if (!routed->applied_pieces.empty()) resume_partial_write(*routed);
     scheduler_->add_request(*this, std::move(routed));
 }
@@ -75,8 +77,10 @@ bool ShardRouter::can_start_piece(const Flow& flow) const {
     if (lane.pieces.size() >= (is_mutation ? kMaxMutationSpan : kMaxReadSpan)) return false;
     if (lane.pieces.empty() || (flow.flow_class == FlowClass::kSparse && flow.open_cost < kGuaranteedFlowCost))
         return true;
+    const uint64_t class_cost = lane.charged_costs[static_cast<size_t>(flow.flow_class)];
+    if (flow.flow_class == FlowClass::kBacklogged && class_cost < kGuaranteedBacklogCost) return true;
     const PieceCharge& oldest = lane.pieces.front().charge;
-    return lane.charged_costs[static_cast<size_t>(flow.flow_class)] < kMaxLaneCost &&
+    return class_cost < kMaxLaneCost &&
            !(is_mutation && oldest.flow != nullptr && executor_->get_time() - oldest.start_time > kMaxMutationAge);
 }
 
@@ -103,6 +107,7 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
         .id = {controller_, session_, parent.io.shard, owner_epoch_, lane.is_mutation, lane.first_number + position},
         .open_piece_span = static_cast<uint16_t>(lane.is_mutation ? position : 0),
         .is_retry = std::exchange(open_piece.was_sent, true),
+        .is_backlogged = open_piece.charge.flow_class == FlowClass::kBacklogged,
         .request = parent.io};
     IoRequest& request = piece.request;
     if (const auto [offset, length] = parent.get_piece_range(open_piece.index); length != request.length) {
@@ -110,7 +115,6 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
         request.offset = offset;
         request.length = length;
     }
-    piece.data_checksum = compute_crc32c(request.data);
     listener_->send_piece(std::move(piece));
 }
 
@@ -135,10 +139,12 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     OpenPiece piece = std::exchange(lane.pieces[position], {});
     if (!piece.parent) return;
     if (id.is_mutation) backpressure_ = result.backpressure;
+    const bool is_backlogged = piece.charge.flow_class == FlowClass::kBacklogged;
     release_charge(lane, piece, result.status == IoStatus::kOk);
     for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
 
     merge_result(*piece.parent, piece.index, std::move(result));
+    piece.parent->result.is_backlogged = is_backlogged;
     const bool is_complete =
         ++piece.parent->completed_count == piece.parent->piece_count && !try_queue_next_read_round(piece.parent);
     if (is_complete) complete_request(*piece.parent);
@@ -157,7 +163,7 @@ void ShardRouter::merge_result(RoutedRequest& parent, uint32_t index, IoResult r
 bool ShardRouter::try_queue_next_read_round(const std::shared_ptr<RoutedRequest>& parent) {
     if (!parent->split_read || parent->result.status != IoStatus::kOk) return false;
     if (!parent->split_read->plan_next_round()) {
-        parent->result.data = parent->split_read->take_data();
+        parent->result.data_pieces = parent->split_read->take_pieces();
         return false;
     }
     parent->piece_count = parent->split_read->get_round_ranges().size();
@@ -167,11 +173,7 @@ bool ShardRouter::try_queue_next_read_round(const std::shared_ptr<RoutedRequest>
 }
 
 void ShardRouter::complete_request(RoutedRequest& request) {
-    if (request.result.status == IoStatus::kNeedsProof) {
-        suspend_partial_write(request);
-    } else {
-        listener_->on_request_complete(request.io, executor_->get_time() - request.arrival_time);
-    }
+    if (request.result.status == IoStatus::kNeedsProof) suspend_partial_write(request);
     request.on_complete(std::move(request.result));
 }
 

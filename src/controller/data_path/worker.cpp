@@ -13,6 +13,8 @@ Worker::Worker(const Runtime& runtime, const WorkerContext& context, size_t inde
                context.config,
                {context.controller.index, context.controller.boot_id + static_cast<uint32_t>(index)},
                context.background_threads,
+               context.bulk_read_threads,
+               context.data_keys,
                catalog_,
                *this}),
       transport_(runtime, context, routers_, shards_),
@@ -108,7 +110,9 @@ Task<uint64_t> Worker::get_allocated_size(ShardId shard, VolumeId volume) {
 
 Attachment Worker::attach_volume(VolumeId volume) {
     Attachment attachment = attachments_[volume].lock();
-    if (!attachment) attachments_[volume] = attachment = std::make_shared<Unit>();
+    if (attachment) return attachment;
+    attachments_[volume] = attachment = std::make_shared<Unit>();
+    reported_attachments_.reset();
     return attachment;
 }
 
@@ -117,13 +121,16 @@ void Worker::set_pool_space(const PoolSpace& pool) {
 }
 
 WorkerReport Worker::take_report() {
-    WorkerReport report{shards_.get_statuses(), {}, std::exchange(traffic_, {}), transport_.is_linked_to_peer()};
+    WorkerReport report{shards_.get_statuses(), {}, transport_.is_linked_to_peer()};
     for (ShardStatus& shard : report.shards) shard.worker = index_;
     for (Frontend* frontend : context_.frontends) {
         if (HostPathList paths = frontend->get_host_paths(index_)) report.host_path_lists.push_back(std::move(paths));
     }
-    std::erase_if(attachments_, [](const auto& entry) { return entry.second.expired(); });
-    for (const auto& [volume, attachment] : attachments_) report.attached_volumes.push_back(volume);
+    if (!reported_attachments_) {
+        std::erase_if(attachments_, [](const auto& entry) { return entry.second.expired(); });
+        reported_attachments_ = std::make_shared<AttachmentMap>(attachments_);
+    }
+    report.attachments = reported_attachments_;
     return report;
 }
 

@@ -1,10 +1,18 @@
 #include "frontend/nbd/transmission.h"
 
+#include <list>
+
 #include "controller/piece.h"
 #include "frontend/nbd/protocol.h"
 
 namespace vdarray::nbd {
 namespace {
+
+// ClientRequest::detail has the flags of the command, and above them the index of a metadata context.
+constexpr unsigned kContextIndexShift = 8;
+// Reads wait for memory without holding up the later requests of their connection, up to this many.
+constexpr size_t kMaxWaitingReadCount = 256;
+constexpr size_t kMaxOvertakingReadCount = 64;  // That pass the oldest waiting read.
 
 struct CommandRules {
     IoOperation operation;
@@ -41,6 +49,7 @@ public:
           export_(std::move(target)),
           writer_(make_writer_identity(export_)),
           attachment_(std::move(attachment)),
+          path_(get_pool().get_traffic_meter().open_path({export_.volume, export_.host.address})),
           input_(header ? Input::kInheritedHeader : Input::kHeader),
           header_(header.value_or(Request{})) {}
 
@@ -90,11 +99,23 @@ private:
         }
         rules_ = find_command_rules(header_.command);
         error_ = validate_request();
-        if (!try_start_request()) pause_input();
+        const bool has_payload = error_ == Error::kNone && rules_ && rules_->has_payload;
+        reservation_ = {{export_.volume, rules_ && is_mutation(rules_->operation)},
+                        has_payload ? uint32_t{header_.length} : 0};
+        if (error_ == Error::kNone && rules_) measurement_ = start_measurement(reservation_);
+        is_header_waiting_ = !try_start_request();
+        if (is_header_waiting_) pause_input();
     }
 
     void on_budget_available() override {
-        if (try_start_request()) resume_input();
+        while (!waiting_reads_.empty() && try_reserve(make_reservation(waiting_reads_.front().io))) {
+            submit(std::move(waiting_reads_.front()));
+            waiting_reads_.pop_front();
+            overtaking_read_count_ = 0;
+        }
+        if (!is_header_waiting_ || !try_start_request()) return;
+        is_header_waiting_ = false;
+        resume_input();
     }
 
     Error validate_request() const {
@@ -104,21 +125,35 @@ private:
         if ((header_.flags & ~(rules_->allowed_flags | kCommandFua)) != 0) return Error::kInvalid;
         if (length == 0 || (offset | length) % kSectorSize != 0) return Error::kInvalid;
         if (rules_->has_payload && length > kMaxTransferSize) return Error::kInvalid;
-        if (header_.command == Command::kBlockStatus && !export_.has_allocation_context) return Error::kInvalid;
+        if (header_.command == Command::kBlockStatus && export_.contexts.empty()) return Error::kInvalid;
+        if (is_mutation(rules_->operation) && !export_.view.is_head()) return Error::kNotPermitted;
         const bool is_in_range = offset <= export_.size_bytes && length <= export_.size_bytes - offset;
         return is_in_range ? Error::kNone : rules_->out_of_range_error;
     }
 
+    bool try_start_read() {
+        const bool can_overtake = reservation_.is_small_transfer() && overtaking_read_count_ < kMaxOvertakingReadCount;
+        if ((waiting_reads_.empty() || can_overtake) && try_reserve(reservation_)) {
+            overtaking_read_count_ += !waiting_reads_.empty();
+            submit(take_request());
+        } else if (waiting_reads_.size() < kMaxWaitingReadCount) {
+            waiting_reads_.push_back(take_request());
+        } else {
+            return false;
+        }
+        ++request_count_;
+        expect_header();
+        return true;
+    }
+
     bool try_start_request() {
-        const bool has_payload = error_ == Error::kNone && rules_ && rules_->has_payload;
-        reservation_ = {{export_.volume, rules_ && is_mutation(rules_->operation)},
-                        has_payload ? uint32_t{header_.length} : 0};
+        if (header_.command == Command::kRead && error_ == Error::kNone) return try_start_read();
         if (!try_reserve(reservation_)) return false;
         ++request_count_;
         input_ = Input::kPayload;
         if (header_.command != Command::kWrite) {
             expect_input({});
-        } else if (has_payload) {
+        } else if (reservation_.data_size > 0) {
             payload_ = Buffer::allocate(header_.length);
             expect_input(payload_.get_span());
         } else {
@@ -135,28 +170,46 @@ private:
             send_status(header_.cookie, error_, returns_data);
             return finish_request(reservation_);
         }
-        submit({.io = {.operation = rules_->operation,
+        header_.command == Command::kBlockStatus ? submit_block_status(take_request()) : submit(take_request());
+    }
+
+    // The contexts are queried one at a time, so that the command is charged as one request.
+    void submit_block_status(ClientRequest request) {
+        const MetaContext& base = export_.contexts[request.detail >> kContextIndexShift];
+        request.io.operation = base ? IoOperation::kGetChanges : IoOperation::kGetAllocation;
+        request.io.base_view = base.value_or(VolumeView{});
+        submit(std::move(request));
+    }
+
+    ClientRequest take_request() {
+        return {.io = {.operation = rules_->operation,
                        .shard = export_.shard,
                        .volume = export_.volume,
                        .offset = header_.offset,
                        .length = header_.length,
                        .writer = writer_,
-                       .data = std::move(payload_)},
+                       .data = std::move(payload_),
+                       .view = export_.view},
                 .tag = header_.cookie,
-                .detail = header_.flags});
+                .detail = header_.flags,
+                .measurement = std::move(measurement_)};
     }
 
     void on_result(const ClientRequest& request, IoResult result) override {
-        if (result.status == IoStatus::kNoVolume) return close_with_reason("its volume was deleted");
+        if (result.status == IoStatus::kNoVolume)
+            return close_with_reason("its volume or snapshot was deleted or rolled back");
         const bool is_read = request.io.operation == IoOperation::kRead;
-        const bool is_block_status = request.io.operation == IoOperation::kGetAllocation;
+        const bool is_block_status = !is_read && !is_mutation(request.io.operation);
         if (result.status != IoStatus::kOk) {
             send_status(request.tag, result.status == IoStatus::kNoSpace ? Error::kNoSpace : Error::kIo,
                         is_read || is_block_status);
         } else if (is_read) {
-            send_read_data(request, std::move(result.data));
+            send_read_data(request, result.get_read_data());
         } else if (is_block_status) {
-            send_block_status(request, result.extents);
+            const auto next_detail = static_cast<uint16_t>(request.detail + (1U << kContextIndexShift));
+            const bool is_last = next_detail >> kContextIndexShift == std::ssize(export_.contexts);
+            send_block_status(request, result.extents, is_last);
+            if (!is_last) return submit_block_status({request.io, request.tag, next_detail});
         } else {
             send_object(SimpleReply{.cookie = request.tag});
         }
@@ -188,26 +241,33 @@ private:
         send_chunk_start(cookie, ChunkType::kError, ErrorChunk{.error = error}, 0);
     }
 
-    void send_read_data(const ClientRequest& request, Buffer data) {
+    void send_read_data(const ClientRequest& request, std::span<Buffer> data) {
         if (export_.has_structured_replies) {
-            send_chunk_start(request.tag, ChunkType::kOffsetData, BigEndian(request.io.offset), data.size());
+            send_chunk_start(request.tag, ChunkType::kOffsetData, BigEndian(request.io.offset), request.io.length);
         } else {
             send_object(SimpleReply{.cookie = request.tag});
         }
-        send_buffer(std::move(data));
+        for (Buffer& part : data) send_buffer(std::move(part));
     }
 
-    void send_block_status(const ClientRequest& request, std::span<const AllocationExtent> extents) {
+    void send_block_status(const ClientRequest& request, std::span<const AllocationExtent> extents, bool is_last) {
         if ((request.detail & kCommandRequestOne) != 0) extents = extents.first(1);
-        send_chunk_start(request.tag, ChunkType::kBlockStatus, BigEndian(kAllocationContextId),
-                         extents.size() * sizeof(BlockDescriptor));
+        const BigEndian<uint32_t> context_id = kFirstContextId + (request.detail >> kContextIndexShift);
+        send_chunk_start(request.tag, ChunkType::kBlockStatus, context_id, extents.size() * sizeof(BlockDescriptor),
+                         is_last ? kChunkDone : 0);
         for (const AllocationExtent& extent : extents) {
-            send_object(BlockDescriptor{extent.length, extent.is_allocated ? 0 : kStateHole | kStateZero});
+            if (request.io.operation == IoOperation::kGetChanges) {
+                send_object(BlockDescriptor{extent.length, extent.is_allocated ? kStateDirty : 0});
+            } else {
+                send_object(BlockDescriptor{extent.length, extent.is_allocated ? 0 : kStateHole | kStateZero});
+            }
         }
     }
 
-    void send_chunk_start(uint64_t cookie, ChunkType type, const auto& fields, size_t remaining_size) {
-        send_object(StructuredReply{.type = type, .cookie = cookie, .length = sizeof(fields) + remaining_size});
+    void send_chunk_start(uint64_t cookie, ChunkType type, const auto& fields, size_t remaining_size,
+                          uint16_t flags = kChunkDone) {
+        send_object(
+            StructuredReply{.flags = flags, .type = type, .cookie = cookie, .length = sizeof(fields) + remaining_size});
         send_object(fields);
     }
 
@@ -215,15 +275,20 @@ private:
     Export export_;
     const WriterIdentity writer_;
     Attachment attachment_;
-    size_t request_count_ = 0;  // Started and not yet answered.
-    bool is_leaving_ = false;   // The connection closes or moves once the started requests are answered.
+    const std::shared_ptr<const NbdPath> path_;
+    size_t request_count_ = 0;                // Started and not yet answered.
+    bool is_leaving_ = false;                 // The connection closes or moves once the started requests are answered.
+    std::list<ClientRequest> waiting_reads_;  // They count as started.
+    size_t overtaking_read_count_ = 0;
 
     // The request being received.
+    bool is_header_waiting_ = false;  // For memory, with the input paused.
     Input input_;
     Request header_;
     std::optional<CommandRules> rules_;
     Error error_ = Error::kNone;
     Reservation reservation_;
+    RequestMeasurement measurement_;
     Buffer payload_;
 };
 
@@ -231,7 +296,7 @@ private:
 
 std::unique_ptr<ClientConnection> make_transmission(ConnectionContext context, PooledFrontend& frontend,
                                                     Export target) {
-    Attachment attachment = context.pool.get_service().attach_volume(target.volume);
+    Attachment attachment = context.pool.get_service().attach_volume(target.attachment_id);
     return std::make_unique<Transmission>(std::move(context), frontend, std::move(target), std::move(attachment),
                                           std::nullopt);
 }

@@ -1,5 +1,7 @@
 #include "frontend/nvme/admin_queue.h"
 
+#include "frontend/visible_volumes.h"
+
 namespace vdarray::nvme {
 namespace {
 
@@ -62,7 +64,7 @@ CommandStatus AdminQueue::add_io_queue(uint16_t queue_id, const HostIdentity& ho
 
 std::optional<HostPath> AdminQueue::get_host_path() const {
     if (io_queues_.empty()) return std::nullopt;
-    return HostPath{host_.nqn, keep_alive_timeout_};
+    return HostPath{host_.nqn, keep_alive_timeout_, host_.address};
 }
 
 void AdminQueue::restart_keep_alive_timer() {
@@ -190,7 +192,7 @@ void AdminQueue::execute_get_log_page(CommandIndex index) {
     if (!page) return complete_command(index, CommandStatus::kInvalidLogPage);
     // Hosts read the ANA log in portions, up to the maximum size that Identify implies.
     const size_t max_ana_log_size =
-        sizeof(AnaLogHeader) + ana_states_.size() * sizeof(AnaGroup) + kMaxVolumeCount * sizeof(VolumeId);
+        sizeof(AnaLogHeader) + ana_states_.size() * sizeof(AnaGroup) + kMaxNamespaceCount * sizeof(VolumeId);
     const auto page_type = static_cast<LogPage>(command.dword10);
     if (offset % 4 != 0 || offset > (page_type == LogPage::kAna ? max_ana_log_size : page->size())) {
         return complete_command(index, CommandStatus::kInvalidField);
@@ -200,7 +202,7 @@ void AdminQueue::execute_get_log_page(CommandIndex index) {
     const ByteSpan remainder = ByteSpan(*page).subspan(std::min<uint64_t>(offset, page->size()));
     Buffer data = Buffer::allocate_zeroed(size);
     std::copy_n(remainder.begin(), std::min<uint64_t>(size, remainder.size()), data.begin());
-    complete_with_data(index, std::move(data));
+    complete_with_data(index, data);
 }
 
 std::optional<Bytes> AdminQueue::read_log_page(const Command& command) {
@@ -246,6 +248,11 @@ void AdminQueue::execute_feature_command(CommandIndex index, bool is_setting) {
                 restart_keep_alive_timer();
             }
             return complete_command(index, CommandStatus::kSuccess, keep_alive_timeout_ / 1ms);
+        case Feature::kHostBehavior: {
+            constexpr size_t kDataSize = 512;  // The controller uses none of the behaviors that it can enable.
+            if (is_setting) return complete_command(index, CommandStatus::kFeatureNotChangeable);
+            return complete_with_data(index, Buffer::allocate_zeroed(kDataSize));
+        }
         default:
             if (is_discovery_) return complete_command(index, CommandStatus::kInvalidField);
             const FeatureResult result = device_features_.execute_command(feature, value, is_setting);
@@ -295,24 +302,21 @@ void AdminQueue::on_topology_change() {
 
 void AdminQueue::update_namespaces(CatalogSnapshot catalog) {
     if (is_discovery_) return;
-    const HostAccess access = catalog->resolve_host_access(host_);
     NamespaceMap namespaces;
-    for (const auto& [id, volume] : catalog->volumes) {
-        if (!volume.is_deleting && access.is_volume_visible(id)) namespaces.emplace(id, &volume);
-    }
+    for (const Volume* volume : list_visible_volumes(*catalog, host_)) namespaces.emplace(volume->id, volume);
     replace_namespaces(std::move(namespaces));
     catalog_ = std::move(catalog);
 }
 
 void AdminQueue::replace_namespaces(NamespaceMap namespaces) {
     const auto record_change = [this](VolumeId id) {
-        if (changed_namespaces_.size() < kMaxVolumeCount) changed_namespaces_.insert(id);
+        if (changed_namespaces_.size() < kMaxNamespaceCount) changed_namespaces_.insert(id);
         pending_notices_ |= kEnableNamespaceNotice;
         ++ana_change_count_;
     };
     for (const auto& [id, volume] : namespaces) {
         const auto previous = namespaces_.extract(id);
-        if (previous.empty()) attachments_[id] = get_service().attach_volume(id);
+        if (previous.empty()) attachments_[id] = get_service().attach_volume(volume->get_attachment_id());
         if (previous.empty() || previous.mapped()->size_bytes != volume->size_bytes) record_change(id);
     }
     for (const auto& [id, volume] : std::exchange(namespaces_, std::move(namespaces))) {

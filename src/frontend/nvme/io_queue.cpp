@@ -52,8 +52,7 @@ IoOperation get_operation(const Command& command) {
 
 // Requests wait through failover, so each of these errors is permanent.
 CommandStatus get_error_status(IoStatus status) {
-    if (status == IoStatus::kNoSpace) return CommandStatus::kCapacityExceeded;
-    return status == IoStatus::kNoVolume ? CommandStatus::kInvalidNamespace : CommandStatus::kUnrecoveredReadError;
+    return status == IoStatus::kNoSpace ? CommandStatus::kCapacityExceeded : CommandStatus::kUnrecoveredReadError;
 }
 
 class IoQueue final : public CommandQueue {
@@ -79,7 +78,7 @@ private:
 
     const Volume* find_visible_volume(VolumeId id) {
         if (const auto entry = visible_volumes_.find(id); entry != visible_volumes_.end()) return entry->second;
-        const Volume* volume = catalog_->find_volume(id);
+        const Volume* volume = catalog_->find_namespace(id);
         if (volume == nullptr || !catalog_->is_volume_visible(*volume, host_)) return nullptr;
         return visible_volumes_[id] = volume;
     }
@@ -95,8 +94,19 @@ private:
     // The host can learn of a new or larger volume on another path before this worker does.
     Task<> execute_with_confirmed_catalog(CommandIndex index) {
         update_catalog(co_await wait_for_catalog());
-        const CommandStatus status = check_ranges(index);
-        if (status != CommandStatus::kSuccess) co_return complete_command(index, status);
+        submit_if_valid(index, check_ranges(index));
+    }
+
+    // The owner can learn of a rollback before this worker does.
+    Task<> retry_if_rolled_back(CommandIndex index, VolumeView removed_view) {
+        update_catalog(co_await wait_for_catalog());
+        const Volume* volume = find_visible_volume(get_command(index).namespace_id);
+        const bool is_rolled_back = volume != nullptr && volume->get_view() != removed_view;
+        submit_if_valid(index, is_rolled_back ? check_ranges(index) : CommandStatus::kInvalidNamespace);
+    }
+
+    void submit_if_valid(CommandIndex index, CommandStatus status) {
+        if (status != CommandStatus::kSuccess) return complete_command(index, status);
         submit_range(index, 0);
     }
 
@@ -104,6 +114,9 @@ private:
         const Command& command = get_command(index);
         const Volume* volume = find_visible_volume(command.namespace_id);
         if (volume == nullptr) return CommandStatus::kInvalidNamespace;
+        if (volume->is_snapshot() && get_operation(command) != IoOperation::kRead) {
+            return CommandStatus::kNamespaceWriteProtected;
+        }
         const uint64_t lba_count = volume->size_bytes / kLbaSize;
         for (size_t range_index = 0; range_index < get_range_count(command); ++range_index) {
             const DatasetRange range = get_range(command, get_command_data(index), range_index);
@@ -130,7 +143,8 @@ private:
                                   .offset = range.first_lba * kLbaSize,
                                   .length = uint64_t{range.lba_count} * kLbaSize,
                                   .writer = writer_,
-                                  .data = operation == IoOperation::kWrite ? data : Buffer()},
+                                  .data = operation == IoOperation::kWrite ? data : Buffer(),
+                                  .view = volume->get_view()},
                            .tag = index,
                            .detail = static_cast<uint16_t>(range_index)});
         }
@@ -139,8 +153,9 @@ private:
 
     void on_result(const ClientRequest& request, IoResult result) override {
         const auto index = static_cast<CommandIndex>(request.tag);
+        if (result.status == IoStatus::kNoVolume) return spawn(retry_if_rolled_back(index, request.io.view));
         if (result.status != IoStatus::kOk) return complete_command(index, get_error_status(result.status));
-        if (request.io.operation == IoOperation::kRead) return complete_with_data(index, std::move(result.data));
+        if (request.io.operation == IoOperation::kRead) return complete_with_data(index, result.get_read_data());
         if (request.detail + 1U < get_range_count(get_command(index))) return submit_range(index, request.detail + 1);
         complete_command(index, CommandStatus::kSuccess);
     }

@@ -141,6 +141,7 @@ enum class CommandStatus : uint16_t {
     kSequenceError = 0x00c,
     kInvalidSglLength = 0x00f,
     kInvalidSglType = 0x011,
+    kNamespaceWriteProtected = 0x020,
     kTransientTransportError = 0x022,
     kLbaOutOfRange = 0x080,
     kCapacityExceeded = 0x081,
@@ -230,6 +231,7 @@ enum class Feature : uint8_t {
     kWriteAtomicity = 0x0a,
     kAsyncEventConfiguration = 0x0b,
     kKeepAliveTimer = 0x0f,
+    kHostBehavior = 0x16,
 };
 constexpr uint32_t kFeatureSave = 1U << 31;  // In dword10 of Set Features.
 
@@ -246,7 +248,7 @@ enum class AnaState : uint8_t { kOptimized = 1, kNonOptimized = 2 };
 // The ANA log is this header and then, for each group, an AnaGroup and its 32-bit namespace ids.
 struct AnaLogHeader {
     uint64_t change_count = 0;
-    uint16_t group_count = 0;
+    uint16_t drive_group_count = 0;
     std::array<uint8_t, 6> reserved{};
 };
 

@@ -11,8 +11,9 @@ constexpr const char* kNqn = "nqn.2014-08.org.nvmexpress:uuid:1b4e28ba-2fa1-11d2
 
 class CatalogEditsTest : public testing::Test {
 protected:
-    StatusCode create(const std::vector<std::string>& names, uint64_t size = kGiB, const std::string& group = "") {
-        return create_volumes(catalog, names, size, group).code();
+    StatusCode create(const std::vector<std::string>& names, uint64_t size = kGiB,
+                      const std::string& volume_group = "") {
+        return create_volumes(catalog, names, size, volume_group).code();
     }
     const Volume& get(const std::string& name) const { return **get_volume(catalog, name); }
     std::vector<ShardId> list_shards() const {
@@ -25,7 +26,7 @@ protected:
     Catalog catalog{.shard_count = 4};
 };
 
-TEST_F(CatalogEditsTest, AlternatesControllersAndDriveGroupsAndKeepsGroupsTogether) {
+TEST_F(CatalogEditsTest, AlternatesControllersAndDriveGroupsAndKeepsVolumeGroupsTogether) {
     create({"a"});
     create({"data", "wal"}, kGiB, "db");
     create({"b", "c", "d", "e"});
@@ -59,18 +60,6 @@ TEST_F(CatalogEditsTest, GrowsButNeverShrinks) {
     EXPECT_FALSE(change_volume(catalog, "a", {.size_bytes = kGiB}).ok());
     EXPECT_EQ(get("a").size_bytes, 2 * kGiB);
     EXPECT_EQ(get("a").iops_limit, 100);
-}
-
-TEST_F(CatalogEditsTest, ARecreatedVolumeHasANewIdAndNoGrants) {
-    create({"a"});
-    const VolumeId old_id = get("a").id;
-    ASSERT_TRUE(add_host(catalog, "db", kNqn, {}).ok());
-    ASSERT_TRUE(set_grants(catalog, "db", {"a", "a"}, true).ok());
-    EXPECT_THAT(catalog.hosts["db"].granted_volumes, ElementsAre(old_id));
-    ASSERT_TRUE(delete_volume(catalog, old_id).ok());
-    EXPECT_EQ(create({"a"}), StatusCode::kOk);
-    EXPECT_GT(get("a").id, old_id);
-    EXPECT_THAT(catalog.hosts["db"].granted_volumes, ElementsAre());
 }
 
 TEST_F(CatalogEditsTest, HostIdentitiesAreValidNormalizedAndUnique) {

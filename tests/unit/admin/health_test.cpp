@@ -22,7 +22,7 @@ protected:
         status.catalog_shard = {.shard = kCatalogShard, .owner = 0, .live_member_mask = 0x7f};
         for (ShardId shard = 0; shard < 4; ++shard) {
             status.shards.push_back({.shard = shard, .owner = shard % 2, .live_member_mask = 0x7f});
-            status.shards.back().log_drive_group = get_shard_group(shard, 2);
+            status.shards.back().log_drive_group = get_shard_drive_group(shard, 2);
         }
         status.is_balanced = true;
     }
@@ -30,9 +30,13 @@ protected:
     void fail_drive(size_t index) {
         status.drives[index].is_responding = false;
         for (ShardStatus& shard : status.shards) {
-            if (get_shard_group(shard.shard, 2) == index / kGroupSize)
-                shard.live_member_mask &= ~(1 << index % kGroupSize);
+            if (get_shard_drive_group(shard.shard, 2) == index / kDriveGroupSize)
+                shard.live_member_mask &= ~(1 << index % kDriveGroupSize);
         }
+    }
+    void set_catalog(Catalog catalog) {
+        catalog.version_tree = make_version_tree(catalog);
+        status.catalog = std::make_shared<Catalog>(std::move(catalog));
     }
     HealthReport get_report() const { return assess_health(config, status); }
     Json get_seconds_until_stall() const {
@@ -50,7 +54,7 @@ TEST_F(HealthTest, AHealthyArrayHasTheFullBudget) {
     EXPECT_EQ(get_report().tolerable_controller_failures, 1);
 }
 
-TEST_F(HealthTest, TheWeakestGroupDecidesTheBudget) {
+TEST_F(HealthTest, TheWeakestDriveGroupDecidesTheBudget) {
     fail_drive(0);
     fail_drive(7);
     EXPECT_EQ(get_report().tolerable_drive_failures, 1);
@@ -98,20 +102,35 @@ TEST_F(HealthTest, ARefillThatCannotFinishNamesItsCause) {
 }
 
 TEST_F(HealthTest, UnreadableDataDegradesTheArrayAndNamesItsVolume) {
-    status.catalog = std::make_shared<Catalog>(Catalog{
-        .volumes = {{1, {.id = 1, .name = "ledger", .shard = 3}}, {2, {.id = 2, .name = "other", .shard = 3}}}});
+    set_catalog(
+        {.volumes = {{1, {.id = 1, .name = "ledger", .shard = 3}}, {2, {.id = 2, .name = "other", .shard = 3}}}});
     status.shards[3].redundancy.unreadable_volumes = {1};
     EXPECT_EQ(get_report().health, Health::kDegraded);
     EXPECT_EQ(get_report().problems.at(0).description, "data is unreadable; volumes affected: ledger");
+}
+
+TEST_F(HealthTest, IsDegradedWhileAnOwnerReportsAMissingCopy) {
+    set_catalog({.volumes = {{1, {.id = 1, .name = "ledger", .shard = 3}}}});
+    status.shards[3].redundancy.has_missing_copies = true;
+    EXPECT_EQ(get_report().health, Health::kDegraded);
+}
+
+TEST_F(HealthTest, IsDegradedWhileADeletedVolumeIsUnreadable) {
+    Catalog catalog;
+    catalog.recoverable_volumes.push_back({{.id = 1, .name = "ledger", .shard = 3}});
+    set_catalog(catalog);
+    status.shards[3].redundancy.unreadable_volumes = {1};
+    EXPECT_EQ(get_report().health, Health::kDegraded);
+    EXPECT_EQ(get_report().problems.at(0).description, "data is unreadable; volumes affected: ledger (deleted)");
 }
 
 TEST_F(HealthTest, SecondsUntilStallAreThoseOfTheFirstLogsToFill) {
     for (ShardId shard = 4; shard < 32; ++shard) status.shards.push_back({.shard = shard, .owner = shard % 2});
     EXPECT_EQ(get_seconds_until_stall(), nullptr);
     status.shards[3].load = {.write_bytes = kMiB};
-    for (size_t index = kGroupSize; index < 2 * kGroupSize; ++index)
+    for (size_t index = kDriveGroupSize; index < 2 * kDriveGroupSize; ++index)
         status.drives[index].report.log_used_bytes = 946 * kMiB;  // This rate is throttled from 952 MiB.
-    EXPECT_EQ(get_seconds_until_stall(), 16);  // Its group has 40 MiB of log left, and a byte takes 2.5 of them.
+    EXPECT_EQ(get_seconds_until_stall(), 16);  // Its drive group has 40 MiB of log left, and a byte takes 2.5 of them.
     for (DriveStatus& drive : status.drives) drive.log_fill_rate = kMiB;
     EXPECT_EQ(get_seconds_until_stall(), 5);
     status.shards[3].write_buffer_fill = 16;
@@ -134,6 +153,19 @@ TEST_F(HealthTest, AShardWithoutAnOwnerIsStalled) {
     EXPECT_THAT(get_report().problems.front().description, HasSubstr("needs drive-03"));
     EXPECT_FALSE(get_report().drives[0].can_stop);
     status.shards.clear();
+    EXPECT_EQ(get_report().health, Health::kStalled);
+}
+
+TEST_F(HealthTest, WritesThatWaitAfterATakeoverAreAStallAtOnce) {
+    status.shards[0].has_inherited_records = true;
+    status.shards[0].oldest_unflushed_age = 4s;
+    status.shards[0].restore_point_age = 3s;
+    EXPECT_EQ(get_report().health, Health::kDegraded);
+    status.shards[0].backpressure = 1;
+    EXPECT_EQ(get_report().health, Health::kStalled);
+    EXPECT_EQ(get_report().problems.at(0).description, "writes wait because flush is 3 s behind");
+    status.shards[0].backpressure = 0;
+    for (DriveStatus& drive : status.drives) drive.report.log_used_bytes = kGiB;
     EXPECT_EQ(get_report().health, Health::kStalled);
 }
 

@@ -63,7 +63,7 @@ TEST_F(NbdTransmissionTest, StructuredRepliesCarryDataExtentsAndErrors) {
     append_bytes(expected, block);
     EXPECT_EQ(receive_chunk(ChunkType::kOffsetData), expected);
 
-    const std::array<BigEndian<uint32_t>, 5> status{kAllocationContextId, 4096, kStateHole | kStateZero, 4096, 0};
+    const std::array<BigEndian<uint32_t>, 5> status{kFirstContextId, 4096, kStateHole | kStateZero, 4096, 0};
     client.send_request(Command::kBlockStatus, 0, 2 * kBlockSize);
     EXPECT_EQ(receive_chunk(ChunkType::kBlockStatus), copy_bytes(get_object_bytes(status)));
     client.send_request(Command::kBlockStatus, 0, 2 * kBlockSize, {}, kCommandRequestOne);

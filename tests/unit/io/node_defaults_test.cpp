@@ -13,7 +13,7 @@ class NodeDefaultsTest : public testing::Test {
 protected:
     NodeDefaultsTest() {
         config.controllers.resize(kControllerCount);
-        config.drives.resize(kGroupSize);
+        config.drives.resize(kDriveGroupSize);
         size_t node_count = 0;
         visit_nodes(config, [&](NodeConfig& node) { node.host = "node-" + std::to_string(node_count++); });
     }
@@ -53,7 +53,7 @@ TEST_F(NodeDefaultsTest, ControllerThreadsFollowTheCpuCount) {
 }
 
 TEST_F(NodeDefaultsTest, HeapCoversAFailoverWithinAQuarterOfTheMemory) {
-    EXPECT_EQ(resolve_controller(16).preallocation.controller_memory, 5 * kGiB);
+    EXPECT_EQ(resolve_controller(16).preallocation.controller_memory, 7 * kGiB);
     resources.memory_bytes = 4 * kGiB;
     EXPECT_EQ(resolve_controller(16).preallocation.controller_memory, kGiB);
 }

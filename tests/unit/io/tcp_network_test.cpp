@@ -44,6 +44,7 @@ struct NetworkVariant {
     TrafficClass traffic_class = TrafficClass::kLowLatency;
     size_t network_thread_count = 0;
     Duration poll_duration{};
+    bool has_arrival_times = false;
 };
 
 class TcpNetworkTest : public ReactorFixture, public testing::WithParamInterface<NetworkVariant> {
@@ -54,6 +55,7 @@ protected:
     void SetUp() override {
         client = wait_for_result(network.connect(address, GetParam().traffic_class)).value();
         reactor->run_until([&] { return server != nullptr; });
+        if (GetParam().has_arrival_times) server->enable_arrival_times();
         client->start(client_handler);
         server->start(server_handler);
     }
@@ -112,10 +114,32 @@ TEST_P(TcpNetworkTest, DeliversCopiesBuffersAndPagesInOrder) {
         if (method == 1) client->send_buffer(slice);
         if (method == 2)
             client->send_pages(std::array{slice.get_slice(0, size / 3), slice.get_slice(size / 3, size - size / 3)});
+        if (random.generate_below(50) == 0) client->mark_output_as_bulk();
         if (random.generate_below(50) == 0) run_iterations(1);
         offset += size;
     }
     expect_server_input(large_data);
+}
+
+// Small exchanges leave few receive buffers in circulation. With polling threads, the reactor's changing load also
+// moves the connections between threads.
+TEST_P(TcpNetworkTest, DeliversALongExchangeAndThenABurstInOrder) {
+    constexpr size_t kMessageSize = 1000;
+    size_t offset = 0;
+    for (const Duration handler_time : {0us, 50us}) {
+        server_handler.after_receive = [&] { reactor->consume_cpu_time(handler_time); };
+        const Instant end_time = reactor->get_time() + 100ms;
+        for (; reactor->get_time() < end_time && offset < large_data.size() / 2; offset += kMessageSize) {
+            client->send_buffer(large_data.get_slice(offset, kMessageSize));
+            server->send_copy(large_data.get_slice(offset, kMessageSize));
+            reactor->run_until([&] { return server_handler.received.size() >= offset; });
+        }
+    }
+    server_handler.after_receive = [] {};
+    client->send_buffer(large_data.get_slice(offset, large_data.size() - offset));
+    expect_server_input(large_data);
+    reactor->run_until([&] { return client_handler.received.size() >= offset; });
+    EXPECT_TRUE(client_handler.received == get_text(large_data.get_slice(0, offset)));
 }
 
 // One iteration then exceeds the submission queue, the completion queue and the pool of receive buffers.
@@ -315,7 +339,39 @@ TEST_P(TcpNetworkTest, ConnectResolvesHostNames) {
 INSTANTIATE_TEST_SUITE_P(Variants, TcpNetworkTest,
                          testing::Values(NetworkVariant{}, NetworkVariant{TrafficClass::kBulk},
                                          NetworkVariant{.network_thread_count = 1},
-                                         NetworkVariant{.network_thread_count = 2, .poll_duration = 1ms}));
+                                         NetworkVariant{.network_thread_count = 2, .poll_duration = 1ms},
+                                         NetworkVariant{.has_arrival_times = true}));
+
+class ArrivalTimeTest : public TcpNetworkTest {
+protected:
+    static constexpr Duration kDelay = 50ms;
+
+    // Returns a time after the bytes have reached the server's socket.
+    Instant send_small_data() {
+        client->send_copy(small_data);
+        reactor->run_until([&] { return client->get_queued_bytes() == 0; });
+        reactor->run_until_complete(sleep_for(kDelay));
+        return reactor->get_time();
+    }
+};
+
+TEST_P(ArrivalTimeTest, InputThatArrivesDuringAPauseKeepsItsOwnArrivalTime) {
+    std::vector<Instant> arrival_times;
+    server_handler.after_receive = [&] { arrival_times.push_back(server->get_arrival_time().value()); };
+    run_iterations(1);
+    server->set_receive_paused(true);
+    const std::array send_times = {reactor->get_time(), send_small_data(), send_small_data(), send_small_data()};
+    reactor->run_until_complete(sleep_for(kDelay));
+    server->set_receive_paused(false);
+    reactor->run_until([&] { return server_handler.received.size() == 3 * small_data.size(); });
+    ASSERT_EQ(arrival_times.size(), 3);
+    for (size_t index = 0; index < arrival_times.size(); ++index) {
+        EXPECT_GE(arrival_times[index], send_times[index] - 1ms);
+        EXPECT_LE(arrival_times[index], send_times[index + 1] + 1ms);
+    }
+}
+
+INSTANTIATE_TEST_SUITE_P(Variants, ArrivalTimeTest, testing::Values(NetworkVariant{.has_arrival_times = true}));
 
 class TcpListenerTest : public ReactorFixture {
 protected:

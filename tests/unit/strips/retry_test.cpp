@@ -27,7 +27,7 @@ protected:
                 fractions.push_back(1.0 * (times[index] - times[index - 1] - kLatency) / limit);
             }
         }
-        ASSERT_GE(fractions.size(), kGroupSize * (1min / maximum_limit));
+        ASSERT_GE(fractions.size(), kDriveGroupSize * (1min / maximum_limit));
         std::ranges::sort(fractions);
         EXPECT_GE(fractions.front(), 0.5);
         EXPECT_LT(fractions[fractions.size() / 4], 0.7);
@@ -58,6 +58,17 @@ TEST_F(RetryTest, OutageRetriesFourteenUploadsAndAllFinishAfterIt) {
     bucket.faults.error = {};
     EXPECT_TRUE(simulation.run_until([&] { return scope.get_task_count() == 0; }, 2500ms));
     expect_readable(0, 10);
+}
+
+TEST_F(RetryTest, FirstSuccessAfterAnOutageEndsEveryBackoff) {
+    bucket.latency = {.minimum = 1ms, .maximum = 1ms};
+    bucket.faults.error = absl::UnavailableError("503");
+    TaskScope scope(get_executor());
+    for (uint64_t number = 0; number < 10; ++number) scope.spawn(start_write(number));
+    simulation.run_for(20s);
+    bucket.faults.error = {};
+    ASSERT_TRUE(simulation.run_until([&] { return count_strip_objects() > 0; }, 2s));
+    EXPECT_TRUE(simulation.run_until([&] { return scope.get_task_count() == 0; }, 50ms));
 }
 
 TEST_F(RetryTest, DeletionsBackOffWithJitter) {

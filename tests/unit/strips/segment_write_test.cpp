@@ -17,9 +17,9 @@ public:
 
 TEST_F(SegmentWrite, DrivesStoreAndUploadTheirOwnStrips) {
     write_segments(0, 10);
-    EXPECT_EQ(count_strip_objects(), 10 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 10 * kDriveGroupSize);
     EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), 0);
-    for (size_t drive = 0; drive < kGroupSize; ++drive) EXPECT_TRUE(is_in_sync(drive));
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) EXPECT_TRUE(is_in_sync(drive));
 }
 
 TEST_F(SegmentWrite, SmallSegmentMakesSmallStripsWithValidParity) {
@@ -48,7 +48,7 @@ TEST_F(SegmentWrite, PausedDriveDelaysOneSegmentAndCatchesUpWithoutListing) {
     EXPECT_GT(live_set_sender->get_disturbance_count(), disturbance_count);
     delete_orphans();
     EXPECT_TRUE(is_in_sync(2));
-    EXPECT_EQ(count_strip_objects(), 20 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 20 * kDriveGroupSize);
     EXPECT_EQ(drives[2]->get_counter("strip_listings_total"), kStartupListingCount);
     EXPECT_EQ(drives[2]->get_counter("strip_refilled_bytes_total"), 15 * kStripSize);
 }
@@ -75,7 +75,7 @@ TEST_F(SegmentWrite, DelayedWriteOfADeletedSegmentLeavesAtMostAnOrphanedObject) 
     simulation.run_for(5s);
     EXPECT_EQ(directories[1]->files.size(), 1);
     delete_orphans();
-    EXPECT_EQ(count_strip_objects(), kGroupSize);
+    EXPECT_EQ(count_strip_objects(), kDriveGroupSize);
     EXPECT_TRUE(is_in_sync(1));
 }
 
@@ -83,7 +83,7 @@ TEST_F(SegmentWrite, CompletesWithEveryDriveSilent) {
     for (auto& drive : drives) drive->get_process().pause();
     write_segments(0, 3);
     delete_segments(0, 1);
-    EXPECT_EQ(count_strip_objects(), 2 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 2 * kDriveGroupSize);
 }
 
 TEST_F(SegmentWrite, SlowObjectStoreDoesNotMakeDrivesLookSlow) {
@@ -96,7 +96,7 @@ TEST_F(SegmentWrite, SlowObjectStoreDoesNotMakeDrivesLookSlow) {
 
 TEST_F(SegmentWrite, DelaysThatAllDrivesSufferInTurnStopCausingDirectUploads) {
     const auto write_during_pause = [&](uint64_t number) {
-        SimulatedProcess& process = drives[number % kGroupSize]->get_process();
+        SimulatedProcess& process = drives[number % kDriveGroupSize]->get_process();
         TaskScope scope(get_executor());
         process.pause();
         const Future<> write = start_task(scope, start_write(number));
@@ -104,9 +104,9 @@ TEST_F(SegmentWrite, DelaysThatAllDrivesSufferInTurnStopCausingDirectUploads) {
         process.resume();
         EXPECT_TRUE(simulation.run_until([&] { return write.is_ready(); }, 1s));
     };
-    for (uint64_t number = 0; number < kGroupSize; ++number) write_during_pause(number);
+    for (uint64_t number = 0; number < kDriveGroupSize; ++number) write_during_pause(number);
     const double direct_upload_count = get_controller_counter("segment_direct_uploads_total");
-    for (uint64_t number = kGroupSize; number < 60; ++number) write_during_pause(number);
+    for (uint64_t number = kDriveGroupSize; number < 60; ++number) write_during_pause(number);
     EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), direct_upload_count);
 
     drives[2]->get_process().pause();
@@ -175,6 +175,27 @@ TEST_F(SegmentWrite, FullOrBrokenDiskStillUploadsAndIsRefilledLater) {
     EXPECT_EQ(drives[1]->get_service().get_status().write_error, "");
 }
 
+TEST_F(SegmentWrite, DriveAtItsCapacityStoresAStripWhenSpaceIsFreed) {
+    config.drive.data_capacity = 2 * kStripSize;
+    crash_drive(0);
+    start_drive(0);
+    ASSERT_TRUE(wait_until_in_sync());
+    write_segments(0, 2);
+    TaskScope scope(get_executor());
+    const Future<> write = start_task(scope, start_write(2));
+    simulation.run_for(50ms);
+    ASSERT_EQ(directories[0]->files.size(), 2);
+    commit_changes({{get_segment_id(0), 0}});
+    ASSERT_TRUE(simulation.run_until([&] { return write.is_ready(); }));
+    EXPECT_TRUE(
+        directories[0]->files.contains(format_file_name({kShard.array_id, 0, kShard.shard, get_segment_id(2)})));
+    EXPECT_EQ(drives[0]->get_counter("strip_local_write_errors_total"), 0);
+
+    write_segments(3, 1);
+    EXPECT_EQ(drives[0]->get_counter("strip_local_write_errors_total"), 1);
+    EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), 0);
+}
+
 TEST_F(SegmentWrite, RemovalThatFailedOnABrokenDiskIsRepeated) {
     write_segments(0, 3);
     directories[1]->error = absl::InternalError("I/O error");
@@ -205,10 +226,10 @@ TEST_F(SegmentWrite, WaitsOutAnObjectStoreOutageWithFewRequests) {
     const Future<> write = start_task(scope, start_write(0));
     simulation.run_for(10min);
     EXPECT_FALSE(write.is_ready());
-    EXPECT_LT(get_controller_counter("segment_object_retries_total"), kGroupSize * 600);
+    EXPECT_LT(get_controller_counter("segment_object_retries_total"), kDriveGroupSize * 600);
     bucket.faults = {};
     EXPECT_TRUE(simulation.run_until([&] { return write.is_ready(); }, 3s));
-    EXPECT_EQ(count_strip_objects(), kGroupSize);
+    EXPECT_EQ(count_strip_objects(), kDriveGroupSize);
     EXPECT_TRUE(wait_until_in_sync());
 }
 
@@ -222,21 +243,25 @@ TEST_F(SegmentWrite, ObjectStoreFaultsCostOnlyTime) {
     bucket.faults = {};
     simulation.run_for(30s);
     EXPECT_TRUE(wait_until_in_sync());
-    EXPECT_EQ(count_strip_objects(), 20 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 20 * kDriveGroupSize);
 }
 
 TEST_F(SegmentWrite, ListingIncludesPartialSegmentsAndIsNeverIncomplete) {
     write_segments(0, 10);
-    for (size_t index = 1; index < kGroupSize; ++index) bucket.objects.erase(format_object_key(get_keys(4)[index]));
-    bucket.faults.error_probability = 0.4;
-    int error_count = 0;
-    for (int round = 0; round < 30; ++round) {
-        const Result<std::vector<SegmentId>> segments = list_segments();
-        error_count += !segments.ok();
-        EXPECT_TRUE(!segments.ok() || segments->size() == 10);
-    }
-    EXPECT_GT(error_count, 0);
-    EXPECT_LT(error_count, 30);
+    for (size_t index = 1; index < kDriveGroupSize; ++index)
+        bucket.objects.erase(format_object_key(get_keys(4)[index]));
+    const auto count_failed_listings = [&](double error_probability) {
+        bucket.faults.error_probability = error_probability;
+        int error_count = 0;
+        for (int round = 0; round < 30; ++round) {
+            const Result<std::vector<SegmentId>> segments = list_segments();
+            error_count += !segments.ok();
+            EXPECT_TRUE(!segments.ok() || segments->size() == 10);
+        }
+        return error_count;
+    };
+    EXPECT_LT(count_failed_listings(0.4), 3);
+    EXPECT_GT(count_failed_listings(0.8), 0);
 }
 
 }  // namespace

@@ -49,7 +49,7 @@ TEST_F(StripReadTest, ManyRangesAreConcatenatedFromEverySource) {
 
 TEST_F(StripReadTest, AnyTwoDrivesMayBeDownWithoutTheObjectStore) {
     bucket.faults.is_unreachable = true;
-    for (size_t drive = 1; drive < kGroupSize; ++drive) {
+    for (size_t drive = 1; drive < kDriveGroupSize; ++drive) {
         crash_drive(0);
         crash_drive(drive);
         expect_readable(0, kSegmentCount);
@@ -112,7 +112,7 @@ TEST_F(StripReadTest, SlowLocalDiskDoesNotCloseASharedChannel) {
 
 TEST_F(StripReadTest, SlowNetworkCausesNoHedging) {
     for (const Duration delay : {Duration(600us), Duration(10ms)}) {
-        for (size_t drive = 0; drive < kGroupSize; ++drive) set_drive_delay(drive, delay);
+        for (size_t drive = 0; drive < kDriveGroupSize; ++drive) set_drive_delay(drive, delay);
         measure_slowest_read();
         const double hedge_count = get_controller_counter("segment_hedged_reads_total");
         measure_slowest_read();
@@ -122,7 +122,7 @@ TEST_F(StripReadTest, SlowNetworkCausesNoHedging) {
 
 TEST_F(StripReadTest, SuddenOverloadOfAllDrivesCausesFewRebuilds) {
     measure_slowest_read();
-    for (size_t drive = 0; drive < kGroupSize; ++drive) set_drive_delay(drive, 20ms);
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) set_drive_delay(drive, 20ms);
     TaskScope scope(get_executor());
     int success_count = 0;
     for (uint64_t index = 0; index < 2000; ++index) {
@@ -187,8 +187,22 @@ TEST_F(StripReadTest, DeletedSegmentIsNotFoundAndIsNotRecreated) {
     delete_segments(0, 1);
     EXPECT_TRUE(absl::IsNotFound(read_block(0, 0)));
     simulation.run_for(5s);
-    EXPECT_EQ(count_strip_objects(), (kSegmentCount - 1) * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), (kSegmentCount - 1) * kDriveGroupSize);
     EXPECT_TRUE(wait_until_in_sync());
+}
+
+TEST_F(StripReadTest, BriefFailureOfLocalDisksWithAnEmptyBucketIsNoDeletion) {
+    bucket.objects.clear();
+    for (const size_t failed_count : {size_t{3}, kDriveGroupSize}) {
+        for (size_t index = 0; index < failed_count; ++index) {
+            directories[keys[index].drive]->error = absl::InternalError("injected read error");
+        }
+        Timer repair(get_executor());
+        repair.start(bucket.latency.maximum * 2 + 10ms, [this] {
+            for (SimulatedDirectory* directory : directories) directory->error = {};
+        });
+        EXPECT_EQ(read_block(0, 0), Status()) << "failed_count=" << failed_count;
+    }
 }
 
 TEST_F(StripReadTest, CancelledReadsAndWritesLeaveTheStorageUsable) {
@@ -204,7 +218,7 @@ TEST_F(StripReadTest, CancelledReadsAndWritesLeaveTheStorageUsable) {
 
 TEST_F(StripCluster, ReadThatTheBucketRefusesLogsOneWarningPerInterval) {
     write_segments(0, 1);
-    for (size_t drive = 0; drive < kGroupSize; ++drive) crash_drive(drive);
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) crash_drive(drive);
     bucket.faults.error = absl::PermissionDeniedError("AccessDenied");
     const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1000);
     spdlog::default_logger()->sinks().push_back(sink);

@@ -59,6 +59,14 @@ bool RateLimits::is_limited(const Flow& flow) const {
     return (flow.key.is_mutation && flow.router->get_backpressure() > 0) || volume_limits_.contains(flow.key.volume);
 }
 
+std::vector<std::pair<VolumeId, uint64_t>> RateLimits::count_throttled_requests() const {
+    std::vector<std::pair<VolumeId, uint64_t>> counts;
+    for (const auto& [key, bucket] : buckets_) {
+        for (const Flow* flow : bucket.flows) counts.emplace_back(key.first, flow->entries.size());
+    }
+    return counts;
+}
+
 bool RateLimits::try_to_pass(Kind kind, Flow& flow) {
     TokenBucket& bucket = buckets_.try_emplace({flow.key.volume, kind}, executor_).first->second;
     if (bucket.flows.empty() && bucket.next_admission_time <= executor_.get_time()) {

@@ -20,6 +20,8 @@ public:
     // wait for one limit take turns by piece.
     bool try_to_admit(Flow& flow);
     bool is_limited(const Flow& flow) const;
+    // Returns the number of requests that wait for a limit. A volume can have several entries.
+    std::vector<std::pair<VolumeId, uint64_t>> count_throttled_requests() const;
     void remove_flows(absl::FunctionRef<bool(const Flow*)> should_remove);
 
 private:
