@@ -3,6 +3,7 @@
 
 The archive holds `array`, the directory of a local array without its secrets, and `expected`: `catalog.json`, and the
 start of each volume as the bucket has it (VOLUME.flushed) and as it was last acknowledged (VOLUME.acknowledged).
+From 0.2.0, the array has a hold, with the contents VOLUME.held.
 """
 
 import contextlib
@@ -15,6 +16,7 @@ from harness import KIB, MIB, OBJECT_STORE, REPOSITORY, Cluster, run_command, ru
 IMAGE_DIRECTORY = REPOSITORY / "tests/data"
 VOLUME_SIZES = {"ledger": "300GB", "archive": "16MiB"}
 CONTENT_LENGTH = MIB
+HOLD_NAME = "nightly"
 HOST_KEYS = ["name", "nqn", "addresses", "volumes"]
 SETTLING_SECONDS = 3  # Longer than the delays before an idle garbage collection and before a root copy.
 
@@ -62,6 +64,8 @@ def fill_array(cluster, expected_directory):
     cluster.run_cli("host", "add", "database", "--nqn", "nqn.2014-08.com.example:database", "--address", "192.0.2.1")
     cluster.run_cli("host", "grant", "database", "ledger")
     edit_volumes(cluster, contents, write_first_version, generator)
+    cluster.run_cli("array", "hold", HOLD_NAME)
+    save_contents(expected_directory, contents, "held")
     edit_volumes(cluster, contents, modify_content, generator, 0)
     cluster.wait_until_flushed()
     time.sleep(SETTLING_SECONDS)

@@ -7,11 +7,13 @@ import shutil
 import pytest
 
 from harness import CONTROLLERS, DRIVES, KIB, OBJECT_STORE, run_command, run_vdarray, wait_until
-from make_array_image import IMAGE_DIRECTORY
+from make_array_image import HOLD_NAME, IMAGE_DIRECTORY
 from slot_file import list_local_strips
 
+IMAGE_PATHS = sorted(IMAGE_DIRECTORY.glob("array-*.tar.xz"))
 
-@pytest.fixture(params=sorted(IMAGE_DIRECTORY.glob("array-*.tar.xz")), ids=lambda path: path.name)
+
+@pytest.fixture(params=IMAGE_PATHS, ids=lambda path: path.name)
 def image_cluster(request, make_cluster):
     """A stopped array, extracted from an image."""
     cluster = make_cluster(port_block_count=2)
@@ -91,6 +93,12 @@ def blank_cluster(image_cluster, make_cluster):
 def test_image_is_restored_from_its_bucket(image_cluster, blank_cluster):
     run_vdarray("array", "restore", "--config", blank_cluster.config_path)
     verify_array(blank_cluster.start(), image_cluster, "flushed")
+
+
+@pytest.mark.parametrize("image_cluster", IMAGE_PATHS[1:], ids=lambda path: path.name, indirect=True)
+def test_image_is_restored_from_its_hold(image_cluster, blank_cluster):
+    run_vdarray("array", "restore", "--config", blank_cluster.config_path, "--hold", HOLD_NAME)
+    verify_array(blank_cluster.start(), image_cluster, "held")
 
 
 def test_a_bucket_of_a_newer_format_is_refused(blank_cluster):
