@@ -43,7 +43,7 @@ constexpr size_t kFenceQuorum = 5;
 constexpr size_t kDataStripCount = 5;
 
 // The version of every stored format that this release writes. It reads all earlier ones.
-constexpr uint8_t kFormatVersion = 2;
+constexpr uint8_t kFormatVersion = 3;
 constexpr bool is_supported_format_version(uint32_t version) { return version >= 1 && version <= kFormatVersion; }
 
 // In VDARRAY_FIELDS, precedes the members that a format version added. They keep their defaults when older data is
@@ -52,6 +52,7 @@ struct SinceVersion {
     uint8_t version = 0;
 };
 constexpr SinceVersion kSinceVersion2{2};
+constexpr SinceVersion kSinceVersion3{3};
 
 using ArrayId = uint64_t;   // 0 on a blank drive.
 using VolumeId = uint32_t;  // Starts at 1 and is never reused.
