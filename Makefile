@@ -11,6 +11,7 @@ SEED_COUNT ?= 100000
 # Debian's interpreter, which sees Debian's Python packages.
 PYTHON = /usr/bin/python3
 VDARRAY = build/release/vdarray
+RELEASE_0_1_DIRECTORY = build/vdarray-0.1.0
 CXX_SOURCES = $(shell find src tests -name '*.h' -o -name '*.cpp')
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --test-dir
 
@@ -19,7 +20,7 @@ build_preset = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --bui
 
 .NOTPARALLEL:
 .PHONY: build run bench simulate package test test-packages test-release test-mutations test-sanitizers test-cluster lint \
-	test-fuzz fuzz format docs clean ledger-test installation-test check-promises
+	test-fuzz fuzz format docs clean ledger-test installation-test check-promises test-reproductions
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -38,7 +39,7 @@ package: build
 	@$(INSTALL_PACKAGES) package
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
-test: test-release test-cluster test-mutations test-sanitizers test-fuzz
+test: test-release test-cluster test-reproductions test-mutations test-sanitizers test-fuzz
 
 test-packages:
 	@$(INSTALL_PACKAGES) build run package test
@@ -49,6 +50,15 @@ test-release: test-packages
 
 test-cluster: test-packages build
 	$(PYTHON) -m pytest --numprocesses=$(ARRAY_JOBS) $(PYTEST_ARGS)
+
+test-reproductions: test-packages build $(if $(wildcard .git),$(RELEASE_0_1_DIRECTORY)/$(VDARRAY))
+	$(PYTHON) -m pytest --numprocesses=$(ARRAY_JOBS) tests/reproductions $(PYTEST_ARGS)
+
+# The upgrade tests start from release 0.1.0, which is built from the repository's history.
+$(RELEASE_0_1_DIRECTORY)/$(VDARRAY):
+	mkdir -p $(RELEASE_0_1_DIRECTORY)
+	git archive a5c42ec | tar --extract --directory $(RELEASE_0_1_DIRECTORY)
+	$(MAKE) --directory $(RELEASE_0_1_DIRECTORY) build
 
 ledger-test: test-packages build
 	$(PYTHON) -m pytest --capture=no tests/cluster/ledger_check.py
