@@ -71,6 +71,7 @@ public:
         co_await relocate_victims();
         co_await write_relocation_run();
         MergeOutput& merge = output_.merge;
+        merge.is_partial = !is_last_step;
         if (is_last_step) {
             merge.relocation_run = relocation_.finish_run(merge.released_segments);
             merge.merged_run = base_.finish_run(merge.released_segments);
@@ -138,12 +139,15 @@ private:
         co_return Status();
     }
 
-    // Sets `progress_.next_key` if the step reaches its limit.
+    // Sets `progress_.next_key` if the step reaches its limit. The base run stores the progress and omits tombstones,
+    // so the step continues until that run has an entry.
     void mark_entries(const EntryList& entries, const std::vector<bool>& is_candidate) {
         const uint64_t limit = input_.plan.max_step_block_count;
         for (const MapEntry& entry : entries) {
             const bool is_marked = !entry.is_tombstone() && is_candidate[entry.location.segment_index];
-            if ((is_marked && blocks_.size() == limit) || ++merged_entry_count_ > kMergedEntriesPerBlock * limit) {
+            const bool is_at_limit =
+                (is_marked && blocks_.size() == limit) || ++merged_entry_count_ > kMergedEntriesPerBlock * limit;
+            if (is_at_limit && base_.get_footer().entry_count > 0) {
                 progress_.next_key = entry.keys.begin;
                 return;
             }

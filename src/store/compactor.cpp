@@ -131,9 +131,10 @@ Task<> Compactor::merge_tier(RunList runs) {
         output = co_await jobs_.run_job([runs](const JobContext& context) { return merge_runs(context, runs); },
                                         pin.get_size());
     }
-    if (output.ok()) co_return install_output(std::move(runs), *std::move(output));
+    const Status status = output.ok() ? install_output(runs, *std::move(output)) : output.status();
+    if (status.ok()) co_return;
     newest_unmergeable_run_ = runs.front();
-    co_await report_unreadable_run(output.status());
+    co_await report_unreadable_run(status);
 }
 
 Task<> Compactor::collect_garbage(CollectionPlan plan) {
@@ -160,15 +161,16 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
     newest_collected_run_ = nullptr;
     cooldown_end_time_ =
         get_time() + std::max(kMinCooldown, kCooldownToPassDurationRatio * (get_time() - pass_start_time_));
-    if (!output.ok()) {
+    const Status status = output.ok() ? install_output(input.runs, std::move(output->merge)) : output.status();
+    if (!status.ok()) {
         retry_time_ = cooldown_end_time_ + kFailedPassRetryDelay;
-        co_return co_await report_unreadable_run(output.status());
+        co_return co_await report_unreadable_run(status);
     }
     if (output->history) {
         history_ = *output->history;
         jitter_ = random_.generate_fraction();
         newest_unmergeable_run_ = nullptr;
-        bytes_flushed_during_pass_ = get_usage().unmerged_bytes - ShardSummary::make(input.runs).upper_stored_bytes;
+        bytes_flushed_during_pass_ = get_usage().unmerged_bytes;
         jobs_.get_metrics().collection_passes.Increment();
     }
     if (output->unreadable_segments.size() > unreadable_segments_.size()) {
@@ -176,12 +178,12 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
                       output->unreadable_segments.size());
     }
     unreadable_segments_ = std::move(output->unreadable_segments);
-    install_output(input.runs, std::move(output->merge));
 }
 
-void Compactor::install_output(RunList inputs, MergeOutput output) {
-    manifest_.replace_runs(inputs, output);
+Status Compactor::install_output(RunList inputs, MergeOutput output) {
+    RETURN_IF_ERROR(manifest_.replace_runs(inputs, output));
     deleter_.schedule_deletion(std::move(output.released_segments), std::move(inputs));
+    return {};
 }
 
 Task<> Compactor::report_unreadable_run(Status error) {

@@ -26,7 +26,7 @@ private:
     RunList select_tier() const;
     Task<> merge_tier(RunList runs);
     Task<> collect_garbage(CollectionPlan plan);
-    void install_output(RunList inputs, MergeOutput output);
+    Status install_output(RunList inputs, MergeOutput output);
     Task<> report_unreadable_run(Status error);
     Instant get_time() const { return scope_.get_executor().get_time(); }
 

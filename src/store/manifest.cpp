@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/mutation.h"
+#include "store/merge_validation.h"
 
 namespace vdarray {
 namespace {
@@ -106,17 +107,19 @@ void Manifest::add_flushed_run(RunPointer run, Sequence flushed_sequence) {
     set_runs(std::move(runs));
 }
 
-void Manifest::replace_runs(const RunList& inputs, const MergeOutput& output) {
+Status Manifest::replace_runs(const RunList& inputs, const MergeOutput& output) {
+    RETURN_IF_ERROR(validate_merge_output(inputs, output));
     RunList runs = *runs_;
     const auto first = std::search(runs.begin(), runs.end(), inputs.begin(), inputs.end());
     ASSERT_INVARIANT(first != runs.end(), "the {} merged runs are not adjacent in the manifest", inputs.size());
-    const bool is_partial = output.merged_run && output.merged_run->is_partial();
+    const bool is_partial = output.is_partial;
     const size_t replaced_count = is_partial ? std::ranges::count_if(inputs, &Run::is_partial) : inputs.size();
     const auto merged = runs.insert(runs.erase(first, first + replaced_count), output.merged_run);
     runs.insert(is_partial || is_rule_enabled(Rule::kRelocationBelowNewerWrites) ? merged : runs.begin(),
                 output.relocation_run);
     ++merge_count_;
     set_runs(std::move(runs));
+    return {};
 }
 
 Task<> Manifest::commit_changes() {

@@ -74,8 +74,9 @@ public:
     // See Checkpoint::restore_point_ms.
     void set_restore_point(uint64_t time_ms) { restore_point_ms_ = time_ms; }
     // `inputs` are adjacent runs. The runs of `output` take their position, below every newer run. Partial
-    // runs replace only the partial ones, with which `inputs` starts.
-    void replace_runs(const RunList& inputs, const MergeOutput& output);
+    // runs replace only the partial ones, with which `inputs` starts. Fails without a change unless `output` covers
+    // `inputs`.
+    Status replace_runs(const RunList& inputs, const MergeOutput& output);
     // Returns once a checkpoint is committed that has every change, and at least the segment floor, as of this call.
     Task<> commit_changes();
     std::shared_ptr<const RunList> get_committed_runs() const { return committed_runs_; }

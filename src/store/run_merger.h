@@ -58,6 +58,7 @@ struct MergeOutput {
     RunPointer merged_run;      // Null if no entry is left.
     RunPointer relocation_run;  // Null unless collection moved blocks. It shadows their entries in `merged_run`.
     std::vector<SegmentUsage> released_segments;
+    bool is_partial = false;  // The merge stopped before the last key, so its inputs are still needed.
 };
 
 // Merges `runs`, which are adjacent and of one tier, into one run of the next tier.

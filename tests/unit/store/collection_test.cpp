@@ -217,6 +217,19 @@ TEST_F(SteppedCollection, KeepsWritesThatArriveBetweenSteps) {
     expect_blocks(0, kBlockCount);
 }
 
+TEST_F(SteppedCollection, KeepsTheBlocksAfterAStepOfOnlyTombstones) {
+    const Buffer block = make_random_buffer(kBlockSize, 1);
+    harness->write(kVolume + 2, 0, block);
+    discard_blocks(0, kBlockCount);
+    for (uint64_t index = 0; index < 20000; ++index) {
+        harness->apply_record(Operation::kZeroRange, kVolume + 1, 2 * index * kBlockSize, kBlockSize);
+    }
+    harness->flush_records();
+    simulation.run_for(1min);
+    EXPECT_TRUE(std::ranges::equal(harness->read(kVolume + 2, 0, kBlockSize).value(), block));
+    EXPECT_LT(storage.get_stored_bytes(), kDataSize / 100);
+}
+
 TEST_F(SteppedCollection, RelocatesAroundAnUnreadableBlock) {
     ASSERT_EQ(storage.corrupt_bytes(get_expected_block(1)), 1U);
     discard_even_blocks();

@@ -33,7 +33,8 @@ using Step = std::pair<Action, uint32_t>;
 
 class StoreChecker {
 public:
-    explicit StoreChecker(uint64_t seed) : simulation_(seed), harness_(simulation_, storage_, generate_settings()) {
+    StoreChecker(uint64_t seed, const std::optional<StoreSettings>& settings)
+        : simulation_(seed), harness_(simulation_, storage_, settings ? *settings : generate_settings()) {
         harness_.pool_capacity = simulation_.get_random().choose_from({2 * kMiB, 4 * kMiB, kGiB});
     }
 
@@ -215,7 +216,7 @@ private:
     TaskScope reads_{harness_.get_executor()};
 };
 
-RC_GTEST_PROP(StoreProperty, MatchesModel, (uint64_t seed)) {
+void check_random_steps(uint64_t seed, const std::optional<StoreSettings>& settings) {
     const auto action = rc::gen::weightedElement<Action>({{20, Action::kWrite},
                                                           {10, Action::kWriteBurst},
                                                           {8, Action::kZeroRange},
@@ -232,9 +233,17 @@ RC_GTEST_PROP(StoreProperty, MatchesModel, (uint64_t seed)) {
                                                           {1, Action::kRestoreFromBucket}});
     const auto step = rc::gen::pair(action, rc::gen::noShrink(rc::gen::resize(100, rc::gen::arbitrary<uint32_t>())));
     const auto steps = *rc::gen::scale(3, rc::gen::container<std::vector<Step>>(step));
-    StoreChecker checker(seed);
+    StoreChecker checker(seed, settings);
     for (const auto& [next_action, step_seed] : steps) checker.run_step(next_action, step_seed);
     checker.check_final_state();
+}
+
+RC_GTEST_PROP(StoreProperty, MatchesModel, (uint64_t seed)) { check_random_steps(seed, std::nullopt); }
+
+RC_GTEST_PROP(StoreProperty, MatchesModelAtTheLimitsOfEachSetting, (uint64_t seed)) {
+    check_random_steps(seed, StoreSettings{.strip_size = *rc::gen::element(64 * kKiB, 64 * kMiB),
+                                           .flush_age = *rc::gen::element<Duration>(10ms, 24h),
+                                           .collection_step_size = *rc::gen::element(4 * kKiB, 1024 * kGiB)});
 }
 
 }  // namespace
