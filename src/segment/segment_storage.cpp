@@ -35,14 +35,13 @@ public:
     }
 
     Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) override {
-        // A running job can place a segment on a new drive group before this thread has been notified of it.
-        if (shard.get_drive_group(segment) * kGroupSize >= links_.size())
-            add_links(runtime_.directory->get_drive_count());
+        connect_drive_group(shard.get_drive_group(segment));
         return get_writer().write_segment(shard.get_strip_keys(segment), std::move(data));
     }
 
     Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) override {
         const SegmentKeys keys = shard.get_strip_keys(read.segment);
+        if (!connect_drive_group(shard.get_drive_group(read.segment))) return reject_read(keys[read.strip_index]);
         const bool is_shared = can_use_shared_link(keys[read.strip_index].drive, get_total_length(read.ranges));
         return (is_shared ? *shared_link_reader_ : reader_).read_strip(keys, shard.lineage, std::move(read));
     }
@@ -65,7 +64,7 @@ public:
         std::vector<Task<Status>> listings;
         listings.reserve(links_.size());
         for (size_t drive = 0; drive < links_.size(); ++drive) {
-            listings.push_back(add_listed_segments(get_shard_prefix(shard.array_id, drive, shard.shard), strip_counts));
+            listings.push_back(add_listed_segments(shard, drive, strip_counts));
         }
         for (const Status& status : co_await await_all(std::move(listings))) CO_RETURN_IF_ERROR(status);
         std::vector<SegmentId> segments;
@@ -87,9 +86,24 @@ private:
         }
     }
 
+    // Returns false if the array has no such drive group. A running job can place a segment on a new one before this
+    // thread has been notified of it.
+    bool connect_drive_group(size_t drive_group) {
+        if (drive_group * kGroupSize >= links_.size() && runtime_.directory != nullptr) {
+            add_links(runtime_.directory->get_drive_count());
+        }
+        return drive_group * kGroupSize < links_.size();
+    }
+
+    Task<Result<Buffer>> reject_read(StripKey key) const {
+        co_return make_error(StatusCode::kDataLoss, "strip {} is on drive index {}, but drive_count={}",
+                             format_object_key(key), key.drive, links_.size());
+    }
+
     // A worker has log connections only to the drive groups of its own shards.
     bool can_use_shared_link(size_t drive, uint64_t size) const {
-        return shared_links_ != nullptr && size <= kMaxSharedLinkReadSize && (*shared_links_)[drive]->is_connected() &&
+        return shared_links_ != nullptr && drive < shared_links_->size() && size <= kMaxSharedLinkReadSize &&
+               (*shared_links_)[drive]->is_connected() &&
                (*shared_links_)[drive]->get_pending_bytes() < kMaxSharedLinkPendingBytes;
     }
 
@@ -98,13 +112,16 @@ private:
         return *writer_;
     }
 
-    Task<Status> add_listed_segments(std::string prefix, StripCounts& strip_counts) {
+    // Ignores the keys that the array cannot have written, because their segment is on another drive group.
+    Task<Status> add_listed_segments(ShardAddress shard, size_t drive, StripCounts& strip_counts) {
+        std::string prefix = get_shard_prefix(shard.array_id, drive, shard.shard);
         for (ObjectPager pager(runtime_.object_store, std::move(prefix)); !pager.is_finished();) {
             // A shard's listing has hundreds of pages, so it would often fail if no page were retried.
             const auto page = co_await retry_request(runtime_.random, [&] { return pager.read_next_page(); });
             CO_RETURN_IF_ERROR(page.status());
             for (const FileEntry& object : *page) {
-                if (const std::optional<StripKey> key = parse_object_key(object.name)) ++strip_counts[key->segment];
+                const std::optional<StripKey> key = parse_object_key(object.name);
+                if (key && shard.get_drive_group(key->segment) == drive / kGroupSize) ++strip_counts[key->segment];
             }
         }
         co_return Status();

@@ -57,6 +57,10 @@ Task<Result<RelayObjectRequest::Reply>> ObjectStoreRelay::serve(RelayObjectReque
         for (const FileEntry& object : listing->objects) reply.listed_sizes[object.name] = object.size;
         reply.is_truncated = listing->is_truncated;
     }
+    if (const size_t size = encode(reply).size(); size > Channel::kMaxBodySize) {
+        co_return make_error(StatusCode::kDataLoss, "the response for key {} has size={}, expected at most {}",
+                             request.key, size, Channel::kMaxBodySize);
+    }
     co_return reply;
 }
 

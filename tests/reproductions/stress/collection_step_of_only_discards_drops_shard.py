@@ -5,7 +5,6 @@ empty, and gets 150,000 discards of separate 4 KiB ranges, as from `fstrim`. The
 Expected: the second volume keeps its data.
 --control sends the same discards with the default store.collection_step_size.
 """
-# expected-failure: strict
 import os
 import re
 import socket

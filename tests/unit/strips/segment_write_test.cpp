@@ -225,6 +225,16 @@ TEST_F(SegmentWrite, ObjectStoreFaultsCostOnlyTime) {
     EXPECT_EQ(count_strip_objects(), 20 * kGroupSize);
 }
 
+TEST_F(SegmentWrite, SegmentOfAnUnknownDriveGroupIsNeitherListedNorRead) {
+    for (const size_t drive_group : {1, 255}) {
+        const SegmentId segment = SegmentId::make(Epoch{7}, 0, drive_group);
+        bucket.objects[format_object_key({kShard.array_id, 0, kShard.shard, segment})] = get_payload(0, 0);
+        EXPECT_TRUE(list_segments().value().empty());
+        auto read = worker_storage->read_strip(kShard, {segment, 0, {kBlock}, [](ByteSpan) { return true; }});
+        EXPECT_TRUE(absl::IsDataLoss(simulation.run_task(get_executor(), std::move(read)).status()));
+    }
+}
+
 TEST_F(SegmentWrite, ListingIncludesPartialSegmentsAndIsNeverIncomplete) {
     write_segments(0, 10);
     for (size_t index = 1; index < kGroupSize; ++index) bucket.objects.erase(format_object_key(get_keys(4)[index]));
