@@ -8,12 +8,19 @@
 
 namespace vdarray {
 
-// Runs `function`, which must own its inputs, on a detached thread.
+// Runs `function`, which must own its inputs, on a detached thread. It returns a Result, which is
+// kUnavailable if no thread can start.
 template <typename Function>
 std::shared_future<std::invoke_result_t<Function>> start_blocking_call(Function function) {
     std::packaged_task task(std::move(function));
     auto result = task.get_future();
-    std::thread(std::move(task)).detach();
+    try {
+        std::thread(std::move(task)).detach();
+    } catch (const std::system_error& error) {
+        std::promise<std::invoke_result_t<Function>> failure;
+        failure.set_value(make_error(StatusCode::kUnavailable, "cannot start a thread: {}", error.what()));
+        return failure.get_future();
+    }
     return result;
 }
 

@@ -40,6 +40,12 @@ Address query_socket_address(int socket, int (*query)(int, sockaddr*, socklen_t*
 
 }  // namespace
 
+void SocketAddress::set_port(uint16_t port) {
+    static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+    const uint16_t encoded_port = htons(port);
+    std::memcpy(reinterpret_cast<char*>(&storage) + offsetof(sockaddr_in, sin_port), &encoded_port, sizeof(port));
+}
+
 Result<std::vector<SocketAddress>> resolve_addresses(const Address& address, NameLookup lookup) {
     const addrinfo hints{.ai_flags = AI_NUMERICSERV | (lookup == NameLookup::kNumericOnly ? AI_NUMERICHOST : 0),
                          .ai_socktype = SOCK_STREAM};
@@ -83,7 +89,10 @@ uint64_t count_transferred_socket_bytes(int socket) {
 }
 
 Result<FileDescriptor> open_listening_socket(const Address& address) {
-    Result<SocketAddress> resolved = resolve_address(address, NameLookup::kBlocking);
+    return open_listening_socket(address, resolve_address(address, NameLookup::kBlocking));
+}
+
+Result<FileDescriptor> open_listening_socket(const Address& address, Result<SocketAddress> resolved) {
     RETURN_IF_ERROR(resolved.status());
     Result<FileDescriptor> socket = create_socket(*resolved);
     RETURN_IF_ERROR(socket.status());

@@ -13,6 +13,7 @@ struct SocketAddress {
     socklen_t size = sizeof(storage);
 
     sockaddr* get_pointer() { return reinterpret_cast<sockaddr*>(&storage); }
+    void set_port(uint16_t port);
 };
 
 enum class NameLookup { kNumericOnly, kBlocking };
@@ -27,6 +28,8 @@ void set_tcp_options(int socket);
 
 // The sockets are non-blocking and close on exec. Accepted sockets inherit the TCP options of their listener.
 Result<FileDescriptor> open_listening_socket(const Address& address);
+// The same without a name lookup. `address` is only for errors.
+Result<FileDescriptor> open_listening_socket(const Address& address, Result<SocketAddress> resolved);
 // The socket becomes writable when the attempt ends; get_connect_status then returns its outcome.
 Result<FileDescriptor> start_connecting(SocketAddress address);
 Status get_connect_status(int socket);

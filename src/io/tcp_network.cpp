@@ -86,7 +86,7 @@ Task<Result<FileDescriptor>> connect_to_any(Reactor& reactor, std::vector<Socket
 
 Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address, TrafficClass traffic_class,
                                                      Callback<std::unique_ptr<Connection>> on_accept) {
-    Result<FileDescriptor> socket = open_listening_socket(address);
+    Result<FileDescriptor> socket = open_listening_socket(address, resolver_.resolve_listening_address(address));
     RETURN_IF_ERROR(socket.status());
     return std::make_unique<TcpListener>(*this, std::move(*socket), traffic_class, std::move(on_accept));
 }

@@ -13,7 +13,7 @@ class TcpConnection;
 // Returns a socket that is connected to the first of `addresses` that accepts. Each but the last has one second.
 Task<Result<FileDescriptor>> connect_to_any(Reactor& reactor, std::vector<SocketAddress> addresses);
 
-// The Network of a reactor. listen() blocks while it resolves a host name; connect() does not.
+// The Network of a reactor. listen() blocks during the process's first lookup of a host name; connect() does not.
 class TcpNetwork final : public Network {
 public:
     explicit TcpNetwork(Reactor& reactor) : reactor_(reactor), attempts_(reactor) {}
@@ -42,7 +42,7 @@ private:
     absl::AnyInvocable<bool()> is_gate_open_;
     std::vector<TcpConnection*> scheduled_;  // Null where a connection was unscheduled.
     std::optional<PageSender> page_sender_;
-    NameResolver resolver_{[](const Address& address) { return resolve_addresses(address, NameLookup::kBlocking); }};
+    NameResolver& resolver_ = NameResolver::get_process_resolver();
     TaskScope attempts_;
 };
 

@@ -8,7 +8,7 @@ Expected: no controller exits, and writes resume within 10 s of the network's re
 
 It runs in its own network and mount namespaces, with its own name servers, and so needs root and nft.
 """
-# expected-failure: strict
+# variants: --one-server
 import subprocess
 import sys
 import time

@@ -8,7 +8,7 @@ Expected: every volume serves a write and a read through controller-0 within 10 
 
 It runs in its own network and mount namespaces, with its own name servers, and so needs root.
 """
-# expected-failure: strict
+# variants: --one-server
 import os
 import signal
 import sys

@@ -25,6 +25,32 @@ TEST_F(NameResolverTest, ASlowLookupServesTheRetriesOfCallersThatTimedOut) {
     EXPECT_EQ(lookup_count, 1);
 }
 
+TEST_F(NameResolverTest, LastAddressesServeEveryPortWhileALookupHangsOrFails) {
+    std::atomic<int> lookup_count = 0;
+    std::promise<void> answer;
+    NameResolver resolver(
+        [&, is_answered = answer.get_future().share()](const Address&) -> Result<std::vector<SocketAddress>> {
+            if (++lookup_count == 1) return resolve_addresses({"127.0.0.1", 0}, NameLookup::kNumericOnly);
+            is_answered.wait();
+            return make_error(StatusCode::kUnavailable, "no name server answers");
+        });
+    ASSERT_TRUE(wait_for_result(resolver.resolve({"drive-00", 7500})).ok());
+    wait_for_result(sleep_for(NameResolver::kResultLifetime));
+
+    const Address expected = find_unused_address();
+    const Address address{"drive-00", expected.port};
+    const FileDescriptor listener = open_listening_socket(address, resolver.resolve_listening_address(address)).value();
+    const auto connect_by_name = [&] {
+        const std::vector<SocketAddress> addresses = wait_for_result(resolver.resolve(address)).value();
+        return get_peer_socket_address(wait_for_result(connect_to_any(*reactor, addresses)).value().get());
+    };
+    EXPECT_EQ(connect_by_name(), expected);
+    EXPECT_EQ(lookup_count, 2);
+    answer.set_value();
+    wait_for_result(sleep_for(50ms));
+    EXPECT_EQ(connect_by_name(), expected);
+}
+
 TEST_F(NameResolverTest, ConnectionSkipsAnAddressThatRefusesIt) {
     const FileDescriptor listener = open_listening_socket({"127.0.0.1", 0}).value();
     const Address address = get_local_socket_address(listener.get());
