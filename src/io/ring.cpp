@@ -201,6 +201,8 @@ bool Ring::has_completions() const {
 bool Ring::dispatch_completions() {
     const unsigned head = *ring_.cq.khead;
     const unsigned count = io_uring_cq_ready(&ring_);
+    // The kernel ends the submitter's wait only if it finds a completion, so none is consumed before then.
+    if (count > 0 && submitter_ == Submitter::kOtherThread && wake_signal_.is_sleeping()) return false;
     for (unsigned index = 0; index < count; ++index) {
         dispatch_completion(ring_.cq.cqes[(head + index) % kCompletionEntryCount]);
     }
