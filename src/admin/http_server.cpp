@@ -6,6 +6,7 @@
 
 #include <semaphore>
 
+#include "admin/http_transport.h"
 #include "common/files.h"
 
 namespace vdarray {
@@ -76,7 +77,10 @@ void describe_protocol_error(const httplib::Request& request, httplib::Response&
     if (!response.body.empty()) return;
     const std::string message =
         response.status == 413
-            ? fmt::format("the request body exceeds {} bytes, or is not application/json", HttpServer::kMaxBodySize)
+            ? fmt::format("the request body exceeds {} bytes, or is not application/json", kMaxAdminBodySize)
+        : response.status == 400
+            ? fmt::format("the request is malformed or incomplete, or exceeds {} bytes of headers or {} bytes of body",
+                          kMaxAdminHeadSize, kMaxAdminBodySize)
             : fmt::format("cannot serve {} {}; see /v1/openapi.yaml", request.method, request.path);
     set_json_content(response, {{"error", message}});
 }
@@ -85,48 +89,35 @@ bool is_equal_in_constant_time(const std::string& left, const std::string& right
     return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
 }
 
-Result<std::unique_ptr<httplib::Server>> make_transport(const Config::Admin& config) {
-    if (config.tls_certificate_file.empty()) return std::make_unique<httplib::Server>();
-    auto server =
-        std::make_unique<httplib::SSLServer>(config.tls_certificate_file.c_str(), config.tls_key_file.c_str());
-    if (!server->is_valid()) {
-        return make_error(StatusCode::kInvalidArgument,
-                          "cannot load admin.tls_certificate_file {} with admin.tls_key_file {}; give readable PEM "
-                          "files of a certificate and its key",
-                          config.tls_certificate_file, config.tls_key_file);
-    }
-    SSL_CTX_set_min_proto_version(server->ssl_context(), TLS1_2_VERSION);
-    return server;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<HttpServer>> HttpServer::create(const Config::Admin& config, const Address& address) {
     const Result<std::string> token = read_secret_file(config.token_file);
     RETURN_IF_ERROR(token.status());
-    auto transport = make_transport(config);
+    auto transport = make_http_transport(config);
     RETURN_IF_ERROR(transport.status());
     std::unique_ptr<HttpServer> server(new HttpServer(*std::move(transport), *token));
     RETURN_IF_ERROR(server->bind_port(address));
     return server;
 }
 
-HttpServer::HttpServer(std::unique_ptr<httplib::Server> server, std::string token) : server_(std::move(server)) {
+HttpServer::HttpServer(std::unique_ptr<httplib::Server> server, const std::string& token)
+    : server_(std::move(server)), credentials_("Bearer " + token) {
     server_->new_task_queue = [] { return new BoundedThreadPool; };
-    server_->set_keep_alive_max_count(1);
-    server_->set_keep_alive_timeout(kIoTimeout.count());
-    server_->set_read_timeout(kIoTimeout);
-    server_->set_write_timeout(kIoTimeout);
-    server_->set_payload_max_length(kMaxBodySize);
     server_->set_tcp_nodelay(true);
     server_->set_default_headers(
         {{"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
          {"X-Content-Type-Options", "nosniff"},
          {"Cache-Control", "no-store"}});
     server_->set_error_handler(httplib::Server::Handler(describe_protocol_error));
-    server_->set_pre_routing_handler([this, credentials = "Bearer " + token](const auto& request, auto& response) {
-        if ((request.method == "GET" && std::ranges::count(public_paths_, request.path) > 0) ||
-            is_equal_in_constant_time(request.get_header_value("Authorization"), credentials)) {
+    server_->set_pre_routing_handler([this](const auto& request, auto& response) {
+        // The library would decompress such a body without a limit.
+        if (request.has_header("Content-Encoding") && request.get_header_value("Content-Encoding") != "identity") {
+            set_result(response, make_error(StatusCode::kInvalidArgument,
+                                            "Content-Encoding is not supported; send the body uncompressed"));
+            return httplib::Server::HandlerResponse::Handled;
+        }
+        if ((request.method == "GET" && std::ranges::count(public_paths_, request.path) > 0) || has_token(request)) {
             return httplib::Server::HandlerResponse::Unhandled;
         }
         response.set_header("WWW-Authenticate", "Bearer");
@@ -138,6 +129,10 @@ HttpServer::HttpServer(std::unique_ptr<httplib::Server> server, std::string toke
 }
 
 HttpServer::~HttpServer() = default;
+
+bool HttpServer::has_token(const httplib::Request& request) const {
+    return is_equal_in_constant_time(request.get_header_value("Authorization"), credentials_);
+}
 
 Status HttpServer::bind_port(const Address& address) {
     // The library's default, SO_REUSEPORT, would let two nodes share the port, and its listen queue holds only 5.
@@ -168,10 +163,16 @@ void HttpServer::add_api_route(HttpMethod method, const std::string& path,
 
 void HttpServer::add_public_document(const std::string& path, const std::string& content_type,
                                      std::function<std::string()> make_content) {
+    add_public_document(path, content_type, [make_content = std::move(make_content)](bool) { return make_content(); });
+}
+
+void HttpServer::add_public_document(const std::string& path, const std::string& content_type,
+                                     std::function<std::string(bool has_token)> make_content) {
     public_paths_.push_back(path);
-    server_->Get(path, [content_type, make_content = std::move(make_content)](const auto&, auto& response) {
-        response.set_content(make_content(), content_type);
-    });
+    server_->Get(path,
+                 [this, content_type, make_content = std::move(make_content)](const auto& request, auto& response) {
+                     response.set_content(make_content(has_token(request)), content_type);
+                 });
 }
 
 Status HttpServer::run() {

@@ -9,7 +9,8 @@
 
 namespace httplib {
 class Server;
-}
+struct Request;
+}  // namespace httplib
 
 namespace vdarray {
 
@@ -24,9 +25,7 @@ struct ApiRequest {
 // Handlers run on the server's own threads. Every request other than a GET of a public document needs the token.
 class HttpServer {
 public:
-    static constexpr size_t kMaxBodySize = kMiB;
     static constexpr size_t kConnectionCount = 8;  // Served at once. Others wait in the listen queue.
-    static constexpr auto kIoTimeout = 2s;
 
     // Reads the token and the TLS files, and binds the port.
     static Result<std::unique_ptr<HttpServer>> create(const Config::Admin& config, const Address& address);
@@ -37,14 +36,18 @@ public:
                        std::function<Result<Json>(const ApiRequest&)> handler);
     void add_public_document(const std::string& path, const std::string& content_type,
                              std::function<std::string()> make_content);
+    void add_public_document(const std::string& path, const std::string& content_type,
+                             std::function<std::string(bool has_token)> make_content);
     // Serves until the process ends. Returns only if the listening socket fails.
     Status run();
 
 private:
-    HttpServer(std::unique_ptr<httplib::Server> server, std::string token);
+    HttpServer(std::unique_ptr<httplib::Server> server, const std::string& token);
+    bool has_token(const httplib::Request& request) const;
     Status bind_port(const Address& address);
 
     std::unique_ptr<httplib::Server> server_;
+    const std::string credentials_;
     std::vector<std::string> public_paths_;
 };
 

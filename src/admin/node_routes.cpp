@@ -7,8 +7,16 @@
 namespace vdarray {
 namespace {
 
-std::string format_metrics(const Metrics& metrics) {
-    return prometheus::TextSerializer().Serialize(metrics.get_registry().Collect());
+// Without `has_token`, one series without labels replaces those of a family that names volumes. All have the value 1.
+std::string format_metrics(const Metrics& metrics, bool has_token) {
+    std::vector<prometheus::MetricFamily> families = metrics.get_registry().Collect();
+    for (prometheus::MetricFamily& family : families) {
+        if (has_token || family.metric.empty()) continue;
+        if (std::ranges::count(family.metric[0].label, "volume", &prometheus::ClientMetric::Label::name) == 0) continue;
+        family.metric.resize(1);
+        family.metric[0].label.clear();
+    }
+    return prometheus::TextSerializer().Serialize(families);
 }
 
 }  // namespace
@@ -16,10 +24,10 @@ std::string format_metrics(const Metrics& metrics) {
 void add_node_routes(HttpServer& server, Metrics& metrics, std::function<void(Metrics&)> collect_extra) {
     metrics.get_gauge("build_info", "Always 1.", {{"version", VDARRAY_VERSION}}).Set(1);
     metrics.get_gauge("start_time_seconds", "Unix time at which the node started.").SetToCurrentTime();
-    server.add_public_document("/metrics", "text/plain; version=0.0.4", [&metrics, collect_extra] {
+    server.add_public_document("/metrics", "text/plain; version=0.0.4", [&metrics, collect_extra](bool has_token) {
         Metrics extra_metrics;
         if (collect_extra) collect_extra(extra_metrics);
-        return format_metrics(metrics) + format_metrics(extra_metrics);
+        return format_metrics(metrics, has_token) + format_metrics(extra_metrics, has_token);
     });
     server.add_api_route(HttpMethod::kGet, "/v1/log", [](const ApiRequest&) { return Json(get_recent_log_lines()); });
 }

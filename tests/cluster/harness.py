@@ -215,9 +215,11 @@ class Cluster:
     def get_token(self):
         return (self.directory / "admin.token").read_text().strip()
 
-    def get_metrics(self, name):
+    def get_metrics(self, name, token=None):
         """Returns a node's samples by series, such as 'vdarray_array_health{health="healthy"}'."""
-        with HTTP_OPENER.open(self.get_admin_url(name) + "/metrics", timeout=10) as response:
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        request = urllib.request.Request(self.get_admin_url(name) + "/metrics", headers=headers)
+        with HTTP_OPENER.open(request, timeout=10) as response:
             samples = re.findall(r"^([^#\s].*) (\S+)$", response.read().decode(), re.MULTILINE)
         return {series: float(value) for series, value in samples}
 

@@ -259,7 +259,10 @@ def test_unreadable_data_is_reported_by_volume_until_it_is_replaced(cluster, rem
     result = cluster.run_cli("array", "verify", "--json", check=False)
     assert result.returncode == 1 and "vol2" in result.stderr
     assert json.loads(result.stdout)["redundancy"]["unreadable_volumes"] == ["vol2"]
-    assert cluster.get_metrics("controller-1")['vdarray_volume_unreadable{volume="vol2"}'] == 1
+    assert cluster.get_metrics("controller-1", cluster.get_token())['vdarray_volume_unreadable{volume="vol2"}'] == 1
+    public_metrics = cluster.get_metrics("controller-1")
+    assert public_metrics["vdarray_volume_unreadable"] == 1
+    assert not any("vol2" in series for series in public_metrics)
     with pytest.raises(nbd.Error):
         cluster.read_volume("vol2", 16 * MIB)
 

@@ -5,7 +5,6 @@ that goes to the wrong port, (b) header lines, both without a token, or (c) a ch
 Expected: the node ends the connection, and its peak resident size grows by less than 128 MiB.
 --control sends the same amount as a body with Content-Length, for which the limit is enforced.
 """
-# expected-failure: strict
 import sys
 
 import admin_support

@@ -4,7 +4,6 @@ Trigger: a client without the token sends one request with 512 MiB of header lin
 Expected: the request is refused at the documented limit of 1 MiB (docs/security.md), and the memory stays bounded.
 --control sends 512 KiB of header lines.
 """
-# expected-failure: strict
 import socket
 import sys
 import time

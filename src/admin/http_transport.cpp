@@ -1,0 +1,104 @@
+#include "admin/http_transport.h"
+
+#include <httplib.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include "io/socket.h"
+
+namespace vdarray {
+namespace {
+
+constexpr auto kIoTimeout = 2s;
+
+using ServerTlsContext = std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)>;
+
+// A blocking socket, with or without TLS, whose reads fail beyond a limit.
+class LimitedStream final : public httplib::Stream {
+public:
+    LimitedStream(int socket, SSL_CTX* tls_context) : socket_(socket), chain_(BIO_new_socket(socket, BIO_CLOSE)) {
+        if (tls_context != nullptr) chain_ = BIO_push(BIO_new_ssl(tls_context, 0), chain_);
+    }
+    LimitedStream(const LimitedStream&) = delete;
+    LimitedStream& operator=(const LimitedStream&) = delete;
+    ~LimitedStream() override {
+        BIO_free_all(chain_);
+        ERR_clear_error();
+    }
+
+    void set_read_limit(size_t size) { remaining_size_ = size; }
+
+    bool is_readable() const override { return true; }
+    bool is_writable() const override { return true; }
+    ssize_t read(char* data, size_t size) override {
+        size_t read_size = 0;
+        if (remaining_size_ == 0 || BIO_read_ex(chain_, data, std::min(size, remaining_size_), &read_size) != 1)
+            return -1;
+        remaining_size_ -= read_size;
+        return static_cast<ssize_t>(read_size);
+    }
+    ssize_t write(const char* data, size_t size) override {
+        size_t written_size = 0;
+        return BIO_write_ex(chain_, data, size, &written_size) == 1 ? static_cast<ssize_t>(written_size) : -1;
+    }
+    void get_remote_ip_and_port(std::string& host, int& port) const override {
+        export_address(get_peer_socket_address(socket_), host, port);
+    }
+    void get_local_ip_and_port(std::string& host, int& port) const override {
+        export_address(get_local_socket_address(socket_), host, port);
+    }
+    int socket() const override { return socket_; }
+
+private:
+    static void export_address(const Address& address, std::string& host, int& port) {
+        host = address.host;
+        port = address.port;
+    }
+
+    const int socket_;
+    BIO* chain_;
+    size_t remaining_size_ = kMaxAdminHeadSize;
+};
+
+class LimitedServer final : public httplib::Server {
+public:
+    explicit LimitedServer(ServerTlsContext tls_context) : tls_context_(std::move(tls_context)) {
+        // The library sets both as options of each accepted socket.
+        set_read_timeout(kIoTimeout);
+        set_write_timeout(kIoTimeout);
+        set_payload_max_length(kMaxAdminBodySize);
+    }
+
+private:
+    bool process_and_close_socket(int socket) override {
+        LimitedStream stream(socket, tls_context_.get());
+        bool is_closed = false;
+        return process_request(stream, true, is_closed, [&stream](httplib::Request& request) {
+            request.ranges.clear();  // Each range would get its own copy of the response.
+            // The library discards a body whose Content-Length is too large, so that the client receives the error.
+            const bool has_length = request.has_header("Content-Length") && !request.has_header("Transfer-Encoding");
+            stream.set_read_limit(has_length ? SIZE_MAX : kMaxAdminBodySize);
+        });
+    }
+
+    const ServerTlsContext tls_context_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<httplib::Server>> make_http_transport(const Config::Admin& config) {
+    ServerTlsContext context(nullptr, SSL_CTX_free);
+    if (config.tls_certificate_file.empty()) return std::make_unique<LimitedServer>(std::move(context));
+    context.reset(SSL_CTX_new(TLS_server_method()));
+    if (SSL_CTX_use_certificate_chain_file(context.get(), config.tls_certificate_file.c_str()) != 1 ||
+        SSL_CTX_use_PrivateKey_file(context.get(), config.tls_key_file.c_str(), SSL_FILETYPE_PEM) != 1) {
+        return make_error(StatusCode::kInvalidArgument,
+                          "cannot load admin.tls_certificate_file {} with admin.tls_key_file {}; give readable PEM "
+                          "files of a certificate and its key",
+                          config.tls_certificate_file, config.tls_key_file);
+    }
+    SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+    return std::make_unique<LimitedServer>(std::move(context));
+}
+
+}  // namespace vdarray
