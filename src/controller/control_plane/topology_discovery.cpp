@@ -5,12 +5,20 @@ namespace {
 
 // With N drive groups, the first shard after 0 and 1 on the catalog's drive group is 2N. If there is none, each pair of
 // shards has its own drive group, and further drive groups have never held anything.
+//
+// If `array create` was repeated with more drives, the earlier attempt's roots remain here. No controller has acquired
+// them, and their revision is lower than that of the last attempt's.
 Task<Result<size_t>> count_drive_groups(DriveGroup& drives, size_t slot, size_t shard_count) {
+    const auto first_shard = co_await drives.call(slot, QueryShard{0});
+    CO_RETURN_IF_ERROR(first_shard.status());
+    const std::optional<Root>& first_root = first_shard->body.root;
     size_t count = 1;
     for (; count * kControllerCount < shard_count; ++count) {
         const auto response = co_await drives.call(slot, QueryShard{static_cast<ShardId>(count * kControllerCount)});
         CO_RETURN_IF_ERROR(response.status());
-        if (response->body.root) break;
+        const auto& [promise, root] = response->body;
+        if (!root) continue;
+        if (promise.view != Epoch{} || (first_root && root->get_version() == first_root->get_version())) break;
     }
     co_return count;
 }

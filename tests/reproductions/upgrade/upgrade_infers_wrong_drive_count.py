@@ -7,7 +7,6 @@ then upgraded as CHANGELOG.md describes. This runs once with unflushed and once 
 Expected: the upgraded array has 14 drives and returns every acknowledged write.
 --control runs `array create` twice with 14 drives.
 """
-# expected-failure: strict
 import shutil
 import time
 

@@ -1,0 +1,18 @@
+# The upgrade from 0.1.0 inferred too few drives
+
+**Found by:** an independent model tester of upgrades and maintenance.
+
+**Symptom:** `array create` of 0.1.0 had run with 7 drives, and again with 14. After the upgrade, half of the volumes
+read as zeros under `healthy`, or the array stopped.
+
+**Cause:** The number of drive groups follows from the first shard after 0 and 1 that has a root on drive group 0. The
+first attempt had left an empty root of every shard there.
+
+**Fix:** A root counts only if a controller has acquired it, or if the same attempt wrote it and the root of shard 0, as
+in an array that never started. The fix does not repair an array that 0.2.0 has already converted.
+
+**Cost:** One more query per drive, once.
+
+**Test:** `tests/reproductions/upgrade/upgrade_infers_wrong_drive_count.py`.
+
+**Failed attempts:** None.
