@@ -93,13 +93,15 @@ void follow_replacement(const AdminClient& client, const std::string& name, cons
     }
 }
 
-// Waits for shards that are moving, because they report no members.
+// Waits for shards that are moving, because they report no members, and for drives that are comparing their disks.
 Result<Json> get_settled_drive_status(const AdminClient& client, const std::string& name) {
     const auto is_settled = [&] {
         const Result<Json> status = client.get_status();
         const auto has_owner = [](const Json& shard) { return !shard.at("owner").is_null(); };
+        const auto is_reconciling = [](const Json& drive) { return drive.at("activity") == "reconciling"; };
         return !status.ok() || status->at("health") == "stalled" ||
-               std::ranges::all_of(status->at("shards"), has_owner);
+               (std::ranges::all_of(status->at("shards"), has_owner) &&
+                std::ranges::none_of(status->at("drives"), is_reconciling));
     };
     wait_until(is_settled, kTakeoverReportTimeout, kPollInterval);
     return get_node_status(client, "drive", name);
@@ -119,7 +121,7 @@ Status replace_drive(const AdminClient& client, const ArrayTarget& target, const
     }
     if (target.directory.empty()) {
         fmt::print(stderr,
-                   "{0} can be replaced. Stop it, then start {0} at the same address with a blank log device.\n"
+                   "{0} can be replaced. Stop it, then start {0} with a blank log device.\n"
                    "This command only follows the progress, and can be interrupted.\n",
                    name);
     } else {

@@ -28,20 +28,67 @@ void check_drive(HealthAssessment& assessment, size_t index, size_t member_count
     }
 }
 
-std::string find_replacement_obstacle(const HealthAssessment& assessment, size_t index) {
+bool has_every_local_strip(const DriveStatus& drive) {
+    const LocalDiskStatus& disk = drive.report.local_disk;
+    return drive.is_responding && disk.is_reconciled && disk.refill_remaining_bytes == 0;
+}
+
+// A drive that cannot list the array's bucket counts no absent objects.
+bool reaches_array_bucket(const DriveStatus& drive) {
+    return drive.is_responding && drive.report.local_disk.bucket_identity == BucketIdentity::kVerified &&
+           drive.report.object_store.error.empty();
+}
+
+bool can_read_every_strip(const DriveStatus& drive) {
+    return has_every_local_strip(drive) ||
+           (reaches_array_bucket(drive) && drive.report.local_disk.absent_object_count == 0);
+}
+
+std::span<const DriveStatus> get_group_drives(const HealthAssessment& assessment, size_t index) {
+    return std::span(assessment.status.drives).subspan(index / kGroupSize * kGroupSize, kGroupSize);
+}
+
+// Whether the drives of the drive group that satisfy `predicate`, other than `index`, suffice to decode a segment.
+bool has_enough_other_drives(const HealthAssessment& assessment, size_t index, bool (*predicate)(const DriveStatus&)) {
+    const size_t count = std::ranges::count_if(get_group_drives(assessment, index), predicate);
+    return count - predicate(assessment.status.drives[index]) >= kDataStripCount;
+}
+
+std::string find_stop_obstacle(const HealthAssessment& assessment, size_t index, bool has_spare_member) {
     const size_t group = index / kGroupSize;
     const std::string& name = assessment.config.drives[index].name;
-    if (!assessment.report.drives[index].can_stop) {
+    if (!has_spare_member) {
         return fmt::format("without {}, drive group {} would exceed the failure budget of 2 drives, or is not serving",
                            name, group);
     }
-    const auto lacks_objects = [](const DriveStatus& drive) {
-        return drive.is_responding && drive.report.local_disk.absent_object_count > 0;
-    };
-    if (std::ranges::none_of(std::span(assessment.status.drives).subspan(group * kGroupSize, kGroupSize),
-                             lacks_objects))
+    if (!assessment.status.drives[index].is_responding ||
+        has_enough_other_drives(assessment, index, can_read_every_strip))
         return "";
-    return fmt::format("the bucket lacks strips of drive group {}, so {} may hold their last copies", group, name);
+    return fmt::format("without {}, fewer than {} drives of drive group {} could read all their strips", name,
+                       kDataStripCount, group);
+}
+
+std::string find_replacement_obstacle(const HealthAssessment& assessment, size_t index) {
+    const size_t group = index / kGroupSize;
+    const std::string& name = assessment.config.drives[index].name;
+    for (const DriveStatus& drive : get_group_drives(assessment, index)) {
+        if (!drive.is_responding) continue;
+        if (drive.report.local_disk.absent_object_count > 0)
+            return fmt::format("the bucket lacks strips of drive group {}, so {} may hold their last copies", group,
+                               name);
+        if (!reaches_array_bucket(drive)) {
+            return fmt::format(
+                "not every drive of drive group {} reaches the array's bucket, so {} may hold the last copies of "
+                "strips",
+                group, name);
+        }
+    }
+    // An absent object can go unnoticed for a long time, so the other local disks must suffice by themselves.
+    if (!assessment.status.drives[index].is_responding ||
+        has_enough_other_drives(assessment, index, has_every_local_strip))
+        return "";
+    return fmt::format("without {}, fewer than {} local disks of drive group {} would be known to be complete", name,
+                       kDataStripCount, group);
 }
 
 void check_members(HealthAssessment& assessment, size_t group) {
@@ -60,8 +107,11 @@ void check_members(HealthAssessment& assessment, size_t group) {
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         const size_t index = group * kGroupSize + slot;
         const size_t other_count = members.count() - members[slot];
-        assessment.report.drives[index] = {members[slot], is_group_owned && other_count >= kFenceQuorum};
-        assessment.report.drives[index].replacement_obstacle = find_replacement_obstacle(assessment, index);
+        const std::string obstacle =
+            find_stop_obstacle(assessment, index, is_group_owned && other_count >= kFenceQuorum);
+        assessment.report.drives[index] = {members[slot], obstacle.empty()};
+        assessment.report.drives[index].replacement_obstacle =
+            obstacle.empty() ? find_replacement_obstacle(assessment, index) : obstacle;
         check_drive(assessment, index, members.count());
     }
 }

@@ -8,7 +8,6 @@ client writes.
 Expected: `drive replace` is refused, because the bucket lacks every strip, and no data is lost.
 --control runs `array adopt-bucket` first.
 """
-# expected-failure: strict
 import shutil
 import subprocess
 import time

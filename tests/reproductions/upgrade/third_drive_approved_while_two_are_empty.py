@@ -7,7 +7,6 @@ drive-03`, and stops the drive if the command succeeds.
 Expected: the command fails, because drive-03 would be the third drive without its strips, or reads continue.
 --control keeps the local disks of drive-01 and drive-02.
 """
-# expected-failure: strict
 import shutil
 import time
 

@@ -66,6 +66,30 @@ TEST_F(HealthTest, TheWeakestGroupDecidesTheBudget) {
     EXPECT_FALSE(get_report().drives[8].can_stop);
 }
 
+TEST_F(HealthTest, ReplacementNeedsTheArraysBucketAndFiveOtherCompleteDisks) {
+    const ArrayStatus healthy_status = status;
+    status.drives[1].report.local_disk.refill_remaining_bytes = 1;
+    EXPECT_EQ(get_report().drives[3].replacement_obstacle, "");
+    status.drives[2].report.local_disk.is_reconciled = false;
+    EXPECT_THAT(get_report().drives[3].replacement_obstacle, HasSubstr("fewer than 5 local disks"));
+    EXPECT_EQ(get_report().drives[2].replacement_obstacle, "");
+    for (const BucketIdentity identity : {BucketIdentity::kUnverified, BucketIdentity::kMismatched}) {
+        status = healthy_status;
+        status.drives[1].report.local_disk.bucket_identity = identity;
+        EXPECT_THAT(get_report().drives[3].replacement_obstacle, HasSubstr("reaches the array's bucket"));
+        EXPECT_EQ(get_report().drives[7].replacement_obstacle, "");
+    }
+}
+
+TEST_F(HealthTest, DrivesThatCanReadNoCopyOfTheirStripsCountAgainstAStop) {
+    for (const size_t index : {1, 2}) status.drives[index].report.local_disk.refill_remaining_bytes = 1;
+    EXPECT_TRUE(get_report().drives[3].can_stop);
+    for (DriveStatus& drive : status.drives) drive.report.object_store.error = "no connection";
+    EXPECT_FALSE(get_report().drives[3].can_stop);
+    EXPECT_TRUE(get_report().drives[2].can_stop);
+    EXPECT_TRUE(get_report().drives[7].can_stop);
+}
+
 TEST_F(HealthTest, EachUnfinishedRecoveryStepIsDegraded) {
     const ArrayStatus healthy_status = status;
     const std::pair<std::function<void()>, const char*> cases[] = {
