@@ -1,5 +1,7 @@
 #include "local/cluster_file.h"
 
+#include <sys/stat.h>
+
 #include <nlohmann/json.hpp>
 
 #include "common/files.h"
@@ -35,12 +37,21 @@ void visit_node_fields(auto& node, auto visit) {
     if (node.role != NodeRole::kController) visit("data_directory", node.data_directory);
 }
 
-ClusterFile convert_from_json(const OrderedJson& document) {
+// Differs in a copy of `directory`, and survives a rename.
+std::string get_directory_id(const std::filesystem::path& directory) {
+    struct stat file_status{};
+    ::stat(directory.c_str(), &file_status);
+    return fmt::format("{}/{}", file_status.st_dev, file_status.st_ino);
+}
+
+ClusterFile convert_from_json(const OrderedJson& document, const std::string& directory_id) {
     ClusterFile cluster{document.at("profile"), document.at("is_array_created"), document.at("has_fixed_ports"),
                         document.at("cpus"), document.at("client_cpus")};
     for (const OrderedJson& entry : document.at("nodes")) {
         visit_node_fields(cluster.nodes.emplace_back(),
                           [&](const char* name, auto& member) { entry.at(name).get_to(member); });
+        // The processes that a copy lists belong to the original.
+        if (document.value("directory_id", directory_id) != directory_id) cluster.nodes.back().process = {};
     }
     return cluster;
 }
@@ -59,7 +70,7 @@ Result<ClusterFile> read_cluster_file(const std::filesystem::path& directory) {
     try {
         const OrderedJson document = OrderedJson::parse(*text);
         const int version = document.at("version");
-        if (version <= kClusterFileVersion) return convert_from_json(document);
+        if (version <= kClusterFileVersion) return convert_from_json(document, get_directory_id(directory));
         return make_error(StatusCode::kFailedPrecondition,
                           "{} has format version {}, and this program reads up to {}; upgrade vdarray", path.string(),
                           version, kClusterFileVersion);
@@ -70,6 +81,7 @@ Result<ClusterFile> read_cluster_file(const std::filesystem::path& directory) {
 
 Status write_cluster_file(const std::filesystem::path& directory, const ClusterFile& cluster) {
     OrderedJson document = {{"version", kClusterFileVersion},
+                            {"directory_id", get_directory_id(directory)},
                             {"profile", cluster.profile},
                             {"is_array_created", cluster.is_array_created},
                             {"has_fixed_ports", cluster.has_fixed_ports},

@@ -10,6 +10,7 @@
 #include "common/units.h"
 #include "drive/slots/strip_file_import.h"
 #include "format/object_keys.h"
+#include "io/file_disk.h"
 #include "io/system_random.h"
 #include "local/array_setup.h"
 #include "local/certificate.h"
@@ -201,6 +202,12 @@ Status wipe_node(const ClusterNode& node) {
     if (fs::is_block_file(node.log_path)) {
         return make_error(StatusCode::kInvalidArgument, "{} is a block device; zero it, and start {} without --wipe",
                           node.log_path, node.name);
+    }
+    std::vector<FileDescriptor> locks;
+    for (const std::string& path : {node.log_path, node.data_directory}) {
+        const FileDescriptor& file = locks.emplace_back(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+        if (!file.is_valid() && errno != ENOENT) return make_system_error(errno, "cannot open {}", path);
+        if (file.is_valid()) RETURN_IF_ERROR(lock_exclusively(file.get(), path));
     }
     fs::remove(node.log_path);
     remove_strip_files(node.data_directory);

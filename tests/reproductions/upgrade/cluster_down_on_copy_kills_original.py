@@ -5,7 +5,6 @@ Trigger: the directory of a running local array is copied, and `cluster up` and 
 Expected: the commands act only on nodes that were started from the given directory, so the original keeps serving.
 --control makes the copy while the original is stopped.
 """
-# expected-failure: strict
 import subprocess
 
 from upgrade_support import BASE_PORT, IS_CONTROL, MIB, Array, find_read_failures, log_message, run_main

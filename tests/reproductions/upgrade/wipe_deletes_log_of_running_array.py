@@ -6,7 +6,6 @@ because the log device is in use. The operator starts that drive with --wipe.
 Expected: the command is refused, and the first array's log device remains.
 --control omits --wipe.
 """
-# expected-failure: strict
 from upgrade_support import BASE_PORT, IS_CONTROL, Array, log_message, run_main
 
 
