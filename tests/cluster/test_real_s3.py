@@ -37,10 +37,8 @@ def find_or_install_minio():
     with open(prefix.with_suffix(".lock"), "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not (prefix / "bin/minio").exists():
-            result = run_command("micromamba", "create", "--yes", "--prefix", prefix, "--override-channels",
-                                 "--channel", "conda-forge", "minio-server", check=False, timeout=600)
-            if result.returncode != 0:
-                pytest.skip(f"no real S3 server: micromamba cannot install minio-server: {result.stderr[-300:]}")
+            run_command("micromamba", "create", "--yes", "--prefix", prefix, "--override-channels",
+                        "--channel", "conda-forge", "minio-server", timeout=600)
     return prefix / "bin/minio"
 
 
@@ -173,8 +171,12 @@ def test_refill_follows_a_listing_of_several_pages(minio, make_cluster, environm
     wait_until(lambda: name in list_local_strips(cluster, [drive]), f"{drive} is refilled")
     strip = list_local_strips(cluster, [drive])[name]
     assert strip.read_bytes() == minio.s3.get_object(Bucket="refill", Key=strip_key)["Body"].read()
-    assert cluster.get_metrics(drive)['vdarray_object_store_requests_total{method="LIST"}'] >= 3
+    # The refill does not wait for the listing, and `healthy` does.
     cluster.wait_until_healthy()
+    metrics = cluster.get_metrics(drive)
+    listing_count = metrics["vdarray_strip_listings_total"]
+    assert listing_count >= 1
+    assert metrics['vdarray_object_store_requests_total{method="LIST"}'] >= 3 * listing_count
     assert cluster.read_volume("volume", len(data)) == data
 
 
