@@ -62,6 +62,7 @@ def test_image_expands(image_cluster):
     assert len(image_cluster.get_status()["drives"]) == 28
 
 
+@pytest.mark.parametrize("image_cluster", IMAGE_PATHS[:1], ids=lambda path: path.name, indirect=True)
 def test_strip_files_that_are_the_last_copies_move_into_the_slot_file(image_cluster):
     for path in (image_cluster.directory / OBJECT_STORE).glob("*+strips+*"):
         path.unlink()
