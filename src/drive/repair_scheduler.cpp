@@ -81,6 +81,8 @@ Task<> RepairScheduler::repair_strip(StripEntry strip) {
     active_bytes_ -= strip.size;
     const bool is_verified = status.ok() && index_.get_verification(strip.key) == verification;
     if (is_verified || index_.is_missing(strip.key)) index_.remove_suspect(strip.key);
+    // A listing that predates the upload can mark the object absent again, and only a repair clears that mark.
+    if (index_.is_upload_due(strip.key)) index_.add_suspect(strip.key, StripIndex::Verification::kBothCopies);
     if (!status.ok()) co_return handle_failure(strip.key, status);
     concurrency_limit_ = std::min(concurrency_limit_ + 1, kMaxConcurrency);
     backoff_.reset();

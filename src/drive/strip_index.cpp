@@ -220,7 +220,8 @@ std::optional<StripEntry> StripIndex::find_next_deferred(const StripKey& previou
 std::optional<StripEntry> StripIndex::find_next_entry(const SuspectMap& suspects, const StripKey& previous) const {
     const auto* entry = find_next_unlocked(suspects, previous);
     if (entry == nullptr) return std::nullopt;
-    return StripEntry{entry->first, get_stored_size(entry->first).value_or(0)};
+    const StripKey& key = entry->first;
+    return StripEntry{key, is_missing(key) ? missing_.at(key) : get_stored_size(key).value_or(0)};
 }
 
 }  // namespace vdarray

@@ -63,6 +63,7 @@ public:
     // Returns the number of consecutive repairs that found no source, or 0 unless the strip is live.
     uint32_t mark_lost(const StripKey& key);
     void clear_object_marks(const StripKey& key);
+    bool is_upload_due(const StripKey& key) const { return absent_objects_.contains(key) && !is_lost(key); }
     bool is_lost(const StripKey& key) const { return lost_.contains(key); }
     // Has a stored strip verified once it becomes live.
     void mark_damaged(const StripKey& key) { damaged_.insert(key); }

@@ -4,7 +4,6 @@ Trigger: an array with 128 MiB of data and drive.refill_max_rate=1MiB is restore
 Expected: no drive fills its local disk at over twice that rate.
 --control: one drive is wiped and refilled, without a restore.
 """
-# expected-failure: strict
 import time
 
 from restore_support import Array, IS_CONTROL, MIB, VOLUMES, run_main

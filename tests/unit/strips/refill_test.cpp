@@ -63,6 +63,33 @@ public:
     }
 };
 
+TEST_F(Refill, AnUploadWhoseReplyIsLostLeavesNoAbsentObject) {
+    write_segments(0, 4);
+    set_refill_rate(1);
+    restart_wiped(0);
+    ASSERT_TRUE(simulation.run_until([&] { return get_status(0).is_reconciled; }, 10s));
+    const SegmentKeys keys = get_keys(3);
+    const std::string name = format_object_key(*std::ranges::find(keys, 0, &StripKey::drive));
+    bucket.objects.erase(name);
+    bucket.on_request = [&](std::string_view method, const std::string& /*key*/) {
+        bucket.faults.lost_reply_probability = method == "PUT" ? 1 : 0;
+    };
+    ASSERT_TRUE(simulation.run_until([&] { return bucket.objects.contains(name); }, 10s));
+    simulation.run_for(30s);
+    EXPECT_EQ(get_status(0).absent_object_count, 0);
+}
+
+TEST_F(Refill, StripsWithoutAnyCopyAreRebuiltAtTheRefillRate) {
+    write_segments(0, 100);
+    set_refill_rate(10);
+    std::erase_if(bucket.objects,
+                  [](const auto& object) { return object.first.starts_with(get_drive_prefix(kShard.array_id, 0)); });
+    restart_wiped(0);
+    simulation.run_for(5s);
+    EXPECT_NEAR(get_status(0).used_bytes, 45 * kStripSize, 10 * kStripSize);
+    EXPECT_TRUE(wait_until_in_sync());
+}
+
 TEST_F(Refill, WipedDriveReportsProgressAndResumesAfterARestart) {
     write_segments(0, 100);
     set_refill_rate(20);
