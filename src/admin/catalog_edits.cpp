@@ -150,6 +150,13 @@ Status change_volume(Catalog& catalog, const std::string& name, const VolumeChan
 }
 
 Status delete_volume(Catalog& catalog, VolumeId id) {
+    for (const auto& [hold_id, hold] : catalog.holds) {
+        if (hold.state != HoldState::kPending) continue;
+        return make_error(StatusCode::kFailedPrecondition,
+                          "hold {} is pending and would lose the volume; wait until `vdarray array holds` shows it as "
+                          "active, or release it",
+                          hold.name);
+    }
     if (const auto entry = catalog.volumes.find(id); entry != catalog.volumes.end()) entry->second.is_deleting = true;
     for (auto& [name, host] : catalog.hosts) std::erase(host.granted_volumes, id);
     return {};

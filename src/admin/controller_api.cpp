@@ -146,8 +146,10 @@ public:
     Result<Json> add_hold(const ApiRequest& request) {
         RETURN_IF_ERROR(check_field_names(request.body, {"name"}));
         const std::string name = request.body.at("name");
-        const uint64_t time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-        const auto update = [=](Catalog& catalog) { return vdarray::add_hold(catalog, name, time_ms); };
+        // The time is read with the catalog, so that every deletion that the hold lacks precedes it.
+        const auto update = [name](Catalog& catalog) {
+            return vdarray::add_hold(catalog, name, std::chrono::system_clock::now().time_since_epoch() / 1ms);
+        };
         return describe_all_holds(update_catalog("added hold " + name, update));
     }
 

@@ -157,7 +157,8 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     role_tasks_.spawn(forward_result(catalog_.get_log()->wait_until_lost(), [this](Unit) { end_role(); }));
     role_tasks_.spawn(open_ports());
     role_tasks_.spawn(admit_follower());
-    role_tasks_.spawn(run_hold_service(runtime_, catalog_, [this] { return get_status(); }));
+    role_tasks_.spawn(
+        run_hold_service(runtime_.replace_object_store(catalog_store_), catalog_, [this] { return get_status(); }));
     role_tasks_.spawn(release_source_when_copied(catalog_, [this] { return get_status(); }));
 }
 

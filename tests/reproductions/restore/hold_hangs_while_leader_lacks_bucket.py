@@ -5,7 +5,6 @@ current. docs/operations.md: "The other nodes take over their work".
 Expected: both commands succeed within 20 s.
 --control: the follower's credentials are denied.
 """
-# expected-failure: strict
 import os
 
 from restore_support import Array, CONTROLLERS, IS_CONTROL, VOLUMES, print_result, run_main

@@ -5,7 +5,6 @@ deleted, and `orders` is deleted and created again.
 Expected: a restore of the hold has the data of both volumes, or the deletions or the hold are refused.
 --control: the deletions follow the end of `array hold`.
 """
-# expected-failure: strict
 import json
 import subprocess
 
