@@ -32,6 +32,7 @@ std::vector<std::string> list_verification_errors(const Config& config, const Ar
         if (!error.empty()) errors.push_back(fmt::format("{} was not verified: {}", config.drives[index].name, error));
     }
     if (status.shards.empty()) errors.emplace_back("the catalog has not been read");
+    if (!status.catalog_shard.owner) errors.emplace_back("the catalog was not verified: it has no owner");
     for (const ShardStatus& shard : status.shards) {
         if (!shard.owner) errors.push_back(fmt::format("shard {} was not verified: it has no owner", shard.shard));
     }
@@ -50,6 +51,13 @@ bool are_owners_catching_up(const ArrayStatus& status, uint64_t lost_strip_count
                (shard.redundancy.may_affect_all_volumes && shard.redundancy.lost_strip_count == 0);
     };
     return known_count != lost_strip_count && std::ranges::none_of(status.shards, is_count_partial);
+}
+
+bool are_root_copies_checked(const ArrayStatus& status, uint64_t verification_id) {
+    const auto is_checked = [verification_id](const ShardStatus& shard) {
+        return std::ranges::count(shard.redundancy.checked_verification_ids, verification_id) > 0;
+    };
+    return is_checked(status.catalog_shard) && std::ranges::all_of(status.shards, is_checked);
 }
 
 }  // namespace
@@ -92,7 +100,9 @@ Json describe_redundancy(const Config& config, const ArrayStatus& status) {
 Json describe_verification(const Config& config, const ArrayStatus& status, uint64_t id) {
     const RedundancySummary summary = summarize_redundancy(config, status);
     const std::vector<std::string> errors = list_verification_errors(config, status, id);
-    StripVerification total{.is_running = errors.empty() && are_owners_catching_up(status, summary.lost_strip_count)};
+    const bool awaits_owners =
+        !are_root_copies_checked(status, id) || are_owners_catching_up(status, summary.lost_strip_count);
+    StripVerification total{.is_running = errors.empty() && awaits_owners};
     for (const DriveStatus& drive : status.drives) {
         const StripVerification& verification = drive.report.local_disk.verification;
         if (!drive.is_responding || verification.id != id) continue;

@@ -32,6 +32,11 @@ void add_rejection(std::vector<ShardPromise>& rejections, const ShardPromise& pr
     if (std::ranges::count(rejections, promise.shard, &ShardPromise::shard) == 0) rejections.push_back(promise);
 }
 
+// An unfinished restore has retired the catalog. No controller must fence it, so that the restore can be repeated.
+Epoch get_catalog_epoch(const ShardMetadata& catalog) {
+    return catalog.root && catalog.root->revision == Root::kRetiredRevision ? Epoch{} : catalog.promise.epoch;
+}
+
 void close_with_warning(Channel& channel, const Status& error) {
     spdlog::warn("closing a log connection: {}", get_message(error));
     channel.close(error);
@@ -202,7 +207,7 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
     }
     DriveHeartbeat::Reply reply{.member = member_,
                                 .array_id = device_.get_array_id(),
-                                .catalog_epoch = device_.get_metadata(kCatalogShard).promise.epoch,
+                                .catalog_epoch = get_catalog_epoch(device_.get_metadata(kCatalogShard)),
                                 .log_capacity_bytes = device_.get_capacity_bytes(),
                                 .log_used_bytes = device_.get_used_bytes(),
                                 .shards_to_flush = device_.get_shards_to_flush(),

@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kMaxBacklog = 128;
 constexpr Duration kRetryTimeout = 20s;
+constexpr Duration kLiveSetTimeout = 10s;
 constexpr Duration kLostRetryDelay = 1s;
 
 }  // namespace
@@ -34,10 +35,16 @@ Task<> StripVerifier::run_verification(VerifyStrips request) {
 }
 
 Task<Status> StripVerifier::verify_strips(VerifyStrips request) {
+    const Clock& clock = tasks_.get_executor();
+    for (const Instant deadline = clock.get_time() + kLiveSetTimeout; !index_.get_live_sets().is_complete();) {
+        if (clock.get_time() >= deadline) co_return absl::UnavailableError("it lacks the live set of a shard");
+        co_await index_.get_change_condition().wait_for(deadline - clock.get_time());
+    }
     reconciler_.request_scan();
     auditor_.request_audit();
+    const Instant deadline = clock.get_time() + kRetryTimeout;
     while (!reconciler_.is_current() || !auditor_.is_current()) {
-        CO_RETURN_IF_ERROR(auditor_.get_error());
+        if (clock.get_time() >= deadline) CO_RETURN_IF_ERROR(auditor_.get_error());
         co_await index_.get_change_condition().wait();
     }
     index_.add_lost_suspects();

@@ -45,6 +45,8 @@ struct AppliedPieces {
 
 // The state of a shard that does not depend on the log.
 struct Checkpoint {
+    static constexpr size_t kMaxDeletedVolumeCount = 128;
+
     Sequence flushed_sequence = 0;
     // No later root adds a segment whose id is below this.
     SegmentId segment_floor;
@@ -53,8 +55,13 @@ struct Checkpoint {
     Bytes state;
     // Unix time. The checkpoint includes every write that was acknowledged before it. 0: unknown.
     uint64_t restore_point_ms = 0;
+    // For a data shard. An older catalog can lack a volume or a size that its writes depend on. 0: unknown.
+    uint64_t catalog_version = 0;
+    // The shard's last deletions in that catalog. An older catalog can list these volumes, whose data may be gone.
+    std::vector<VolumeId> deleted_volumes;
 
-    VDARRAY_FIELDS(flushed_sequence, segment_floor, state, kSinceVersion2, restore_point_ms)
+    VDARRAY_FIELDS(flushed_sequence, segment_floor, state, kSinceVersion2, restore_point_ms, kSinceVersion3,
+                   catalog_version, deleted_volumes)
 };
 
 // Names the earlier root of the shard that a hold keeps in the bucket.

@@ -12,6 +12,7 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kProbeInterval = 5s;
+constexpr Duration kCheckTimeout = 20s;
 constexpr uint64_t kProbesPerVerification = 6;
 
 // Roots with equal results need only one copy.
@@ -27,6 +28,7 @@ RootBackup::RootBackup(const Runtime& runtime, RootWriter& roots, RestorePointTr
       roots_(roots),
       restore_point_(restore_point),
       delay_(delay),
+      check_deadline_(runtime.executor.get_time() + kCheckTimeout),
       repair_count_(runtime.metrics.get_counter("root_copy_repairs_total",
                                                 "Damaged or absent root copies that were uploaded again")),
       tasks_(runtime.executor) {
@@ -42,6 +44,7 @@ Task<> RootBackup::wait_until_copied() {
 }
 
 void RootBackup::request_verification() {
+    if (!is_check_pending()) check_deadline_ = runtime_.executor.get_time() + kCheckTimeout;
     ++request_count_;
     verification_requested_.notify_all();
 }

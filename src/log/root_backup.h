@@ -18,6 +18,8 @@ public:
     bool is_copy_absent() const {
         return copied_key_.empty() || absent_key_ == copied_key_ || is_verification_pending();
     }
+    // True while is_copy_absent() awaits the first upload or a verification, unless that has timed out.
+    bool is_check_running() const { return is_check_pending() && runtime_.executor.get_time() < check_deadline_; }
     // True if the last listing had a copy of a later epoch: that of a successor, or of a clone of the drives.
     bool is_copy_superseded() const { return is_copy_superseded_; }
     // Call it on any sign that the bucket has lost objects.
@@ -26,6 +28,7 @@ public:
 
 private:
     bool is_verification_pending() const { return completed_request_count_ != request_count_; }
+    bool is_check_pending() const { return copied_key_.empty() || is_verification_pending(); }
     Task<> run_copies();
     Task<Result<std::vector<RootCopyKey>>> list_copies();
     Task<> run_deletions();
@@ -36,6 +39,7 @@ private:
     RootWriter& roots_;
     RestorePointTracker& restore_point_;
     Duration delay_;
+    Instant check_deadline_;
     uint64_t copied_revision_ = 0;
     uint64_t awaited_revision_ = 0;
     uint64_t request_count_ = 0;

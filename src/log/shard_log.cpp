@@ -111,10 +111,19 @@ Task<> ShardLog::confirm_restart() {
 void ShardLog::follow_drive_audits() {
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         const DriveHeartbeat::Reply& report = drives_.get_report(slot);
-        const std::pair audit(report.member, report.local_disk.audit_number);
+        const std::tuple audit(report.member, report.local_disk.audit_number, report.local_disk.verification.id);
         if (std::exchange(drive_audits_[slot], audit) == audit) continue;
         if (is_rule_enabled(Rule::kVerifyRootCopyAfterLoss)) backup_.request_verification();
     }
+}
+
+std::vector<uint64_t> ShardLog::list_checked_verifications() const {
+    std::vector<uint64_t> ids;
+    if (backup_.is_check_running()) return ids;
+    for (const auto& [member, audit_number, id] : drive_audits_) {
+        if (id != 0 && std::ranges::count(ids, id) == 0) ids.push_back(id);
+    }
+    return ids;
 }
 
 Task<> ShardLog::run_drive_monitor() {

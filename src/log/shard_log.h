@@ -40,6 +40,8 @@ public:
     Duration get_restore_point_age() const { return restore_point_.get_age(); }
     bool is_root_copy_absent() const { return backup_.is_copy_absent(); }
     bool is_root_copy_superseded() const { return backup_.is_copy_superseded(); }
+    // The drives' verifications since whose start the root copy has been checked, successfully or not.
+    std::vector<uint64_t> list_checked_verifications() const;
     SlotMask get_live_members() const { return queue_.get_voters(); }
 
     bool has_inherited_records() const { return get_root().checkpoint.flushed_sequence < last_recovered_sequence_; }
@@ -92,7 +94,8 @@ private:
     Promise<> lost_;
     double backpressure_ = 0;
     Status stale_log_error_;
-    std::array<std::pair<Member, uint64_t>, kGroupSize> drive_audits_;  // Each process, and its last audit number.
+    // Each process, its last audit number and its last verification id.
+    std::array<std::tuple<Member, uint64_t, uint64_t>, kGroupSize> drive_audits_;
     RootWriter roots_;
     RecordQueue queue_;
     RecordReader reader_;

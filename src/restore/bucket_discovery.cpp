@@ -67,8 +67,11 @@ Task<Result<std::optional<ArraySummary>>> summarize_array(Runtime runtime, Array
     if (roots->empty() && !array.has_served) co_return std::nullopt;
     for (const auto& [shard, root] : *roots) {
         array.has_served |= root.view != Epoch{};
-        array.last_flush_ms = std::max(array.last_flush_ms, root.checkpoint.restore_point_ms);
-        if (shard == kCatalogShard) array.catalog = decode_catalog(root.checkpoint.state);
+        if (shard == kCatalogShard) {
+            array.catalog = decode_catalog(root.checkpoint.state);
+        } else {
+            array.last_flush_ms = std::max(array.last_flush_ms, root.checkpoint.restore_point_ms);
+        }
     }
     co_return array;
 }

@@ -17,12 +17,13 @@ struct ShardRedundancy {
     bool is_scanning_map = false;                 // `unreadable_volumes` is about to be updated.
     bool may_affect_all_volumes = false;          // Data is unreadable, and `unreadable_volumes` can be incomplete.
     std::vector<VolumeId> unreadable_volumes;
-    bool is_root_copy_absent = false;      // Or damaged, or not yet uploaded by this owner.
-    bool is_root_copy_superseded = false;  // A restore would use a copy of a later epoch.
+    bool is_root_copy_absent = false;                // Or damaged, or not yet uploaded by this owner.
+    bool is_root_copy_superseded = false;            // A restore would use a copy of a later epoch.
+    std::vector<uint64_t> checked_verification_ids;  // See ShardLog::list_checked_verifications.
 
     VDARRAY_FIELDS(is_pending, unsynchronized_drives, has_missing_copies, lost_strip_count, incomplete_segment_count,
                    unreadable_segment_count, is_scanning_map, may_affect_all_volumes, unreadable_volumes,
-                   is_root_copy_absent, is_root_copy_superseded)
+                   is_root_copy_absent, is_root_copy_superseded, checked_verification_ids)
 };
 
 }  // namespace vdarray

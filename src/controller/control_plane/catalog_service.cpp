@@ -214,7 +214,8 @@ Task<> CatalogService::advance_version_periodically() {
 }
 
 Task<> CatalogService::commit_catalog(Catalog catalog, Bytes state) {
-    co_await log_->commit_checkpoint({.state = std::move(state)}, {});
+    co_await log_->commit_checkpoint(
+        {.state = std::move(state), .restore_point_ms = runtime_.executor.get_unix_time_ms()}, {});
     publish_catalog(std::move(catalog));
 }
 

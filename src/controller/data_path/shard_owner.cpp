@@ -40,6 +40,18 @@ RecordHeader make_header(const Piece& piece) {
                                                                         : Operation::kDropVolume};
 }
 
+std::vector<VolumeId> list_last_deletions(const Catalog& catalog, ShardId shard) {
+    std::vector<VolumeId> ids;
+    for (const DeletedVolume& volume : catalog.recent_deletions) {
+        if (volume.shard == shard) ids.push_back(volume.id);
+    }
+    for (const auto& [id, volume] : catalog.volumes) {
+        if (volume.is_deleting && volume.shard == shard) ids.push_back(id);
+    }
+    ids.erase(ids.begin(), ids.end() - std::min(ids.size(), Checkpoint::kMaxDeletedVolumeCount));
+    return ids;
+}
+
 }  // namespace
 
 ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
@@ -253,6 +265,8 @@ Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
                      checkpoint.flushed_sequence);
     ASSERT_INVARIANT(checkpoint.state.size() <= kMaxCheckpointStateSize, "checkpoint state size={}",
                      checkpoint.state.size());
+    checkpoint.catalog_version = catalog_->version;
+    checkpoint.deleted_volumes = list_last_deletions(*catalog_, log_.get_root().shard);
     co_await log_.commit_checkpoint(std::move(checkpoint), applied_pieces_.get_entries());
 }
 
@@ -262,6 +276,7 @@ ShardStatus ShardOwner::get_status() const {
     StoreStatus store = store_->get_status();
     store.redundancy.is_root_copy_absent = log_.is_root_copy_absent();
     store.redundancy.is_root_copy_superseded = log_.is_root_copy_superseded();
+    store.redundancy.checked_verification_ids = log_.list_checked_verifications();
     return {.shard = log_.get_root().shard,
             .owner = get_epoch().get_controller(),
             .epoch = get_epoch(),

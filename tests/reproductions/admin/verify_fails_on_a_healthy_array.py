@@ -5,7 +5,6 @@ each time on a healthy array. With --full, it runs without --quick.
 Expected: it exits 0 every time.
 --control reads the result of the same verification again 2 s later, which shows that nothing was missing.
 """
-# expected-failure: strict
 import json
 import os
 import sys

@@ -4,7 +4,6 @@ Trigger: the bucket answers each request after 50 ms plus a mean jitter of 20 ms
 Expected: 10 runs of `array verify --quick` exit with 0.
 --control: the bucket has no latency.
 """
-# expected-failure: strict
 import time
 
 from restore_support import Array, IS_CONTROL, VOLUMES, print_result, run_main
