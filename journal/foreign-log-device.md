@@ -9,5 +9,5 @@ destroy a file system. It must now tell foreign data from its own damaged log, w
 | The same, but the first block counts only if it has a partition table, as a crash can tear the first format | 3 of 3,000. The one that we examined had flipped bits on the log device. |
 | **The same, and half of the magic string's bytes are enough (chosen)** | None of 180,000 for this cause |
 
-A log whose superblocks were both overwritten entirely can be refused too, and then needs an operator. Foreign data whose
-first 128 KiB are zeros is still formatted.
+A log whose superblocks were both overwritten entirely can be refused too, and then needs an operator. For foreign data
+whose first 128 KiB are zeros, see [foreign-data-after-zeros.md](foreign-data-after-zeros.md).

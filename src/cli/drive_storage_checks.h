@@ -1,6 +1,8 @@
 // Refuses storage on which a drive would lose data. The functions block.
 #pragma once
 
+#include <filesystem>
+
 #include "common/config.h"
 #include "common/status.h"
 #include "io/file_descriptor.h"
@@ -10,8 +12,11 @@ namespace vdarray {
 // Refuses a name such as /dev/nvme1n1. After a boot it can name the blank, ephemeral disk, which would be formatted.
 Status check_log_path_is_stable(const DriveNodeConfig& drive);
 
-// Refuses a log device in memory. An array whose drives all run on this machine is exempt: it is one failure domain,
-// and so for tests only.
+// True if the block device that has this directory in sysfs is, or is built on, a local disk of a cloud VM.
+bool is_ephemeral_device(const std::filesystem::path& sysfs_directory);
+
+// Refuses a log device in memory or on an ephemeral disk. An array whose drives all run on this machine is exempt: it
+// is one failure domain, and so for tests only.
 Status check_log_device_is_durable(const Config& config, const DriveNodeConfig& drive);
 
 // Creates `directory` if it is missing. The lock lasts while the result is open.

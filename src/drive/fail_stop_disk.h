@@ -17,13 +17,14 @@ public:
     FailStopDisk(Executor& executor, Disk& disk, Callback<Status> on_failure);
 
     uint64_t get_size() const { return disk_.get_size(); }
+    DiskProperties get_properties() const { return disk_.get_properties(); }
     Task<> write_and_sync(uint64_t offset, Buffer data);
     Task<Buffer> read(uint64_t offset, size_t length);
+    void report_failure(Status error);
 
 private:
     bool has_failed() const { return !on_failure_; }
     void check_result(const Status& status, const char* operation, uint64_t offset);
-    void report_failure(Status error);
     Task<> detect_hung_writes();
 
     Disk& disk_;

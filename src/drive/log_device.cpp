@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "drive/foreign_data.h"
 #include "drive/log_recovery.h"
 
 namespace vdarray {
@@ -11,8 +12,8 @@ namespace {
 constexpr Duration kPositionStoreInterval = 1s;
 // Bounds the memory of fragments that wait for a slow device.
 constexpr uint64_t kMaxUnwrittenBytes = 64 * kMiB;
-// File systems and volume managers have metadata within this.
-constexpr size_t kSignatureAreaSize = 128 * kKiB;
+// A process that uses a block device rewrites its superblock every kPositionStoreInterval.
+constexpr Duration kOtherWriterDetectionDelay = 3 * kPositionStoreInterval;
 constexpr uint64_t kMaxReserveDivisor = 4;
 constexpr uint64_t kFlushThresholdDivisor = 4;
 
@@ -45,6 +46,7 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
     }
     if (!recovery.ok()) format(drive_index, random);
     ++superblock_.boot_number;
+    superblock_.lock_id = disk_.get_properties().lock_id;
     superblock_.durable_position = superblock_.boot_position;
     co_await stored_superblock_.wait_until_durable(store_superblock());
     durable_tail_position_ = superblock_.tail_position;
@@ -56,15 +58,14 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
 // Errors: kNotFound (blank), kDataLoss (corrupt) and kFailedPrecondition (refused, and left unchanged).
 Task<Status> LogDevice::recover(uint32_t drive_index) {
     Result<Superblock> superblock = co_await stored_superblock_.load_value<Superblock>();
-    if (!superblock.ok() && co_await has_foreign_data()) {
-        co_return make_error(StatusCode::kFailedPrecondition,
-                             "the log device holds data that is not a vdarray log; correct log_path, or if that data "
-                             "is not needed, overwrite its first {} KiB with zeros",
-                             kSignatureAreaSize / kKiB);
-    }
+    if (!superblock.ok()) CO_RETURN_IF_ERROR(co_await check_no_foreign_data(disk_));
     CO_RETURN_IF_ERROR(superblock.status());
     superblock_ = *std::move(superblock);
     CO_RETURN_IF_ERROR(validate_superblock(drive_index));
+    if (const uint64_t lock_id = disk_.get_properties().lock_id; lock_id != 0 && lock_id != superblock_.lock_id) {
+        co_await sleep_for(kOtherWriterDetectionDelay);
+        CO_RETURN_IF_ERROR(co_await check_no_other_writer());
+    }
     for (const ShardId shard : superblock_.shards) CO_RETURN_IF_ERROR(co_await load_shard(shard));
     co_await repair_metadata(0ns);
 
@@ -77,12 +78,10 @@ Task<Status> LogDevice::recover(uint32_t drive_index) {
     co_return Status();
 }
 
-Task<bool> LogDevice::has_foreign_data() {
-    const Buffer start = co_await disk_.read(0, kSignatureAreaSize);
-    const bool has_partition_table = start.data()[510] == 0x55 && start.data()[511] == 0xaa;
-    // A crash during the first format can leave any bytes in the first block.
-    const bool has_data = std::any_of(start.begin() + kBlockSize, start.end(), [](uint8_t byte) { return byte != 0; });
-    co_return (has_partition_table || has_data) && !MirroredValue::contains_image(start);
+Task<Status> LogDevice::check_no_other_writer() {
+    if (!co_await stored_superblock_.has_foreign_image()) co_return Status();
+    co_return absl::FailedPreconditionError(
+        "another process has written to the log device; attach the device to one machine only");
 }
 
 Status LogDevice::validate_superblock(uint32_t drive_index) const {
@@ -216,8 +215,12 @@ Task<> LogDevice::store_positions() {
 
 Task<> LogDevice::store_positions_periodically() {
     for (;;) {
+        const MirroredValue::Generation generation = stored_superblock_.get_generation();
         co_await sleep_for(kPositionStoreInterval);
+        if (const Status status = co_await check_no_other_writer(); !status.ok())
+            co_return disk_.report_failure(status);
         co_await store_positions();
+        if (superblock_.lock_id != 0 && generation == stored_superblock_.get_generation()) store_superblock();
     }
 }
 

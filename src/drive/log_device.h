@@ -71,7 +71,7 @@ private:
     Shard& get_shard(ShardId shard);
     Task<Status> recover(uint32_t drive_index);
     Status validate_superblock(uint32_t drive_index) const;
-    Task<bool> has_foreign_data();
+    Task<Status> check_no_other_writer();
     Task<Status> load_shard(ShardId id);
     void format(uint32_t drive_index, Random& random);
     MirroredValue::Generation store_superblock() { return stored_superblock_.store_value(encode(superblock_)); }

@@ -43,9 +43,10 @@ struct Superblock {
     LogPosition tail_position = 0;     // The start of the oldest write that is still needed.
     LogPosition durable_position = 0;  // Every write below this was complete.
     std::vector<ShardId> shards;       // Those whose region has been written.
+    uint64_t lock_id = 0;              // Of the last process that opened the device. See DiskProperties.
 
     VDARRAY_FIELDS(log_id, drive_index, ring_size, ring_key, boot_number, boot_position, tail_position,
-                   durable_position, shards)
+                   durable_position, shards, kSinceVersion3, lock_id)
 };
 
 // The contents of a shard's region.

@@ -95,6 +95,14 @@ Task<size_t> MirroredValue::repair_copies() {
     co_return repaired_count;
 }
 
+Task<bool> MirroredValue::has_foreign_image() {
+    if (is_writing_) co_return false;
+    const Generation generation = generation_;
+    const Result<Buffer> image = co_await read_image(region_.offset);
+    co_return image.ok() &&
+        generation == generation_&& get_header(*image).checksum != get_header(durable_image_).checksum;
+}
+
 MirroredValue::Generation MirroredValue::store_value(ByteSpan value) {
     ASSERT_INVARIANT(get_image_size(value.size()) <= region_.copy_size, "value_size={} copy_size={}", value.size(),
                      region_.copy_size);

@@ -28,6 +28,8 @@ public:
     }
     // Rewrites each copy that differs from the current value, and returns their number. Does nothing during a write.
     Task<size_t> repair_copies();
+    // True if the first copy is intact, and is not the value that this object last loaded or stored.
+    Task<bool> has_foreign_image();
 
     // Starts to write `value`. Values that are replaced before their write starts are skipped.
     Generation store_value(ByteSpan value);

@@ -11,6 +11,12 @@
 
 namespace vdarray {
 
+struct DiskProperties {
+    bool is_new = false;  // It was created when it was opened, so it holds only zeros.
+    // For a device that another machine can open despite this process's lock, identifies that lock. Otherwise 0.
+    uint64_t lock_id = 0;
+};
+
 // A log device. Offsets and lengths are multiples of kBlockSize. Operations complete in any order, and a crash can
 // leave any subset of the sectors of an incomplete write.
 class Disk {
@@ -18,6 +24,7 @@ public:
     virtual ~Disk() = default;
 
     virtual uint64_t get_size() const = 0;
+    virtual DiskProperties get_properties() const = 0;
     // Success means that `data` is durable.
     virtual Future<Status> write_and_sync(uint64_t offset, Buffer data) = 0;
     virtual Future<Result<Buffer>> read(uint64_t offset, size_t length) = 0;

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "common/files.h"
 #include "io/async_file.h"
 
 namespace vdarray {
@@ -15,19 +16,34 @@ namespace {
 // A killed process holds its lock until its writes in flight have completed.
 constexpr Duration kLockTimeout = 1s;
 constexpr Duration kLockRetryDelay = 5ms;
+// Keeps the path lookup out of most writes.
+constexpr Duration kPathCheckInterval = 1ms;
 
 class FileDisk final : public Disk {
 public:
-    FileDisk(Reactor& reactor, FileDescriptor descriptor, uint64_t size, bool is_direct)
-        : file_(reactor, std::make_shared<FileDescriptor>(std::move(descriptor)), !is_direct),
-          size_(size),
-          is_direct_(is_direct),
+    struct Options {
+        std::string path;
+        struct stat file_status{};
+        uint64_t size = 0;
+        bool is_direct = false;
+        DiskProperties properties;
+    };
+
+    FileDisk(Reactor& reactor, FileDescriptor descriptor, Options options)
+        : file_(reactor, std::make_shared<FileDescriptor>(std::move(descriptor)), !options.is_direct),
+          path_(std::move(options.path)),
+          file_status_(options.file_status),
+          size_(options.size),
+          is_direct_(options.is_direct),
+          properties_(options.properties),
           reads_(reactor) {}
 
     uint64_t get_size() const override { return size_; }
+    DiskProperties get_properties() const override { return properties_; }
 
     Future<Status> write_and_sync(uint64_t offset, Buffer data) override {
         ASSERT_INVARIANT(offset + data.size() <= size_, "offset={} length={} size={}", offset, data.size(), size_);
+        if (Status status = check_path(); !status.ok()) return make_ready_future(std::move(status));
         if (is_direct_ && reinterpret_cast<uintptr_t>(data.data()) % kBlockSize != 0) data = Buffer::copy_from(data);
         return file_.write(offset, std::move(data), AsyncFile::WriteMode::kSynced);
     }
@@ -37,15 +53,34 @@ public:
     }
 
 private:
+    // A restart finds only what was written to the file that the path then names.
+    Status check_path() {
+        const Instant now = reads_.get_executor().get_time();
+        if (!S_ISREG(file_status_.st_mode) || now < next_path_check_time_) return {};
+        struct stat current{};
+        if (::stat(path_.c_str(), &current) != 0) return make_system_error(errno, "cannot find log_path={}", path_);
+        if (current.st_dev != file_status_.st_dev || current.st_ino != file_status_.st_ino ||
+            std::cmp_less(current.st_size, size_)) {
+            return make_error(StatusCode::kDataLoss, "log_path={} was replaced or truncated", path_);
+        }
+        next_path_check_time_ = now + kPathCheckInterval;
+        return {};
+    }
+
     Task<Result<Buffer>> read_range(uint64_t offset, size_t length) {
+        CO_RETURN_IF_ERROR(check_path());
         Buffer data = Buffer::allocate(length);
         CO_RETURN_IF_ERROR(co_await file_.read(offset, data));
         co_return data;
     }
 
     const AsyncFile file_;
+    const std::string path_;
+    const struct stat file_status_;
     const uint64_t size_;
     const bool is_direct_;
+    const DiskProperties properties_;
+    Instant next_path_check_time_;
     TaskScope reads_;
 };
 
@@ -66,6 +101,13 @@ Status initialize_file(int descriptor, const std::string& path, uint64_t size) {
     const FileDescriptor directory(::open(std::filesystem::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
     if (::fsync(descriptor) != 0 || ::fsync(directory.get()) != 0) return fail(errno);
     return {};
+}
+
+// The locks on a block device exclude only the processes that open the same device under the same kernel.
+Result<uint64_t> make_lock_id(dev_t device) {
+    const Result<std::string> boot_id = read_whole_file("/proc/sys/kernel/random/boot_id");
+    RETURN_IF_ERROR(boot_id.status());
+    return std::hash<std::string>{}(fmt::format("{}:{}", *boot_id, device)) | 1;
 }
 
 }  // namespace
@@ -102,7 +144,14 @@ Result<std::unique_ptr<Disk>> open_file_disk(Reactor& reactor, const std::string
     if (existing_size == 0) RETURN_IF_ERROR(initialize_file(file.get(), path, size));
     // Writes of a killed process can be in the device's volatile cache, and recovery must not rely on those.
     if (::fdatasync(file.get()) != 0) return make_system_error(errno, "cannot sync the log device {}", path);
-    return std::make_unique<FileDisk>(reactor, std::move(file), size, is_direct);
+    FileDisk::Options options{.path = path, .size = size, .is_direct = is_direct, .properties = {existing_size == 0}};
+    if (::fstat(file.get(), &options.file_status) != 0) return make_system_error(errno, "cannot examine {}", path);
+    if (is_block_device) {
+        const Result<uint64_t> lock_id = make_lock_id(options.file_status.st_rdev);
+        RETURN_IF_ERROR(lock_id.status());
+        options.properties.lock_id = *lock_id;
+    }
+    return std::make_unique<FileDisk>(reactor, std::move(file), std::move(options));
 }
 
 }  // namespace vdarray

@@ -16,6 +16,7 @@ public:
         : disk_(std::move(disk)), executor_(executor), random_(seed), model_(std::move(model)), requests_(executor) {}
 
     uint64_t get_size() const override { return disk_->get_size(); }
+    DiskProperties get_properties() const override { return disk_->get_properties(); }
     Future<Result<Buffer>> read(uint64_t offset, size_t length) override {
         return submit_request<Result<Buffer>>(length, [=, this] { return disk_->read(offset, length); });
     }

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BINARY, MIB, REPOSITORY, run_vdarray
+from harness import BINARY, MIB, REPOSITORY, run_vdarray, wait_until
 
 
 def get_start_error(config_path, name):
@@ -29,6 +29,22 @@ def test_log_device_that_has_shrunk_is_refused(cluster):
     cluster.kill_nodes("drive-01")
     os.truncate(cluster.get_node("drive-01")["log_path"], 48 * MIB)
     assert "restore its size" in get_start_error(cluster.config_path, "drive-01")
+
+
+def test_drive_exits_when_its_log_file_is_deleted(cluster):
+    cluster.allow_exit("drive-01")
+    os.unlink(cluster.get_node("drive-01")["log_path"])
+    cluster.wait_for_status(lambda status: status["tolerable_failures"]["drives"] == 1, "drive-01 counts as failed")
+    wait_until(lambda: "cannot find log_path" in cluster.read_log("drive-01"), "drive-01 reports the cause")
+
+
+def test_foreign_data_after_leading_zeros_is_refused(cluster):
+    cluster.kill_nodes("drive-01")
+    log_path = Path(cluster.get_node("drive-01")["log_path"])
+    contents = bytes(47 * MIB) + os.urandom(MIB)
+    log_path.write_bytes(contents)
+    assert f"not a vdarray log, at offset {47 * MIB}" in get_start_error(cluster.config_path, "drive-01")
+    assert log_path.read_bytes() == contents
 
 
 @pytest.mark.parametrize("name, is_valid", [("nvme1n1", False), ("sdb1", False), ("vdarray-log", True)])

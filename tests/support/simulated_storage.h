@@ -30,6 +30,7 @@ public:
     uint64_t write_bandwidth = 0;  // Bytes per second, shared by concurrent writes. 0: unlimited.
     Status write_error;            // If not OK, writes are torn and return it.
     Status read_error;
+    uint64_t lock_id = 0;  // See DiskProperties.
 
 private:
     class Handle;

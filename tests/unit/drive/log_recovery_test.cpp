@@ -77,6 +77,7 @@ TEST_F(LogRecoveryTest, IgnoresFragmentsOfAnEarlierLapInATornWrite) {
 
 // Client data can hold such an image, and it is well formed in everything but the ring key.
 TEST_F(LogRecoveryTest, IgnoresWritesOfAnEarlierFormat) {
+    commit_root(make_root(0, kFirstEpoch, 1));
     append_separately(1, 3);
     crash_drive();
     device.contents.erase(0);
@@ -147,7 +148,8 @@ TEST_F(LogRecoveryTest, ScrubFindsCorruptionAndAFlushRemovesIt) {
 }
 
 TEST_F(LogRecoveryTest, RefusesADeviceWithForeignData) {
-    for (const uint64_t signature_offset : {uint64_t{510}, 64 * kKiB + 64}) {
+    for (const uint64_t signature_offset :
+         {uint64_t{510}, 64 * kKiB + 64, 128 * kKiB, kLogRingOffset + kRingSize - 2}) {
         crash_drive();
         device.contents.clear();
         const Buffer block = Buffer::allocate_zeroed(kBlockSize);
@@ -158,6 +160,34 @@ TEST_F(LogRecoveryTest, RefusesADeviceWithForeignData) {
         EXPECT_THAT(std::string(fatal_error.message()), HasSubstr("not a vdarray log"));
         EXPECT_EQ(device.get_write_count(), write_count);
     }
+}
+
+TEST_F(LogRecoveryTest, StopsWhenAnotherProcessWritesTheSuperblock) {
+    const Buffer other_superblock = device.contents.at(0);
+    ASSERT_TRUE(restart_drive());
+    device.contents[0] = other_superblock;
+    simulation.run_for(2s);
+    EXPECT_THAT(std::string(fatal_error.message()), HasSubstr("another process has written"));
+    EXPECT_FALSE(is_connected());
+}
+
+TEST_F(LogRecoveryTest, RefusesABlockDeviceThatAnotherMachineUses) {
+    device.lock_id = 1;
+    ASSERT_TRUE(restart_drive());
+    const SimulatedDevice::Contents earlier_contents = device.contents;
+    simulation.run_for(1500ms);
+    crash_drive();
+    // The first machine, although idle, makes these writes while the second one starts.
+    const SimulatedDevice::Contents later_contents = std::exchange(device.contents, earlier_contents);
+    device.lock_id = 2;
+    const uint64_t write_count = device.get_write_count();
+    EXPECT_FALSE(start_drive(0, 1500ms));
+    device.contents = later_contents;
+    simulation.run_for(10s);
+    EXPECT_THAT(std::string(fatal_error.message()), HasSubstr("another process has written"));
+    EXPECT_EQ(device.get_write_count(), write_count);
+    fatal_error = {};
+    EXPECT_TRUE(restart_drive());
 }
 
 TEST_F(LogRecoveryTest, RefusesTheDeviceOfAnotherSlot) {

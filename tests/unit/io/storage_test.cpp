@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
+
+#include "cli/drive_storage_checks.h"
 #include "io/file_disk.h"
 #include "support/system_test.h"
 #include "support/test_data.h"
@@ -49,6 +52,36 @@ TEST_P(StorageTest, DiskAcceptsMoreWritesThanTheRingHolds) {
 TEST_P(StorageTest, DiskIsExclusive) {
     const auto disk = open_file_disk(*reactor, path, kMiB).value();
     EXPECT_THAT(get_message(open_file_disk(*reactor, path, kMiB).status()), HasSubstr("in use by another process"));
+}
+
+TEST_P(StorageTest, DiskFailsOnceItsFileIsDeletedOrReplaced) {
+    const auto disk = open_file_disk(*reactor, path, kMiB).value();
+    fs::remove(path);
+    EXPECT_THAT(get_message(wait_for_result(disk->write_and_sync(0, data))), HasSubstr("cannot find log_path"));
+    const auto replacement = open_file_disk(*reactor, path, kMiB).value();
+    EXPECT_THAT(get_message(wait_for_result(disk->write_and_sync(0, data))), HasSubstr("was replaced"));
+    EXPECT_FALSE(wait_for_result(disk->read(0, kBlockSize)).ok());
+    fs::resize_file(path, 0);
+    EXPECT_THAT(get_message(wait_for_result(replacement->write_and_sync(0, data))), HasSubstr("truncated"));
+}
+
+TEST_P(StorageTest, EphemeralDiskIsRecognizedThroughPartitionsAndMappedDevices) {
+    const fs::path devices = path;
+    for (const char* name : {"nvme1n1/device", "nvme1n1/nvme1n1p1", "dm-0/slaves"})
+        fs::create_directories(devices / name);
+    std::ofstream(devices / "nvme1n1/nvme1n1p1/partition") << "1\n";
+    fs::create_directory_symlink(devices / "nvme1n1/nvme1n1p1", devices / "dm-0/slaves/nvme1n1p1");
+    const std::map<std::string, bool> expected_by_model{{"Amazon EC2 NVMe Instance Storage", true},
+                                                        {"Amazon Elastic Block Store", false},
+                                                        {"Microsoft NVMe Direct Disk v2", true},
+                                                        {"nvme_card0", true},
+                                                        {"nvme_card-pd", false}};
+    for (const auto& [model, is_ephemeral] : expected_by_model) {
+        std::ofstream(devices / "nvme1n1/device/model") << model << "        \n";
+        for (const char* name : {"nvme1n1", "nvme1n1/nvme1n1p1", "dm-0"}) {
+            EXPECT_EQ(is_ephemeral_device(devices / name), is_ephemeral) << model << " " << name;
+        }
+    }
 }
 
 INSTANTIATE_TEST_SUITE_P(FileSystems, StorageTest, testing::Values("/dev/shm", "/var/tmp"));
