@@ -8,8 +8,11 @@ namespace {
 
 struct RootCopyHalf {
     uint32_t version = kFormatVersion;
-    uint32_t checksum = 0;  // CRC32C of `root`.
+    uint32_t checksum = 0;
     Bytes root;
+
+    // Versions 1 and 2 differ from 3 in one bit, so from 3 on the checksum depends on the version.
+    uint32_t compute_checksum() const { return compute_crc32c(root) ^ (version >= 3 ? version : 0); }
 
     VDARRAY_FIELDS(version, checksum, root)
 };
@@ -21,7 +24,7 @@ Result<Root> decode_half(const std::string& key, ByteSpan bytes) {
                           "object {} has format version {}, and this release reads up to {}", key, half->version,
                           kFormatVersion);
     }
-    if (!half.ok() || compute_crc32c(half->root) != half->checksum) {
+    if (!half.ok() || half->compute_checksum() != half->checksum) {
         return make_error(StatusCode::kDataLoss, "object {} is corrupt", key);
     }
     return decode<Root>(half->root, half->version);
@@ -31,7 +34,7 @@ Result<Root> decode_half(const std::string& key, ByteSpan bytes) {
 
 Buffer encode_root_copy(const Root& root) {
     RootCopyHalf half{.root = encode(root)};
-    half.checksum = compute_crc32c(half.root);
+    half.checksum = half.compute_checksum();
     return Buffer::copy_from(encode(std::array{half, half}));
 }
 
