@@ -14,6 +14,7 @@ constexpr Duration kProbeTimeout = 1300ms;
 constexpr Duration kLoadedProbeTimeout = 4s;
 // Several attempts fit in kProbeTimeout, so a single slow or failed request is no failure.
 constexpr Duration kProbeRetryInterval = 400ms;
+constexpr size_t kProbePayloadSize = 16 * kKiB;  // Above a jumbo frame.
 constexpr int kMinStreakFailureCount = 3;
 constexpr Duration kStreakLifetime = 3s;  // Above the longest delay of a Backoff.
 
@@ -104,11 +105,9 @@ private:
 };
 
 AccessMonitor::AccessMonitor(const Runtime& runtime, size_t node_index, Duration idle_probe_interval)
-    : runtime_(runtime),
-      node_index_(node_index),
-      idle_probe_interval_(idle_probe_interval),
-      setting_gauges_(runtime.metrics, "probes"),
-      tasks_(runtime.executor) {
+    : runtime_(runtime), node_index_(node_index), idle_probe_interval_(idle_probe_interval), tasks_(runtime.executor) {
+    for (const char* directory : {"probes", "strips", "roots", "holds"})
+        setting_gauges_.emplace_back(runtime.metrics, directory);
     tasks_.spawn(run_ticks());
 }
 
@@ -150,11 +149,18 @@ Task<> AccessMonitor::attempt_probe(ObjectOperation operation) {
     const Duration start_time = tick_time_;
     probe.pending_since = probe.pending_since.value_or(start_time);
     probe.next_attempt_time = start_time + (probe.is_failing ? kProbeInterval : kProbeRetryInterval);
-    const Status status = is_rule_enabled(Rule::kProbeBucketAccess) ? co_await send_probe(operation) : Status();
+    // An empty PUT passes a path that drops large packets, so it says nothing about uploads that are waiting.
+    const bool has_payload = operation == ObjectOperation::kPut && probe.request_start_time &&
+                             start_time - *probe.request_start_time >= kProbeRetryInterval;
+    const Status status =
+        is_rule_enabled(Rule::kProbeBucketAccess) ? co_await send_probe(operation, has_payload) : Status();
     if (!is_failure(status)) {
-        const Duration interval = operation == ObjectOperation::kGet ? kProbeInterval : idle_probe_interval_;
+        if (has_payload || operation != ObjectOperation::kPut) probe.request_start_time.reset();
+        const bool is_idle = operation != ObjectOperation::kGet && !probe.request_start_time;
+        const Duration interval = is_idle ? idle_probe_interval_ : kProbeInterval;
         probe = {.next_attempt_time = tick_time_ + interval,
                  .request_success_time = probe.request_success_time,
+                 .request_start_time = probe.request_start_time,
                  .has_succeeded = true};
         co_return;
     }
@@ -165,11 +171,13 @@ Task<> AccessMonitor::attempt_probe(ObjectOperation operation) {
 }
 
 // The deleted key never exists, so that a tool that copies the bucket sees no listed object disappear.
-Task<Status> AccessMonitor::send_probe(ObjectOperation operation) {
+Task<Status> AccessMonitor::send_probe(ObjectOperation operation, bool has_payload) {
     ObjectStore& store = runtime_.object_store;
     const std::string directory = get_probe(operation).denied_directory;
     const std::string key = directory.empty() ? get_probe_key(array_id_, node_index_)
                                               : fmt::format("{}probe-{:04x}", directory, node_index_);
+    if (has_payload && directory.empty())
+        co_return co_await store.put_object(key + "-payload", Buffer::allocate_zeroed(kProbePayloadSize));
     if (operation == ObjectOperation::kPut) {
         CO_RETURN_IF_ERROR(co_await store.put_object(key, {}));
         if (!directory.empty()) (co_await store.delete_object(key)).IgnoreError();
@@ -183,11 +191,13 @@ Task<Status> AccessMonitor::send_probe(ObjectOperation operation) {
 void AccessMonitor::record_start(ObjectOperation operation) {
     Probe& probe = get_probe(operation);
     probe.next_attempt_time = std::min(probe.next_attempt_time, tick_time_ + kProbeInterval);
+    probe.request_start_time = probe.request_start_time.value_or(tick_time_);
 }
 
 void AccessMonitor::record_result(const RequestClass& request_class, const Status& status, Duration latency) {
     if (!is_failure(status)) {
         get_probe(request_class.first).request_success_time = tick_time_;
+        get_probe(request_class.first).request_start_time.reset();
         streaks_.erase(request_class);
         return;
     }
@@ -247,8 +257,9 @@ void AccessMonitor::update_status() {
             request_class.first == ObjectOperation::kGet && absl::IsFailedPrecondition(streak.error);
         limit_access(is_object_fault ? BucketAccess::kFull : BucketAccess::kRequestsFail, get_message(streak.error));
     }
-    status_.has_expiration_rule = setting_gauges_.expiration.Value() > 0;
-    status_.has_versioning = setting_gauges_.versioning.Value() > 0;
+    status_.has_expiration_rule =
+        std::ranges::any_of(setting_gauges_, [](const auto& gauges) { return gauges.expiration.Value() > 0; });
+    status_.has_versioning = setting_gauges_.front().versioning.Value() > 0;
     if (!status_.error.empty() && (previous_error.empty() || status_.access != previous_access)) {
         spdlog::error("object store requests fail: {}", status_.error);
     }

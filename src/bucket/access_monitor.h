@@ -41,6 +41,7 @@ private:
         Duration next_attempt_time{};
         std::optional<Duration> pending_since;         // The first attempt after the last success.
         std::optional<Duration> request_success_time;  // Of an observed request with the same operation.
+        std::optional<Duration> request_start_time;    // Of the first observed request since that success.
         bool has_succeeded = false;
         bool is_failing = false;
         std::string denied_directory;  // Where other requests were denied. Probes go there until one succeeds.
@@ -59,7 +60,7 @@ private:
     Task<> run_ticks();
     bool is_overdue(const Probe& probe) const;
     Task<> attempt_probe(ObjectOperation operation);
-    Task<Status> send_probe(ObjectOperation operation);
+    Task<Status> send_probe(ObjectOperation operation, bool has_payload);
     void record_start(ObjectOperation operation);
     void record_result(const RequestClass& request_class, const Status& status, Duration latency);
     // Returns the error with which `operation` must fail at once, or OK.
@@ -78,7 +79,7 @@ private:
     bool is_fail_fast_enabled_ = false;
     Condition ticked_;
     ObjectStoreStatus status_;
-    BucketSettingGauges setting_gauges_;
+    std::vector<BucketSettingGauges> setting_gauges_;  // Those of the probes first.
     std::vector<std::unique_ptr<ObservedStore>> stores_;
     TaskScope tasks_;
 };

@@ -28,17 +28,20 @@ Result<FileDescriptor> create_socket(const SocketAddress& address) {
 
 Address query_socket_address(int socket, int (*query)(int, sockaddr*, socklen_t*)) {
     SocketAddress address;
+    return query(socket, address.get_pointer(), &address.size) == 0 ? address.format_numeric_address() : Address{};
+}
+
+}  // namespace
+
+Address SocketAddress::format_numeric_address() {
     std::array<char, NI_MAXHOST> host{};
     std::array<char, NI_MAXSERV> port{};
-    if (query(socket, address.get_pointer(), &address.size) != 0 ||
-        ::getnameinfo(address.get_pointer(), address.size, host.data(), host.size(), port.data(), port.size(),
+    if (::getnameinfo(get_pointer(), size, host.data(), host.size(), port.data(), port.size(),
                       NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
         return {};
     }
     return {host.data(), static_cast<uint16_t>(std::stoi(port.data()))};
 }
-
-}  // namespace
 
 void SocketAddress::set_port(uint16_t port) {
     static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));

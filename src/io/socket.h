@@ -14,6 +14,7 @@ struct SocketAddress {
 
     sockaddr* get_pointer() { return reinterpret_cast<sockaddr*>(&storage); }
     void set_port(uint16_t port);
+    Address format_numeric_address();
 };
 
 enum class NameLookup { kNumericOnly, kBlocking };

@@ -1,6 +1,7 @@
 #include "s3/http_client.h"
 
 #include "io/async.h"
+#include "io/name_resolver.h"
 #include "s3/http_connection.h"
 #include "s3/inactivity_timer.h"
 #include "s3/proxy_tunnel.h"
@@ -11,6 +12,7 @@ namespace {
 
 constexpr Duration kConnectTimeout = 3s;
 constexpr Duration kCertificateReloadInterval = 10s;
+constexpr size_t kMaxFailedHostCount = 64;
 
 std::string format_request_head(const HttpRequest& request, const HttpRoute& route) {
     const std::string_view url = std::string_view(request.url).substr(request.url.find("//") + 2);
@@ -44,6 +46,7 @@ public:
             [&] {
                 has_timed_out = true;
                 if (!connection) return;
+                record_server_failure(connection->get_server_host());
                 connection->close(make_error(StatusCode::kUnavailable, "no bytes were transferred for {} ms",
                                              request_timeout_ / 1ms));
             });
@@ -53,20 +56,53 @@ public:
             if (has_timed_out || connection->has_response_started())
                 co_return finish_exchange(std::move(connection), std::move(response));
         }
-        auto opened = co_await await_with_timeout(open_connection(), connect_timeout_);
-        if (!opened || has_timed_out)
+        std::string server_host;
+        auto opened = co_await await_with_timeout(open_connection(server_host), connect_timeout_);
+        if (!opened || has_timed_out) {
+            record_server_failure(server_host);
             co_return make_error(StatusCode::kUnavailable, "no connection within {} ms", connect_timeout_ / 1ms);
+        }
+        expire_tls_context(opened->status(), executor.get_time());
         CO_RETURN_IF_ERROR(opened->status());
         connection = **std::move(opened);
         Result<HttpResponse> response = co_await connection->send_request(head, request.body);
-        // The operator may have added the authority of a new certificate.
-        if (absl::IsFailedPrecondition(response.status()) && executor.get_time() >= tls_reload_time_)
-            tls_context_ = TlsContext();
+        expire_tls_context(response.status(), executor.get_time());
         co_return finish_exchange(std::move(connection), std::move(response));
     }
 
 private:
-    Task<Result<std::unique_ptr<HttpConnection>>> open_connection() {
+    // The operator may have added the authority of a new certificate.
+    void expire_tls_context(const Status& status, Instant now) {
+        if (absl::IsFailedPrecondition(status) && now >= tls_reload_time_) tls_context_ = TlsContext();
+    }
+
+    void record_server_failure(const std::string& server_host) {
+        std::erase(failed_hosts_, server_host);
+        failed_hosts_.push_back(server_host);
+        if (failed_hosts_.size() > kMaxFailedHostCount) failed_hosts_.erase(failed_hosts_.begin());
+        std::erase_if(idle_connections_, [&](const auto& idle) { return idle->get_server_host() == server_host; });
+    }
+
+    // Tries the addresses of `peer`, and the one that failed most recently last. `server_host` is the current one.
+    Task<Result<std::unique_ptr<Connection>>> connect_to_server(Address peer, std::string& server_host) {
+        Result<std::vector<SocketAddress>> resolved = co_await NameResolver::get_process_resolver().resolve(peer);
+        CO_RETURN_IF_ERROR(resolved.status());
+        std::vector<Address> servers;
+        for (SocketAddress& address : *resolved) servers.push_back(address.format_numeric_address());
+        for (const std::string& host : failed_hosts_) {
+            const auto server = std::ranges::find(servers, host, &Address::host);
+            if (server != servers.end()) std::rotate(server, server + 1, servers.end());
+        }
+        Result<std::unique_ptr<Connection>> stream;
+        for (const Address& server : servers) {
+            server_host = server.host;
+            stream = co_await network_.connect(server, TrafficClass::kBulk);
+            if (stream.ok()) break;
+        }
+        co_return stream;
+    }
+
+    Task<Result<std::unique_ptr<HttpConnection>>> open_connection(std::string& server_host) {
         const ServerUrl& peer = route_.proxy ? *route_.proxy : route_.server;
         if ((peer.has_tls() || route_.server.has_tls()) && !tls_context_.value_or(nullptr)) {
             tls_context_ = load_tls_client_context(ca_file_);
@@ -74,7 +110,7 @@ private:
         }
         CO_RETURN_IF_ERROR(tls_context_.status());
         const TlsContext context = *tls_context_;
-        Result<std::unique_ptr<Connection>> stream = co_await network_.connect(peer.address, TrafficClass::kBulk);
+        Result<std::unique_ptr<Connection>> stream = co_await connect_to_server(peer.address, server_host);
         CO_RETURN_IF_ERROR(stream.status());
         if (peer.has_tls()) stream = connect_tls(context, *std::move(stream), peer.address.host);
         if (route_.has_tunnel()) {
@@ -107,6 +143,7 @@ private:
     const Duration connect_timeout_ = std::min(kConnectTimeout, request_timeout_);
     Result<TlsContext> tls_context_ = TlsContext();
     Instant tls_reload_time_;
+    std::vector<std::string> failed_hosts_;  // Numeric addresses that timed out, the most recent last.
     std::vector<std::unique_ptr<HttpConnection>> idle_connections_;
 };
 

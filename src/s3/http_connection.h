@@ -21,6 +21,7 @@ public:
     // `head` is the request line and the headers, with the empty line. Requires is_open().
     Future<Result<HttpResponse>> send_request(std::string_view head, const Buffer& body);
     uint64_t count_transferred_bytes() const { return is_open() ? connection_->count_transferred_bytes() : 0; }
+    std::string get_server_host() const { return is_open() ? connection_->get_peer_address().host : ""; }
     // Fails the request in flight.
     void close(const Status& reason);
 

@@ -78,7 +78,9 @@ private:
     }
 
     void on_close(const Status& reason) override {
-        error_ = make_error(StatusCode::kUnavailable, "the proxy opened no tunnel: {}", get_message(reason));
+        // kFailedPrecondition means that the proxy's certificate is not trusted.
+        const StatusCode code = absl::IsFailedPrecondition(reason) ? reason.code() : StatusCode::kUnavailable;
+        error_ = make_error(code, "the proxy opened no tunnel: {}", get_message(reason));
         changed_.notify_all();
     }
 

@@ -26,6 +26,7 @@ namespace {
 
 constexpr Duration kCredentialsReadTimeout = 1s;
 constexpr Duration kStartUpCheckTimeout = 1s;
+constexpr Duration kExpirationCheckInterval = 30s;
 
 struct MethodMetrics {
     MethodMetrics(Metrics& metrics, const std::string& method)
@@ -93,8 +94,26 @@ private:
         const std::string directory(get_key_directory(key).substr(key.find('/') + 1));
         const BucketSettingGauges& gauges = setting_gauges_.try_emplace(directory, registry_, directory).first->second;
         const std::string version_id = response.get_header("x-amz-version-id");
-        gauges.expiration.Set(response.headers.contains("x-amz-expiration"));
         gauges.versioning.Set(!version_id.empty() && version_id != "null");
+        // A rule can filter by size, so only the same key without the header shows that the rule is gone.
+        if (response.headers.contains("x-amz-expiration")) {
+            gauges.expiration.Set(1);
+            if (expiring_keys_.insert_or_assign(directory, key).second) requests_.spawn(watch_expiration(directory));
+        } else if (expiring_keys_.contains(directory) && expiring_keys_.at(directory) == key) {
+            gauges.expiration.Set(0);
+        }
+    }
+
+    Task<> watch_expiration(std::string directory) {
+        for (bool is_expiring = true; is_expiring;) {
+            co_await sleep_for(kExpirationCheckInterval);
+            const HttpRequest request{"GET", bucket_url_ + '/' + expiring_keys_.at(directory)};
+            const Result<HttpResponse> response = co_await send_request(ObjectOperation::kGet, request);
+            if (!response.ok() && !absl::IsNotFound(response.status())) continue;
+            is_expiring = response.ok() && response->headers.contains("x-amz-expiration");
+            setting_gauges_.at(directory).expiration.Set(is_expiring);
+        }
+        expiring_keys_.erase(directory);
     }
 
     Task<Result<Buffer>> run_get(std::string key, std::optional<ByteRange> range) {
@@ -255,6 +274,7 @@ private:
     std::vector<MethodMetrics> metrics_;  // By ObjectOperation.
     Metrics& registry_;
     std::map<std::string, BucketSettingGauges> setting_gauges_;
+    std::map<std::string, std::string> expiring_keys_;  // By directory: the last key that a rule matched.
     SystemRandom random_;
     const std::unique_ptr<HttpClient> http_client_;
     size_t active_count_ = 0;
@@ -289,10 +309,14 @@ Status check_bucket_access(const Config::ObjectStore& config) {
                                   : make_error(StatusCode::kUnavailable, "{} did not respond within {} ms",
                                                config.endpoint, kStartUpCheckTimeout / 1ms);
     // A policy can limit valid credentials to a prefix, and both it and an expired token can change without a restart.
-    const bool has_credentials =
-        !load_s3_credentials(config.credentials_file).value_or(S3Credentials{}).access_key_id.empty();
-    const bool is_tolerated = absl::IsUnavailable(status) || absl::StrContains(status.message(), " ExpiredToken") ||
-                              (has_credentials && absl::StrContains(status.message(), " AccessDenied"));
+    // MinIO forgets the access key of an expired token.
+    const S3Credentials credentials = load_s3_credentials(config.credentials_file).value_or(S3Credentials{});
+    const auto has_text = [&](const char* text) { return absl::StrContains(status.message(), text); };
+    // A response without an S3 error code can be that of a proxy whose servers are down.
+    const bool is_tolerated = absl::IsUnavailable(status) || has_text(" with an unexpected body") ||
+                              has_text(" ExpiredToken") ||
+                              (!credentials.session_token.empty() && has_text(" InvalidAccessKeyId")) ||
+                              (!credentials.access_key_id.empty() && has_text(" AccessDenied"));
     if (is_tolerated) spdlog::warn("continuing although the object store check failed: {}", get_message(status));
     if (status.ok() || is_tolerated) return {};
     if (absl::StrContains(status.message(), "RequestTimeTooSkewed")) {

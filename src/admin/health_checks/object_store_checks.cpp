@@ -65,10 +65,10 @@ void check_access(HealthAssessment& assessment, const std::vector<NodeAccess>& n
                     settings.endpoint, settings.bucket));
 }
 
-void check_bucket_settings(HealthAssessment& assessment) {
+void check_bucket_settings(HealthAssessment& assessment, const std::vector<NodeAccess>& nodes) {
     const auto& controllers = assessment.status.controllers;
     const std::string& bucket = assessment.config.object_store.bucket;
-    if (std::ranges::any_of(controllers, &ObjectStoreStatus::has_expiration_rule, &ControllerStatus::object_store)) {
+    if (std::ranges::any_of(nodes, [](const NodeAccess& node) { return node.status.has_expiration_rule; })) {
         assessment.add_problem(Health::kDegraded,
                                fmt::format("a lifecycle rule of bucket {} will delete the array's objects", bucket),
                                "Remove the rule.");
@@ -99,8 +99,9 @@ void check_restore_point(HealthAssessment& assessment) {
 }  // namespace
 
 void check_object_store(HealthAssessment& assessment) {
-    check_access(assessment, list_responding_nodes(assessment.config, assessment.status));
-    check_bucket_settings(assessment);
+    const std::vector<NodeAccess> nodes = list_responding_nodes(assessment.config, assessment.status);
+    check_access(assessment, nodes);
+    check_bucket_settings(assessment, nodes);
     check_restore_point(assessment);
 }
 

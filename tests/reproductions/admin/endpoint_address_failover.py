@@ -7,7 +7,7 @@ Expected: "a node tries the host's addresses in turn", so the array is healthy a
 --control stops the first 3 servers, so that their ports refuse connections. The script runs itself in new network and
 mount namespaces, for a private /etc/hosts, and so needs root.
 """
-# expected-failure: strict
+# variants: --silent
 import os
 import subprocess
 import sys

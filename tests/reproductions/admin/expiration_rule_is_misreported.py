@@ -7,7 +7,7 @@ Expected: (a) `array create` refuses the bucket, or `status` names the rule once
 40 s of the removal, vdarray_object_store_expiration_rule, and so VdarrayBucketExpiresObjects, is 0 on every node.
 --control uses a rule that matches only the probes.
 """
-# expected-failure: strict
+# variants: --size-filter
 import sys
 import threading
 

@@ -6,7 +6,6 @@ Expected: "after a failed verification a node reads the authorities again, at mo
 "Recovery needs no restart", so the array is healthy within 45 s.
 --control restarts the proxy with its old certificate.
 """
-# expected-failure: strict
 import os
 import select
 import socket

@@ -5,7 +5,6 @@ is restarted meanwhile, and then controller-0 fails.
 Expected: as in any other outage, controller-1 starts with a warning, takes over, and serves reads and writes.
 --control answers with 503.
 """
-# expected-failure: strict
 import signal
 import sys
 import threading

@@ -5,7 +5,6 @@ writes. Both controllers and the other 10 drives reach the bucket. Expected: the
 volume waits over 10 s for a write. `--control` drops all packets on those links, which the probes detect. Needs root,
 for a network namespace.
 """
-# expected-failure: strict
 import time
 
 from history_support import BUCKET, Array, Client, describe_status, get_group_drives, run_main
