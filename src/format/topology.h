@@ -41,7 +41,8 @@ struct Topology {
     }
     // Where the log moves after an expansion.
     size_t get_target_drive_group(ShardId shard) const {
-        return choose_log_drive_group(shard, get_drive_group_count());
+        const bool is_expanded = get_drive_group_count() != original_drive_group_count;
+        return is_expanded ? choose_log_drive_group(shard, get_drive_group_count()) : get_log_drive_group(shard);
     }
 
     VDARRAY_FIELDS(original_drive_group_count, drives, logs)

@@ -23,6 +23,7 @@ DriveRegistry::DriveRegistry(const Runtime& runtime, const Config& config, Drive
       directory_(*runtime.directory),
       drives_(drives),
       catalog_(catalog),
+      watch_start_time_(runtime.executor.get_time()),
       tasks_(runtime.executor) {
     tasks_.spawn(run_address_updates());
 }
@@ -30,10 +31,13 @@ DriveRegistry::DriveRegistry(const Runtime& runtime, const Config& config, Drive
 void DriveRegistry::apply_catalog(const Catalog& catalog) {
     std::vector<DriveNodeConfig> drives = catalog.topology.drives;
     if (!std::exchange(has_applied_catalog_, true)) {
-        // All addresses may have changed while the array was stopped.
-        for (size_t index = 0; index < config_.drives.size(); ++index) {
-            if (drives_.find_process(index) != nullptr) moved_drives_.emplace(index, config_.drives[index]);
+        // All addresses may have changed while the array was stopped, so the drives that supplied the catalog keep the
+        // file's. Any other process there can be a duplicate, and must announce itself.
+        for (size_t index = 0; index < kGroupSize; ++index) {
+            const NodeIdentity* process = drives_.find_process(index);
+            if (process != nullptr && process->array_id != 0) moved_drives_.emplace(index, config_.drives[index]);
         }
+        watch_start_time_ = runtime_.executor.get_time();
         if (config_.drives.size() != drives.size()) {
             spdlog::warn(
                 "the array has {} drives and the configuration file lists {}; only `vdarray array expand` "
@@ -89,6 +93,8 @@ Status DriveRegistry::handle_announcement(const NodeIdentity& drive, const Annou
     }
     if (encode(announcement.node) == encode(config->drives[drive.index])) return {};
     if (is_following()) return absl::UnavailableError("the leader has not stored the address yet");
+    if (now - watch_start_time_ < 2 * config_.array.failure_timeout)
+        return absl::UnavailableError("the controller is still connecting to the drive's last address");
     spdlog::info("{} is now at {}", drive.name, drive.address);
     std::vector<DriveNodeConfig> drives = config->drives;
     drives[drive.index] = moved_drives_[drive.index] = announcement.node;
@@ -99,7 +105,9 @@ Status DriveRegistry::handle_announcement(const NodeIdentity& drive, const Annou
 Status DriveRegistry::check_announced_drive(const NodeIdentity& drive, const Config& config) {
     // The log device of a drive that has an array id has confirmed its index.
     const size_t index = std::ranges::find(config.drives, drive.name, &NodeConfig::name) - config.drives.begin();
-    if (drive.array_id == 0 && index != drive.index) {
+    const bool is_renamed = index == config.drives.size() && drive.index < config_.drives.size() &&
+                            config_.drives[drive.index].name == drive.name;
+    if (drive.array_id == 0 && index != drive.index && !is_renamed) {
         return make_error(StatusCode::kFailedPrecondition,
                           "{} has index {} in its configuration file, where the array has {}", drive.name, drive.index,
                           config.drives[drive.index].name);

@@ -32,6 +32,7 @@ private:
     DuplicateFilter duplicates_;
     std::map<size_t, DriveNodeConfig> moved_drives_;  // By index: addresses that the catalog does not have yet.
     bool has_applied_catalog_ = false;
+    Instant watch_start_time_;  // When this controller began to connect to the addresses of the file or the catalog.
     TaskScope tasks_;
 };
 

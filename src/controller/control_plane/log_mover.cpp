@@ -52,16 +52,19 @@ Task<Result<RecoveredShard>> LogMover::fence_source(ShardId shard, Epoch view) {
     }
 }
 
-// All 7 drives store the root, so that it also supersedes the root of any abandoned move.
-Task<Status> LogMover::store_root_on_target(Root root, DriveGroup& target) const {
+// All 7 drives store the root, so that it also supersedes the root of any abandoned move. The shard is closed
+// meanwhile, so the timeout is short at first, and grows until a slow drive meets it.
+Task<Status> LogMover::store_root_on_target(Root root, DriveGroup& target) {
     ++root.revision;
     for (size_t slot = 0; slot < kGroupSize; ++slot) root.members[slot] = target.get_report(slot).member;
     std::vector<Task<Result<Response<StoreRoot::Reply>>>> calls;
     calls.reserve(kGroupSize);
     for (size_t slot = 0; slot < kGroupSize; ++slot) calls.push_back(target.call(slot, StoreRoot{root}));
-    const Duration timeout = config_.array.failure_timeout / 4;
+    const Duration timeout = config_.array.failure_timeout * store_timeout_factor_ / 4;
     const auto responses = co_await await_with_timeout(await_all(std::move(calls)), timeout);
     if (!responses) {
+        constexpr int kMaxStoreTimeoutFactor = 8;
+        store_timeout_factor_ = std::min(2 * store_timeout_factor_, kMaxStoreTimeoutFactor);
         co_return make_error(StatusCode::kUnavailable, "a drive did not store the root within {} ms", timeout / 1ms);
     }
     for (const auto& response : *responses) {

@@ -24,7 +24,7 @@ public:
 
 private:
     Task<Result<RecoveredShard>> fence_source(ShardId shard, Epoch view);
-    Task<Status> store_root_on_target(Root root, DriveGroup& target) const;
+    Task<Status> store_root_on_target(Root root, DriveGroup& target);
     std::vector<ShardId> list_shards_to_retire(size_t drive_group, size_t slot) const;
     Task<> retire_shard(ShardId shard, DriveGroup& drives, size_t slot) const;
 
@@ -33,6 +33,7 @@ private:
     DriveWatcher& drives_;
     CatalogService& catalog_;
     std::map<ShardId, Takeover> takeovers_;
+    int store_timeout_factor_ = 1;
 };
 
 }  // namespace vdarray

@@ -7,7 +7,6 @@ array.failure_timeout. This is repeated up to 5 times.
 Expected: after every restart, the array uses the original drive.
 --control pauses the original without restarting the controllers.
 """
-# expected-failure: strict
 import signal
 import time
 

@@ -7,7 +7,6 @@ then restart. No original drive stops or loses its connectivity.
 Expected: the duplicates stay refused while the originals answer, and every volume is served.
 --control does not start the duplicates; the controllers restart with the same new file.
 """
-# expected-failure: strict
 import time
 
 from upgrade_support import (

@@ -7,7 +7,6 @@ lost its log device, and starts with a blank one after the controllers, as "Ever
 Expected: the drive joins, because every node has the same file, and every volume is served.
 --control keeps the names.
 """
-# expected-failure: strict
 import shutil
 import time
 

@@ -6,7 +6,6 @@ are fast.
 Expected: the logs move, or at least requests do not wait for the slow drive again and again.
 --control has no slow drive.
 """
-# expected-failure: strict
 import time
 
 from upgrade_support import CONTROLLERS, IS_CONTROL, MIB, Array, RandomLoad, log_message, run_main

@@ -7,7 +7,6 @@ as CHANGELOG.md describes. `array expand` is never run.
 Expected: the array opens as it is, and acknowledgments do not wait for the bucket.
 --control has 21 drives.
 """
-# expected-failure: strict
 import time
 
 from upgrade_support import (

@@ -1,0 +1,20 @@
+# Refused duplicates displaced running drives when a controller started
+
+**Found by:** an independent model tester of upgrades and maintenance.
+
+**Symptom:** After a restart of both controllers, blank duplicates replaced three running drives, and their drive group
+stalled.
+
+**Cause:** A starting leader adopted whatever answered at its file's addresses. It also took a drive to which it had not
+connected yet for one that had exited.
+
+**Fix:** It adopts only formatted drives of the catalog's drive group, through which it has read the catalog. Any other
+process must announce itself, and no new address is accepted during the first 2 failure timeouts. A duplicate of one of
+those 7 drives that has a copy of the log device, at the file's address, is still adopted.
+
+**Cost:** After addresses or names change on a stopped array, the start takes about 2 s longer.
+
+**Test:** `tests/reproductions/upgrade/duplicates_displace_running_drives.py`.
+`tests/reproductions/upgrade/duplicate_wins_race_at_controller_start.py`.
+
+**Failed attempts:** None.
