@@ -120,6 +120,16 @@ Result<AdminClient::StatusReply> AdminClient::select_controller() const {
     });
     if (selected) return *std::move(selected);
     RETURN_IF_ERROR(refusal);
+    // A fallback to HTTP would let anyone on the path obtain the token.
+    const auto lacks_tls = [](const std::string& failure) {
+        return failure.ends_with(curl_easy_strerror(CURLE_SSL_CONNECT_ERROR));
+    };
+    if (std::ranges::any_of(failures, lacks_tls)) {
+        return make_error(StatusCode::kUnavailable,
+                          "no controller completes a TLS handshake ({}); until they have restarted with "
+                          "admin.tls_certificate_file, use --endpoint http://HOST:PORT",
+                          fmt::join(failures, "; "));
+    }
     return make_error(StatusCode::kUnavailable, "no controller responds ({}); check that the array is running",
                       fmt::join(failures, "; "));
 }
