@@ -33,6 +33,7 @@ enum class Rule {
     kVerifyBucketBeforeChange,
     // Controller.
     kConfirmEpochBeforeRead,
+    kConfirmViewBeforeReply,
     kConfirmAfterSuspension,
     kResetClientsWhenDeposed,
     kRejectEndedSession,
@@ -95,7 +96,10 @@ enum class Rule {
 
 #ifdef VDARRAY_RULE_MUTATIONS
 inline Rule disabled_rule = Rule::kNone;
-inline bool is_rule_enabled(Rule rule) { return rule != disabled_rule; }
+// kConfirmViewBeforeReply would hide the removal of the rules that fence a shard, so it is removed with any rule.
+inline bool is_rule_enabled(Rule rule) {
+    return rule == Rule::kConfirmViewBeforeReply ? disabled_rule == Rule::kNone : rule != disabled_rule;
+}
 #else
 constexpr bool is_rule_enabled(Rule /*rule*/) { return true; }
 #endif

@@ -32,6 +32,10 @@ public:
     void append(Record record);
     // Ready once kWriteQuorum members have confirmed the epoch in reply to a message sent after this call.
     Future<> confirm_epoch();
+    // Calls of confirm_epoch() share a message while this number stays the same.
+    uint64_t get_next_round() const { return sent_round_ + 1; }
+    // Requires that nothing was ever appended. Open checks are repeated with `epoch` once they are overdue.
+    void set_epoch(Epoch epoch) { owner_.epoch = epoch; }
 
     // Changes the member of `slot`, and forgets which uncommitted records the previous one holds.
     void set_member(size_t slot, Member member);

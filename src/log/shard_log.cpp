@@ -20,7 +20,7 @@ ShardLog::ShardLog(const Options& options, RecoveredShard shard, Listener& liste
       drives_(options.batcher.get_drives()),
       takeover_(options.takeover),
       listener_(listener),
-      last_recovered_sequence_(shard.root.commit_sequence),
+      last_recovered_sequence_(shard.holders.get_last_sequence()),
       roots_(runtime_.executor, drives_, shard.root, [this](const ShardPromise& promise) { on_rejection(promise); }),
       queue_(options.batcher, shard.root, options.window_size, *this),
       reader_(drives_, {{shard.root.shard, shard.root.epoch}, shard.root.ranges, std::move(shard.holders)},
@@ -30,7 +30,7 @@ ShardLog::ShardLog(const Options& options, RecoveredShard shard, Listener& liste
       tasks_(runtime_.executor) {
     if (get_root().unconfirmed_restart) tasks_.spawn(confirm_restart());
     tasks_.spawn(run_drive_monitor());
-    tasks_.spawn(run_member_replacement());
+    tasks_.spawn(has_unrepaired_tail() ? flush_unrepaired_tail() : run_member_replacement());
 }
 
 Future<> ShardLog::commit_checkpoint(Checkpoint checkpoint,
@@ -40,7 +40,7 @@ Future<> ShardLog::commit_checkpoint(Checkpoint checkpoint,
         [this, checkpoint = std::move(checkpoint), applied_pieces = std::move(applied_pieces)](Root& root) mutable {
             root.checkpoint = std::move(checkpoint);
             root.applied_pieces = std::move(applied_pieces);
-            root.commit_sequence = queue_.get_commit_sequence();
+            root.commit_sequence = std::max(queue_.get_commit_sequence(), root.checkpoint.flushed_sequence);
             if (root.shard == kCatalogShard) restore_point_.record_root_change(root);
             restore_point_.set_change_time(root);
             while (root.ranges.size() > 1 && root.ranges[1].first_sequence <= root.checkpoint.flushed_sequence + 1) {
@@ -88,7 +88,7 @@ void ShardLog::remove_held_root(HoldId hold_id) {
 }
 
 Task<> ShardLog::flush() {
-    const Sequence sequence = queue_.get_commit_sequence();
+    const Sequence sequence = std::max(queue_.get_commit_sequence(), last_recovered_sequence_);
     if (get_root().checkpoint.flushed_sequence < sequence) listener_.on_flush_request();
     while (get_root().checkpoint.flushed_sequence < sequence) co_await roots_.get_committed().wait();
 }
@@ -105,6 +105,25 @@ Task<> ShardLog::confirm_restart() {
     // A restore reads the highest copy, so the shard is acquired again with a higher epoch.
     if (*copy_epoch > get_root().epoch) co_return on_rejection({.epoch = *copy_epoch});
     co_await roots_.update([](Root& root) { root.unconfirmed_restart.reset(); });
+}
+
+// After the flush, the next takeover finds nothing to repair.
+Task<> ShardLog::flush_unrepaired_tail() {
+    co_await sleep_for(0ns);  // The listener may still be under construction.
+    co_await await_either(flush(), wait_for_other_tail_holders());
+    lost_.set_value();
+}
+
+// A member that returns can have room for a repair, and a drive that fails can take a fragment that the flush needs.
+Task<> ShardLog::wait_for_other_tail_holders() {
+    const auto is_readable = [this](SlotMask holders) {
+        return count_slots(holders & drives_.get_responding_slots()) >= kDataFragmentCount;
+    };
+    const RecordSource tail = reader_.get_source(queue_.get_commit_sequence() + 1, last_recovered_sequence_);
+    const SlotMask initial_voters = queue_.get_voters();
+    while (std::ranges::all_of(tail.holders.slots, is_readable) && (queue_.get_voters() & ~initial_voters) == 0) {
+        co_await drives_.get_changed().wait();
+    }
 }
 
 // Whatever took a drive's objects can have taken the root copy.
@@ -158,6 +177,7 @@ double ShardLog::compute_backpressure() const {
 
 std::string ShardLog::describe_stall() const {
     if (!stale_log_error_.ok()) return std::string(get_message(stale_log_error_));
+    if (has_unrepaired_tail()) return "the logs are full, so the last records must be flushed to the object store";
     const SlotMask voters = queue_.get_voters();
     if (count_slots(voters) >= kFenceQuorum) return {};
     const ShardOutage outage = get_outage();
@@ -172,6 +192,7 @@ std::string ShardLog::describe_stall() const {
 
 ShardOutage ShardLog::get_outage() const {
     if (!stale_log_error_.ok()) return {OutageCause::kStaleLogs};
+    if (has_unrepaired_tail()) return {OutageCause::kFullLogs};
     const SlotMask responding = drives_.get_slots_of_array(get_root().array_id);
     const bool is_admitting = can_admit_drives() && count_slots(responding) >= kFenceQuorum;
     return {is_admitting ? OutageCause::kAdmission : OutageCause::kSilentDrives,

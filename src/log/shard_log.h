@@ -45,6 +45,9 @@ public:
     SlotMask get_live_members() const { return queue_.get_voters(); }
 
     bool has_inherited_records() const { return get_root().checkpoint.flushed_sequence < last_recovered_sequence_; }
+    // If true, this epoch appends nothing, and ends once the recovered records are flushed. See RecoveredShard.
+    bool has_unrepaired_tail() const { return queue_.get_commit_sequence() < last_recovered_sequence_; }
+    Sequence get_last_recovered_sequence() const { return last_recovered_sequence_; }
     // These two run on the thread of `tasks`, to which `bulk_reader` belongs. See StoreLog.
     Task<> scan_recovered_headers(HeaderConsumer consumer, TaskScope& tasks, BulkLogReader& bulk_reader);
     Task<std::vector<Record>> load_records(RecordRun run, TaskScope& tasks, BulkLogReader& bulk_reader);
@@ -76,6 +79,8 @@ private:
     template <typename Value>
     Task<Value> unwrap_outcome(Task<BulkLogReader::Outcome<Value>> read);
     Task<> confirm_restart();
+    Task<> flush_unrepaired_tail();
+    Task<> wait_for_other_tail_holders();
     Task<> run_drive_monitor();
     void follow_drive_audits();
     double compute_backpressure() const;

@@ -11,6 +11,7 @@ enum class OutageCause : uint8_t {
     kSlowDrives,  // Enough drives answer, but their log devices do not finish a step of takeover in time.
     kAdmission,   // Enough drives answer, but they become members only after a flush.
     kLostLogs,    // Every drive answers, and too few of them have the shard's log.
+    kFullLogs,    // Only a flush can make room for the records that were in flight at takeover.
     kNoArray,     // Every drive answers, and all are blank.
     kStaleLogs,   // The bucket has a later root than the log devices.
 };

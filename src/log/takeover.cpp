@@ -22,7 +22,6 @@ Buffer encode_fragments_for_slot(const std::vector<Record>& records, size_t slot
     return fragments;
 }
 
-// Closes the previous owner's range after the recovered records, and opens one for `promise.epoch`.
 Root make_successor_root(const RecoveryPlan& plan, const ShardPromise& promise, uint64_t unix_time_ms) {
     Root root = plan.root;
     if (plan.may_have_missed_root && is_rule_enabled(Rule::kStaleLogsChangeNoBucket))
@@ -30,10 +29,15 @@ Root make_successor_root(const RecoveryPlan& plan, const ShardPromise& promise, 
     root.epoch = promise.epoch;
     root.view = promise.view;
     root.revision = 1;
-    root.commit_sequence = plan.holders.get_last_sequence();
-    std::erase_if(root.ranges, [&](const EpochRange& range) { return range.first_sequence > root.commit_sequence; });
-    root.ranges.push_back({promise.epoch, root.commit_sequence + 1});
+    root.commit_sequence = plan.commit_sequence;
     return root;
+}
+
+// Closes the previous owner's range after `last_sequence`, and opens one for the epoch of `root`.
+void open_epoch_range(Root& root, Sequence last_sequence) {
+    root.commit_sequence = last_sequence;
+    std::erase_if(root.ranges, [&](const EpochRange& range) { return range.first_sequence > last_sequence; });
+    root.ranges.push_back({root.epoch, last_sequence + 1});
 }
 
 }  // namespace
@@ -70,13 +74,14 @@ private:
         const Instant start_time = executor_.get_time();
         RecoveryPlan plan = co_await fence_drives();
         const Instant fence_time = executor_.get_time();
-        if (is_rule_enabled(Rule::kRepairTail)) co_await repair_tail(plan);
+        const bool is_tail_repaired = !is_rule_enabled(Rule::kRepairTail) || co_await repair_tail(plan);
         const Instant repair_time = executor_.get_time();
 
         start_step();
         timeout_cause_ = make_error(StatusCode::kUnavailable, "too few drives stored the new root");
-        RootWriter writer(executor_, drives_, make_successor_root(plan, promise_, executor_.get_unix_time_ms()),
-                          make_rejection_handler());
+        Root root = make_successor_root(plan, promise_, executor_.get_unix_time_ms());
+        if (is_tail_repaired) open_epoch_range(root, plan.holders.get_last_sequence());
+        RootWriter writer(executor_, drives_, std::move(root), make_rejection_handler());
         co_await writer.wait_until_first_root_is_committed();
         spdlog::info("shard {}: acquired with epoch {} and {} unflushed records; fence {} us, repair {} us, root {} us",
                      promise_.shard, promise_.epoch.get_counter(), plan.holders.slots.size(),
@@ -142,15 +147,15 @@ private:
     }
 
     // Copies the records that were in flight until kWriteQuorum members hold each. They keep their epoch, so a drive
-    // stores a fragment once however many attempts send it.
-    Task<> repair_tail(const RecoveryPlan& plan) {
+    // stores a fragment once however many attempts send it. Returns false if too few members have room for them.
+    Task<bool> repair_tail(const RecoveryPlan& plan) {
         std::vector<Sequence> sequences;
         for (Sequence sequence = plan.commit_sequence + 1; sequence <= plan.holders.get_last_sequence(); ++sequence) {
             if (count_slots(plan.holders.get_slots(sequence) & plan.replied_members) < kWriteQuorum) {
                 sequences.push_back(sequence);
             }
         }
-        if (sequences.empty()) co_return;
+        if (sequences.empty()) co_return true;
         start_step();
         timeout_cause_ = make_error(StatusCode::kUnavailable, "the last records of the log could not be read");
         reader_.emplace(drives_, RecordSource{{promise_.shard, promise_.epoch}, plan.root.ranges, plan.holders},
@@ -163,14 +168,22 @@ private:
         for (size_t slot = 0; slot < kGroupSize; ++slot) {
             if (has_slot(members, slot)) tasks_.spawn(repair_drive(slot, encode_fragments_for_slot(records, slot)));
         }
-        while (repaired_count_ < kWriteQuorum) co_await progress_.wait();
+        while (repaired_count_ < kWriteQuorum) {
+            if (full_slots_ != 0 && count_slots(members & ~full_slots_) < kWriteQuorum) co_return false;
+            co_await progress_.wait();
+        }
+        co_return true;
     }
 
     Task<> repair_drive(size_t slot, Buffer fragments) {
         const auto response = co_await drives_.call(slot, Append{promise_.epoch}, std::move(fragments));
-        if (!response.ok() || response->body.is_log_full) co_return;
+        if (!response.ok()) co_return;
         if (!response->body.rejections.empty()) co_return handle_rejection(response->body.rejections.front());
-        ++repaired_count_;
+        if (response->body.is_log_full) {
+            full_slots_ |= get_slot_bit(slot);
+        } else {
+            ++repaired_count_;
+        }
         progress_.notify_all();
     }
 
@@ -221,6 +234,7 @@ private:
     FenceReports reports_;
     std::optional<RecordReader> reader_;
     size_t repaired_count_ = 0;
+    SlotMask full_slots_ = 0;
     Status timeout_cause_;  // What the attempt is waiting for.
     Condition progress_;
     Promise<Result<RecoveredShard>> outcome_;

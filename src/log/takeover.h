@@ -13,6 +13,8 @@ struct ControllerIdentity {
 
 struct RecoveredShard {
     Root root;  // Committed. Every record up to its commit_sequence is committed.
+    // Records beyond root.commit_sequence could not be repaired, because the logs are full. The root then opens no
+    // range for its epoch, and the owner must flush those records instead of appending or revealing them.
     RecordHolders holders;
     bool may_have_missed_fence = false;  // See RecoveryPlan.
 };

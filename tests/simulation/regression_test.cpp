@@ -90,12 +90,15 @@ TEST(RegressionTest, FenceReplyOfAReplacedDriveDoesNotCountTowardAllSlots) {
 
         for (const size_t drive : {1, 2}) script.injector.save_log_device(drive);
         script.write_only_to(connection, {0, 1, 2, 3});
-        EXPECT_TRUE(script.scenario.workloads.front().get_record().history.get_operations().back().is_completed);
+        // The record is committed, but the view has ended.
+        EXPECT_FALSE(script.scenario.workloads.front().get_record().history.get_operations().back().is_completed);
         script.crash_controller(0);
         script.restart_drives({1, 2}, LogDamage::kOld);
         script.wait_for(1s);
         for (const Script::FaultId fault : faults) script.injector.heal(fault);
         script.read(script.connect(1));
+        const auto replies = script.context.try_run_task(script.scenario.observer.query_shard(0), 1s).value();
+        EXPECT_EQ(replies.at(0).root.value().commit_sequence, 1);
     }});
 }
 

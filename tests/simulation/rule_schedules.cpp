@@ -9,6 +9,7 @@
 #include "simulation/restore_schedules.h"
 #include "simulation/slow_controller_schedules.h"
 #include "simulation/storage_checks.h"
+#include "simulation/takeover_schedules.h"
 #include "simulation/topology_schedules.h"
 
 namespace vdarray {
@@ -364,6 +365,7 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(VerifyBucketBeforeChange), "wrong bucket",
                       {.steps = restart_a_drive_at_an_empty_bucket, .flush_age = 100ms}),
         make_directed(RULE(ConfirmEpochBeforeRead), linearizability, {read_from_a_deposed_controller}),
+        make_directed(RULE(ConfirmViewBeforeReply), "fencing", make_two_rack_schedule()),
         make_directed(RULE(ConfirmAfterSuspension), "fencing", {resume_with_a_committed_write_to_acknowledge}),
         make_random(RULE(ResetClientsWhenDeposed), "fencing"),
         make_directed(RULE(RejectEndedSession), linearizability, {forward_a_write_after_the_session_ended}),

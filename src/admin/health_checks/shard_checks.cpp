@@ -74,6 +74,8 @@ std::string get_outage_action(const HealthAssessment& assessment, const ShardSta
                    "them.";
         case OutageCause::kAdmission:
             return kAdmissionAction;
+        case OutageCause::kFullLogs:
+            return "Wait. Check the object store if this lasts.";
         case OutageCause::kLostLogs:
             return kLostLogAction;
         case OutageCause::kStaleLogs:

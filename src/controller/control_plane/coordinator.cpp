@@ -142,7 +142,7 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
         co_return;
     }
     if (catalog_takeover_.get_highest_peer_epoch() > view_) enter_standby();
-    view_ = shard->root.epoch;
+    enter_view(shard->root.epoch);
     catalog_.start_leading(*std::move(shard), *std::move(catalog));
 
     spdlog::info("leading view {}", view_.get_counter());
@@ -214,7 +214,7 @@ Task<> Coordinator::follow_leader(Epoch view) {
 
     spdlog::info("following view {}", view.get_counter());
     catalog_problem_.clear();
-    view_ = view;
+    enter_view(view);
     session_state_ = SessionState::kFollowerAdmitted;
     change_state([view](PeerState& state) {
         state.role = ControllerRole::kFollower;
@@ -250,6 +250,11 @@ Task<> Coordinator::hold_role() {
 void Coordinator::end_role() {
     pending_change_ = std::max(pending_change_, RoleChange::kEndRole);
     changed_.notify_all();
+}
+
+void Coordinator::enter_view(Epoch view) {
+    view_ = view;
+    workers_.post_to_all([view](Worker& worker) { worker.set_view(view); });
 }
 
 void Coordinator::enter_standby() {
@@ -318,7 +323,9 @@ Task<> Coordinator::run_health_checks() {
         if (has_peer_yielded && session_state_ == SessionState::kFollowerAdmitted) end_role();
         if (state_.fitness == Fitness::kSlow && view_ != Epoch{}) on_view_superseded(view_);
 
-        const bool is_isolated = drives_.get_responding_count() == 0 && !peer_state_;
+        // Such a controller can confirm no reply, and may not learn of a new view.
+        const bool is_isolated =
+            count_slots(drives_.get_catalog_group().get_responding_slots()) < kWriteQuorum && !peer_state_;
         const bool should_stand_by = view_ != Epoch{} && (is_isolated || should_yield_to_peer());
         standby_timer.count_interval();
         if (!should_stand_by) standby_timer.restart();

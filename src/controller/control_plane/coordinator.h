@@ -72,6 +72,7 @@ private:
     Task<> follow_leader(Epoch view);
     Task<> hold_role();
     void end_role();
+    void enter_view(Epoch view);
     void enter_standby();
     Task<> open_ports();
     Task<> announce_catalog_versions();

@@ -41,6 +41,8 @@ Task<> SpeedMonitor::run_sampling() {
         const Instant now = options_.executor.get_time();
         current_sample_.is_thread_late |= now - expected_time > get_lateness_threshold(timing_);
         current_sample_.cpu_wait_time += now - expected_time;
+        if (worker_samples_.get_task_count() == 0) worker_samples_.spawn(sample_workers());
+        current_sample_.is_thread_late |= now > worker_deadline_ && !has_high_load();
         const size_t interval_count = (now - start_time) / timing_.heartbeat_interval;
         if (interval_count == 0) continue;
         start_time += interval_count * timing_.heartbeat_interval;
@@ -48,20 +50,18 @@ Task<> SpeedMonitor::run_sampling() {
         for (size_t index = 0; index < options_.drives.get_drive_group_count(); ++index) {
             options_.drives.get_group(index).collect_late_drives(current_sample_.late_drives);
         }
-        current_sample_.is_thread_late |= worker_samples_.get_task_count() > 0 && !has_high_load();
         current_sample_.cpu_wait_time /= interval_count;
         const Sample sample = std::exchange(current_sample_, {});
         for (size_t count = limit_sample_count(interval_count); count > 0; --count) add_sample(sample);
-        if (worker_samples_.get_task_count() == 0) worker_samples_.spawn(sample_workers());
     }
 }
 
 Task<> SpeedMonitor::sample_workers() {
-    const Instant deadline = options_.executor.get_time() + get_lateness_threshold(timing_);
+    worker_deadline_ = options_.executor.get_time() + get_lateness_threshold(timing_);
     const auto late_drives =
         co_await options_.workers.run_on_all([](Worker& worker) { return worker.get_shards().take_late_drives(); });
     if (has_high_load()) co_return;
-    current_sample_.is_thread_late |= options_.executor.get_time() > deadline;
+    current_sample_.is_thread_late |= options_.executor.get_time() > worker_deadline_;
     for (const std::set<size_t>& drives : late_drives) current_sample_.late_drives.insert(drives.begin(), drives.end());
 }
 

@@ -50,6 +50,7 @@ private:
     Sample current_sample_;
     std::deque<Sample> samples_;
     Lateness lateness_;
+    Instant worker_deadline_ = Instant::max();  // For the answers to the last request for a sample.
     Instant pause_expiry_time_ = Instant::min();
     int load_test_failure_count_ = kMaxLoadTestFailureCount;
     TaskScope worker_samples_;

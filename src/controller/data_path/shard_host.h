@@ -38,6 +38,7 @@ public:
     void record_epoch(ShardEpoch last_owner) {
         get_shard(last_owner.shard).takeover.record_promise({.epoch = last_owner.epoch});
     }
+    AppendBatcher& get_batcher(size_t drive_group) { return get_group(drive_group).batcher; }
     // Leaves the next owner little to replay. Also returns if the shard closes.
     Task<> flush(ShardId shard);
     // Closes the shard.

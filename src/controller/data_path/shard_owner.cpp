@@ -62,7 +62,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
       background_thread_number_(shard.root.shard / kControllerCount),
       applied_pieces_(shard.root.applied_pieces),
       writers_(options.runtime.random),
-      crossing_writes_(shard.root.commit_sequence),
+      crossing_writes_(shard.holders.get_last_sequence()),
       load_(executor_, options.config.array.heartbeat_interval),
       is_replaying_headers_(!shard.holders.slots.empty()),
       max_write_hold_(options.config.array.failure_timeout / 2),
@@ -88,7 +88,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
          .shard_count = catalog_->shard_count,
          .epoch = root.epoch,
          .checkpoint = root.checkpoint,
-         .last_recovered_sequence = root.commit_sequence,
+         .last_recovered_sequence = log_.get_last_recovered_sequence(),
          .write_buffer_size = limits.write_buffer_size / divide_rounding_up(catalog_->shard_count, kControllerCount),
          .map_cache_size = limits.map_cache_size / catalog_->shard_count});
     holds_.emplace(ShardHolds::Options{options.runtime, log_, *store_, address,
@@ -139,7 +139,7 @@ Task<> ShardOwner::empty_log() {
 }
 
 double ShardOwner::get_backpressure() const {
-    if (write_hold_.is_pending()) return 1;
+    if (write_hold_.is_pending() || log_.has_unrepaired_tail()) return 1;
     // On a full array, the operations that free space must get through.
     return std::max(log_.get_backpressure(), store_->is_full() ? 0 : store_->get_backpressure());
 }
@@ -200,8 +200,18 @@ void ShardOwner::on_commit(Record record) {
         {header.origin_controller, header.origin_session, header.shard, header.epoch, true, header.origin_piece}, {});
 }
 
+bool ShardOwner::depends_on_unrepaired_record(const IoRequest& request) const {
+    return std::ranges::any_of(unrepaired_headers_, [&](const RecordHeader& header) {
+        return header.volume == request.volume &&
+               (header.operation == Operation::kDropVolume || request.operation != IoOperation::kRead ||
+                (header.offset < request.offset + request.length && request.offset < header.offset + header.length));
+    });
+}
+
 Task<> ShardOwner::serve_read(Piece piece) {
     const IoRequest& request = piece.request;
+    while (log_.has_unrepaired_tail() && is_replaying_headers_) co_await sleep_for(kAdmissionRetryInterval);
+    if (depends_on_unrepaired_record(request)) co_return;  // The router sends it again to the next epoch.
     Future<> confirmation = log_.get_queue().confirm_epoch();
     IoResult result;
     if (request.operation == IoOperation::kRead) {
@@ -239,13 +249,20 @@ const BackgroundThread& ShardOwner::select_background_thread() {
 Task<> ShardOwner::scan_recovered_headers(HeaderConsumer consumer) {
     if (!is_replaying_headers_) co_return;
     const auto applied_pieces = std::make_shared<AppliedPieceTable>(applied_pieces_);
-    const auto add_header = [applied_pieces, consumer = std::move(consumer)](const RecordHeader& header) {
-        applied_pieces->add_record(header);
+    const auto unrepaired_headers = std::make_shared<std::vector<RecordHeader>>();
+    const auto add_header = [applied_pieces, unrepaired_headers, commit_sequence = log_.get_root().commit_sequence,
+                             consumer = std::move(consumer)](const RecordHeader& header) {
+        if (header.sequence <= commit_sequence) {
+            applied_pieces->add_record(header);
+        } else {
+            unrepaired_headers->push_back(header);
+        }
         consumer(header);
     };
     const BackgroundThread& thread = select_background_thread();
     co_await log_.scan_recovered_headers(add_header, *thread.tasks, *thread.log_reader);
     applied_pieces_ = *applied_pieces;
+    unrepaired_headers_ = std::move(*unrepaired_headers);
     is_replaying_headers_ = false;
     for (const RecordHeader& header : std::exchange(deferred_headers_, {})) applied_pieces_.add_record(header);
     for (Piece& piece : std::exchange(deferred_retries_, {})) submit(std::move(piece));
@@ -267,7 +284,11 @@ Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
                      checkpoint.state.size());
     checkpoint.catalog_version = catalog_->version;
     checkpoint.deleted_volumes = list_last_deletions(*catalog_, log_.get_root().shard);
-    co_await log_.commit_checkpoint(std::move(checkpoint), applied_pieces_.get_entries());
+    AppliedPieceTable applied_pieces = applied_pieces_;
+    for (const RecordHeader& header : unrepaired_headers_) {
+        if (header.sequence <= checkpoint.flushed_sequence) applied_pieces.add_record(header);
+    }
+    co_await log_.commit_checkpoint(std::move(checkpoint), applied_pieces.get_entries());
 }
 
 Task<> ShardOwner::confirm_epoch() { co_await log_.get_queue().confirm_epoch(); }

@@ -74,6 +74,7 @@ private:
     const BackgroundThread& select_background_thread();
     std::optional<IoResult> find_early_result(const Piece& piece) const;
     bool is_volume_deleted(VolumeId volume) const;
+    bool depends_on_unrepaired_record(const IoRequest& request) const;
     Task<> serve_read(Piece piece);
     Task<> deliver_early_results();
 
@@ -94,6 +95,7 @@ private:
     bool is_replaying_headers_;
     std::vector<RecordHeader> deferred_headers_;
     std::vector<Piece> deferred_retries_;
+    std::vector<RecordHeader> unrepaired_headers_;  // See RecoveredShard.
 
     Duration max_write_hold_;
     Timer write_hold_;                  // Pending while writes are held.

@@ -21,7 +21,15 @@ Worker::Worker(const Runtime& runtime, const WorkerContext& context, size_t inde
       tasks_(runtime.executor) {}
 
 void Worker::submit(IoRequest request, Callback<IoResult> on_complete) {
-    routers_.submit(std::move(request), std::move(on_complete));
+    routers_.submit(std::move(request), view_gate_->guard_reply(std::move(on_complete)));
+}
+
+void Worker::set_view(Epoch view) {
+    if (!view_gate_) {
+        view_gate_.emplace(runtime_.executor, context_.config.array, shards_.get_batcher(kCatalogDriveGroup),
+                           [this] { return confirm_view(); });
+    }
+    view_gate_->set_view(view);
 }
 
 void Worker::cancel_requests(ShardId shard, ConnectionId connection) { routers_.cancel_requests(shard, connection); }
@@ -70,6 +78,7 @@ void Worker::reset() {
     shards_.release_all_without_flush();
     transport_.set_session({});
     routers_.reset();
+    if (view_gate_) view_gate_->discard_replies();
 }
 
 void Worker::set_catalog(CatalogSnapshot catalog) {

@@ -6,6 +6,7 @@
 #include "controller/data_path/piece_transport.h"
 #include "controller/data_path/suspension_gate.h"
 #include "controller/data_path/traffic_meter.h"
+#include "controller/data_path/view_gate.h"
 #include "controller/peer_messages.h"
 
 namespace vdarray {
@@ -42,6 +43,8 @@ public:
     // Closes all client connections and all shards, and discards every request.
     void reset();
     void set_catalog(CatalogSnapshot catalog);
+    // Must precede the first request.
+    void set_view(Epoch view);
     void set_session(Epoch view) { transport_.set_session(view); }
     void set_pool_space(const PoolSpace& pool);
     WorkerReport take_report();
@@ -76,6 +79,7 @@ private:
     ShardHost shards_;
     PieceTransport transport_;
     SuspensionGate gate_;
+    std::optional<ViewGate> view_gate_;
     Timer topology_timer_;
     TaskScope tasks_;
 };

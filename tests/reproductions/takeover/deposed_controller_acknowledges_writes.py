@@ -6,7 +6,6 @@ controller-1 failed and leads a new view. The operator then deletes one volume t
 Expected: once controller-0 leads the new view and reports controller-1 as down, controller-1
 acknowledges no write, least of all to the deleted volume. --control isolates controller-1 from all drives.
 """
-# expected-failure: strict
 import time
 
 from takeover_support import CONTROLLERS, DRIVES, NbdClient, run_main, wait_until

@@ -6,7 +6,6 @@ Trigger: controller-1 loses its links to controller-0 and to drive group 0. It k
 Expected: within 10 s controller-1 resets its client connections, so that the clients change paths.
 --control also cuts the remaining links.
 """
-# expected-failure: strict
 import select
 import sys
 import time

@@ -9,7 +9,6 @@ Trigger, with at most two drives out at any time:
 Expected: every volume serves again, with every acknowledged write.
 --control leaves out step 2.
 """
-# expected-failure: non-strict
 import os
 import time
 

@@ -1,0 +1,83 @@
+#include "controller/data_path/view_gate.h"
+
+#include "common/mutation.h"
+
+namespace vdarray {
+
+ViewGate::ViewGate(Executor& executor, const Config::Array& timing, AppendBatcher& batcher,
+                   absl::AnyInvocable<Task<bool>()> confirm_view)
+    : executor_(executor),
+      timing_(timing),
+      drives_(batcher.get_drives()),
+      confirm_view_(std::move(confirm_view)),
+      queue_(batcher, {.shard = kCatalogShard}, 0, *this),
+      rounds_(executor),
+      tasks_(executor) {
+    tasks_.spawn(run_indirect_confirmations());
+    tasks_.spawn(run_drive_admission());
+}
+
+Callback<IoResult> ViewGate::guard_reply(Callback<IoResult> on_complete) {
+    if (!is_rule_enabled(Rule::kConfirmViewBeforeReply)) return on_complete;
+    return [this, round = request_round(), arrival_time = executor_.get_time(),
+            on_complete = std::move(on_complete)](IoResult result) mutable {
+        if (result.status != IoStatus::kOk) return on_complete(std::move(result));
+        // The view can have ended while the request waited, or while this process was paused.
+        if (executor_.get_time() - arrival_time > timing_.heartbeat_interval / 10) round = request_round();
+        if (round <= confirmed_round_) return on_complete(std::move(result));
+        held_replies_[round].emplace_back(std::move(on_complete), std::move(result));
+    };
+}
+
+uint64_t ViewGate::request_round() {
+    const uint64_t round = queue_.get_next_round();
+    if (std::exchange(requested_round_, round) != round) {
+        rounds_.spawn(forward_result(queue_.confirm_epoch(), [this, round](Unit) { release_replies(round); }));
+        round_requested_.notify_all();
+    }
+    return round;
+}
+
+void ViewGate::release_replies(uint64_t round) {
+    confirmed_round_ = std::max(confirmed_round_, round);
+    while (!held_replies_.empty() && held_replies_.begin()->first <= round) {
+        auto entry = held_replies_.extract(held_replies_.begin());
+        for (auto& [on_complete, result] : entry.mapped()) on_complete(std::move(result));
+    }
+}
+
+// The leader can reach the catalog's drives although this worker does not.
+Task<> ViewGate::run_indirect_confirmations() {
+    while (true) {
+        while (requested_round_ <= confirmed_round_) co_await round_requested_.wait();
+        const uint64_t awaited_round = requested_round_;
+        co_await sleep_for(get_lateness_threshold(timing_));
+        const uint64_t sent_round = queue_.get_next_round() - 1;
+        if (awaited_round <= confirmed_round_ || !co_await confirm_view_()) continue;
+        rounds_.cancel_all();
+        if (std::exchange(requested_round_, sent_round) > sent_round) request_round();
+        release_replies(sent_round);
+    }
+}
+
+// A drive that has restarted can have forgotten a fence. Its process counts once the view has outlasted its start.
+Task<> ViewGate::run_drive_admission() {
+    std::array<Member, kGroupSize> admitted;
+    while (true) {
+        while (drives_.get_live_members(admitted) == drives_.get_responding_slots()) {
+            co_await drives_.get_changed().wait();
+        }
+        std::array<Member, kGroupSize> processes;
+        for (size_t slot = 0; slot < kGroupSize; ++slot) processes[slot] = drives_.get_report(slot).member;
+        if (!co_await confirm_view_()) {
+            co_await sleep_for(timing_.heartbeat_interval / 10);
+            continue;
+        }
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            if (admitted[slot] != processes[slot]) queue_.set_member(slot, processes[slot]);
+        }
+        admitted = processes;
+    }
+}
+
+}  // namespace vdarray

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "simulation/script.h"
+
+namespace vdarray {
+
+// Returns true if the last request to that volume has succeeded.
+bool is_last_request_complete(const Script& script, size_t volume_index);
+
+// Controller 1 keeps only drive group 1, and gets requests as soon as controller 0 has started a view without it.
+DirectedSchedule make_two_rack_schedule();
+
+}  // namespace vdarray
