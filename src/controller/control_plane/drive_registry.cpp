@@ -95,11 +95,24 @@ Status DriveRegistry::handle_announcement(const NodeIdentity& drive, const Annou
     if (is_following()) return absl::UnavailableError("the leader has not stored the address yet");
     if (now - watch_start_time_ < 2 * config_.array.failure_timeout)
         return absl::UnavailableError("the controller is still connecting to the drive's last address");
+    if (!has_applied_catalog_ && !is_array_confirmed(drive.array_id))
+        return absl::UnavailableError("the drives in the controller's file have not confirmed this drive's array");
     spdlog::info("{} is now at {}", drive.name, drive.address);
     std::vector<DriveNodeConfig> drives = config->drives;
     drives[drive.index] = moved_drives_[drive.index] = announcement.node;
     directory_.set_drives(drives);
     return {};
+}
+
+// The drives of an earlier array announce themselves too, so only those of the file decide which array this is.
+bool DriveRegistry::is_array_confirmed(ArrayId array_id) const {
+    size_t confirmation_count = 0;
+    for (size_t index = 0; index < kGroupSize; ++index) {
+        const NodeIdentity* process = drives_.find_process(index);
+        confirmation_count +=
+            process != nullptr && process->array_id != 0 && (array_id == 0 || process->array_id == array_id);
+    }
+    return confirmation_count >= kWriteQuorum;
 }
 
 Status DriveRegistry::check_announced_drive(const NodeIdentity& drive, const Config& config) {

@@ -20,6 +20,8 @@ public:
 
 private:
     bool is_following() const { return catalog_.has_role() && catalog_.get_log() == nullptr; }
+    // `array_id` is 0 for a blank drive, which suits any array.
+    bool is_array_confirmed(ArrayId array_id) const;
     Status check_announced_drive(const NodeIdentity& drive, const Config& config);
     Task<> run_address_updates();
     Task<Status> probe_new_drives(Config config, size_t first_drive_group);
