@@ -49,7 +49,7 @@ Task<> RepairScheduler::retry_lost_strips() {
         for (Instant retry_time = start_time; index_.get_lost_count() == lost_count;) {
             co_await sleep_for(kMinLostRetryInterval);
             const Instant now = clock_.get_time();
-            // Suspects precede refill, which these retries must not starve.
+            // These retries take turns from refill.
             const bool is_idle = repairs_.get_task_count() == 0;
             if (now < retry_time + (is_idle ? 0ns : kMaxLostRetryInterval)) continue;
             index_.add_lost_suspects();
@@ -60,12 +60,15 @@ Task<> RepairScheduler::retry_lost_strips() {
 
 std::optional<StripEntry> RepairScheduler::select_strip() {
     if (repairs_.get_task_count() >= concurrency_limit_ || active_bytes_ >= kMaxActiveBytes) return std::nullopt;
-    if (const std::optional<StripEntry> strip = index_.find_next_suspect(suspect_cursor_)) {
-        suspect_cursor_ = strip->key;
-        return strip;
-    }
     std::optional<StripEntry> strip = index_.find_next_missing(pass_cursor_);
     if (strip && !local_strips_.has_space_for(active_bytes_ + strip->size)) strip.reset();
+    const bool is_refill_due = std::exchange(has_selected_suspect_, false) && strip;
+    if (const std::optional<StripEntry> suspect = index_.find_next_suspect(suspect_cursor_);
+        suspect && !is_refill_due) {
+        suspect_cursor_ = suspect->key;
+        has_selected_suspect_ = true;
+        return suspect;
+    }
     const std::optional<StripEntry> deferred = index_.find_next_deferred(pass_cursor_);
     const auto get_pass_order = [this](const StripKey& key) { return std::pair(key <= pass_cursor_, key); };
     if (deferred && (!strip || get_pass_order(deferred->key) < get_pass_order(strip->key))) strip = deferred;

@@ -7,7 +7,7 @@
 
 namespace vdarray {
 
-// Runs StripRepair on the index's suspect strips, then on its missing strips, concurrently and paced.
+// Runs StripRepair on the index's suspect and missing strips in turn, concurrently and paced.
 // Missing and deferred strips share one cyclic pass in key order, so a strip that always fails gets one attempt per
 // pass.
 class RepairScheduler {
@@ -33,6 +33,7 @@ private:
     StripMetrics& metrics_;
     StripKey suspect_cursor_;
     StripKey pass_cursor_;
+    bool has_selected_suspect_ = false;
     size_t concurrency_limit_;  // Halved by a failure and raised by a success, so an outage sees few requests.
     uint64_t active_bytes_ = 0;
     Backoff backoff_;

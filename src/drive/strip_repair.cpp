@@ -13,6 +13,7 @@ namespace {
 
 // A repair also fails while the segment is being deleted, or before the other drives have uploaded their strips again.
 constexpr uint32_t kFailureCountForError = 4;
+constexpr size_t kMaxFailingObjectCount = 65536;
 
 bool is_absent_or_damaged(const Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
 
@@ -25,11 +26,21 @@ Task<Status> StripRepair::repair_strip(StripKey key, StripIndex::Verification ve
     if (absl::IsNotFound(local_copy.status()) && index_.get_stored_size(key)) reconciler_.request_scan();
 
     Result<Buffer> object = co_await download_verified_strip(key);
-    if (is_absent_or_damaged(object.status())) co_return co_await restore_object(key, local_copy, object.status());
+    if (!absl::IsUnavailable(object.status())) download_failure_counts_.erase(key);
+    const bool is_unreadable = absl::IsUnavailable(object.status()) && co_await confirm_object_failure(key);
+    if (is_unreadable || is_absent_or_damaged(object.status()))
+        co_return co_await restore_object(key, local_copy, object.status());
     CO_RETURN_IF_ERROR(object.status());
     index_.clear_object_marks(key);
     if (local_copy.ok()) co_return Status();
     co_return co_await restore_local_copy(key, *std::move(object), local_copy.status());
+}
+
+Task<bool> StripRepair::confirm_object_failure(StripKey key) {
+    if (download_failure_counts_.size() == kMaxFailingObjectCount) download_failure_counts_.clear();
+    if (++download_failure_counts_[key] < kFailureCountForError) co_return false;
+    download_failure_counts_.erase(key);
+    co_return (co_await runtime_.object_store.list_objects(format_object_key(key), "")).ok();
 }
 
 Task<Result<Buffer>> StripRepair::download_verified_strip(StripKey key) {
@@ -87,12 +98,13 @@ Task<Status> StripRepair::restore_object(StripKey key, Result<Buffer> local_copy
         co_return Status();
     }
     const bool is_inherited = get_lineage().is_inherited(key.segment);
-    if (index_.mark_object_absent(key) && absl::IsNotFound(object_error) && auditor_.is_current()) {
+    const bool is_proven = is_absent_or_damaged(object_error);
+    if (is_proven && index_.mark_object_absent(key) && absl::IsNotFound(object_error) && auditor_.is_current()) {
         auditor_.report_absent_object(key);
     }
     Result<Buffer> strip = local_copy;
     if (!strip.ok()) strip = co_await recover_strip(key);
-    if (absl::IsDataLoss(strip.status())) {
+    if (is_proven && absl::IsDataLoss(strip.status())) {
         record_loss(key, !absl::IsNotFound(local_copy.status()), strip.status());
         co_return Status();
     }

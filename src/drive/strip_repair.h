@@ -23,6 +23,8 @@ public:
     Task<Status> repair_strip(StripKey key, StripIndex::Verification verification);
 
 private:
+    // Counts a failed download. Returns true if `key` keeps failing while the bucket answers a listing.
+    Task<bool> confirm_object_failure(StripKey key);
     Task<Result<Buffer>> download_verified_strip(StripKey key);
     Task<Result<Buffer>> download_sibling(StripKey key);
     Task<Result<Buffer>> rebuild_from_siblings(StripKey key);
@@ -38,6 +40,7 @@ private:
     StripReconciler& reconciler_;
     BucketAuditor& auditor_;
     StripMetrics& metrics_;
+    std::map<StripKey, uint32_t> download_failure_counts_;
     Throttle upload_warning_throttle_{1s};
 };
 

@@ -4,7 +4,6 @@ Trigger: a drive's stored bytes over drive.scrub_interval exceed drive.refill_ma
 Expected: the refill of about 30 MiB at 2 MiB/s ends, at worst a few times later than the 15 s that it needs alone.
 --control uses the default drive.scrub_interval.
 """
-# expected-failure: strict
 import os
 import shutil
 import sys

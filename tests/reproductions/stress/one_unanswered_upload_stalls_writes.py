@@ -5,7 +5,6 @@ unanswered, and serves all others. One volume is written at 4 MiB/s, and another
 Expected: no write waits for the bucket until the logs are 80% full.
 --control answers every request. --outage leaves every request unanswered for as long, which delays no write.
 """
-# expected-failure: strict
 import json
 import os
 import signal
