@@ -15,7 +15,11 @@ void add_volumes(RedundancySummary& summary, const ArrayStatus& status) {
         if (volume.is_deleting || volume.shard >= status.shards.size()) continue;
         const ShardRedundancy& shard = status.shards[volume.shard].redundancy;
         if (shard.has_missing_copies || shard.is_root_copy_absent) summary.degraded_volumes.push_back(volume.name);
-        if (shard.may_affect_all_volumes || std::ranges::count(shard.unreadable_volumes, id) > 0) {
+        const bool has_unreadable_data =
+            shard.may_affect_all_volumes || std::ranges::count(shard.unreadable_volumes, id) > 0;
+        summary.has_unreadable_data |= has_unreadable_data;
+        // A lost map has a health check of its own.
+        if (has_unreadable_data || id < status.shards[volume.shard].lost_map_volume_limit) {
             summary.unreadable_volumes.push_back(volume.name);
         }
     }
@@ -83,7 +87,6 @@ RedundancySummary summarize_redundancy(const Config& config, const ArrayStatus& 
     }
     summary.absent_root_copy_count += status.catalog_shard.redundancy.is_root_copy_absent;
     if (status.catalog) add_volumes(summary, status);
-    summary.has_unreadable_data |= !summary.unreadable_volumes.empty();
     return summary;
 }
 
@@ -111,6 +114,7 @@ Json describe_verification(const Config& config, const ArrayStatus& status, uint
         total.repaired_count += verification.repaired_count;
     }
     const bool is_whole = !total.is_running && errors.empty() && !summary.has_unreadable_data &&
+                          summary.unreadable_volumes.empty() &&
                           summary.absent_object_count + summary.absent_root_copy_count == 0 &&
                           summary.incomplete_segment_count == summary.unreadable_segment_count;
     return {{"id", fmt::format("{:016x}", id)},

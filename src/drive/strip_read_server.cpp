@@ -33,7 +33,12 @@ Task<> StripReadServer::serve_read(std::shared_ptr<Channel> channel, uint64_t re
     }
     Result<Buffer> bytes = co_await reader_.read_strip(request.key, std::move(request.ranges));
     if (bytes.ok()) co_return channel->send_batched(MessageType::kReply, StripReply{}, request_id, *std::move(bytes));
-    channel->send_error(request_id, bytes.status());
+    // An empty reply states that the drive lacks the bytes. After an error, it may still have them.
+    if (absl::IsNotFound(bytes.status()) || absl::IsOutOfRange(bytes.status())) {
+        channel->send_batched(MessageType::kReply, StripReply{}, request_id);
+    } else {
+        channel->send_error(request_id, bytes.status());
+    }
     add_report(request.key);
 }
 

@@ -103,13 +103,13 @@ private:
             if (array_ids->size() == kGroupSize) continue;
             (array_ids->size() < kDataStripCount ? lost_segments : degraded_segments).insert(segment.id);
         }
-        if (options_.finds_degraded_volumes)
+        if (options_.finds_degraded_volumes && !degraded_segments.empty())
             CO_RETURN_IF_ERROR(co_await find_volumes(degraded_segments, result_.degraded_volumes));
         co_return co_await find_volumes(lost_segments, result_.unreadable_volumes);
     }
 
     Task<Status> find_volumes(const std::set<SegmentId>& segments, std::set<VolumeId>& volumes) {
-        if (segments.empty()) co_return Status();
+        if (segments.empty() && !may_have_lost_sectors(runs_)) co_return Status();
         Result<std::set<VolumeId>> found = co_await find_volumes_in_segments(reader_, runs_, segments);
         if (found.ok()) volumes = *found;
         if (!absl::IsDataLoss(found.status())) co_return found.status();

@@ -31,6 +31,8 @@ struct StripRead {
     std::vector<ByteRange> ranges;
     // Checks the checksums in the concatenated ranges. Called on the caller's thread, once per candidate result.
     absl::AnyInvocable<bool(ByteSpan) const> is_valid;
+    // Gives kUnavailable after a few seconds of retries, so that the caller can check that it still needs the segment.
+    bool has_retry_limit = false;
 };
 
 // One thread's access to the segments of all shards.

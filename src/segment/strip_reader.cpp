@@ -17,7 +17,9 @@ constexpr Duration kTransferTimePerByte = 10ns;
 constexpr int kMedianStepDivisor = 16;
 // Damage in transit and drives that are briefly unavailable must not be reported as data loss.
 constexpr int kDataLossAttemptCount = 4;
-constexpr int kFailureCountForWarning = 3;  // Single failures are normal for an object store.
+constexpr int kLimitedAttemptCount = 8;
+constexpr Duration kDriveRetryInterval = 200ms;  // While a read waits for the object store.
+constexpr int kFailureCountForWarning = 3;       // Single failures are normal for an object store.
 
 }  // namespace
 
@@ -50,6 +52,7 @@ public:
         }
         if (!result_) co_await read_other_drives(drive_timeout);
         if (!result_) co_await read_objects();
+        if (!result_ && !absl::IsUnavailable(get_error())) co_await check_object_store();
         if (result_) co_return *std::move(result_);
         co_return get_error();
     }
@@ -123,9 +126,30 @@ private:
         co_await wait_for_objects();
     }
 
+    // A proxy's page in reply to a range request looks like a damaged or short object, but never like a listing.
+    Task<> check_object_store() {
+        auto request = reader_.runtime_.object_store.list_objects(format_object_key(keys_[read_.strip_index]), "");
+        object_reads_.spawn(forward_result(std::move(request), [this](const Result<ObjectListing>& listing) {
+            if (!absl::IsPermissionDenied(listing.status())) object_error_ = listing.status();
+            if (wakeup_) wakeup_->set_value();
+        }));
+        co_await wait_for_objects();
+    }
+
     Task<> wait_for_objects() {
-        timer_.cancel();
+        timer_.start(kDriveRetryInterval, [this] { retry_drives(); });
         while (!result_ && object_reads_.get_task_count() > 0) co_await wakeup_.emplace().get_future();
+    }
+
+    void retry_drives() {
+        for (size_t index = 0; index < kGroupSize; ++index) {
+            if (calls_[index] && calls_[index]->is_pending()) {
+                calls_[index]->mark_overdue();
+            } else if (!received_strips_[index]) {
+                start_drive_read(index);
+            }
+        }
+        timer_.start(kDriveRetryInterval, [this] { retry_drives(); });
     }
 
     void start_drive_read(size_t strip_index) {
@@ -136,7 +160,7 @@ private:
         if (strip_index == read_.strip_index) own_start_time_ = executor_.get_time();
         calls_[strip_index].emplace(link, request_, Buffer(), size_, [this, strip_index](std::optional<Buffer> bytes) {
             --pending_count_;
-            answered_drives_[strip_index] = bytes || is_responsive(strip_index);
+            answered_drives_[strip_index] = bytes.has_value();
             if (strip_index == read_.strip_index) reader_.record_latency(executor_.get_time() - own_start_time_, size_);
             if (bytes && bytes->size() == size_) add_bytes(strip_index, *std::move(bytes));
             if ((result_ || pending_count_ == 0) && wakeup_) wakeup_->set_value();
@@ -188,9 +212,9 @@ private:
     Status get_error() const {
         const std::string name = format_object_key(keys_[read_.strip_index]);
         if (!object_error_.ok()) return make_error(StatusCode::kUnavailable, "{}", get_message(object_error_));
-        if (is_object_absent_ && can_silent_drives_help() && is_rule_enabled(Rule::kWaitForSilentDrives)) {
+        if (can_silent_drives_help() && is_rule_enabled(Rule::kWaitForSilentDrives)) {
             return make_error(StatusCode::kUnavailable,
-                              "the object is absent, and drives of the segment do not answer");
+                              "the object is absent or damaged, and drives of the segment do not answer");
         }
         if (is_object_absent_) return make_error(StatusCode::kNotFound, "strip {} has been deleted", name);
         return make_error(StatusCode::kDataLoss, "no copy or parity of strip {} has valid bytes at offset {}", name,
@@ -240,7 +264,10 @@ Task<Result<Buffer>> StripReader::read_strip(SegmentKeys keys, Lineage lineage, 
         Result<Buffer> result = co_await attempt.run();
         if (result.ok() || absl::IsNotFound(result.status())) co_return result;
         if (absl::IsDataLoss(result.status()) && ++data_loss_count == kDataLossAttemptCount) co_return result;
-        if (++failure_count >= kFailureCountForWarning && warning_throttle_.try_acquire(runtime_.executor.get_time())) {
+        if (++failure_count >= kLimitedAttemptCount && read.has_retry_limit && absl::IsUnavailable(result.status())) {
+            co_return result;
+        }
+        if (failure_count >= kFailureCountForWarning && warning_throttle_.try_acquire(runtime_.executor.get_time())) {
             spdlog::warn("retrying read of strip {}: {}", format_object_key(keys[read.strip_index]),
                          get_message(result.status()));
         }

@@ -40,4 +40,10 @@ Status decode_block(const Buffer& encoded, BlockImage& image) {
     return {};
 }
 
+Task<Status> fill_from_chunk(const ChunkReader& reader, ChunkIdentity identity, BlockImage& image) {
+    const Result<std::vector<Chunk>> chunks = co_await reader.read_chunks({identity});
+    CO_RETURN_IF_ERROR(chunks.status());
+    co_return decode_block(chunks->front().bytes, image);
+}
+
 }  // namespace vdarray

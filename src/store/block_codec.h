@@ -1,13 +1,13 @@
 // The stored form of a block. Its length tells the encoding:
 //   below kBlockSize   LZ4
 //   kBlockSize         uncompressed
-//   kBlockSize + 1     uncompressed, then the mask of the sectors whose earlier contents were unreadable at flush
+//   kBlockSize + 1     uncompressed, then the mask of the sectors that it lacks (see IncompleteBlock)
 #pragma once
 
 #include <array>
 
 #include "common/status.h"
-#include "store/block.h"
+#include "store/chunk.h"
 
 namespace vdarray {
 
@@ -30,5 +30,7 @@ private:
 
 // Fills the missing sectors of `image` that `encoded` holds.
 Status decode_block(const Buffer& encoded, BlockImage& image);
+// Does the same with a stored chunk.
+Task<Status> fill_from_chunk(const ChunkReader& reader, ChunkIdentity identity, BlockImage& image);
 
 }  // namespace vdarray

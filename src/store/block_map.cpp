@@ -16,7 +16,7 @@ constexpr size_t kMaxEvictionsPerResize = 512;
 BlockMap::BlockMap(const ChunkReader& reader, size_t cache_size, const StoreMetrics& metrics)
     : reader_(reader), cache_size_(cache_size), metrics_(metrics) {}
 
-Task<Result<std::optional<ChunkAddress>>> BlockMap::find_block(const RunList& runs, BlockKey key) {
+Task<Result<std::optional<FoundBlock>>> BlockMap::find_block(std::span<const RunPointer> runs, BlockKey key) {
     evict_items(runs, kMaxEvictionsPerQuery);
     const BloomFilter::Probe probe(key);
     for (const RunPointer& run : runs) {
@@ -42,7 +42,9 @@ Task<Result<std::optional<ChunkAddress>>> BlockMap::find_block(const RunList& ru
             CO_RETURN_IF_ERROR(loaded_page.status());
             page = &*loaded_page;
         }
-        if (const auto location = MapPage(*page).find_block(key)) co_return run->footer.get_address(*location);
+        if (const auto location = MapPage(*page).find_block(key)) {
+            co_return FoundBlock{run->footer.get_address(*location), static_cast<size_t>(&run - runs.data())};
+        }
     }
     if (is_map_lost(reader_.shard, key)) {
         co_return make_error(StatusCode::kDataLoss, "the map entry of block key={} was missing at a restore", key);
@@ -123,7 +125,7 @@ void BlockMap::set_cache_size(const RunList& runs, size_t size) {
     evict_items(runs, kMaxEvictionsPerResize);
 }
 
-void BlockMap::evict_items(const RunList& runs, size_t max_count) {
+void BlockMap::evict_items(std::span<const RunPointer> runs, size_t max_count) {
     if (!may_exceed_capacity_) return;
     size_t resident_bytes = 0;
     for (const RunPointer& run : runs) resident_bytes += run->resident_bytes;

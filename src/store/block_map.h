@@ -14,12 +14,17 @@ struct MapScan {
     BlockKey end = 0;
 };
 
+struct FoundBlock {
+    ChunkAddress address;
+    size_t run_index = 0;
+};
+
 class BlockMap {
 public:
     BlockMap(const ChunkReader& reader, size_t cache_size, const StoreMetrics& metrics);
 
     // Returns nullopt for a block that reads as zeros. Suspends only on a cache miss.
-    Task<Result<std::optional<ChunkAddress>>> find_block(const RunList& runs, BlockKey key);
+    Task<Result<std::optional<FoundBlock>>> find_block(std::span<const RunPointer> runs, BlockKey key);
     // Covers a non-empty prefix of `range` and reads at most one page of each run. Locations are not usable.
     Task<Result<MapScan>> scan_entries(const RunList& runs, KeyRange range);
     // Each call evicts a bounded number of items, so that an idle shard shrinks over several calls.
@@ -46,7 +51,7 @@ private:
     Task<Result<Buffer>> get_page(const RunPointer& run, size_t partition_index, const Partition& partition,
                                   size_t page_index);
     Task<Result<MapScan>> scan_run(const RunPointer& run, KeyRange range);
-    void evict_items(const RunList& runs, size_t max_count);
+    void evict_items(std::span<const RunPointer> runs, size_t max_count);
 
     const ChunkReader& reader_;
     size_t cache_size_;

@@ -63,7 +63,7 @@ BlockReader::BlockReader(const StoreOptions& options, const StoreMetrics& metric
       buffer_(buffer),
       replay_(replay),
       manifest_(manifest),
-      chunk_reader_{options.storage, options.address},
+      chunk_reader_{.storage = options.storage, .shard = options.address, .has_retry_limit = true},
       map_(chunk_reader_, options.map_cache_size, metrics) {}
 
 void BlockReader::set_map_cache_size(size_t size) {
@@ -80,7 +80,7 @@ Task<BlockReader::BlockImages> BlockReader::read_blocks(VolumeRange range, Seque
     if (!replay_.has_all_headers()) co_await replay_.wait_for_headers();
     const KeyRange keys = range.get_overlapped_keys();
     FetchedRecords fetched;
-    for (;;) {
+    for (int not_found_count = 0;;) {
         BlockImages images(keys.get_block_count());
         for (size_t index = 0; index < images.size(); ++index) {
             images[index].missing_sectors = range.get_sectors(keys.begin + index);
@@ -98,7 +98,7 @@ Task<BlockReader::BlockImages> BlockReader::read_blocks(VolumeRange range, Seque
         const std::shared_ptr<const RunList> runs = manifest_.get_runs();
         const uint64_t merge_count = manifest_.get_merge_count();
         const Status status = co_await fill_from_segments(*runs, keys.begin, images);
-        if (status.ok() || !co_await is_retryable(status, merge_count)) co_return images;
+        if (status.ok() || !co_await is_retryable(status, merge_count, not_found_count)) co_return images;
     }
 }
 
@@ -107,10 +107,10 @@ Task<Status> BlockReader::fill_from_segments(const RunList& runs, BlockKey first
     for (size_t index = 0; index < images.size(); ++index) {
         if ((index + 1) % kBlocksPerStep == 0) co_await sleep_for(0ns);
         if (images[index].missing_sectors == 0) continue;
-        const Result<std::optional<ChunkAddress>> address = co_await map_.find_block(runs, first_key + index);
-        CO_RETURN_IF_ERROR(address.status());
-        if (address->has_value()) {
-            identities.push_back({**address, first_key + index});
+        const Result<std::optional<FoundBlock>> found = co_await map_.find_block(runs, first_key + index);
+        CO_RETURN_IF_ERROR(found.status());
+        if (found->has_value()) {
+            identities.push_back({(*found)->address, first_key + index});
         } else {
             images[index].fill_zeros();
         }
@@ -120,8 +120,35 @@ Task<Status> BlockReader::fill_from_segments(const RunList& runs, BlockKey first
     CO_RETURN_IF_ERROR(chunks.status());
     for (size_t index = 0; index < identities.size(); ++index) {
         if ((index + 1) % kBlocksPerStep == 0) co_await sleep_for(0ns);
-        CO_RETURN_IF_ERROR(decode_block((*chunks)[index].bytes, images[identities[index].key - first_key]));
+        const BlockKey key = identities[index].key;
+        BlockImage& image = images[key - first_key];
+        CO_RETURN_IF_ERROR(decode_block((*chunks)[index].bytes, image));
+        if (image.missing_sectors != 0) CO_RETURN_IF_ERROR(co_await fill_from_older_chunks(runs, key, image));
     }
+    co_return Status();
+}
+
+Task<Status> BlockReader::fill_from_older_chunks(std::span<const RunPointer> runs, BlockKey key, BlockImage& image) {
+    for (bool is_newest = true;; is_newest = false) {
+        const Result<std::optional<FoundBlock>> found = co_await map_.find_block(runs, key);
+        CO_RETURN_IF_ERROR(found.status());
+        if (!found->has_value()) break;
+        const auto& [address, run_index] = **found;
+        if (!is_newest) CO_RETURN_IF_ERROR(co_await fill_from_chunk(chunk_reader_, {address, key}, image));
+        if (image.missing_sectors == 0) co_return Status();
+        const RunFooter& footer = runs[run_index]->footer;
+        const IncompleteBlock block = footer.get_incomplete_block(key);
+        for (const ChunkLocation& location : block.older_chunks) {
+            CO_RETURN_IF_ERROR(co_await fill_from_chunk(chunk_reader_, {footer.get_address(location), key}, image));
+            if (image.missing_sectors == 0) co_return Status();
+        }
+        if (block.fallback == IncompleteBlock::Fallback::kZeros) break;
+        if (block.fallback != IncompleteBlock::Fallback::kOlderRuns) {
+            co_return make_error(StatusCode::kDataLoss, "block key={} was stored with lost sectors", key);
+        }
+        runs = runs.subspan(run_index + 1);
+    }
+    image.fill_zeros();
     co_return Status();
 }
 
@@ -132,11 +159,11 @@ Task<Result<std::vector<AllocationExtent>>> BlockReader::get_allocation(VolumeRa
     }
     co_await replay_.wait_for_headers();
     if (!co_await try_open_manifest()) co_return make_data_loss_error(range);
-    for (;;) {
+    for (int not_found_count = 0;;) {
         const uint64_t merge_count = manifest_.get_merge_count();
         const Result<MapScan> scan = co_await scan_snapshot(range.get_overlapped_keys());
         if (scan.ok()) co_return make_extents(range, *scan);
-        if (!co_await is_retryable(scan.status(), merge_count)) co_return make_data_loss_error(range);
+        if (!co_await is_retryable(scan.status(), merge_count, not_found_count)) co_return make_data_loss_error(range);
     }
 }
 
@@ -166,11 +193,12 @@ Task<bool> BlockReader::try_open_manifest() {
     co_return manifest_.is_open();
 }
 
-Task<bool> BlockReader::is_retryable(Status error, uint64_t merge_count) {
+Task<bool> BlockReader::is_retryable(Status error, uint64_t merge_count, int& not_found_count) {
     const bool has_merged = manifest_.get_merge_count() != merge_count;
     // A successor may have deleted the segment, in which case this does not return.
     co_await log_.confirm_epoch();
-    if (has_merged) co_return true;
+    if (has_merged || absl::IsUnavailable(error)) co_return true;
+    if (absl::IsNotFound(error) && ++not_found_count < ChunkReader::kNotFoundAttemptCount) co_return true;
     metrics_.read_errors.Increment();
     if (!std::exchange(has_logged_error_, true)) {
         spdlog::error("shard {}: flushed data is unreadable: {}", chunk_reader_.shard.shard, get_message(error));

@@ -27,11 +27,13 @@ public:
 
 private:
     Task<Status> fill_from_segments(const RunList& runs, BlockKey first_key, std::span<BlockImage> images);
+    // Continues below the newest chunk of `key`, which lacks sectors that `image` needs.
+    Task<Status> fill_from_older_chunks(std::span<const RunPointer> runs, BlockKey key, BlockImage& image);
     Task<Result<MapScan>> scan_snapshot(KeyRange range);
     // Returns false if the manifest is unreadable.
     Task<bool> try_open_manifest();
-    // Returns true if `error` may have been caused by a merge after `merge_count`, so that a new attempt can succeed.
-    Task<bool> is_retryable(Status error, uint64_t merge_count);
+    // Returns true if `error` is transient, or may have been caused by a merge after `merge_count`.
+    Task<bool> is_retryable(Status error, uint64_t merge_count, int& not_found_count);
 
     StoreLog& log_;
     const StoreMetrics& metrics_;

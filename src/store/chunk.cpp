@@ -55,11 +55,11 @@ std::vector<ByteRange> get_coalesced_ranges(const StripBatch& batch) {
     return ranges;
 }
 
-Task<Status> read_batch(SegmentStorage& storage, StripBatch batch) {
+Task<Status> read_batch(const ChunkReader& reader, StripBatch batch) {
     const ChunkAddress& first = batch.identities[batch.indexes.front()].address;
     StripRead read{first.segment, first.strip_index, get_coalesced_ranges(batch),
-                   [&batch](ByteSpan bytes) { return verify_chunks(batch, bytes); }};
-    const Result<Buffer> bytes = co_await storage.read_strip(batch.shard, std::move(read));
+                   [&batch](ByteSpan bytes) { return verify_chunks(batch, bytes); }, reader.has_retry_limit};
+    const Result<Buffer> bytes = co_await reader.storage.read_strip(batch.shard, std::move(read));
     CO_RETURN_IF_ERROR(bytes.status());
     size_t offset = 0;
     for (const uint32_t index : batch.indexes) {
@@ -102,7 +102,7 @@ Task<Result<std::vector<Chunk>>> ChunkReader::read_chunks(std::vector<ChunkIdent
         const auto end = std::find_if(begin, limit, [&](uint32_t index) {
             return get_address(index).segment != first.segment || get_address(index).strip_index != first.strip_index;
         });
-        reads.push_back(read_batch(storage, {shard, identities, chunks, {begin, end}}));
+        reads.push_back(read_batch(*this, {shard, identities, chunks, {begin, end}}));
         begin = end;
     }
     if (reads.size() == 1) {

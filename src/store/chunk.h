@@ -43,8 +43,12 @@ struct Chunk {
 
 // One thread's reader of one shard's chunks.
 struct ChunkReader {
+    // A read asks one source after another, and so can miss a strip that moves between them.
+    static constexpr int kNotFoundAttemptCount = 3;
+
     SegmentStorage& storage;
     ShardAddress shard;
+    bool has_retry_limit = false;  // See StripRead.
 
     // Returns verified chunks in the order of `identities`. Strips are read concurrently, and adjacent chunks as one
     // range. Fails with the error of SegmentStorage::read_strip if any chunk is unreadable.

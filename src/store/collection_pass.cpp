@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "common/bytes.h"
-#include "store/run_writer.h"
+#include "store/block_completion.h"
 #include "store/victim_selection.h"
 
 namespace vdarray {
@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kBlocksPerRead = 1024;
 constexpr size_t kConcurrentReadCount = 8;
+// A victim whose only copies are on silent drives must not keep the pass from releasing other segments.
+constexpr Duration kVictimReadTimeout = 30s;
 constexpr size_t kBlocksCopiedPerYield = 256;
 constexpr size_t kEntriesAddedPerYield = 16384;
 // Merging this many entries takes about as long as relocating one block.
@@ -60,11 +62,13 @@ public:
                        .placement = progress_.is_rebalancing ? Placement::kRebalancing : Placement::kProportional,
                        .min_pipeline_bytes = input.plan.min_pipeline_bytes,
                        .partial_run = runs.partial_relocation}),
+          completion_(context.reader, merger_, base_),
           candidate_blocks_(merger_.get_segments().size()),
           output_{.unreadable_segments = input.unreadable_segments} {}
 
     Task<Result<PassOutput>> run_step() {
         CO_RETURN_IF_ERROR(co_await mark_live_blocks(select_candidates()));
+        output_.unreadable_segments.merge(std::set(completion_.get_unreadable_segments()));
         is_relocated_.resize(blocks_.size());
         const bool is_last_step = progress_.next_key == kAllKeys.end;
         if (is_last_step && !runs_.partial_base) progress_.victims = select_marked_victims();
@@ -133,6 +137,7 @@ private:
         while (!merger_.is_finished() && progress_.next_key == kAllKeys.end) {
             const Result<EntryList> entries = co_await merger_.read_next_entries();
             CO_RETURN_IF_ERROR(entries.status());
+            co_await completion_.read_blocks(*entries);
             mark_entries(*entries, is_candidate);
             co_await base_.yield_thread();
         }
@@ -150,6 +155,10 @@ private:
             if (is_at_limit && base_.get_footer().entry_count > 0) {
                 progress_.next_key = entry.keys.begin;
                 return;
+            }
+            if (entry.is_incomplete()) {
+                completion_.add_entry(entry);
+                continue;
             }
             base_.add_entry(entry);
             if (!is_marked) continue;
@@ -186,13 +195,18 @@ private:
         for (PendingRead& read : reads) co_await copy_blocks(read);
     }
 
-    Task<Result<std::vector<Chunk>>> read_blocks(std::span<const uint32_t> block_indexes) const {
+    Task<Result<std::vector<Chunk>>> read_blocks(std::span<const uint32_t> block_indexes) {
+        const Status timeout_error = absl::UnavailableError("a read of a victim timed out");
+        if (has_read_timed_out_) co_return timeout_error;
         std::vector<ChunkIdentity> identities;
         identities.reserve(block_indexes.size());
         for (const uint32_t index : block_indexes) {
             identities.push_back({base_.get_footer().get_address(blocks_[index].location), blocks_[index].key});
         }
-        return context_.reader.read_chunks(std::move(identities));
+        auto chunks =
+            co_await await_with_timeout(context_.reader.read_chunks(std::move(identities)), kVictimReadTimeout);
+        has_read_timed_out_ |= !chunks;
+        co_return std::move(chunks).value_or(timeout_error);
     }
 
     // Leaves the blocks where they are if any of them is unreadable.
@@ -251,6 +265,8 @@ private:
     uint64_t merged_entry_count_ = 0;
     RunWriter base_;
     RunWriter relocation_;
+    BlockCompletion completion_;
+    bool has_read_timed_out_ = false;
     std::deque<LiveBlock> blocks_;  // Of the candidates, in key order.
     std::vector<bool> is_relocated_;
     std::vector<std::vector<uint32_t>> candidate_blocks_;  // Indexes into `blocks_`, by inherited segment.

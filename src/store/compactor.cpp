@@ -12,6 +12,7 @@ constexpr Duration kIdleDelay = 2s;
 constexpr Duration kMinCooldown = 500ms;
 constexpr int kCooldownToPassDurationRatio = 3;
 constexpr Duration kFailedPassRetryDelay = 1min;
+constexpr Duration kUnreadableSegmentRetryDelay = 2min;
 constexpr double kSmoothing = 1.0 / 16;  // The weight of one heartbeat.
 // A pass may have this much of the shard's writes in flight. At an upload latency of 200 ms, it then relocates 5 times
 // as fast as the shard is written, and the passes of all shards together take memory in proportion to the write rate.
@@ -149,6 +150,7 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
         runs.erase(runs.begin(), partial);
     } else {
         pass_start_time_ = start_time;
+        if (start_time >= unreadable_expiry_time_) unreadable_segments_.clear();
     }
     const PassInput input{std::move(runs), plan, unreadable_segments_};
     newest_collected_run_ = input.runs.front();
@@ -174,6 +176,7 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
         jobs_.get_metrics().collection_passes.Increment();
     }
     if (output->unreadable_segments.size() > unreadable_segments_.size()) {
+        unreadable_expiry_time_ = get_time() + kUnreadableSegmentRetryDelay;
         spdlog::error("shard {}: collection skips {} segments with unreadable blocks", shard_,
                       output->unreadable_segments.size());
     }

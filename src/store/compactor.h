@@ -54,6 +54,7 @@ private:
     CollectionHistory history_;
     double jitter_ = random_.generate_fraction();
     std::set<SegmentId> unreadable_segments_;
+    Instant unreadable_expiry_time_;  // The first pass after it tries those segments again.
     // Tier merges use only the runs that are newer than both of these.
     RunPointer newest_collected_run_;  // Null unless a pass is running.
     RunPointer newest_unmergeable_run_;

@@ -15,8 +15,7 @@ BlockImage assemble_block(const FlushInput& input, BlockKey key) {
     BlockImage image;
     FetchedRecords fetched;
     input.memtable->fill_block(key, image, fetched);
-    ASSERT_INVARIANT(image.missing_sectors == 0 && fetched.missing_sequences.empty(), "block key={} is incomplete",
-                     key);
+    ASSERT_INVARIANT(fetched.missing_sequences.empty(), "a record of block key={} is not in memory", key);
     return image;
 }
 
@@ -52,6 +51,7 @@ void write_entries(const FlushInput& input, std::span<MapEntry> entries, std::sp
             totals.output_bytes += block.bytes.size();
         }
         writer.add_entry(entry);
+        if (entry.is_incomplete()) writer.add_incomplete_block({.key = entry.keys.begin});
     }
 }
 

@@ -8,7 +8,7 @@ namespace vdarray {
 
 struct FlushInput {
     std::shared_ptr<const Memtable> memtable;
-    std::map<BlockKey, BlockImage> merged_blocks;  // The contents of the memtable's partial keys.
+    std::map<BlockKey, BlockImage> merged_blocks;  // Partial keys, with the older sectors that were readable.
 };
 
 struct FlushOutput {

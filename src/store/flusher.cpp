@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kDiscardFlushAge = 1s;
 constexpr size_t kConcurrentPartialBlockReadCount = 32;
+// After this, the remaining partial blocks are stored incomplete, so that one volume's unreachable data fills no log.
+constexpr Duration kPartialBlockReadTimeout = 2s;
 // Without free space an idle flusher still writes one segment in this many heartbeats, in case collection is stuck.
 constexpr uint64_t kMaxHeartbeatsPerFlush = 50;
 // Flushes commit in order, so one slow upload holds back the finished ones behind it.
@@ -89,17 +91,22 @@ Task<> Flusher::run_flush(Flush& flush) {
 
 Task<std::map<BlockKey, BlockImage>> Flusher::merge_partial_blocks(const Memtable& memtable) {
     std::map<BlockKey, BlockImage> blocks;
+    const Instant deadline = scope_.get_executor().get_time() + kPartialBlockReadTimeout;
     for (std::span keys = memtable.get_partial_keys(); !keys.empty();) {
-        co_await manifest_.wait_until_open();
         std::vector<Task<BlockReader::BlockImages>> reads;
         for (const BlockKey key : keys.first(std::min(keys.size(), kConcurrentPartialBlockReadCount))) {
             const VolumeRange range{get_block_volume(key), get_block_offset(key), kBlockSize};
             reads.push_back(reader_.read_blocks(range, memtable.get_last_sequence()));
         }
-        for (BlockReader::BlockImages& images : co_await await_all(std::move(reads))) {
+        auto results = co_await await_with_timeout(await_all(std::move(reads)), kPartialBlockReadTimeout);
+        if (!results) break;
+        bool has_failed = false;
+        for (BlockReader::BlockImages& images : *results) {
+            has_failed |= images.front().missing_sectors != 0;
             blocks.emplace(keys.front(), std::move(images.front()));
             keys = keys.subspan(1);
         }
+        if (has_failed && scope_.get_executor().get_time() >= deadline) break;
         co_await sleep_for(0ns);
     }
     co_return blocks;

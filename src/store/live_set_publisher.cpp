@@ -79,8 +79,9 @@ private:
                                    .lost_strip_count = report.lost_strip_count,
                                    .incomplete_segment_count = report.incomplete_segment_count,
                                    .unreadable_segment_count = report.unreadable_segments.size()};
-        if (report.unreadable_segments.empty()) return redundancy;
-        redundancy.is_scanning_map = report.unreadable_segments != scanned_segments_;
+        may_have_lost_sectors_ = may_have_lost_sectors_ && may_have_lost_sectors(*runs_);
+        if (report.unreadable_segments.empty() && !may_have_lost_sectors_) return redundancy;
+        redundancy.is_scanning_map = !has_scanned_ || report.unreadable_segments != scanned_segments_;
         redundancy.may_affect_all_volumes = report.is_truncated || !scanned_volumes_.ok() ||
                                             !std::ranges::includes(scanned_segments_, report.unreadable_segments);
         if (scanned_volumes_.ok()) redundancy.unreadable_volumes = {scanned_volumes_->begin(), scanned_volumes_->end()};
@@ -91,7 +92,11 @@ private:
     // Repeated, because overwriting or deleting a volume ends its use of the segments.
     Task<> scan_block_map(std::shared_ptr<const RunList> runs, std::set<SegmentId> segments) {
         const Instant start_time = context_.executor.get_time();
-        scanned_volumes_ = co_await find_volumes_in_segments(context_.reader, *runs, segments);
+        Result<std::set<VolumeId>> volumes = co_await find_volumes_in_segments(context_.reader, *runs, segments);
+        if (!volumes.ok() && segments.empty() && runs != runs_) co_return;  // A merge may have deleted the runs.
+        if (volumes.ok() && volumes->empty()) may_have_lost_sectors_ = false;
+        has_scanned_ = true;
+        scanned_volumes_ = std::move(volumes);
         scanned_segments_ = std::move(segments);
         runs.reset();
         const Duration duration = context_.executor.get_time() - start_time;
@@ -103,7 +108,9 @@ private:
     LiveSetSender sender_;
     std::shared_ptr<const RunList> runs_ = std::make_shared<const RunList>();
     std::set<SegmentId> scanned_segments_;
-    Result<std::set<VolumeId>> scanned_volumes_;
+    Result<std::set<VolumeId>> scanned_volumes_ = std::set<VolumeId>();
+    bool has_scanned_ = false;
+    bool may_have_lost_sectors_ = true;  // Only earlier format versions stored any.
     TaskScope scans_;
 };
 

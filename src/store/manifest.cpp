@@ -49,7 +49,7 @@ Task<> Manifest::open_runs(Bytes encoded_state) {
     if (state.ok()) state_ = *state;
     if (state_.version == 1)
         state_.drive_group_bytes.add_bytes(jobs_.get_address().get_drive_group({}), state_.stored_bytes);
-    for (;;) {
+    for (int attempt_count = 1;; ++attempt_count) {
         Result<RunList> runs =
             co_await jobs_.run_job([state](auto& context) { return load_runs(context.reader, state); });
         if (runs.ok()) {
@@ -59,6 +59,7 @@ Task<> Manifest::open_runs(Bytes encoded_state) {
         }
         // A successor may have deleted the runs, in which case this does not return.
         co_await log_.confirm_epoch();
+        if (absl::IsNotFound(runs.status()) && attempt_count < ChunkReader::kNotFoundAttemptCount) continue;
         if (!has_open_failed_) {
             spdlog::error("shard {}: cannot open the manifest, retrying: {}", shard_, get_message(runs.status()));
         }

@@ -26,6 +26,8 @@ struct MapEntry {
     ChunkLocation location;  // Of length 0 in a tombstone.
 
     bool is_tombstone() const { return location.length == 0; }
+    // True if the chunk lacks sectors. See block_codec.h.
+    bool is_incomplete() const { return location.length > kBlockSize; }
 };
 
 // Ascending and disjoint.

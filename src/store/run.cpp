@@ -16,6 +16,13 @@ bool is_index_well_formed(std::span<const IndexEntry> index, const RunFooter& fo
                                [&](auto& entry) { return entry.location.segment_index < footer.segments.size(); });
 }
 
+bool are_incomplete_blocks_well_formed(const RunFooter& footer) {
+    const auto is_in_table = [&](const ChunkLocation& chunk) { return chunk.segment_index < footer.segments.size(); };
+    return std::ranges::is_sorted(footer.incomplete_blocks, {}, &IncompleteBlock::key) &&
+           std::ranges::all_of(footer.incomplete_blocks,
+                               [&](auto& block) { return std::ranges::all_of(block.older_chunks, is_in_table); });
+}
+
 bool are_ranges_ascending(std::span<const KeyRange> ranges) {
     BlockKey previous_end = 0;
     return std::ranges::all_of(ranges, [&](const KeyRange& range) {
@@ -74,6 +81,12 @@ size_t Partition::get_memory_size() const {
            std::span(pages).size_bytes();
 }
 
+IncompleteBlock RunFooter::get_incomplete_block(BlockKey key) const {
+    const auto block = std::ranges::lower_bound(incomplete_blocks, key, {}, &IncompleteBlock::key);
+    if (block != incomplete_blocks.end() && block->key == key) return *block;
+    return {.key = key, .fallback = IncompleteBlock::Fallback::kNone};
+}
+
 ChunkLocation RunFooter::register_chunk(const ChunkAddress& address) {
     if (segments.empty() || segments.back().id != address.segment) segments.push_back({.id = address.segment});
     uint32_t& stored_bytes = segments.back().stored_bytes;
@@ -110,7 +123,8 @@ Task<Result<RunPointer>> load_run(const ChunkReader& reader, RunReference refere
     CO_RETURN_IF_ERROR(bytes.status());
     Result<RunFooter> footer = decode<RunFooter>(*bytes, reference.format_version);
     CO_RETURN_IF_ERROR(footer.status());
-    if (footer->partitions.empty() || !is_index_well_formed(footer->partitions, *footer)) {
+    if (footer->partitions.empty() || !is_index_well_formed(footer->partitions, *footer) ||
+        !are_incomplete_blocks_well_formed(*footer)) {
         co_return make_structure_error("footer", reference);
     }
     co_return std::make_shared<const Run>(reader.shard, reference, *std::move(footer), footer_chunks);

@@ -70,22 +70,43 @@ struct PassProgress {
     VDARRAY_FIELDS(next_key, victims, is_rebalancing)
 };
 
+// Where to find the sectors that a block's chunk lacks, because flush could not read them. Such a block does not shadow
+// its older versions: a merge lists them here, and their segments stay live.
+struct IncompleteBlock {
+    // The source of the sectors that no chunk of this run has.
+    enum class Fallback : uint8_t {
+        kOlderRuns,
+        kZeros,
+        kNone,  // They are lost. Format versions 1 and 2 kept no older versions.
+    };
+
+    BlockKey key = 0;
+    std::vector<ChunkLocation> older_chunks;  // From newest to oldest.
+    Fallback fallback = Fallback::kOlderRuns;
+
+    VDARRAY_FIELDS(key, older_chunks, fallback)
+};
+
 struct RunFooter {
     uint8_t tier = 0;
     uint64_t entry_count = 0;
     uint64_t tombstone_block_count = 0;
     std::vector<SegmentUsage> segments;
     std::vector<IndexEntry> partitions;
-    std::vector<VolumeUsage> volumes;      // Ascending.
-    std::optional<PassProgress> progress;  // Only in a partial base run.
+    std::vector<VolumeUsage> volumes;                // Ascending.
+    std::optional<PassProgress> progress;            // Only in a partial base run.
+    std::vector<IncompleteBlock> incomplete_blocks;  // Ascending.
 
+    // The entry of `key` must be incomplete.
+    IncompleteBlock get_incomplete_block(BlockKey key) const;
     // Adds the chunk's segment to `segments` unless it is the last one, and extends its stored_bytes over the chunk.
     ChunkLocation register_chunk(const ChunkAddress& address);
     ChunkAddress get_address(const ChunkLocation& location) const {
         return {segments[location.segment_index].id, location.strip_index, location.offset, location.length};
     }
 
-    VDARRAY_FIELDS(tier, entry_count, tombstone_block_count, segments, partitions, kSinceVersion2, volumes, progress)
+    VDARRAY_FIELDS(tier, entry_count, tombstone_block_count, segments, partitions, kSinceVersion2, volumes, progress,
+                   kSinceVersion3, incomplete_blocks)
 };
 
 // A footer that exceeds one chunk is split, and the list of its chunks is stored in the same way, `depth` times over.

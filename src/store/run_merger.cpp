@@ -103,7 +103,29 @@ Task<Status> RunMerger::read_next_partition(Cursor& cursor) {
     co_return Status();
 }
 
+IncompleteBlock RunMerger::collect_older_chunks(BlockKey key) const {
+    IncompleteBlock merged{.key = key};
+    for (const Cursor& cursor : cursors_) {
+        const EntryList entries = clip_entries(cursor.entries, {key, key + 1});
+        if (entries.empty()) continue;
+        const MapEntry& entry = entries.front();
+        if (!entry.is_tombstone()) merged.older_chunks.push_back(entry.location);
+        merged.fallback = IncompleteBlock::Fallback::kZeros;
+        if (!entry.is_incomplete()) break;
+        const IncompleteBlock block = cursor.run->footer.get_incomplete_block(key);
+        for (ChunkLocation location : block.older_chunks) {
+            location.segment_index = cursor.segment_indexes[location.segment_index];
+            merged.older_chunks.push_back(location);
+        }
+        merged.fallback = block.fallback;
+        if (merged.fallback != IncompleteBlock::Fallback::kOlderRuns) break;
+    }
+    merged.older_chunks.erase(merged.older_chunks.begin());  // The merged entry refers to the newest chunk.
+    return merged;
+}
+
 Task<Result<EntryList>> RunMerger::read_next_entries() {
+    incomplete_blocks_.clear();
     KeyRange window{position_, end_};
     for (Cursor& cursor : cursors_) {
         if (cursor.get_next_partition_key() <= position_) {
@@ -117,7 +139,14 @@ Task<Result<EntryList>> RunMerger::read_next_entries() {
     position_ = window.end;
     EntryList entries = overlay_entries(std::move(lists));
     for (const MapEntry& entry : entries) {
-        if (entry.location.segment_index != kReleasedSegmentIndex) continue;
+        bool is_released = entry.location.segment_index == kReleasedSegmentIndex;
+        if (entry.is_incomplete()) {
+            const IncompleteBlock& block = incomplete_blocks_[entry.keys.begin] =
+                collect_older_chunks(entry.keys.begin);
+            is_released |=
+                std::ranges::count(block.older_chunks, kReleasedSegmentIndex, &ChunkLocation::segment_index) > 0;
+        }
+        if (!is_released) continue;
         co_return make_error(StatusCode::kDataLoss, "block key={} is in a released segment", entry.keys.begin);
     }
     co_return entries;
@@ -131,7 +160,10 @@ Task<Result<MergeOutput>> merge_runs(const JobContext& context, const RunList& r
     while (!merger.is_finished()) {
         const Result<EntryList> entries = co_await merger.read_next_entries();
         CO_RETURN_IF_ERROR(entries.status());
-        for (const MapEntry& entry : *entries) writer.add_entry(entry);
+        for (const MapEntry& entry : *entries) {
+            writer.add_entry(entry);
+            if (entry.is_incomplete()) writer.add_incomplete_block(merger.get_incomplete_block(entry.keys.begin));
+        }
         co_await writer.yield_thread();
     }
     MergeOutput output;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "store/job_runner.h"
 #include "store/run.h"
@@ -22,6 +23,8 @@ public:
     bool is_finished() const { return position_ == end_; }
     // Returns the next entries, which may be none.
     Task<Result<EntryList>> read_next_entries();
+    // `key` must be that of an incomplete entry in the last result of read_next_entries().
+    const IncompleteBlock& get_incomplete_block(BlockKey key) const { return incomplete_blocks_.at(key); }
 
 private:
     struct PartitionRead {
@@ -44,12 +47,14 @@ private:
     void start_reads(Cursor& cursor, size_t index);
     Task<Result<std::shared_ptr<Partition>>> get_partition(Cursor& cursor, size_t index);
     Task<Status> read_next_partition(Cursor& cursor);
+    IncompleteBlock collect_older_chunks(BlockKey key) const;
 
     const ChunkReader& reader_;
     std::vector<SegmentUsage> segments_;
     std::deque<Cursor> cursors_;
     BlockKey position_ = kAllKeys.begin;
     BlockKey end_ = kAllKeys.end;
+    std::map<BlockKey, IncompleteBlock> incomplete_blocks_;
     std::optional<TaskScope> read_tasks_;
 };
 

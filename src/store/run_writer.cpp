@@ -41,9 +41,7 @@ void RunWriter::add_entry(const MapEntry& entry) {
     if (entry.is_tombstone()) {
         add_tombstone(entry.keys);
     } else {
-        SegmentUsage& segment = footer_.segments[entry.location.segment_index];
-        segment.live_bytes += entry.location.length + kChunkTrailerSize;
-        ++segment.live_block_count;
+        count_live_block(entry.location);
         ++footer_.entry_count;
         page_entries_.push_back(entry);
         if (!is_base_) partition_keys_.push_back(entry.keys.begin);
@@ -53,6 +51,17 @@ void RunWriter::add_entry(const MapEntry& entry) {
         partition_.tombstones.size() == kMaxPartitionTombstoneCount) {
         write_partition();
     }
+}
+
+void RunWriter::add_incomplete_block(IncompleteBlock block) {
+    for (const ChunkLocation& location : block.older_chunks) count_live_block(location);
+    footer_.incomplete_blocks.push_back(std::move(block));
+}
+
+void RunWriter::count_live_block(const ChunkLocation& location) {
+    SegmentUsage& segment = footer_.segments[location.segment_index];
+    segment.live_bytes += location.length + kChunkTrailerSize;
+    ++segment.live_block_count;
 }
 
 void RunWriter::add_tombstone(KeyRange keys) {

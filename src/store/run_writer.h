@@ -26,6 +26,8 @@ public:
     ChunkLocation write_block(BlockKey key, ByteSpan bytes, uint32_t checksum);
     // Entries must be ascending and disjoint.
     void add_entry(const MapEntry& entry);
+    // Must follow the add_entry call of each incomplete entry.
+    void add_incomplete_block(IncompleteBlock block);
     // Stops counting the block at `location` as live. A newer run must shadow its entry from the start.
     void mark_block_shadowed(const ChunkLocation& location);
     const RunFooter& get_footer() const { return footer_; }
@@ -40,6 +42,7 @@ public:
     Task<> wait_until_written() { return packer_.wait_until_written(); }
 
 private:
+    void count_live_block(const ChunkLocation& location);
     void add_tombstone(KeyRange keys);
     RunPointer seal_run();
     void write_page();

@@ -45,6 +45,10 @@ Task<Result<Buffer>> FakeSegmentStorage::read_strip(ShardAddress /*shard*/, Stri
     ++read_count;
     co_await sleep_for(read_latency.generate_latency(random_));
     co_await wait_until_cleared(are_reads_paused);
+    while (unreachable_segments.contains(read.segment)) {
+        co_await sleep_for(1s);
+        if (read.has_retry_limit) co_return absl::UnavailableError("the segment is unreachable");
+    }
     const auto segment = segments.find(read.segment);
     if (segment == segments.end()) co_return make_error(StatusCode::kNotFound, "no segment {}", read.segment.number);
     const Bytes& strip = segment->second.at(read.strip_index);

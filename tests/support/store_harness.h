@@ -32,6 +32,7 @@ public:
     bool is_object_store_paused = false;  // Holds writes, deletions and listings.
     bool are_new_writes_held = false;     // Adds each write to `held_writes`, where it waits until it is erased.
     std::set<SegmentId> held_writes;
+    std::set<SegmentId> unreachable_segments;  // Reads of them behave as if their drives were silent.
     bool are_deletions_paused = false;
     bool are_reads_paused = false;
     bool is_listing_failing = false;

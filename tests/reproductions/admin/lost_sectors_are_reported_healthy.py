@@ -6,7 +6,6 @@ and runs `array verify`.
 Expected: the blocks are readable again, or else `status` is not healthy and `array verify` exits 1.
 --control writes whole 4 KiB blocks instead.
 """
-# expected-failure: strict
 import os
 import re
 import sys

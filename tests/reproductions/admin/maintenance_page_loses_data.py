@@ -7,7 +7,6 @@ bytes into flushed 4 KiB blocks.
 Expected: reads wait or succeed, and once the array is healthy every acknowledged byte is readable.
 --control answers with 503 instead. With NGINX_BINARY=PATH in the environment, that program is the proxy.
 """
-# expected-failure: strict
 import os
 import re
 import shutil

@@ -6,7 +6,6 @@ ms, which is less than array.failure_timeout. Expected: every read returns soon 
 s. With `--packet-loss` no drive fails; instead controller-0 loses its packets to the drives for 600 ms. `--control`
 leaves the bucket running. Needs root, for a network namespace.
 """
-# expected-failure: strict
 import os
 import sys
 import time

@@ -5,7 +5,6 @@ sector into 16 of the lost blocks. The segment's objects are put back.
 Expected: once the source is no longer needed, every block is readable. Otherwise `array verify` must fail.
 --control: the sectors are written after the objects are back.
 """
-# expected-failure: strict
 import collections
 import json
 import os

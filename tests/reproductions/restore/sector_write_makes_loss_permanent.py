@@ -6,7 +6,6 @@ each of 64 blocks. The table is then added on every node, as `status` advises. T
 Expected: once `status` says that the source is no longer needed, the other 7 sectors of those blocks have their data.
 --control: the sectors are written after the table has been added.
 """
-# expected-failure: strict
 import os
 import time
 

@@ -4,7 +4,6 @@ Trigger: a source that lacks one shard's root copy is restored with --accept-dat
 Expected: `array verify` exits with 1 and names the shard's volume, as `array verify --bucket-only` does.
 --control: no object is missing, and the command must succeed.
 """
-# expected-failure: strict
 from restore_support import Array, IS_CONTROL, VOLUMES, print_result, run_main
 
 

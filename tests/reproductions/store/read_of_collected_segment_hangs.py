@@ -5,7 +5,6 @@ group 0. One GET is slow, and garbage collection relocates and deletes its segme
 Expected (docs/block-map.md): the read is repeated with the new block map, and returns the data.
 --control stops only 3 of the drives.
 """
-# expected-failure: strict
 import os
 import sys
 import threading

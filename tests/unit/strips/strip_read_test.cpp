@@ -153,6 +153,36 @@ TEST_F(StripReadTest, WaitsForAnySourceToReturn) {
     EXPECT_TRUE(simulation.run_task(get_executor(), std::move(read)).ok());
 }
 
+TEST_F(StripReadTest, AsksAReturningDriveWhileTheObjectStoreIsSilent) {
+    for (size_t index = 0; index < 3; ++index) crash_drive(keys[index].drive);
+    bucket.latency = {.minimum = 60s, .maximum = 60s};
+    TaskScope scope(get_executor());
+    Future<Result<Buffer>> read = start_task(scope, start_read(0, 0));
+    simulation.run_for(1s);
+    start_drive(keys[1].drive);
+    EXPECT_TRUE(simulation.run_until([&] { return read.is_ready(); }, 2s));
+}
+
+TEST_F(StripReadTest, WaitsForFailingLocalDisksIfTheObjectsAreAbsent) {
+    bucket.objects.clear();
+    for (SimulatedDirectory* directory : directories) directory->error = absl::InternalError("injected read error");
+    Timer repair(get_executor());
+    repair.start(3s, [this] {
+        for (SimulatedDirectory* directory : directories) directory->error = {};
+    });
+    EXPECT_EQ(read_block(0, 0), Status());
+}
+
+TEST_F(StripReadTest, WaitsForSilentDrivesIfTheirObjectsAreDamaged) {
+    for (const uint32_t index : {0, 1, 2}) {
+        crash_drive(keys[index].drive);
+        flip_bit(get_object(keys[index]), kBlock.offset + index);
+    }
+    EXPECT_FALSE(simulation.try_run_task(get_executor(), start_read(0, 0), 30s));
+    start_drive(keys[1].drive);
+    EXPECT_EQ(read_block(0, 0), Status());
+}
+
 TEST_F(StripReadTest, TwoDamagedStripsAreRebuiltRepairedAndCounted) {
     flip_bit(get_file(keys[0]));
     flip_bit(get_file(keys[1]));

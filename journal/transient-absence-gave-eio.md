@@ -1,0 +1,15 @@
+# A transient absence of strips gave EIO
+
+Found by the simulator, in 4 seeds of commit e7df621. In each, the bucket had lost objects.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 2571 | An error of a local disk counted as "the drive lacks the strip". | A drive now states absence with an empty reply. After an error it counts as silent, and the read waits. |
+| 46171, 57011 | One attempt saw 4 strips. Its controller was paused or cut off while copies moved between local disks and the bucket, so the answers were probably of different times. | Reads and the opening of a manifest need 3 such attempts in a row. |
+| 60537 | Two local copies were damaged, and a blank duplicate answered for a third drive. | None. To the reader that is a third wiped disk. The error stores nothing, and ends with the duplicate. |
+
+The seeds do not replay on the changed code, so the second fix is not confirmed by them.
+
+**Cost.** With absent objects and 3 broken local disks, a read waits for their repair or replacement instead of failing.
+
+**Test.** `StripReadTest.WaitsForFailingLocalDisksIfTheObjectsAreAbsent`.

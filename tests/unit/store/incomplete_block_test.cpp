@@ -1,0 +1,114 @@
+// Writes to parts of blocks whose older contents are unreadable for a while.
+#include "store/manifest.h"
+#include "store/volume_damage.h"
+#include "store_fixture.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint64_t kBlockCount = 100;
+constexpr uint64_t kDataSize = kBlockCount * kBlockSize;
+
+class IncompleteBlocks : public StoreFixture {
+protected:
+    void fill_volume(StoreSettings settings = {}) {
+        start_store(settings);
+        for (uint64_t offset = 0; offset < kDataSize; offset += kBlockSize) write_bytes(offset, kBlockSize);
+        harness->flush_records();
+        for (const auto& [id, strips] : storage.segments) data_segments.insert(id);
+        simulation.run_for(10s);
+    }
+    void write_bytes(uint64_t offset, size_t length) {
+        const Buffer bytes = make_random_buffer(length, simulation.get_random().generate_uint64());
+        std::ranges::copy(bytes, expected.begin() + offset);
+        harness->write(kVolume, offset, bytes);
+    }
+    // Causes merges of tiers and collection passes.
+    void flush_sector_writes() {
+        SimulationRandom& random = simulation.get_random();
+        for (size_t round = 0; round < 40; ++round) {
+            const uint64_t discard_offset = random.generate_below(kBlockCount) * kBlockSize;
+            harness->apply_record(Operation::kZeroRange, kVolume, discard_offset, kBlockSize);
+            std::fill_n(expected.begin() + discard_offset, kBlockSize, 0);
+            for (size_t count = 0; count < 20; ++count) {
+                write_bytes(random.generate_below(expected.size() / kSectorSize) * kSectorSize, kSectorSize);
+            }
+            harness->flush_records();
+        }
+        simulation.run_for(1min);
+    }
+    void expect_contents() {
+        const Result<Buffer> bytes = harness->read(kVolume, 0, expected.size());
+        ASSERT_EQ(bytes.status(), Status());
+        EXPECT_TRUE(std::ranges::equal(*bytes, expected));
+    }
+    RunList load_committed_runs() {
+        const Result<ManifestState> state = decode_manifest_state(harness->get_durable_state().checkpoint.state);
+        return simulation.run_task(harness->get_executor(), load_runs(reader, state)).value();
+    }
+
+    Bytes expected = Bytes(kDataSize + 10 * kBlockSize);
+    std::set<SegmentId> data_segments;
+    const ChunkReader reader{storage, {.array_id = 1}};
+};
+
+TEST_F(IncompleteBlocks, AreReadableOnceTheirSegmentsArePutBack) {
+    fill_volume({.collection_step_size = kBlockSize});
+    auto removed_segments = std::exchange(storage.segments, {});
+    const double pass_count = harness->get_counter("store_collection_passes_total");
+    flush_sector_writes();
+    EXPECT_GT(harness->get_counter("store_collection_passes_total"), pass_count);
+    storage.segments.merge(removed_segments);
+    harness->crash_owners();
+    expect_contents();
+    flush_sector_writes();
+    expect_contents();
+    for (const RunPointer& run : load_committed_runs()) EXPECT_TRUE(run->footer.incomplete_blocks.empty());
+}
+
+TEST_F(IncompleteBlocks, AreReadableOnceTheBlockMapIsPutBack) {
+    fill_volume({.map_cache_size = kKiB});
+    auto removed_segments = std::exchange(storage.segments, {});
+    flush_sector_writes();
+    storage.segments.merge(removed_segments);
+    expect_contents();
+    simulation.run_for(5min);
+    expect_contents();
+}
+
+TEST_F(IncompleteBlocks, AreFlushedWhileTheirOlderContentsAreUnreachable) {
+    fill_volume();
+    storage.unreachable_segments = data_segments;
+    flush_sector_writes();
+    EXPECT_EQ(get_usage().unflushed_bytes, 0U);
+    storage.unreachable_segments.clear();
+    expect_contents();
+}
+
+TEST_F(IncompleteBlocks, KeepTheirVolumeNamedAsAUserOfTheLostSegments) {
+    fill_volume();
+    for (const SegmentId& id : data_segments) storage.segments.erase(id);
+    for (uint64_t offset = 0; offset < kDataSize; offset += kBlockSize) write_bytes(offset, kSectorSize);
+    harness->write(kVolume + 1, 0, make_random_buffer(kSectorSize, 1));
+    harness->flush_records();
+    simulation.run_for(1min);
+    const RunList runs = load_committed_runs();
+    EXPECT_EQ(
+        simulation.run_task(harness->get_executor(), find_volumes_in_segments(reader, runs, data_segments)).value(),
+        std::set{kVolume});
+}
+
+TEST_F(IncompleteBlocks, ReadOfAnUnreachableSegmentEndsOnceTheMapOmitsIt) {
+    fill_volume();
+    storage.unreachable_segments = data_segments;
+    TaskScope scope(harness->get_executor());
+    auto read = start_task(scope, get_store().read(kVolume, 0, kBlockSize));
+    simulation.run_for(1min);
+    ASSERT_FALSE(read.is_ready());
+    write_block(0);
+    harness->flush_records();
+    EXPECT_TRUE(simulation.run_until([&] { return read.is_ready(); }, 10s));
+}
+
+}  // namespace
+}  // namespace vdarray
