@@ -46,7 +46,9 @@ public:
     }
     // A job that starts after this call writes no segment with a lower id.
     SegmentId get_next_segment_id() const { return contexts_.front().allocator->get_next_id(); }
-    void set_pool_space(const PoolSpace& pool) { contexts_.front().allocator->set_pool_space(pool); }
+    void set_pool_space(const PoolSpace& pool) {
+        contexts_.front().allocator->set_pool_space(pool, kDataStripCount * contexts_.front().strip_size);
+    }
     const ShardAddress& get_address() const { return contexts_.front().reader.shard; }
     const StoreMetrics& get_metrics() const { return contexts_.front().metrics; }
 

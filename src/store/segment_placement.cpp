@@ -10,6 +10,9 @@ namespace {
 // drive group from receiving the writes of the whole array.
 constexpr double kBiasGain = 25;
 constexpr double kMaxBias = 1.0 / 3;
+// One report of the fills biases at most this fraction of the capacity, and so corrects a quarter of their difference.
+// Otherwise the bias would overcorrect without limit when the next report is late.
+constexpr double kMaxBiasedFraction = 0.25 / kBiasGain;
 // Below this free fraction, a drive group's weight falls with its free space.
 constexpr double kLowFreeFraction = 0.05;
 constexpr double kMaxFreeOffset = 0.02;  // Bounds the gain of that weight when every drive group is nearly full.
@@ -22,13 +25,14 @@ constexpr double kMinCreditDeficit = 0.1;
 
 }  // namespace
 
-std::vector<double> compute_placement_shares(const PoolSpace& pool, Placement placement) {
+std::vector<double> compute_placement_shares(const PoolSpace& pool, Placement placement, bool has_bias) {
     if (pool.capacity_bytes == 0) return {};
     // The unflushed bytes may all be placed before the fills are next updated, and must not overcorrect them.
     // The weight for low free space is a feedback too, so it replaces the bias.
     const bool is_space_low = get_stored_fraction(pool) > 1 - kLowFreeFraction;
-    const double gain =
-        is_space_low ? 0 : std::min(kBiasGain, 0.25 * pool.capacity_bytes / (pool.usage.unflushed_bytes + 1));
+    const double gain = is_space_low || !has_bias
+                            ? 0
+                            : std::min(kBiasGain, 0.25 * pool.capacity_bytes / (pool.usage.unflushed_bytes + 1));
     const double free_offset =
         is_space_low ? std::min(kMaxFreeOffset, 2.0 * pool.usage.unflushed_bytes / pool.capacity_bytes) : 0;
     std::vector<double> shares;
@@ -65,19 +69,23 @@ void SegmentAllocator::Rotation::charge_drive_group(size_t drive_group, double s
     credits[drive_group] -= segment_count;
 }
 
-void SegmentAllocator::set_pool_space(const PoolSpace& pool) {
+void SegmentAllocator::set_pool_space(const PoolSpace& pool, uint64_t segment_size) {
+    const std::lock_guard lock(mutex_);
     for (const Placement placement : {Placement::kProportional, Placement::kRebalancing}) {
-        std::vector<double> shares = compute_placement_shares(pool, placement);
-        const std::lock_guard lock(mutex_);
         Rotation& rotation = rotations_[static_cast<size_t>(placement)];
-        rotation.credits.resize(shares.size());
-        rotation.shares.swap(shares);
+        rotation.shares = compute_placement_shares(pool, placement);
+        rotation.credits.resize(rotation.shares.size());
     }
+    unbiased_shares_ = compute_placement_shares(pool, Placement::kProportional, /*has_bias=*/false);
+    if (reported_bytes_.sizes == pool.usage.drive_group_bytes.sizes) return;
+    reported_bytes_ = pool.usage.drive_group_bytes;
+    remaining_biased_count_ = kMaxBiasedFraction * pool.capacity_bytes / segment_size;
 }
 
 SegmentId SegmentAllocator::allocate_id(Placement placement) {
     const std::lock_guard lock(mutex_);
     Rotation& rotation = rotations_[static_cast<size_t>(placement)];
+    if (placement == Placement::kProportional && remaining_biased_count_-- <= 0) rotation.shares = unbiased_shares_;
     // Selects the drive group whose credit would first reach one segment. Shards break ties differently.
     size_t selected = initial_drive_group_;
     double min_delay = std::numeric_limits<double>::infinity();

@@ -13,8 +13,9 @@ enum class Placement : uint8_t {
     kRebalancing,   // Only to the drive groups that are emptier than the pool.
 };
 
-// Returns each drive group's share of the new bytes, or an empty vector if `pool` has no capacity.
-std::vector<double> compute_placement_shares(const PoolSpace& pool, Placement placement);
+// Returns each drive group's share of the new bytes, or an empty vector if `pool` has no capacity. Without `has_bias`,
+// Placement::kProportional does not favour the emptier drive groups.
+std::vector<double> compute_placement_shares(const PoolSpace& pool, Placement placement, bool has_bias = true);
 
 // Returns the bytes that a shard with `shard_bytes` should move off each drive group: what it holds there beyond the
 // drive group's share of the capacity, if that drive group is fuller than the pool. Amounts below `segment_size` are 0.
@@ -27,7 +28,7 @@ public:
     SegmentAllocator(Epoch epoch, size_t initial_drive_group)
         : epoch_(epoch), initial_drive_group_(initial_drive_group) {}
 
-    void set_pool_space(const PoolSpace& pool);
+    void set_pool_space(const PoolSpace& pool, uint64_t segment_size);
     // Accounts for a full segment.
     SegmentId allocate_id(Placement placement);
     // Corrects the account of allocate_id() for a segment that was sealed with `unused_fraction` of its size left.
@@ -48,6 +49,10 @@ private:
     mutable std::mutex mutex_;
     uint64_t next_counter_ = 0;
     std::array<Rotation, 2> rotations_;  // By Placement.
+    DriveGroupBytes reported_bytes_;
+    // After this many segments, Placement::kProportional uses `unbiased_shares_` until other fills are reported.
+    double remaining_biased_count_ = 0;
+    std::vector<double> unbiased_shares_;
 };
 
 }  // namespace vdarray

@@ -57,6 +57,16 @@ TEST_F(Pool, OneVolumeFillsUnequalDriveGroupsEvenly) {
     EXPECT_EQ(get_usage().drive_group_bytes.sizes, measure_pool().usage.drive_group_bytes.sizes);
 }
 
+TEST_F(Pool, DoesNotOvercorrectWhileTheReportedFillsAreStale) {
+    start_pool({{kDataSize}, {kDataSize}});
+    SpaceUsage usage;
+    usage.drive_group_bytes.add_bytes(0, kDataSize / 100);
+    harness->pool_space = PoolSpace::make(harness->drive_groups, usage);
+    simulation.run_for(200ms);
+    fill_blocks(0, kBlockCount / 2);
+    EXPECT_LT(get_fill_spread(measure_pool()), 0.01);
+}
+
 TEST_F(Pool, SpreadsDataToANewDriveGroupAndThenStops) {
     start_pool({{kDataSize}, {kDataSize}});
     fill_blocks(0, kBlockCount);
