@@ -199,6 +199,11 @@ const typename Map::value_type* StripIndex::find_next_unlocked(const Map& strips
     return nullptr;
 }
 
+StripKey StripIndex::find_last_stored_in_shard(const StripKey& key) const {
+    const auto end = stored_.upper_bound({key.array_id, key.drive, key.shard, kMaxSegmentId});
+    return end == stored_.begin() ? key : std::max(key, std::prev(end)->first);
+}
+
 std::optional<StripKey> StripIndex::find_next_stored(const StripKey& previous) const {
     const auto* entry = find_next_unlocked(stored_, previous);
     return entry == nullptr ? std::nullopt : std::optional(entry->first);

@@ -87,6 +87,8 @@ public:
 
     // Returns the missing strips, and the stored ones if `includes_stored`.
     std::vector<StripEntry> list_strips(bool includes_stored) const;
+    // Returns the last stored strip of the shard of `key`, or `key` if none follows it.
+    StripKey find_last_stored_in_shard(const StripKey& key) const;
     // Each returns the first unlocked strip after `previous`, wrapping around at the end.
     std::optional<StripKey> find_next_stored(const StripKey& previous) const;
     std::optional<StripEntry> find_next_missing(const StripKey& previous) const;

@@ -15,7 +15,8 @@ SlotAllocator::SlotAllocator(AsyncFile file, uint64_t file_size, ExtentSet free_
     : file_(std::move(file)),
       retained_size_(retained_size),
       free_space_(std::move(free_space)),
-      region_count_(file_size / kSlotRegionSize + 1) {
+      region_count_(file_size / kSlotRegionSize + 1),
+      min_file_size_(file_size) {
     const Extent area = get_data_area(region_count_ - 1);
     const uint64_t offset = std::max(area.offset, file_size);
     holes_.add_extent({offset, area.get_end() - offset});
@@ -38,8 +39,17 @@ void SlotAllocator::free_extents(std::span<const Extent> extents) {
     for (const Extent& extent : extents) free_space_.add_extent(extent);
 }
 
+Status SlotAllocator::check_file_size() {
+    struct stat status{};
+    if (::fstat(file_.get_descriptor(), &status) != 0) return make_system_error(errno, "cannot stat the slot file");
+    is_truncated_ |= std::cmp_less(status.st_size, min_file_size_);
+    if (!is_truncated_) return {};
+    return make_error(StatusCode::kUnavailable, "the slot file was truncated below size={}", min_file_size_);
+}
+
 Task<Status> SlotAllocator::fill_holes(uint64_t size) {
     while (size > 0) {
+        CO_RETURN_IF_ERROR(check_file_size());
         const std::optional<Extent> hole = holes_.take_first(0, size);
         if (!hole) {
             holes_.add_extent(get_data_area(region_count_++));
@@ -51,6 +61,7 @@ Task<Status> SlotAllocator::fill_holes(uint64_t size) {
             co_return status;
         }
         free_space_.add_extent(*hole);
+        min_file_size_ = std::max(min_file_size_, hole->get_end());
         filled_size_ += hole->size;
         size -= hole->size;
     }

@@ -15,6 +15,9 @@ public:
     // Returns extents of `size` bytes in total, which is a multiple of kBlockSize.
     Task<Result<std::vector<Extent>>> allocate_extents(uint64_t size);
     void free_extents(std::span<const Extent> extents);
+    // Fails from the first time that the file is shorter than its allocated space. Must precede each write, because
+    // that can extend the file again.
+    Status check_file_size();
     void record_write() { is_in_demand_ = true; }
     // Punches holes in the free space if no write was recorded since the previous call, until one is.
     Task<> release_idle_space();
@@ -27,6 +30,8 @@ private:
     ExtentSet free_space_;  // Has blocks in the file system, unless an earlier process punched it.
     ExtentSet holes_;       // Extends beyond the end of the file, to the end of its last region.
     size_t region_count_;
+    uint64_t min_file_size_;
+    bool is_truncated_ = false;
     uint64_t filled_size_ = 0;  // Since the allocator was last idle.
     bool is_in_demand_ = true;
     Semaphore growth_{1};

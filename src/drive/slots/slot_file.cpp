@@ -141,6 +141,7 @@ Task<Status> SlotFile::free_slots(SlotTable::Indexes indexes) {
 }
 
 Task<Status> SlotFile::write_data(Buffer strip, std::span<const Extent> extents) {
+    CO_RETURN_IF_ERROR(allocator_->check_file_size());
     if (reinterpret_cast<uintptr_t>(strip.data()) % kBlockSize != 0) strip = Buffer::copy_from(strip);
     std::vector<Future<Status>> writes;
     for (const Extent& extent : extents) {
@@ -180,6 +181,7 @@ Task<Status> SlotFile::write_table_block(size_t block_index) {
     while (block.is_writing && block.written_change_count < required_count) co_await table_block_written_.wait();
     if (block.written_change_count >= required_count) co_return Status();
 
+    CO_RETURN_IF_ERROR(allocator_->check_file_size());
     const uint64_t change_count = block.change_count;
     const uint64_t offset = get_table_block_offset(block_index);
     block.is_writing = true;
@@ -216,6 +218,7 @@ Task<> SlotFile::repair_table() {
 }
 
 Task<bool> SlotFile::is_stale() {
+    if (!allocator_->check_file_size().ok()) co_return true;
     const uint64_t expected_size = handle_.size;
     const Result<struct statx> status = co_await get_file_status(reactor_, path_);
     if (!status.ok()) co_return absl::IsNotFound(status.status());

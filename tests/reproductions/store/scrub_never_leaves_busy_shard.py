@@ -5,7 +5,6 @@ count over drive.scrub_interval. One object of an idle volume is then damaged fo
 Expected (docs/storage.md): scrub verifies every strip once per drive.scrub_interval, so all objects are repaired.
 --control leaves out the writes.
 """
-# expected-failure: strict
 import os
 import sys
 import time

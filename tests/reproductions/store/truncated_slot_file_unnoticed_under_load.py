@@ -7,7 +7,6 @@ Expected (docs/storage.md): the drive opens the file again within a second, and 
 --idle truncates the files while no client writes. A repair can then rewrite the table before the file is reopened.
 --control removes the files instead of truncating them.
 """
-# expected-failure: strict
 import os
 import sys
 import threading

@@ -326,6 +326,18 @@ TEST_F(Refill, RebuildsDamagedObjectsFromParity) {
     EXPECT_EQ(get_status(1).repaired_strip_count, 1);
 }
 
+TEST_F(Refill, ScrubReturnsToOldStripsWhileNewOnesArriveFaster) {
+    write_segments(0, 5);
+    config.drive.scrub_interval = 20s;
+    for (uint64_t number = 5; number < 305; ++number) {
+        if (number == 105) flip_bit(get_object(get_keys(0)[0]));
+        write_segments(number, 1);
+        if (number >= 15) delete_segments(number - 10, 1);
+        simulation.run_for(200ms);
+    }
+    EXPECT_TRUE(is_valid_strip(get_object(get_keys(0)[0]), get_keys(0)[0]));
+}
+
 TEST_F(Refill, ScrubRepairsDamageThatNobodyReads) {
     write_segments(0, 21);
     const std::map<std::string, Buffer> original_objects = bucket.objects;
