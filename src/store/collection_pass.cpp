@@ -79,7 +79,7 @@ public:
         if (is_last_step) {
             merge.relocation_run = relocation_.finish_run(merge.released_segments);
             merge.merged_run = base_.finish_run(merge.released_segments);
-            output_.history = make_history();
+            record_history();
         } else {
             merge.relocation_run = relocation_.suspend_run(std::nullopt);
             merge.merged_run = base_.suspend_run(progress_);
@@ -241,20 +241,18 @@ private:
         }
     }
 
-    CollectionHistory make_history() const {
+    void record_history() {
         RunList runs{output_.merge.relocation_run, output_.merge.merged_run};
         std::erase(runs, nullptr);
         const ShardSummary before = ShardSummary::make(runs_.inputs);
         const ShardSummary after = ShardSummary::make(runs);
-        CollectionHistory history;
-        // A pass that had nothing new to merge and gained nothing would only repeat itself.
-        if (before.upper_stored_bytes == 0 && after.stored_bytes >= before.stored_bytes) return history;
+        output_.has_progress = before.upper_stored_bytes > 0 || after.stored_bytes < before.stored_bytes;
+        CollectionHistory& history = output_.history.emplace();
         for (const RunPointer& run : runs) {
             for (const SegmentUsage& segment : run->footer.segments) {
                 if (is_collectable(segment)) history.count_garbage(segment);
             }
         }
-        return history;
     }
 
     const JobContext& context_;

@@ -16,6 +16,7 @@ struct PassInput {
 struct PassOutput {
     MergeOutput merge;
     std::optional<CollectionHistory> history;  // Present if the pass is complete.
+    bool has_progress = true;                  // False if the complete pass merged and freed nothing.
     std::set<SegmentId> unreadable_segments;   // Those of the input, and the victims that could not be read.
 };
 

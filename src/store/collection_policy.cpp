@@ -175,6 +175,8 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
         plan.max_victim_live_fraction = kMaxIdleVictimLiveFraction;
         return plan;
     }
+    // Discarded blocks count as live until a pass, and so can be the only reason for ENOSPC.
+    if (shard.upper_tombstone_block_count > 0 && is_pool_full(pool)) return plan;
     const bool has_excess_garbage =
         history.reclaimable_bytes > (1 + kPassGarbageFraction) * kMaxGarbagePerLiveByte * shard.live_bytes;
     if (is_cooldown_over && (has_discards || has_excess_garbage || has_many_small_segments)) return plan;

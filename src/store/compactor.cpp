@@ -13,6 +13,7 @@ constexpr Duration kMinCooldown = 500ms;
 constexpr int kCooldownToPassDurationRatio = 3;
 constexpr Duration kFailedPassRetryDelay = 1min;
 constexpr Duration kUnreadableSegmentRetryDelay = 2min;
+constexpr Duration kReclaimRetryDelay = 10s;
 constexpr double kSmoothing = 1.0 / 16;  // The weight of one heartbeat.
 // A pass may have this much of the shard's writes in flight. At an upload latency of 200 ms, it then relocates 5 times
 // as fast as the shard is written, and the passes of all shards together take memory in proportion to the write rate.
@@ -36,12 +37,16 @@ Compactor::Compactor(const StoreOptions& options, JobRunner& jobs, Manifest& man
       last_activity_time_(options.runtime.executor.get_time()),
       scope_(options.runtime.executor) {}
 
-void Compactor::start_compacting() {
-    // The first pass replaces this upper bound with what it counts.
+// The next pass replaces this upper bound with what it counts.
+void Compactor::reset_history() {
     const ShardSummary shard = ShardSummary::make(*manifest_.get_runs());
     history_.reclaimable_bytes = shard.stored_bytes - shard.upper_stored_bytes - shard.live_bytes;
     history_.idle_reclaimable_bytes = history_.reclaimable_bytes;
-    unmerged_bytes_ = shard.upper_stored_bytes;
+}
+
+void Compactor::start_compacting() {
+    reset_history();
+    unmerged_bytes_ = get_usage().unmerged_bytes;
     flushed_bytes_per_second_ = 0;
     scope_.spawn(schedule_merges());
 }
@@ -56,6 +61,10 @@ void Compactor::update_conditions(const PoolSpace& pool, Sequence applied_sequen
         flushed_bytes_per_second_ += kSmoothing * (rate - flushed_bytes_per_second_);
     }
     if (std::exchange(applied_sequence_, applied_sequence) != applied_sequence) last_activity_time_ = get_time();
+    if (!unreadable_segments_.empty() && !newest_collected_run_ && get_time() >= unreadable_expiry_time_) {
+        unreadable_segments_.clear();
+        reset_history();
+    }
     rebalancer_.update_conditions(pool, manifest_.get_drive_group_bytes(), get_time());
     manifest_.get_change_condition().notify_all();
 }
@@ -86,7 +95,7 @@ std::optional<CollectionPlan> Compactor::plan_next_pass() const {
     PoolSpace pool = pool_;
     pool.usage.stored_bytes = other_stored_bytes_ + get_usage().stored_bytes;
     return plan_collection({.shard = ShardSummary::make(*manifest_.get_runs()),
-                            .history = history_,
+                            .history = now < reclaim_retry_time_ ? CollectionHistory() : history_,
                             .pool = pool,
                             .mean_pool_unflushed_bytes = mean_unflushed_bytes_,
                             .segment_block_capacity = segment_block_capacity_,
@@ -150,7 +159,7 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
         runs.erase(runs.begin(), partial);
     } else {
         pass_start_time_ = start_time;
-        if (start_time >= unreadable_expiry_time_) unreadable_segments_.clear();
+        is_idle_pass_ = plan.max_victim_live_fraction < kMaxVictimLiveFraction;
     }
     const PassInput input{std::move(runs), plan, unreadable_segments_};
     newest_collected_run_ = input.runs.front();
@@ -170,6 +179,10 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
     }
     if (output->history) {
         history_ = *output->history;
+        // A pass without progress would only repeat itself. An idle one has not tried the fuller segments.
+        if (!output->has_progress) history_.idle_reclaimable_bytes = 0;
+        reclaim_retry_time_ =
+            output->has_progress || is_idle_pass_ ? get_time() : cooldown_end_time_ + kReclaimRetryDelay;
         jitter_ = random_.generate_fraction();
         newest_unmergeable_run_ = nullptr;
         bytes_flushed_during_pass_ = get_usage().unmerged_bytes;

@@ -20,6 +20,7 @@ public:
     SpaceUsage get_usage() const;
 
 private:
+    void reset_history();
     Task<> schedule_merges();
     std::optional<CollectionPlan> plan_next_pass() const;
     size_t count_small_segments() const;
@@ -49,12 +50,14 @@ private:
     Sequence applied_sequence_ = 0;
     Instant last_activity_time_;
     Instant pass_start_time_ = last_activity_time_;
-    Instant cooldown_end_time_;  // Passes that are not urgent wait until then.
-    Instant retry_time_;         // All passes wait until then.
+    Instant cooldown_end_time_;   // Passes that are not urgent wait until then.
+    Instant retry_time_;          // All passes wait until then.
+    Instant reclaim_retry_time_;  // Until then, the garbage that the last pass left starts no pass.
+    bool is_idle_pass_ = true;    // Also true if an earlier owner started the pass.
     CollectionHistory history_;
     double jitter_ = random_.generate_fraction();
     std::set<SegmentId> unreadable_segments_;
-    Instant unreadable_expiry_time_;  // The first pass after it tries those segments again.
+    Instant unreadable_expiry_time_;  // Passes after it try those segments again.
     // Tier merges use only the runs that are newer than both of these.
     RunPointer newest_collected_run_;  // Null unless a pass is running.
     RunPointer newest_unmergeable_run_;

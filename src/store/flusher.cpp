@@ -41,6 +41,7 @@ void Flusher::request_flush(Sequence sequence) {
 }
 
 void Flusher::set_pool_space(const PoolSpace& pool) {
+    is_pool_full_ = is_pool_full(pool);
     const uint64_t credit = get_flush_credit(pool, buffer_.get_size(), segment_size_, log_.is_nearly_full());
     space_credit_ = std::min<int64_t>(space_credit_, 0) + credit;
     blocked_heartbeat_count_ = space_credit_ <= 0 && flushes_.empty() ? blocked_heartbeat_count_ + 1 : 0;
@@ -75,6 +76,7 @@ Task<> Flusher::start_flushes() {
 Instant Flusher::get_flush_deadline(const Memtable& memtable) const {
     if (memtable.get_first_sequence() <= requested_sequence_) return memtable.get_creation_time();
     const bool can_free_space =
+        (is_pool_full_ && memtable.get_discarded_block_count() > 0) ||
         is_discard_significant(memtable.get_discarded_block_count(), manifest_.get_usage().stored_bytes);
     return memtable.get_creation_time() + (can_free_space ? std::min(flush_age_, kDiscardFlushAge) : flush_age_);
 }

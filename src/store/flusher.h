@@ -47,6 +47,7 @@ private:
     // A flush starts only while this is positive, and subtracts its size.
     int64_t space_credit_ = std::numeric_limits<int64_t>::max();
     uint64_t blocked_heartbeat_count_ = 0;
+    bool is_pool_full_ = false;
     std::deque<Flush> flushes_;  // Element `index` is for memtable `index` of the write buffer.
     size_t running_count_ = 0;   // The elements of `flushes_` without output.
     Condition flush_finished_;

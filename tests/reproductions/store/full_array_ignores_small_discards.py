@@ -5,7 +5,6 @@ volume, leaves 84.4%. No collection pass counts the second series, and no write 
 Expected (docs/operations.md, "The array is full"): writes are accepted again.
 --control sends both series together.
 """
-# expected-failure: strict
 import json
 import os
 import sys

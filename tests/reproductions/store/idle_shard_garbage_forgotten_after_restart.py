@@ -6,7 +6,6 @@ Expected (docs/block-map.md): the idle shard's garbage exceeds its allowance and
 98% used and the writes proceed.
 --control leaves out the restarts.
 """
-# expected-failure: strict
 import json
 import os
 import sys

@@ -111,6 +111,39 @@ TEST_F(Collection, IsFullOnlyWhileLiveDataFillsTheGroup) {
     expect_blocks(0, kBlockCount + 100);
 }
 
+TEST_F(Collection, ReclaimsTheGarbageOfAnIdleShardAfterATakeover) {
+    for (uint64_t index = 0; index < kBlockCount; index += 7) discard_blocks(index, index + 1);
+    simulation.run_for(1min);
+    for (int count = 0; count < 3; ++count) {
+        harness->crash_owners();
+        simulation.run_for(1min);
+    }
+    harness->pool_capacity = storage.get_stored_bytes() / 0.99;
+    EXPECT_TRUE(wait_until_stored_at_most(0.98 * harness->pool_capacity, 1min));
+}
+
+TEST_F(Collection, SmallDiscardEndsAFullPool) {
+    harness->pool_capacity = get_usage().live_bytes / 0.851;
+    simulation.run_for(10s);
+    ASSERT_TRUE(get_store().is_full());
+    discard_blocks(0, kBlockCount / 200);
+    EXPECT_TRUE(simulation.run_until([this] { return !get_store().is_full(); }, 5s));
+}
+
+TEST_F(Collection, DiscardEndsAFullPoolAfterAPassThatAnOutageDelayed) {
+    discard_blocks(0, kBlockCount / 50);
+    harness->flush_records();
+    storage.is_object_store_paused = true;
+    simulation.run_for(5min);
+    storage.is_object_store_paused = false;
+    simulation.run_for(10s);
+    harness->pool_capacity = get_usage().live_bytes / 0.86;
+    simulation.run_for(1s);
+    ASSERT_TRUE(get_store().is_full());
+    discard_blocks(0, kBlockCount / 5);
+    EXPECT_TRUE(simulation.run_until([this] { return !get_store().is_full(); }, 5s));
+}
+
 TEST_F(Collection, DeletesNothingUntilTheCheckpointIsCopied) {
     harness->pool_capacity = kDataSize / 0.6;
     harness->get_durable_state().is_copy_paused = true;
