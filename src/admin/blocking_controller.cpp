@@ -53,6 +53,10 @@ Result<CatalogSnapshot> BlockingController::update_catalog(CatalogUpdate update)
     return run_and_wait([&] { return node_.update_catalog(std::move(update)); });
 }
 
+Status BlockingController::enforce_catalog(const std::set<ShardId>& shards) {
+    return run_and_wait([&] { return node_.enforce_catalog(shards); });
+}
+
 Result<size_t> BlockingController::expand_array(std::vector<DriveNodeConfig> drives) {
     return run_and_wait([this, drives = std::move(drives)] { return node_.expand_array(drives); });
 }

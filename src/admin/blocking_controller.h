@@ -19,6 +19,7 @@ public:
     View get_view();
     Result<CatalogSnapshot> read_catalog();
     Result<CatalogSnapshot> update_catalog(CatalogUpdate update);
+    Status enforce_catalog(const std::set<ShardId>& shards);
     Result<size_t> expand_array(std::vector<DriveNodeConfig> drives);
     Status set_draining(bool is_draining);
     void force_takeover();

@@ -1,6 +1,10 @@
 #include "controller/catalog.h"
 
+#include <isa-l/crc64.h>
+
 #include <algorithm>
+
+#include "common/bytes.h"
 
 namespace vdarray {
 namespace {
@@ -15,7 +19,26 @@ struct CatalogHeader {
     VDARRAY_FIELDS(zero, format_version)
 };
 
+// No two hosts share an NQN or an address.
+HostAccess find_host_access(const Catalog& catalog, const HostKey& key, const auto& is_matching_name) {
+    for (const auto& [name, host] : catalog.hosts) {
+        if (key.has_nqn ? is_matching_name(host.nqn) : std::ranges::any_of(host.addresses, is_matching_name))
+            return {host.granted_volumes, key.is_loopback && !key.has_nqn};
+    }
+    return {.is_unrestricted = key.is_loopback};
+}
+
 }  // namespace
+
+uint64_t hash_host_name(std::string_view name) {
+    return std::max<uint64_t>(crc64_ecma_refl(0, get_text_bytes(name).data(), name.size()), 1);
+}
+
+HostKey make_host_key(const HostIdentity& identity) {
+    return {.name_hash = hash_host_name(identity.nqn.empty() ? identity.address : identity.nqn),
+            .has_nqn = !identity.nqn.empty(),
+            .is_loopback = identity.address.starts_with("127.") || identity.address == "::1"};
+}
 
 std::string get_bucket_location(const Config& config) {
     return fmt::format("{}/{}", config.object_store.endpoint, config.object_store.bucket);
@@ -51,15 +74,14 @@ const Volume* Catalog::find_volume(std::string_view name) const {
     return nullptr;
 }
 
-// No two hosts share an NQN or an address.
 HostAccess Catalog::resolve_host_access(const HostIdentity& identity) const {
-    const bool is_loopback = identity.address.starts_with("127.") || identity.address == "::1";
-    for (const auto& [name, host] : hosts) {
-        const bool is_match =
-            identity.nqn.empty() ? std::ranges::count(host.addresses, identity.address) > 0 : host.nqn == identity.nqn;
-        if (is_match) return {host.granted_volumes, is_loopback && identity.nqn.empty()};
-    }
-    return {.is_unrestricted = is_loopback};
+    const std::string& expected_name = identity.nqn.empty() ? identity.address : identity.nqn;
+    return find_host_access(*this, make_host_key(identity),
+                            [&](const std::string& name) { return name == expected_name; });
+}
+
+HostAccess Catalog::resolve_host_key(const HostKey& key) const {
+    return find_host_access(*this, key, [&](const std::string& name) { return hash_host_name(name) == key.name_hash; });
 }
 
 bool Catalog::is_volume_visible(const Volume& volume, const HostIdentity& identity) const {

@@ -51,6 +51,20 @@ struct HostIdentity {
     std::string nqn;
 };
 
+// Returns a non-zero hash of a host NQN, an address or an NBD client id.
+uint64_t hash_host_name(std::string_view name);
+
+// The fixed-size form of a HostIdentity.
+struct HostKey {
+    uint64_t name_hash = 0;  // Of the NQN if `has_nqn`, and otherwise of the address. 0: the array itself.
+    bool has_nqn = false;
+    bool is_loopback = false;
+
+    VDARRAY_FIELDS(name_hash, has_nqn, is_loopback)
+};
+
+HostKey make_host_key(const HostIdentity& identity);
+
 // The volumes that one HostIdentity sees. Refers to the catalog that it came from.
 struct HostAccess {
     std::span<const VolumeId> granted_volumes;
@@ -108,6 +122,7 @@ struct Catalog {
     const Volume* find_volume(std::string_view name) const;
     // A host with a loopback address that is not registered under its NQN sees every volume.
     HostAccess resolve_host_access(const HostIdentity& identity) const;
+    HostAccess resolve_host_key(const HostKey& key) const;
     // Searches all hosts, so use resolve_host_access for several volumes.
     bool is_volume_visible(const Volume& volume, const HostIdentity& identity) const;
 

@@ -28,7 +28,8 @@ struct Piece {
 };
 
 constexpr bool is_mutation(IoOperation operation) {
-    return operation != IoOperation::kRead && operation != IoOperation::kGetAllocation;
+    return operation == IoOperation::kWrite || operation == IoOperation::kZeroRange ||
+           operation == IoOperation::kDropVolume;
 }
 
 }  // namespace vdarray

@@ -10,7 +10,9 @@
 
 namespace vdarray {
 
-enum class IoOperation : uint8_t { kRead, kWrite, kZeroRange, kGetAllocation, kDropVolume };
+// kEnforceCatalog completes once the shard's owner enforces the grants of IoRequest::catalog_version, and every write
+// that it admitted under an older catalog has committed.
+enum class IoOperation : uint8_t { kRead, kWrite, kZeroRange, kGetAllocation, kEnforceCatalog, kDropVolume };
 
 // Keeps a write that a host abandoned on one path from landing after its later writes on another.
 struct WriterIdentity {
@@ -35,8 +37,11 @@ struct IoRequest {
     WriterIdentity writer;
     Buffer data;  // For kWrite. The write buffer retains it, so a frontend must not pass a slice of a larger one.
     ConnectionId connection = 0;
+    // `volume` is visible to `host` in this version of the catalog. An owner with a later version checks again.
+    HostKey host;
+    uint64_t catalog_version = 0;
 
-    VDARRAY_FIELDS(operation, shard, volume, offset, length, writer)
+    VDARRAY_FIELDS(operation, shard, volume, offset, length, writer, host, catalog_version)
 };
 
 // Returns the number of bytes that the request or its result carries.
@@ -47,7 +52,7 @@ inline uint64_t get_data_size(const IoRequest& request) {
 enum class IoStatus : uint8_t {
     kOk,
     kNoSpace,
-    kNoVolume,
+    kNoVolume,  // It was deleted, or is no longer visible to the host.
     kDataLoss,
     // The write came from an association other than the one last recorded for its host and volume. The frontend must
     // obtain proof, begun after this result, that the host still uses the association, and then submit the request

@@ -1,6 +1,5 @@
 #include "frontend/client_connection.h"
 
-#include <isa-l/crc64.h>
 #include <spdlog/spdlog.h>
 
 #include "controller/piece.h"
@@ -18,10 +17,6 @@ constexpr BudgetAccount kOutputAccount{std::numeric_limits<VolumeId>::max(), fal
 
 Reservation make_reservation(const IoRequest& request) {
     return {{request.volume, is_mutation(request.operation)}, get_data_size(request)};
-}
-
-uint64_t hash_host_name(std::string_view name) {
-    return std::max<uint64_t>(crc64_ecma_refl(0, get_text_bytes(name).data(), name.size()), 1);
 }
 
 ClientConnection::ClientConnection(ConnectionContext context)

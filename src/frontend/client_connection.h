@@ -30,9 +30,6 @@ struct ClientRequest {
 
 Reservation make_reservation(const IoRequest& request);
 
-// Returns WriterIdentity::host for a host NQN or an NBD client id.
-uint64_t hash_host_name(std::string_view name);
-
 // One phase of a connection on one worker. Its pool destroys it in a deferred callback after close(), so any method may
 // call close() and continue: output and requests are then dropped.
 class ClientConnection : private ConnectionHandler {

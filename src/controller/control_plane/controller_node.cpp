@@ -1,5 +1,6 @@
 #include "controller/control_plane/controller_node.h"
 
+#include "controller/control_plane/catalog_enforcement.h"
 #include "controller/control_plane/coordinator.h"
 
 namespace vdarray {
@@ -45,6 +46,9 @@ public:
     Task<Result<CatalogSnapshot>> read_catalog() override { return coordinator_->read_catalog(); }
     Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override {
         return coordinator_->update_catalog(std::move(update));
+    }
+    Task<Status> enforce_catalog(std::set<ShardId> shards) override {
+        return wait_for_catalog_enforcement(context_, std::move(shards), get_cached_catalog()->version);
     }
     Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives) override {
         return coordinator_->expand_array(std::move(drives));

@@ -1,6 +1,8 @@
 // One controller process.
 #pragma once
 
+#include <set>
+
 #include "controller/array_status.h"
 #include "controller/volume_service.h"
 
@@ -29,6 +31,8 @@ public:
     // See VolumeService. An update that fails with kUnavailable may have been applied.
     virtual Task<Result<CatalogSnapshot>> read_catalog() = 0;
     virtual Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) = 0;
+    // Succeeds once no request that the cached catalog forbids can read or change a volume of `shards`.
+    virtual Task<Status> enforce_catalog(std::set<ShardId> shards) = 0;
     // `drives` lists the array's drives and then new ones, which must be running. Returns the number added.
     virtual Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives) = 0;
     // Starts moving this controller's shards to its peer, or cancels that. Its state becomes kDrained when it owns

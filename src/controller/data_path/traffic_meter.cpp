@@ -22,6 +22,7 @@ Duration get_bucket_limit(size_t index) { return Duration(((index % 4 + 5) << in
 }  // namespace
 
 void TrafficMeter::record_request(const IoRequest& request, Duration latency) {
+    if (request.operation == IoOperation::kEnforceCatalog) return;
     Direction& direction = is_mutation(request.operation) ? writes_ : reads_;
     ++direction.request_count;
     direction.byte_count += get_data_size(request);

@@ -141,7 +141,9 @@ private:
                        .offset = header_.offset,
                        .length = header_.length,
                        .writer = writer_,
-                       .data = std::move(payload_)},
+                       .data = std::move(payload_),
+                       .host = host_key_,
+                       .catalog_version = export_.catalog_version},
                 .tag = header_.cookie,
                 .detail = header_.flags});
     }
@@ -213,6 +215,7 @@ private:
 
     PooledFrontend& frontend_;
     Export export_;
+    const HostKey host_key_ = make_host_key(export_.host);
     const WriterIdentity writer_;
     Attachment attachment_;
     size_t request_count_ = 0;  // Started and not yet answered.

@@ -130,7 +130,9 @@ private:
                                   .offset = range.first_lba * kLbaSize,
                                   .length = uint64_t{range.lba_count} * kLbaSize,
                                   .writer = writer_,
-                                  .data = operation == IoOperation::kWrite ? data : Buffer()},
+                                  .data = operation == IoOperation::kWrite ? data : Buffer(),
+                                  .host = host_key_,
+                                  .catalog_version = catalog_->version},
                            .tag = index,
                            .detail = static_cast<uint16_t>(range_index)});
         }
@@ -163,6 +165,7 @@ private:
 
     Subsystem& subsystem_;
     const HostIdentity host_;
+    const HostKey host_key_ = make_host_key(host_);
     const AssociationKey key_;
     const WriterIdentity writer_;
     CatalogSnapshot catalog_;
