@@ -87,7 +87,9 @@ private:
     void execute_command(CommandIndex index) override {
         const Command& command = get_command(index);
         const CommandStatus status = validate_command(command);
-        if (status != CommandStatus::kSuccess || !has_effect(command)) return complete_command(index, status);
+        const bool is_global_flush =
+            static_cast<IoOpcode>(command.opcode) == IoOpcode::kFlush && command.namespace_id == kAllNamespaces;
+        if (status != CommandStatus::kSuccess || is_global_flush) return complete_command(index, status);
         if (check_ranges(index) == CommandStatus::kSuccess) return submit_range(index, 0);
         spawn(execute_with_confirmed_catalog(index));
     }
@@ -104,6 +106,7 @@ private:
         const Command& command = get_command(index);
         const Volume* volume = find_visible_volume(command.namespace_id);
         if (volume == nullptr) return CommandStatus::kInvalidNamespace;
+        if (!has_effect(command)) return CommandStatus::kSuccess;
         const uint64_t lba_count = volume->size_bytes / kLbaSize;
         for (size_t range_index = 0; range_index < get_range_count(command); ++range_index) {
             const DatasetRange range = get_range(command, get_command_data(index), range_index);
@@ -121,7 +124,7 @@ private:
         if (volume == nullptr) return complete_command(index, CommandStatus::kInvalidNamespace);
         const Buffer& data = get_command_data(index);
         const IoOperation operation = get_operation(command);
-        for (; range_index < get_range_count(command); ++range_index) {
+        for (; has_effect(command) && range_index < get_range_count(command); ++range_index) {
             const DatasetRange range = get_range(command, data, range_index);
             if (range.lba_count == 0) continue;
             return submit({.io = {.operation = operation,

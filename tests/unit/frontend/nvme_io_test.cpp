@@ -184,5 +184,15 @@ TEST_F(NvmeIoTest, OneChallengeServesSeveralQueuesAndVolumes) {
     EXPECT_EQ(second.receive_result().status, kSuccess);
 }
 
+TEST_F(NvmeIoTest, FlushNeedsAVisibleNamespace) {
+    TestQueue& queue = add_io_queue(association);
+    EXPECT_EQ(queue.execute_command({.namespace_id = 999}).status, kInvalidNamespace);
+    EXPECT_EQ(queue.execute_command({.namespace_id = array.add_volume("private", kVolumeSize)}).status,
+              kInvalidNamespace);
+    EXPECT_EQ(queue.execute_command({.namespace_id = volume}).status, kSuccess);
+    EXPECT_EQ(queue.execute_command({.namespace_id = kAllNamespaces}).status, kSuccess);
+    EXPECT_THAT(array.request_counts, testing::Each(0));
+}
+
 }  // namespace
 }  // namespace vdarray::nvme
