@@ -2,6 +2,7 @@
 
 #include "frontend/nvme/admin_queue.h"
 #include "frontend/nvme/io_queue.h"
+#include "io/async.h"
 
 namespace vdarray::nvme {
 namespace {
@@ -17,11 +18,13 @@ private:
     void on_start() override { set_timeout(kHandshakeTimeout, "no queue was connected within the handshake timeout"); }
 
     void execute_command(CommandIndex index) override {
-        const CommandStatus status = connect_queue(get_command(index), get_command_data(index));
+        const CommandStatus status = connect_queue(index);
         if (status != CommandStatus::kSuccess) complete_command(index, status);
     }
 
-    CommandStatus connect_queue(const Command& command, const Buffer& data_bytes) {
+    CommandStatus connect_queue(CommandIndex index) {
+        const Command& command = get_command(index);
+        const Buffer& data_bytes = get_command_data(index);
         if (command.opcode != kFabricsOpcode ||
             static_cast<FabricsType>(command.namespace_id) != FabricsType::kConnect) {
             return CommandStatus::kSequenceError;
@@ -43,13 +46,21 @@ private:
         if (settings.queue_id != 0) return connect_io_queue(settings, data.controller_id, host);
         if (data.controller_id != kDynamicControllerId) return CommandStatus::kConnectInvalidParameters;
         pause_input();
-        spawn(connect_admin_queue({settings, host, is_discovery, std::chrono::milliseconds(command.dword12)}));
+        spawn(connect_admin_queue(index, {settings, host, is_discovery, std::chrono::milliseconds(command.dword12)}));
         return CommandStatus::kSuccess;
     }
 
     // A host removes the namespaces that a stale catalog omits, so the association starts from a confirmed one.
-    Task<> connect_admin_queue(AdminQueueOptions options) {
-        options.catalog = co_await wait_for_catalog();
+    Task<> connect_admin_queue(CommandIndex index, AdminQueueOptions options) {
+        set_timeout(0s, {});
+        const std::optional<CatalogSnapshot> catalog =
+            co_await await_with_timeout(wait_for_catalog(), deadline_ - get_pool().get_executor().get_time());
+        if (!catalog) {
+            // Linux ignores a reset while it connects, and waits 60 s for the completion.
+            complete_command(index, CommandStatus::kConnectControllerBusy);
+            co_return close_after_send();
+        }
+        options.catalog = *catalog;
         move_to(get_pool(), [&subsystem = subsystem_, options](ConnectionContext context) {
             return std::make_unique<AdminQueue>(std::move(context), subsystem, options);
         });
@@ -70,6 +81,7 @@ private:
     }
 
     Subsystem& subsystem_;
+    const Instant deadline_ = get_pool().get_executor().get_time() + kHandshakeTimeout;
 };
 
 }  // namespace

@@ -7,7 +7,6 @@ reset its connection after 15 s. Linux waits for the completion of that command 
 Expected: the host's writes resume within 10 s after the drives do. With --control the pause lasts 40 s, so that the
 host also reconnects, but no handshake times out. Needs root.
 """
-# expected-failure: strict
 import time
 
 from clients_support import IS_CONTROL, harness, run_guest_and_cluster, run_main

@@ -194,5 +194,12 @@ TEST_F(NvmeIoTest, FlushNeedsAVisibleNamespace) {
     EXPECT_THAT(array.request_counts, testing::Each(0));
 }
 
+TEST_F(NvmeIoTest, ConnectWithoutACatalogGetsARetryableCompletion) {
+    array.is_catalog_available = false;
+    TestQueue& admin = add_queue();
+    EXPECT_EQ(admin.connect_queue(nqn, kHostNqn, 0, kDynamicControllerId).status, kConnectControllerBusy);
+    EXPECT_TRUE(admin.stream.wait_for_close());
+}
+
 }  // namespace
 }  // namespace vdarray::nvme
