@@ -45,6 +45,19 @@ void ShardRouter::cancel_requests(ConnectionId connection) {
     }
 }
 
+void ShardRouter::fail_waiting_pieces(const IoResult& result,
+                                      absl::FunctionRef<bool(const RoutedRequest&)> is_selected) {
+    for (const auto& request : scheduler_->remove_requests(*this, is_selected)) {
+        request->result = result;
+        while (request->has_waiting_pieces()) {
+            ++request->next_piece_index;
+            ++request->completed_count;
+            request->skip_applied_pieces();
+        }
+        if (request->completed_count == request->piece_count) complete_request(*request);
+    }
+}
+
 std::vector<RoutedRequest*> ShardRouter::leave_worker() {
     unscheduled_requests_ = scheduler_->remove_requests(*this, [](const RoutedRequest&) { return true; });
     std::vector<RoutedRequest*> requests;
@@ -135,9 +148,20 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     OpenPiece piece = std::exchange(lane.pieces[position], {});
     if (!piece.parent) return;
     if (id.is_mutation) backpressure_ = result.backpressure;
+    const bool is_limited = piece.charge.flow != nullptr && scheduler_->is_flow_limited(*piece.charge.flow);
     release_charge(lane, piece, result.status == IoStatus::kOk);
     for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
 
+    // The owner would refuse the association's whole backlog at the limited rate, and the proven writes queue behind
+    // it.
+    if (result.status == IoStatus::kNeedsProof && is_limited) {
+        const IoRequest& refused = piece.parent->io;
+        fail_waiting_pieces(result, [&refused](const RoutedRequest& request) {
+            return is_mutation(request.io.operation) && request.io.volume == refused.volume &&
+                   request.io.writer.host == refused.writer.host &&
+                   request.io.writer.association == refused.writer.association;
+        });
+    }
     merge_result(*piece.parent, piece.index, std::move(result));
     const bool is_complete =
         ++piece.parent->completed_count == piece.parent->piece_count && !try_queue_next_read_round(piece.parent);

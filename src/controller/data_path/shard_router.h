@@ -66,6 +66,8 @@ private:
         std::vector<bool> applied_pieces;
     };
 
+    // Completes the pieces of the selected requests that have not started.
+    void fail_waiting_pieces(const IoResult& result, absl::FunctionRef<bool(const RoutedRequest&)> is_selected);
     void release_charge(Lane& lane, OpenPiece& piece, bool should_record_latency);
     void send_piece(Lane& lane, size_t position);
     static void merge_result(RoutedRequest& parent, uint32_t index, IoResult result);

@@ -5,7 +5,6 @@ queues, and one is acknowledged every 0.13 s. The other controller, which owns t
 
 Expected: writes are acknowledged again within 10 s. With --control no controller is killed.
 """
-# expected-failure: strict
 import random
 import select
 import struct

@@ -161,5 +161,20 @@ TEST_F(ShardRouterTest, DoesNotRepeatAppliedPiecesAfterAProof) {
     EXPECT_EQ(results.at(1).status, IoStatus::kOk);
 }
 
+TEST_F(ShardRouterTest, OneRefusalReturnsTheBacklogOfALimitedAssociation) {
+    scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .bandwidth_limit = kMiB}}}});
+    router.set_owner(Epoch{1});
+    uint64_t offset = 0;
+    for (const uint64_t association : {10, 10, 11}) {
+        IoRequest write = make_write(1, offset += 2 * kMiB, kMiB);
+        write.writer = {.host = 1, .association = association};
+        submit(write);
+    }
+    ASSERT_EQ(pieces.size(), 1);
+    router.complete_piece(PieceId(pieces[0].id), {.status = IoStatus::kNeedsProof, .proof_token = 7});
+    ASSERT_EQ(results.size(), 2);
+    for (const IoResult& result : results) EXPECT_EQ(result.proof_token, 7);
+}
+
 }  // namespace
 }  // namespace vdarray
