@@ -163,6 +163,10 @@ void ClientConnection::close_if_stalled() {
 }
 
 void ClientConnection::submit(ClientRequest request) {
+    if (write_sequencer_.try_start_request(request)) submit_to_pool(std::move(request));
+}
+
+void ClientConnection::submit_to_pool(ClientRequest request) {
     if (!is_open_) return;
     ++submitted_count_;
     request.io.connection = id_;
@@ -172,7 +176,10 @@ void ClientConnection::submit(ClientRequest request) {
 void ClientConnection::handle_result(ClientRequest request, IoResult result) {
     --submitted_count_;
     has_progressed_ = true;
-    if (result.status != IoStatus::kNeedsProof) return on_result(request, std::move(result));
+    if (result.status != IoStatus::kNeedsProof) {
+        for (ClientRequest& write : write_sequencer_.finish_request(request.io)) submit_to_pool(std::move(write));
+        return on_result(request, std::move(result));
+    }
     request.io.writer.proof_token = result.proof_token;
     writes_awaiting_proof_.push_back(std::move(request));
     start_next_proof();
@@ -185,7 +192,7 @@ void ClientConnection::start_next_proof() {
 }
 
 void ClientConnection::complete_proof() {
-    for (ClientRequest& request : std::exchange(writes_in_proof_, {})) submit(std::move(request));
+    for (ClientRequest& request : std::exchange(writes_in_proof_, {})) submit_to_pool(std::move(request));
     start_next_proof();
 }
 

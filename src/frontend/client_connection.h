@@ -4,6 +4,7 @@
 #include "controller/volume_service.h"
 #include "frontend/memory_budget.h"
 #include "frontend/wire.h"
+#include "frontend/write_sequencer.h"
 
 namespace vdarray {
 
@@ -20,13 +21,6 @@ struct ConnectionContext {
 };
 
 using ConnectionFactory = absl::AnyInvocable<std::unique_ptr<ClientConnection>(ConnectionContext)>;
-
-// `tag` and `detail` belong to the protocol.
-struct ClientRequest {
-    IoRequest io;
-    uint64_t tag = 0;
-    uint16_t detail = 0;
-};
 
 Reservation make_reservation(const IoRequest& request);
 
@@ -106,6 +100,7 @@ private:
     bool fill_target(ByteSpan& bytes);
     void update_stream_pause();
     void update_output_charge();
+    void submit_to_pool(ClientRequest request);
     void handle_result(ClientRequest request, IoResult result);
     void start_next_proof();
     void close_if_stalled();
@@ -132,6 +127,7 @@ private:
     bool is_waiting_for_budget_ = false;
     bool has_progressed_ = true;  // Since the last close_if_stalled().
 
+    WriteSequencer write_sequencer_;
     std::vector<ClientRequest> writes_in_proof_;
     std::vector<ClientRequest> writes_awaiting_proof_;
 

@@ -6,7 +6,6 @@ The same proof follows each takeover and each NVMe path change.
 Expected: "overlapping writes start in arrival order", so the block holds the last version once all are acknowledged.
 The NBD protocol itself promises no order. With --control the client first waits for one write to another block.
 """
-# expected-failure: strict
 import random
 import time
 

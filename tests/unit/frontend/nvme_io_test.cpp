@@ -110,7 +110,8 @@ TEST_F(NvmeIoTest, MalformedPduClosesOnlyItsConnection) {
 TEST_F(NvmeIoTest, ExceedingTheQueueSizeIsFatal) {
     TestQueue& queue = add_io_queue(association);
     array.is_pausing_requests = true;
-    for (size_t index = 0; index <= kMaxQueueSize; ++index) queue.send_command(make_write_command(), block);
+    for (size_t index = 0; index <= kMaxQueueSize; ++index)
+        queue.send_command(make_write_command(index * kBlockSize), block);
     EXPECT_EQ(queue.receive_termination(), FatalError::kSequenceError);
     EXPECT_EQ(array.paused_submissions.size(), kMaxQueueSize);
 }
@@ -199,6 +200,24 @@ TEST_F(NvmeIoTest, ConnectWithoutACatalogGetsARetryableCompletion) {
     TestQueue& admin = add_queue();
     EXPECT_EQ(admin.connect_queue(nqn, kHostNqn, 0, kDynamicControllerId).status, kConnectControllerBusy);
     EXPECT_TRUE(admin.stream.wait_for_close());
+}
+
+TEST_F(NvmeIoTest, WriteDoesNotPassAnOverlappingOneThatAwaitsItsProof) {
+    array.is_requiring_proofs = true;
+    TestQueue& queue = add_io_queue(association);
+    association.admin.send_event_request();
+    queue.send_command(make_write_command(), block);
+    association.admin.receive_result();
+    array.is_requiring_proofs = false;
+    queue.send_command(make_write_command(0, 2 * kBlockSize), Bytes(2 * kBlockSize, 2));
+    queue.send_command(make_write_command(kBlockSize), Bytes(kBlockSize, 3));
+    queue.send_command(make_write_command(2 * kBlockSize), block);
+    simulation.run_for(10ms);
+    EXPECT_EQ(read_volume(2 * kBlockSize, kBlockSize), block);
+    association.admin.send_event_request();
+    for (int index = 0; index < 4; ++index) EXPECT_EQ(queue.receive_result().status, kSuccess);
+    EXPECT_EQ(read_volume(0, kBlockSize), Bytes(kBlockSize, 2));
+    EXPECT_EQ(read_volume(kBlockSize, kBlockSize), Bytes(kBlockSize, 3));
 }
 
 }  // namespace
