@@ -54,6 +54,7 @@ void ClientConnection::close_with_reason(std::string_view reason) {
 }
 
 void ClientConnection::close_after_send() {
+    if (has_stream_ended_) return close();
     if (!std::exchange(is_open_, false)) return;
     stream_->close_after_send();
     set_timeout(kCloseTimeout, "the client did not read the last reply");
@@ -64,7 +65,15 @@ void ClientConnection::set_timeout(Duration timeout, std::string_view reason) {
     if (timeout > 0s) timeout_timer_.start(timeout, [this, reason] { close_with_reason(reason); });
 }
 
-void ClientConnection::on_close(const Status& /*reason*/) { close(); }
+void ClientConnection::keep_requests_after_close() {
+    keeps_requests_after_close_ = true;
+    stream_->allow_half_close();
+}
+
+void ClientConnection::on_close(const Status& /*reason*/) {
+    has_stream_ended_ = true;
+    if (!is_open_ || !keeps_requests_after_close_) close();
+}
 
 void ClientConnection::expect_input(MutableByteSpan target) {
     input_target_ = target;

@@ -72,8 +72,9 @@ protected:
     void release_reservation(const Reservation& reservation);
 
     void submit(ClientRequest request);
-    // Otherwise close() cancels the submitted requests, as a client that reconnects sends them again.
-    void keep_requests_after_close() { keeps_requests_after_close_ = true; }
+    // The connection outlasts its stream, until the protocol closes it. Otherwise the end of the stream cancels the
+    // submitted requests, as a client that reconnects sends them again.
+    void keep_requests_after_close();
 
     // Continues the stream in the object that `factory` makes on the worker of `target`, and closes this object.
     void move_to(ConnectionPool& target, ConnectionFactory factory);
@@ -124,6 +125,7 @@ private:
     size_t output_charge_ = 0;
     size_t submitted_count_ = 0;
     bool keeps_requests_after_close_ = false;
+    bool has_stream_ended_ = false;
     bool is_waiting_for_budget_ = false;
     bool has_progressed_ = true;  // Since the last close_if_stalled().
 

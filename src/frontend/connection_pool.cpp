@@ -53,7 +53,7 @@ void ConnectionPool::remove_connection(ClientConnection& connection) {
         const Reservation reservation = make_reservation(requests_[index].request.io);
         charges_.add_charge(reservation.account, reservation.get_charge());
         --connection.submitted_count_;
-        if (!connection.keeps_requests_after_close_) shards.insert(requests_[index].request.io.shard);
+        shards.insert(requests_[index].request.io.shard);
     }
     for (const ShardId shard : shards) get_service().cancel_requests(shard, connection.id_);
     connection_gauge_.Decrement();

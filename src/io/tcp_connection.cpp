@@ -93,6 +93,11 @@ void TcpConnection::set_receive_paused(bool is_paused) {
     if (std::exchange(is_paused_, is_paused) && !is_paused) defer_state_change();
 }
 
+void TcpConnection::allow_half_close() {
+    is_half_close_allowed_ = true;
+    if (!is_closed_ && close_reason_ == make_stream_error(0)) close_reason_ = {};
+}
+
 void TcpConnection::close_after_send() {
     is_closing_ = true;
     defer_state_change();
@@ -121,7 +126,7 @@ void TcpConnection::start_operations(std::optional<Instant> gate_deadline) {
     if (!close_reason_.ok() && stream_.undelivered_input.empty()) return;
     if (is_ready_to_send())
         is_gated_ && !gate_deadline ? schedule() : start_send(is_gated_ ? gate_deadline : std::nullopt);
-    if (is_delivering() && !receive_id_ && stream_.undelivered_input.empty()) start_receive();
+    if (is_delivering() && !receive_id_ && !has_input_ended_ && stream_.undelivered_input.empty()) start_receive();
 }
 
 void TcpConnection::start_send(std::optional<Instant> deadline) {
@@ -199,7 +204,8 @@ void TcpConnection::complete_receive(const Ring::Completion& completion) {
         receive_id_.reset();
         schedule();
     }
-    if (completion.result <= 0 && !is_retryable(completion.result)) {
+    has_input_ended_ |= completion.result == 0;
+    if (completion.result == 0 ? !is_half_close_allowed_ : completion.result < 0 && !is_retryable(completion.result)) {
         close_reason_.Update(make_stream_error(completion.result));
     }
     if (!close_reason_.ok() || detachment_) defer_state_change();

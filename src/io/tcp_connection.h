@@ -38,6 +38,7 @@ public:
     uint64_t count_transferred_bytes() const override;
     void set_receive_paused(bool is_paused) override;
     void enable_output_gate() override { is_gated_ = true; }
+    void allow_half_close() override;
     void close_after_send() override;
     Future<std::unique_ptr<DetachedConnection>> detach() override;
     Address get_local_address() const override { return stream_.local_address; }
@@ -87,6 +88,8 @@ private:
     bool is_scheduled_ = false;
     bool is_paused_ = false;
     bool is_gated_ = false;
+    bool is_half_close_allowed_ = false;
+    bool has_input_ended_ = false;
     bool is_drain_awaited_ = false;
     bool is_receive_cancelled_ = false;
     bool is_closing_ = false;  // close_after_send was called.

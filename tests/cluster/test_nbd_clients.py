@@ -127,3 +127,14 @@ def test_uri_carries_a_client_generation(shared_cluster):
     run_qemu_io(shared_cluster.get_nbd_uri("fenced%3Fclient=vm&generation=2"), "write -P 7 0 4k", "read -P 7 0 4k")
     with pytest.raises(nbd.Error, match="policy"):
         shared_cluster.read_volume("fenced%3Fclient=vm&generation=1", 512, controller=1)
+
+
+@pytest.mark.parametrize("export", ["half-closed", "half-closed-generation%3Fclient=db&generation=1"])
+def test_a_client_that_half_closes_after_its_disconnect_gets_every_reply(shared_cluster, export):
+    shared_cluster.create_volumes(export.partition("%")[0])
+    handle = nbd.NBD()
+    handle.connect_uri(shared_cluster.get_nbd_uri(export))
+    handle.pread(4096, 0)
+    cookies = [handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(4096)), index * 4096) for index in range(8)]
+    handle.shutdown()
+    assert all(handle.aio_command_completed(cookie) for cookie in cookies)

@@ -7,7 +7,6 @@ Expected: "a request that precedes a received NBD_CMD_DISC is executed", on a pl
 Missing replies are printed, and do not change the exit status. With --control the client waits for the replies before
 it calls nbd_shutdown.
 """
-# expected-failure: strict
 import contextlib
 import os
 import time

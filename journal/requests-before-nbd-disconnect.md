@@ -1,0 +1,15 @@
+# Writes before an NBD disconnect were dropped
+
+**Found by** an independent model tester of the client protocols. libnbd sent 8 writes, `NBD_CMD_DISC` and a half-close. With
+a generation none was executed, and without one none was answered.
+
+**Cause.** The half-close destroyed the connection, so nothing was left to obtain the proof that the first writes of a
+generation need, or to send replies.
+
+**Fix.** After `NBD_CMD_DISC` the connection outlasts its stream until its requests have ended, and a half-closed socket
+still gets the replies.
+
+**Cost.** The volume counts as attached until those requests end.
+
+**Tests.** The half-close test of `test_nbd_clients.py`, and
+`tests/reproductions/clients/requests_before_disconnect_are_dropped.py`. Simulated sockets have no half-close.
