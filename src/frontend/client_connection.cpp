@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kCatalogRetryInterval = 100ms;
-constexpr BudgetAccount kOutputAccount{std::numeric_limits<VolumeId>::max(), false};
 
 }  // namespace
 
@@ -139,34 +138,63 @@ bool ClientConnection::try_reserve(const Reservation& reservation) {
     return is_open_ && pool_.try_charge(*this, reservation);
 }
 
+// Output below the threshold is not charged, because no on_drain would release it.
 void ClientConnection::release_reservation(const Reservation& reservation) {
     if (!stream_) return;
     pool_.remove_charge(*this, reservation.account, reservation.get_charge());
-    update_output_charge();
+    const size_t queued_size = stream_->get_queued_bytes();
+    if (queued_size > kDrainThreshold) {
+        const size_t reply_size = reservation.account.second ? 0 : reservation.data_size;
+        const size_t charge = std::max(reply_size, queued_size - std::min(queued_size, output_charge_));
+        const BudgetAccount account{reservation.account.first, false};
+        // A reply without data joins the last entry, which bounds the number of entries.
+        if (output_charges_.empty() || (reply_size > 0 && output_charges_.back().first != account))
+            output_charges_.emplace_back(account, 0);
+        output_charges_.back().second += charge;
+        output_charge_ += charge;
+        pool_.charges_.add_charge(output_charges_.back().first, charge);
+    }
+    release_sent_output();
 }
 
 void ClientConnection::on_drain() {
     has_progressed_ = true;
-    update_output_charge();
+    release_sent_output();
 }
 
-// Output below the threshold is not charged, because no on_drain would release it.
-void ClientConnection::update_output_charge() {
+void ClientConnection::release_sent_output() {
     const size_t queued_size = stream_->get_queued_bytes();
     const size_t charge = queued_size > kDrainThreshold ? queued_size : 0;
-    if (charge > output_charge_) pool_.add_charge(*this, kOutputAccount, charge - output_charge_);
-    if (charge < output_charge_) pool_.remove_charge(*this, kOutputAccount, output_charge_ - charge);
-    output_charge_ = charge;
+    if (charge < output_charge_) release_output_charge(output_charge_ - charge);
+}
+
+void ClientConnection::release_output_charge(size_t size) {
+    output_charge_ -= size;
+    while (size > 0) {
+        auto& [account, charge] = output_charges_.front();
+        const size_t released_size = std::min(size, charge);
+        pool_.charges_.remove_charge(account, released_size);
+        size -= released_size;
+        charge -= released_size;
+        if (charge == 0) output_charges_.pop_front();
+    }
+    pool_.schedule_wake_up();
 }
 
 // A connection is stalled if it holds memory that only its client can release.
 void ClientConnection::close_if_stalled() {
+    release_sent_output();
+    const uint64_t transferred_size = stream_->count_transferred_bytes();
+    has_progressed_ |= std::exchange(transferred_size_, transferred_size) != transferred_size;
     if (std::exchange(has_progressed_, false) || submitted_count_ > 0) return;
-    const auto is_needed_by_others = [this](const auto& entry) {
-        const auto& [account, charge] = entry;
-        return charge > kGuaranteedCharge && is_budget_exhausted(pool_.charges_, account, kMaxTransferSize);
+    const auto is_exhausted = [this](const auto& entry) {
+        return is_budget_exhausted(pool_.charges_, entry.first, kMaxTransferSize);
     };
-    if (std::ranges::any_of(charges_.get_charges(), is_needed_by_others)) {
+    const auto is_needed_by_others = [&](const auto& entry) {
+        return entry.second > kGuaranteedCharge && is_exhausted(entry);
+    };
+    if (std::ranges::any_of(charges_.get_charges(), is_needed_by_others) ||
+        std::ranges::any_of(output_charges_, is_exhausted)) {
         close_with_reason("it holds buffers that other clients need, and its client neither sends nor reads");
     }
 }

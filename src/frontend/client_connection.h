@@ -100,7 +100,8 @@ private:
     ByteSpan consume_input(ByteSpan bytes);
     bool fill_target(ByteSpan& bytes);
     void update_stream_pause();
-    void update_output_charge();
+    void release_sent_output();
+    void release_output_charge(size_t size);
     void submit_to_pool(ClientRequest request);
     void handle_result(ClientRequest request, IoResult result);
     void start_next_proof();
@@ -121,8 +122,10 @@ private:
     bool is_stream_paused_ = false;
     bool is_consuming_input_ = false;
 
-    ChargeTable charges_;  // Reservations and output_charge_.
-    size_t output_charge_ = 0;
+    ChargeTable charges_;                                         // Of reservations.
+    std::list<std::pair<BudgetAccount, size_t>> output_charges_;  // Of the queued output, oldest first.
+    size_t output_charge_ = 0;                                    // Their sum.
+    uint64_t transferred_size_ = 0;                               // At the last close_if_stalled().
     size_t submitted_count_ = 0;
     bool keeps_requests_after_close_ = false;
     bool has_stream_ended_ = false;

@@ -45,7 +45,7 @@ void ConnectionPool::close_connection(ConnectionId id) {
 
 void ConnectionPool::remove_connection(ClientConnection& connection) {
     for (const auto& [account, charge] : connection.charges_.get_charges()) charges_.remove_charge(account, charge);
-    schedule_wake_up();
+    connection.release_output_charge(connection.output_charge_);
     std::set<ShardId> shards;
     for (size_t index = 0; connection.submitted_count_ > 0 && index < requests_.size(); ++index) {
         if (requests_[index].connection != &connection) continue;
@@ -78,7 +78,17 @@ void ConnectionPool::reset() {
     charges_ = {};
 }
 
-void ConnectionPool::notify_topology_change() { for_each_connection(&ClientConnection::on_topology_change); }
+void ConnectionPool::notify_topology_change() {
+    if (const CatalogSnapshot& catalog = get_service().get_cached_catalog()) {
+        absl::flat_hash_set<VolumeId> limited_volumes;
+        for (const auto& [id, volume] : catalog->volumes) {
+            if (volume.iops_limit != 0 || volume.bandwidth_limit != 0) limited_volumes.insert(id);
+        }
+        charges_.set_limited_volumes(std::move(limited_volumes));
+        schedule_wake_up();
+    }
+    for_each_connection(&ClientConnection::on_topology_change);
+}
 
 bool ConnectionPool::try_charge(ClientConnection& connection, const Reservation& reservation) {
     const BudgetAccount account = reservation.account;

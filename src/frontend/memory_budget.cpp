@@ -6,21 +6,33 @@ namespace {
 // A few volumes can fill a budget with one large request each. Volumes with a low charge may then exceed it.
 constexpr size_t kMaxLowCharge = 2 * kMiB;
 constexpr size_t kLowChargeReserve = 64 * kMiB;
+// Limited volumes can hold a whole budget for minutes. The other volumes do not count this much of their charge.
+constexpr size_t kMaxIgnoredLimitedCharge = 128 * kMiB;
 
 }  // namespace
 
 void ChargeTable::add_charge(BudgetAccount account, size_t charge) {
     if (charge == 0) return;
     direction_charges_[account.second] += charge;
+    if (is_volume_limited(account.first)) limited_charges_[account.second] += charge;
     charges_[account] += charge;
 }
 
 void ChargeTable::remove_charge(BudgetAccount account, size_t charge) {
     if (charge == 0) return;
     direction_charges_[account.second] -= charge;
+    if (is_volume_limited(account.first)) limited_charges_[account.second] -= charge;
     const auto entry = charges_.find(account);
     entry->second -= charge;
     if (entry->second == 0) charges_.erase(entry);
+}
+
+void ChargeTable::set_limited_volumes(absl::flat_hash_set<VolumeId> volumes) {
+    limited_volumes_ = std::move(volumes);
+    limited_charges_ = {};
+    for (const auto& [account, charge] : charges_) {
+        if (is_volume_limited(account.first)) limited_charges_[account.second] += charge;
+    }
 }
 
 size_t ChargeTable::get_charge(BudgetAccount account) const {
@@ -31,7 +43,10 @@ size_t ChargeTable::get_charge(BudgetAccount account) const {
 bool is_budget_exhausted(const ChargeTable& worker_charges, BudgetAccount account, size_t requested_charge) {
     const size_t charge = worker_charges.get_charge(account);
     const size_t limit = kMaxWorkerCharge + (charge + requested_charge <= kMaxLowCharge ? kLowChargeReserve : 0);
-    return worker_charges.get_direction_charge(account) + charge >= limit;
+    const size_t ignored_charge = worker_charges.is_volume_limited(account.first)
+                                      ? 0
+                                      : std::min(worker_charges.get_limited_charge(account), kMaxIgnoredLimitedCharge);
+    return worker_charges.get_direction_charge(account) - ignored_charge + charge >= limit;
 }
 
 }  // namespace vdarray

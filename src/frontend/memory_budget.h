@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <array>
 
@@ -31,8 +32,15 @@ public:
     // Returns the sum of all accounts with the direction of `account`.
     size_t get_direction_charge(BudgetAccount account) const { return direction_charges_[account.second]; }
     const absl::flat_hash_map<BudgetAccount, size_t>& get_charges() const { return charges_; }
+    // Sets the volumes that have an IOPS or bandwidth limit.
+    void set_limited_volumes(absl::flat_hash_set<VolumeId> volumes);
+    bool is_volume_limited(VolumeId volume) const { return limited_volumes_.contains(volume); }
+    // Returns their part of get_direction_charge.
+    size_t get_limited_charge(BudgetAccount account) const { return limited_charges_[account.second]; }
 
 private:
+    absl::flat_hash_set<VolumeId> limited_volumes_;
+    std::array<size_t, 2> limited_charges_{};
     absl::flat_hash_map<BudgetAccount, size_t> charges_;
     std::array<size_t, 2> direction_charges_{};
 };

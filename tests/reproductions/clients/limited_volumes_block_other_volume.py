@@ -5,7 +5,6 @@ A client writes 2 MiB, the request size of `qemu-img convert`, to a ninth volume
 
 Expected: that write takes under 2 s. With --control only 7 limited volumes are written.
 """
-# expected-failure: strict
 import threading
 import time
 

@@ -5,7 +5,6 @@ link of 80 Mbit/s (2.5 MB/s per connection). Nothing fails.
 
 Expected: nbdcopy is still copying after 25 s. With --control the link has 400 Mbit/s.
 """
-# expected-failure: strict
 import subprocess
 
 from clients_support import IS_CONTROL, SlowLink, harness, run_cluster, run_main

@@ -6,7 +6,6 @@ with a fast link, reads 128 KiB at a time from the volume `database` on the same
 Expected: one volume holds "less than what is free", so no read of `database` takes over 1 s. With --control the link is
 not limited.
 """
-# expected-failure: strict
 import subprocess
 import time
 

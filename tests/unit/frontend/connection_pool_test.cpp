@@ -132,5 +132,32 @@ TEST_F(ConnectionPoolTest, ResetClosesAConnectionThatIsMovingBetweenWorkers) {
     EXPECT_THAT(array.request_counts, testing::Each(0));
 }
 
+TEST_F(ConnectionPoolTest, UnsentRepliesCountAgainstTheirOwnVolume) {
+    add_granted_volume("backup", 1);
+    for (int index = 0; index < 11; ++index) {
+        TestClient& client = open_client("backup");
+        client.stream.set_receive_paused(true);
+        for (int read = 0; read < 40; ++read) client.send_request(Command::kRead, 0, kMiB);
+    }
+    simulation.run_for(100ms);
+    TestClient& client = open_client();
+    client.send_request(Command::kRead, 0, 4 * kMiB);
+    EXPECT_TRUE(client.stream.wait_for_input());
+}
+
+TEST_F(ConnectionPoolTest, BacklogOfLimitedVolumesBlocksNoRequestOfAnUnlimitedOne) {
+    array.is_pausing_requests = true;
+    for (int index = 0; index < 12; ++index) {
+        const std::string name = fmt::format("limited-{}", index);
+        const VolumeId id = add_granted_volume(name, 1);
+        publish_catalog_edit([id](Catalog& catalog) { catalog.volumes[id].iops_limit = 1; });
+        open_client(name).send_request(Command::kRead, 0, kMaxTransferSize);
+    }
+    open_client().send_request(Command::kRead, 0, kMaxTransferSize);
+    simulation.run_for(10ms);
+    ASSERT_EQ(array.paused_submissions.size(), kMaxWorkerCharge / kMaxTransferSize + 1);
+    EXPECT_EQ(array.paused_submissions.back().request.volume, volume);
+}
+
 }  // namespace
 }  // namespace vdarray::nbd
