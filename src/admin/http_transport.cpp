@@ -3,6 +3,7 @@
 #include <httplib.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <poll.h>
 
 #include "io/socket.h"
 
@@ -27,6 +28,11 @@ public:
     }
 
     void set_read_limit(size_t size) { remaining_size_ = size; }
+    void require_connected_client() { is_client_required_ = true; }
+    bool is_abandoned() const {
+        pollfd descriptor{.fd = socket_, .events = POLLRDHUP};
+        return is_client_required_ && poll(&descriptor, 1, 0) > 0;
+    }
 
     bool is_readable() const override { return true; }
     bool is_writable() const override { return true; }
@@ -35,7 +41,7 @@ public:
         if (remaining_size_ == 0 || BIO_read_ex(chain_, data, std::min(size, remaining_size_), &read_size) != 1)
             return -1;
         remaining_size_ -= read_size;
-        return static_cast<ssize_t>(read_size);
+        return is_abandoned() ? -1 : static_cast<ssize_t>(read_size);
     }
     ssize_t write(const char* data, size_t size) override {
         size_t written_size = 0;
@@ -58,6 +64,7 @@ private:
     const int socket_;
     BIO* chain_;
     size_t remaining_size_ = kMaxAdminHeadSize;
+    bool is_client_required_ = false;
 };
 
 class LimitedServer final : public httplib::Server {
@@ -78,6 +85,9 @@ private:
             // The library discards a body whose Content-Length is too large, so that the client receives the error.
             const bool has_length = request.has_header("Content-Length") && !request.has_header("Transfer-Encoding");
             stream.set_read_limit(has_length ? SIZE_MAX : kMaxAdminBodySize);
+            // A client that has closed its connection has reported the change as failed, and may have reversed it.
+            if (request.method != "GET") stream.require_connected_client();
+            if (stream.is_abandoned()) request.path.clear();  // Matches no route.
         });
     }
 

@@ -64,25 +64,28 @@ struct ReadCatalog {
     static constexpr MessageType kType = MessageType::kReadCatalog;
     struct Reply {
         std::optional<Catalog> catalog;  // Absent if it still has `known_version`.
+        uint64_t lock_id = 0;            // For `should_lock`.
 
-        VDARRAY_FIELDS(catalog)
+        VDARRAY_FIELDS(catalog, lock_id)
     };
 
     Epoch view;
     uint64_t known_version = 0;
+    bool should_lock = false;  // Acquires the update lock. See CatalogService.
 
-    VDARRAY_FIELDS(view, known_version)
+    VDARRAY_FIELDS(view, known_version, should_lock)
 };
 
-// To the leader. Fails with kAborted unless `catalog.version` is the successor of the current version.
+// To the leader. Releases the update lock. Fails if `lock_id` has expired.
 struct ReplaceCatalog {
     static constexpr MessageType kType = MessageType::kReplaceCatalog;
     using Reply = EmptyReply;
 
     Epoch view;
-    Catalog catalog;
+    uint64_t lock_id = 0;
+    std::optional<Catalog> catalog;  // Absent if the update changes nothing.
 
-    VDARRAY_FIELDS(view, catalog)
+    VDARRAY_FIELDS(view, lock_id, catalog)
 };
 
 // To the follower. Answered once it has that catalog.

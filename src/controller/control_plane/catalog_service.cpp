@@ -6,11 +6,14 @@ namespace vdarray {
 namespace {
 
 constexpr size_t kMaxCatalogSize = kMaxCatalogRootSize - 4 * kKiB;
-constexpr int kMaxConflictCount = 64;
 constexpr size_t kMaxBatchSize = 4096;  // Heartbeats share this thread.
 constexpr Duration kVersionAdvanceInterval = 30s;
 
 Status make_role_error() { return make_error(StatusCode::kUnavailable, "the catalog is changing owner; try again"); }
+
+Status make_timeout_error() {
+    return make_error(StatusCode::kUnavailable, "the catalog is unavailable; `vdarray status` gives the cause");
+}
 
 }  // namespace
 
@@ -48,6 +51,7 @@ void CatalogService::start_following(Epoch view) {
 void CatalogService::stop() {
     leader_tasks_.cancel_all();
     commits_.cancel_all();
+    lock_timer_.cancel();
     log_.reset();
     start_following({});
     stopped_.notify_all();
@@ -65,7 +69,7 @@ template <typename T>
 Task<Result<T>> CatalogService::limit_duration(Task<Result<T>> task) const {
     auto result = co_await await_with_timeout(std::move(task), 3 * config_.array.failure_timeout);
     if (result) co_return *std::move(result);
-    co_return make_error(StatusCode::kUnavailable, "the catalog is unavailable; `vdarray status` gives the cause");
+    co_return make_timeout_error();
 }
 
 Task<Result<CatalogSnapshot>> CatalogService::read() { return limit_duration(join_next_read()); }
@@ -80,29 +84,52 @@ Task<Result<CatalogSnapshot>> CatalogService::join_next_read() {
 Task<> CatalogService::run_pending_reads() {
     while (!pending_reads_.empty()) {
         const size_t reader_count = pending_reads_.size();
-        const Result<CatalogSnapshot> catalog = co_await limit_duration(read_without_timeout());
+        const Result<ConfirmedCatalog> current = co_await limit_duration(read_with_retries(/*should_lock=*/false));
+        const Result<CatalogSnapshot> catalog =
+            current.ok() ? Result<CatalogSnapshot>(current->catalog) : current.status();
         for (size_t index = 0; index < reader_count; ++index, pending_reads_.pop_front()) {
             pending_reads_.front().set_value(catalog);
         }
     }
 }
 
-Task<Result<CatalogSnapshot>> CatalogService::read_without_timeout() {
-    while (true) {
+// The deadline does not cancel an attempt, because the leader could still grant the lock to it.
+Task<Result<CatalogService::ConfirmedCatalog>> CatalogService::read_with_retries(bool should_lock) {
+    const Instant deadline = runtime_.executor.get_time() + 3 * config_.array.failure_timeout;
+    while (runtime_.executor.get_time() < deadline) {
         const Epoch view = view_;
-        if (log_) {
-            if ((co_await confirm_leadership(view)).ok()) co_return snapshot_;
-        } else if (view != Epoch{}) {
-            if ((co_await fetch_from_leader(view)).ok() && view_ == view && snapshot_) co_return snapshot_;
+        if (view != Epoch{}) {
+            const Result<uint64_t> lock_id =
+                co_await limit_duration(log_ ? read_as_leader(view, should_lock) : read_as_follower(view, should_lock));
+            if (lock_id.ok() && view_ == view && snapshot_) co_return ConfirmedCatalog{snapshot_, view, *lock_id};
         }
         if (view_ == view) co_await changed_.wait_for(config_.array.heartbeat_interval);
     }
+    co_return make_timeout_error();
+}
+
+Task<Result<uint64_t>> CatalogService::read_as_leader(Epoch view, bool should_lock) {
+    CO_RETURN_IF_ERROR(co_await confirm_leadership(view));
+    const uint64_t awaited_lock_id = lock_id_;
+    while (view == view_ && (lock_timer_.is_pending() || commits_.get_task_count() > 0) &&
+           (should_lock || lock_id_ == awaited_lock_id)) {
+        co_await changed_.wait();
+    }
+    if (view != view_) co_return make_role_error();
+    if (!should_lock) co_return 0;
+    lock_timer_.start(2 * config_.array.failure_timeout, [this] { changed_.notify_all(); });
+    co_return ++lock_id_;
+}
+
+Task<Result<uint64_t>> CatalogService::read_as_follower(Epoch view, bool should_lock) {
+    auto reply = co_await peer_.call(ReadCatalog{view, snapshot_ ? snapshot_->version : 0, should_lock});
+    CO_RETURN_IF_ERROR(reply.status());
+    if (reply->catalog) publish_catalog(*std::move(reply->catalog));
+    co_return reply->lock_id;
 }
 
 Task<Status> CatalogService::fetch_from_leader(Epoch view) {
-    auto reply = co_await peer_.call(ReadCatalog{view, snapshot_ ? snapshot_->version : 0});
-    if (reply.ok() && reply->catalog) publish_catalog(*std::move(reply->catalog));
-    co_return reply.status();
+    co_return (co_await read_as_follower(view, /*should_lock=*/false)).status();
 }
 
 Task<Status> CatalogService::confirm_leadership(Epoch view) {
@@ -121,8 +148,7 @@ Task<Result<CatalogSnapshot>> CatalogService::update(CatalogUpdate edit) {
     co_return co_await result;
 }
 
-// One commit at a time leaves only the other controller's updates to conflict with. Batches matter after a failover,
-// when every NBD client records a new generation.
+// Batches matter after a failover, when every NBD client records a new generation.
 Task<> CatalogService::run_pending_updates() {
     while (!pending_updates_.empty()) {
         std::vector<PendingUpdate> batch;
@@ -158,26 +184,31 @@ Task<Catalog> CatalogService::apply_edits(CatalogSnapshot base, std::span<Pendin
 }
 
 Task<Status> CatalogService::commit_updates(std::span<PendingUpdate> updates) {
-    for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
-        const Result<CatalogSnapshot> current = co_await read();
-        CO_RETURN_IF_ERROR(current.status());
-        ReplaceCatalog request{view_};
-        request.catalog = co_await apply_edits(*current, updates);
-        if (encode(request.catalog) == encode(**current)) co_return Status();
-        ++request.catalog.version;
-        const auto reply = co_await limit_duration(log_ ? replace_as_leader(request) : peer_.call(request));
-        if (absl::IsAborted(reply.status())) continue;
-        if (reply.ok()) publish_catalog(std::move(request.catalog));
-        co_return reply.status();
+    const Instant deadline = runtime_.executor.get_time() + 7 * config_.array.failure_timeout;
+    const Result<ConfirmedCatalog> current = co_await read_with_retries(/*should_lock=*/true);
+    CO_RETURN_IF_ERROR(current.status());
+    // Only a pause of this process takes that long, and its callers may have given up meanwhile.
+    if (runtime_.executor.get_time() > deadline) co_return make_timeout_error();
+    ReplaceCatalog request{current->view, current->lock_id};
+    if (Catalog edited = co_await apply_edits(current->catalog, updates); encode(edited) != encode(*current->catalog)) {
+        ++edited.version;
+        request.catalog = std::move(edited);
     }
-    co_return make_error(StatusCode::kUnavailable, "the catalog changed {} times during the update; try again",
-                         kMaxConflictCount);
+    const auto reply = co_await limit_duration(log_ ? replace_as_leader(request) : peer_.call(request));
+    if (!request.catalog) co_return Status();
+    if (reply.ok()) publish_catalog(*std::move(request.catalog));
+    co_return reply.status();
 }
 
 Task<Result<ReadCatalog::Reply>> CatalogService::serve(ReadCatalog request) {
-    CO_RETURN_IF_ERROR(co_await confirm_leadership(request.view));
-    if (snapshot_->version == request.known_version) co_return ReadCatalog::Reply{};
-    co_return ReadCatalog::Reply{*snapshot_};
+    // This expires before the follower's timeout, so that a lock is granted only while the follower waits for it.
+    const std::optional<Result<uint64_t>> lock_id = co_await await_with_timeout(
+        read_as_leader(request.view, request.should_lock), 2 * config_.array.failure_timeout);
+    if (!lock_id) co_return make_timeout_error();
+    CO_RETURN_IF_ERROR(lock_id->status());
+    ReadCatalog::Reply reply{.lock_id = **lock_id};
+    if (snapshot_->version != request.known_version) reply.catalog = *snapshot_;
+    co_return reply;
 }
 
 Task<Result<ReplaceCatalog::Reply>> CatalogService::serve(ReplaceCatalog request) {
@@ -185,19 +216,24 @@ Task<Result<ReplaceCatalog::Reply>> CatalogService::serve(ReplaceCatalog request
 }
 
 Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog request) {
-    while (commits_.get_task_count() > 0) co_await changed_.wait();
     if (!log_ || request.view != view_) co_return make_role_error();
-    const uint64_t version = request.catalog.version;
-    if (version != snapshot_->version + 1) co_return make_error(StatusCode::kAborted, "the catalog has changed");
+    if (request.lock_id != lock_id_ || !lock_timer_.is_pending())
+        co_return make_error(StatusCode::kUnavailable,
+                             "the catalog's update lock expired before the commit; try again");
+    lock_timer_.cancel();
+    changed_.notify_all();
+    if (!request.catalog) co_return EmptyReply{};
+    const uint64_t version = request.catalog->version;
+    if (version != snapshot_->version + 1) co_return make_role_error();
     if (const std::string stall = log_->describe_stall(); !stall.empty()) {
         co_return make_error(StatusCode::kUnavailable, "{}", stall);
     }
-    Bytes state = encode_catalog(request.catalog);
+    Bytes state = encode_catalog(*request.catalog);
     if (state.size() > kMaxCatalogSize) {
         co_return make_error(StatusCode::kResourceExhausted, "the catalog would take {} bytes, and the limit is {}",
                              state.size(), kMaxCatalogSize);
     }
-    commits_.spawn(commit_catalog(std::move(request.catalog), std::move(state)));
+    commits_.spawn(commit_catalog(*std::move(request.catalog), std::move(state)));
     while (request.view == view_ && snapshot_->version < version) co_await changed_.wait();
     if (request.view != view_) co_return make_role_error();
     co_return EmptyReply{};
@@ -207,8 +243,10 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
 Task<> CatalogService::advance_version_periodically() {
     while (true) {
         co_await sleep_for(kVersionAdvanceInterval);
-        ReplaceCatalog request{view_, *snapshot_};
-        ++request.catalog.version;
+        const Result<uint64_t> lock_id = co_await read_as_leader(view_, /*should_lock=*/true);
+        if (!lock_id.ok()) continue;
+        ReplaceCatalog request{view_, *lock_id, *snapshot_};
+        ++request.catalog->version;
         (co_await replace_as_leader(std::move(request))).IgnoreError();
     }
 }

@@ -1,4 +1,8 @@
 // Reads and updates the catalog: from its shard on the leader, and through the leader on the follower.
+//
+// Each update holds the leader's update lock from its read until its commit ends. The leader refuses an update whose
+// lock has expired, and a read waits for the current holder. So an update that failed takes effect before the next
+// successful read, or never.
 #pragma once
 
 #include <deque>
@@ -44,12 +48,21 @@ private:
         Status edit_status;
     };
 
+    struct ConfirmedCatalog {
+        CatalogSnapshot catalog;
+        Epoch view;
+        uint64_t lock_id = 0;
+    };
+
     void on_commit(Record /*record*/) override {}
     void on_flush_request() override {}
 
     template <typename T>
     Task<Result<T>> limit_duration(Task<Result<T>> task) const;
-    Task<Result<CatalogSnapshot>> read_without_timeout();
+    Task<Result<ConfirmedCatalog>> read_with_retries(bool should_lock);
+    // These two bring `snapshot_` up to date, and return the id of the lock.
+    Task<Result<uint64_t>> read_as_leader(Epoch view, bool should_lock);
+    Task<Result<uint64_t>> read_as_follower(Epoch view, bool should_lock);
     Task<Result<CatalogSnapshot>> join_next_read();
     Task<> run_pending_reads();
     Task<> run_pending_updates();
@@ -70,6 +83,8 @@ private:
     AppendBatcher batcher_;
     Epoch view_;  // Zero without a role.
     CatalogSnapshot snapshot_;
+    uint64_t lock_id_ = 0;                 // Of the last holder of the update lock.
+    Timer lock_timer_{runtime_.executor};  // Pending while that holder may still start a commit.
     std::deque<Promise<Result<CatalogSnapshot>>> pending_reads_;
     std::deque<PendingUpdate> pending_updates_;
     Condition changed_;

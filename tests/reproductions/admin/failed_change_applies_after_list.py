@@ -6,7 +6,6 @@ lists, and revokes the grant to be certain.
 Expected: after a successful `host revoke`, with no command running, the host has no grant.
 --control waits 3 s before it lists and revokes.
 """
-# expected-failure: strict
 import json
 import signal
 import sys

@@ -6,7 +6,6 @@ on the follower.
 
 Expected: it is never refused, and is served within 10 s. --control leaves out the leader's clients.
 """
-# expected-failure: strict
 import itertools
 import threading
 import time

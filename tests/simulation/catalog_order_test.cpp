@@ -1,0 +1,67 @@
+// Catalog reads and updates are linearizable through both controllers, including updates that fail.
+#include <gtest/gtest.h>
+
+#include "simulation/script.h"
+
+namespace vdarray {
+namespace {
+
+Task<Result<CatalogSnapshot>> read_catalog(ControllerNode& node) { return node.read_catalog(); }
+
+Task<Result<CatalogSnapshot>> increment_hold_id(ControllerNode& node) {
+    return node.update_catalog([](Catalog& catalog) {
+        ++catalog.next_hold_id;
+        return Status();
+    });
+}
+
+Result<CatalogSnapshot> call_controller(Script& script, ControllerIndex index, auto function) {
+    return script.context.try_run_task(script.scenario.array.controllers[index].call(function, 20s), 30s)
+        .value()
+        .value();
+}
+
+HoldId read_hold_id(Script& script) {
+    for (int attempt = 0; attempt < 10; ++attempt) {
+        if (const auto catalog = call_controller(script, 0, read_catalog); catalog.ok())
+            return (*catalog)->next_hold_id;
+    }
+    throw std::runtime_error("10 reads of the catalog failed");
+}
+
+TEST(CatalogOrderTest, FailedUpdateTakesEffectBeforeTheNextReadOrNever) {
+    for (const ControllerIndex controller : {0, 1}) {
+        const auto steps = [controller](Script& script) {
+            script.set_log_latency(200ms);
+            TaskScope scope(script.context.client.executor);
+            const auto update =
+                start_task(scope, script.scenario.array.controllers[controller].call(increment_hold_id, 20s));
+            script.wait_for(50ms);
+            for (const size_t drive : {0, 1, 2, 3}) script.injector.pause_drive(drive, ClockMode::kRunning);
+            ASSERT_TRUE(script.context.wait_until([&] { return update.is_ready(); }, 20s));
+            script.injector.heal_all();
+            const HoldId first_id = read_hold_id(script);
+            script.wait_for(5s);
+            EXPECT_EQ(read_hold_id(script), first_id);
+            script.set_log_latency(1ms);
+        };
+        EXPECT_EQ(run_seed(1, make_run_options({.steps = steps})).violation, std::nullopt);
+    }
+}
+
+Task<> update_continuously(SimulatedController& controller) {
+    while (true) co_await controller.call(increment_hold_id, 20s);
+}
+
+TEST(CatalogOrderTest, FollowerUpdatesSucceedWhileTheLeaderUpdatesContinuously) {
+    const auto steps = [](Script& script) {
+        TaskScope scope(script.context.client.executor);
+        for (int index = 0; index < 4; ++index) scope.spawn(update_continuously(script.scenario.array.controllers[0]));
+        for (int index = 0; index < 20; ++index)
+            ASSERT_EQ(call_controller(script, 1, increment_hold_id).status(), Status());
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps})).violation, std::nullopt);
+}
+
+}  // namespace
+}  // namespace vdarray
