@@ -88,6 +88,14 @@ Status check_identity_is_unique(const Catalog& catalog, const Host& host) {
     return {};
 }
 
+Status check_catalog_size(const Catalog& catalog) {
+    const size_t size = encode_catalog(catalog).size();
+    if (size <= kMaxProvisionedCatalogSize) return {};
+    return make_error(StatusCode::kResourceExhausted,
+                      "the catalog would take {} bytes, and the limit is {}; revoke grants, or delete hosts or volumes",
+                      size, kMaxProvisionedCatalogSize);
+}
+
 }  // namespace
 
 Result<const Volume*> get_volume(const Catalog& catalog, const std::string& name) {
@@ -129,7 +137,7 @@ Status create_volumes(Catalog& catalog, const std::vector<std::string>& names, u
         selector.assign_shard(volume);
         catalog.volumes[volume.id] = volume;
     }
-    return {};
+    return check_catalog_size(catalog);
 }
 
 Status change_volume(Catalog& catalog, const std::string& name, const VolumeChanges& changes) {
@@ -186,7 +194,7 @@ Status add_host(Catalog& catalog, const std::string& name, const std::string& nq
     }
     RETURN_IF_ERROR(check_identity_is_unique(catalog, host));
     catalog.hosts[name] = std::move(host);
-    return {};
+    return check_catalog_size(catalog);
 }
 
 Status remove_host(Catalog& catalog, const std::string& name) {
@@ -206,7 +214,7 @@ Status set_grants(Catalog& catalog, const std::string& host_name, const std::vec
         if (is_granted) grants.push_back((*volume)->id);
     }
     std::ranges::sort(grants);
-    return {};
+    return is_granted ? check_catalog_size(catalog) : Status();
 }
 
 }  // namespace vdarray

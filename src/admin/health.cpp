@@ -18,6 +18,7 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     check_local_disks(assessment);
     check_restore(assessment);
     check_capacity(assessment);
+    check_catalog_capacity(assessment);
     check_shards(assessment);
     check_flush(assessment);
     check_node_placement(assessment);

@@ -40,6 +40,8 @@ void check_restore(HealthAssessment& assessment);
 
 void check_capacity(HealthAssessment& assessment);
 
+void check_catalog_capacity(HealthAssessment& assessment);
+
 void check_node_placement(HealthAssessment& assessment);
 
 void check_hosts(HealthAssessment& assessment);

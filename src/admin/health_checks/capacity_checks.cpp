@@ -1,6 +1,7 @@
 // Free space.
 #include <fmt/format.h>
 
+#include "admin/catalog_edits.h"
 #include "admin/health_checks/assessment.h"
 #include "controller/pool_status.h"
 
@@ -19,6 +20,17 @@ void check_capacity(HealthAssessment& assessment) {
     if (max_percentage > percentage)
         description += fmt::format(", or {}% if the latest writes are new data", max_percentage);
     assessment.add_problem(Health::kHealthy, description, kCapacityAction);
+}
+
+void check_catalog_capacity(HealthAssessment& assessment) {
+    constexpr size_t kWarningPercentage = 90;
+    if (!assessment.status.catalog) return;
+    const size_t percentage = 100 * encode_catalog(*assessment.status.catalog).size() / kMaxProvisionedCatalogSize;
+    if (percentage < kWarningPercentage) return;
+    assessment.add_problem(
+        Health::kHealthy,
+        fmt::format("the catalog is {}% full, and takes no new volumes, hosts or grants at 100%", percentage),
+        "Revoke grants, or delete hosts or volumes.");
 }
 
 }  // namespace vdarray

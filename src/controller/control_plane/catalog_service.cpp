@@ -1,5 +1,7 @@
 #include "controller/control_plane/catalog_service.h"
 
+#include <ranges>
+
 #include "common/mutation.h"
 
 namespace vdarray {
@@ -142,7 +144,7 @@ Task<Status> CatalogService::confirm_leadership(Epoch view) {
 
 Task<Result<CatalogSnapshot>> CatalogService::update(CatalogUpdate edit) {
     const Instant deadline = runtime_.executor.get_time() + 5 * config_.array.failure_timeout;
-    pending_updates_.push_back({std::move(edit), deadline});
+    pending_updates_.push_back({std::move(edit), deadline, kMaxBatchSize});
     Future<Result<CatalogSnapshot>> result = pending_updates_.back().result.get_future();
     if (updates_.get_task_count() == 0) updates_.spawn(run_pending_updates());
     co_return co_await result;
@@ -152,7 +154,8 @@ Task<Result<CatalogSnapshot>> CatalogService::update(CatalogUpdate edit) {
 Task<> CatalogService::run_pending_updates() {
     while (!pending_updates_.empty()) {
         std::vector<PendingUpdate> batch;
-        for (; !pending_updates_.empty() && batch.size() < kMaxBatchSize; pending_updates_.pop_front()) {
+        const size_t max_batch_size = pending_updates_.front().max_batch_size;
+        for (; !pending_updates_.empty() && batch.size() < max_batch_size; pending_updates_.pop_front()) {
             PendingUpdate& update = pending_updates_.front();
             if (runtime_.executor.get_time() > update.deadline) {
                 update.result.set_value(make_role_error());
@@ -160,11 +163,23 @@ Task<> CatalogService::run_pending_updates() {
                 batch.push_back(std::move(update));
             }
         }
-        const Status commit_status = co_await commit_updates(batch);
-        for (const PendingUpdate& update : batch) {
-            const Status& status = commit_status.ok() ? update.edit_status : commit_status;
-            update.result.set_value(status.ok() ? Result<CatalogSnapshot>(snapshot_) : status);
+        co_await run_batch(batch);
+    }
+}
+
+Task<> CatalogService::run_batch(std::span<PendingUpdate> batch) {
+    const Status commit_status = co_await commit_updates(batch);
+    // Only the updates that do not fit in the catalog may fail.
+    if (absl::IsResourceExhausted(commit_status) && batch.size() > 1) {
+        for (PendingUpdate& update : std::views::reverse(batch)) {
+            update.max_batch_size = batch.size() / 2;
+            pending_updates_.push_front(std::move(update));
         }
+        co_return;
+    }
+    for (const PendingUpdate& update : batch) {
+        const Status& status = commit_status.ok() ? update.edit_status : commit_status;
+        update.result.set_value(status.ok() ? Result<CatalogSnapshot>(snapshot_) : status);
     }
 }
 
@@ -229,7 +244,8 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
         co_return make_error(StatusCode::kUnavailable, "{}", stall);
     }
     Bytes state = encode_catalog(*request.catalog);
-    if (state.size() > kMaxCatalogSize) {
+    // A conversion from an older format can leave the catalog above the limit.
+    if (state.size() > std::max(kMaxCatalogSize, log_->get_root().checkpoint.state.size())) {
         co_return make_error(StatusCode::kResourceExhausted, "the catalog would take {} bytes, and the limit is {}",
                              state.size(), kMaxCatalogSize);
     }

@@ -44,6 +44,7 @@ private:
     struct PendingUpdate {
         CatalogUpdate edit;
         Instant deadline;
+        size_t max_batch_size = 0;
         Promise<Result<CatalogSnapshot>> result;
         Status edit_status;
     };
@@ -66,6 +67,7 @@ private:
     Task<Result<CatalogSnapshot>> join_next_read();
     Task<> run_pending_reads();
     Task<> run_pending_updates();
+    Task<> run_batch(std::span<PendingUpdate> batch);
     static Task<Catalog> apply_edits(CatalogSnapshot base, std::span<PendingUpdate> updates);
     Task<Status> commit_updates(std::span<PendingUpdate> updates);
     Task<Status> confirm_leadership(Epoch view);

@@ -144,7 +144,8 @@ private:
         const bool is_opening = header_.option == Option::kGo;
         const Result<Export> target = co_await resolve_export(name, is_opening);
         if (!target.ok()) {
-            const bool is_refused = absl::IsFailedPrecondition(target.status());
+            const bool is_refused =
+                absl::IsFailedPrecondition(target.status()) || absl::IsResourceExhausted(target.status());
             co_return send_error(is_refused ? OptionReply::kErrorPolicy : OptionReply::kErrorUnknownExport,
                                  get_message(target.status()));
         }

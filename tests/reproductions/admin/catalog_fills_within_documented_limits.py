@@ -5,7 +5,6 @@ Expected: a grant may be refused, but an NBD client with a new client id can sti
 or `status` names the problem.
 --control registers 50 hosts.
 """
-# expected-failure: strict
 import sys
 
 import admin_support

@@ -6,7 +6,6 @@ clients with generations still reconnect, and volumes can be deleted. The array 
 Expected: the same clients reconnect and read their data, and `volume delete` works.
 --control removes one host, which frees 32 KiB, before the upgrade.
 """
-# expected-failure: strict
 from upgrade_support import BINARY, IS_CONTROL, MIB, PREVIOUS_BINARY, Array, find_read_failures, log_message, run_main
 
 

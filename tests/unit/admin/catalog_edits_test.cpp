@@ -83,5 +83,14 @@ TEST_F(CatalogEditsTest, HostIdentitiesAreValidNormalizedAndUnique) {
     EXPECT_EQ(add_host(catalog, "other", "nqn.2014-08.a b", {}).code(), StatusCode::kInvalidArgument);
 }
 
+TEST_F(CatalogEditsTest, FullCatalogRefusesOnlyGrowth) {
+    ASSERT_EQ(create({"a"}), StatusCode::kOk);
+    catalog.hosts["large"].granted_volumes.resize(kMaxProvisionedCatalogSize / sizeof(VolumeId));
+    EXPECT_EQ(create({"b"}), StatusCode::kResourceExhausted);
+    EXPECT_EQ(add_host(catalog, "db", kNqn, {}).code(), StatusCode::kResourceExhausted);
+    EXPECT_EQ(set_grants(catalog, "large", {"a"}, true).code(), StatusCode::kResourceExhausted);
+    EXPECT_EQ(set_grants(catalog, "large", {"a"}, false), Status());
+}
+
 }  // namespace
 }  // namespace vdarray
