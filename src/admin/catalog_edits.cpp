@@ -1,5 +1,6 @@
 #include "admin/catalog_edits.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <arpa/inet.h>
 
 #include <regex>
@@ -94,6 +95,14 @@ Status check_catalog_size(const Catalog& catalog) {
     return make_error(StatusCode::kResourceExhausted,
                       "the catalog would take {} bytes, and the limit is {}; revoke grants, or delete hosts or volumes",
                       size, kMaxProvisionedCatalogSize);
+}
+
+absl::flat_hash_map<std::string_view, const Volume*> index_volumes_by_name(const Catalog& catalog) {
+    absl::flat_hash_map<std::string_view, const Volume*> volumes(catalog.volumes.size());
+    for (const auto& [id, volume] : catalog.volumes) {
+        if (!volume.is_deleting) volumes.emplace(volume.name, &volume);
+    }
+    return volumes;
 }
 
 }  // namespace
@@ -207,14 +216,37 @@ Status set_grants(Catalog& catalog, const std::string& host_name, const std::vec
                   bool is_granted) {
     RETURN_IF_ERROR(get_host(catalog, host_name).status());
     std::vector<VolumeId>& grants = catalog.hosts.at(host_name).granted_volumes;
-    for (const std::string& name : std::set(volume_names.begin(), volume_names.end())) {
-        const Result<const Volume*> volume = get_volume(catalog, name);
-        RETURN_IF_ERROR(volume.status());
-        std::erase(grants, (*volume)->id);
-        if (is_granted) grants.push_back((*volume)->id);
+    const auto volumes_by_name = index_volumes_by_name(catalog);
+    std::set<VolumeId> ids;
+    for (const std::string& name : volume_names) {
+        const auto entry = volumes_by_name.find(name);
+        if (entry == volumes_by_name.end()) return get_volume(catalog, name).status();
+        ids.insert(entry->second->id);
     }
+    std::erase_if(grants, [&ids](VolumeId id) { return ids.contains(id); });
+    if (is_granted) grants.insert(grants.end(), ids.begin(), ids.end());
     std::ranges::sort(grants);
     return is_granted ? check_catalog_size(catalog) : Status();
+}
+
+std::set<ShardId> list_volume_shards(const Catalog& catalog, const std::vector<std::string>& volume_names) {
+    const auto volumes_by_name = index_volumes_by_name(catalog);
+    std::set<ShardId> shards;
+    for (const std::string& name : volume_names) {
+        if (const auto entry = volumes_by_name.find(name); entry != volumes_by_name.end())
+            shards.insert(entry->second->shard);
+    }
+    return shards;
+}
+
+std::set<ShardId> list_granted_shards(const Catalog& catalog, const std::string& host_name) {
+    const Result<const Host*> host = get_host(catalog, host_name);
+    if (!host.ok()) return {};
+    std::set<ShardId> shards;
+    for (const VolumeId id : (*host)->granted_volumes) {
+        if (const Volume* volume = catalog.find_volume(id)) shards.insert(volume->shard);
+    }
+    return shards;
 }
 
 }  // namespace vdarray

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "common/status.h"
 #include "controller/catalog.h"
@@ -39,5 +40,9 @@ Status remove_host(Catalog& catalog, const std::string& name);
 // Grants or revokes. Idempotent.
 Status set_grants(Catalog& catalog, const std::string& host_name, const std::vector<std::string>& volume_names,
                   bool is_granted);
+
+// These ignore names that do not exist.
+std::set<ShardId> list_volume_shards(const Catalog& catalog, const std::vector<std::string>& volume_names);
+std::set<ShardId> list_granted_shards(const Catalog& catalog, const std::string& host_name);
 
 }  // namespace vdarray

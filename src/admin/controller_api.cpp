@@ -98,10 +98,9 @@ public:
         const Result<const Volume*> volume = get_volume(**catalog, request.name);
         RETURN_IF_ERROR(volume.status());
         if (!request.is_forced) RETURN_IF_ERROR(check_is_detached(**volume));
-        return make_empty_reply(
-            update_catalog("deleted volume " + request.name, [id = (*volume)->id](Catalog& catalog) {
-                return vdarray::delete_volume(catalog, id);
-            }).status());
+        const auto update = [id = (*volume)->id](Catalog& catalog) { return vdarray::delete_volume(catalog, id); };
+        RETURN_IF_ERROR(update_catalog("deleted volume " + request.name, update).status());
+        return make_empty_reply(controller_.enforce_catalog({(*volume)->shard}));
     }
 
     Result<Json> list_hosts(const ApiRequest& /*request*/) {
@@ -127,8 +126,13 @@ public:
     }
 
     Result<Json> remove_host(const ApiRequest& request) {
-        const auto update = [name = request.name](Catalog& catalog) { return vdarray::remove_host(catalog, name); };
-        return make_empty_reply(update_catalog("removed host " + request.name, update).status());
+        const auto shards = std::make_shared<std::set<ShardId>>();
+        const auto update = [name = request.name, shards](Catalog& catalog) {
+            *shards = list_granted_shards(catalog, name);
+            return vdarray::remove_host(catalog, name);
+        };
+        RETURN_IF_ERROR(update_catalog("removed host " + request.name, update).status());
+        return make_empty_reply(controller_.enforce_catalog(*shards));
     }
 
     template <bool IsGranted>
@@ -138,7 +142,10 @@ public:
         const auto update = [name = request.name, volumes](Catalog& catalog) {
             return vdarray::set_grants(catalog, name, volumes, IsGranted);
         };
-        return describe_one_host(update_catalog("changed the grants of host " + request.name, update), request.name);
+        const Result<CatalogSnapshot> catalog = update_catalog("changed the grants of host " + request.name, update);
+        if (!IsGranted && catalog.ok())
+            RETURN_IF_ERROR(controller_.enforce_catalog(list_volume_shards(**catalog, volumes)));
+        return describe_one_host(catalog, request.name);
     }
 
     Result<Json> list_holds(const ApiRequest& /*request*/) { return describe_all_holds(controller_.read_catalog()); }
@@ -269,9 +276,18 @@ private:
     // Allows time for the connections of a client that has just exited to close.
     Status check_is_detached(const Volume& volume) {
         constexpr int kAttemptCount = 10;
+        bool is_attached = false;
         for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
-            if (!is_volume_attached(controller_.get_view().status, volume.id)) return {};
+            const ArrayStatus status = controller_.get_view().status;
+            is_attached = is_volume_attached(status, volume.id);
+            if (!is_attached && !status.has_unknown_attachments) return {};
             std::this_thread::sleep_for(100ms);
+        }
+        if (!is_attached) {
+            return make_error(
+                StatusCode::kFailedPrecondition,
+                "volume {} may be attached through {}, which does not report its clients; wait for it, or use --force",
+                volume.name, config_.controllers[1 - index_].name);
         }
         return make_error(StatusCode::kFailedPrecondition,
                           "volume {} is attached; disconnect its clients first, or use --force", volume.name);

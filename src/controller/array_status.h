@@ -112,6 +112,7 @@ struct ArrayStatus {
     bool is_balanced = false;                // No shard is moving, or due to move, between controllers.
     std::shared_ptr<const Catalog> catalog;  // Null until it has been read.
     bool is_restore_source_running = false;  // With the same host-visible identifiers as this array.
+    bool has_unknown_attachments = false;    // The other controller is silent, and may still have clients.
 };
 
 }  // namespace vdarray

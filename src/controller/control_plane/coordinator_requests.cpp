@@ -190,6 +190,8 @@ Task<ArrayStatus> Coordinator::get_status() {
         shard.log_drive_group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
         if (!shard.owner) shard.restore_point_age = collector_.estimate_restore_point_age(shard.shard);
     }
+    const std::optional<ControllerPresence> presence = drives_.get_last_survey().peer;
+    status.has_unknown_attachments = collector_.is_peer_silent() && (!presence || presence->is_active);
     fill_rates_.set_rates(status);
     if (catalog_.get_snapshot()) set_host_names(*catalog_.get_snapshot(), status);
     co_return status;

@@ -85,9 +85,12 @@ Task<> StatusCollector::refresh_local_report() {
 }
 
 Task<> StatusCollector::refresh_peer_report() {
+    Timer silence_timer(runtime_.executor);
+    silence_timer.start(2 * config_.array.heartbeat_interval, [this] { is_peer_silent_ = true; });
     Result<ControllerReport> report = co_await peer_.call(GetReport{});
     peer_report_.reset();
     if (!report.ok()) co_return;
+    is_peer_silent_ = false;
     peer_report_ = *std::move(report);
     record_usage(peer_report_->shards);
     record_restore_points(peer_report_->shards);

@@ -15,6 +15,9 @@ public:
     Task<ControllerReport> collect_local_report();
     // Absent while there is no connection to the other controller.
     Task<std::optional<ControllerReport>> collect_peer_report();
+    // True if the other controller left a request for its report unanswered, and has sent none since. One that exits
+    // closes the connection at once.
+    bool is_peer_silent() const { return is_peer_silent_; }
 
     // False once a worker has not answered for array.failure_timeout.
     bool are_workers_running() const {
@@ -51,6 +54,7 @@ private:
     std::optional<ControllerReport> peer_report_;
     std::map<ShardId, SpaceUsage> shard_usages_;  // The last known, also of shards that are between owners.
     std::map<ShardId, Instant> oldest_uncopied_change_times_;
+    bool is_peer_silent_ = false;
     int missed_report_count_ = 0;
     bool are_workers_linked_to_peer_ = false;
     TrafficMeter traffic_;

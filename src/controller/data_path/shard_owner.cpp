@@ -73,6 +73,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
            std::move(shard), *this),
       failed_reads_(executor_),
       tasks_(executor_) {
+    last_appended_sequence_ = log_.get_queue().get_commit_sequence();
     const Root& root = log_.get_root();
     const Config::Controller& limits = options.config.controller;
     ShardAddress address{root.array_id, root.shard, catalog_->topology.original_drive_group_count, root.lineage};
@@ -98,13 +99,16 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
 }
 
 void ShardOwner::apply_catalog() {
+    catalog_changed_.notify_all();
     holds_->apply_catalog(*catalog_);
     if (catalog_->restore.needed_source_ids.empty()) store_->forget_restore_sources();
 }
 
 void ShardOwner::submit(Piece piece) {
     load_.record_piece(piece);
-    if (!piece.id.is_mutation) {
+    if (piece.request.operation == IoOperation::kEnforceCatalog) {
+        tasks_.spawn(enforce_catalog(std::move(piece)));
+    } else if (!piece.id.is_mutation) {
         tasks_.spawn(serve_read(std::move(piece)));
     } else if (piece.is_retry && is_replaying_headers_) {
         deferred_retries_.push_back(std::move(piece));
@@ -151,12 +155,13 @@ bool ShardOwner::try_to_admit(Piece& piece) {
         const RecordHeader header = make_header(piece);
         if (!log_.get_queue().has_room_for(header)) return false;
         // This check must be where the order of writes is decided.
-        const uint64_t token = writers_.admit_write(piece.request.volume, piece.request.writer);
+        const uint64_t token = writers_.admit_write(piece.request.volume, piece.request.writer, executor_.get_time());
         if (token == 0 || !is_rule_enabled(Rule::kHoldAbandonedWrite)) {
             Record record{header, std::move(piece.request.data)};
             // A busy worker leaves compression to flush.
             if (!log_.get_queue().is_behind_schedule()) compress_record(record);
             log_.get_queue().append(std::move(record));
+            ++last_appended_sequence_;
             return true;
         }
         result = {.status = IoStatus::kNeedsProof, .proof_token = token};
@@ -167,23 +172,22 @@ bool ShardOwner::try_to_admit(Piece& piece) {
 }
 
 // A piece reaches each epoch once, so the original of a retry is in the recovered log, which is committed, or nowhere.
-std::optional<IoResult> ShardOwner::find_early_result(const Piece& piece) const {
+std::optional<IoResult> ShardOwner::find_early_result(const Piece& piece) {
     const IoRequest& request = piece.request;
     if (piece.is_retry && applied_pieces_.contains(piece.id) && is_rule_enabled(Rule::kApplyWriteOnce))
         return IoResult{};
     if (request.operation == IoOperation::kDropVolume) return std::nullopt;
-    if (is_volume_deleted(request.volume)) return IoResult{.status = IoStatus::kNoVolume};
+    if (!access_.is_request_allowed(*catalog_, request)) return IoResult{.status = IoStatus::kNoVolume};
     if (request.operation == IoOperation::kWrite && store_->is_full()) return IoResult{.status = IoStatus::kNoSpace};
     return std::nullopt;
 }
 
-// The other controller can know a new volume before this worker does.
-bool ShardOwner::is_volume_deleted(VolumeId volume) const {
-    if (std::exchange(checked_catalog_version_, catalog_->version) != catalog_->version) existing_volumes_.clear();
-    if (existing_volumes_.contains(volume)) return false;
-    if (catalog_->find_volume(volume) == nullptr) return volume < catalog_->next_volume_id;
-    existing_volumes_.insert(volume);
-    return false;
+Task<> ShardOwner::enforce_catalog(Piece piece) {
+    while (catalog_->version < piece.request.catalog_version) co_await catalog_changed_.wait();
+    const Sequence last_sequence = last_appended_sequence_;
+    while (log_.get_queue().get_commit_sequence() < last_sequence) co_await sleep_for(1ms);
+    co_await confirm_epoch();
+    listener_.on_piece_result(piece.id, {});
 }
 
 void ShardOwner::on_commit(Record record) {
@@ -229,7 +233,7 @@ Task<> ShardOwner::serve_read(Piece piece) {
     } else {
         co_await sleep_for(0ns);
     }
-    if (is_volume_deleted(request.volume)) result = {.status = IoStatus::kNoVolume};
+    if (!access_.is_request_allowed(*catalog_, request)) result = {.status = IoStatus::kNoVolume};
     listener_.on_piece_result(piece.id, std::move(result));
 }
 

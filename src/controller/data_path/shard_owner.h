@@ -1,8 +1,7 @@
 // Serves one shard under one epoch: orders its writes in the log, applies them to the store, and answers reads.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
+#include "controller/data_path/access_cache.h"
 #include "controller/data_path/applied_piece_table.h"
 #include "controller/data_path/failed_reads.h"
 #include "controller/data_path/load_meter.h"
@@ -72,9 +71,9 @@ private:
     void admit_waiting_pieces();
     void report_mutation_result(const PieceId& id, IoResult result);
     const BackgroundThread& select_background_thread();
-    std::optional<IoResult> find_early_result(const Piece& piece) const;
-    bool is_volume_deleted(VolumeId volume) const;
     bool depends_on_unrepaired_record(const IoRequest& request) const;
+    std::optional<IoResult> find_early_result(const Piece& piece);
+    Task<> enforce_catalog(Piece piece);
     Task<> serve_read(Piece piece);
     Task<> deliver_early_results();
 
@@ -87,9 +86,9 @@ private:
     WriterTable writers_;
     CrossingWriteTable crossing_writes_;
     LoadMeter load_;
-    // A look-up in the catalog costs several cache misses.
-    mutable absl::flat_hash_set<VolumeId> existing_volumes_;
-    mutable uint64_t checked_catalog_version_ = 0;
+    AccessCache access_;
+    Condition catalog_changed_;
+    Sequence last_appended_sequence_ = 0;
 
     // Until the recovered headers are in applied_pieces_, newer records and retried pieces wait.
     bool is_replaying_headers_;

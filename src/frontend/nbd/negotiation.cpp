@@ -129,8 +129,9 @@ private:
     Task<> handle_list() {
         if (!data_.empty()) co_return send_malformed_error();
         const CatalogSnapshot catalog = co_await wait_for_catalog();
+        const HostAccess access = catalog->resolve_host_access(host_);
         for (const auto& [id, volume] : catalog->volumes) {
-            if (volume.is_deleting || !catalog->is_volume_visible(volume, host_)) continue;
+            if (volume.is_deleting || !access.is_volume_visible(id)) continue;
             send_numbered_name(OptionReply::kServer, volume.name.size(), volume.name);
         }
         send_reply(OptionReply::kAck);

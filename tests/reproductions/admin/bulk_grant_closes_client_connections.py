@@ -6,7 +6,6 @@ at once and choose their controller themselves.
 Expected: every command succeeds, no view changes, and no NBD connection is lost.
 --control creates the same volumes, and grants 400 of them to each host.
 """
-# expected-failure: strict
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -7,7 +7,6 @@ fault: the write follows the API's 200 at once, 40 times.
 Expected: a write that is sent after the revocation has returned gets an error or a reset, and new-host's data stays.
 --control waits 1 s between the revocation and the write.
 """
-# expected-failure: strict
 import re
 import signal
 import sys

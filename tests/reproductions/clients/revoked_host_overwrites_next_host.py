@@ -6,7 +6,6 @@ its grant and grants the volume to a new host, which writes through the other co
 Expected: as over NBD, requests that have not started are dropped or fail, so the old host neither reads nor overwrites
 the new host's data. With --control the volume has no limit, so nothing waits.
 """
-# expected-failure: strict
 import struct
 
 from clients_support import IS_CONTROL, run_cluster, run_main

@@ -5,7 +5,6 @@ is revoked, and the host then sends a write to that controller.
 
 Expected: the write fails, or the connection ends. With --control the controller is not paused.
 """
-# expected-failure: strict
 import contextlib
 
 from clients_support import IS_CONTROL, create_volume_on_each_controller, run_cluster, run_main

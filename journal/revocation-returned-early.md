@@ -1,0 +1,16 @@
+# `host revoke` returned before it was in force
+
+**Found by** independent model testers of administration and of the client protocols. A write that was sent to the follower
+after the command had returned was acknowledged, in over half of the trials without any fault.
+
+**Cause.** The command returned at the leader's commit, and the follower fetched the catalog later.
+
+**Fix.** Owners [enforce grants](waiting-requests-after-revocation.md). `host revoke`, `host remove` and `volume delete` send
+a request to each affected shard. Its owner answers once it has the catalog, has committed its earlier writes and has
+confirmed its epoch. Waiting for the follower's catalog version would not cover one that is cut off but not yet fenced.
+
+**Cost.** These commands wait for a takeover of an affected shard. If it stays offline for 10 failure timeouts they fail,
+although the change is stored.
+
+**Tests.** `tests/reproductions/admin/write_is_acknowledged_after_revoke.py` and
+`clients/write_accepted_after_revocation.py`.
