@@ -7,38 +7,37 @@
 
 namespace vdarray {
 
-// A write from another association is admitted only with a token issued after it arrived, and only if no third
-// association was admitted since. The frontend presents the token once the host has proved that the association is
-// alive.
+// A write from another association is admitted only with a token issued after it arrived, and only if no write of that
+// host to the volume was admitted since. The frontend presents the token once the host has proved that the association
+// is alive. The host can abandon the association right after that, so every later write invalidates the token.
+//
+// An association whose token was invalidated gets a reservation, which refuses the host's other associations during its
+// next proof. Only progress depends on the reservation and its timeout.
 class WriterTable {
 public:
-    explicit WriterTable(Random& random) : random_(random), initial_token_(random.generate_id()) {}
+    explicit WriterTable(Random& random);
 
     // Returns 0 if the write may be appended now, and otherwise the token that it must present.
-    uint64_t admit_write(VolumeId volume, const WriterIdentity& writer) {
-        if (writer.host == 0) return 0;
-        const auto entry = entries_.find({volume, writer.host});
-        if (entry != entries_.end() && entry->second.association == writer.association) return 0;
-        const uint64_t token = entry == entries_.end() ? initial_token_ : entry->second.token;
-        if (writer.proof_token != token) return token;
-        if (entries_.size() >= kMaxEntryCount) {
-            entries_.clear();
-            initial_token_ = random_.generate_id();
-        }
-        entries_[{volume, writer.host}] = {writer.association, random_.generate_id()};
-        return 0;
-    }
+    uint64_t admit_write(VolumeId volume, const WriterIdentity& writer, Instant now);
 
 private:
-    static constexpr size_t kMaxEntryCount = 65536;
-
-    struct Entry {
+    // An association that was refused, and has not been admitted since.
+    struct Contender {
         uint64_t association = 0;
-        uint64_t token = 0;
+        uint64_t min_token = 0;  // Lower tokens start no reservation, so that one proof starts at most one.
+        Duration reservation_timeout{};
+        Instant reservation_deadline;
+    };
+    struct Entry {
+        uint64_t token = 0;  // Incremented by each admitted write.
+        std::optional<uint64_t> association;
+        std::vector<Contender> contenders;  // Oldest first. A reservation does not refuse older ones.
     };
 
+    static void record_refusal(Entry& entry, const WriterIdentity& writer, Instant now);
+
     Random& random_;
-    uint64_t initial_token_;  // For a host and volume without an entry.
+    uint64_t initial_token_;  // Of a new entry.
     absl::flat_hash_map<std::pair<VolumeId, uint64_t>, Entry> entries_;
 };
 

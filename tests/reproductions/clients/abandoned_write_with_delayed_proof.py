@@ -7,7 +7,6 @@ No node fails. The host sends nothing on path A after it has abandoned it.
 
 Expected: the block keeps the newer data. With --control, link A never delivers the delayed request.
 """
-# expected-failure: strict
 import time
 
 from clients_support import IS_CONTROL, create_volume_on_each_controller, run_cluster, run_main

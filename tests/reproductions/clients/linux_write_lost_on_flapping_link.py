@@ -7,7 +7,6 @@ data. The link then delivers the delayed bytes and ends of stream in their order
 
 Expected: the block keeps the newer data. With --control the link loses the delayed bytes. Needs root.
 """
-# expected-failure: strict
 import contextlib
 import socket
 import threading

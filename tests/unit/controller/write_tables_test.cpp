@@ -27,16 +27,57 @@ TEST(AppliedPieceTableTest, DropsAnsweredPieces) {
     EXPECT_TRUE(table.contains({.session = 1, .number = 99899}));
 }
 
-TEST(WriterTableTest, RefusesAProofThatAnotherAssociationOvertook) {
-    SeededRandom random(1);
-    WriterTable table(random);
-    const uint64_t old_token = table.admit_write(1, {.host = 1, .association = 10});
-    const uint64_t new_token = table.admit_write(1, {.host = 1, .association = 11});
+class WriterTableTest : public testing::Test {
+protected:
+    uint64_t admit_write(uint64_t association, uint64_t token = 0) {
+        return table.admit_write(1, {1, association, token}, now);
+    }
+
+    SeededRandom random{1};
+    WriterTable table{random};
+    Instant now{1s};
+};
+
+TEST_F(WriterTableTest, RefusesAProofThatAnotherAssociationOvertook) {
+    const uint64_t old_token = admit_write(10);
+    const uint64_t new_token = admit_write(11);
     ASSERT_NE(old_token, 0);
-    EXPECT_EQ(table.admit_write(1, {1, 11, new_token}), 0);
-    EXPECT_NE(table.admit_write(1, {1, 10, old_token}), 0);
-    EXPECT_EQ(table.admit_write(1, {.host = 1, .association = 11}), 0);
-    EXPECT_EQ(table.admit_write(1, {}), 0);
+    EXPECT_EQ(admit_write(11, new_token), 0);
+    EXPECT_NE(admit_write(10, old_token), 0);
+    EXPECT_EQ(table.admit_write(1, {}, now), 0);
+    now += 100ms;
+    EXPECT_EQ(admit_write(11), 0);
+}
+
+TEST_F(WriterTableTest, RefusesAProofThatTheRecordedAssociationOvertook) {
+    ASSERT_EQ(admit_write(11, admit_write(11)), 0);
+    const uint64_t delayed_token = admit_write(10);
+    // Each abandoned write presents the same token, and only the first starts a reservation.
+    ASSERT_EQ(admit_write(11), 0);
+    EXPECT_NE(admit_write(10, delayed_token), 0);
+    now += 100ms;
+    EXPECT_NE(admit_write(10, delayed_token), 0);
+    EXPECT_EQ(admit_write(11), 0);
+}
+
+TEST_F(WriterTableTest, EveryLiveAssociationProgressesWhileAllWriteContinuously) {
+    struct Path {
+        Duration proof_latency;
+        uint64_t token = 0;
+        Instant next_write_time;
+        Instant admission_time{1s};
+    };
+    std::array<Path, 3> paths{{{1ms}, {3ms}, {700ms}}};
+    for (; now < Instant(60s); now += 1ms) {
+        for (size_t association = 0; association < paths.size(); ++association) {
+            Path& path = paths[association];
+            ASSERT_LT(now - path.admission_time, 5s) << "association=" << association;
+            if (now < path.next_write_time) continue;
+            path.token = admit_write(association, path.token);
+            if (path.token == 0) path.admission_time = now;
+            if (path.token != 0) path.next_write_time = now + path.proof_latency;
+        }
+    }
 }
 
 }  // namespace

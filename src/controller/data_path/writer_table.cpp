@@ -1,0 +1,53 @@
+#include "controller/data_path/writer_table.h"
+
+#include <algorithm>
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kMaxEntryCount = 65536;
+constexpr size_t kMaxContenderCount = 16;
+// The timeout doubles with each reservation that expires.
+constexpr Duration kMinReservationTimeout = 100ms;
+constexpr Duration kMaxReservationTimeout = 4s;
+
+// Leaves room for increments, so that no token is 0.
+uint64_t generate_initial_token(Random& random) { return random.generate_id() / 2 + 1; }
+
+}  // namespace
+
+WriterTable::WriterTable(Random& random) : random_(random), initial_token_(generate_initial_token(random)) {}
+
+uint64_t WriterTable::admit_write(VolumeId volume, const WriterIdentity& writer, Instant now) {
+    if (writer.host == 0) return 0;
+    if (entries_.size() > kMaxEntryCount) {
+        entries_.clear();
+        initial_token_ = generate_initial_token(random_);
+    }
+    Entry& entry = entries_.try_emplace({volume, writer.host}, Entry{initial_token_}).first->second;
+    const auto contender = std::ranges::find(entry.contenders, writer.association, &Contender::association);
+    const bool is_reserved = std::any_of(entry.contenders.begin(), contender,
+                                         [now](const Contender& older) { return older.reservation_deadline > now; });
+    if (is_reserved || (entry.association != writer.association && writer.proof_token != entry.token)) {
+        record_refusal(entry, writer, now);
+        return entry.token;
+    }
+    if (contender != entry.contenders.end()) entry.contenders.erase(contender);
+    entry.association = writer.association;
+    ++entry.token;
+    return 0;
+}
+
+void WriterTable::record_refusal(Entry& entry, const WriterIdentity& writer, Instant now) {
+    const auto contender = std::ranges::find(entry.contenders, writer.association, &Contender::association);
+    if (contender == entry.contenders.end()) {
+        if (entry.contenders.size() == kMaxContenderCount) entry.contenders.erase(entry.contenders.begin());
+        entry.contenders.push_back({writer.association, entry.token, kMinReservationTimeout});
+    } else if (writer.proof_token >= contender->min_token && writer.proof_token < entry.token) {
+        contender->min_token = entry.token;
+        contender->reservation_deadline = now + contender->reservation_timeout;
+        contender->reservation_timeout = std::min(2 * contender->reservation_timeout, kMaxReservationTimeout);
+    }
+}
+
+}  // namespace vdarray
