@@ -21,10 +21,11 @@ struct Piece {
     PieceId id;
     uint16_t open_piece_span = 0;  // Every piece below `id.number - open_piece_span` has been answered.
     bool is_retry = false;         // It was also sent to an earlier epoch, which may have applied it.
+    bool is_cancelled = false;     // Its connection has closed, so this epoch must not apply it.
     uint32_t data_checksum = 0;    // CRC32C of request.data.
     IoRequest request;
 
-    VDARRAY_FIELDS(id, open_piece_span, is_retry, data_checksum, request)
+    VDARRAY_FIELDS(id, open_piece_span, is_retry, is_cancelled, data_checksum, request)
 };
 
 constexpr bool is_mutation(IoOperation operation) {

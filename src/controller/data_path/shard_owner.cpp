@@ -176,6 +176,7 @@ std::optional<IoResult> ShardOwner::find_early_result(const Piece& piece) {
     const IoRequest& request = piece.request;
     if (piece.is_retry && applied_pieces_.contains(piece.id) && is_rule_enabled(Rule::kApplyWriteOnce))
         return IoResult{};
+    if (piece.is_cancelled) return IoResult{.status = IoStatus::kCancelled};
     if (request.operation == IoOperation::kDropVolume) return std::nullopt;
     if (!access_.is_request_allowed(*catalog_, request)) return IoResult{.status = IoStatus::kNoVolume};
     if (request.operation == IoOperation::kWrite && store_->is_full()) return IoResult{.status = IoStatus::kNoSpace};

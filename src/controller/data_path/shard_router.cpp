@@ -17,6 +17,11 @@ constexpr size_t kMaxMutationSpan = 4096;
 constexpr size_t kMaxReadSpan = 256 * 1024;  // Bounds the entries of answered reads behind one that waits.
 constexpr size_t kMaxPartialWriteCount = 4096;
 
+// No proof keeps it from landing after its client's retry, so it stops as soon as its connection closes.
+bool is_anonymous_mutation(const IoRequest& request) {
+    return is_mutation(request.operation) && request.writer.host == 0;
+}
+
 }  // namespace
 
 ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, RequestScheduler& scheduler,
@@ -36,12 +41,13 @@ void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
 }
 
 void ShardRouter::cancel_requests(ConnectionId connection) {
-    // One piece of a write keeps its whole buffer in memory, and the write buffer counts only the pieces that it gets.
-    const auto is_cancelled = [connection](const RoutedRequest& request) {
-        return request.io.connection == connection && request.next_piece_index == 0 && request.completed_count == 0;
-    };
-    for (const auto& request : scheduler_->remove_requests(*this, is_cancelled)) {
-        request->on_complete({.status = IoStatus::kCancelled});
+    fail_waiting_pieces({.status = IoStatus::kCancelled}, [connection](const RoutedRequest& request) {
+        const bool has_started = request.next_piece_index != 0 || request.completed_count != 0;
+        return request.io.connection == connection && (!has_started || is_anonymous_mutation(request.io));
+    });
+    for (const OpenPiece& piece : mutations_.pieces) {
+        if (piece.parent && piece.parent->io.connection == connection && is_anonymous_mutation(piece.parent->io))
+            piece.parent->is_cancelled = true;
     }
 }
 
@@ -116,10 +122,14 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
         .id = {controller_, session_, parent.io.shard, owner_epoch_, lane.is_mutation, lane.first_number + position},
         .open_piece_span = static_cast<uint16_t>(lane.is_mutation ? position : 0),
         .is_retry = std::exchange(open_piece.was_sent, true),
+        .is_cancelled = parent.is_cancelled,
         .request = parent.io};
     IoRequest& request = piece.request;
     if (const auto [offset, length] = parent.get_piece_range(open_piece.index); length != request.length) {
         if (lane.is_mutation) request.data = request.data.get_slice(offset - request.offset, length);
+        // A slice keeps its whole buffer in memory, and the write buffer counts only the pieces that it gets.
+        if (is_anonymous_mutation(request) && owner_epoch_.get_controller() == controller_)
+            request.data = Buffer::copy_from(request.data);
         request.offset = offset;
         request.length = length;
     }
@@ -193,7 +203,7 @@ bool ShardRouter::try_queue_next_read_round(const std::shared_ptr<RoutedRequest>
 void ShardRouter::complete_request(RoutedRequest& request) {
     if (request.result.status == IoStatus::kNeedsProof) {
         suspend_partial_write(request);
-    } else {
+    } else if (request.result.status != IoStatus::kCancelled) {
         listener_->on_request_complete(request.io, executor_->get_time() - request.arrival_time);
     }
     request.on_complete(std::move(request.result));

@@ -26,7 +26,7 @@ public:
     ShardRouter(const Runtime& runtime, ControllerIndex controller, RequestScheduler& scheduler, Listener& listener);
 
     void submit(IoRequest request, Callback<IoResult> on_complete);
-    // Completes the requests of which no piece has started.
+    // Completes the requests of which no piece has started, and stops the writes that have no WriterIdentity.
     void cancel_requests(ConnectionId connection);
     // Ignored unless `epoch` is higher than the current owner's.
     void set_owner(Epoch epoch);

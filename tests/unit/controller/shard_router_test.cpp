@@ -35,7 +35,8 @@ TEST_F(ShardRouterTest, KeepsAnUnalignedWriteOfTheAtomicSizeInOnePiece) {
 
 TEST_F(ShardRouterTest, SplitsALargeWriteAtAlignedOffsets) {
     router.set_owner(Epoch{1});
-    const IoRequest write = make_write(1, 60 * kKiB, 72 * kKiB);
+    IoRequest write = make_write(1, 60 * kKiB, 72 * kKiB);
+    write.writer.host = 1;
     submit(write);
     ASSERT_EQ(pieces.size(), 3);
     EXPECT_EQ(pieces[1].request.offset, 64 * kKiB);
@@ -101,6 +102,7 @@ TEST_F(ShardRouterTest, CancelsOnlyTheUnstartedRequestsOfTheConnection) {
     for (const ConnectionId connection : {1, 1, 2}) {
         IoRequest write = make_write(1, 0, kMiB);
         write.connection = connection;
+        write.writer.host = 1;
         submit(write);
     }
     router.cancel_requests(1);
@@ -174,6 +176,23 @@ TEST_F(ShardRouterTest, OneRefusalReturnsTheBacklogOfALimitedAssociation) {
     router.complete_piece(PieceId(pieces[0].id), {.status = IoStatus::kNeedsProof, .proof_token = 7});
     ASSERT_EQ(results.size(), 2);
     for (const IoResult& result : results) EXPECT_EQ(result.proof_token, 7);
+}
+
+TEST_F(ShardRouterTest, StopsTheStartedAnonymousWriteOfAClosedConnection) {
+    router.set_owner(Epoch{1});
+    IoRequest write = make_write(1, 0, 8 * kMiB);
+    write.connection = 1;
+    submit(write);
+    const size_t open_count = pieces.size();
+    router.cancel_requests(1);
+    router.set_owner(Epoch{2});
+    simulation.run_for(1s);
+    ASSERT_EQ(pieces.size(), 2 * open_count);
+    for (size_t index = open_count; index < 2 * open_count; ++index) {
+        EXPECT_TRUE(pieces[index].is_cancelled);
+        router.complete_piece(PieceId(pieces[index].id), {});
+    }
+    EXPECT_EQ(results.at(0).status, IoStatus::kCancelled);
 }
 
 }  // namespace

@@ -1,0 +1,23 @@
+# A write abandoned on a plain NBD connection can overwrite newer data
+
+**Found by** the project's own documents.
+
+**Cause.** A plain NBD connection names no client, and the server cannot send a challenge. The array also kept executing a
+started write after its connection had closed: for seconds under a rate limit, and again under a new owner, where retried
+pieces wait behind new writes.
+
+**Fix.** Partial. When such a connection closes, its writes send no more pieces, and a new owner applies none of them.
+
+**Cost.** Such a write of over 64 KiB can be applied in part, as after a controller failure. Its pieces are copied once more,
+so that one piece does not retain the whole buffer; not measured.
+
+**Tests.** `ShardRouterTest.StopsTheStartedAnonymousWriteOfAClosedConnection`, and `tests/cluster/test_nbd_limits.py`.
+
+**What remains.** The array receives the same bytes, at the same times, in these two runs:
+
+1. A client sends X on connection A, whose link delays it. The client abandons A, and writes Y to that block on B. X arrives.
+2. A client with two connections, which multi-conn allows, writes Y on B and then X on A.
+
+X must be discarded in the first and applied in the second. A TCP probe does not separate them, because the client's kernel
+answers it while a closed socket has unsent data. Fencing an address's older connections breaks the second run. Only the client
+knows, and a generation is how it says so.

@@ -1,0 +1,49 @@
+"""NBD connections without a generation: abandoned writes, reused names, and requests that share one stream."""
+
+import os
+import select
+import socket
+import struct
+
+import nbd
+import pytest
+
+from harness import CONTROLLERS, KIB, MIB, wait_until
+
+NBD_REQUEST_MAGIC, NBD_WRITE = 0x25609513, 1
+OLD_DATA, NEW_DATA = b"o" * 4096, b"n" * 4096
+
+
+def open_socket(cluster, name, controller=0):
+    handle = nbd.NBD()
+    handle.connect_uri(cluster.get_nbd_uri(name, controller))
+    connection = socket.socket(fileno=os.dup(handle.aio_get_fd()))
+    connection.settimeout(30)
+    return connection
+
+
+def send_write(connection, data):
+    connection.sendall(struct.pack(">IHHQQI", NBD_REQUEST_MAGIC, 0, NBD_WRITE, 1, 0, len(data)) + data)
+
+
+def test_a_started_write_stops_when_its_connection_closes(cluster):
+    cluster.create_volumes("data")
+    cluster.run_cli("volume", "limit", "data", "--bandwidth", "128KiB")
+    with open_socket(cluster, "data") as connection:
+        send_write(connection, OLD_DATA * (8 * MIB // len(OLD_DATA)))
+        wait_until(lambda: cluster.read_volume("data", 4 * KIB, controller=1) == OLD_DATA, "the write to start")
+    wait_until(lambda: not cluster.list_volumes()["data"]["is_attached"], "the connection to close")
+    cluster.write_volume("data", NEW_DATA, 7 * MIB, controller=1)
+    cluster.run_cli("volume", "limit", "data", "--bandwidth", "0")
+    cluster.write_volume("data", NEW_DATA, 0)  # Waits for the overlapping write, if that still runs.
+    assert cluster.read_volume("data", 4 * KIB, 7 * MIB) == NEW_DATA
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/abandoned-plain-nbd-write.md")
+def test_a_write_that_the_network_delayed_does_not_overwrite_newer_data(cluster):
+    cluster.create_volumes("data")
+    with open_socket(cluster, "data") as abandoned_connection:
+        cluster.write_volume("data", NEW_DATA, controller=1)
+        send_write(abandoned_connection, OLD_DATA)
+        select.select([abandoned_connection], [], [], 30)
+    assert cluster.read_volume("data", 4 * KIB) == NEW_DATA
