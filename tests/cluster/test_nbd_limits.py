@@ -4,6 +4,7 @@ import os
 import select
 import socket
 import struct
+import subprocess
 
 import nbd
 import pytest
@@ -47,3 +48,30 @@ def test_a_write_that_the_network_delayed_does_not_overwrite_newer_data(cluster)
         send_write(abandoned_connection, OLD_DATA)
         select.select([abandoned_connection], [], [], 30)
     assert cluster.read_volume("data", 4 * KIB) == NEW_DATA
+
+
+def run_qemu_write(qemu):
+    """Returns the line that reports the result."""
+    print("write -P 1 0 4k", file=qemu.stdin, flush=True)
+    return next(line for line in qemu.stdout if "wrote" in line or "write failed" in line)
+
+
+REUSED_NAME_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/reused-volume-name.md")
+
+
+@pytest.mark.parametrize("should_restart", [False, pytest.param(True, marks=REUSED_NAME_BUG)])
+def test_qemu_does_not_write_into_a_new_volume_of_the_same_name(cluster, should_restart):
+    cluster.create_volumes("data")
+    server = f"server.type=inet,server.host=127.0.0.1,server.port={cluster.get_node(0)['nbd_port']}"
+    command = ["qemu-io", "--image-opts", f"driver=nbd,{server},export=data,reconnect-delay=60"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    with subprocess.Popen(command, text=True, **pipes) as qemu:
+        assert "wrote" in run_qemu_write(qemu)
+        cluster.run_cli("volume", "delete", "data", "--force")
+        cluster.create_volumes("data")
+        if should_restart:
+            cluster.kill_nodes(CONTROLLERS[0])
+            cluster.start_node(CONTROLLERS[0])
+            cluster.wait_until_healthy()
+        assert "write failed" in run_qemu_write(qemu)
+    assert cluster.read_volume("data", 4 * KIB) == bytes(4 * KIB)

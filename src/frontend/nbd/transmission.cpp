@@ -61,7 +61,11 @@ private:
         close_if_invalid(catalog);
     }
 
+    // The connection of a deleted volume stays open, because its client would reconnect to the next volume of that
+    // name.
     void close_if_invalid(const Catalog& catalog) {
+        is_volume_deleted_ |= catalog.find_volume(export_.volume) == nullptr;
+        if (is_volume_deleted_) return;
         const Status status = check_export(catalog, export_);
         if (!status.ok()) close_with_reason(get_message(status));
     }
@@ -98,6 +102,7 @@ private:
     }
 
     Error validate_request() const {
+        if (is_volume_deleted_) return Error::kIo;
         if (!rules_) return header_.command == Command::kFlush ? Error::kNone : Error::kInvalid;
         const uint64_t offset = header_.offset;
         const uint32_t length = header_.length;
@@ -149,7 +154,6 @@ private:
     }
 
     void on_result(const ClientRequest& request, IoResult result) override {
-        if (result.status == IoStatus::kNoVolume) return close_with_reason("its volume was deleted");
         const bool is_read = request.io.operation == IoOperation::kRead;
         const bool is_block_status = request.io.operation == IoOperation::kGetAllocation;
         if (result.status != IoStatus::kOk) {
@@ -218,6 +222,7 @@ private:
     const HostKey host_key_ = make_host_key(export_.host);
     const WriterIdentity writer_;
     Attachment attachment_;
+    bool is_volume_deleted_ = false;
     size_t request_count_ = 0;  // Started and not yet answered.
     bool is_leaving_ = false;   // The connection closes or moves once the started requests are answered.
 

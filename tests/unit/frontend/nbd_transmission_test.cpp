@@ -111,10 +111,14 @@ TEST_F(NbdTransmissionTest, WrongMagicClosesOnlyItsConnection) {
     EXPECT_EQ(array.attachment_counts[volume], 1);
 }
 
-TEST_F(NbdTransmissionTest, DeletionClosesTheConnection) {
+TEST_F(NbdTransmissionTest, DeletionFailsEveryRequestAndKeepsTheConnection) {
     TestClient& client = open_client();
     publish_catalog_edit([&](Catalog& catalog) { catalog.volumes[volume].is_deleting = true; });
-    EXPECT_TRUE(client.stream.wait_for_close());
+    EXPECT_EQ(client.write_data(0, block), Error::kIo);
+    EXPECT_EQ(client.execute_request(Command::kRead, 0, kBlockSize), Error::kIo);
+    EXPECT_EQ(client.execute_request(Command::kFlush, 0, 0), Error::kIo);
+    EXPECT_THAT(array.request_counts, testing::Each(0));
+    EXPECT_FALSE(client.stream.wait_for_close());
 }
 
 TEST_F(NbdTransmissionTest, RevocationClosesTheConnection) {
