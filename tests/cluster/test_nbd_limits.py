@@ -75,3 +75,16 @@ def test_qemu_does_not_write_into_a_new_volume_of_the_same_name(cluster, should_
             cluster.wait_until_healthy()
         assert "write failed" in run_qemu_write(qemu)
     assert cluster.read_volume("data", 4 * KIB) == bytes(4 * KIB)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/nbd-request-behind-memory-wait.md")
+def test_a_read_passes_a_write_that_waits_for_memory(cluster):
+    cluster.create_volumes("data")
+    cluster.run_cli("volume", "limit", "data", "--bandwidth", "16MiB")
+    with cluster.open_volume("data") as handle:
+        for offset in (0, 32 * MIB):
+            handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(32 * MIB)), offset)
+        read_cookie = handle.aio_pread(nbd.Buffer(4 * KIB), 64 * MIB)
+        while handle.aio_in_flight() == 3:
+            handle.poll(-1)
+        assert handle.aio_peek_command_completed() == read_cookie

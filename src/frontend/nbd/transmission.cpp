@@ -6,6 +6,9 @@
 namespace vdarray::nbd {
 namespace {
 
+// This many reads can wait for memory without holding the later requests of their connection.
+constexpr size_t kMaxWaitingReadCount = 256;
+
 struct CommandRules {
     IoOperation operation;
     uint16_t allowed_flags;  // Besides kCommandFua, which every command may carry.
@@ -94,11 +97,18 @@ private:
         }
         rules_ = find_command_rules(header_.command);
         error_ = validate_request();
-        if (!try_start_request()) pause_input();
+        is_header_waiting_ = !try_start_request();
+        if (is_header_waiting_) pause_input();
     }
 
     void on_budget_available() override {
-        if (try_start_request()) resume_input();
+        while (!waiting_reads_.empty() && try_reserve(make_reservation(waiting_reads_.front().io))) {
+            submit(std::move(waiting_reads_.front()));
+            waiting_reads_.pop_front();
+        }
+        if (!is_header_waiting_ || !try_start_request()) return;
+        is_header_waiting_ = false;
+        resume_input();
     }
 
     Error validate_request() const {
@@ -118,7 +128,8 @@ private:
         const bool has_payload = error_ == Error::kNone && rules_ && rules_->has_payload;
         reservation_ = {{export_.volume, rules_ && is_mutation(rules_->operation)},
                         has_payload ? uint32_t{header_.length} : 0};
-        if (!try_reserve(reservation_)) return false;
+        const bool is_read = has_payload && header_.command == Command::kRead;
+        if ((is_read && !waiting_reads_.empty()) || !try_reserve(reservation_)) return is_read && try_queue_read();
         ++request_count_;
         input_ = Input::kPayload;
         if (header_.command != Command::kWrite) {
@@ -132,6 +143,14 @@ private:
         return true;
     }
 
+    bool try_queue_read() {
+        if (waiting_reads_.size() == kMaxWaitingReadCount) return false;
+        ++request_count_;
+        waiting_reads_.push_back(take_request());
+        expect_header();
+        return true;
+    }
+
     void execute_request() {
         expect_header();
         if (error_ != Error::kNone || !rules_) {
@@ -140,7 +159,11 @@ private:
             send_status(header_.cookie, error_, returns_data);
             return finish_request(reservation_);
         }
-        submit({.io = {.operation = rules_->operation,
+        submit(take_request());
+    }
+
+    ClientRequest take_request() {
+        return {.io = {.operation = rules_->operation,
                        .shard = export_.shard,
                        .volume = export_.volume,
                        .offset = header_.offset,
@@ -150,7 +173,7 @@ private:
                        .host = host_key_,
                        .catalog_version = export_.catalog_version},
                 .tag = header_.cookie,
-                .detail = header_.flags});
+                .detail = header_.flags};
     }
 
     void on_result(const ClientRequest& request, IoResult result) override {
@@ -223,10 +246,12 @@ private:
     const WriterIdentity writer_;
     Attachment attachment_;
     bool is_volume_deleted_ = false;
-    size_t request_count_ = 0;  // Started and not yet answered.
-    bool is_leaving_ = false;   // The connection closes or moves once the started requests are answered.
+    size_t request_count_ = 0;                // Started and not yet answered.
+    bool is_leaving_ = false;                 // The connection closes or moves once the started requests are answered.
+    std::list<ClientRequest> waiting_reads_;  // For memory. They count as started.
 
     // The request being received.
+    bool is_header_waiting_ = false;  // For memory, with the input paused.
     Input input_;
     Request header_;
     std::optional<CommandRules> rules_;

@@ -159,5 +159,20 @@ TEST_F(ConnectionPoolTest, BacklogOfLimitedVolumesBlocksNoRequestOfAnUnlimitedOn
     EXPECT_EQ(array.paused_submissions.back().request.volume, volume);
 }
 
+TEST_F(ConnectionPoolTest, WritePassesTheReadsThatWaitForMemory) {
+    constexpr size_t kReadCount = 2 * kMaxConnectionCharge / kMiB;
+    TestClient& client = open_client();
+    array.is_pausing_requests = true;
+    for (size_t index = 0; index < kReadCount; ++index) client.send_request(Command::kRead, 0, kMiB);
+    client.send_request(Command::kWrite, 0, kBlockSize, block);
+    client.send_request(Command::kDisconnect, 0, 0);
+    simulation.run_for(10ms);
+    ASSERT_EQ(array.paused_submissions.size(), kReadCount / 2 + 1);
+    array.injected_status = IoStatus::kDataLoss;
+    array.resume_requests();
+    for (size_t index = 0; index <= kReadCount; ++index) ASSERT_EQ(client.receive_error(), Error::kIo);
+    EXPECT_TRUE(client.stream.wait_for_close());
+}
+
 }  // namespace
 }  // namespace vdarray::nbd
