@@ -11,4 +11,5 @@ write where it enters the log, and a read after its data is fetched.
 
 **Cost.** 18 bytes more per forwarded piece. The time is not measured.
 
-**Tests.** `AccessCacheTest`, and `tests/reproductions/clients/revoked_host_overwrites_next_host.py`.
+**Tests.** `AccessCacheTest`, and `tests/reproductions/clients/revoked_host_overwrites_next_host.py`. A second tester's
+`revoked_nbd_host_overwrites_next_host.py` shows the NBD cases.

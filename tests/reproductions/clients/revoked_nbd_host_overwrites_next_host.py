@@ -7,7 +7,6 @@ host writes one block through the other controller. No node fails.
 Expected: the block keeps the new host's acknowledged data. With --control the volume has no limit. Needs root, for a
 network namespace with addresses outside 127.0.0.0/8.
 """
-# expected-failure: strict
 import contextlib
 import socket
 import struct
