@@ -26,7 +26,7 @@ struct SpaceUsage {
     uint64_t stored_bytes = 0;  // Segments from the start of their job to the start of their deletion.
     uint64_t live_bytes = 0;    // What the last collection pass could not reclaim.
     uint64_t unflushed_bytes = 0;
-    uint64_t outage_bytes = 0;    // Unflushed since before a takeover, or before the end of a stall of flush.
+    uint64_t outage_bytes = 0;    // The part of `unflushed_bytes` that a takeover or a stall of flush has added.
     uint64_t unmerged_bytes = 0;  // Flushed since the last pass: either new data or overwrites.
     uint64_t rebalance_remaining_bytes = 0;
     DriveGroupBytes drive_group_bytes;  // `stored_bytes`, without the segments that jobs have yet to write.

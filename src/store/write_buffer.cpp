@@ -44,7 +44,7 @@ void WriteBuffer::set_compression_ratio(double ratio) {
 }
 
 void WriteBuffer::set_pool_space(const PoolSpace& pool) {
-    throttle_.update_conditions(pool, cache_.is_flush_stalled());
+    throttle_.update_conditions(pool, cache_.get_flush_delay());
     cache_.balance_memory();
 }
 
@@ -58,6 +58,7 @@ void WriteBuffer::add_record(Record record) {
 }
 
 void WriteBuffer::freeze_active_memtable() {
+    cache_.record_flush_demand();
     evictable_.push_back(std::exchange(active_, nullptr));
     changed_.notify_all();
     cache_.balance_memory();
@@ -70,6 +71,7 @@ Memtable& WriteBuffer::insert_memtable(size_t index, Instant log_time) {
 }
 
 void WriteBuffer::add_recovered_memtables(const MemtableQueue& memtables) {
+    cache_.record_flush_demand();
     memtables_.insert(memtables_.begin(), memtables.begin(), memtables.end());
     for (const std::shared_ptr<Memtable>& memtable : memtables) {
         size_ += memtable->get_size();
@@ -117,6 +119,7 @@ Task<> WriteBuffer::start_flush() {
     is_waiting_to_flush_ = true;
     while (!cache_.can_start_flush(*this)) co_await changed_.wait();
     is_waiting_to_flush_ = false;
+    cache_.record_flush_demand();
     const Memtable* memtable = memtables_[started_flush_count_++].get();
     if (memtable == active_) active_ = nullptr;
     if (!evictable_.empty() && evictable_.front() == memtable) evictable_.pop_front();

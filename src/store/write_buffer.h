@@ -60,6 +60,7 @@ public:
     uint64_t get_evicted_size() const { return evicted_size_; }  // Without the memtables that are being loaded.
     uint64_t get_evicted_index_size() const { return evicted_index_size_; }
     uint64_t get_loading_size() const { return loading_size_; }
+    bool has_frozen_memtables() const { return !memtables_.empty() && memtables_.front().get() != active_; }
     uint64_t get_flushing_size() const { return flushing_size_; }
     bool is_recovering() const { return is_recovering_; }
     // These two return Instant::max() if there is no such memtable.

@@ -81,9 +81,8 @@ bool WriteCache::can_start_flush(const WriteBuffer& buffer) const {
            std::ranges::min(buffers_, {}, &WriteBuffer::get_waiting_flush_time) == &buffer;
 }
 
-void WriteCache::record_flush_start() {
-    if (sum_buffers(&WriteBuffer::get_flushing_size) == 0) flush_progress_time_ = clock_.get_time();
-    notify_waiting_buffers();
+void WriteCache::record_flush_demand() {
+    if (sum_buffers(&WriteBuffer::has_frozen_memtables) == 0) flush_progress_time_ = clock_.get_time();
 }
 
 void WriteCache::record_flush_end() {
@@ -91,9 +90,8 @@ void WriteCache::record_flush_end() {
     notify_waiting_buffers();
 }
 
-bool WriteCache::is_flush_stalled() const {
-    return sum_buffers(&WriteBuffer::get_flushing_size) > 0 &&
-           clock_.get_time() - flush_progress_time_ >= kFlushStallTimeout;
+Duration WriteCache::get_flush_delay() const {
+    return sum_buffers(&WriteBuffer::has_frozen_memtables) > 0 ? clock_.get_time() - flush_progress_time_ : 0ns;
 }
 
 void WriteCache::notify_waiting_buffers() {

@@ -14,7 +14,7 @@ class WriteBuffer;
 // Its capacity is the sum of its buffers' capacities.
 class WriteCache {
 public:
-    // Flush counts as stalled when none has finished for this long.
+    // Flush first counts as stalled when none has finished for this long.
     static constexpr Duration kFlushStallTimeout = 500ms;
 
     explicit WriteCache(const Clock& clock) : clock_(clock) {}
@@ -26,10 +26,13 @@ public:
     void balance_memory();
     // True if it is the turn of `buffer`, which is waiting to flush.
     bool can_start_flush(const WriteBuffer& buffer) const;
+    // Called before a buffer freezes a memtable, or adds frozen ones.
+    void record_flush_demand();
     // Called before a buffer counts the flush as running or as finished.
-    void record_flush_start();
+    void record_flush_start() { notify_waiting_buffers(); }
     void record_flush_end();
-    bool is_flush_stalled() const;
+    // Returns how long there have been frozen memtables without a flush finishing.
+    Duration get_flush_delay() const;
     // Rises from 0 to 1 as the indexes of evicted records grow from half of the memory to all of it.
     double get_backpressure() const { return backpressure_; }
 

@@ -27,6 +27,8 @@ constexpr double kCatchUpShareOfFlush = 1.0 / 4;
 constexpr double kCaughtUpFill = 1.0 / 8;
 constexpr double kMaxCatchUpSetback = 1.0 / 2;
 
+constexpr Duration kMaxStallTimeout = 8s;  // Exceeds the interval at which a shard flushes without free space.
+
 }  // namespace
 
 // Every shard keeps room to double before the next heartbeat. A throttled shard is above half of the limit, so the
@@ -44,42 +46,56 @@ double compute_write_buffer_scale(std::span<const double> fills) {
     return scale;
 }
 
-void WriteThrottle::record_recovered_bytes(uint64_t byte_count) {
-    backlog_allowance_ += byte_count;
-    outage_bytes_ += byte_count;
-}
+void WriteThrottle::record_recovered_bytes(uint64_t byte_count) { outage_bytes_ += byte_count; }
 
 void WriteThrottle::record_flushed_bytes(uint64_t byte_count) {
     capacity_scale_ = std::max(granted_scale_, capacity_scale_ - kReturnedShareOfFlush * byte_count / capacity_);
-    outage_bytes_ -= std::min(outage_bytes_, byte_count);
-    backlog_allowance_ -= std::min<uint64_t>(backlog_allowance_, kCatchUpShareOfFlush * byte_count);
-    backlog_allowance_ = size_ < capacity_ / 2 ? 0 : std::min(backlog_allowance_, size_);
+    if (!is_suspended()) outage_bytes_ -= std::min<uint64_t>(outage_bytes_, kCatchUpShareOfFlush * byte_count);
+    outage_bytes_ = size_ < capacity_ / 2 ? 0 : std::min(outage_bytes_, size_);
 }
 
-void WriteThrottle::update_conditions(const PoolSpace& pool, bool is_flush_stalled) {
-    if (is_flush_stalled) outage_bytes_ = size_;
-    // The backlog of other shards takes space and CPU time from this one's flush.
-    const uint64_t backlog = pool.usage.unflushed_bytes;
-    if (is_flush_stalled || std::max(outage_bytes_, pool.usage.outage_bytes) > capacity_) {
-        is_suspended_ = true;
-        lowest_pool_backlog_ = backlog;
-    } else if (is_suspended_) {
-        lowest_pool_backlog_ = std::min(lowest_pool_backlog_, backlog);
-        is_suspended_ = backlog > kCaughtUpFill * pool_capacity_ &&
-                        backlog < lowest_pool_backlog_ + kMaxCatchUpSetback * pool_capacity_;
+// An overloaded flush has gaps too. The timeout doubles until the backlog is gone, so that only the first few gaps
+// count as outages.
+void WriteThrottle::update_stall_state(Duration flush_delay) {
+    if (flush_delay <= std::exchange(flush_delay_, flush_delay)) {
+        if (is_flush_stalled_) stall_timeout_ = std::min(2 * stall_timeout_, kMaxStallTimeout);
+        if (!has_backlog()) stall_timeout_ = WriteCache::kFlushStallTimeout;
+        counted_bytes_ = size_ - outage_bytes_;
     }
-    if (is_suspended_) backlog_allowance_ = size_;
+    is_flush_stalled_ = flush_delay >= stall_timeout_;
+    if (is_flush_stalled_) outage_bytes_ = size_ - std::min(size_, counted_bytes_);
+}
+
+// The backlog of one shard takes space and CPU time from the flush of the others, so only the sum tells whether the
+// array is catching up.
+void WriteThrottle::update_catch_up_state(const SpaceUsage& pool_usage) {
+    const uint64_t previous_bytes = std::exchange(pool_outage_bytes_, pool_usage.outage_bytes);
+    if (pool_outage_bytes_ > std::max(previous_bytes, capacity_)) {
+        pool_outage_backlog_ = std::max(pool_outage_backlog_, previous_bytes) + pool_outage_bytes_ - previous_bytes;
+    }
+    const uint64_t backlog = pool_usage.unflushed_bytes;
+    pool_outage_backlog_ = std::min(pool_outage_backlog_, backlog);
+    const bool is_caught_up = backlog < kCaughtUpFill * pool_capacity_ && !has_backlog();
+    const bool is_overloaded = backlog > pool_outage_backlog_ + kMaxCatchUpSetback * pool_capacity_;
+    if (is_caught_up || is_overloaded) pool_outage_backlog_ = 0;
+}
+
+void WriteThrottle::update_conditions(const PoolSpace& pool, Duration flush_delay) {
+    const bool was_catching_up = is_catching_up();
+    update_stall_state(flush_delay);
+    update_catch_up_state(pool.usage);
     needs_eviction_ =
-        is_suspended_ || (needs_eviction_ && (backlog_allowance_ > 0 || get_fill() > pool.write_buffer_scale));
+        is_suspended() || (needs_eviction_ && (outage_bytes_ > 0 || get_fill() > pool.write_buffer_scale));
 
     const double free_bytes = 1.0 * pool.capacity_bytes - pool.usage.live_bytes - pool.usage.unmerged_bytes;
     granted_scale_ = std::min(pool.write_buffer_scale, std::max(kBurstCapacityScale, free_bytes / capacity_));
-    if (needs_eviction_ && backlog_allowance_ > 0) granted_scale_ = kBurstCapacityScale;
-    capacity_scale_ = std::max(granted_scale_, std::min(capacity_scale_, get_fill() / kMaxFillAfterShrinking));
+    const double occupied_scale = get_fill() / kMaxFillAfterShrinking;
+    capacity_scale_ =
+        std::max(granted_scale_, was_catching_up ? occupied_scale : std::min(capacity_scale_, occupied_scale));
 }
 
 double WriteThrottle::get_backpressure() const {
-    if (is_suspended_) return 0;
+    if (is_suspended()) return 0;
     return std::clamp((get_fill() / capacity_scale_ - kSlowdownFill) / (1 - kSlowdownFill), 0.0, 1.0);
 }
 

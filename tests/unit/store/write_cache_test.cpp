@@ -64,6 +64,42 @@ TEST_F(Eviction, EndsAfterAnOutageAlthoughClientsOutrunFlush) {
     EXPECT_LE(get_usage().unflushed_bytes, (kBufferBlockCount + 2) * kBlockSize);
 }
 
+TEST_F(Eviction, BoundsTheBacklogOfAnOverloadWhoseFlushHasGaps) {
+    for (const Duration latency : {600ms, 1500ms, 3000ms}) {
+        storage.object_latency = {latency, latency};
+        uint64_t peak_bytes = 0;
+        // Offers 4,000 blocks per second, of which flush takes at most 850.
+        for (int64_t index = 0; index < 30 * 4000 * latency / 1s; ++index) {
+            if (get_store().get_backpressure() < 1) write_block(index % (4 * kBufferBlockCount));
+            simulation.run_for(250us);
+            if (index % 400 == 0) peak_bytes = std::max(peak_bytes, get_usage().unflushed_bytes);
+        }
+        EXPECT_LE(peak_bytes / kBlockSize, 2 * kBufferBlockCount + 2 * 4000 * latency / 1s) << latency / 1ms << " ms";
+    }
+}
+
+TEST_F(Eviction, ThrottlesAnOverloadBeforeTheBacklogOfAnOutageIsFlushed) {
+    storage.is_object_store_paused = true;
+    write_without_backpressure(0, 12 * kBufferBlockCount);
+    const uint64_t outage_bytes = get_usage().unflushed_bytes;
+    storage.is_object_store_paused = false;
+    storage.object_latency = {300ms, 400ms};
+    ASSERT_TRUE(simulation.run_until([&] { return get_usage().unflushed_bytes < outage_bytes; }));
+    for (uint64_t index = 0; index < 40 * kBufferBlockCount; ++index) {
+        if (get_store().get_backpressure() < 1) write_block(index);
+        simulation.run_for(500us);
+        ASSERT_LE(get_usage().unflushed_bytes, outage_bytes + 2 * kBufferBlockCount * kBlockSize) << "block " << index;
+    }
+    EXPECT_LT(get_usage().unflushed_bytes, outage_bytes);
+}
+
+TEST_F(Eviction, HidesAnOutageThatBeginsWhileFlushWaitsForSpace) {
+    harness->pool_space = {.capacity_bytes = kGiB, .usage = {.stored_bytes = kGiB, .live_bytes = kGiB / 2}};
+    simulation.run_for(200ms);
+    storage.is_object_store_paused = true;
+    write_without_backpressure(0, 3 * kBufferBlockCount);
+}
+
 TEST_F(Eviction, KeepsARecoveredBacklogWithinTheMemoryLimit) {
     storage.is_object_store_paused = true;
     write_blocks(0, 10 * kBufferBlockCount);

@@ -1,0 +1,22 @@
+# An overload was taken for an outage, and not throttled
+
+**Found by:** the `peak` benchmark.
+
+**Symptom:** Unflushed bytes passed the write buffers' size. A bucket pause of 5 s right afterwards gave writes of 15 to
+21 s, and no catch-up.
+
+**Cause:** One gap of 0.5 s in flush made a shard's whole backlog count as an outage's, and no shard was throttled until
+that was flushed. Conversely, a bucket that stopped while flush waited for space left no upload running, and was taken
+for an overload.
+
+**Fix:** Only the bytes written since the last finished flush count. The timeout doubles with each stall, up to 8 s,
+until the backlog is gone. The suspension ends once the array's backlog has grown by one write buffer. Any frozen
+memtable starts the timeout. The fix comes from unreleased work.
+
+**Cost:** A shard that is already throttled when an outage begins waits until the stall is recognized.
+
+**Test:** `Eviction.BoundsTheBacklogOfAnOverloadWhoseFlushHasGaps`,
+`Eviction.ThrottlesAnOverloadBeforeTheBacklogOfAnOutageIsFlushed` and
+`Eviction.HidesAnOutageThatBeginsWhileFlushWaitsForSpace`.
+
+**Failed attempts:** With a limit of 4 s, a shard without free space, which flushes every 5 s, had an outage each time.
