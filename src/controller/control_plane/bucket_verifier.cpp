@@ -12,6 +12,7 @@ constexpr Duration kMaxUnverifiedRoundInterval = 500ms;
 constexpr Duration kMinRoundInterval = 5ms;
 constexpr Duration kConnectionCheckInterval = 100ms;
 constexpr Duration kMinStragglerTimeout = 1s;
+constexpr Duration kMinDecidedStragglerTimeout = 100ms;
 
 }  // namespace
 
@@ -101,13 +102,14 @@ Task<BucketVerifier::Survey> BucketVerifier::take_survey(ReadBucketToken request
     const Promise<> completion;
     const auto finish_request = [&] {
         if (--open_count == 0) completion.set_value();
-        if (open_count == 0 || survey.own_reply || survey.drive_replies.size() >= kWriteQuorum) quorum.set_value();
+        if (survey.drive_replies.size() >= kWriteQuorum) quorum.set_value();
     };
     TaskScope requests(runtime_.executor);
     requests.spawn(forward_result(read_bucket_token(runtime_, request), [&](const Result<View>& view) {
         if (!view.ok()) guard_.set_token_error(view.status());
         if (view.ok()) survey.own_reply = {*view, guard_.get_identity() == BucketIdentity::kVerified};
         finish_request();
+        quorum.set_value();  // Also after an error, because the calls to the drives have no timeout.
     }));
     for (const auto& [drive, connection] : survey.connections) {
         DriveGroup& group = drives_.get_group(drive / kGroupSize);
@@ -118,10 +120,32 @@ Task<BucketVerifier::Survey> BucketVerifier::take_survey(ReadBucketToken request
     }
     co_await quorum.get_future();
     const Duration elapsed = runtime_.executor.get_time() - start_time;
-    co_await await_with_timeout(completion.get_future(), std::max(kMinStragglerTimeout, 2 * elapsed));
+    const Duration short_timeout = std::max(kMinDecidedStragglerTimeout, 2 * elapsed);
+    co_await await_with_timeout(completion.get_future(), short_timeout);
+    // A controller cannot flush until three surveys have verified it. Afterwards it also waits for slow drives.
+    if (guard_.get_identity() != BucketIdentity::kUnverified || !is_view_decided(survey)) {
+        co_await await_with_timeout(completion.get_future(), std::max(kMinStragglerTimeout - short_timeout, 0ns));
+    }
     requests.cancel_all();
     elect_view(survey);
     co_return survey;
+}
+
+// True if all replies agree, and the drives without a reply cannot outvote them in elect_view.
+bool BucketVerifier::is_view_decided(const Survey& survey) const {
+    if (!survey.own_reply || survey.drive_replies.size() < kWriteQuorum) return false;
+    size_t verified_count = 0;
+    size_t missing_verified_count = 0;
+    for (const auto& [drive, connection] : survey.connections) {
+        if (const auto reply = survey.drive_replies.find(drive); reply != survey.drive_replies.end()) {
+            if (reply->second.token != survey.own_reply->token) return false;
+            verified_count += reply->second.is_verified;
+        } else {
+            const DriveHeartbeat::Reply& report = drives_.get_group(drive / kGroupSize).get_report(drive % kGroupSize);
+            missing_verified_count += report.local_disk.bucket_identity == BucketIdentity::kVerified;
+        }
+    }
+    return verified_count >= missing_verified_count && 2 * survey.drive_replies.size() > survey.connections.size();
 }
 
 // Nodes that were restarted with a wrong configuration are unverified, so no number of them outvotes the others.

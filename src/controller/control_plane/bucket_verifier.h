@@ -36,6 +36,7 @@ private:
     // Returns true if every connected node is verified.
     Task<bool> run_round(ArrayId array_id);
     Task<Survey> take_survey(ReadBucketToken request);
+    bool is_view_decided(const Survey& survey) const;
     void elect_view(Survey& survey) const;
     bool is_location_known() const;
     Task<> update_known_locations(ArrayId array_id);
