@@ -24,11 +24,13 @@ struct ControllerPresence {
     bool is_handing_over = false;  // Its peer has better access to the bucket.
     bool is_active = false;        // It serves clients, or is acquiring the catalog in order to.
     uint32_t responding_drive_count = 0;
-    Epoch last_view;  // See NodeIdentity.
+    uint32_t responding_catalog_drive_count = 0;  // Those of the catalog's drive group.
+    Epoch last_view;                              // See NodeIdentity.
     ControllerNodeConfig node;
     Lateness lateness;
 
-    VDARRAY_FIELDS(fitness, lateness, is_handing_over, is_active, responding_drive_count, last_view, node)
+    VDARRAY_FIELDS(fitness, lateness, is_handing_over, is_active, responding_drive_count,
+                   responding_catalog_drive_count, last_view, node)
 };
 
 struct ObservedPresence {

@@ -386,7 +386,14 @@ bool Coordinator::is_stalled_by_partition() const {
     const bool is_catalog_stalled = log != nullptr ? !log->describe_stall().empty() : !catalog_problem_.empty();
     if (!is_catalog_stalled && !collector_.has_stalled_shard()) return false;
     const std::optional<ControllerPresence> peer = drives_.get_last_survey().peer;
-    return peer && is_eligible(peer->fitness) && peer->responding_drive_count > drives_.get_responding_count();
+    if (!peer || !is_eligible(peer->fitness)) return false;
+    // Only the catalog's drive group can end its stall, and a controller without the catalog may know no other one.
+    if (is_catalog_stalled) {
+        const size_t own_count = count_slots(drives_.get_catalog_group().get_responding_slots());
+        if (peer->responding_catalog_drive_count < own_count) return false;
+        if (peer->responding_catalog_drive_count > own_count && (log != nullptr || !peer->is_active)) return true;
+    }
+    return peer->responding_drive_count > drives_.get_responding_count();
 }
 
 // Without a connection between the controllers only one of them can serve, so a hand-over needs an election.

@@ -48,6 +48,7 @@ uint32_t DriveWatcher::get_responding_count() const {
 DriveHeartbeat DriveWatcher::make_heartbeat() const {
     DriveHeartbeat heartbeat{controller_, presence_};
     heartbeat.presence->responding_drive_count = get_responding_count();
+    heartbeat.presence->responding_catalog_drive_count = count_slots(get_catalog_group().get_responding_slots());
     heartbeat.presence->last_view = runtime_.directory->get_identity().last_view;
     heartbeat.presence->node = config_.controllers[controller_];
     return heartbeat;

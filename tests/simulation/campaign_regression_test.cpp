@@ -1,0 +1,156 @@
+// Directed schedules for the causes of failed campaign seeds.
+#include <gmock/gmock.h>
+
+#include "format/object_keys.h"
+#include "simulation/restore_checks.h"
+#include "simulation/script.h"
+
+namespace vdarray {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Optional;
+using testing::StartsWith;
+
+// The parameter is the seed.
+class CampaignRegressionTest : public testing::TestWithParam<uint64_t> {
+protected:
+    static std::optional<std::string> find_violation(const DirectedSchedule& schedule) {
+        return run_seed(GetParam(), make_run_options(schedule)).violation;
+    }
+
+    // Runs `steps` at the end of a bucket outage, whose backlog takes tens of seconds to flush.
+    static std::optional<std::string> find_violation_with_backlog(const std::function<void(Script&)>& steps) {
+        const auto run_steps = [&](Script& script) {
+            RecordedConnection* connection = script.connect(0);
+            script.set_bucket_reachable(false);
+            for (size_t index = 0; index < 120; ++index) script.write(connection, index % 2);
+            script.set_bucket_reachable(true);
+            script.scenario.start_load();
+            steps(script);
+        };
+        RunOptions options = make_run_options({.steps = run_steps, .flush_age = 200ms, .has_hosts = true});
+        options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
+            configure(tunables);
+            tunables.config.controller.write_buffer_size = 128 * kKiB;
+            tunables.bucket_latency = {.minimum = 150ms, .maximum = 200ms};
+            tunables.workload.think_time = 200ms;
+        };
+        return run_seed(GetParam(), options).violation;
+    }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CampaignRegressionTest, testing::Range<uint64_t>(1, 4));
+
+Buffer& get_token(Scenario& scenario, ControllerIndex controller) {
+    return scenario.context.simulation.get_bucket().objects.at(get_token_key(scenario.array_id, controller));
+}
+
+bool wait_for_token_renewals(Script& script, ControllerIndex controller, int renewal_count, Duration timeout) {
+    Buffer token = get_token(script.scenario, controller);
+    const auto count_renewals = [&] {
+        const Buffer previous_token = std::exchange(token, get_token(script.scenario, controller));
+        if (!std::ranges::equal(previous_token, token)) --renewal_count;
+        return renewal_count <= 0;
+    };
+    return script.context.wait_until(count_renewals, timeout);
+}
+
+TEST_P(CampaignRegressionTest, LateTokenUploadDoesNotMakeAStoppedSourceLookRunning) {
+    const auto steps = [](Script& script) {
+        script.write(script.connect(0));
+        script.wait_for(5s);
+        const Buffer previous_token = get_token(script.scenario, 1);
+        ASSERT_TRUE(wait_for_token_renewals(script, 1, 1, 5s));
+        const Buffer late_token = std::exchange(get_token(script.scenario, 1), previous_token);
+        script.context.simulation.get_scheduler().schedule(
+            2s, [&token = get_token(script.scenario, 1), late_token] { token = late_token; });
+        expect_restore(script.scenario, /*is_flushed=*/true);
+    };
+    EXPECT_EQ(find_violation({.steps = steps, .flush_age = 100ms}), std::nullopt);
+}
+
+TEST_P(CampaignRegressionTest, BucketVerificationResumesAfterErrorsDespiteAHungDrive) {
+    const auto steps = [](Script& script) {
+        script.injector.pause_drive_thread(4, 1);
+        SimulatedBucket::Faults& faults = script.context.simulation.get_bucket().faults;
+        faults.error_probability = 1;
+        script.wait_for(5s);
+        faults.error_probability = 0;
+        for (ControllerIndex controller = 0; controller < kControllerCount; ++controller)
+            EXPECT_TRUE(wait_for_token_renewals(script, controller, 1, 5s)) << "controller " << int{controller};
+    };
+    EXPECT_EQ(find_violation({steps}), std::nullopt);
+}
+
+// A controller is verified just before it writes its second token.
+TEST_P(CampaignRegressionTest, DriveWithoutBucketDoesNotDelayTheVerificationOfAController) {
+    const auto steps = [](Script& script) {
+        script.injector.deny_drive_access(4, {.operation = ObjectOperation::kGet, .is_silent = true});
+        const Script::FaultId crash = script.injector.crash_controller(1, CrashMode::kKill);
+        script.wait_for(1s);
+        script.injector.heal(crash);
+        EXPECT_TRUE(wait_for_token_renewals(script, 1, 2, 1s));
+    };
+    EXPECT_EQ(find_violation({steps}), std::nullopt);
+}
+
+TEST_P(CampaignRegressionTest, BacklogShrinksUnderLoadUntilARestartedDriveIsAdmitted) {
+    const auto steps = [](Script& script) {
+        const auto get_backlog = [&] {
+            return script.scenario.get_status(0).value().shards.at(0).usage.unflushed_bytes;
+        };
+        script.restart_drives({1});
+        ASSERT_GT(get_backlog(), 4 * kMiB);
+        for (uint64_t backlog = get_backlog(); backlog > kMiB; backlog = get_backlog()) {
+            script.wait_for(5s);
+            script.scenario.expect_progress();
+            ASSERT_LT(get_backlog(), backlog);
+        }
+        script.scenario.expect_recovery();
+    };
+    EXPECT_EQ(find_violation_with_backlog(steps), std::nullopt);
+}
+
+// Expected failure: writes need a fifth member, whose admission waits for the flush of the whole backlog.
+TEST_P(CampaignRegressionTest, ExpectedFailureWritesResumeWhenThreeRestartedDrivesReturnToABacklog) {
+    const auto steps = [](Script& script) {
+        script.restart_drives({0, 3, 5});
+        script.scenario.expect_progress();
+    };
+    EXPECT_THAT(find_violation_with_backlog(steps),
+                Optional(AllOf(StartsWith("progress"), HasSubstr("waiting for the admission"))));
+}
+
+// The parameters say whether the second drive group came from an expansion, so that the configuration of controller 1
+// lacks it, and whether the controllers reach each other.
+class ElectionAfterPowerCutTest : public testing::TestWithParam<std::tuple<bool, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(Partitions, ElectionAfterPowerCutTest, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(ElectionAfterPowerCutTest, ControllerThatReachesAllCatalogDrivesLeadsDespiteFewerDrivesInTotal) {
+    const auto [is_expanded, has_peer_link] = GetParam();
+    const auto steps = [&](Script& script) {
+        if (is_expanded) script.scenario.start_expansion();
+        script.scenario.expect_recovery();
+        script.write(script.connect(0));
+        const std::vector<Script::FaultId> faults = script.cut_power();
+        script.partition(0, {1});
+        if (!is_expanded) script.partition(1, {8, 9});
+        if (!has_peer_link) script.partition_controllers();
+        for (const Script::FaultId fault : faults) script.injector.heal(fault);
+        script.scenario.start_load();
+        script.scenario.expect_progress();
+    };
+    const RunOptions options = make_run_options({.steps = steps,
+                                                 .shard_count = 4,
+                                                 .group_count = 2,
+                                                 .added_drive_group_count = is_expanded ? 1U : 0U,
+                                                 .has_hosts = true});
+    for (uint64_t seed = 1; seed <= 3; ++seed)
+        EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
+}
+
+}  // namespace
+}  // namespace vdarray
