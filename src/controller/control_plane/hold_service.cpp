@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 
 Task<Status> activate_hold(Runtime runtime, CatalogService& catalog, HoldId id) {
+    // Only a pending hold keeps volumes from being deleted.
+    if (catalog.get_snapshot()->holds.at(id).state != HoldState::kPending) co_return Status();
     CO_RETURN_IF_ERROR(co_await write_root_copy(runtime, catalog.get_log()->get_root(), id));
     const CatalogUpdate update = [id](Catalog& updated) {
         const auto hold = updated.holds.find(id);
@@ -51,7 +53,8 @@ Task<> run_hold_service(Runtime runtime, CatalogService& catalog, std::function<
         const CatalogSnapshot snapshot = catalog.get_snapshot();
         for (const auto& [id, hold] : snapshot->holds) {
             const auto has_taken_hold = [id](const ShardStatus& shard) {
-                return std::ranges::count(shard.holds.taken_ids, id) > 0 ||
+                return (std::ranges::count(shard.holds.taken_ids, id) > 0 &&
+                        std::ranges::count(shard.holds.damaged_ids, id) == 0) ||
                        !is_rule_enabled(Rule::kHoldNeedsEveryShard);
             };
             if (hold.state == HoldState::kReleasing) {

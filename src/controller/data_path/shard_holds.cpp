@@ -75,15 +75,28 @@ ShardHoldStatus ShardHolds::get_status() const {
 Task<> ShardHolds::take_hold(HoldId id, Entry& entry) {
     const uint64_t start_time_ms = options_.runtime.executor.get_unix_time_ms();
     co_await options_.log.flush();
-    Root root = options_.log.get_root();
-    root.checkpoint.restore_point_ms = std::max(root.checkpoint.restore_point_ms, start_time_ms);
-    entry.epoch = root.epoch;
-    for (Backoff backoff(options_.runtime.random); !(co_await write_root_copy(options_.runtime, root, id)).ok();) {
-        co_await backoff.wait();
+    // The drives upload only live strips, so each attempt chooses the current root.
+    Root root;
+    for (Backoff backoff(options_.runtime.random);; co_await backoff.wait()) {
+        root = options_.log.get_root();
+        root.checkpoint.restore_point_ms = std::max(root.checkpoint.restore_point_ms, start_time_ms);
+        entry.epoch = root.epoch;
+        if ((co_await upload_root_if_whole(root, id)).ok()) break;
+        entry.epoch.reset();
+        options_.store.request_orphan_sweep();
     }
     const HeldRoot held_root{id, root.epoch, root.revision};
     co_await options_.log.add_held_root(held_root);
     co_await load_hold(held_root, entry);
+}
+
+Task<Status> ShardHolds::upload_root_if_whole(Root root, HoldId id) const {
+    const Result<std::vector<SegmentId>> segments = co_await read_segments(root.checkpoint.state);
+    CO_RETURN_IF_ERROR(segments.status());
+    const Result<std::vector<SegmentId>> whole_segments = co_await list_whole_segments();
+    CO_RETURN_IF_ERROR(whole_segments.status());
+    if (!std::ranges::includes(*whole_segments, *segments)) co_return absl::NotFoundError("the bucket lacks a strip");
+    co_return co_await write_root_copy(options_.runtime, std::move(root), id);
 }
 
 Task<> ShardHolds::load_hold(HeldRoot held_root, Entry& entry) {
@@ -124,10 +137,7 @@ Task<Status> ShardHolds::audit_holds() {
     for (const auto& [id, entry] : entries_) {
         if (entry.segments) held_roots.push_back(entry.held_root);
     }
-    const Result<std::vector<SegmentId>> whole_segments = co_await run_task_on(
-        *options_.background_thread.tasks, [storage = options_.background_thread.storage, address = options_.address] {
-            return storage->list_segments(address, /*min_strip_count=*/kGroupSize);
-        });
+    const Result<std::vector<SegmentId>> whole_segments = co_await list_whole_segments();
     CO_RETURN_IF_ERROR(whole_segments.status());
     for (const HeldRoot& held_root : held_roots) {
         const Status status = co_await check_held_roots(held_root);
@@ -160,10 +170,20 @@ Task<Result<Root>> ShardHolds::read_held_root(const HeldRoot& held_root) const {
 Task<Result<std::vector<SegmentId>>> ShardHolds::read_held_segments(HeldRoot held_root) const {
     const Result<Root> root = co_await read_held_root(held_root);
     CO_RETURN_IF_ERROR(root.status());
+    co_return co_await read_segments(root->checkpoint.state);
+}
+
+Task<Result<std::vector<SegmentId>>> ShardHolds::read_segments(Bytes manifest_state) const {
     const ChunkReader reader{*options_.background_thread.storage, options_.address};
-    co_return co_await run_task_on(*options_.background_thread.tasks, [reader, state = root->checkpoint.state] {
-        return list_manifest_segments(reader, state);
-    });
+    co_return co_await run_task_on(*options_.background_thread.tasks,
+                                   [reader, manifest_state] { return list_manifest_segments(reader, manifest_state); });
+}
+
+Task<Result<std::vector<SegmentId>>> ShardHolds::list_whole_segments() const {
+    co_return co_await run_task_on(*options_.background_thread.tasks,
+                                   [storage = options_.background_thread.storage, address = options_.address] {
+                                       return storage->list_segments(address, /*min_strip_count=*/kGroupSize);
+                                   });
 }
 
 }  // namespace vdarray

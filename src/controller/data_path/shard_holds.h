@@ -43,12 +43,15 @@ private:
     };
 
     Task<> take_hold(HoldId id, Entry& entry);
+    Task<Status> upload_root_if_whole(Root root, HoldId id) const;
     Task<> load_hold(HeldRoot held_root, Entry& entry);
     Task<> run_audits();
     Task<Status> audit_holds();
     Task<Status> check_held_roots(HeldRoot held_root) const;
     Task<Result<Root>> read_held_root(const HeldRoot& held_root) const;
     Task<Result<std::vector<SegmentId>>> read_held_segments(HeldRoot held_root) const;
+    Task<Result<std::vector<SegmentId>>> read_segments(Bytes manifest_state) const;
+    Task<Result<std::vector<SegmentId>>> list_whole_segments() const;
 
     Options options_;
     std::map<HoldId, Entry> entries_;

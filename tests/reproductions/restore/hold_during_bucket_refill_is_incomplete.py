@@ -6,7 +6,6 @@ volumes. No node or request fails.
 Expected: `array hold` is refused, or waits, or its hold is whole once the drives have uploaded every strip.
 --control: `array hold` runs after the upload.
 """
-# expected-failure: strict
 import time
 
 from restore_support import Array, IS_CONTROL, MIB, VOLUMES, print_result, run_main
