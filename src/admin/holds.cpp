@@ -4,23 +4,15 @@
 #include "common/unix_time.h"
 
 namespace vdarray {
-namespace {
-
-Hold* find_hold(Catalog& catalog, const std::string& name) {
-    for (auto& [id, hold] : catalog.holds) {
-        if (hold.name == name) return &hold;
-    }
-    return nullptr;
-}
-
-}  // namespace
-
 Status add_hold(Catalog& catalog, const std::string& name, uint64_t creation_time_ms) {
     RETURN_IF_ERROR(validate_name(name, "hold name"));
-    if (const Hold* hold = find_hold(catalog, name)) {
-        if (hold->state == HoldState::kPending) return {};
-        return make_error(StatusCode::kAlreadyExists, "hold {} exists since {}; release it or use another name", name,
-                          format_unix_time(hold->creation_time_ms));
+    for (auto& [id, hold] : catalog.holds) {
+        if (hold.name != name) continue;
+        if (hold.state == HoldState::kActive) {
+            return make_error(StatusCode::kAlreadyExists, "hold {} exists since {}; release it or use another name",
+                              name, format_unix_time(hold.creation_time_ms));
+        }
+        hold.state = HoldState::kReleasing;
     }
     // Drives copy only live strips from the source, so the hold would depend on the source for ever.
     if (!catalog.restore.needed_source_ids.empty()) {
@@ -37,18 +29,21 @@ Status add_hold(Catalog& catalog, const std::string& name, uint64_t creation_tim
 }
 
 Status release_hold(Catalog& catalog, const std::string& name) {
-    Hold* hold = find_hold(catalog, name);
-    if (hold == nullptr) {
-        return make_error(StatusCode::kNotFound, "hold {:?} does not exist; see `vdarray array holds`", name);
+    bool is_found = false;
+    for (auto& [id, hold] : catalog.holds) {
+        if (hold.name != name) continue;
+        hold.state = HoldState::kReleasing;
+        is_found = true;
     }
-    hold->state = HoldState::kReleasing;
-    return {};
+    if (is_found) return {};
+    return make_error(StatusCode::kNotFound, "hold {:?} does not exist; see `vdarray array holds`", name);
 }
 
 Json describe_holds(const Catalog& catalog) {
     Json holds = Json::array();
     for (const auto& [id, hold] : catalog.holds) {
         holds.push_back({{"name", hold.name},
+                         {"qualified_name", hold.get_qualified_name()},
                          {"state", std::array{"pending", "active", "releasing"}.at(static_cast<size_t>(hold.state))},
                          {"creation_time", format_unix_time(hold.creation_time_ms)}});
     }

@@ -1,4 +1,5 @@
 #include "cli/api_command.h"
+#include "cli/hold_history.h"
 #include "cli/output.h"
 #include "common/units.h"
 #include "local/wait.h"
@@ -13,14 +14,16 @@ std::shared_ptr<uint64_t> add_timeout_option(CLI::App& command) {
     return timeout;
 }
 
-// Returns the hold once it has left `state`, or null once it does not exist. Tolerates a failover.
+// Returns the hold with this name or qualified name once it has left `state`, or null once it does not exist. Tolerates
+// a failover.
 Result<Json> wait_for_state_change(const AdminClient& client, const std::string& name, const std::string& state,
                                    Duration timeout) {
     Json hold;
     const auto has_changed = [&] {
         const Result<Json> holds = client.call("GET", "/v1/holds");
         if (!holds.ok()) return false;
-        const auto entry = std::ranges::find_if(*holds, [&](const Json& item) { return item.at("name") == name; });
+        const auto entry = std::ranges::find_if(
+            *holds, [&](const Json& item) { return item.at("name") == name || item.at("qualified_name") == name; });
         hold = entry == holds->end() ? Json() : *entry;
         return hold.is_null() || hold.at("state") != state;
     };
@@ -30,9 +33,27 @@ Result<Json> wait_for_state_change(const AdminClient& client, const std::string&
                       state, format_duration(timeout));
 }
 
+// A copy can still have the hold of the array that this one has replaced.
+Status record_hold(const AdminClient& client, const Json& hold) {
+    const Result<Json> status = client.call("GET", "/v1/status");
+    RETURN_IF_ERROR(status.status());
+    if (!status->at("array_id").is_string()) return absl::UnavailableError("the controller has not read the catalog");
+    if (const Json& restore = status->at("restore"); !restore.is_null() && !restore.at("is_drill")) {
+        RETURN_IF_ERROR(record_last_hold(restore.at("source_array_id"), hold.at("name"), hold.at("qualified_name")));
+    }
+    return record_last_hold(status->at("array_id"), hold.at("name"), hold.at("qualified_name"));
+}
+
 Result<Json> create_hold(const AdminClient& client, const std::string& name, Duration timeout) {
-    RETURN_IF_ERROR(client.call("POST", "/v1/holds", {{"name", name}}).status());
-    Result<Json> hold = wait_for_state_change(client, name, "pending", timeout);
+    const Result<Json> holds = client.call("POST", "/v1/holds", {{"name", name}});
+    RETURN_IF_ERROR(holds.status());
+    const Json& added =
+        *std::find_if(holds->rbegin(), holds->rend(), [&](const Json& item) { return item.at("name") == name; });
+    if (const Status status = record_hold(client, added); !status.ok()) {
+        fmt::print(stderr, "warning: cannot record the hold on this host, so verify a copy with --hold {}: {}\n",
+                   format_cell(added.at("qualified_name")), get_message(status));
+    }
+    Result<Json> hold = wait_for_state_change(client, added.at("qualified_name"), "pending", timeout);
     if (!hold.ok() || (!hold->is_null() && hold->at("state") == "active")) return hold;
     return make_error(StatusCode::kAborted, "hold {} was released before it became active", name);
 }
@@ -54,8 +75,9 @@ void add_hold_commands(CLI::App& group) {
         [=](const Json& result) {
             fmt::print(
                 "Hold {0} has every write that was acknowledged before {1}.\n"
-                "The bucket keeps its objects until `vdarray array release {0}`.\n",
-                *name, format_cell(result.at("creation_time")));
+                "The bucket keeps its objects until `vdarray array release {0}`.\n"
+                "In a copy of the bucket, select it with --hold {2}\n",
+                *name, format_cell(result.at("creation_time")), format_cell(result.at("qualified_name")));
         });
 
     CLI::App& release = *group.add_subcommand("release", "End a hold, and delete the objects that only it kept");

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "cli/hold_history.h"
 #include "cli/output.h"
 #include "common/unix_time.h"
 #include "local/array_setup.h"
@@ -10,6 +11,8 @@ namespace vdarray {
 namespace {
 
 std::string format_array_id(ArrayId array_id) { return fmt::format("{:016x}", array_id); }
+
+Json describe_hold(const RestorePoint& point) { return point.hold ? Json(point.hold->get_qualified_name()) : Json(); }
 
 Json describe_volumes(const RestorePoint& point) {
     Json volumes = Json::array();
@@ -39,6 +42,8 @@ Json describe_restored_array(const RestoredArray& array) {
     }
     return {{"array_id", format_array_id(array.catalog.array_id)},
             {"source_array_id", format_array_id(array.catalog.restore.source_id)},
+            {"source_bucket", array.source.bucket},
+            {"hold", describe_hold(array.source)},
             {"is_drill", array.catalog.restore.is_drill},
             {"is_source_running", array.is_source_running},
             {"missing_strip_count", array.source.count_missing_strips()},
@@ -51,6 +56,9 @@ void print_restored_array(const RestoredArray& array) {
     print_volumes(array.source);
     fmt::print("\nRestored array {:016x} as the new array {:016x}. Start the controllers.\n", restore.source_id,
                array.catalog.array_id);
+    fmt::print("The data is that of {} in the bucket of [{}].\n",
+               array.source.hold ? "hold " + array.source.hold->get_qualified_name() : "the newest restore point",
+               array.source.bucket);
     if (!restore.needed_source_ids.empty()) {
         fmt::print(
             "Keep the objects of array {:016x} until `vdarray status` says that the source is no longer needed.\n",
@@ -72,6 +80,14 @@ Status restore_array_from_file(const std::string& config_path, const RestoreOpti
     RETURN_IF_ERROR(config.status());
     const Result<RestoredArray> array = run_restore_array(*config, options);
     RETURN_IF_ERROR(array.status());
+    const auto is_newer_than_catalog = [&](const InspectedShard& shard) {
+        return shard.root.checkpoint.catalog_version > array->source.catalog.version;
+    };
+    if (std::ranges::any_of(array->source.shards, is_newer_than_catalog)) {
+        fmt::print(stderr,
+                   "warning: the bucket lacks the source's last catalog, so its last new volumes, sizes and grants can "
+                   "be missing\n");
+    }
     is_json ? fmt::print("{}\n", format_json(describe_restored_array(*array))) : print_restored_array(*array);
     return {};
 }
@@ -88,6 +104,21 @@ Status check_is_whole(const RestorePoint& point) {
                       format_cell(point.list_volume_names(&InspectedVolume::is_degraded)));
 }
 
+// Qualified names of one name sort by time.
+Status check_is_last_hold(std::span<const RestorePoint> points, const std::string& name) {
+    std::string verified_name;
+    std::string last_name;
+    for (const RestorePoint& point : points) {
+        if (!point.hold || point.hold->name != name) continue;
+        verified_name = std::max(verified_name, point.hold->get_qualified_name());
+        last_name = std::max(last_name, find_last_hold(format_array_id(point.catalog.array_id), name));
+    }
+    if (last_name <= verified_name) return {};
+    return make_error(StatusCode::kNotFound,
+                      "the bucket lacks hold {}; to verify the earlier one that it has, use --hold {}", last_name,
+                      verified_name);
+}
+
 Json describe_verification(const RestorePoint& point) {
     uint64_t segment_count = 0;
     for (const InspectedShard& shard : point.shards) segment_count += shard.segment_count;
@@ -96,6 +127,8 @@ Json describe_verification(const RestorePoint& point) {
         if (array_id != point.catalog.array_id) source_ids.push_back(format_array_id(array_id));
     }
     return {{"array_id", format_array_id(point.catalog.array_id)},
+            {"bucket", point.bucket},
+            {"hold", describe_hold(point)},
             {"segment_count", segment_count},
             {"missing_strip_count", point.count_missing_strips()},
             {"needed_source_ids", source_ids},
@@ -105,6 +138,8 @@ Json describe_verification(const RestorePoint& point) {
 void print_verification(const RestorePoint& point) {
     const Json result = describe_verification(point);
     print_table({{"Array", result.at("array_id")},
+                 {"Bucket", fmt::format("[{}]", point.bucket)},
+                 {"Hold", format_cell(result.at("hold"))},
                  {"Live segments", format_cell(result.at("segment_count"))},
                  {"Missing strips", format_cell(result.at("missing_strip_count"))},
                  {"Needs the objects of", format_cell(result.at("needed_source_ids"))}});
@@ -133,6 +168,7 @@ std::shared_ptr<ArraySelection> add_selection_options(CLI::App& command) {
 Status verify_bucket(const std::string& config_path, const ArraySelection& selection, bool reads_data, bool is_json) {
     const Result<std::vector<RestorePoint>> points = run_inspect_bucket(config_path, selection, reads_data);
     RETURN_IF_ERROR(points.status());
+    RETURN_IF_ERROR(check_is_last_hold(*points, selection.hold_name));
     Status status;
     Json arrays = Json::array();
     for (const RestorePoint& point : *points) {

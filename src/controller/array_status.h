@@ -108,11 +108,11 @@ struct ArrayStatus {
     std::shared_ptr<const Config> config;  // See NodeDirectory::get_config. Its drives are those of `drives`.
     std::vector<NodeRefusal> refusals;
     ShardStatus catalog_shard;
-    std::vector<ShardStatus> shards;         // By shard id. Empty until the catalog has been read.
-    bool is_balanced = false;                // No shard is moving, or due to move, between controllers.
-    std::shared_ptr<const Catalog> catalog;  // Null until it has been read.
-    bool is_restore_source_running = false;  // With the same host-visible identifiers as this array.
-    bool has_unknown_attachments = false;    // The other controller is silent, and may still have clients.
+    std::vector<ShardStatus> shards;          // By shard id. Empty until the catalog has been read.
+    bool is_balanced = false;                 // No shard is moving, or due to move, between controllers.
+    std::shared_ptr<const Catalog> catalog;   // Null until it has been read.
+    std::vector<ArrayId> running_source_ids;  // With the same host-visible identifiers as this array.
+    bool has_unknown_attachments = false;     // The other controller is silent, and may still have clients.
 };
 
 }  // namespace vdarray

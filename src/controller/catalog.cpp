@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/bytes.h"
+#include "common/unix_time.h"
 
 namespace vdarray {
 namespace {
@@ -56,6 +57,17 @@ Result<Catalog> decode_catalog(ByteSpan bytes) {
     RETURN_IF_ERROR(header.status());
     if (header->zero != 0) return decode<Catalog>(bytes, 1);
     return decode<Catalog>(bytes.subspan(CatalogHeader::kEncodedSize), header->format_version);
+}
+
+std::string Hold::get_qualified_name() const { return name + "@" + format_unix_time(creation_time_ms); }
+
+std::vector<ArrayId> Catalog::list_conflicting_arrays() const {
+    if (inherited_host_visible_id == 0) return {};
+    std::vector<ArrayId> ids = restore.conflicting_ids;
+    for (const ArrayId id : {inherited_host_visible_id, restore.source_id}) {
+        if (id != 0 && id != array_id && std::ranges::count(ids, id) == 0) ids.push_back(id);
+    }
+    return ids;
 }
 
 bool HostAccess::is_volume_visible(VolumeId id) const {

@@ -81,6 +81,8 @@ struct Hold {
     uint64_t creation_time_ms = 0;  // Unix time.
     HoldState state = HoldState::kPending;
 
+    // NAME@CREATION_TIME. A name can be reused, and a copy of the bucket keeps released holds.
+    std::string get_qualified_name() const;
     VDARRAY_FIELDS(name, creation_time_ms, state)
 };
 
@@ -90,8 +92,9 @@ struct RestoreRecord {
     bool is_drill = false;
     // The arrays whose prefixes hold strips of this one. Cleared once the drives have copied them all.
     std::vector<ArrayId> needed_source_ids;
+    std::vector<ArrayId> conflicting_ids;  // See Catalog::list_conflicting_arrays.
 
-    VDARRAY_FIELDS(source_id, is_drill, needed_source_ids)
+    VDARRAY_FIELDS(source_id, is_drill, needed_source_ids, kSinceVersion3, conflicting_ids)
 };
 
 struct Catalog {
@@ -117,6 +120,8 @@ struct Catalog {
     }  // Where each controller last found the array's bucket. Only there is an empty bucket taken for an emptied one.
     std::array<std::string, kControllerCount> bucket_locations;
 
+    // The ancestors that have the same host-visible identifiers.
+    std::vector<ArrayId> list_conflicting_arrays() const;
     // These omit volumes that are being deleted.
     const Volume* find_volume(VolumeId id) const;
     const Volume* find_volume(std::string_view name) const;

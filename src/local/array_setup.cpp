@@ -40,8 +40,7 @@ Task<Result<std::vector<RestorePoint>>> inspect_arrays(Runtime runtime, const Co
                                                        bool reads_data) {
     const Result<std::vector<ArraySummary>> arrays = co_await select_arrays(runtime, selection);
     CO_RETURN_IF_ERROR(arrays.status());
-    const InspectionOptions options{
-        .hold_name = selection.hold_name, .finds_degraded_volumes = true, .reads_data = reads_data};
+    const InspectionOptions options{.finds_degraded_volumes = true, .reads_data = reads_data};
     std::vector<RestorePoint> points;
     for (const ArraySummary& array : *arrays) {
         Result<RestorePoint> point = co_await inspect_restore_point(runtime, config, array, options);

@@ -31,9 +31,14 @@ Status select_started_source(const Root& started_root, ArraySelection& selection
     return {};
 }
 
+size_t count_held_roots(const ArraySummary& array) {
+    const auto entry = array.holds.find(array.selected_hold_id);
+    return entry != array.holds.end() && entry->second.has_catalog ? entry->second.root_count : 0;
+}
+
 std::string describe_holds(const ArraySummary& source) {
     std::string text;
-    for (const auto& [name, id] : source.hold_ids)
+    for (const std::string& name : source.list_hold_names())
         text += fmt::format("--hold {} selects a held restore point.\n", name);
     return text;
 }
@@ -66,13 +71,13 @@ Status check_missing_data(const ArraySummary& source, const RestorePoint& point)
                       source.array_id, fmt::join(names, ", "), advice);
 }
 
-Result<Lineage> make_lineage(const RestorePoint& point, const Root& started_root) {
+Result<Lineage> make_lineage(const RestorePoint& point, const ArrayFormatter& formatter) {
     const Root& source = point.catalog_root;
     uint32_t highest_counter = source.epoch.get_counter();
     for (const InspectedShard& shard : point.shards)
         highest_counter = std::max(highest_counter, shard.root.epoch.get_counter());
     Lineage lineage{source.lineage.get_origin_id(source.array_id),
-                    std::max(started_root.epoch, Epoch::make(highest_counter + kRestoredEpochGap, 0, 0)),
+                    formatter.choose_restore_epoch(highest_counter + kRestoredEpochGap),
                     {source.array_id}};
     std::copy_n(source.lineage.source_ids.begin(), Lineage::kMaxSourceCount - 1, lineage.source_ids.begin() + 1);
     if (!point.list_array_ids().contains(source.lineage.source_ids.back())) return lineage;
@@ -86,11 +91,14 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_dr
     const Catalog& source = point.catalog;
     const std::set<ArrayId> source_ids = point.list_array_ids();
     Catalog catalog = source;
+    for (const InspectedShard& shard : point.shards)
+        catalog.version = std::max(catalog.version, shard.root.checkpoint.catalog_version);
     ++catalog.version;
     catalog.next_volume_id += kRestoredVolumeIdGap;
     catalog.must_repeat_deletions = !catalog.recent_deletions.empty();
     catalog.inherited_host_visible_id = is_drill ? 0 : source.get_host_visible_id();
     catalog.restore = {source.array_id, is_drill, {source_ids.begin(), source_ids.end()}};
+    if (!is_drill) catalog.restore.conflicting_ids = source.list_conflicting_arrays();
     catalog.holds.clear();
     catalog.bucket_locations.fill(get_bucket_location(config));
     // The logs are empty, so they start where those of a new array do.
@@ -117,16 +125,23 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     CO_RETURN_IF_ERROR(select_started_source(*started_root, options.source));
     const Result<std::vector<ArraySummary>> arrays = co_await select_arrays(runtime, options.source);
     CO_RETURN_IF_ERROR(arrays.status());
-    if (arrays->size() > 1) {
+    if (std::ranges::count(*arrays, arrays->front().array_id, &ArraySummary::array_id) != std::ssize(*arrays)) {
         co_return make_error(StatusCode::kInvalidArgument,
                              "the bucket holds several arrays; choose one with --array-id:\n{}",
                              describe_arrays(*arrays));
     }
-    const ArraySummary& source = arrays->front();
+    const ArraySummary& source = *std::ranges::max_element(*arrays, {}, count_held_roots);
     // This can take seconds, so it precedes the inspection, whose result a running source outdates.
-    const bool is_source_running = co_await probe_array_activity(runtime, source.array_id) == ArrayActivity::kRunning;
+    const ArrayActivity activity = co_await probe_array_activity(runtime, source.array_id);
+    if (activity == ArrayActivity::kUnknown && !(options.is_drill && source.selected_hold_id != kNoHold)) {
+        co_return make_error(StatusCode::kUnavailable,
+                             "cannot read the objects under {}tokens/, which show whether that array is running; check "
+                             "the access to the bucket, and repeat this command",
+                             get_array_prefix(source.array_id));
+    }
+    const bool is_source_running = activity == ArrayActivity::kRunning;
     if (is_source_running) CO_RETURN_IF_ERROR(check_running_source(source, options));
-    Result<RestorePoint> point = co_await inspect_restore_point(runtime, config, source, {options.source.hold_name});
+    Result<RestorePoint> point = co_await inspect_restore_point(runtime, config, source, {.uses_both_buckets = true});
     CO_RETURN_IF_ERROR(point.status());
     if (const size_t drive_count = point->catalog.topology.drives.size(); drive_count > config.drives.size()) {
         co_return make_error(StatusCode::kFailedPrecondition,
@@ -134,7 +149,7 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
                              config.drives.size(), drive_count);
     }
     if (!options.accepts_data_loss) CO_RETURN_IF_ERROR(check_missing_data(source, *point));
-    const Result<Lineage> lineage = make_lineage(*point, *started_root);
+    const Result<Lineage> lineage = make_lineage(*point, formatter);
     CO_RETURN_IF_ERROR(lineage.status());
 
     Catalog catalog = make_catalog(config, *point, options.is_drill || is_source_running);

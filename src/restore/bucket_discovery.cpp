@@ -27,7 +27,7 @@ Task<Result<std::vector<ArrayId>>> list_array_prefixes(Runtime runtime) {
             std::from_chars(object.name.data(), object.name.data() + object.name.size(), array_id, 16);
             start_after = object.name;
             if (!object.name.starts_with(get_array_prefix(array_id))) continue;
-            array_ids.push_back(array_id);
+            if (array_ids.empty() || array_ids.back() != array_id) array_ids.push_back(array_id);
             start_after = get_key_after_prefix(get_array_prefix(array_id));
             // A foreign key can sort after every key of the array.
             start_after = std::max(start_after, object.name);
@@ -40,32 +40,35 @@ Task<Status> find_holds(Runtime runtime, ArraySummary& array) {
     const Result<std::vector<RootCopyKey>> keys = co_await list_root_copies(runtime, get_holds_prefix(array.array_id));
     CO_RETURN_IF_ERROR(keys.status());
     for (const RootCopyKey& key : *keys) {
+        HoldSummary& summary = array.holds[key.hold_id];
+        ++summary.root_count;
         if (key.shard != kCatalogShard) continue;
         const Result<Root> root = co_await read_root_copy(runtime, key);
         if (absl::IsNotFound(root.status()) || absl::IsDataLoss(root.status())) continue;
         CO_RETURN_IF_ERROR(root.status());
         Result<Catalog> catalog = decode_catalog(root->checkpoint.state);
         CO_RETURN_IF_ERROR(catalog.status());
-        array.hold_ids[catalog->holds[key.hold_id].name] = key.hold_id;
+        summary.hold = catalog->holds[key.hold_id];
+        summary.has_catalog = true;
     }
+    if (!array.catalog.ok()) co_return Status();
+    for (const auto& [id, hold] : array.catalog->holds) array.holds[id].hold = hold;
     co_return Status();
 }
 
 // Returns nothing if the prefix has no root copy, hold or strip.
-Task<Result<std::optional<ArraySummary>>> summarize_array(Runtime runtime, ArrayId array_id) {
-    ArraySummary array{array_id, &runtime.object_store,
+Task<Result<std::optional<ArraySummary>>> summarize_array(Runtime runtime, ArrayId array_id, std::string bucket) {
+    ArraySummary array{array_id, &runtime.object_store, std::move(bucket),
                        make_error(StatusCode::kNotFound, "the copy of its catalog is missing")};
     const Result<std::map<ShardId, Root>> roots = co_await read_newest_root_copies(runtime, array_id, kNoHold);
     CO_RETURN_IF_ERROR(roots.status());
-    CO_RETURN_IF_ERROR(co_await find_holds(runtime, array));
     const Result<ObjectListing> strips = co_await retry_request(
         runtime.random, [&] { return runtime.object_store.list_objects(get_strips_prefix(array_id), ""); });
     CO_RETURN_IF_ERROR(strips.status());
-    array.has_served = !array.hold_ids.empty() || std::ranges::any_of(strips->objects, [](const FileEntry& object) {
-        return parse_object_key(object.name).has_value();
-    });
-    if (roots->empty() && !array.has_served) co_return std::nullopt;
+    array.has_served = std::ranges::any_of(
+        strips->objects, [](const FileEntry& object) { return parse_object_key(object.name).has_value(); });
     for (const auto& [shard, root] : *roots) {
+        array.root_versions[shard] = root.get_version();
         array.has_served |= root.view != Epoch{};
         if (shard == kCatalogShard) {
             array.catalog = decode_catalog(root.checkpoint.state);
@@ -73,10 +76,14 @@ Task<Result<std::optional<ArraySummary>>> summarize_array(Runtime runtime, Array
             array.last_flush_ms = std::max(array.last_flush_ms, root.checkpoint.restore_point_ms);
         }
     }
+    CO_RETURN_IF_ERROR(co_await find_holds(runtime, array));
+    array.has_served |= !array.list_hold_names().empty();
+    if (roots->empty() && !array.has_served) co_return std::nullopt;
     co_return array;
 }
 
-Task<Result<std::vector<ArraySummary>>> find_arrays(Runtime runtime, std::optional<ArrayId> array_id) {
+Task<Result<std::vector<ArraySummary>>> find_arrays(Runtime runtime, const ArraySelection& selection) {
+    const std::optional<ArrayId> array_id = selection.array_id;
     std::vector<ArraySummary> arrays;
     for (ObjectStore* object_store : get_object_stores(runtime)) {
         const Runtime bucket = runtime.replace_object_store(*object_store);
@@ -84,8 +91,12 @@ Task<Result<std::vector<ArraySummary>>> find_arrays(Runtime runtime, std::option
         if (!array_id) array_ids = co_await list_array_prefixes(bucket);
         CO_RETURN_IF_ERROR(array_ids.status());
         for (const ArrayId id : *array_ids) {
-            if (std::ranges::count(arrays, id, &ArraySummary::array_id) > 0) continue;
-            Result<std::optional<ArraySummary>> array = co_await summarize_array(bucket, id);
+            Result<std::optional<ArraySummary>> array = co_await summarize_array(
+                bucket, id, object_store == &runtime.object_store ? "object_store" : "restore_source");
+            // A drill's own credentials need not cover its source's prefix.
+            if (absl::IsPermissionDenied(array.status()) && !selection.hold_name.empty() &&
+                std::ranges::count(arrays, id, &ArraySummary::array_id) > 0)
+                continue;
             CO_RETURN_IF_ERROR(array.status());
             if (array->has_value()) arrays.push_back(**std::move(array));
         }
@@ -115,10 +126,83 @@ std::string describe_origin(const Result<Catalog>& catalog) {
     return fmt::format("{}{}; {} volume(s)", origin, time, catalog->volumes.size());
 }
 
+bool has_newer_root(const ArraySummary& array, const ArraySummary& other) {
+    return std::ranges::any_of(array.root_versions, [&](const auto& entry) {
+        return other.root_versions.contains(entry.first) && entry.second > other.root_versions.at(entry.first);
+    });
+}
+
+// Of an array in two buckets, keeps the later state.
+Result<std::vector<ArraySummary>> select_newest_roots(std::span<const ArraySummary> arrays) {
+    std::vector<ArraySummary> newest;
+    for (const ArraySummary& array : arrays) {
+        bool is_outdated = false;
+        for (const ArraySummary& other : arrays) {
+            if (other.array_id != array.array_id) continue;
+            if (has_newer_root(array, other) && has_newer_root(other, array)) {
+                return make_error(StatusCode::kFailedPrecondition,
+                                  "[object_store] and [restore_source] each have newer shards of array {:016x}; add "
+                                  "--hold, or name only one of these buckets:\n{}",
+                                  array.array_id, describe_arrays(arrays));
+            }
+            is_outdated |= std::pair(has_newer_root(other, array), other.root_versions.size()) >
+                           std::pair(has_newer_root(array, other), array.root_versions.size());
+        }
+        if (!is_outdated) newest.push_back(array);
+    }
+    std::vector<ArraySummary> selected;
+    std::ranges::copy_if(newest, std::back_inserter(selected),
+                         [&](const ArraySummary& array) { return !is_disposable(array, newest); });
+    return selected;
+}
+
+// Returns the array's newest matching hold that any bucket knows of, or nothing if no matching one has a catalog.
+std::optional<std::pair<HoldId, Hold>> find_newest_hold(std::span<const ArraySummary> arrays, ArrayId array_id,
+                                                        const std::string& name) {
+    std::map<HoldId, Hold> matches;
+    bool has_catalog = false;
+    for (const ArraySummary& array : arrays) {
+        if (array.array_id != array_id) continue;
+        for (const auto& [id, summary] : array.holds) {
+            if (summary.hold.name != name && summary.hold.get_qualified_name() != name) continue;
+            matches[id] = summary.hold;
+            has_catalog |= summary.has_catalog;
+        }
+    }
+    if (!has_catalog) return std::nullopt;
+    return *matches.rbegin();
+}
+
+// A bucket with only an earlier hold of that name is selected too, so that its verification fails.
+std::vector<ArraySummary> select_holds(std::span<const ArraySummary> arrays, const std::string& name) {
+    std::vector<ArraySummary> selected;
+    for (ArraySummary array : arrays) {
+        const auto newest = find_newest_hold(arrays, array.array_id, name);
+        if (!newest) continue;
+        const auto& [id, hold] = *newest;
+        if (std::ranges::none_of(array.holds, [&](const auto& entry) {
+                return entry.first <= id && entry.second.hold.name == hold.name;
+            }))
+            continue;
+        array.selected_hold_id = id;
+        array.holds[id].hold = hold;
+        selected.push_back(std::move(array));
+    }
+    return selected;
+}
+
 }  // namespace
 
+std::vector<std::string> ArraySummary::list_hold_names() const {
+    std::vector<std::string> names;
+    for (const auto& [id, summary] : holds) {
+        if (summary.has_catalog) names.push_back(summary.hold.get_qualified_name());
+    }
+    return names;
+}
+
 Task<Result<std::vector<ArraySummary>>> select_arrays(Runtime runtime, ArraySelection selection) {
-    Result<std::vector<ArraySummary>> arrays = co_await find_arrays(runtime, selection.array_id);
+    Result<std::vector<ArraySummary>> arrays = co_await find_arrays(runtime, selection);
     CO_RETURN_IF_ERROR(arrays.status());
     if (arrays->empty()) {
         co_return make_error(StatusCode::kNotFound, "the bucket holds no array{}",
@@ -127,16 +211,14 @@ Task<Result<std::vector<ArraySummary>>> select_arrays(Runtime runtime, ArraySele
     std::ranges::sort(*arrays, {}, [](const ArraySummary& array) {
         return array.catalog.ok() ? array.catalog->creation_time_ms : 0;
     });
-    std::vector<ArraySummary> selected;
-    std::ranges::copy_if(*arrays, std::back_inserter(selected), [&](const ArraySummary& array) {
-        return selection.hold_name.empty() ? !is_disposable(array, *arrays)
-                                           : array.hold_ids.contains(selection.hold_name);
-    });
-    if (selected.empty()) {
+    Result<std::vector<ArraySummary>> selected =
+        selection.hold_name.empty() ? select_newest_roots(*arrays) : select_holds(*arrays, selection.hold_name);
+    CO_RETURN_IF_ERROR(selected.status());
+    if (selected->empty()) {
         co_return make_error(StatusCode::kNotFound, "no array in the bucket has an active hold {:?}:\n{}",
                              selection.hold_name, describe_arrays(*arrays));
     }
-    if (selection.array_id || !std::ranges::all_of(selected, is_drill)) co_return selected;
+    if (selection.array_id || !std::ranges::all_of(*selected, is_drill)) co_return selected;
     co_return make_error(StatusCode::kInvalidArgument, "only a drill was found; to use it, add --array-id:\n{}",
                          describe_arrays(*arrays));
 }
@@ -148,7 +230,9 @@ std::string describe_arrays(std::span<const ArraySummary> arrays) {
             lines.emplace_back(fmt::format("  {:016x}: {}", array.array_id, describe_origin(array.catalog)));
         if (!array.has_served) line += "; never started";
         if (array.last_flush_ms != 0) line += "; last flush at " + format_unix_time(array.last_flush_ms);
-        for (const auto& [name, id] : array.hold_ids) line += "; hold " + name;
+        if (std::ranges::count(arrays, array.array_id, &ArraySummary::array_id) > 1)
+            line += fmt::format("; in [{}]", array.bucket);
+        for (const std::string& name : array.list_hold_names()) line += "; hold " + name;
     }
     return fmt::format("{}", fmt::join(lines, "\n"));
 }

@@ -7,22 +7,36 @@
 
 namespace vdarray {
 
+struct HoldSummary {
+    Hold hold;                 // Without a name if no catalog in the bucket lists it.
+    bool has_catalog = false;  // False if it is pending, released or not fully copied.
+    size_t root_count = 0;
+};
+
+// What one bucket has of one array.
 struct ArraySummary {
     ArrayId array_id = 0;
     ObjectStore* object_store = nullptr;
+    std::string bucket;          // The table of the configuration file that names it.
     Result<Catalog> catalog;     // From the newest root copy.
     bool has_served = true;      // False if no controller has run since `array create` or `array restore`.
     uint64_t last_flush_ms = 0;  // The latest restore point of any shard. 0: unknown.
-    std::map<std::string, HoldId> hold_ids;
+    std::map<ShardId, std::tuple<Epoch, uint64_t>> root_versions;
+    std::map<HoldId, HoldSummary> holds;
+    HoldId selected_hold_id = kNoHold;  // Otherwise a key of `holds`.
+
+    // The qualified names of the holds that have a catalog.
+    std::vector<std::string> list_hold_names() const;
 };
 
 struct ArraySelection {
     std::optional<ArrayId> array_id;
-    std::string hold_name;  // Empty: the newest restore point.
+    std::string hold_name;  // A qualified name, or a name for its newest hold. Empty: the newest restore point.
 };
 
 // Returns the arrays that `selection` can mean, at least one. Without an array id, it omits a restored array that has
-// never served, and a drill that has flushed nothing later than its source has.
+// never served, and a drill that has flushed nothing later than its source has. An array appears twice if both
+// buckets should have the selected restore point.
 Task<Result<std::vector<ArraySummary>>> select_arrays(Runtime runtime, ArraySelection selection);
 // One line for each array, with its lineage, times and holds.
 std::string describe_arrays(std::span<const ArraySummary> arrays);

@@ -22,7 +22,7 @@ Task<Status> BucketSegments::add_listed_strips(StripLocation location, uint16_t 
         std::optional<StripKey> key = parse_object_key(object.name);
         if (!key || object.size < kStripTrailerSize) continue;
         key->array_id = shard_.array_id;
-        if (StripObject& known = objects_[*key]; object.size > known.size) known = {location, object.size};
+        if (StripObject& known = objects_[*key]; object.size >= known.size) known = {location, object.size};
     }
     co_return Status();
 }
@@ -56,7 +56,10 @@ Task<Status> BucketSegments::remove_if_corrupt(StripKey key) {
 }
 
 Task<Result<Buffer>> BucketSegments::read_ranges(StripKey key, const std::vector<ByteRange>& ranges) const {
-    if (!objects_.contains(key)) co_return absl::NotFoundError("the strip was not listed");
+    Result<Buffer> bytes =
+        co_await retry_request(runtime_.random, [&] { return read_strip_object(runtime_, {}, key, ranges); });
+    if ((!absl::IsNotFound(bytes.status()) && !absl::IsOutOfRange(bytes.status())) || !objects_.contains(key))
+        co_return bytes;
     const StripLocation location = objects_.at(key).location;
     key.array_id = location.array_id;
     const Runtime bucket = runtime_.replace_object_store(*location.object_store);

@@ -15,10 +15,11 @@ struct StripLocation {
 
 class BucketSegments final : public SegmentStorage {
 public:
+    // A read tries the array's prefix in the object store of `runtime`, and then the strip's listed location.
     BucketSegments(const Runtime& runtime, const ShardAddress& shard, size_t drive_count)
         : runtime_(runtime), shard_(shard), drive_count_(drive_count) {}
 
-    // Lists the strips at `location`. Of two objects of one strip, the longer or else the earlier one is used.
+    // Lists the strips at `location`. Of two objects of one strip, the longer or else the later one is used.
     Task<Status> add_location(StripLocation location);
     // Returns, for each usable strip of `segment`, the array under whose prefix it is. A strip is usable if its payload
     // has at least `min_payload_size` bytes and, with `reads_data`, if its checksum is valid.

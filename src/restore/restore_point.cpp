@@ -11,7 +11,7 @@ namespace vdarray {
 namespace {
 
 constexpr size_t kConcurrentShardCount = 4;
-constexpr int kMaxRootChangeCount = 5;
+constexpr int kMaxRootChangeCount = 20;
 
 // A catalog of format version 1 does not record the number of drive groups, which decides where its strips are.
 Task<Status> check_strip_placement(Runtime runtime, ArrayId array_id, size_t drive_group_count) {
@@ -38,72 +38,135 @@ Task<Status> check_strip_placement(Runtime runtime, ArrayId array_id, size_t dri
     }
 }
 
+struct InspectionContext {
+    Runtime runtime;
+    Runtime bucket;  // Has the object store that holds the roots.
+    HoldId hold_id = kNoHold;
+    const InspectionOptions& options;
+    const RestorePoint& point;
+};
+
+// A running array deletes a segment only after it has copied a root that omits it. An absent strip therefore counts
+// only if a root that was read afterwards needs it.
 class ShardInspection {
 public:
-    ShardInspection(const Runtime& runtime, const Catalog& catalog, const InspectionOptions& options, Root root)
-        : runtime_(runtime),
-          catalog_(catalog),
-          options_(options),
-          address_{root.array_id, root.shard, catalog.topology.original_drive_group_count, root.lineage},
-          segments_(runtime, address_, catalog.topology.drives.size()),
-          reader_{segments_, address_},
-          result_{.root = std::move(root)} {}
+    ShardInspection(const InspectionContext& context, ShardId shard)
+        : context_(context),
+          catalog_(context.point.catalog),
+          address_{catalog_.array_id, shard, catalog_.topology.original_drive_group_count,
+                   context.point.catalog_root.lineage},
+          segments_(context.bucket, address_, catalog_.topology.drives.size()),
+          reader_{segments_, address_} {}
 
-    Task<Result<InspectedShard>> inspect_shard(ObjectStore& object_store) {
-        CO_RETURN_IF_ERROR(co_await segments_.add_location({&object_store, address_.array_id}));
-        CO_RETURN_IF_ERROR(co_await add_source_locations());
-        CO_RETURN_IF_ERROR(co_await load_readable_runs());
-        CO_RETURN_IF_ERROR(co_await inspect_segments());
+    Task<Result<InspectedShard>> inspect_shard() {
+        CO_RETURN_IF_ERROR(co_await add_other_locations());
+        CO_RETURN_IF_ERROR(co_await load_newest_root());
+        CO_RETURN_IF_ERROR(co_await segments_.add_location({&context_.bucket.object_store, address_.array_id}));
+        CO_RETURN_IF_ERROR(co_await count_missing_strips());
+        if (!missing_strip_counts_.empty()) CO_RETURN_IF_ERROR(co_await load_newest_root());
+        CO_RETURN_IF_ERROR(co_await assess_segments());
         add_volumes_below(result_.root.lineage.lost_map_volume_limit, result_.unreadable_volumes);
         co_return std::move(result_);
     }
 
 private:
     // Access to a source may have been revoked. Any strip that is needed from it then counts as missing.
-    Task<Status> add_source_locations() {
-        for (const ArrayId source_id : address_.lineage.source_ids) {
-            if (source_id == 0) break;
-            for (ObjectStore* object_store : get_object_stores(runtime_)) {
-                Status status = co_await segments_.add_location({object_store, source_id});
+    Task<Status> add_other_locations() {
+        std::vector<ArrayId> array_ids(address_.lineage.source_ids.rbegin(), address_.lineage.source_ids.rend());
+        std::erase(array_ids, 0);
+        if (context_.options.uses_both_buckets) array_ids.push_back(address_.array_id);
+        for (const ArrayId array_id : array_ids) {
+            for (ObjectStore* object_store : get_object_stores(context_.runtime)) {
+                if (array_id == address_.array_id && object_store == &context_.bucket.object_store) continue;
+                Status status = co_await segments_.add_location({object_store, array_id});
                 if (absl::IsUnavailable(status)) co_return status;
             }
         }
         co_return Status();
     }
 
-    Task<Status> load_readable_runs() {
-        Root& root = result_.root;
-        const Result<ManifestState> state = decode_manifest_state(root.checkpoint.state);
-        CO_RETURN_IF_ERROR(state.status());
-        ManifestState readable_state;
-        for (const RunReference& reference : state->runs) {
-            Result<RunPointer> run = co_await load_run(reader_, reference);
-            if (absl::IsDataLoss(run.status())) {
-                root.checkpoint.state = encode(readable_state);
-                root.lineage.lost_map_volume_limit = catalog_.next_volume_id;
-                break;
-            }
-            CO_RETURN_IF_ERROR(run.status());
-            readable_state.runs.push_back(reference);
-            runs_.push_back(*std::move(run));
+    // A shard whose root copy is missing, corrupt or from an interrupted restore has lost its whole block map.
+    Task<Result<Root>> read_root() const {
+        Result<Root> root =
+            co_await read_newest_root_copy(context_.bucket, address_.array_id, context_.hold_id, address_.shard);
+        const bool is_lost = root.ok() ? root->lineage.first_epoch != address_.lineage.first_epoch
+                                       : absl::IsNotFound(root.status()) || absl::IsDataLoss(root.status());
+        if (!is_lost) co_return root;
+        root = Root{.array_id = address_.array_id, .shard = address_.shard, .lineage = address_.lineage};
+        root->lineage.lost_map_volume_limit = catalog_.next_volume_id;
+        co_return root;
+    }
+
+    Task<Status> load_newest_root() {
+        for (int change_count = 0; change_count < kMaxRootChangeCount; ++change_count) {
+            Result<Root> root = co_await read_root();
+            CO_RETURN_IF_ERROR(root.status());
+            const Result<ManifestState> state = decode_manifest_state(root->checkpoint.state);
+            CO_RETURN_IF_ERROR(state.status());
+            const Result<bool> has_new_loss = co_await load_new_runs(*state);
+            CO_RETURN_IF_ERROR(has_new_loss.status());
+            if (*has_new_loss) continue;
+            set_root(*std::move(root), *state);
+            co_return Status();
+        }
+        co_return make_error(
+            StatusCode::kAborted,
+            "array {:016x} is running, and replaced the block map of shard {} {} times while it was read; use --hold",
+            address_.array_id, address_.shard, kMaxRootChangeCount);
+    }
+
+    // Returns true if one of them is lost.
+    Task<Result<bool>> load_new_runs(ManifestState state) {
+        std::erase_if(state.runs, [this](const RunReference& run) { return loaded_runs_.contains(encode(run)); });
+        std::vector<Task<Result<RunPointer>>> loads;
+        loads.reserve(state.runs.size());
+        for (const RunReference& reference : state.runs) loads.push_back(load_run(reader_, reference));
+        bool has_loss = false;
+        for (size_t index = 0; const Result<RunPointer>& run : co_await await_all(std::move(loads))) {
+            if (!run.ok() && !absl::IsDataLoss(run.status())) co_return run.status();
+            has_loss |= !run.ok();
+            loaded_runs_[encode(state.runs[index++])] = run.value_or(nullptr);
+        }
+        co_return has_loss;
+    }
+
+    void set_root(Root root, const ManifestState& state) {
+        runs_.clear();
+        for (const RunReference& reference : state.runs) runs_.push_back(loaded_runs_.at(encode(reference)));
+        if (const auto lost_run = std::ranges::find(runs_, nullptr); lost_run != runs_.end()) {
+            runs_.erase(lost_run, runs_.end());
+            // A collection pass cannot continue without all of its inputs.
+            std::erase_if(runs_, [](const RunPointer& run) { return run->is_partial(); });
+            ManifestState readable_state;
+            for (const RunPointer& run : runs_) readable_state.runs.push_back(run->reference);
+            root.checkpoint.state = encode(readable_state);
+            root.lineage.lost_map_volume_limit = catalog_.next_volume_id;
+        }
+        result_.root = std::move(root);
+    }
+
+    Task<Status> count_missing_strips() {
+        for (const RunMerger merger(reader_, runs_); const SegmentUsage& segment : merger.get_segments()) {
+            const Result<std::vector<ArrayId>> array_ids = co_await segments_.find_strips(
+                segment.id, segment.stored_bytes / kDataStripCount, context_.options.reads_data);
+            CO_RETURN_IF_ERROR(array_ids.status());
+            result_.array_ids.insert(array_ids->begin(), array_ids->end());
+            if (array_ids->size() < kGroupSize) missing_strip_counts_[segment.id] = kGroupSize - array_ids->size();
         }
         co_return Status();
     }
 
-    Task<Status> inspect_segments() {
+    Task<Status> assess_segments() {
         std::set<SegmentId> lost_segments;
         std::set<SegmentId> degraded_segments;
         for (const RunMerger merger(reader_, runs_); const SegmentUsage& segment : merger.get_segments()) {
-            const Result<std::vector<ArrayId>> array_ids =
-                co_await segments_.find_strips(segment.id, segment.stored_bytes / kDataStripCount, options_.reads_data);
-            CO_RETURN_IF_ERROR(array_ids.status());
             ++result_.segment_count;
-            result_.missing_strip_count += kGroupSize - array_ids->size();
-            result_.array_ids.insert(array_ids->begin(), array_ids->end());
-            if (array_ids->size() == kGroupSize) continue;
-            (array_ids->size() < kDataStripCount ? lost_segments : degraded_segments).insert(segment.id);
+            const auto missing = missing_strip_counts_.find(segment.id);
+            if (missing == missing_strip_counts_.end()) continue;
+            result_.missing_strip_count += missing->second;
+            (kGroupSize - missing->second < kDataStripCount ? lost_segments : degraded_segments).insert(segment.id);
         }
-        if (options_.finds_degraded_volumes && !degraded_segments.empty())
+        if (context_.options.finds_degraded_volumes && !degraded_segments.empty())
             CO_RETURN_IF_ERROR(co_await find_volumes(degraded_segments, result_.degraded_volumes));
         co_return co_await find_volumes(lost_segments, result_.unreadable_volumes);
     }
@@ -123,46 +186,43 @@ private:
         }
     }
 
-    Runtime runtime_;
+    const InspectionContext& context_;
     const Catalog& catalog_;
-    const InspectionOptions& options_;
     ShardAddress address_;
     BucketSegments segments_;
     ChunkReader reader_;
+    std::map<Bytes, RunPointer> loaded_runs_;  // By encoded reference. Null if the footer is lost.
+    std::map<SegmentId, size_t> missing_strip_counts_;
     RunList runs_;
     InspectedShard result_;
 };
 
-struct RestorePointInspection {
-    // A shard whose root copy is missing or corrupt has lost its whole block map.
-    Task<Result<Root>> read_root(ShardId shard) const {
-        Result<Root> root = co_await read_newest_root_copy(bucket, point.catalog.array_id, hold_id, shard);
-        if (!absl::IsNotFound(root.status()) && !absl::IsDataLoss(root.status())) co_return root;
-        root = Root{.array_id = point.catalog.array_id, .shard = shard, .lineage = point.catalog_root.lineage};
-        root->lineage.lost_map_volume_limit = point.catalog.next_volume_id;
-        co_return root;
-    }
+Task<Result<InspectedShard>> inspect_shard(const InspectionContext& context, ShardId shard) {
+    ShardInspection inspection(context, shard);
+    co_return co_await inspection.inspect_shard();
+}
 
-    // A running array deletes a segment only after it has copied a root that omits it.
-    Task<Result<InspectedShard>> inspect_newest_root(ShardId shard) const {
-        Result<Root> root = co_await read_root(shard);
-        for (int change_count = 0;; ++change_count) {
-            CO_RETURN_IF_ERROR(root.status());
-            ShardInspection inspection(runtime, point.catalog, options, *root);
-            Result<InspectedShard> result = co_await inspection.inspect_shard(bucket.object_store);
-            if (!result.ok() || change_count == kMaxRootChangeCount) co_return result;
-            if (result->missing_strip_count == 0 && result->unreadable_volumes.empty()) co_return result;
-            root = co_await read_root(shard);
-            if (root.ok() && root->get_version() == result->root.get_version()) co_return result;
+// A catalog that is older than a shard can lack a volume or a size, so only the writes before its commit are certain to
+// be restored. It can also list volumes whose data the shard has dropped.
+void reconcile_with_catalog(RestorePoint& point) {
+    for (InspectedShard& shard : point.shards) {
+        Checkpoint& checkpoint = shard.root.checkpoint;
+        if (checkpoint.catalog_version <= point.catalog.version) continue;
+        bool has_known_deletion = false;
+        for (const VolumeId id : checkpoint.deleted_volumes) {
+            if (point.catalog.find_volume(id) != nullptr) {
+                point.catalog.volumes.at(id).is_deleting = true;
+            } else {
+                has_known_deletion |= id < point.catalog.next_volume_id;
+            }
         }
+        const bool has_every_deletion =
+            has_known_deletion || checkpoint.deleted_volumes.size() < Checkpoint::kMaxDeletedVolumeCount;
+        checkpoint.restore_point_ms =
+            has_every_deletion ? std::min(checkpoint.restore_point_ms, point.catalog_root.checkpoint.restore_point_ms)
+                               : 0;
     }
-
-    Runtime runtime;
-    Runtime bucket;  // Has the object store that holds the roots.
-    HoldId hold_id = kNoHold;
-    const InspectionOptions& options;
-    const RestorePoint& point;
-};
+}
 
 }  // namespace
 
@@ -200,7 +260,12 @@ uint64_t RestorePoint::count_missing_strips() const {
 Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& config, const ArraySummary& array,
                                                  InspectionOptions options) {
     const Runtime bucket = runtime.replace_object_store(*array.object_store);
-    const HoldId hold_id = options.hold_name.empty() ? kNoHold : array.hold_ids.at(options.hold_name);
+    const HoldId hold_id = array.selected_hold_id;
+    if (hold_id != kNoHold && !array.holds.at(hold_id).has_catalog) {
+        co_return make_error(
+            StatusCode::kNotFound, "the bucket of [{}] lacks hold {}; --hold NAME@TIME selects an earlier one:\n{}",
+            array.bucket, array.holds.at(hold_id).hold.get_qualified_name(), describe_arrays({&array, 1}));
+    }
     Result<Root> catalog_root = co_await read_newest_root_copy(bucket, array.array_id, hold_id, kCatalogShard);
     if (!catalog_root.ok()) {
         co_return make_error(catalog_root.status().code(), "cannot read the catalog: {}\n{}",
@@ -215,18 +280,20 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     }
     // A shard's root copy can refer to added drive groups that the catalog's copy does not have yet.
     if (config.drives.size() > catalog->topology.drives.size()) catalog->topology.drives = config.drives;
-    RestorePoint point{*std::move(catalog), *std::move(catalog_root)};
-    const RestorePointInspection inspection{runtime, bucket, hold_id, options, point};
+    RestorePoint point{*std::move(catalog), *std::move(catalog_root), {}, array.bucket};
+    if (hold_id != kNoHold) point.hold = array.holds.at(hold_id).hold;
+    const InspectionContext context{runtime, bucket, hold_id, options, point};
     for (size_t shard = 0; shard < point.catalog.shard_count;) {
         std::vector<Task<Result<InspectedShard>>> inspections;
         for (; shard < point.catalog.shard_count && inspections.size() < kConcurrentShardCount; ++shard) {
-            inspections.push_back(inspection.inspect_newest_root(shard));
+            inspections.push_back(inspect_shard(context, shard));
         }
         for (Result<InspectedShard>& result : co_await await_all(std::move(inspections))) {
             CO_RETURN_IF_ERROR(result.status());
             point.shards.push_back(*std::move(result));
         }
     }
+    reconcile_with_catalog(point);
     co_return point;
 }
 

@@ -30,6 +30,8 @@ struct RestorePoint {
     Catalog catalog;  // Has a topology in any format version.
     Root catalog_root;
     std::vector<InspectedShard> shards;  // By shard id.
+    std::string bucket;                  // See ArraySummary.
+    std::optional<Hold> hold;
 
     std::vector<InspectedVolume> list_volumes() const;
     std::vector<std::string> list_volume_names(bool InspectedVolume::* filter) const;
@@ -38,7 +40,7 @@ struct RestorePoint {
 };
 
 struct InspectionOptions {
-    std::string hold_name;                // Empty: the newest restore point.
+    bool uses_both_buckets = false;       // For the array's own strips, as for those of its ancestors.
     bool finds_degraded_volumes = false;  // Reads the block map of each shard that lacks any strip.
     bool reads_data = false;              // Verifies the checksum of every strip, besides its existence and size.
 };

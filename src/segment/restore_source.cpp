@@ -89,27 +89,36 @@ Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id) {
         std::string key;
         uint64_t first_serial_number = 0;
     };
+    bool has_failed = false;
+    const auto read_token = [&](ObjectStore& object_store, const std::string& key) {
+        return retry_request(runtime.random, [&] { return object_store.get_object(key, std::nullopt); });
+    };
     std::vector<Token> tokens;
+    bool is_denied = false;  // Credentials need to cover the array only in the bucket that has it.
     for (ObjectStore* object_store : get_object_stores(runtime)) {
         for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
             const std::string key = get_token_key(array_id, controller);
-            const Result<Buffer> value =
-                co_await retry_request(runtime.random, [&] { return object_store->get_object(key, std::nullopt); });
-            if (value.ok()) tokens.push_back({object_store, key, get_serial_number(value)});
+            const Result<Buffer> value = co_await read_token(*object_store, key);
+            if (value.ok()) {
+                tokens.push_back({object_store, key, get_serial_number(value)});
+            } else if (!absl::IsNotFound(value.status())) {
+                (absl::IsPermissionDenied(value.status()) ? is_denied : has_failed) = true;
+            }
         }
     }
-    if (tokens.empty()) co_return ArrayActivity::kUnknown;
+    if (tokens.empty()) co_return has_failed || is_denied ? ArrayActivity::kUnknown : ArrayActivity::kStopped;
     // One renewal can be a late PUT of a controller that has stopped.
     for (int poll_index = 0, poll_count = kTokenPollCount; poll_index < poll_count; ++poll_index) {
         co_await sleep_for(kTokenPollInterval);
         for (const Token& token : tokens) {
-            const Result<Buffer> value = co_await token.object_store->get_object(token.key, std::nullopt);
+            const Result<Buffer> value = co_await read_token(*token.object_store, token.key);
+            if (!value.ok() && !absl::IsNotFound(value.status())) co_return ArrayActivity::kUnknown;
             const uint64_t serial_number = get_serial_number(value);
             if (serial_number > token.first_serial_number + 1) co_return ArrayActivity::kRunning;
             if (serial_number > token.first_serial_number) poll_count = 2 * kTokenPollCount;
         }
     }
-    co_return ArrayActivity::kStopped;
+    co_return has_failed ? ArrayActivity::kUnknown : ArrayActivity::kStopped;
 }
 
 std::vector<ObjectStore*> get_object_stores(const Runtime& runtime) {

@@ -18,7 +18,8 @@ Task<Result<Buffer>> read_strip_object(Runtime runtime, Lineage lineage, StripKe
 Task<Result<Buffer>> download_source_strip(Runtime runtime, Lineage lineage, StripKey key);
 
 enum class ArrayActivity { kUnknown, kStopped, kRunning };
-// Watches the array's bucket tokens for a few seconds. Gives kUnknown at once if none is readable.
+// Watches the array's bucket tokens for a few seconds. Gives kStopped at once if none exists, and kUnknown if a
+// request keeps failing.
 Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id);
 
 // The bucket of [restore_source], if any, and then the array's own.

@@ -111,6 +111,12 @@ def run_rclone_copy(source, destination, credentials, *flags):
                       *paths, env=environment, check=False).stderr)
 
 
+def copy_bucket(source, destination):
+    # The stand-in implements neither HEAD nor listings with a delimiter.
+    flags = ["--fast-list", "--use-server-modtime", "--s3-no-head", "--s3-no-head-object", "--s3-list-version=2"]
+    run_rclone_copy(source.get_bucket_settings(), destination.get_bucket_settings(), ("copy", "test-secret"), *flags)
+
+
 def run_restore(cluster, *arguments, **options):
     """Returns the report of a restore that must succeed."""
     result = run_vdarray("array", "restore", "--config", cluster.config_path, "--json", *arguments, **options)

@@ -5,7 +5,7 @@ import os
 from checked_load import run_checked_load
 from harness import CONTROLLERS, OBJECT_STORE, make_credentials_environment, wait_until
 from recovery import (
-    VOLUMES, get_endpoint_setting, get_problem_text, get_restore_error, list_objects, run_rclone_copy, run_restore,
+    VOLUMES, copy_bucket, get_endpoint_setting, get_problem_text, get_restore_error, list_objects, run_restore,
     select_volumes, start_blank_cluster, start_filled_cluster, verify_bucket, verify_volumes, write_volumes,
 )
 from slot_file import list_local_strips
@@ -24,12 +24,6 @@ def discard_volumes(cluster):
     for volume in VOLUMES:
         with cluster.open_volume(volume) as handle:
             handle.trim(handle.get_size(), 0)
-
-
-def copy_bucket(source, destination):
-    # The stand-in implements neither HEAD nor listings with a delimiter.
-    flags = ["--fast-list", "--use-server-modtime", "--s3-no-head", "--s3-no-head-object", "--s3-list-version=2"]
-    run_rclone_copy(source.get_bucket_settings(), destination.get_bucket_settings(), ("copy", "test-secret"), *flags)
 
 
 def test_holds_survive_restarts_and_release_frees_only_their_objects(make_cluster):

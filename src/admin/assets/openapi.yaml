@@ -275,6 +275,7 @@ components:
         type: object
         properties:
           name: {$ref: "#/components/schemas/Name"}
+          qualified_name: {type: string, description: NAME@CREATION_TIME selects this hold in a copy of the bucket.}
           state: {enum: [pending, active, releasing]}
           creation_time: {type: string, format: date-time}
     Host:

@@ -22,12 +22,12 @@ void check_source(HealthAssessment& assessment, const RestoreRecord& restore) {
             "Keep those objects until the drives have copied them. If data is unreadable, check [restore_source] on "
             "every node; if the source has deleted objects, restore again from a hold.");
     }
-    if (assessment.status.is_restore_source_running) {
+    for (const ArrayId source_id : assessment.status.running_source_ids) {
         assessment.add_problem(
             Health::kHealthy,
             fmt::format("Array {:016x}, the source of the restore, is running with the same NVMe identifiers. A host "
                         "that connects to both arrays can take them for two paths to one volume.",
-                        restore.source_id),
+                        source_id),
             "Stop the controllers of the array that hosts must not use.");
     }
 }

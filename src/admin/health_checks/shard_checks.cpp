@@ -82,7 +82,10 @@ std::string get_outage_action(const HealthAssessment& assessment, const ShardSta
             return "Start the drives on their current log devices, and then restart both controllers. If those devices "
                    "are destroyed, follow \"The log devices are old copies\" in docs/recovery.md.";
         case OutageCause::kNoArray:
-            if (!std::ranges::all_of(assessment.status.drives, is_blank)) return kLostLogAction;
+            if (!std::ranges::all_of(assessment.status.drives, is_blank)) {
+                return fmt::format("If a restore onto these drives has failed, repeat it. Otherwise: {}",
+                                   kLostLogAction);
+            }
             return fmt::format("For a new array, run `vdarray array create`. Otherwise: {}", kLostLogAction);
         default:
             return "Wait, and start any nodes that are down.";

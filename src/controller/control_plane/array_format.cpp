@@ -22,6 +22,22 @@ Task<Status> wait_for_drives(DriveGroup& group) {
                          get_message(group.get_last_error(std::countr_zero(silent_slots))));
 }
 
+// Controllers start as soon as a drive has the catalog, so their fence of that root is no error.
+Task<Status> store_root(DriveGroup& group, Root root) {
+    std::vector<Task<Result<Response<StoreRoot::Reply>>>> calls;
+    calls.reserve(kGroupSize);
+    for (size_t slot = 0; slot < kGroupSize; ++slot) calls.push_back(group.call(slot, StoreRoot{root}));
+    const bool is_final_root = root.shard == kCatalogShard && root.revision != Root::kRetiredRevision;
+    for (const auto& response : co_await await_all(std::move(calls))) {
+        CO_RETURN_IF_ERROR(response.status());
+        const std::optional<ShardPromise>& rejection = response->body.rejection;
+        if (!rejection || (is_final_root && rejection->view == rejection->epoch)) continue;
+        co_return make_error(StatusCode::kAlreadyExists, "a controller or another restore has started to use shard {}",
+                             root.shard);
+    }
+    co_return Status();
+}
+
 }  // namespace
 
 ArrayFormatter::ArrayFormatter(const Runtime& runtime, const Config& config) : runtime_(runtime) {
@@ -52,38 +68,61 @@ Task<Result<Root>> ArrayFormatter::inspect_drives() {
 }
 
 Task<Result<bool>> ArrayFormatter::has_been_in_service(size_t group_index, size_t slot) {
+    Epoch highest_view;
+    Epoch first_epoch;
     for (size_t index = 0; index <= kMaxShardCount; ++index) {
         const ShardId shard = index == kMaxShardCount ? kCatalogShard : index;
         const auto response = co_await groups_[group_index]->call(slot, QueryShard{shard});
         CO_RETURN_IF_ERROR(response.status());
-        if (response->body.promise.view != Epoch{}) co_return true;
+        highest_view = std::max(highest_view, response->body.promise.view);
         const std::optional<Root>& root = response->body.root;
-        if (root && root->get_version() > newest_root_.get_version()) newest_root_ = *root;
+        if (!root) continue;
+        first_epoch = std::max(first_epoch, root->lineage.first_epoch);
+        if (root->get_version() > newest_root_.get_version()) newest_root_ = *root;
     }
-    co_return false;
+    // A lower view is from a controller of the source, which fenced the drive while it was blank.
+    co_return highest_view > first_epoch;
+}
+
+// The counter does not rise with each attempt, because a controller that starts meanwhile uses the next one. The random
+// step orders concurrent attempts, and leaves each one the preceding epoch for retire_catalog.
+Epoch ArrayFormatter::choose_restore_epoch(uint32_t min_counter) const {
+    constexpr uint64_t kMaxStep = 1U << 20;
+    const Epoch base = std::max(newest_root_.epoch, Epoch::make(min_counter, 0, 0));
+    return {(base.value | 1) + 3 + 2 * runtime_.random.generate_below(kMaxStep)};
+}
+
+// Invalidates an earlier restore before its shards are replaced. The first root is rejected if a controller has started
+// since inspect_drives. The second fences concurrent attempts with a lower epoch.
+Task<Status> ArrayFormatter::retire_catalog(Epoch epoch) {
+    for (const Epoch retired_epoch : {newest_root_.epoch, Epoch{epoch.value - 1}}) {
+        const Root root{.array_id = newest_root_.array_id,
+                        .shard = kCatalogShard,
+                        .epoch = retired_epoch,
+                        .revision = Root::kRetiredRevision,
+                        .lineage = newest_root_.lineage};
+        CO_RETURN_IF_ERROR(co_await store_root(*groups_.front(), root));
+    }
+    co_return Status();
 }
 
 // The catalog goes last, because controllers start as soon as it exists. The objects directly precede it, when the
 // drives already have the array id, so that a repeated attempt leaves no object of another id.
 Task<Status> ArrayFormatter::store_roots(Catalog catalog, Epoch epoch, std::map<ShardId, Root> roots) {
+    const bool is_restore = epoch != kCreationEpoch;
+    if (is_restore && newest_root_.array_id != 0) CO_RETURN_IF_ERROR(co_await retire_catalog(epoch));
+    roots[kCatalogShard].checkpoint.restore_point_ms = catalog.creation_time_ms;
     roots[kCatalogShard].checkpoint.state = encode_catalog(catalog);
     for (auto& [shard, root] : roots) {
         DriveGroup& group = *groups_[catalog.topology.get_log_drive_group(shard)];
         root.array_id = catalog.array_id;
         root.shard = shard;
         root.epoch = epoch;
-        root.revision = newest_root_.revision + 1;
+        root.revision = is_restore ? 1 : newest_root_.revision + 1;
         root.commit_sequence = root.checkpoint.flushed_sequence;
         for (size_t slot = 0; slot < kGroupSize; ++slot) root.members[slot] = group.get_report(slot).member;
         if (shard == kCatalogShard) CO_RETURN_IF_ERROR(co_await write_objects(roots));
-        std::vector<Task<Result<Response<StoreRoot::Reply>>>> calls;
-        calls.reserve(kGroupSize);
-        for (size_t slot = 0; slot < kGroupSize; ++slot) calls.push_back(group.call(slot, StoreRoot{root}));
-        for (const auto& response : co_await await_all(std::move(calls))) {
-            CO_RETURN_IF_ERROR(response.status());
-            if (!response->body.rejection || shard == kCatalogShard) continue;
-            co_return make_error(StatusCode::kAlreadyExists, "a controller has started to use shard {}", shard);
-        }
+        CO_RETURN_IF_ERROR(co_await store_root(group, root));
     }
     co_return Status();
 }

@@ -43,7 +43,7 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
     tasks_.spawn(run_balancing());
     tasks_.spawn(run_fill_measurement());
     tasks_.spawn(announce_catalog_versions());
-    tasks_.spawn(watch_source_array(runtime_, catalog_, is_restore_source_running_));
+    tasks_.spawn(watch_source_array(runtime_, catalog_, running_source_ids_));
 }
 
 Task<> Coordinator::run_roles() {

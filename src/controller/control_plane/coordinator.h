@@ -117,7 +117,7 @@ private:
     SessionState session_state_ = SessionState::kNone;
     RoleChange pending_change_ = RoleChange::kNone;
     bool are_ports_open_ = false;
-    bool is_restore_source_running_ = false;
+    std::vector<ArrayId> running_source_ids_;
     std::string catalog_problem_;
     ShardOutage catalog_outage_;
     std::string stale_log_problem_;  // Once it is set, this process stays in standby.

@@ -173,7 +173,7 @@ Task<ArrayStatus> Coordinator::get_status() {
             peer->is_active && view_ == Epoch{} ? ControllerState::kUp : ControllerState::kStandby;
     }
     status.catalog = catalog_.get_snapshot();
-    status.is_restore_source_running = is_restore_source_running_;
+    status.running_source_ids = running_source_ids_;
     status.shards.resize(catalog_.get_snapshot() ? catalog_.get_snapshot()->shard_count : 0);
     for (size_t shard = 0; shard < status.shards.size(); ++shard) status.shards[shard].shard = shard;
     for (size_t index = 0; index < kControllerCount; ++index) {

@@ -10,12 +10,20 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kSourceProbeInterval = 5s;
-constexpr Duration kRemovedSourceProbeInterval = 1h;
 
 // A drive without [restore_source] finds every inherited strip lost.
 bool has_uploaded_every_strip(const DriveStatus& drive) {
     const LocalDiskStatus& disk = drive.report.local_disk;
     return drive.is_responding && disk.is_reconciled && disk.absent_object_count == 0 && disk.lost_strip_count == 0;
+}
+
+Task<> watch_array(Runtime runtime, ArrayId array_id, std::vector<ArrayId>& running_ids) {
+    while (true) {
+        const ArrayActivity activity = co_await probe_array_activity(runtime, array_id);
+        if (activity != ArrayActivity::kUnknown) std::erase(running_ids, array_id);
+        if (activity == ArrayActivity::kRunning) running_ids.push_back(array_id);
+        co_await sleep_for(kSourceProbeInterval);
+    }
 }
 
 }  // namespace
@@ -35,14 +43,12 @@ Task<> release_source_when_copied(CatalogService& catalog, std::function<Task<Ar
     }
 }
 
-Task<> watch_source_array(Runtime runtime, CatalogService& catalog, bool& is_running) {
+Task<> watch_source_array(Runtime runtime, CatalogService& catalog, std::vector<ArrayId>& running_ids) {
     while (!catalog.get_snapshot()) co_await catalog.get_changed().wait();
-    while (catalog.get_snapshot()->inherited_host_visible_id != 0) {
-        const ArrayActivity activity =
-            co_await probe_array_activity(runtime, catalog.get_snapshot()->restore.source_id);
-        is_running = activity == ArrayActivity::kRunning;
-        co_await sleep_for(activity == ArrayActivity::kUnknown ? kRemovedSourceProbeInterval : kSourceProbeInterval);
-    }
+    TaskScope watches(runtime.executor);
+    for (const ArrayId array_id : catalog.get_snapshot()->list_conflicting_arrays())
+        watches.spawn(watch_array(runtime, array_id, running_ids));
+    co_await std::suspend_always{};
 }
 
 }  // namespace vdarray

@@ -9,7 +9,7 @@ namespace vdarray {
 // Runs on the leader. Records in the catalog when every live strip is under the array's own prefix, and returns.
 Task<> release_source_when_copied(CatalogService& catalog, std::function<Task<ArrayStatus>()> get_status);
 
-// Keeps `is_running` true while a source whose host-visible identifiers this array has kept is running.
-Task<> watch_source_array(Runtime runtime, CatalogService& catalog, bool& is_running);
+// Keeps in `running_ids` the running ancestors whose host-visible identifiers this array has kept.
+Task<> watch_source_array(Runtime runtime, CatalogService& catalog, std::vector<ArrayId>& running_ids);
 
 }  // namespace vdarray

@@ -5,7 +5,6 @@ request.
 Expected: no volume is reported as `missing`. A refusal of a running array, as `array restore` gives, is right too.
 --control: the controllers are killed under the same load, before the command.
 """
-# expected-failure: strict
 import json
 import os
 import random

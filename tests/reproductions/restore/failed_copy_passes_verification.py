@@ -6,7 +6,6 @@ Expected: `array verify --bucket-only --quick --hold nightly` on the backup exit
 second `array hold nightly` is refused.
 --control: the second run uses another hold name.
 """
-# expected-failure: strict
 from restore_support import Array, IS_CONTROL, VOLUMES, copy_bucket, print_result, run_main
 
 

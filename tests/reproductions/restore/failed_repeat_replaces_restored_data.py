@@ -6,7 +6,6 @@ Expected: the volumes have the data of the printed restore point, or the array d
 repeated.
 --control: the second command is left out.
 """
-# expected-failure: strict
 from restore_support import Array, IS_CONTROL, print_result, run_main
 
 

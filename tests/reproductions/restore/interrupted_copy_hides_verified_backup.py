@@ -6,7 +6,6 @@ Expected: `array restore --hold nightly` on the backup bucket, or another `--hol
 of holds offers, restores the data of the first copy, all of whose objects are still there.
 --control: production is lost after the second `array hold`, before rclone starts.
 """
-# expected-failure: strict
 import re
 
 from restore_support import (

@@ -6,7 +6,6 @@ written and deleted.
 Expected: the used capacity falls below half of the new volume's data within 75 s.
 --control: the source is lost after the pass, and lacks the segment with that pass's footer.
 """
-# expected-failure: strict
 import collections
 import http.client
 import os

@@ -5,7 +5,6 @@ starts.
 Expected: `status` of C has the warning within 40 s.
 --control: there is no second restore, and B must warn.
 """
-# expected-failure: strict
 from restore_support import Array, IS_CONTROL, VOLUMES, run_main, wait_until
 
 

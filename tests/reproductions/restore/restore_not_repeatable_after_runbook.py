@@ -6,7 +6,6 @@ and the other 11 drives are wiped. `array restore` succeeds, and is repeated wit
 Expected: the repetition succeeds, or the first command refuses the three drives.
 --control: the three replacement drives are wiped again too.
 """
-# expected-failure: strict
 from restore_support import Array, CONTROLLERS, IS_CONTROL, VOLUMES, print_result, run_main, wait_until
 
 

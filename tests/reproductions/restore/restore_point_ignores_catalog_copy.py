@@ -6,7 +6,6 @@ and written. The shards flush and copy their roots. Then every node is lost.
 Expected: each volume has its write, or its printed restore point precedes that write, or the restore is refused.
 --control: the PUT is answered.
 """
-# expected-failure: strict
 import datetime
 import json
 import time

@@ -6,7 +6,6 @@ Its own bucket is later copied to that backup bucket under a hold. It flushes mo
 Expected: the restore has the flushed writes, or is refused as ambiguous.
 --control: [restore_source] is removed before the second restore.
 """
-# expected-failure: strict
 from restore_support import Array, IS_CONTROL, VOLUMES, copy_bucket, print_result, run_main
 
 

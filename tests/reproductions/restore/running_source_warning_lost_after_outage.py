@@ -4,7 +4,6 @@ Trigger: the object store is stopped for 15 s. After it has returned, the whole 
 Expected: `status` of the restored array has the warning within 60 s.
 --control: no outage.
 """
-# expected-failure: strict
 import time
 
 from restore_support import Array, IS_CONTROL, VOLUMES, run_main, wait_until

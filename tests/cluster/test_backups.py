@@ -1,0 +1,137 @@
+"""Which restore point a restore or a verification selects, and what it claims about it."""
+
+from concurrent.futures import ThreadPoolExecutor
+from urllib.request import Request
+
+from harness import CONTROLLERS, HTTP_OPENER, run_vdarray, wait_until
+from recovery import (
+    VOLUMES, copy_bucket, get_endpoint_setting, get_restore_error, list_objects, replace_nodes, run_restore,
+    select_volumes, set_config_values, start_blank_cluster, start_filled_cluster, verify_bucket, verify_volumes,
+    wait_until_restorable, write_volumes,
+)
+
+
+def get_verification_error(cluster, hold_name):
+    return cluster.get_cli_error("array", "verify", "--bucket-only", "--quick", "--hold", hold_name)
+
+
+def test_a_copy_without_the_last_hold_fails_and_keeps_the_earlier_one(make_cluster, monkeypatch, tmp_path):
+    source, array_id, contents = start_filled_cluster(make_cluster)
+    backup = start_blank_cluster(make_cluster, {})
+    first_name = source.run_json("array", "hold", "nightly")["qualified_name"]
+    copy_bucket(source, backup)
+    assert verify_bucket(backup, "--hold", "nightly")["hold"] == first_name
+    source.run_cli("array", "release", "nightly")
+    write_volumes(source)
+    second_name = source.run_json("array", "hold", "nightly")["qualified_name"]
+    assert f"lacks hold {second_name}" in get_verification_error(backup, "nightly")
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-host"))
+    assert first_name in get_verification_error(backup, second_name)
+    backup.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/"}])
+    copy_bucket(source, backup)
+    backup.set_bucket_denials([])
+    source.stop()
+    assert f"lacks hold {second_name}" in get_verification_error(backup, "nightly")
+    assert first_name in get_restore_error(backup, "--hold", "nightly")
+    assert run_restore(backup, "--hold", first_name)["hold"] == first_name
+    verify_volumes(backup.start(), contents)
+
+
+def test_an_old_copy_hides_neither_the_roots_nor_the_holds_of_the_array(make_cluster):
+    cluster, _, _ = start_filled_cluster(make_cluster)
+    backup = start_blank_cluster(make_cluster, {})
+    first_name = cluster.run_json("array", "hold", "nightly")["qualified_name"]
+    copy_bucket(cluster, backup)
+    cluster.run_cli("array", "release", "nightly")
+    contents = write_volumes(cluster)
+    second_name = cluster.run_json("array", "hold", "nightly")["qualified_name"]
+    set_config_values(cluster, "restore_source", get_endpoint_setting(backup))
+    replace_nodes(cluster)
+    assert verify_bucket(cluster)["bucket"] == "object_store"
+    assert verify_bucket(cluster, "--hold", first_name)["bucket"] == "restore_source"
+    assert f"[restore_source] lacks hold {second_name}" in get_verification_error(cluster, "nightly")
+    report = run_restore(cluster, "--hold", "nightly")
+    assert (report["source_bucket"], report["hold"]) == ("object_store", second_name)
+    verify_volumes(cluster.start(), contents)
+
+
+def test_a_repeated_hold_has_the_writes_since_the_pending_one(make_cluster):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/{1:016x}/ffff/"}])
+    assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "500ms")
+    wait_until(lambda: len(list_objects(cluster, f"{array_id}/holds/")) >= len(VOLUMES), "every shard has the hold")
+    assert "hold nightly is pending" in cluster.get_cli_error("volume", "delete", VOLUMES[0], "--force")
+    contents = write_volumes(cluster)
+    hold = cluster.run_json("array", "hold", "nightly", "--timeout", "60s")
+    wait_until(lambda: cluster.run_json("array", "holds") == [hold], "the pending hold is released")
+    run_restore(replace_nodes(cluster), "--hold", "nightly")
+    verify_volumes(cluster.start(), contents)
+
+
+def test_a_deleted_volume_is_not_restored_as_zeros_from_an_older_catalog(make_cluster):
+    cluster, array_id, contents = start_filled_cluster(make_cluster)
+    cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the catalog is copied")
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/roots/ffff/"}])
+    cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
+    del contents[VOLUMES[0]]
+    wait_until_restorable(cluster)
+    assert select_volumes(run_restore(replace_nodes(cluster)), "complete") == VOLUMES[1:]
+    verify_volumes(cluster.start(), contents)
+    assert list(cluster.list_volumes()) == VOLUMES[1:]
+
+
+def test_controllers_wait_for_the_repetition_of_a_failed_restore(make_cluster):
+    cluster, _, contents = start_filled_cluster(make_cluster)
+    cluster.run_cli("array", "hold", "old")
+    write_volumes(cluster)
+    run_restore(replace_nodes(cluster))
+    cluster.set_bucket_denials([{"operations": ["PUT"]}])
+    get_restore_error(cluster, "--hold", "old")
+    cluster.set_bucket_denials([])
+    for name in CONTROLLERS:
+        cluster.start_node(name)
+    status = cluster.wait_for_status(lambda status: "has failed, repeat it" in str(status), "status gives the action")
+    assert not status["is_serving"]
+    run_restore(cluster, "--hold", "old")
+    cluster.wait_until_healthy()
+    verify_volumes(cluster, contents)
+
+
+def test_concurrent_restores_do_not_mix_their_shards(make_cluster):
+    cluster, _, first_contents = start_filled_cluster(make_cluster)
+    cluster.run_cli("array", "hold", "first")
+    contents = {"first": first_contents, "second": write_volumes(cluster)}
+    cluster.run_cli("array", "hold", "second")
+    run_restore(replace_nodes(cluster))
+
+    def is_restored(name):
+        arguments = ["array", "restore", "--config", cluster.config_path, "--hold", name]
+        return run_vdarray(*arguments, check=False).returncode == 0
+
+    with ThreadPoolExecutor() as executor:
+        candidates = [contents[name] for name, result in zip(contents, executor.map(is_restored, contents)) if result]
+    cluster.start()
+    assert {volume: cluster.read_volume(volume, len(data)) for volume, data in first_contents.items()} in candidates
+
+
+def test_verify_outlasts_failed_listings(make_cluster):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.set_bucket_denials([{"operations": ["LIST"], "prefix": f"{array_id}/strips/"}])
+    with ThreadPoolExecutor() as executor:
+        verification = executor.submit(cluster.run_json, "array", "verify", "--quick")
+        wait_until(lambda: "retrying the listing" in cluster.read_log("drive-00"), "a drive's listings have failed")
+        cluster.set_bucket_denials([])
+        assert verification.result()["is_whole"]
+
+
+def test_verify_fails_for_a_root_copy_that_cannot_be_repaired(make_cluster):
+    cluster, array_id, _ = start_filled_cluster(make_cluster, {"injection.object_latency": "100ms"})
+    wait_until_restorable(cluster)
+    prefix = f"{array_id}/roots/{cluster.list_volumes()[VOLUMES[3]]['shard']:04x}/"
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": prefix}])
+    settings = cluster.get_bucket_settings()
+    for path in list_objects(cluster, prefix):
+        url = f"{settings['endpoint']}/{settings['bucket']}/{path.name.replace('+', '/')}"
+        HTTP_OPENER.open(Request(url, method="DELETE"), timeout=10).close()
+    assert cluster.get_cli_error("array", "verify", "--quick").endswith(f"missing redundancy: {VOLUMES[3]}\n")
