@@ -9,7 +9,7 @@ and each proven write queued behind the rest.
 **Fix.** When the owner refuses a piece of a limited flow, the router gives the same result to that association's waiting
 writes to the volume. Their token precedes their proof, which is all that safety needs.
 
-**Cost.** One scan of the worker's flows per refused piece of a limited flow; not measured.
+**Cost.** One scan of the worker's flows per refused piece of a limited flow with a backlog; not measured.
 
 **Tests.** `ShardRouterTest.OneRefusalReturnsTheBacklogOfALimitedAssociation`, and
 `tests/reproductions/clients/limited_volume_stalls_after_takeover.py`.

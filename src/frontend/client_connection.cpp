@@ -186,7 +186,7 @@ void ClientConnection::close_if_stalled() {
     release_sent_output();
     const uint64_t transferred_size = stream_->count_transferred_bytes();
     has_progressed_ |= std::exchange(transferred_size_, transferred_size) != transferred_size;
-    if (std::exchange(has_progressed_, false) || submitted_count_ > 0) return;
+    if (std::exchange(has_progressed_, false) || !request_indexes_.empty()) return;
     const auto is_exhausted = [this](const auto& entry) {
         return is_budget_exhausted(pool_.charges_, entry.first, kMaxTransferSize);
     };
@@ -205,13 +205,11 @@ void ClientConnection::submit(ClientRequest request) {
 
 void ClientConnection::submit_to_pool(ClientRequest request) {
     if (!is_open_) return;
-    ++submitted_count_;
     request.io.connection = id_;
     pool_.submit(*this, std::move(request));
 }
 
 void ClientConnection::handle_result(ClientRequest request, IoResult result) {
-    --submitted_count_;
     has_progressed_ = true;
     if (result.status != IoStatus::kNeedsProof) {
         for (ClientRequest& write : write_sequencer_.finish_request(request.io)) submit_to_pool(std::move(write));

@@ -126,7 +126,7 @@ private:
     std::list<std::pair<BudgetAccount, size_t>> output_charges_;  // Of the queued output, oldest first.
     size_t output_charge_ = 0;                                    // Their sum.
     uint64_t transferred_size_ = 0;                               // At the last close_if_stalled().
-    size_t submitted_count_ = 0;
+    std::vector<uint32_t> request_indexes_;                       // Of its submitted requests, in the pool.
     bool keeps_requests_after_close_ = false;
     bool has_stream_ended_ = false;
     bool is_waiting_for_budget_ = false;

@@ -47,12 +47,10 @@ void ConnectionPool::remove_connection(ClientConnection& connection) {
     for (const auto& [account, charge] : connection.charges_.get_charges()) charges_.remove_charge(account, charge);
     connection.release_output_charge(connection.output_charge_);
     std::set<ShardId> shards;
-    for (size_t index = 0; connection.submitted_count_ > 0 && index < requests_.size(); ++index) {
-        if (requests_[index].connection != &connection) continue;
+    for (const uint32_t index : connection.request_indexes_) {
         requests_[index].connection = nullptr;
         const Reservation reservation = make_reservation(requests_[index].request.io);
         charges_.add_charge(reservation.account, reservation.get_charge());
-        --connection.submitted_count_;
         shards.insert(requests_[index].request.io.shard);
     }
     for (const ShardId shard : shards) get_service().cancel_requests(shard, connection.id_);
@@ -146,7 +144,8 @@ void ConnectionPool::submit(ClientConnection& connection, ClientRequest request)
     }
     const uint32_t index = free_request_indexes_.back();
     free_request_indexes_.pop_back();
-    requests_[index] = {&connection, request};
+    requests_[index] = {&connection, request, connection.request_indexes_.size()};
+    connection.request_indexes_.push_back(index);
     // The captures fit the 16 inline bytes of a Callback.
     get_service().submit(std::move(request.io), [this, index, reset_count = reset_count_](IoResult result) {
         if (reset_count == reset_count_) complete_request(index, std::move(result));
@@ -157,7 +156,14 @@ void ConnectionPool::complete_request(uint32_t index, IoResult result) {
     ClientConnection* connection = std::exchange(requests_[index].connection, nullptr);
     ClientRequest request = std::move(requests_[index].request);
     free_request_indexes_.push_back(index);
-    if (connection != nullptr) return connection->handle_result(std::move(request), std::move(result));
+    if (connection != nullptr) {
+        std::vector<uint32_t>& indexes = connection->request_indexes_;
+        const size_t position = requests_[index].list_position;
+        requests_[indexes.back()].list_position = position;
+        indexes[position] = indexes.back();
+        indexes.pop_back();
+        return connection->handle_result(std::move(request), std::move(result));
+    }
     const Reservation reservation = make_reservation(request.io);
     charges_.remove_charge(reservation.account, reservation.get_charge());
     schedule_wake_up();

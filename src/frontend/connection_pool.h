@@ -42,6 +42,7 @@ private:
     struct SubmittedRequest {
         ClientConnection* connection = nullptr;  // Null if the entry is free or the connection has closed.
         ClientRequest request;
+        size_t list_position = 0;  // In ClientConnection::request_indexes_.
     };
 
     void send_connection(ConnectionPool& target, MovingConnection connection) const;

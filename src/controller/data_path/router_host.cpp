@@ -27,12 +27,16 @@ void RouterHost::submit(IoRequest request, Callback<IoResult> on_complete) {
     });
 }
 
-// Deferred, because the caller can be inside a callback of the router.
+// Deferred, because the caller can be inside a callback of the router, and so that connections share one scan.
 void RouterHost::cancel_requests(ShardId shard, ConnectionId connection) {
-    runtime_.executor.defer([this, shard, connection] {
-        run_on_home(shard, [shard, connection](Worker& home) {
-            if (const auto& router = home.get_routers().routers_[shard]) router->cancel_requests(connection);
-        });
+    closed_connections_[shard].insert(connection);
+    if (cancellation_timer_.is_pending()) return;
+    cancellation_timer_.start(0ns, [this] {
+        for (auto& [id, connections] : std::exchange(closed_connections_, {})) {
+            run_on_home(id, [id, connections = std::move(connections)](Worker& home) {
+                if (const auto& router = home.get_routers().routers_[id]) router->cancel_requests(connections);
+            });
+        }
     });
 }
 

@@ -43,6 +43,8 @@ private:
     uint64_t next_remote_callback_id_ = 0;
     std::array<std::unique_ptr<ShardRouter>, kMaxShardCount> routers_;
     RequestScheduler scheduler_;
+    std::map<ShardId, absl::flat_hash_set<ConnectionId>> closed_connections_;  // Their requests are not yet cancelled.
+    Timer cancellation_timer_{runtime_.executor};
 };
 
 template <typename Function>

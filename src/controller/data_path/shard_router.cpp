@@ -1,7 +1,5 @@
 #include "controller/data_path/shard_router.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include "common/checksum.h"
 
 namespace vdarray {
@@ -40,13 +38,14 @@ void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
     scheduler_->add_request(*this, std::move(routed));
 }
 
-void ShardRouter::cancel_requests(ConnectionId connection) {
-    fail_waiting_pieces({.status = IoStatus::kCancelled}, [connection](const RoutedRequest& request) {
+void ShardRouter::cancel_requests(const absl::flat_hash_set<ConnectionId>& connections) {
+    fail_waiting_pieces({.status = IoStatus::kCancelled}, [&connections](const RoutedRequest& request) {
         const bool has_started = request.next_piece_index != 0 || request.completed_count != 0;
-        return request.io.connection == connection && (!has_started || is_anonymous_mutation(request.io));
+        return connections.contains(request.io.connection) && (!has_started || is_anonymous_mutation(request.io));
     });
     for (const OpenPiece& piece : mutations_.pieces) {
-        if (piece.parent && piece.parent->io.connection == connection && is_anonymous_mutation(piece.parent->io))
+        if (piece.parent && connections.contains(piece.parent->io.connection) &&
+            is_anonymous_mutation(piece.parent->io))
             piece.parent->is_cancelled = true;
     }
 }
@@ -158,7 +157,7 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     OpenPiece piece = std::exchange(lane.pieces[position], {});
     if (!piece.parent) return;
     if (id.is_mutation) backpressure_ = result.backpressure;
-    const bool is_limited = piece.charge.flow != nullptr && scheduler_->is_flow_limited(*piece.charge.flow);
+    const bool is_limited = piece.charge.flow != nullptr && scheduler_->has_limited_backlog(*piece.charge.flow);
     release_charge(lane, piece, result.status == IoStatus::kOk);
     for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
@@ -27,7 +28,7 @@ public:
 
     void submit(IoRequest request, Callback<IoResult> on_complete);
     // Completes the requests of which no piece has started, and stops the writes that have no WriterIdentity.
-    void cancel_requests(ConnectionId connection);
+    void cancel_requests(const absl::flat_hash_set<ConnectionId>& connections);
     // Ignored unless `epoch` is higher than the current owner's.
     void set_owner(Epoch epoch);
     Epoch get_owner() const { return owner_epoch_; }

@@ -6,7 +6,6 @@ one 4 KiB read waiting when the client closes them all. No node fails.
 Expected: the waiting requests are dropped, and the client of another volume keeps its connection and waits under 0.5 s.
 With --control the connections have no waiting request when they close.
 """
-# expected-failure: non-strict
 import resource
 import socket
 import struct

@@ -184,7 +184,7 @@ TEST_F(RequestSchedulerTest, IopsLimitCountsRequestsAndNotPieces) {
 TEST_F(RequestSchedulerTest, CancelledRequestsUseNoAllowance) {
     set_volume_limit(1, 0);
     for (const ConnectionId connection : {1, 1, 1, 2}) submit_request({.connection = connection});
-    routers[0].cancel_requests(1);
+    routers[0].cancel_requests({1});
     EXPECT_THAT(statuses, testing::ElementsAre(IoStatus::kCancelled, IoStatus::kCancelled));
     simulation.run_for(1500ms);
     EXPECT_THAT(started_connections, testing::ElementsAre(1, 2));
@@ -225,7 +225,7 @@ TEST_F(RequestSchedulerTest, CancellingAMutationReleasesThoseThatOverlapIt) {
         submit_request({.operation = IoOperation::kWrite, .length = kBlockSize, .connection = connection});
     }
     simulation.run_for(100ms);
-    routers[0].cancel_requests(2);
+    routers[0].cancel_requests({2});
     simulation.run_for(1s);
     EXPECT_THAT(started_connections, testing::ElementsAre(1, 3));
 }

@@ -105,7 +105,7 @@ TEST_F(ShardRouterTest, CancelsOnlyTheUnstartedRequestsOfTheConnection) {
         write.writer.host = 1;
         submit(write);
     }
-    router.cancel_requests(1);
+    router.cancel_requests({1});
     ASSERT_EQ(results.size(), 1);
     EXPECT_EQ(results[0].status, IoStatus::kCancelled);
     for (size_t index = 0; index < 2 * kMiB / kMaxRecordPayload; ++index) {
@@ -184,7 +184,7 @@ TEST_F(ShardRouterTest, StopsTheStartedAnonymousWriteOfAClosedConnection) {
     write.connection = 1;
     submit(write);
     const size_t open_count = pieces.size();
-    router.cancel_requests(1);
+    router.cancel_requests({1});
     router.set_owner(Epoch{2});
     simulation.run_for(1s);
     ASSERT_EQ(pieces.size(), 2 * open_count);
