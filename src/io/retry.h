@@ -32,10 +32,10 @@ private:
 };
 
 // Awaits `start_request()`, which gives a Status or a Result, and repeats it a few times while it gives kUnavailable.
+// A restore makes tens of thousands of requests, and fails with any one of them.
 template <typename Function, typename Value = AwaitedValue<std::invoke_result_t<Function>>>
-Task<Value> retry_request(Random& random, Function start_request) {
-    constexpr int kMaxAttemptCount = 6;
-    Backoff backoff(random);
+Task<Value> retry_request(Random& random, Function start_request, int max_attempt_count = 12) {
+    Backoff backoff(random, 20ms, 320ms);
     for (int attempt_count = 1;; ++attempt_count) {
         Value result = co_await start_request();
         bool is_unavailable = false;
@@ -44,7 +44,7 @@ Task<Value> retry_request(Random& random, Function start_request) {
         } else {
             is_unavailable = absl::IsUnavailable(result.status());
         }
-        if (!is_unavailable || attempt_count == kMaxAttemptCount) co_return result;
+        if (!is_unavailable || attempt_count == max_attempt_count) co_return result;
         co_await backoff.wait();
     }
 }

@@ -117,7 +117,9 @@ private:
         std::string prefix = get_shard_prefix(shard.array_id, drive, shard.shard);
         for (ObjectPager pager(runtime_.object_store, std::move(prefix)); !pager.is_finished();) {
             // A shard's listing has hundreds of pages, so it would often fail if no page were retried.
-            const auto page = co_await retry_request(runtime_.random, [&] { return pager.read_next_page(); });
+            constexpr int kMaxAttemptCount = 6;  // The caller repeats a failed listing.
+            const auto page =
+                co_await retry_request(runtime_.random, [&] { return pager.read_next_page(); }, kMaxAttemptCount);
             CO_RETURN_IF_ERROR(page.status());
             for (const FileEntry& object : *page) {
                 const std::optional<StripKey> key = parse_object_key(object.name);

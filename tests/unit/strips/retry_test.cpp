@@ -1,4 +1,6 @@
 // The times of the requests that the object store receives during an outage.
+#include "io/retry.h"
+
 #include "strip_cluster.h"
 
 namespace vdarray {
@@ -65,6 +67,15 @@ TEST_F(RetryTest, DeletionsBackOffWithJitter) {
     TaskScope scope(get_executor());
     scope.spawn(bulk_storage->delete_segments(kShard, {get_segment_id(0)}));
     expect_backoff("DELETE", 20ms, 2s);
+}
+
+TEST_F(RetryTest, TheRequestsOfALargeRestoreAllSucceedWhenAFifthOfTheAttemptsFail) {
+    Random& random = simulation.get_random();
+    const auto send_request = [&] {
+        return make_ready_future(random.generate_below(5) == 0 ? absl::UnavailableError("503") : Status());
+    };
+    for (int request_count = 0; request_count < 100'000; ++request_count)
+        ASSERT_EQ(simulation.run_task(get_executor(), retry_request(random, send_request)), Status());
 }
 
 TEST_F(RetryTest, ListingsBackOffWithJitter) { expect_backoff("LIST", 100ms, 5s); }
