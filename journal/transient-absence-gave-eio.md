@@ -1,6 +1,7 @@
 # A transient absence of strips gave EIO
 
-Found by the simulator, in 4 seeds of commit e7df621. In each, the bucket had lost objects.
+Found by the simulator, in 4 seeds of commit e7df621. In each, the bucket had lost objects. An independent model tester of the core then
+showed the first cause on real processes, with drives that were still reading their slot tables.
 
 | Seed | Cause | Fix |
 |---|---|---|
@@ -12,4 +13,5 @@ The seeds do not replay on the changed code, so the second fix is not confirmed 
 
 **Cost.** With absent objects and 3 broken local disks, a read waits for their repair or replacement instead of failing.
 
-**Test.** `StripReadTest.WaitsForFailingLocalDisksIfTheObjectsAreAbsent`.
+**Tests.** `StripReadTest.WaitsForFailingLocalDisksIfTheObjectsAreAbsent` and
+`tests/reproductions/store/starting_drives_cause_read_errors.py`.

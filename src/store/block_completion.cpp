@@ -41,7 +41,8 @@ void BlockCompletion::add_entry(MapEntry entry) {
     IncompleteBlock block = merger_.get_incomplete_block(entry.keys.begin);
     if (auto& [image, chunk_count] = blocks_[block.key]; chunk_count > 0) {
         block.older_chunks.erase(block.older_chunks.begin(), block.older_chunks.begin() + (chunk_count - 1));
-        if (block.fallback == kOlderRuns && !is_map_lost(reader_.shard, block.key)) block.fallback = kZeros;
+        if (block.fallback == kOlderRuns && base_.is_base() && !is_map_lost(reader_.shard, block.key))
+            block.fallback = kZeros;
         if (block.older_chunks.empty() && block.fallback == kZeros) image.fill_zeros();
         BlockEncoder encoder;
         const EncodedBlock encoded = encoder.encode_block(image);

@@ -22,7 +22,10 @@ Task<Result<std::optional<FoundBlock>>> BlockMap::find_block(std::span<const Run
     for (const RunPointer& run : runs) {
         if (run->is_partial()) continue;
         const size_t partition_count = count_index_entries_up_to(run->footer.partitions, key);
-        if (partition_count == 0) continue;
+        if (partition_count == 0) {
+            CO_RETURN_IF_ERROR(run->check_loaded());
+            continue;
+        }
         const size_t partition_index = partition_count - 1;
         Result<std::shared_ptr<Partition>> loaded_partition = nullptr;
         const Partition* partition = run->cached_partitions[partition_index].get();
@@ -57,6 +60,7 @@ Task<Result<MapScan>> BlockMap::scan_entries(const RunList& runs, KeyRange range
     std::vector<EntryList> lists;
     for (const RunPointer& run : runs) {
         if (run->is_partial()) continue;
+        CO_RETURN_IF_ERROR(run->check_loaded());
         Result<MapScan> scan = co_await scan_run(run, range);
         CO_RETURN_IF_ERROR(scan.status());
         range.end = scan->end;

@@ -91,7 +91,7 @@ Task<BlockReader::BlockImages> BlockReader::read_blocks(VolumeRange range, Seque
             continue;
         }
         if (is_complete(images)) co_return images;
-        if (!manifest_.is_open()) {
+        if (!manifest_.is_open() || manifest_.is_loading()) {
             if (co_await try_open_manifest()) continue;
             co_return images;
         }
@@ -189,7 +189,7 @@ Task<Result<MapScan>> BlockReader::scan_snapshot(KeyRange range) {
 }
 
 Task<bool> BlockReader::try_open_manifest() {
-    while (!manifest_.is_open() && !manifest_.has_open_failed()) co_await manifest_.get_change_condition().wait();
+    while (manifest_.is_loading()) co_await manifest_.get_change_condition().wait();
     co_return manifest_.is_open();
 }
 

@@ -53,7 +53,7 @@ public:
           progress_(runs.partial_base ? *runs.partial_base->footer.progress : start_pass()),
           base_(context, context.metrics.map,
                 {.tier = kBottomTier,
-                 .is_base = true,
+                 .is_base = input.input_run_count == 0,
                  .inherited_segments = merger_.get_uncounted_segments(),
                  .min_pipeline_bytes = input.plan.min_pipeline_bytes,
                  .partial_run = runs.partial_base}),
@@ -67,6 +67,7 @@ public:
           output_{.unreadable_segments = input.unreadable_segments} {}
 
     Task<Result<PassOutput>> run_step() {
+        base_.set_input_run_count(input_.input_run_count);
         CO_RETURN_IF_ERROR(co_await mark_live_blocks(select_candidates()));
         output_.unreadable_segments.merge(std::set(completion_.get_unreadable_segments()));
         is_relocated_.resize(blocks_.size());
@@ -273,7 +274,8 @@ private:
 
 }  // namespace
 
-Task<Result<PassOutput>> run_collection_step(const JobContext& context, const PassInput& input) {
+Task<Result<PassOutput>> run_collection_step(const JobContext& context, const PassInput& input,
+                                             const Run** unreadable_run) {
     const PassRuns runs(input.runs);
     RunMerger merger(context.reader, runs.inputs);
     if (!runs.is_consistent(merger.get_segments()) || runs.inputs.empty() ||
@@ -282,7 +284,9 @@ Task<Result<PassOutput>> run_collection_step(const JobContext& context, const Pa
                              runs.partial.size(), runs.inputs.size());
     }
     CollectionStep step(context, input, runs, merger);
-    co_return co_await step.run_step();
+    Result<PassOutput> output = co_await step.run_step();
+    if (unreadable_run != nullptr) *unreadable_run = merger.get_unreadable_run();
+    co_return output;
 }
 
 }  // namespace vdarray

@@ -8,9 +8,10 @@
 namespace vdarray {
 
 struct PassInput {
-    RunList runs;  // Every run of the shard, or the partial runs of a pass and every run below them.
+    RunList runs;  // The partial runs of the pass, if any, and its inputs.
     CollectionPlan plan;
     std::set<SegmentId> unreadable_segments;  // Never chosen as victims.
+    uint32_t input_run_count = 0;             // See RunFooter. If it is 0, no run is older than `runs`.
 };
 
 struct PassOutput {
@@ -25,7 +26,8 @@ struct PassOutput {
 //
 // A pass that exceeds CollectionPlan::max_step_block_count takes several steps, each over a range of keys. It selects
 // its victims by the counts of the previous pass, and every step but the last returns partial runs, which hold all its
-// state. Fails only if a run is unreadable.
-Task<Result<PassOutput>> run_collection_step(const JobContext& context, const PassInput& input);
+// state. Fails only if a run is unreadable, and then sets `unreadable_run`, if that is given and the run is known.
+Task<Result<PassOutput>> run_collection_step(const JobContext& context, const PassInput& input,
+                                             const Run** unreadable_run = nullptr);
 
 }  // namespace vdarray

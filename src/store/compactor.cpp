@@ -39,7 +39,7 @@ Compactor::Compactor(const StoreOptions& options, JobRunner& jobs, Manifest& man
 
 // The next pass replaces this upper bound with what it counts.
 void Compactor::reset_history() {
-    const ShardSummary shard = ShardSummary::make(*manifest_.get_runs());
+    const ShardSummary shard = ShardSummary::make(get_collectable_runs());
     history_.reclaimable_bytes = shard.stored_bytes - shard.upper_stored_bytes - shard.live_bytes;
     history_.idle_reclaimable_bytes = history_.reclaimable_bytes;
 }
@@ -88,13 +88,29 @@ Task<> Compactor::schedule_merges() {
     }
 }
 
+RunList Compactor::get_collectable_runs() const {
+    RunList runs = *manifest_.get_runs();
+    const bool is_retry_due = manifest_.is_loaded() && get_time() >= retry_time_;
+    const auto is_unreadable = [&](const RunPointer& run) {
+        return run->is_placeholder() || (run == unreadable_run_ && !is_retry_due);
+    };
+    runs.erase(std::ranges::find_if(runs, is_unreadable), runs.end());
+    return runs;
+}
+
 std::optional<CollectionPlan> Compactor::plan_next_pass() const {
     const Instant now = get_time();
-    if (newest_collected_run_ || now < retry_time_) return std::nullopt;
-    if (std::ranges::any_of(*manifest_.get_runs(), &Run::is_partial)) return CollectionPlan();
+    if (newest_collected_run_) return std::nullopt;
+    const RunList runs = get_collectable_runs();
+    // Only a pass over all the runs frees the blocks that newer runs shadow in one that was left out.
+    const bool has_all_runs = runs.size() == manifest_.get_runs()->size();
+    const auto needs_pass = [&](const RunPointer& run) {
+        return run->is_partial() || (has_all_runs && (run == unreadable_run_ || run->footer.input_run_count > 0));
+    };
+    if (std::ranges::any_of(runs, needs_pass)) return CollectionPlan();
     PoolSpace pool = pool_;
     pool.usage.stored_bytes = other_stored_bytes_ + get_usage().stored_bytes;
-    return plan_collection({.shard = ShardSummary::make(*manifest_.get_runs()),
+    return plan_collection({.shard = ShardSummary::make(runs),
                             .history = now < reclaim_retry_time_ ? CollectionHistory() : history_,
                             .pool = pool,
                             .mean_pool_unflushed_bytes = mean_unflushed_bytes_,
@@ -103,15 +119,15 @@ std::optional<CollectionPlan> Compactor::plan_next_pass() const {
                             .is_idle = now - last_activity_time_ >= kIdleDelay,
                             .is_cooldown_over = now >= cooldown_end_time_,
                             .jitter = jitter_,
-                            .small_segment_count = count_small_segments(),
-                            .bytes_to_move = rebalancer_.get_bytes_to_move(now),
+                            .small_segment_count = count_small_segments(runs),
+                            .bytes_to_move = has_all_runs ? rebalancer_.get_bytes_to_move(now) : DriveGroupBytes(),
                             .bytes_flushed_during_pass = bytes_flushed_during_pass_,
                             .write_buffer_size = write_buffer_size_});
 }
 
-size_t Compactor::count_small_segments() const {
+size_t Compactor::count_small_segments(const RunList& runs) const {
     size_t count = 0;
-    for (const RunPointer& run : *manifest_.get_runs()) {
+    for (const RunPointer& run : runs) {
         count += std::ranges::lower_bound(run->segment_sizes, get_small_segment_size(segment_block_capacity_)) -
                  run->segment_sizes.begin();
     }
@@ -122,7 +138,8 @@ size_t Compactor::count_small_segments() const {
 RunList Compactor::select_tier() const {
     const RunList& runs = *manifest_.get_runs();
     const auto end = std::ranges::find_if(runs, [this](const RunPointer& run) {
-        return !run->is_upper() || run == newest_collected_run_ || run == newest_unmergeable_run_;
+        return !run->is_upper() || run == newest_collected_run_ || run == newest_unmergeable_run_ ||
+               run == unreadable_run_;
     });
     std::span<const RunPointer> longest;
     for (auto first = runs.begin(); first != end;) {
@@ -147,6 +164,40 @@ Task<> Compactor::merge_tier(RunList runs) {
     co_await report_unreadable_run(status);
 }
 
+PassInput Compactor::make_pass_input(const CollectionPlan& plan) const {
+    const RunList& runs = *manifest_.get_runs();
+    PassInput input{get_collectable_runs(), plan, unreadable_segments_};
+    if (std::ranges::none_of(input.runs, &Run::is_partial)) {
+        if (input.runs.size() < runs.size()) input.input_run_count = input.runs.size();
+        return input;
+    }
+    const auto partial = std::ranges::find_if(runs, &Run::is_partial);
+    const auto first_input = std::ranges::find_if_not(partial, runs.end(), &Run::is_partial);
+    input.input_run_count = (*std::prev(first_input))->footer.input_run_count;
+    input.runs.assign(partial, input.input_run_count == 0
+                                   ? runs.end()
+                                   : std::ranges::next(first_input, input.input_run_count, runs.end()));
+    return input;
+}
+
+void Compactor::abandon_pass(const RunList& runs, const Run* unreadable_run) {
+    const auto first_input = std::ranges::find_if_not(runs, &Run::is_partial);
+    const auto unreadable = std::ranges::find(runs, unreadable_run, &RunPointer::get);
+    retry_time_ = cooldown_end_time_ + kFailedPassRetryDelay;
+    unreadable_run_ = unreadable != runs.end() ? *unreadable : *std::min(first_input, std::prev(runs.end()));
+    if (first_input != runs.begin()) {
+        const RunList partial_runs(runs.begin(), first_input);
+        MergeOutput output;
+        for (const RunPointer& run : partial_runs) {
+            std::ranges::remove_copy_if(run->footer.segments, std::back_inserter(output.released_segments),
+                                        &SegmentUsage::is_released);
+        }
+        if (!install_output(partial_runs, std::move(output)).ok()) unreadable_run_ = runs.front();
+    }
+    reset_history();
+    deleter_.request_sweep();
+}
+
 Task<> Compactor::collect_garbage(CollectionPlan plan) {
     const Instant start_time = get_time();
     if (plan.is_rebalancing()) rebalancer_.record_pass_start(start_time);
@@ -154,27 +205,28 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
     const double stored_bytes = get_usage().stored_bytes;
     const double share = stored_bytes / (stored_bytes + other_stored_bytes_);
     plan.min_pipeline_bytes = kPipelineSeconds * std::max(flushed_bytes_per_second_, share * kMinPoolBytesPerSecond);
-    RunList runs = *manifest_.get_runs();
-    if (const auto partial = std::ranges::find_if(runs, &Run::is_partial); partial != runs.end()) {
-        runs.erase(runs.begin(), partial);
-    } else {
+    const PassInput input = make_pass_input(plan);
+    if (!input.runs.front()->is_partial()) {
         pass_start_time_ = start_time;
         is_idle_pass_ = plan.max_victim_live_fraction < kMaxVictimLiveFraction;
     }
-    const PassInput input{std::move(runs), plan, unreadable_segments_};
+    const auto unreadable_run = std::make_shared<const Run*>();
     newest_collected_run_ = input.runs.front();
     Result<PassOutput> output;
     {
         const Manifest::JobPin pin(manifest_, plan.max_relocated_bytes);
         output = co_await jobs_.run_job(
-            [input](const JobContext& context) { return run_collection_step(context, input); }, pin.get_size());
+            [input, unreadable_run](const JobContext& context) {
+                return run_collection_step(context, input, unreadable_run.get());
+            },
+            pin.get_size());
     }
     newest_collected_run_ = nullptr;
     cooldown_end_time_ =
         get_time() + std::max(kMinCooldown, kCooldownToPassDurationRatio * (get_time() - pass_start_time_));
     const Status status = output.ok() ? install_output(input.runs, std::move(output->merge)) : output.status();
     if (!status.ok()) {
-        retry_time_ = cooldown_end_time_ + kFailedPassRetryDelay;
+        abandon_pass(input.runs, *unreadable_run);
         co_return co_await report_unreadable_run(status);
     }
     if (output->history) {
@@ -185,7 +237,8 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
             output->has_progress || is_idle_pass_ ? get_time() : cooldown_end_time_ + kReclaimRetryDelay;
         jitter_ = random_.generate_fraction();
         newest_unmergeable_run_ = nullptr;
-        bytes_flushed_during_pass_ = get_usage().unmerged_bytes;
+        if (input.input_run_count == 0) unreadable_run_ = nullptr;
+        bytes_flushed_during_pass_ = ShardSummary::make(get_collectable_runs()).upper_stored_bytes;
         jobs_.get_metrics().collection_passes.Increment();
     }
     if (output->unreadable_segments.size() > unreadable_segments_.size()) {

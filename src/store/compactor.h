@@ -6,8 +6,8 @@
 
 namespace vdarray {
 
-// Schedules the merges of a shard: at most one collection pass, which takes all the runs that exist when it starts,
-// and beside it at most one merge of a tier of newer runs.
+// Schedules the merges of a shard: at most one collection pass, which takes all the readable runs that exist when it
+// starts, and beside it at most one merge of a tier of newer runs.
 class Compactor {
 public:
     Compactor(const StoreOptions& options, JobRunner& jobs, Manifest& manifest, SegmentDeleter& deleter);
@@ -23,7 +23,11 @@ private:
     void reset_history();
     Task<> schedule_merges();
     std::optional<CollectionPlan> plan_next_pass() const;
-    size_t count_small_segments() const;
+    // Returns the runs above the unreadable one, or all of them if there is none or it is due for another attempt.
+    RunList get_collectable_runs() const;
+    size_t count_small_segments(const RunList& runs) const;
+    PassInput make_pass_input(const CollectionPlan& plan) const;
+    void abandon_pass(const RunList& runs, const Run* unreadable_run);
     RunList select_tier() const;
     Task<> merge_tier(RunList runs);
     Task<> collect_garbage(CollectionPlan plan);
@@ -51,16 +55,17 @@ private:
     Instant last_activity_time_;
     Instant pass_start_time_ = last_activity_time_;
     Instant cooldown_end_time_;   // Passes that are not urgent wait until then.
-    Instant retry_time_;          // All passes wait until then.
+    Instant retry_time_;          // Passes leave out `unreadable_run_` until then.
     Instant reclaim_retry_time_;  // Until then, the garbage that the last pass left starts no pass.
     bool is_idle_pass_ = true;    // Also true if an earlier owner started the pass.
     CollectionHistory history_;
     double jitter_ = random_.generate_fraction();
     std::set<SegmentId> unreadable_segments_;
     Instant unreadable_expiry_time_;  // Passes after it try those segments again.
-    // Tier merges use only the runs that are newer than both of these.
+    // Tier merges use only the runs that are newer than all of these.
     RunPointer newest_collected_run_;  // Null unless a pass is running.
     RunPointer newest_unmergeable_run_;
+    RunPointer unreadable_run_;
     TaskScope scope_;
 };
 

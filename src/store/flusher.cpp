@@ -129,7 +129,7 @@ Task<> Flusher::commit_flushes() {
     co_await manifest_.wait_until_open();
     for (;;) {
         while (flushes_.empty() || !flushes_.front().output) co_await flush_finished_.wait();
-        while (manifest_.get_runs()->size() >= Manifest::kMaxRunCount) co_await manifest_.get_change_condition().wait();
+        while (manifest_.get_run_count() >= Manifest::kMaxRunCount) co_await manifest_.get_change_condition().wait();
         size_t count = 0;
         for (; count < std::min(flushes_.size(), max_flush_count_) && flushes_[count].output; ++count) {
             Flush& flush = flushes_[count];

@@ -145,7 +145,7 @@ Task<> LiveSetPublisher::request_sweeps(SegmentDeleter& deleter) {
 Task<> LiveSetPublisher::follow_commits(uint32_t shard_count) {
     // The takeover has committed a root of this epoch, so no later one adds a segment of an earlier epoch.
     const SegmentId epoch_floor = jobs_.get_next_segment_id();
-    co_await manifest_.wait_until_open();
+    co_await manifest_.wait_until_loaded();
     for (bool is_first = true;; is_first = false) {
         {
             const std::scoped_lock lock(shared_->mutex);
@@ -166,7 +166,7 @@ Task<> LiveSetPublisher::run_job(uint32_t shard_count) {
 }
 
 ShardRedundancy LiveSetPublisher::get_redundancy() const {
-    if (!manifest_.is_open() && manifest_.has_open_failed()) return {.may_affect_all_volumes = true};
+    if (!manifest_.is_loaded() && manifest_.has_open_failed()) return {.may_affect_all_volumes = true};
     const std::scoped_lock lock(shared_->mutex);
     return shared_->redundancy;
 }

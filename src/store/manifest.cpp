@@ -9,6 +9,8 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kOpenRetryDelay = 2s;
+constexpr Duration kFirstLoadTimeout = 10s;  // Flush then starts without the remaining footers.
+constexpr Duration kMaxLoadTimeout = 1h;
 
 }  // namespace
 
@@ -46,27 +48,88 @@ Manifest::Manifest(const StoreOptions& options, JobRunner& jobs)
 
 Task<> Manifest::open_runs(Bytes encoded_state) {
     const Result<ManifestState> state = decode_manifest_state(encoded_state);
-    if (state.ok()) state_ = *state;
+    if (!state.ok()) co_return record_open_failure(state.status());
+    state_ = *state;
     if (state_.version == 1)
         state_.drive_group_bytes.add_bytes(jobs_.get_address().get_drive_group({}), state_.stored_bytes);
-    for (int attempt_count = 1;; ++attempt_count) {
-        Result<RunList> runs =
-            co_await jobs_.run_job([state](auto& context) { return load_runs(context.reader, state); });
-        if (runs.ok()) {
-            set_runs(*std::move(runs));
-            committed_runs_ = runs_;
-            co_return;
-        }
+    std::span<const RunReference> references = state->runs;
+    RunList runs;
+    Duration timeout = kFirstLoadTimeout;
+    for (int attempt_count = 1;; ++attempt_count, runs.clear()) {
+        const Status status = co_await load_footers(references, timeout, runs);
+        if (status.ok()) break;
         // A successor may have deleted the runs, in which case this does not return.
         co_await log_.confirm_epoch();
-        if (absl::IsNotFound(runs.status()) && attempt_count < ChunkReader::kNotFoundAttemptCount) continue;
-        if (!has_open_failed_) {
-            spdlog::error("shard {}: cannot open the manifest, retrying: {}", shard_, get_message(runs.status()));
+        if (absl::IsNotFound(status) && attempt_count < ChunkReader::kNotFoundAttemptCount) continue;
+        if (!is_open()) {
+            while (!runs.empty() && runs.back()->is_partial()) runs.pop_back();  // Those of one pass stay together.
+            references = references.subspan(runs.size());
+            runs.push_back(make_placeholder(runs));
+            set_runs(runs);
         }
-        has_open_failed_ = true;
-        changed_.notify_all();
-        co_await sleep_for(kOpenRetryDelay);
+        if (absl::IsDeadlineExceeded(status)) {
+            timeout = std::min(2 * timeout, kMaxLoadTimeout);
+        } else {
+            record_open_failure(status);
+            co_await sleep_for(kOpenRetryDelay);
+        }
     }
+    if (is_open()) runs.insert(runs.begin(), runs_->begin(), runs_->end() - 1);
+    ++merge_count_;
+    set_runs(std::move(runs));
+    // The committed runs must not end with the placeholder, because drives drop the segments that they omit.
+    if (requested_commit_number_ > 0) {
+        co_await commit_changes();
+    } else {
+        committed_runs_ = runs_;
+    }
+    is_loaded_ = true;
+    changed_.notify_all();
+}
+
+Task<Status> Manifest::load_footers(std::span<const RunReference> references, Duration timeout, RunList& runs) {
+    const auto load_all = [references = std::vector(references.begin(), references.end()),
+                           timeout](const JobContext& context) {
+        std::vector<Task<std::optional<Result<RunPointer>>>> loads;
+        loads.reserve(references.size());
+        for (const RunReference& reference : references) {
+            loads.push_back(await_with_timeout(load_run(context.reader, reference), timeout));
+        }
+        return await_all(std::move(loads));
+    };
+    for (const std::optional<Result<RunPointer>>& run : co_await jobs_.run_job(load_all)) {
+        if (!run) co_return absl::DeadlineExceededError("the read of a footer timed out");
+        CO_RETURN_IF_ERROR(run->status());
+        runs.push_back(**run);
+    }
+    co_return Status();
+}
+
+void Manifest::record_open_failure(const Status& error) {
+    if (!has_open_failed_) spdlog::error("shard {}: cannot open the manifest: {}", shard_, get_message(error));
+    has_open_failed_ = true;
+    changed_.notify_all();
+}
+
+RunPointer Manifest::make_placeholder(const RunList& loaded_runs) const {
+    const auto placeholder = std::make_shared<Run>(jobs_.get_address(), RunReference(), RunFooter{.tier = kBottomTier},
+                                                   std::span<const ChunkAddress>());
+    placeholder->unloaded_references.assign(state_.runs.begin() + loaded_runs.size(), state_.runs.end());
+    RunUsage& usage = placeholder->usage = get_usage();
+    std::vector<uint64_t>& sizes = placeholder->drive_group_bytes.sizes = state_.drive_group_bytes.sizes;
+    // A restore that drops runs stores totals of 0.
+    const auto subtract_bytes = [](uint64_t& total, uint64_t size) { total -= std::min(total, size); };
+    for (const RunPointer& run : loaded_runs) {
+        subtract_bytes(usage.stored_bytes, run->usage.stored_bytes);
+        if (run->footer.tier == kBottomTier) subtract_bytes(usage.live_bytes, run->usage.live_bytes);
+        for (size_t index = 0; index < sizes.size(); ++index)
+            subtract_bytes(sizes[index], run->drive_group_bytes.get_bytes(index));
+    }
+    return placeholder;
+}
+
+Task<> Manifest::wait_until_loaded() {
+    while (!is_loaded_) co_await changed_.wait();
 }
 
 Task<> Manifest::wait_until_open() {
@@ -87,7 +150,8 @@ void Manifest::set_runs(RunList runs) {
     state_ = {};
     unmerged_bytes_ = 0;
     for (const RunPointer& run : runs) {
-        state_.runs.push_back(run->reference);
+        if (!run->is_placeholder()) state_.runs.push_back(run->reference);
+        std::ranges::copy(run->unloaded_references, std::back_inserter(state_.runs));
         state_.stored_bytes += run->usage.stored_bytes;
         state_.drive_group_bytes.add_bytes(run->drive_group_bytes);
         if (run->footer.tier == kBottomTier) {

@@ -50,9 +50,13 @@ public:
     // Starts to load the footers of the runs, and retries until it succeeds.
     Manifest(const StoreOptions& options, JobRunner& jobs);
 
+    // An open manifest accepts changes. Until it is loaded too, its runs can end with a placeholder.
     bool is_open() const { return runs_ != nullptr; }
+    bool is_loaded() const { return is_loaded_; }
+    bool is_loading() const { return !is_loaded_ && !has_open_failed_; }
     bool has_open_failed() const { return has_open_failed_; }
     Task<> wait_until_open();
+    Task<> wait_until_loaded();
     // Notified when an attempt to open ends, and when the runs change.
     Condition& get_change_condition() { return changed_; }
     void set_flush_observer(std::function<void(const Run&)> observer) { flush_observer_ = std::move(observer); }
@@ -64,6 +68,8 @@ public:
 
     // The remaining methods require is_open().
     std::shared_ptr<const RunList> get_runs() const { return runs_; }
+    // Includes the runs that are not loaded.
+    size_t get_run_count() const { return state_.runs.size(); }
     // A segment that get_runs() refers to is not deleted for as long as this value stays the same.
     uint64_t get_merge_count() const { return merge_count_; }
     // No later checkpoint adds a segment below this.
@@ -85,6 +91,11 @@ public:
 
 private:
     Task<> open_runs(Bytes encoded_state);
+    // Appends the runs up to the first that fails to `runs`. Gives kDeadlineExceeded if that one timed out.
+    Task<Status> load_footers(std::span<const RunReference> references, Duration timeout, RunList& runs);
+    void record_open_failure(const Status& error);
+    // Stands for the runs of `state_` below `loaded_runs`.
+    RunPointer make_placeholder(const RunList& loaded_runs) const;
     void set_runs(RunList runs);
     Task<> commit_checkpoints();
 
@@ -94,6 +105,7 @@ private:
     ManifestState state_;
     uint64_t unmerged_bytes_ = 0;
     std::shared_ptr<const RunList> runs_;
+    bool is_loaded_ = false;
     bool has_open_failed_ = false;
     Sequence flushed_sequence_;
     uint64_t restore_point_ms_;

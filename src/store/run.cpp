@@ -110,6 +110,12 @@ Run::Run(const ShardAddress& shard, RunReference reference, RunFooter stored_foo
     std::ranges::sort(segment_sizes);
 }
 
+Status Run::check_loaded() const {
+    if (!is_placeholder()) return {};
+    return make_error(StatusCode::kDataLoss, "the footers of the {} oldest runs are not loaded",
+                      unloaded_references.size());
+}
+
 Task<Result<RunPointer>> load_run(const ChunkReader& reader, RunReference reference) {
     if (reference.depth > kMaxFooterDepth) co_return make_structure_error("reference", reference);
     std::vector<ChunkAddress> footer_chunks{reference.address};

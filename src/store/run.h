@@ -96,6 +96,8 @@ struct RunFooter {
     std::vector<VolumeUsage> volumes;                // Ascending.
     std::optional<PassProgress> progress;            // Only in a partial base run.
     std::vector<IncompleteBlock> incomplete_blocks;  // Ascending.
+    // The number of inputs of a collection pass that left out older runs because one was unreadable. Otherwise 0.
+    uint32_t input_run_count = 0;
 
     // The entry of `key` must be incomplete.
     IncompleteBlock get_incomplete_block(BlockKey key) const;
@@ -106,7 +108,7 @@ struct RunFooter {
     }
 
     VDARRAY_FIELDS(tier, entry_count, tombstone_block_count, segments, partitions, kSinceVersion2, volumes, progress,
-                   kSinceVersion3, incomplete_blocks)
+                   kSinceVersion3, incomplete_blocks, input_run_count)
 };
 
 // A footer that exceeds one chunk is split, and the list of its chunks is stored in the same way, `depth` times over.
@@ -131,6 +133,10 @@ struct Run {
 
     bool is_resident() const { return resident_bytes > 0; }
     bool is_partial() const { return footer.tier == kPartialTier; }
+    // A placeholder is the last element of a RunList, and stands for runs of which the first has an unreadable footer.
+    bool is_placeholder() const { return !unloaded_references.empty(); }
+    // Fails for a placeholder, whose entries and segments are unknown.
+    Status check_loaded() const;
     // True if no collection pass has merged the run.
     bool is_upper() const { return footer.tier < kPartialTier; }
 
@@ -140,6 +146,7 @@ struct Run {
     DriveGroupBytes drive_group_bytes;
     std::vector<uint32_t> segment_sizes;  // Ascending: the stored bytes of each segment that has live blocks.
     size_t resident_bytes = 0;
+    std::vector<RunReference> unloaded_references;
     // Parallel to footer.partitions. In a resident run, every partition and page is present and never changes, so any
     // thread may use them. In other runs, they belong to the BlockMap on the shard's worker.
     mutable std::vector<std::shared_ptr<Partition>> cached_partitions;

@@ -1,5 +1,7 @@
 #include "store/run_merger.h"
 
+#include <set>
+
 #include "store/map_page.h"
 #include "store/run_writer.h"
 
@@ -32,13 +34,22 @@ Task<Result<PartitionList>> load_partitions_with_pages(const ChunkReader& reader
 }  // namespace
 
 RunMerger::RunMerger(const ChunkReader& reader, const RunList& runs) : reader_(reader) {
+    std::set<VolumeId> dropped_volumes;
     for (const RunPointer& run : runs) {
         Cursor& cursor = cursors_.emplace_back(Cursor{.run = run.get()});
         for (const SegmentUsage& segment : run->footer.segments) {
             cursor.segment_indexes.push_back(segment.is_released() ? kReleasedSegmentIndex : segments_.size());
             if (!segment.is_released()) segments_.push_back(segment);
         }
-        if (run->is_partial()) cursors_.pop_back();
+        if (run->is_partial()) {
+            cursors_.pop_back();
+            continue;
+        }
+        for (const VolumeUsage& usage : run->footer.volumes) {
+            if (!dropped_volumes.contains(usage.volume)) cursor.remaining_volumes.push_back(usage.volume);
+            if (usage.tombstone_block_count == kMaxAddressableVolumeSize / kBlockSize)
+                dropped_volumes.insert(usage.volume);
+        }
     }
     if (!cursors_.empty()) cursors_.back().max_read_count = kMaxOldestRunReadCount;
 }
@@ -64,13 +75,25 @@ BlockKey RunMerger::Cursor::get_next_partition_key() const {
     return next_partition_index < partitions.size() ? partitions[next_partition_index].first_key : kAllKeys.end;
 }
 
+bool RunMerger::Cursor::is_partition_dropped(size_t index) const {
+    if (remaining_volumes.size() == run->footer.volumes.size()) return false;
+    const std::vector<IndexEntry>& partitions = run->footer.partitions;
+    const BlockKey end = index + 1 < partitions.size() ? partitions[index + 1].first_key : kAllKeys.end;
+    const auto volume = std::ranges::lower_bound(remaining_volumes, get_block_volume(partitions[index].first_key));
+    return volume == remaining_volumes.end() || make_block_key(*volume, 0) >= end;
+}
+
 void RunMerger::start_reads(Cursor& cursor, size_t index) {
     while (!cursor.reads.empty() && cursor.reads.front().end_index <= index) cursor.reads.pop_front();
     const size_t limit = count_index_entries_up_to(cursor.run->footer.partitions, end_ - 1);
     while (cursor.reads.size() < cursor.max_read_count) {
         const size_t first_index = cursor.reads.empty() ? index : cursor.reads.back().end_index;
         if (first_index >= limit) return;
-        const size_t count = std::min(kPartitionsPerRead, limit - first_index);
+        size_t count = 0;
+        while (count < std::min(kPartitionsPerRead, limit - first_index) &&
+               !cursor.is_partition_dropped(first_index + count))
+            ++count;
+        if (count == 0) return;
         cursor.reads.push_back(
             {first_index, first_index + count,
              start_task(*read_tasks_, load_partitions_with_pages(reader_, *cursor.run, first_index, count))});
@@ -78,6 +101,7 @@ void RunMerger::start_reads(Cursor& cursor, size_t index) {
 }
 
 Task<Result<std::shared_ptr<Partition>>> RunMerger::get_partition(Cursor& cursor, size_t index) {
+    if (cursor.is_partition_dropped(index)) co_return std::make_shared<Partition>();
     if (cursor.run->is_resident()) co_return cursor.run->cached_partitions[index];
     if (!read_tasks_) read_tasks_.emplace(co_await GetExecutor{});
     start_reads(cursor, index);
@@ -128,8 +152,11 @@ Task<Result<EntryList>> RunMerger::read_next_entries() {
     incomplete_blocks_.clear();
     KeyRange window{position_, end_};
     for (Cursor& cursor : cursors_) {
-        if (cursor.get_next_partition_key() <= position_) {
-            CO_RETURN_IF_ERROR(co_await read_next_partition(cursor));
+        Status status = cursor.run->check_loaded();
+        if (cursor.get_next_partition_key() <= position_) status.Update(co_await read_next_partition(cursor));
+        if (!status.ok()) {
+            unreadable_run_ = cursor.run;
+            co_return status;
         }
         window.end = std::min(window.end, cursor.get_next_partition_key());
     }

@@ -25,6 +25,8 @@ public:
     Task<Result<EntryList>> read_next_entries();
     // `key` must be that of an incomplete entry in the last result of read_next_entries().
     const IncompleteBlock& get_incomplete_block(BlockKey key) const { return incomplete_blocks_.at(key); }
+    // Returns the run that made read_next_entries() fail, or null if no single run did.
+    const Run* get_unreadable_run() const { return unreadable_run_; }
 
 private:
     struct PartitionRead {
@@ -35,9 +37,12 @@ private:
     };
     struct Cursor {
         BlockKey get_next_partition_key() const;
+        // True if newer runs drop every volume of the partition, so that it need not be readable.
+        bool is_partition_dropped(size_t index) const;
 
         const Run* run = nullptr;
-        std::vector<uint32_t> segment_indexes;  // Maps the run's segment table to `segments_`.
+        std::vector<uint32_t> segment_indexes;    // Maps the run's segment table to `segments_`.
+        std::vector<VolumeId> remaining_volumes;  // Ascending: those of the run that no newer run drops.
         size_t next_partition_index = 0;
         EntryList entries;  // Of the current partition.
         size_t max_read_count = 2;
@@ -55,6 +60,7 @@ private:
     BlockKey position_ = kAllKeys.begin;
     BlockKey end_ = kAllKeys.end;
     std::map<BlockKey, IncompleteBlock> incomplete_blocks_;
+    const Run* unreadable_run_ = nullptr;
     std::optional<TaskScope> read_tasks_;
 };
 

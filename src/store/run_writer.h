@@ -31,6 +31,9 @@ public:
     // Stops counting the block at `location` as live. A newer run must shadow its entry from the start.
     void mark_block_shadowed(const ChunkLocation& location);
     const RunFooter& get_footer() const { return footer_; }
+    bool is_base() const { return is_base_; }
+    // See RunFooter.
+    void set_input_run_count(uint32_t count) { footer_.input_run_count = count; }
     Task<> yield_thread() { return packer_.yield_thread(); }
 
     // Returns null if the run has no entries. Appends the inherited segments without live blocks to `released`.

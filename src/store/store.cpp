@@ -87,6 +87,7 @@ private:
         flusher_.start_flushing();
         co_await manifest_.wait_until_open();
         compactor_.start_compacting();
+        co_await manifest_.wait_until_loaded();
         co_await deleter_.sweep_orphans();
     }
 

@@ -55,7 +55,7 @@ std::vector<VolumeUsage> VolumeUsageTracker::get_usages() const {
 }
 
 Task<> VolumeUsageTracker::track_runs() {
-    co_await manifest_.wait_until_open();
+    co_await manifest_.wait_until_loaded();
     needs_full_scan_ = std::ranges::any_of(*manifest_.get_runs(),
                                            [](const RunPointer& run) { return run->reference.format_version == 1; });
     adopt_base_run();

@@ -6,7 +6,6 @@ Expected (docs/storage.md): "A read fails only if no combination is valid. If ob
 silent drives that could complete one." No read gives EIO, and all data is readable once the array is healthy.
 --control restarts the drives and keeps the objects.
 """
-# expected-failure: non-strict
 import os
 import signal
 import sys

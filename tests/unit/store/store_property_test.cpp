@@ -26,6 +26,7 @@ enum class Action {
     kDeposeOwner,
     kCrashOwners,
     kRestoreFromBucket,
+    kHideSegments,
 };
 
 // An action, and the seed of its parameters.
@@ -76,6 +77,8 @@ public:
                 return harness_.crash_owners();
             case Action::kRestoreFromBucket:
                 return restore_from_bucket();
+            case Action::kHideSegments:
+                return write_with_hidden_segments(random);
         }
     }
 
@@ -157,6 +160,23 @@ private:
         for (const Change& change : changes_) update_model(change);
     }
 
+    // Blocks, map pages and footers are unreadable for a while, which must cause no lasting loss.
+    void write_with_hidden_segments(SimulationRandom& random) {
+        run_step(Action::kCrashOwners, 0);
+        simulation_.run_for(random.generate_log_duration(100us, 1s));
+        for (const auto& [id, strips] : storage_.segments) {
+            if (random.generate_bool(0.3)) storage_.hidden_segments.insert(id);
+        }
+        for (size_t count = random.generate_below(30); count > 0; --count) {
+            using enum Action;
+            const Action action = random.choose_from(
+                {kWrite, kWriteBurst, kZeroRange, kRequestFlush, kAdvanceTime, kAdvanceTime, kCrashOwners});
+            run_step(action, random.generate_uint64());
+        }
+        storage_.hidden_segments.clear();
+        simulation_.run_for(10s);
+    }
+
     // The read runs beside the following steps. It must return the state after some record applied meanwhile.
     void start_read(const Range& range) {
         const auto initial = get_expected_bytes(range);
@@ -230,7 +250,8 @@ void check_random_steps(uint64_t seed, const std::optional<StoreSettings>& setti
                                                           {3, Action::kToggleFetches},
                                                           {2, Action::kDeposeOwner},
                                                           {2, Action::kCrashOwners},
-                                                          {1, Action::kRestoreFromBucket}});
+                                                          {1, Action::kRestoreFromBucket},
+                                                          {2, Action::kHideSegments}});
     const auto step = rc::gen::pair(action, rc::gen::noShrink(rc::gen::resize(100, rc::gen::arbitrary<uint32_t>())));
     const auto steps = *rc::gen::scale(3, rc::gen::container<std::vector<Step>>(step));
     StoreChecker checker(seed, settings);

@@ -1,0 +1,41 @@
+"""A shard whose block map is lost stalls no other, and recovers when its objects return."""
+
+import os
+import shutil
+
+from harness import DRIVES, MIB, OBJECT_STORE
+
+
+def test_volume_without_any_strip_stalls_no_other_and_stays_reported(make_cluster):
+    cluster = make_cluster().start({"store.flush_age": "200ms"})
+    cluster.create_volumes("ledger", "other")
+    expected = bytearray(os.urandom(4 * MIB))
+    cluster.write_volume("ledger", expected)
+    cluster.wait_until_flushed()
+    cluster.stop()
+    objects = {path: path.read_bytes() for path in (cluster.directory / OBJECT_STORE).glob("*+strips+*")}
+    assert objects
+    for path in objects:
+        path.unlink()
+    for name in DRIVES:
+        shutil.rmtree(cluster.directory / name / "data")
+
+    for first_offset in [0, 512]:
+        cluster.start()
+        with cluster.open_volume("ledger") as handle:
+            for offset in range(first_offset, len(expected), MIB // 4):
+                expected[offset:offset + 512] = sector = os.urandom(512)
+                handle.pwrite(sector, offset)
+        cluster.write_volume("other", os.urandom(MIB))
+        cluster.wait_until_flushed()
+        cluster.wait_for_status(lambda status: status["redundancy"]["unreadable_volumes"] == ["ledger"],
+                                "the volume is named")
+        for options in [[], ["--bucket-only"]]:
+            result = cluster.run_cli("array", "verify", *options, check=False)
+            assert result.returncode == 1 and "ledger" in result.stderr
+        cluster.stop()
+
+    for path, data in objects.items():
+        path.write_bytes(data)
+    cluster.start().wait_until_healthy()
+    assert cluster.read_volume("ledger", len(expected)) == expected

@@ -1,0 +1,65 @@
+// Flush and collection above a run whose pages or footer are unreadable.
+#include "store_fixture.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint64_t kBlockCount = 1000;
+constexpr uint64_t kDataSize = kBlockCount * kBlockSize;
+
+// The parameter is store.collection_step_size.
+class UnreadableRun : public StoreFixture, public testing::WithParamInterface<uint64_t> {
+protected:
+    void SetUp() override {
+        start_store({.map_cache_size = 16 * kKiB, .collection_step_size = GetParam()});
+        storage.object_latency = {1ms, 5ms};
+        storage.read_latency = {50us, 500us};
+        harness->pool_capacity = 2 * kDataSize;
+        write_blocks(0, kBlockCount);
+        harness->flush_records();
+        simulation.run_for(10s);
+        map_segment = storage.segments.extract(std::prev(storage.segments.end()));
+    }
+    void expect_overwrites_within_capacity() {
+        write_blocks(0, kBlockCount / 2);
+        overwrite_blocks(kBlockCount / 2, 5 * kBlockCount);
+        discard_blocks(0, 10);
+        harness->flush_records();
+        EXPECT_LE(get_usage().stored_bytes, harness->pool_capacity);  // Orphans remain until every footer is loaded.
+        expect_blocks(0, kBlockCount / 2);
+        EXPECT_EQ(read_block(kBlockCount - 1).status().code(), StatusCode::kDataLoss);
+    }
+    void expect_recovery() {
+        storage.segments.insert(std::move(map_segment));
+        simulation.run_for(5min);
+        expect_blocks(0, kBlockCount);
+        EXPECT_LT(get_usage().live_bytes, 1.05 * kDataSize);
+        EXPECT_EQ(get_usage().stored_bytes, storage.get_stored_bytes());
+    }
+
+    decltype(FakeSegmentStorage::segments)::node_type map_segment;
+};
+
+TEST_P(UnreadableRun, CollectionContinuesAboveUnreadablePages) {
+    expect_overwrites_within_capacity();
+    expect_recovery();
+}
+
+TEST_P(UnreadableRun, FlushAndCollectionContinueAboveAnUnreadableFooter) {
+    for (int count = 0; count < 3; ++count) {
+        harness->crash_owners();
+        expect_overwrites_within_capacity();
+        EXPECT_TRUE(get_store().get_status().redundancy.may_affect_all_volumes);
+    }
+    expect_recovery();
+}
+
+TEST_P(UnreadableRun, DroppingTheVolumeOfUnreadablePagesFreesItsSpace) {
+    harness->apply_record(Operation::kDropVolume, kVolume, 0, 0);
+    EXPECT_TRUE(simulation.run_until([this] { return storage.segments.empty(); }, 5min));
+}
+
+INSTANTIATE_TEST_SUITE_P(StepSizes, UnreadableRun, testing::Values(50 * kBlockSize, kGiB));
+
+}  // namespace
+}  // namespace vdarray
