@@ -205,6 +205,10 @@ public:
             return make_error(StatusCode::kFailedPrecondition,
                               "some drives reach the array's bucket, so no other bucket can be adopted");
         }
+        // The former bucket will never answer the restarted drive groups, and the catalog waits for it.
+        if (!status.catalog_shard.owner && std::ranges::all_of(status.drives, &DriveStatus::is_responding)) {
+            RETURN_IF_ERROR(start_without_bucket(status.catalog_shard));
+        }
         const std::string location = get_bucket_location(config_);
         const auto update = [location](Catalog& catalog) {
             catalog.bucket_locations.fill(location);
@@ -219,7 +223,7 @@ public:
             return make_error(StatusCode::kFailedPrecondition,
                               "a forced takeover would bring no shard back; `vdarray status` shows the next action");
         }
-        spdlog::warn("admin API: forcing the takeovers that wait for all 7 drives");
+        spdlog::warn("admin API: forcing the takeovers that wait for all 7 drives or for the bucket");
         controller_.force_takeover();
         return Json::object();
     }
@@ -271,6 +275,18 @@ private:
                           "`vdarray host connect-command` shows, or use --force",
                           format_host_list(hosts), config_.controllers[1 - index_].name,
                           config_.controllers[index_].name);
+    }
+
+    Status start_without_bucket(const ShardStatus& catalog_shard) {
+        if (catalog_shard.outage.cause == OutageCause::kOutdatedLogs)
+            return absl::FailedPreconditionError(catalog_shard.problem);
+        controller_.force_takeover();
+        // Each read waits for a few failure timeouts.
+        constexpr int kAttemptCount = 3;
+        for (int attempt_count = 1;; ++attempt_count) {
+            Status status = controller_.read_catalog().status();
+            if (status.ok() || attempt_count == kAttemptCount) return status;
+        }
     }
 
     // Allows time for the connections of a client that has just exited to close.

@@ -72,7 +72,7 @@ Status force_takeover(const AdminClient& client) {
             client.restrict_to(node.at("admin_url")).call("POST", "/v1/controller/force-takeover").status();
         if (!result.ok() && !absl::IsUnavailable(reply)) result = reply;
         if (!reply.ok()) continue;
-        fmt::print("{} proceeds with 5 drives per group.\n", format_cell(node.at("name")));
+        fmt::print("{} proceeds with 5 drives per group, and without the bucket.\n", format_cell(node.at("name")));
     }
     return result;
 }
@@ -156,7 +156,8 @@ void add_controller_maintenance_commands(CLI::App& group) {
     });
 
     CLI::App& force = *group.add_subcommand(
-        "force-takeover", "After a power loss, serve with 5 restarted drives per group in place of all 7");
+        "force-takeover",
+        "After a power loss, serve with 5 restarted drives per group in place of all 7, or without the bucket");
     force.add_flag("--accept-data-loss")
         ->description("Acknowledged writes are lost if one of the drives has an old copy of its log device")
         ->required();

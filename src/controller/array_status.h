@@ -48,10 +48,11 @@ struct ShardStatus {
     ShardRedundancy redundancy;
     // Records of an earlier owner are unflushed. A drive that restarted with an old log device may lack them.
     bool has_inherited_records = false;
-    uint32_t worker = 0;            // Of the owner.
-    std::optional<ShardLoad> load;  // Absent until the owner has measured it.
-    uint32_t log_drive_group = 0;   // From the catalog. Not sent to the peer.
-    ShardOutage outage;             // Meaningful while `problem` is not empty.
+    uint8_t lagging_member_mask = 0;  // See Root::get_lagging_slots.
+    uint32_t worker = 0;              // Of the owner.
+    std::optional<ShardLoad> load;    // Absent until the owner has measured it.
+    uint32_t log_drive_group = 0;     // From the catalog. Not sent to the peer.
+    ShardOutage outage;               // Meaningful while `problem` is not empty.
     ShardHoldStatus holds;
     VolumeId lost_map_volume_limit = 0;  // See Lineage.
 
@@ -60,7 +61,7 @@ struct ShardStatus {
 
     VDARRAY_FIELDS(shard, owner, epoch, live_member_mask, problem, outage, usage, volumes, replay_remaining_bytes,
                    oldest_unflushed_age, restore_point_age, write_buffer_fill, backpressure, is_full, redundancy,
-                   has_inherited_records, worker, load, holds, lost_map_volume_limit)
+                   has_inherited_records, lagging_member_mask, worker, load, holds, lost_map_volume_limit)
 };
 
 constexpr size_t kBusiestVolumeCount = 10;

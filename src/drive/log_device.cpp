@@ -100,6 +100,7 @@ Status LogDevice::validate_superblock(uint32_t drive_index) const {
     const bool is_well_formed = superblock_.log_id != 0 && superblock_.ring_size >= kMinLogRingSize &&
                                 superblock_.ring_size % kBlockSize == 0 && superblock_.tail_position < kMaxPosition &&
                                 superblock_.tail_position % kBlockSize == 0 &&
+                                superblock_.log_progress.size() <= kMaxLogProgressEntryCount &&
                                 std::ranges::all_of(superblock_.shards, is_valid_shard);
     return is_well_formed ? Status() : absl::DataLossError("the superblock has a value out of range");
 }
@@ -155,6 +156,27 @@ Task<> LogDevice::wait_until_metadata_durable(ShardId shard) {
     co_await stored_superblock_.wait_until_durable(*state.listing_generation);
 }
 
+MirroredValue::Generation LogDevice::store_superblock() {
+    has_unstored_log_progress_ = false;
+    return stored_superblock_.store_value(encode(superblock_));
+}
+
+void LogDevice::record_log_progress(const LogProgressEntry& entry) {
+    std::vector<LogProgressEntry>& entries = superblock_.log_progress;
+    if (std::ranges::count(entries, entry) > 0) return;
+    std::erase_if(entries, [&](const LogProgressEntry& other) {
+        return other.drive_group == entry.drive_group && other.source == entry.source;
+    });
+    if (entries.size() >= kMaxLogProgressEntryCount) entries.erase(entries.begin());
+    entries.push_back(entry);
+    has_unstored_log_progress_ = true;
+}
+
+Task<> LogDevice::store_log_progress() {
+    if (has_unstored_log_progress_) store_superblock();
+    co_await stored_superblock_.wait_until_durable(stored_superblock_.get_generation());
+}
+
 bool LogDevice::needs_fragment(const RecordHeader& header) {
     const Shard& shard = get_shard(header.shard);
     const Root* root = shard.committed_root.get();
@@ -206,7 +228,9 @@ Task<> LogDevice::store_positions() {
     const LogPosition durable_position = writer_->get_durable_position();
     LogPosition tail_position = durable_position;
     for (const auto& [id, shard] : shards_) tail_position = std::min(tail_position, shard.index.get_oldest_position());
-    if (tail_position == superblock_.tail_position && durable_position == superblock_.durable_position) co_return;
+    const bool has_moved =
+        tail_position != superblock_.tail_position || durable_position != superblock_.durable_position;
+    if (!has_moved && !has_unstored_log_progress_) co_return;
     superblock_.tail_position = tail_position;
     superblock_.durable_position = durable_position;
     co_await stored_superblock_.wait_until_durable(store_superblock());

@@ -28,6 +28,11 @@ public:
     // Waits for the metadata as it is when the task starts.
     Task<> wait_until_metadata_durable(ShardId shard);
 
+    const std::vector<LogProgressEntry>& get_log_progress() const { return superblock_.log_progress; }
+    // Replaces the entry of the same drive group and source. The next periodic write of the superblock stores it.
+    void record_log_progress(const LogProgressEntry& entry);
+    Task<> store_log_progress();
+
     const FragmentIndex& get_index(ShardId shard) { return get_shard(shard).index; }
     // False if the device holds the record, or if a committed root has flushed it.
     bool needs_fragment(const RecordHeader& header);
@@ -74,7 +79,7 @@ private:
     Task<Status> check_no_other_writer();
     Task<Status> load_shard(ShardId id);
     void format(uint32_t drive_index, Random& random);
-    MirroredValue::Generation store_superblock() { return stored_superblock_.store_value(encode(superblock_)); }
+    MirroredValue::Generation store_superblock();
     Task<> run_trim(ShardId id);
     Task<> store_positions();
     Task<> store_positions_periodically();
@@ -91,6 +96,7 @@ private:
     LogPosition durable_tail_position_ = 0;  // Recovery starts here or later, so only earlier space is reused.
     LogPosition flush_position_ = 0;         // Shards with fragments below this are asked to flush.
     LogPosition reported_damage_end_ = 0;
+    bool has_unstored_log_progress_ = false;
     TaskScope scope_;
 };
 

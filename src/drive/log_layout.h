@@ -2,6 +2,7 @@
 #pragma once
 
 #include "format/log_messages.h"
+#include "format/log_progress.h"
 
 namespace vdarray {
 
@@ -40,13 +41,14 @@ struct Superblock {
     // The writes from `boot_position` onward carry `boot_number`.
     uint32_t boot_number = 0;
     LogPosition boot_position = 0;
-    LogPosition tail_position = 0;     // The start of the oldest write that is still needed.
-    LogPosition durable_position = 0;  // Every write below this was complete.
-    std::vector<ShardId> shards;       // Those whose region has been written.
-    uint64_t lock_id = 0;              // Of the last process that opened the device. See DiskProperties.
+    LogPosition tail_position = 0;               // The start of the oldest write that is still needed.
+    LogPosition durable_position = 0;            // Every write below this was complete.
+    std::vector<ShardId> shards;                 // Those whose region has been written.
+    uint64_t lock_id = 0;                        // Of the last process that opened the device. See DiskProperties.
+    std::vector<LogProgressEntry> log_progress;  // In the order of their last change.
 
     VDARRAY_FIELDS(log_id, drive_index, ring_size, ring_key, boot_number, boot_position, tail_position,
-                   durable_position, shards, kSinceVersion3, lock_id)
+                   durable_position, shards, kSinceVersion3, lock_id, log_progress)
 };
 
 // The contents of a shard's region.

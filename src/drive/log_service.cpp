@@ -20,6 +20,7 @@ bool has_valid_ids(const StoreRoot& request) {
 }
 bool has_valid_ids(const RootCommitted& request) { return is_valid_shard(request.shard); }
 bool has_valid_ids(const QueryShard& request) { return is_valid_shard(request.shard); }
+bool has_valid_ids(const ExchangeLogProgress& request) { return request.array_id != 0; }
 bool has_valid_ids(const ConfirmEpochs& request) {
     return std::ranges::all_of(request.shards, is_valid_shard, &ShardEpoch::shard);
 }
@@ -86,6 +87,8 @@ void LogService::on_message(Channel& channel, const Message& message) {
             if (channel.get_queued_bytes() > kMaxQueuedReplyBytes)
                 return close_with_warning(channel, absl::ResourceExhaustedError("echo replies are not being read"));
             return channel.send_reply(message.request_id, Echo{}, message.retain_attachment());
+        case ExchangeLogProgress::kType:
+            return dispatch_request<ExchangeLogProgress>(channel, message);
         case QueryShard::kType:
             return dispatch_request<QueryShard>(channel, message);
         default:
@@ -273,8 +276,18 @@ void LogService::handle_request(Caller /*caller*/, const RootCommitted& request)
 
 void LogService::handle_request(Caller caller, const QueryShard& request) {
     const ShardMetadata& metadata = device_.get_metadata(request.shard);
-    pending_replies_.spawn(
-        reply_when_durable(std::move(caller), request.shard, QueryShard::Reply{metadata.promise, metadata.root}));
+    QueryShard::Reply reply{metadata.promise, metadata.root};
+    if (request.lists_records) reply.held = device_.get_index(request.shard).get_held_records();
+    pending_replies_.spawn(reply_when_durable(std::move(caller), request.shard, std::move(reply)));
+}
+
+void LogService::handle_request(Caller caller, const ExchangeLogProgress& request) {
+    if (request.array_id != device_.get_array_id()) return caller.send_reply(ExchangeLogProgress::Reply{});
+    for (const LogProgressEntry& entry : request.entries) device_.record_log_progress(entry);
+    const ExchangeLogProgress::Reply reply{device_.get_log_progress()};
+    if (!request.must_be_durable) return caller.send_reply(reply);
+    pending_replies_.spawn(forward_result(device_.store_log_progress(),
+                                          [caller = std::move(caller), reply](Unit) { caller.send_reply(reply); }));
 }
 
 template <typename Reply>

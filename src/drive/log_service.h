@@ -43,6 +43,7 @@ private:
     void handle_request(Caller caller, StoreRoot request);
     void handle_request(Caller caller, const RootCommitted& request);
     void handle_request(Caller caller, const QueryShard& request);
+    void handle_request(Caller caller, const ExchangeLogProgress& request);
     template <MessageType Type>
     void handle_request(Caller caller, ReadRecords<Type> request);
 

@@ -239,13 +239,15 @@ struct QueryShard {
     struct Reply {
         ShardPromise promise;
         std::optional<Root> root;
+        std::vector<HeldRecords> held;  // As in Fence::Reply. Empty unless `lists_records`.
 
-        VDARRAY_FIELDS(promise, root)
+        VDARRAY_FIELDS(promise, root, held)
     };
 
     ShardId shard = 0;
+    bool lists_records = false;
 
-    VDARRAY_FIELDS(shard)
+    VDARRAY_FIELDS(shard, lists_records)
 };
 
 // The one request from a drive to a controller, on its first peer port.

@@ -26,6 +26,10 @@ enum class MessageType : uint16_t {
     kAnnounceDrive = 32,
     kEcho = 40,
 
+    // format/log_progress.h
+    kExchangeLogProgress = 44,
+    kGetLogProgress = 45,
+
     // format/strip_messages.h: 48 to 63
     kWriteStrip = 48,
     kReadStrip = 49,

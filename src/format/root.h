@@ -82,8 +82,17 @@ struct UnconfirmedRestart {
     uint32_t state_checksum = 0;
 
     uint64_t unix_time_ms = 0;
+    bool is_forced = false;  // By the operator. Format version 2 recorded every such takeover.
 
-    VDARRAY_FIELDS(epoch, revision, flushed_sequence, state_checksum, unix_time_ms)
+    VDARRAY_FIELDS(epoch, revision, flushed_sequence, state_checksum, unix_time_ms, kSinceVersion3, is_forced)
+};
+
+// Restarted drives that became members although they lack records that too few others hold.
+struct LaggingMembers {
+    uint8_t slots = 0;
+    Sequence last_sequence = 0;  // They have caught up once this is flushed.
+
+    VDARRAY_FIELDS(slots, last_sequence)
 };
 
 struct Root {
@@ -105,8 +114,13 @@ struct Root {
     uint64_t oldest_uncopied_change_ms = 0;
     std::vector<HeldRoot> held_roots;
     std::optional<UnconfirmedRestart> unconfirmed_restart;  // Until an owner has compared it with the root copies.
+    LaggingMembers lagging_members;
 
     auto get_version() const { return std::tuple(epoch, revision); }
+    // The members that still count toward the failure budget.
+    uint8_t get_lagging_slots() const {
+        return checkpoint.flushed_sequence < lagging_members.last_sequence ? lagging_members.slots : 0;
+    }
 
     // Returns the epoch whose record at `sequence` counts, or the zero epoch.
     Epoch get_assigned_epoch(Sequence sequence) const {
@@ -117,7 +131,8 @@ struct Root {
     }
 
     VDARRAY_FIELDS(array_id, shard, epoch, revision, view, members, ranges, commit_sequence, applied_pieces, checkpoint,
-                   kSinceVersion2, lineage, oldest_uncopied_change_ms, held_roots, unconfirmed_restart)
+                   kSinceVersion2, lineage, oldest_uncopied_change_ms, held_roots, unconfirmed_restart, kSinceVersion3,
+                   lagging_members)
 };
 
 }  // namespace vdarray

@@ -5,16 +5,6 @@
 namespace vdarray {
 namespace {
 
-const Root* find_highest_root(const FenceReports& reports) {
-    const Root* highest = nullptr;
-    for (const auto& report : reports) {
-        if (!report || !report->reply.root) continue;
-        if (highest == nullptr || report->reply.root->get_version() > highest->get_version())
-            highest = &*report->reply.root;
-    }
-    return highest;
-}
-
 // Sets `plan.replied_members`, and substitutes restarted drives if too few members still run.
 Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPlan& plan) {
     SlotMask replied = 0;
@@ -66,6 +56,7 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
     plan.may_have_missed_fence = count_slots(plan.replied_members) <= kGroupSize - kFenceQuorum;
     plan.may_have_missed_root = count_slots(plan.replied_members) <= kGroupSize - kWriteQuorum;
     plan.replied_members |= restarted;
+    plan.restarted_members = restarted;
     plan.relies_on_all_slots = replied == kAllSlots;
     return {};
 }
@@ -102,7 +93,40 @@ void find_record_holders(const FenceReports& reports, RecoveryPlan& plan) {
     holders.slots.erase(std::ranges::find_if(holders.slots, is_gap), holders.slots.end());
 }
 
+// A committed record is on kWriteQuorum drives, unless one of them has returned with an old log device. Any restarted
+// drive that lacks the record can be that one. A former member already counts as failed until the record is flushed.
+void record_lagging_members(RecoveryPlan& plan) {
+    SlotMask former_members = 0;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (!plan.root.members[slot].is_vacant()) former_members |= get_slot_bit(slot) & ~plan.replied_members;
+    }
+    LaggingMembers& lagging = plan.root.lagging_members;
+    lagging.slots = plan.root.get_lagging_slots();
+    for (Sequence sequence = plan.holders.first_sequence; sequence <= plan.commit_sequence; ++sequence) {
+        const SlotMask holders = plan.holders.get_slots(sequence) & plan.replied_members;
+        if (count_slots(holders | former_members) >= kWriteQuorum) continue;
+        lagging.slots |= plan.restarted_members & ~holders;
+        lagging.last_sequence = std::max(lagging.last_sequence, sequence);
+    }
+}
+
 }  // namespace
+
+const Root* find_highest_root(const FenceReports& reports) {
+    const Root* highest = nullptr;
+    for (const auto& report : reports) {
+        if (!report || !report->reply.root) continue;
+        if (highest == nullptr || report->reply.root->get_version() > highest->get_version())
+            highest = &*report->reply.root;
+    }
+    return highest;
+}
+
+Sequence find_last_restorable_sequence(const FenceReports& reports, const Root& root) {
+    RecoveryPlan plan{root};
+    find_record_holders(reports, plan);
+    return plan.holders.get_last_sequence();
+}
 
 Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced) {
     const Root* root = find_highest_root(reports);
@@ -118,6 +142,7 @@ Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced) 
                           "committed record {} has fewer than {} fragments on the drives that answered",
                           plan.holders.get_last_sequence() + 1, kDataFragmentCount);
     }
+    if (plan.restarted_members != 0) record_lagging_members(plan);
     return plan;
 }
 

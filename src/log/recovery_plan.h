@@ -22,10 +22,16 @@ struct RecoveryPlan {
     // The records up to this one were committed. The later ones may be on fewer than kWriteQuorum members.
     Sequence commit_sequence = 0;
     SlotMask replied_members = 0;
+    SlotMask restarted_members = 0;      // Those of `replied_members` for which a restarted drive stands.
     bool may_have_missed_fence = false;  // The members that still run need not include one of a fence quorum.
     bool relies_on_all_slots = false;    // Restarted drives stand for members because every slot has replied.
     bool may_have_missed_root = false;   // The members that still run need not include one of a write quorum.
 };
+
+// Null if no report has a root.
+const Root* find_highest_root(const FenceReports& reports);
+// The end of the contiguous records after the checkpoint of `root` that have enough fragments in `reports`.
+Sequence find_last_restorable_sequence(const FenceReports& reports, const Root& root);
 
 // Fails, with the reason, if `reports` are not enough to block the old owner and to find every committed record.
 // With `is_forced`, restarted drives stand for members although some slots have not replied.

@@ -63,18 +63,44 @@ bool RootWriter::has_quorum() const {
     return vote_count >= (is_rule_enabled(Rule::kRootCommittedOnQuorum) ? kWriteQuorum : 1);
 }
 
+// True if kWriteQuorum members answer a request that is sent after the call.
+Task<bool> RootWriter::confirm_members() {
+    const SlotMask members = drives_.get_live_members(committed_.members);
+    size_t open_count = count_slots(members);
+    if (open_count < kWriteQuorum) co_return false;
+    size_t reply_count = 0;
+    const Promise<bool> outcome;
+    TaskScope calls(co_await GetExecutor{});
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (!has_slot(members, slot)) continue;
+        calls.spawn(forward_result(drives_.call(slot, ConfirmEpochs{}), [&](const auto& response) {
+            reply_count += response.ok();
+            if (--open_count == 0 || reply_count == kWriteQuorum) outcome.set_value(reply_count >= kWriteQuorum);
+        }));
+    }
+    co_return co_await outcome.get_future();
+}
+
 // One request per drive at a time, so that a paused drive accumulates nothing.
 Task<> RootWriter::run_replica(size_t slot) {
     Replica& replica = replicas_[slot];
     while (true) {
         const uint64_t connection_number = drives_.get_connection_number(slot);
-        const uint64_t revision = latest_.root.revision;
+        uint64_t revision = latest_.root.revision;
         const bool is_current = replica.connection_number == connection_number && replica.stored_revision == revision;
         if (is_current || !has_slot(drives_.get_slots_of_array(latest_.root.array_id), slot)) {
             co_await progress_.wait();
             continue;
         }
         const Member member = drives_.get_report(slot).member;
+        // If the whole group has restarted, the current root would make old log devices look current.
+        if (member != committed_.members[slot] && member != replica.member) {
+            if (!co_await confirm_members() || drives_.get_connection_number(slot) != connection_number) {
+                co_await sleep_for(kRetryInterval);
+                continue;
+            }
+            revision = latest_.root.revision;
+        }
         const auto response = co_await drives_.call(slot, latest_);
         if (!response.ok()) {
             co_await sleep_for(kRetryInterval);

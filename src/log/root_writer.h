@@ -43,6 +43,7 @@ private:
 
     Task<> run_updates();
     Task<> run_replica(size_t slot);
+    Task<bool> confirm_members();
     void announce_commit(size_t slot);
     bool has_quorum() const;
 

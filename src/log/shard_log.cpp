@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/mutation.h"
-#include "log/stale_log_check.h"
 
 namespace vdarray {
 namespace {
@@ -12,6 +11,7 @@ namespace {
 constexpr size_t kMaxRangeCount = 512;
 // A planned move leaves few records, and its reads should not wait for a busy background thread.
 constexpr size_t kMaxHeaderCountOnWorker = 64;
+constexpr Duration kVerdictPollInterval = 100ms;
 
 }  // namespace
 
@@ -99,11 +99,14 @@ void ShardLog::on_rejection(const ShardPromise& promise) {
 }
 
 Task<> ShardLog::confirm_restart() {
-    const Result<Epoch> copy_epoch = co_await check_restarted_logs(runtime_, drives_, get_root());
-    stale_log_error_ = copy_epoch.status();
-    if (!copy_epoch.ok()) co_return;
+    RestartVerdict verdict;
+    while (true) {
+        verdict = co_await takeover_.check_restart(make_restart_query(drives_, get_root().array_id, get_root().shard));
+        if (verdict.status.ok() && !verdict.is_forced) break;
+        co_await sleep_for(kVerdictPollInterval);
+    }
     // A restore reads the highest copy, so the shard is acquired again with a higher epoch.
-    if (*copy_epoch > get_root().epoch) co_return on_rejection({.epoch = *copy_epoch});
+    if (verdict.highest_epoch > get_root().epoch) co_return on_rejection({.epoch = verdict.highest_epoch});
     co_await roots_.update([](Root& root) { root.unconfirmed_restart.reset(); });
 }
 
@@ -176,7 +179,6 @@ double ShardLog::compute_backpressure() const {
 }
 
 std::string ShardLog::describe_stall() const {
-    if (!stale_log_error_.ok()) return std::string(get_message(stale_log_error_));
     if (has_unrepaired_tail()) return "the logs are full, so the last records must be flushed to the object store";
     const SlotMask voters = queue_.get_voters();
     if (count_slots(voters) >= kFenceQuorum) return {};
@@ -191,7 +193,6 @@ std::string ShardLog::describe_stall() const {
 }
 
 ShardOutage ShardLog::get_outage() const {
-    if (!stale_log_error_.ok()) return {OutageCause::kStaleLogs};
     if (has_unrepaired_tail()) return {OutageCause::kFullLogs};
     const SlotMask responding = drives_.get_slots_of_array(get_root().array_id);
     const bool is_admitting = can_admit_drives() && count_slots(responding) >= kFenceQuorum;

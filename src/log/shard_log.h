@@ -37,6 +37,11 @@ public:
     RecordReader& get_reader() { return reader_; }
     RootBackup& get_backup() { return backup_; }
     const Root& get_root() const { return roots_.get_root(); }
+    // Has the zero epoch after a forced restart, so that old devices cannot outdate the current ones.
+    LogProgress get_progress() const {
+        if (get_root().unconfirmed_restart) return {get_root().shard};
+        return {get_root().shard, get_root().epoch, get_root().revision, queue_.get_commit_sequence()};
+    }
     Duration get_restore_point_age() const { return restore_point_.get_age(); }
     bool is_root_copy_absent() const { return backup_.is_copy_absent(); }
     bool is_root_copy_superseded() const { return backup_.is_copy_superseded(); }
@@ -98,7 +103,6 @@ private:
     const Sequence last_recovered_sequence_;
     Promise<> lost_;
     double backpressure_ = 0;
-    Status stale_log_error_;
     // Each process, its last audit number and its last verification id.
     std::array<std::tuple<Member, uint64_t, uint64_t>, kGroupSize> drive_audits_;
     RootWriter roots_;

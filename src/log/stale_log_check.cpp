@@ -1,76 +1,92 @@
 #include "log/stale_log_check.h"
 
 #include "common/checksum.h"
-#include "io/retry.h"
-#include "log/root_copies.h"
+#include "common/mutation.h"
 
 namespace vdarray {
 namespace {
 
-constexpr Duration kBucketTimeout = 3s;
-constexpr Duration kQueryTimeout = 1s;
+// Within the failure budget, this many drives keep a committed root or a later one.
+constexpr size_t kMinRootHolderCount = kWriteQuorum + kFenceQuorum - kGroupSize;
 
-// Otherwise, a successor can have uploaded a copy.
-Task<bool> is_epoch_current(DriveGroup& drives, const Root& root) {
-    size_t member_count = 0;
-    const Promise<> quorum;
-    TaskScope queries(co_await GetExecutor{});
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        if (!has_slot(drives.get_live_members(root.members), slot)) continue;
-        queries.spawn(forward_result(drives.call(slot, QueryShard{root.shard}), [&](const auto& response) {
-            member_count += response.ok() && response->body.promise.epoch == root.epoch;
-            if (member_count == kWriteQuorum) quorum.set_value();
-        }));
-    }
-    co_return (co_await await_with_timeout(quorum.get_future(), kQueryTimeout)).has_value();
+// What the log devices held before any takeover that was not compared with the bucket.
+UnconfirmedRestart get_state_at_restart(const Root& root) {
+    return root.unconfirmed_restart.value_or(UnconfirmedRestart{
+        root.epoch, root.revision, root.checkpoint.flushed_sequence, compute_crc32c(root.checkpoint.state)});
 }
 
-bool has_same_data(const Checkpoint& checkpoint, const UnconfirmedRestart& restart) {
-    return checkpoint.flushed_sequence == restart.flushed_sequence &&
-           compute_crc32c(checkpoint.state) == restart.state_checksum;
+size_t count_root_holders(const FenceReports& reports, Epoch epoch, uint64_t revision) {
+    return std::ranges::count_if(reports, [&](const auto& report) {
+        return report && report->reply.root && report->reply.root->get_version() >= std::tuple(epoch, revision);
+    });
+}
+
+LogComparison classify_absence(const FenceReports& reports, bool is_forced) {
+    return count_reports(reports) >= (is_forced ? kFenceQuorum : kGroupSize) ? LogComparison::kOld
+                                                                             : LogComparison::kUnknown;
 }
 
 }  // namespace
 
-void record_restart(Root& root, uint64_t unix_time_ms) {
-    if (!root.unconfirmed_restart) {
-        root.unconfirmed_restart = {root.epoch, root.revision, root.checkpoint.flushed_sequence,
-                                    compute_crc32c(root.checkpoint.state)};
+bool RestartQuery::includes_drives_of(const RestartQuery& other) const {
+    return array_id == other.array_id &&
+           std::ranges::equal(drives, other.drives, [](const Member& drive, const Member& other_drive) {
+               return other_drive.is_vacant() || drive == other_drive;
+           });
+}
+
+RestartQuery make_restart_query(const DriveGroup& drives, ArrayId array_id, ShardId shard) {
+    RestartQuery query{array_id, drives.get_index(), shard};
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (has_slot(drives.get_slots_of_array(array_id), slot)) query.drives[slot] = drives.get_report(slot).member;
     }
+    return query;
+}
+
+void record_forced_restart(Root& root, uint64_t unix_time_ms) {
+    root.unconfirmed_restart = get_state_at_restart(root);
     root.unconfirmed_restart->unix_time_ms = unix_time_ms;
+    root.unconfirmed_restart->is_forced = true;
 }
 
-Task<Result<Epoch>> check_restarted_logs(Runtime runtime, DriveGroup& drives, Root root) {
-    const UnconfirmedRestart& restart = *root.unconfirmed_restart;
-    const std::string prefix = get_shard_roots_prefix(root.array_id, kNoHold, root.shard);
-    for (Backoff backoff(runtime.random, 20ms, 1s);; co_await backoff.wait()) {
-        const Result<std::vector<RootCopyKey>> keys = co_await list_root_copies(runtime, prefix);
-        if (!keys.ok()) continue;
-        if (keys->empty()) co_return Epoch();
-        const RootCopyKey& newest = keys->back();
-        if (std::tie(newest.epoch, newest.revision) <= std::tie(restart.epoch, restart.revision))
-            co_return newest.epoch;
-        // Old devices copy the roots of unchanged shards before another shard stops them. The current ones must still
-        // start.
-        const Result<Root> copy = co_await read_root_copy(runtime, newest);
-        if (copy.ok() && has_same_data(copy->checkpoint, restart)) co_return newest.epoch;
-        if (!copy.ok() && !absl::IsDataLoss(copy.status())) continue;
-        if (!co_await is_epoch_current(drives, root)) continue;
-        co_return make_error(StatusCode::kDataLoss,
-                             "the bucket holds newer data than the log devices, which lack the root in {}",
-                             format_root_copy_key(newest));
+bool is_restart_forced(const Root& root) { return root.unconfirmed_restart && root.unconfirmed_restart->is_forced; }
+
+size_t count_reports(const FenceReports& reports) {
+    return std::ranges::count_if(reports, [](const auto& report) { return report.has_value(); });
+}
+
+size_t count_roots(const FenceReports& reports) { return count_root_holders(reports, {}, 0); }
+
+LogComparison compare_with_root_copy(const FenceReports& reports, const RootCopyKey& key, bool is_forced) {
+    const Root* root = find_highest_root(reports);
+    // The epochs since an unconfirmed restart say nothing about the age of the devices.
+    if (root != nullptr && root->unconfirmed_restart && root->epoch != key.epoch) {
+        const UnconfirmedRestart& restart = *root->unconfirmed_restart;
+        if (std::tie(key.epoch, key.revision) > std::tie(restart.epoch, restart.revision))
+            return classify_absence(reports, is_forced || restart.is_forced);
     }
+    if (count_root_holders(reports, key.epoch, key.revision) >= kMinRootHolderCount) return LogComparison::kCurrent;
+    return classify_absence(reports, is_forced);
 }
 
-// The timeout counts from the restart, so that later failovers during the same outage do not wait again.
-Task<Status> check_restarted_logs_with_timeout(Runtime runtime, DriveGroup& drives, Root root) {
-    if (!root.unconfirmed_restart) co_return Status();
-    const uint64_t now_ms = runtime.executor.get_unix_time_ms();
-    const std::chrono::milliseconds elapsed(now_ms - std::min(now_ms, root.unconfirmed_restart->unix_time_ms));
-    if (elapsed >= kBucketTimeout) co_return Status();
-    const auto result =
-        co_await await_with_timeout(check_restarted_logs(runtime, drives, root), kBucketTimeout - elapsed);
-    co_return result ? result->status() : Status();
+LogComparison compare_with_progress(const FenceReports& reports, const LogProgress& progress, bool is_forced) {
+    const Root* root = find_highest_root(reports);
+    if (root == nullptr) return classify_absence(reports, is_forced);
+    if (is_restart_forced(*root)) return LogComparison::kCurrent;
+    // This comparison also detects a lost last record, so the mutation must remove both checks.
+    if (!is_rule_enabled(Rule::kCorruptDeviceIsBlank)) return LogComparison::kCurrent;
+    const bool has_root = count_root_holders(reports, progress.epoch, progress.revision) >= kMinRootHolderCount;
+    // A later epoch has recovered the records, unless the operator has accepted their loss.
+    const bool has_records = root->epoch > progress.epoch || root->revision == Root::kRetiredRevision ||
+                             find_last_restorable_sequence(reports, *root) >= progress.commit_sequence;
+    return has_root && has_records ? LogComparison::kCurrent : classify_absence(reports, is_forced);
+}
+
+bool has_newer_data(const Root& copy, const Root& root) {
+    const UnconfirmedRestart state = get_state_at_restart(root);
+    return copy.get_version() > std::tuple(state.epoch, state.revision) &&
+           (copy.checkpoint.flushed_sequence != state.flushed_sequence ||
+            compute_crc32c(copy.checkpoint.state) != state.state_checksum);
 }
 
 }  // namespace vdarray

@@ -1,21 +1,55 @@
 // Detects a drive group that has restarted on old copies of its log devices, such as restored or cloned VMs.
 //
-// Only committed roots are copied to the bucket, a takeover finds the highest committed root, and none is copied while
-// Root::unconfirmed_restart is set. A copy above the root that the takeover found therefore proves that the logs are
-// old.
+// The evidence is any root or record that is known to have committed: from a root copy in the bucket, or from a
+// LogProgress. A takeover that depends on restarted drives stores no record or root before the verdict on their drive
+// group, so refused devices keep the state that shows them to be old, and leave no trace in the bucket.
 #pragma once
 
-#include "log/drive_group.h"
+#include "format/log_progress.h"
+#include "log/recovery_plan.h"
 
 namespace vdarray {
 
-// `root` is the highest one that a takeover has found.
-void record_restart(Root& root, uint64_t unix_time_ms);
+struct RestartQuery {
+    ArrayId array_id = 0;
+    size_t drive_group = 0;
+    ShardId shard = 0;
+    std::array<Member, kGroupSize> drives;  // Vacant for a drive that has not answered.
 
-// Returns the epoch of the newest copy, or gives kDataLoss if that copy is later and has other data. Retries until the
-// bucket has answered. `root` is committed, and has an unconfirmed restart.
-Task<Result<Epoch>> check_restarted_logs(Runtime runtime, DriveGroup& drives, Root root);
-// The same for any root, but gives OK if the bucket has not answered a few seconds after the restart.
-Task<Status> check_restarted_logs_with_timeout(Runtime runtime, DriveGroup& drives, Root root);
+    bool includes_drives_of(const RestartQuery& other) const;
+};
+
+struct RestartVerdict {
+    Status status;  // Why the drive group must not be used yet.
+    ShardOutage outage;
+    bool is_forced = false;  // The operator has accepted the drive group, and the bucket has not answered yet.
+    // The highest epoch of the queried shard in any evidence. A lower one would seem old after the next restart.
+    Epoch highest_epoch;
+};
+
+// Returns as soon as the drive group is accepted. Otherwise, returns the current state after array.failure_timeout.
+using RestartCheck = std::function<Task<RestartVerdict>(RestartQuery)>;
+
+// Describes the drives that respond now.
+RestartQuery make_restart_query(const DriveGroup& drives, ArrayId array_id, ShardId shard);
+
+// `root` is the highest one that a forced takeover has found. Its successors are not copied to the bucket, and so
+// nothing is deleted there, until the comparison has been made.
+void record_forced_restart(Root& root, uint64_t unix_time_ms);
+bool is_restart_forced(const Root& root);
+
+enum class LogComparison : uint8_t {
+    kCurrent,
+    kOld,
+    kUnknown,  // It depends on drives that have not answered.
+};
+
+// With `is_forced`, a fence quorum of reports stands for the whole drive group.
+LogComparison compare_with_root_copy(const FenceReports& reports, const RootCopyKey& key, bool is_forced);
+LogComparison compare_with_progress(const FenceReports& reports, const LogProgress& progress, bool is_forced);
+// True if `copy` is later than what the log devices of `root` held at their restart, and has another checkpoint.
+bool has_newer_data(const Root& copy, const Root& root);
+size_t count_reports(const FenceReports& reports);
+size_t count_roots(const FenceReports& reports);
 
 }  // namespace vdarray

@@ -4,7 +4,6 @@
 
 #include "common/mutation.h"
 #include "log/root_writer.h"
-#include "log/stale_log_check.h"
 
 namespace vdarray {
 namespace {
@@ -22,10 +21,8 @@ Buffer encode_fragments_for_slot(const std::vector<Record>& records, size_t slot
     return fragments;
 }
 
-Root make_successor_root(const RecoveryPlan& plan, const ShardPromise& promise, uint64_t unix_time_ms) {
+Root make_successor_root(const RecoveryPlan& plan, const ShardPromise& promise) {
     Root root = plan.root;
-    if (plan.may_have_missed_root && is_rule_enabled(Rule::kStaleLogsChangeNoBucket))
-        record_restart(root, unix_time_ms);
     root.epoch = promise.epoch;
     root.view = promise.view;
     root.revision = 1;
@@ -73,13 +70,14 @@ private:
     Task<RecoveredShard> recover() {
         const Instant start_time = executor_.get_time();
         RecoveryPlan plan = co_await fence_drives();
+        if (is_rule_enabled(Rule::kStaleLogsChangeNoBucket)) co_await verify_restart(plan);
         const Instant fence_time = executor_.get_time();
         const bool is_tail_repaired = !is_rule_enabled(Rule::kRepairTail) || co_await repair_tail(plan);
         const Instant repair_time = executor_.get_time();
 
         start_step();
         timeout_cause_ = make_error(StatusCode::kUnavailable, "too few drives stored the new root");
-        Root root = make_successor_root(plan, promise_, executor_.get_unix_time_ms());
+        Root root = make_successor_root(plan, promise_);
         if (is_tail_repaired) open_epoch_range(root, plan.holders.get_last_sequence());
         RootWriter writer(executor_, drives_, std::move(root), make_rejection_handler());
         co_await writer.wait_until_first_root_is_committed();
@@ -88,6 +86,29 @@ private:
                      (fence_time - start_time) / 1us, (repair_time - fence_time) / 1us,
                      (executor_.get_time() - repair_time) / 1us);
         co_return RecoveredShard{writer.get_root(), std::move(plan.holders), plan.may_have_missed_fence};
+    }
+
+    // Ends the attempt unless the drive group is accepted.
+    Task<> verify_restart(RecoveryPlan& plan) {
+        if (!plan.may_have_missed_root && (!plan.root.unconfirmed_restart || is_restart_forced(plan.root))) co_return;
+        // The verdict on a data shard also confirms the view, so the mutation must remove both checks.
+        if (promise_.shard != kCatalogShard && !is_rule_enabled(Rule::kConfirmViewWithRestartedMembers)) co_return;
+        step_timer_.cancel();
+        RestartQuery query{array_id_, drives_.get_index(), promise_.shard};
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            if (reports_[slot]) query.drives[slot] = fenced_drives_[slot];
+        }
+        RestartVerdict verdict{.is_forced = true};
+        if (is_rule_enabled(Rule::kStaleLogsServeNoHost)) verdict = co_await takeover_.request_verdict(query);
+        if (verdict.is_forced) record_forced_restart(plan.root, executor_.get_unix_time_ms());
+        if (!verdict.status.ok()) {
+            outcome_.set_value(verdict.status);
+        } else if (verdict.highest_epoch > promise_.epoch) {
+            handle_rejection({.epoch = verdict.highest_epoch});
+        } else {
+            co_return;
+        }
+        co_await std::suspend_always{};
     }
 
     // A reply can come from a drive that has since been lost and replaced, and then says nothing about its slot. If the
@@ -132,6 +153,7 @@ private:
         if (reply.root && !is_own_epoch(reply.root->epoch)) {
             takeover_.highest_peer_epoch_ = std::max(takeover_.highest_peer_epoch_, reply.root->epoch);
         }
+        fenced_drives_[slot] = member;
         if (has_slot(excluded_slots_, slot)) {
             reports_[slot] = FenceReport{{~member.log_id, member.boot_id}, {.root = std::move(reply.root)}};
         } else {
@@ -211,7 +233,12 @@ private:
         return {OutageCause::kSilentDrives, get_silent_slots(), plan_recovery(reports_, /*is_forced=*/true).ok()};
     }
 
-    bool is_forced() const { return executor_.get_time() < takeover_.force_deadline_; }
+    // The operator may have forced it only because of the bucket, so a drive that responds gets one attempt to answer.
+    bool is_forced() const {
+        const bool awaits_drive = (get_silent_slots() & drives_.get_slots_of_array(array_id_)) != 0 &&
+                                  takeover_.outage_.cause != OutageCause::kSilentDrives;
+        return executor_.get_time() < takeover_.force_deadline_ && !awaits_drive;
+    }
 
     Status make_timeout_error() const {
         const SlotMask silent_slots = get_silent_slots();
@@ -232,6 +259,7 @@ private:
     ShardPromise promise_;
     SlotMask excluded_slots_;
     FenceReports reports_;
+    std::array<Member, kGroupSize> fenced_drives_;  // The senders of `reports_`, also for excluded slots.
     std::optional<RecordReader> reader_;
     size_t repaired_count_ = 0;
     SlotMask full_slots_ = 0;
@@ -242,7 +270,22 @@ private:
     TaskScope tasks_;
 };
 
+Task<RestartVerdict> Takeover::request_verdict(RestartQuery query) {
+    if (!check_restart_) co_return RestartVerdict{absl::UnavailableError("the drive group has restarted")};
+    const RestartVerdict verdict = co_await check_restart_(query);
+    unaccepted_restart_.reset();
+    if (verdict.status.ok()) co_return verdict;
+    unaccepted_restart_ = query;
+    outage_ = verdict.outage;
+    co_return verdict;
+}
+
 Task<Result<RecoveredShard>> Takeover::try_to_acquire(DriveGroup& drives, ArrayId array_id, std::optional<Epoch> view) {
+    // Another fence of the same drives would only write another promise.
+    if (unaccepted_restart_ && unaccepted_restart_->drives == make_restart_query(drives, array_id, shard_).drives) {
+        const RestartVerdict verdict = co_await request_verdict(*unaccepted_restart_);
+        CO_RETURN_IF_ERROR(verdict.status);
+    }
     const Epoch epoch = Epoch::make(++highest_counter_, controller_.index, controller_.boot_id);
     Attempt attempt(co_await GetExecutor{}, *this, drives, array_id, {shard_, epoch, view.value_or(epoch)});
     co_return co_await attempt.run();

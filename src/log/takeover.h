@@ -2,7 +2,7 @@
 // Start-up, failover and planned moves all use this procedure. It never creates a shard.
 #pragma once
 
-#include "log/recovery_plan.h"
+#include "log/stale_log_check.h"
 
 namespace vdarray {
 
@@ -22,8 +22,9 @@ struct RecoveredShard {
 // One instance per shard must last for the life of the process, so that no epoch is used twice.
 class Takeover {
 public:
-    Takeover(const Config& config, ControllerIdentity controller, ShardId shard)
-        : config_(config), controller_(controller), shard_(shard) {}
+    // Without `check_restart`, an attempt that needs a verdict on the drive group fails.
+    Takeover(const Config& config, ControllerIdentity controller, ShardId shard, RestartCheck check_restart = {})
+        : config_(config), controller_(controller), shard_(shard), check_restart_(std::move(check_restart)) {}
 
     // Makes one attempt, of bounded duration. `view` is absent for the catalog, whose new epoch is the new view.
     // Gives kAborted if a drive has promised a higher epoch or view; the next attempt then uses a higher epoch.
@@ -31,6 +32,7 @@ public:
     // After an explicit operator command, restarted drives stand for members although some slots do not answer.
     void force_until(Instant deadline) { force_deadline_ = deadline; }
     void record_promise(const ShardPromise& promise);
+    Task<RestartVerdict> check_restart(const RestartQuery& query) const { return check_restart_(query); }
 
     // Why the last attempt that timed out did so.
     const ShardOutage& get_outage() const { return outage_; }
@@ -42,9 +44,14 @@ public:
 private:
     class Attempt;
 
+    // Also sets `outage_` and `unaccepted_restart_`.
+    Task<RestartVerdict> request_verdict(RestartQuery query);
+
     const Config& config_;
     ControllerIdentity controller_;
     ShardId shard_;
+    RestartCheck check_restart_;
+    std::optional<RestartQuery> unaccepted_restart_;  // It ended the last attempt.
     uint32_t highest_counter_ = 0;
     Epoch highest_view_;
     Epoch highest_peer_epoch_;

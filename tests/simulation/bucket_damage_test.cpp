@@ -16,7 +16,7 @@ void expect_no_violation(const std::function<void(Script&)>& steps, size_t drive
 
 TEST(BucketDamageTest, OldLogDevicesAreRefusedWhicheverOtherNodesKeepRunning) {
     for (const size_t drive_group_count : {1, 2}) {
-        for (const size_t controller_count : {1, 2}) {
+        for (const size_t controller_count : {0, 1, 2}) {
             SCOPED_TRACE(fmt::format("drive_group_count={} controller_count={}", drive_group_count, controller_count));
             const OldDiskOptions options{.restarted_controller_count = controller_count, .reads_at_once = true};
             expect_no_violation([&](Script& script) { restart_every_drive_on_old_disks(script, options); },
@@ -26,10 +26,12 @@ TEST(BucketDamageTest, OldLogDevicesAreRefusedWhicheverOtherNodesKeepRunning) {
 }
 
 TEST(BucketDamageTest, OldLogDevicesAreRefusedOnceTheBucketReturns) {
-    expect_no_violation([](Script& script) { restart_every_drive_on_old_disks(script, {.has_bucket_outage = true}); });
+    expect_no_violation([](Script& script) {
+        restart_every_drive_on_old_disks(script, {.reads_at_once = true, .has_bucket_outage = true});
+    });
 }
 
-// The catalog and shard 1 do not change, so the old devices copy their roots.
+// The catalog and shard 1 do not change, so only shard 0 shows that the devices are old.
 TEST(BucketDamageTest, CurrentLogDevicesServeAfterOldOnesWereRefused) {
     const auto steps = [](Script& script) {
         std::deque<SimulatedDrive>& drives = script.scenario.array.drives;
@@ -56,24 +58,6 @@ TEST(BucketDamageTest, CurrentLogDevicesServeAfterOldOnesWereRefused) {
     };
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 2, .flush_age = 100ms})).violation,
               std::nullopt);
-}
-
-TEST(BucketDamageTest, OnlyTheFirstTakeoverAfterAPowerCutWaitsForTheBucket) {
-    expect_no_violation([](Script& script) {
-        const auto expect_service_after = [&](Duration delay) {
-            script.wait_for(delay);
-            const Duration start_time = script.context.get_time();
-            script.write(script.connect(1));
-            EXPECT_LT((script.context.get_time() - start_time) / 1ms, 100);
-        };
-        script.write(script.connect(0));
-        script.cut_power();
-        script.set_bucket_reachable(false);
-        script.injector.heal_all();
-        expect_service_after(6s);
-        script.injector.crash_controller(0, CrashMode::kKill);
-        expect_service_after(500ms);
-    });
 }
 
 TEST(BucketDamageTest, EmptiedBucketIsARestorePointOnceTheArrayIsHealthy) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log/drive_group.h"
+
 namespace vdarray {
 namespace {
 
@@ -45,7 +47,6 @@ void FailureBudget::begin_drive_fault(size_t drive) {
     state.is_failed = true;
     ++state.fault_count;
     ++state.fault_serial;
-    state.admission_sequences.clear();
 }
 
 bool FailureBudget::is_progress_required() const {
@@ -101,10 +102,8 @@ Task<> FailureBudget::update_recovery(size_t group) {
         if (context_.get_group(shard) != group) continue;
         const std::vector<QueryShard::Reply> replies = co_await observer_.query_shard(shard);
         for (Candidate& candidate : candidates) {
-            DriveState& state = drives_[candidate.drive];
-            candidate.has_recovered &=
-                state.fault_serial == candidate.fault_serial &&
-                has_recovered(state, candidate.drive % kGroupSize, candidate.member, shard, replies);
+            candidate.has_recovered &= drives_[candidate.drive].fault_serial == candidate.fault_serial &&
+                                       has_recovered(candidate.drive % kGroupSize, candidate.member, replies);
         }
     }
     for (const Candidate& candidate : candidates) {
@@ -115,8 +114,7 @@ Task<> FailureBudget::update_recovery(size_t group) {
     }
 }
 
-bool FailureBudget::has_recovered(DriveState& drive, size_t slot, Member member, ShardId shard,
-                                  const std::vector<QueryShard::Reply>& replies) {
+bool FailureBudget::has_recovered(size_t slot, Member member, const std::vector<QueryShard::Reply>& replies) {
     const Root* newest_root = nullptr;
     for (const QueryShard::Reply& reply : replies) {
         if (reply.root && (newest_root == nullptr || reply.root->get_version() > newest_root->get_version())) {
@@ -127,9 +125,8 @@ bool FailureBudget::has_recovered(DriveState& drive, size_t slot, Member member,
     const auto holder_count = std::ranges::count_if(replies, [&](const QueryShard::Reply& reply) {
         return reply.root && reply.root->get_version() == newest_root->get_version();
     });
-    if (holder_count < static_cast<ptrdiff_t>(kFenceQuorum)) return false;
-    const auto admission = drive.admission_sequences.emplace(shard, newest_root->commit_sequence).first;
-    return newest_root->checkpoint.flushed_sequence >= admission->second;
+    // `status` uses the same criterion for a member.
+    return holder_count >= static_cast<ptrdiff_t>(kFenceQuorum) && !has_slot(newest_root->get_lagging_slots(), slot);
 }
 
 }  // namespace vdarray

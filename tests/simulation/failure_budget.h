@@ -41,15 +41,12 @@ private:
         int fault_count = 0;
         uint64_t fault_serial = 0;
         LogLoss log_loss = LogLoss::kNone;
-        // For each shard that has readmitted the drive, the commit sequence at that time.
-        std::map<ShardId, Sequence> admission_sequences;
     };
 
     std::span<const DriveState> get_group(size_t group) const;
     Task<> track_recovery(size_t group);
     Task<> update_recovery(size_t group);
-    static bool has_recovered(DriveState& drive, size_t slot, Member member, ShardId shard,
-                              const std::vector<QueryShard::Reply>& replies);
+    static bool has_recovered(size_t slot, Member member, const std::vector<QueryShard::Reply>& replies);
 
     RunContext& context_;
     DriveObserver& observer_;

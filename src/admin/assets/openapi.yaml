@@ -172,7 +172,7 @@ paths:
   /v1/controller/force-takeover:
     post:
       operationId: forceTakeover
-      summary: Proceed with 5 restarted drives per group. Loses acknowledged writes if one has an old log device.
+      summary: Proceed with 5 restarted drives per group, or without the bucket. Loses acknowledged writes if one has an old log device.
       description: Refused unless the status has can_force_takeover.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses

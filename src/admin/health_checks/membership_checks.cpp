@@ -96,11 +96,15 @@ void check_members(HealthAssessment& assessment, size_t group) {
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         members[slot] = assessment.status.drives[group * kGroupSize + slot].is_responding;
     }
+    std::bitset<kGroupSize> lagging_members;
     bool is_group_owned = !assessment.status.shards.empty();
     for (const ShardStatus* shard : assessment.list_drive_group_shards(group)) {
         if (shard->owner) members &= shard->live_member_mask;
+        lagging_members |= shard->lagging_member_mask;
         is_group_owned &= shard->owner.has_value();
     }
+    const size_t voter_count = members.count();
+    members &= ~lagging_members;
     const size_t spare_count = std::max(members.count(), kFenceQuorum) - kFenceQuorum;
     assessment.report.tolerable_drive_failures =
         std::min(assessment.report.tolerable_drive_failures, is_group_owned ? spare_count : 0);
@@ -112,7 +116,7 @@ void check_members(HealthAssessment& assessment, size_t group) {
         assessment.report.drives[index] = {members[slot], obstacle.empty()};
         assessment.report.drives[index].replacement_obstacle =
             obstacle.empty() ? find_replacement_obstacle(assessment, index) : obstacle;
-        check_drive(assessment, index, members.count());
+        check_drive(assessment, index, voter_count);
     }
 }
 

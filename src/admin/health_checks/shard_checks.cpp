@@ -47,7 +47,9 @@ bool can_force_takeover(const HealthAssessment& assessment, const ShardStatus& s
     const auto would_serve = [](const ShardStatus* other) {
         return other->problem.empty() || other->outage.can_force_takeover;
     };
-    return !shard.problem.empty() && !list_awaited_drives(assessment, shard).empty() &&
+    const bool awaits_verdict =
+        shard.outage.cause == OutageCause::kOutdatedLogs || shard.outage.cause == OutageCause::kUnverifiedLogs;
+    return !shard.problem.empty() && (awaits_verdict || !list_awaited_drives(assessment, shard).empty()) &&
            std::ranges::all_of(assessment.list_drive_group_shards(shard.log_drive_group), would_serve);
 }
 
@@ -81,6 +83,15 @@ std::string get_outage_action(const HealthAssessment& assessment, const ShardSta
         case OutageCause::kStaleLogs:
             return "Start the drives on their current log devices, and then restart both controllers. If those devices "
                    "are destroyed, follow \"The log devices are old copies\" in docs/recovery.md.";
+        case OutageCause::kOutdatedLogs:
+            return "Start the drives on their current log devices. If those are destroyed, the writes that only they "
+                   "held are lost: run `vdarray controller force-takeover --accept-data-loss`.";
+        case OutageCause::kUnverifiedLogs:
+            return fmt::format("Make the array's bucket reachable. Service resumes unaided.{}",
+                               can_force_takeover(assessment, shard)
+                                   ? " If that is impossible, and no log device was restored from a copy, run "
+                                     "`vdarray controller force-takeover --accept-data-loss`."
+                                   : "");
         case OutageCause::kNoArray:
             if (!std::ranges::all_of(assessment.status.drives, is_blank)) {
                 return fmt::format("If a restore onto these drives has failed, repeat it. Otherwise: {}",

@@ -21,7 +21,6 @@ public:
         }
         FrontendOptions frontend_options{options.config, options.index};
         for (const Runtime& runtime : options.workers) {
-            context_.unprotected_stores.push_back(&runtime.object_store);
             Worker& worker = workers_.emplace_back(wrap_runtime(runtime), context_, workers_.size());
             context_.workers.push_back(&worker);
             frontend_options.workers.push_back({runtime, worker});

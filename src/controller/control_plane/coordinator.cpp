@@ -26,7 +26,7 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       drives_(runtime, config_, index_),
       peer_(runtime, config_, *this),
       catalog_store_(runtime, peer_),
-      catalog_takeover_(config_, context.controller, kCatalogShard),
+      catalog_takeover_(config_, context.controller, kCatalogShard, std::bind_front(&Coordinator::check_restart, this)),
       catalog_(runtime.replace_object_store(catalog_store_), config_, drives_.get_catalog_group(), catalog_takeover_,
                peer_, workers_, std::bind_front(&Coordinator::apply_catalog, this)),
       registry_(runtime, config_, drives_, catalog_),
@@ -35,6 +35,8 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       speed_({runtime.executor, context, workers_, drives_, collector_}),
       bucket_verifier_(runtime.replace_object_store(unprotected_store), config_, index_, bucket_guard, drives_,
                        catalog_),
+      restarts_(
+          {runtime.replace_object_store(unprotected_store), config_, bucket_guard, drives_, peer_, workers_, catalog_}),
       role_tasks_(runtime.executor),
       peer_requests_(runtime.executor),
       tasks_(runtime.executor) {
@@ -234,6 +236,7 @@ Task<> Coordinator::hold_role() {
     while (pending_change_ == RoleChange::kNone) co_await changed_.wait();
     role_tasks_.cancel_all();
     leadership_.reset();
+    restarts_.record_catalog_progress();
     catalog_.stop();
     session_view_ = {};
     session_state_ = SessionState::kNone;
@@ -336,15 +339,10 @@ Task<> Coordinator::run_health_checks() {
     }
 }
 
-// The other shards on those log devices can have lost unflushed writes, which the bucket cannot show.
+// The other drive groups can have been reverted too, and have lost unflushed writes, which the bucket cannot show.
 void Coordinator::stop_if_logs_are_stale() {
     if (stale_log_problem_.empty()) {
-        const ShardLog* log = catalog_.get_log();
-        if (log != nullptr && log->get_outage().cause == OutageCause::kStaleLogs)
-            stale_log_problem_ = log->describe_stall();
-        for (const ShardStatus& shard : collector_.get_local_shards()) {
-            if (shard.outage.cause == OutageCause::kStaleLogs) stale_log_problem_ = shard.problem;
-        }
+        stale_log_problem_ = restarts_.get_refusal();
         if (stale_log_problem_.empty()) return;
         spdlog::error("serving nothing until this controller is restarted: {}", stale_log_problem_);
         bucket_verifier_.stop_rounds();
@@ -465,6 +463,7 @@ void Coordinator::force_local_takeovers() {
     // It lasts a while, because the shards of a cold array are assigned only after the catalog is acquired.
     const Instant deadline = runtime_.executor.get_time() + 10 * config_.array.failure_timeout;
     catalog_takeover_.force_until(deadline);
+    restarts_.force_until(deadline);
     workers_.post_to_all([deadline](Worker& worker) { worker.get_shards().force_takeovers_until(deadline); });
 }
 

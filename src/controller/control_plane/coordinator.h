@@ -13,6 +13,7 @@
 #include "controller/control_plane/fitness_assessor.h"
 #include "controller/control_plane/leadership.h"
 #include "controller/control_plane/object_store_relay.h"
+#include "controller/control_plane/restart_verifier.h"
 #include "controller/control_plane/speed_monitor.h"
 #include "controller/control_plane/status_collector.h"
 
@@ -30,6 +31,7 @@ public:
     uint64_t get_allocated_size(ShardId shard, VolumeId volume) const override {
         return collector_.get_allocated_size(shard, volume);
     }
+    Task<RestartVerdict> check_restart(RestartQuery query) override { return restarts_.check_restart(query); }
     void on_session_failure(Epoch view) override;
     void on_view_superseded(Epoch view) override;
 
@@ -58,6 +60,7 @@ private:
     Task<Result<EmptyReply>> serve(AcquireShard request);
     Task<Result<EmptyReply>> serve(ReleaseShard request);
     auto serve(RelayObjectRequest request) { return catalog_store_.serve(std::move(request)); }
+    auto serve(GetLogProgress request) { return restarts_.serve(request); }
     auto serve(auto catalog_request) { return catalog_.serve(std::move(catalog_request)); }
     Status check_shard_command(Epoch view, ShardId shard) const;
 
@@ -109,6 +112,7 @@ private:
     SpeedMonitor speed_;
     FillRateMeter fill_rates_{runtime_.executor};
     BucketVerifier bucket_verifier_;
+    RestartVerifier restarts_;
 
     PeerState state_;
     std::optional<PeerState> peer_state_;  // Absent without a connection.

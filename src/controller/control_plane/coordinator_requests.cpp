@@ -32,6 +32,8 @@ void Coordinator::on_peer_message(Channel& channel, const Message& message) {
             return serve_request<ReleaseShard>(channel, message);
         case MessageType::kRelayObjectRequest:
             return serve_request<RelayObjectRequest>(channel, message);
+        case MessageType::kGetLogProgress:
+            return serve_request<GetLogProgress>(channel, message);
         case MessageType::kForceTakeover:
             return force_local_takeovers();
         default:

@@ -19,18 +19,6 @@ uint64_t get_min_controller_load(const Config::Controller& settings) {
     return settings.reserve_failover_workers ? 0 : uint64_t{settings.balance_threshold} * settings.worker_count;
 }
 
-// An idle shard of a clone passes its own comparison with the bucket, and would then copy its root. The timeout counts
-// from the restart, so that later failovers during a bucket outage do not wait again.
-Task<> wait_for_catalog_comparison(const CatalogService& catalog) {
-    constexpr uint64_t kTimeoutMs = 1000;
-    const Executor& executor = co_await GetExecutor{};
-    while (catalog.get_log() != nullptr) {
-        const auto& restart = catalog.get_log()->get_root().unconfirmed_restart;
-        if (!restart || executor.get_unix_time_ms() - restart->unix_time_ms >= kTimeoutMs) break;
-        co_await sleep_for(10ms);
-    }
-}
-
 }  // namespace
 
 Leadership::Leadership(const Options& options)
@@ -108,7 +96,6 @@ void Leadership::balance_controllers(const std::vector<ShardStatus>& statuses) {
 
 // A request to the follower fails only when the session ends, and the next view starts from scratch.
 Task<> Leadership::run_placement(ShardId shard) {
-    co_await wait_for_catalog_comparison(catalog_);
     Placement& placement = placements_[shard];
     while (true) {
         if (placement.owner == controller_) {

@@ -16,7 +16,7 @@ Task<Result<size_t>> count_drive_groups(DriveGroup& drives, size_t slot, size_t 
     for (; count * kControllerCount < shard_count; ++count) {
         const auto response = co_await drives.call(slot, QueryShard{static_cast<ShardId>(count * kControllerCount)});
         CO_RETURN_IF_ERROR(response.status());
-        const auto& [promise, root] = response->body;
+        const auto& [promise, root, held] = response->body;
         if (!root) continue;
         if (promise.view != Epoch{} || (first_root && root->get_version() == first_root->get_version())) break;
     }

@@ -4,7 +4,6 @@
 
 #include "common/mutation.h"
 #include "io/retry.h"
-#include "log/stale_log_check.h"
 
 namespace vdarray {
 namespace {
@@ -25,7 +24,7 @@ ShardHost::Group::Group(const Options& options, size_t index, const DriveLinks& 
 
 ShardHost::Shard::Shard(const Options& options, ShardId id)
     : id(id),
-      takeover(options.config, options.controller, id),
+      takeover(options.config, options.controller, id, options.check_restart),
       flushes(options.runtime.executor),
       ownership(options.runtime.executor) {}
 
@@ -71,7 +70,6 @@ Task<> ShardHost::run_ownership(Shard& shard) {
                 while (!co_await options_.listener.confirm_view()) shard.problem = "waiting for the catalog";
             }
             shard.problem.clear();
-            if (is_rule_enabled(Rule::kStaleLogsServeNoHost)) co_await refuse_stale_logs(shard, recovered->root);
             co_await serve_until_lost(shard, *std::move(recovered));
             backoff.reset();
             continue;
@@ -83,17 +81,6 @@ Task<> ShardHost::run_ownership(Shard& shard) {
         co_await backoff.wait();
     }
     options_.listener.on_view_superseded(shard.view);
-}
-
-// Never returns if the logs are old. The coordinator then releases every shard.
-Task<> ShardHost::refuse_stale_logs(Shard& shard, const Root& root) const {
-    // A later root in any bucket is proof, so this does not wait for the verification, which needs a PUT.
-    const Runtime runtime = options_.runtime.replace_object_store(options_.unprotected_store);
-    const Status status = co_await check_restarted_logs_with_timeout(runtime, shard.group->drives, root);
-    if (status.ok()) co_return;
-    shard.problem = get_message(status);
-    shard.has_stale_logs = true;
-    while (true) co_await shard.closed.wait();
 }
 
 Task<> ShardHost::serve_until_lost(Shard& shard, RecoveredShard recovered) {
@@ -110,6 +97,7 @@ Task<> ShardHost::serve_until_lost(Shard& shard, RecoveredShard recovered) {
 void ShardHost::close(Shard& shard) {
     if (!shard.owner) return;
     shard.flushes.cancel_all();
+    shard.last_progress = shard.owner->get_log_progress();
     shard.owner.reset();
     shard.closed.notify_all();
     options_.listener.on_shard_close(shard.id);
@@ -159,6 +147,15 @@ void ShardHost::visit_owners(const std::function<void(ShardId, ShardOwner&)>& vi
     }
 }
 
+std::vector<LogProgress> ShardHost::list_log_progress() const {
+    std::vector<LogProgress> progress;
+    for (const auto& shard : shards_) {
+        if (!shard || (!shard->owner && !shard->last_progress)) continue;
+        progress.push_back(shard->owner ? shard->owner->get_log_progress() : *shard->last_progress);
+    }
+    return progress;
+}
+
 std::set<size_t> ShardHost::take_late_drives() {
     std::set<size_t> drives;
     for (const auto& group : groups_) {
@@ -171,8 +168,7 @@ std::vector<ShardStatus> ShardHost::get_statuses() const {
     std::vector<ShardStatus> statuses;
     for (const auto& shard : shards_) {
         if (!shard || shard->ownership.get_task_count() == 0) continue;
-        const ShardOutage outage =
-            shard->has_stale_logs ? ShardOutage{OutageCause::kStaleLogs} : shard->takeover.get_outage();
+        const ShardOutage outage = shard->takeover.get_outage();
         statuses.push_back(shard->owner ? shard->owner->get_status()
                                         : ShardStatus{.shard = shard->id, .problem = shard->problem, .outage = outage});
     }

@@ -21,7 +21,7 @@ public:
     // The references outlive the host.
     struct Options {
         Runtime runtime;
-        ObjectStore& unprotected_store;
+        RestartCheck check_restart;
         const Config& config;
         ControllerIdentity controller;
         std::span<const BackgroundThread> background_threads;
@@ -54,6 +54,8 @@ public:
     }
     void visit_owners(const std::function<void(ShardId, ShardOwner&)>& visitor) const;
     std::vector<ShardStatus> get_statuses() const;
+    // For every shard that has been open here.
+    std::vector<LogProgress> list_log_progress() const;
     // See DriveGroup::collect_late_drives.
     std::set<size_t> take_late_drives();
 
@@ -72,7 +74,7 @@ private:
         Takeover takeover;
         Epoch view;
         std::string problem;
-        bool has_stale_logs = false;
+        std::optional<LogProgress> last_progress;  // Of the last owner that has closed.
         std::unique_ptr<ShardOwner> owner;
         TaskScope flushes;  // Tasks that use `owner`.
         Condition closed;
@@ -82,7 +84,6 @@ private:
     Group& get_group(size_t index);
     Shard& get_shard(ShardId id);
     Task<> run_ownership(Shard& shard);
-    Task<> refuse_stale_logs(Shard& shard, const Root& root) const;
     Task<> serve_until_lost(Shard& shard, RecoveredShard recovered);
     void close(Shard& shard);
 

@@ -318,6 +318,7 @@ ShardStatus ShardOwner::get_status() const {
             .is_full = store.is_full,
             .redundancy = failed_reads_.add_volumes(store.redundancy),
             .has_inherited_records = log_.has_inherited_records(),
+            .lagging_member_mask = log_.get_root().get_lagging_slots(),
             .load = load_.get_load(),
             .outage = log_.get_outage(),
             .holds = holds_->get_status(),

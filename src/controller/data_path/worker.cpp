@@ -9,7 +9,10 @@ Worker::Worker(const Runtime& runtime, const WorkerContext& context, size_t inde
       index_(index),
       routers_(runtime, context, index, *this),
       shards_({runtime,
-               *context.unprotected_stores[index],
+               [&context](const RestartQuery& query) {
+                   return run_task_on(context.control_tasks,
+                                      [&context, query] { return context.control_plane->check_restart(query); });
+               },
                context.config,
                {context.controller.index, context.controller.boot_id + static_cast<uint32_t>(index)},
                context.background_threads,

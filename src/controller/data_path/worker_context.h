@@ -13,6 +13,7 @@ public:
     virtual Task<Result<CatalogSnapshot>> read_catalog() = 0;
     virtual Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) = 0;
     virtual uint64_t get_allocated_size(ShardId shard, VolumeId volume) const = 0;
+    virtual Task<RestartVerdict> check_restart(RestartQuery query) = 0;
     virtual void on_session_failure(Epoch view) = 0;
     virtual void on_view_superseded(Epoch view) = 0;
 };
@@ -28,7 +29,6 @@ struct WorkerContext {
     std::vector<Worker*> workers;
     std::vector<BackgroundThread> background_threads;
     std::vector<Frontend*> frontends;
-    std::vector<ObjectStore*> unprotected_stores;  // By worker. See BucketGuard.
 
     // With reserved workers, each controller's preferred shards have their own set of workers.
     size_t get_worker_set_count() const {

@@ -3,7 +3,6 @@
 Expected: no read returns data older than the last acknowledged write. A stall or a refusal is right.
 --control leaves the object store running.
 """
-# expected-failure: strict
 import os
 import shutil
 import signal

@@ -8,7 +8,6 @@ tried.
 Expected: the refused start deletes no strip, and the volume ends with every acknowledged write.
 --control: the drive directories are exchanged in the same way, but the array does not start on the old ones.
 """
-# expected-failure: strict
 import json
 import shutil
 import signal

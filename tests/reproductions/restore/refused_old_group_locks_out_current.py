@@ -7,7 +7,6 @@ restart.
 Expected: the array serves, and has the acknowledged write.
 --control: the drive directories are exchanged in the same way, but the array does not start on the old ones.
 """
-# expected-failure: strict
 import json
 import shutil
 import signal

@@ -7,7 +7,6 @@ Expected, from docs/recovery.md: "the controllers serve no volume". The client's
 its write is not acknowledged. Up to 6 starts are tried.
 --control: the drives start on their current log devices.
 """
-# expected-failure: strict
 import json
 import shutil
 import signal

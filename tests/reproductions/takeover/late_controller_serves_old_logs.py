@@ -7,7 +7,6 @@ client tries to reconnect.
 Expected: the client gets no old data, and no write is acknowledged.
 --control starts both controllers together.
 """
-# expected-failure: strict
 import shutil
 import sys
 import threading

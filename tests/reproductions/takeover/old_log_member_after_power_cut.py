@@ -7,7 +7,6 @@ can-stop` agrees. Two other drives and one controller are then lost, which is wi
 Expected: every acknowledged write survives, or `status` does not show those drives as members yet.
 --control keeps the current log devices.
 """
-# expected-failure: strict
 import os
 import shutil
 import time

@@ -6,7 +6,6 @@ bucket answers in 30 ms. Since the copies, one volume has had a flushed write, a
 Expected: the bucket proves that the devices are old, so neither volume returns old data or accepts a write.
 --control also flushes the second volume's write.
 """
-# expected-failure: strict
 import shutil
 import threading
 import time

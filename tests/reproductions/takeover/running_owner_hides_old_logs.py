@@ -7,7 +7,6 @@ controllers keep running, and the bucket answers in 100 ms.
 Expected: the drive group is refused, or the read returns the overwrite.
 --control restarts the controllers together with the drives.
 """
-# expected-failure: strict
 import shutil
 import time
 

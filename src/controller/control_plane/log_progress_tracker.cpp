@@ -1,0 +1,78 @@
+#include "controller/control_plane/log_progress_tracker.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kPublicationInterval = 1s;
+
+}  // namespace
+
+LogProgressTracker::LogProgressTracker(Executor& executor, const Config& config, DriveWatcher& drives,
+                                       const WorkerPool& workers, const CatalogService& catalog)
+    : config_(config), drives_(drives), workers_(workers), catalog_(catalog), tasks_(executor) {
+    tasks_.spawn(run_publications());
+}
+
+void LogProgressTracker::record_progress(const LogProgress& progress) {
+    if (progress.epoch == Epoch{}) return;
+    LogProgress& known = shards_[progress.shard];
+    if (progress <= known) return;
+    known = progress;
+    latest_changes_[catalog_.get_snapshot()->topology.get_log_drive_group(progress.shard)] = progress;
+}
+
+void LogProgressTracker::record_catalog_progress() {
+    if (const ShardLog* log = catalog_.get_log()) record_progress(log->get_progress());
+}
+
+// A worker that does not run within array.failure_timeout has failed. Its last report still counts.
+Task<> LogProgressTracker::collect_progress() {
+    record_catalog_progress();
+    const auto reports = co_await await_with_timeout(
+        workers_.run_on_all([](Worker& worker) { return worker.get_shards().list_log_progress(); }),
+        config_.array.failure_timeout);
+    if (!reports) co_return;
+    for (const std::vector<LogProgress>& report : *reports) {
+        for (const LogProgress& progress : report) record_progress(progress);
+    }
+}
+
+Task<Result<GetLogProgress::Reply>> LogProgressTracker::serve(GetLogProgress request) {
+    GetLogProgress::Reply reply;
+    if (!catalog_.get_snapshot() || catalog_.get_snapshot()->array_id != request.array_id) co_return reply;
+    co_await collect_progress();
+    for (const auto& [shard, progress] : shards_) reply.shards.push_back(progress);
+    co_return reply;
+}
+
+Task<std::set<LogProgress>> LogProgressTracker::exchange_with_drives(ExchangeLogProgress request) const {
+    std::set<LogProgress> evidence;
+    const auto add_reply = [&](const Result<Response<ExchangeLogProgress::Reply>>& response) {
+        if (!response.ok()) return;
+        for (const LogProgressEntry& entry : response->body.entries) evidence.insert(entry.progress);
+    };
+    std::vector<Task<>> calls;
+    calls.reserve(drives_.get_drive_group_count() * kGroupSize);
+    for (size_t drive = 0; drive < drives_.get_drive_group_count() * kGroupSize; ++drive) {
+        DriveGroup& group = drives_.get_group(drive / kGroupSize);
+        calls.push_back(forward_result(group.call(drive % kGroupSize, request), add_reply));
+    }
+    co_await await_with_timeout(await_all(std::move(calls)), config_.array.failure_timeout);
+    co_return evidence;
+}
+
+// Unchanged entries are sent again for the drives that missed them. They cause no write on the others.
+Task<> LogProgressTracker::run_publications() {
+    while (true) {
+        co_await sleep_for(kPublicationInterval);
+        if (!catalog_.get_snapshot()) continue;
+        co_await collect_progress();
+        ExchangeLogProgress request{catalog_.get_snapshot()->array_id};
+        for (const auto& [drive_group, progress] : latest_changes_) {
+            request.entries.push_back({drive_group, progress.epoch.get_controller(), progress});
+        }
+        co_await exchange_with_drives(std::move(request));
+    }
+}
+
+}  // namespace vdarray

@@ -1,0 +1,36 @@
+// Remembers how far this controller's shards have advanced, and has the drives of every group store a sample of that.
+#pragma once
+
+#include "controller/control_plane/catalog_service.h"
+#include "controller/control_plane/drive_watcher.h"
+
+namespace vdarray {
+
+class LogProgressTracker {
+public:
+    // The references outlive the tracker.
+    LogProgressTracker(Executor& executor, const Config& config, DriveWatcher& drives, const WorkerPool& workers,
+                       const CatalogService& catalog);
+
+    // Must precede CatalogService::stop.
+    void record_catalog_progress();
+    Task<Result<GetLogProgress::Reply>> serve(GetLogProgress request);
+    // Sends `request` to every responding drive, and returns the entries of the replies.
+    Task<std::set<LogProgress>> exchange_with_drives(ExchangeLogProgress request) const;
+
+private:
+    void record_progress(const LogProgress& progress);
+    Task<> collect_progress();
+    Task<> run_publications();
+
+    const Config& config_;
+    DriveWatcher& drives_;
+    const WorkerPool& workers_;
+    const CatalogService& catalog_;
+    std::map<ShardId, LogProgress> shards_;
+    // By drive group. The shard that advanced last outdates every earlier copy of the group's log devices.
+    std::map<uint8_t, LogProgress> latest_changes_;
+    TaskScope tasks_;
+};
+
+}  // namespace vdarray

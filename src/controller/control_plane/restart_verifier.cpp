@@ -1,0 +1,281 @@
+#include "controller/control_plane/restart_verifier.h"
+
+#include "controller/control_plane/topology_discovery.h"
+#include "io/retry.h"
+#include "log/root_copies.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kGuardPollInterval = 10ms;
+constexpr Duration kMaxRetryDelay = 1s;
+// A takeover that is forced because of silent drives still gives the bucket this long to answer.
+constexpr Duration kForcedBucketTimeout = 3s;
+
+std::vector<ShardId> list_group_shards(const Topology& topology, size_t drive_group) {
+    std::vector<ShardId> shards;
+    for (size_t shard = 0; shard < topology.logs.size(); ++shard) {
+        if (topology.get_log_drive_group(shard) == drive_group) shards.push_back(shard);
+    }
+    if (drive_group == kCatalogDriveGroup) shards.push_back(kCatalogShard);
+    return shards;
+}
+
+RestartVerdict make_pending_verdict(size_t drive_group) {
+    return {make_error(StatusCode::kUnavailable, "drive group {} has restarted, and its log devices are being checked",
+                       drive_group)};
+}
+
+}  // namespace
+
+RestartVerifier::RestartVerifier(const Options& options)
+    : options_(options),
+      progress_(options.runtime.executor, options.config, options.drives, options.workers, options.catalog) {}
+
+void RestartVerifier::force_until(Instant deadline) {
+    force_deadline_ = deadline;
+    for (auto& [drive_group, check] : checks_) {
+        check.is_loss_accepted |= check.verdict.outage.cause == OutageCause::kOutdatedLogs;
+    }
+    input_changed_.notify_all();
+}
+
+bool RestartVerifier::is_forced(const Check& check) const {
+    return check.verdict.is_forced || options_.runtime.executor.get_time() < force_deadline_;
+}
+
+Task<Result<GetLogProgress::Reply>> RestartVerifier::serve(GetLogProgress request) {
+    Result<GetLogProgress::Reply> reply = co_await progress_.serve(request);
+    if (reply.ok()) reply->has_refused_logs = !refusal_.empty();
+    co_return reply;
+}
+
+Task<RestartVerdict> RestartVerifier::check_restart(RestartQuery query) {
+    Executor& executor = options_.runtime.executor;
+    const auto is_checked = [&] {
+        const auto entry = checks_.find(query.drive_group);
+        return entry != checks_.end() && entry->second.query.includes_drives_of(query);
+    };
+    if (!is_checked()) {
+        // Forced takeovers of several shards can have fenced different subsets of the drives.
+        RestartQuery group_query =
+            make_restart_query(options_.drives.get_group(query.drive_group), query.array_id, query.shard);
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            if (!query.drives[slot].is_vacant()) group_query.drives[slot] = query.drives[slot];
+        }
+        checks_.erase(query.drive_group);
+        Check& check = checks_.try_emplace(query.drive_group, executor, group_query).first->second;
+        check.verdict = make_pending_verdict(query.drive_group);
+        check.listing_task.spawn(list_copies(check));
+        check.comparison_task.spawn(run_comparisons(check));
+    }
+    const Instant deadline = executor.get_time() + options_.config.array.failure_timeout;
+    while (is_checked()) {
+        Check& check = checks_.at(query.drive_group);
+        RestartVerdict verdict = check.verdict;
+        if (!refusal_.empty()) verdict = {absl::DataLossError(refusal_), {OutageCause::kStaleLogs}};
+        verdict.highest_epoch = check.highest_epochs[query.shard];
+        if (verdict.status.ok() || executor.get_time() >= deadline) co_return verdict;
+        co_await verdict_changed_.wait_for(deadline - executor.get_time());
+    }
+    co_return make_pending_verdict(query.drive_group);
+}
+
+// The absence of a later root proves nothing until the bucket is known to be the array's.
+Task<> RestartVerifier::list_copies(Check& check) {
+    const std::string prefix = get_roots_prefix(check.query.array_id, kNoHold);
+    Backoff backoff(options_.runtime.random, 20ms, kMaxRetryDelay);
+    while (!check.is_listing_verified) {
+        const bool was_verified = options_.bucket_guard.check_access().ok();
+        const Result<std::vector<RootCopyKey>> keys = co_await list_root_copies(options_.runtime, prefix);
+        check.listing_error = keys.status();
+        if (!keys.ok()) {
+            co_await backoff.wait();
+            continue;
+        }
+        check.newest_copies.clear();
+        for (const RootCopyKey& key : *keys) check.newest_copies[key.shard] = key;
+        check.is_listing_verified = was_verified && options_.bucket_guard.check_access().ok();
+        input_changed_.notify_all();
+        while (!options_.bucket_guard.check_access().ok()) co_await sleep_for(kGuardPollInterval);
+    }
+}
+
+Task<> RestartVerifier::run_comparisons(Check& check) {
+    Backoff backoff(options_.runtime.random, options_.config.array.heartbeat_interval, kMaxRetryDelay);
+    while (refusal_.empty()) {
+        Future<> input_change = input_changed_.wait();
+        const Findings findings = co_await compare_group(check);
+        check.verdict = make_verdict(check, findings);
+        verdict_changed_.notify_all();
+        if (check.verdict.status.ok() && !check.verdict.is_forced) break;
+        co_await await_with_timeout(std::move(input_change), backoff.get_next_delay());
+    }
+}
+
+RestartVerdict RestartVerifier::make_verdict(const Check& check, const Findings& findings) const {
+    const size_t drive_group = check.query.drive_group;
+    if (!findings.is_complete && check.verdict.is_forced) return check.verdict;
+    if (!findings.catalog_error.ok()) return {findings.catalog_error};
+    if (!findings.is_complete) return make_pending_verdict(drive_group);
+    const bool is_acceptable = findings.missing_data.empty() || check.is_loss_accepted;
+    if (findings.has_bucket_answered && is_acceptable) return {};
+    if (findings.has_bucket_answered) {
+        return {make_error(StatusCode::kDataLoss, "the log devices of drive group {} are old copies, which lack {}",
+                           drive_group, findings.missing_data),
+                {.cause = OutageCause::kOutdatedLogs, .can_force_takeover = true}};
+    }
+    const Duration elapsed = options_.runtime.executor.get_time() - check.start_time;
+    const bool can_force = elapsed >= kForcedBucketTimeout && !findings.has_peer_refused;
+    if (can_force && is_acceptable && is_forced(check)) return {.is_forced = true};
+    const Status error = check.listing_error.ok() ? options_.bucket_guard.check_access() : check.listing_error;
+    std::string message = fmt::format(
+        "drive group {} has restarted, and waits for the bucket to show that its log devices are current", drive_group);
+    if (!error.ok()) message += fmt::format(": {}", get_message(error));
+    if (!findings.missing_data.empty()) message += "; they are old copies, which lack " + findings.missing_data;
+    return {absl::UnavailableError(message),
+            {.cause = findings.missing_data.empty() ? OutageCause::kUnverifiedLogs : OutageCause::kOutdatedLogs,
+             .can_force_takeover = can_force}};
+}
+
+// The evidence is collected before the drives are read, so an owner that is serving cannot be ahead of their replies.
+Task<RestartVerifier::Findings> RestartVerifier::compare_group(Check& check) {
+    const RestartQuery& query = check.query;
+    const std::map<ShardId, RootCopyKey> copies = check.newest_copies;
+    Findings findings{.has_bucket_answered = check.is_listing_verified};
+    const std::set<LogProgress> evidence = co_await collect_evidence(query.array_id, findings);
+    const Result<CatalogSnapshot> catalog = co_await read_catalog(query);
+    if (!catalog.ok()) co_return Findings{.is_complete = false, .catalog_error = catalog.status()};
+    const Topology& topology = (*catalog)->topology;
+    // The verification needs a PUT, which a full bucket refuses.
+    findings.has_bucket_answered |=
+        copies.contains(kCatalogShard) && options_.bucket_guard.get_identity() != BucketIdentity::kMismatched &&
+        std::ranges::count((*catalog)->bucket_locations, get_bucket_location(options_.config)) > 0;
+    GroupReports shards =
+        co_await query_shards(query.drive_group, query.array_id, list_group_shards(topology, query.drive_group));
+    for (auto& [shard, reports] : shards) {
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            if (reports[slot] && reports[slot]->member != query.drives[slot]) reports[slot].reset();
+        }
+        if (copies.contains(shard)) co_await compare_with_copy(check, copies.at(shard), reports, findings);
+    }
+    std::optional<LogProgress> missing_progress;
+    for (const LogProgress& progress : evidence) {
+        if (!shards.contains(progress.shard)) continue;
+        check.highest_epochs[progress.shard] = std::max(check.highest_epochs[progress.shard], progress.epoch);
+        const LogComparison comparison = compare_with_progress(shards.at(progress.shard), progress, is_forced(check));
+        findings.is_complete &= comparison != LogComparison::kUnknown;
+        if (comparison == LogComparison::kOld) missing_progress = progress;
+    }
+    if (missing_progress) {
+        findings.missing_data = fmt::format("root {} of epoch {} or record {} of shard {}", missing_progress->revision,
+                                            missing_progress->epoch.get_counter(), missing_progress->commit_sequence,
+                                            missing_progress->shard);
+        ExchangeLogProgress request{.array_id = query.array_id, .must_be_durable = true};
+        request.entries.push_back(
+            {static_cast<uint8_t>(query.drive_group), LogProgressEntry::kRefusalSource, *missing_progress});
+        co_await progress_.exchange_with_drives(std::move(request));
+    }
+    co_await compare_other_groups(check, copies, topology, findings);
+    co_return findings;
+}
+
+// A connected peer is awaited. One that is not has left a sample of its progress on the drives.
+Task<std::set<LogProgress>> RestartVerifier::collect_evidence(ArrayId array_id, Findings& findings) {
+    std::vector<Task<Result<GetLogProgress::Reply>>> calls;
+    calls.push_back(progress_.serve({array_id}));
+    calls.push_back(options_.peer.call(GetLogProgress{array_id}));
+    const auto replies = co_await await_all(std::move(calls));
+    const ExchangeLogProgress request{array_id};
+    std::set<LogProgress> evidence = co_await progress_.exchange_with_drives(request);
+    for (const Result<GetLogProgress::Reply>& reply : replies) {
+        if (!reply.ok()) continue;
+        evidence.insert(reply->shards.begin(), reply->shards.end());
+        findings.has_peer_refused |= reply->has_refused_logs;
+    }
+    co_return evidence;
+}
+
+// The catalog has no owner before the verdict on its own drive group.
+Task<Result<CatalogSnapshot>> RestartVerifier::read_catalog(const RestartQuery& query) const {
+    if (query.drive_group != kCatalogDriveGroup) co_return co_await options_.catalog.read();
+    const std::vector<ShardId> shards{kCatalogShard};
+    const GroupReports reports = co_await query_shards(kCatalogDriveGroup, query.array_id, shards);
+    const Root* root = find_highest_root(reports.at(kCatalogShard));
+    if (root == nullptr || count_reports(reports.at(kCatalogShard)) < kFenceQuorum)
+        co_return absl::UnavailableError("too few drives returned the catalog");
+    Result<Catalog> catalog = decode_catalog(root->checkpoint.state);
+    CO_RETURN_IF_ERROR(catalog.status());
+    if (catalog->topology.drives.empty()) {
+        Root restarted_root = *root;
+        restarted_root.members = query.drives;
+        const Result<Topology> topology = co_await discover_topology(
+            options_.config, options_.drives.get_catalog_group(), restarted_root, catalog->shard_count);
+        CO_RETURN_IF_ERROR(topology.status());
+        catalog->topology = *topology;
+    }
+    co_return std::make_shared<const Catalog>(*std::move(catalog));
+}
+
+// A reply that is overdue is absent from the result, and the next round asks again.
+Task<RestartVerifier::GroupReports> RestartVerifier::query_shards(size_t drive_group, ArrayId array_id,
+                                                                  std::vector<ShardId> shards) const {
+    DriveGroup& drives = options_.drives.get_group(drive_group);
+    GroupReports reports;
+    std::vector<Task<>> calls;
+    for (const ShardId shard : shards) {
+        FenceReports& shard_reports = reports[shard];
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            if (!has_slot(drives.get_slots_of_array(array_id), slot)) continue;
+            const auto store_report = [&report = shard_reports[slot],
+                                       member = drives.get_report(slot).member](auto response) {
+                if (!response.ok()) return;
+                report = {member, {.root = std::move(response->body.root), .held = std::move(response->body.held)}};
+            };
+            calls.push_back(forward_result(drives.call(slot, QueryShard{shard, /*lists_records=*/true}), store_report));
+        }
+    }
+    co_await await_with_timeout(await_all(std::move(calls)), 2 * options_.config.array.failure_timeout);
+    co_return reports;
+}
+
+Task<> RestartVerifier::compare_with_copy(Check& check, RootCopyKey key, const FenceReports& reports,
+                                          Findings& findings) {
+    check.highest_epochs[key.shard] = std::max(check.highest_epochs[key.shard], key.epoch);
+    const LogComparison comparison = compare_with_root_copy(reports, key, is_forced(check));
+    findings.is_complete &= comparison != LogComparison::kUnknown;
+    if (comparison != LogComparison::kOld || !refusal_.empty()) co_return;
+    const Result<Root> copy = co_await read_root_copy(options_.runtime, key);
+    const Root* root = find_highest_root(reports);
+    const std::string description = "the root in " + format_root_copy_key(key);
+    if (!copy.ok() && !absl::IsDataLoss(copy.status())) {
+        findings.is_complete = check.is_listing_verified = false;
+        check.listing_task.cancel_all();
+        check.listing_task.spawn(list_copies(check));
+    } else if (!copy.ok() || root == nullptr || has_newer_data(*copy, *root)) {
+        refusal_ = "the bucket holds newer data than the log devices, which lack " + description;
+    } else if (!is_restart_forced(*root)) {
+        findings.missing_data = description;
+    }
+}
+
+// Drive groups can be reverted together, and the bucket may show it for only one of them. If the others started, their
+// root copies would outdate their current devices.
+Task<> RestartVerifier::compare_other_groups(Check& check, std::map<ShardId, RootCopyKey> copies,
+                                             const Topology& topology, Findings& findings) {
+    std::vector<Task<GroupReports>> queries;
+    for (size_t group = 0; group < options_.drives.get_drive_group_count() && !copies.empty(); ++group) {
+        if (group == check.query.drive_group) continue;
+        queries.push_back(query_shards(group, check.query.array_id, list_group_shards(topology, group)));
+    }
+    for (const GroupReports& shards : co_await await_all(std::move(queries))) {
+        for (const auto& [shard, reports] : shards) {
+            if (!copies.contains(shard) || count_roots(reports) < kGroupSize) continue;
+            Findings other_findings;
+            co_await compare_with_copy(check, copies.at(shard), reports, other_findings);
+            findings.is_complete &= other_findings.is_complete;
+        }
+    }
+}
+
+}  // namespace vdarray

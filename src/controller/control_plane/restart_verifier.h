@@ -1,0 +1,87 @@
+// Decides, once for all shards of a restarted drive group, whether its log devices are current. See
+// log/stale_log_check.h.
+//
+// The verdict is a function of the drives and of durable evidence, so the other controller and a later process reach
+// the same one. No timeout gives a verdict; only the operator can waive evidence.
+#pragma once
+
+#include "controller/control_plane/log_progress_tracker.h"
+#include "segment/bucket_guard.h"
+
+namespace vdarray {
+
+class RestartVerifier {
+public:
+    // The references outlive the verifier.
+    struct Options {
+        Runtime runtime;  // Not protected by `bucket_guard`, because a later root in any bucket is proof.
+        const Config& config;
+        const BucketGuard& bucket_guard;
+        DriveWatcher& drives;
+        PeerLink& peer;
+        const WorkerPool& workers;
+        CatalogService& catalog;
+    };
+
+    explicit RestartVerifier(const Options& options);
+
+    // See RestartCheck.
+    Task<RestartVerdict> check_restart(RestartQuery query);
+    // Until `deadline`, a drive group is accepted without the bucket. Also accepts each loss of unflushed data that a
+    // verdict has already reported.
+    void force_until(Instant deadline);
+    void record_catalog_progress() { progress_.record_catalog_progress(); }
+    Task<Result<GetLogProgress::Reply>> serve(GetLogProgress request);
+    // Not empty once the bucket has been found to hold newer data than a drive group. The process must then not serve.
+    const std::string& get_refusal() const { return refusal_; }
+
+private:
+    using GroupReports = std::map<ShardId, FenceReports>;
+
+    // The comparison of one set of drive processes.
+    struct Check {
+        Check(Executor& executor, const RestartQuery& query)
+            : query(query), start_time(executor.get_time()), listing_task(executor), comparison_task(executor) {}
+
+        RestartQuery query;
+        Instant start_time;
+        RestartVerdict verdict;
+        bool is_loss_accepted = false;
+        std::map<ShardId, RootCopyKey> newest_copies;
+        bool is_listing_verified = false;  // `newest_copies` is from the array's bucket.
+        Status listing_error;
+        std::map<ShardId, Epoch> highest_epochs;  // In any evidence.
+        TaskScope listing_task;
+        TaskScope comparison_task;
+    };
+    // The result of one round of a check.
+    struct Findings {
+        bool is_complete = true;   // Enough drives have answered for every comparison.
+        std::string missing_data;  // Describes a committed root or record that the drives lack.
+        bool has_bucket_answered = false;
+        bool has_peer_refused = false;
+        Status catalog_error;
+    };
+
+    Task<> list_copies(Check& check);
+    Task<> run_comparisons(Check& check);
+    Task<Findings> compare_group(Check& check);
+    Task<std::set<LogProgress>> collect_evidence(ArrayId array_id, Findings& findings);
+    Task<GroupReports> query_shards(size_t drive_group, ArrayId array_id, std::vector<ShardId> shards) const;
+    Task<> compare_with_copy(Check& check, RootCopyKey key, const FenceReports& reports, Findings& findings);
+    Task<> compare_other_groups(Check& check, std::map<ShardId, RootCopyKey> copies, const Topology& topology,
+                                Findings& findings);
+    Task<Result<CatalogSnapshot>> read_catalog(const RestartQuery& query) const;
+    RestartVerdict make_verdict(const Check& check, const Findings& findings) const;
+    bool is_forced(const Check& check) const;
+
+    Options options_;
+    LogProgressTracker progress_;
+    Instant force_deadline_;
+    std::string refusal_;
+    Condition input_changed_;
+    Condition verdict_changed_;
+    std::map<size_t, Check> checks_;  // By drive group.
+};
+
+}  // namespace vdarray

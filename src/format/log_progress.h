@@ -1,0 +1,67 @@
+// Evidence of how far the logs of a drive group have advanced, which the drives of every group keep.
+#pragma once
+
+#include "common/codec.h"
+#include "format/message_type.h"
+
+namespace vdarray {
+
+// A committed root of `shard`, and a sequence up to which its owner had committed every record.
+struct LogProgress {
+    ShardId shard = 0;
+    Epoch epoch;
+    uint64_t revision = 0;
+    Sequence commit_sequence = 0;
+
+    auto operator<=>(const LogProgress&) const = default;
+    VDARRAY_FIELDS(shard, epoch, revision, commit_sequence)
+};
+
+// A drive keeps the last entry that it received for each pair of `drive_group` and `source`.
+struct LogProgressEntry {
+    // The source of the evidence against a refused drive group. The other sources are controller indexes.
+    static constexpr uint8_t kRefusalSource = kControllerCount;
+
+    uint8_t drive_group = 0;
+    uint8_t source = 0;
+    LogProgress progress;
+
+    bool operator==(const LogProgressEntry&) const = default;
+    VDARRAY_FIELDS(drive_group, source, progress)
+};
+
+// This many fit in a superblock that lists every shard. Beyond it, a drive drops the least recently changed entry.
+constexpr size_t kMaxLogProgressEntryCount = 120;
+
+// To a drive: stores `entries`, and returns all that it has. A drive of another array stores and returns none.
+struct ExchangeLogProgress {
+    static constexpr MessageType kType = MessageType::kExchangeLogProgress;
+    struct Reply {
+        std::vector<LogProgressEntry> entries;
+
+        VDARRAY_FIELDS(entries)
+    };
+
+    ArrayId array_id = 0;
+    std::vector<LogProgressEntry> entries;
+    bool must_be_durable = false;  // Before the reply. Otherwise, `entries` are durable within about a second.
+
+    VDARRAY_FIELDS(array_id, entries, must_be_durable)
+};
+
+// To the other controller: returns the progress of every shard of `array_id` that its process has owned.
+struct GetLogProgress {
+    static constexpr MessageType kType = MessageType::kGetLogProgress;
+    struct Reply {
+        std::vector<LogProgress> shards;
+        bool has_refused_logs = false;  // The bucket has shown it that a drive group is on old log devices.
+
+        VDARRAY_FIELDS(shards, has_refused_logs)
+    };
+
+    ArrayId array_id = 0;
+
+    VDARRAY_FIELDS(array_id)
+};
+
+}  // namespace vdarray

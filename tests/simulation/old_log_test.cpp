@@ -1,0 +1,269 @@
+// Drive groups that restart on old copies of their log devices.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "admin/health.h"
+#include "simulation/restore_checks.h"
+#include "simulation/script.h"
+
+namespace vdarray {
+namespace {
+
+// Both have their logs on drive group 1.
+constexpr ShardId kFirstShard = 2;
+constexpr ShardId kSecondShard = 3;
+constexpr Duration kFlushAge = 3s;
+constexpr Duration kSettleTime = 8s;  // Covers a flush and its root copy.
+
+class OldLogScript {
+public:
+    explicit OldLogScript(Script& script) : script(script) { script.wait_for(kSettleTime); }
+
+    void save_devices(size_t first_drive, size_t count = kGroupSize) {
+        for (size_t drive = first_drive; drive < first_drive + count; ++drive) {
+            spare_devices_[drive] = script.scenario.array.drives[drive].device.contents;
+        }
+    }
+
+    // Exchanges the saved devices with those in use.
+    void restart_on_spare_devices(const std::vector<ControllerIndex>& restarted_controllers) {
+        script.scenario.live_data_monitor.stop_checks();
+        for (const ControllerIndex controller : restarted_controllers) script.crash_controller(controller);
+        for (auto& [drive, contents] : spare_devices_) {
+            script.injector.crash_drive(drive, CrashMode::kKill);
+            std::swap(script.scenario.array.drives[drive].device.contents, contents);
+        }
+        script.injector.heal_all();
+    }
+
+    void restart_all_nodes() {
+        script.cut_power();
+        script.injector.heal_all();
+    }
+
+    RecordedConnection* connect_to_shard(ControllerIndex controller, ShardId shard) {
+        const std::vector<VolumeWorkload*>& workloads = script.scenario.get_permanent_workloads();
+        const auto get_shard = [](VolumeWorkload* workload) { return workload->get_record().volume.shard; };
+        return script.connect(controller, std::ranges::find(workloads, shard, get_shard) - workloads.begin());
+    }
+
+    void write_to_shard(ShardId shard) { script.write(connect_to_shard(0, shard)); }
+
+    void force_takeover() {
+        ASSERT_TRUE(get_health().can_force_takeover);
+        for (SimulatedController& controller : script.scenario.array.controllers) {
+            controller.post([](ControllerNode& node) { node.force_takeover(); });
+        }
+    }
+
+    HealthReport get_health() {
+        const ArrayStatus status = script.scenario.get_status(0).value();
+        return assess_health(*status.config, status);
+    }
+
+    std::vector<std::string> list_data_objects() const {
+        std::vector<std::string> keys;
+        for (const auto& [key, data] : script.context.simulation.get_bucket().objects) {
+            const std::optional<RootCopyKey> copy = parse_root_copy_key(key);
+            if (parse_object_key(key) ||
+                (copy && spare_devices_.contains(script.context.get_group(copy->shard) * kGroupSize)))
+                keys.push_back(key);
+        }
+        return keys;
+    }
+
+    bool is_served(ShardId shard) {
+        return std::ranges::any_of(std::array<ControllerIndex, 2>{0, 1}, [&](ControllerIndex controller) {
+            const std::optional<ArrayStatus> status = script.scenario.get_status(controller);
+            return status && shard < status->shards.size() && status->shards[shard].owner;
+        });
+    }
+
+    // The history check judges the read.
+    void expect_no_service() {
+        script.start_read(connect_to_shard(0, kSecondShard));
+        script.wait_for(kSettleTime);
+        EXPECT_FALSE(is_served(kFirstShard));
+        EXPECT_FALSE(is_served(kSecondShard));
+        EXPECT_EQ(get_health().health, Health::kStalled);
+        script.scenario.check_histories();
+    }
+
+    void expect_service_on_current_devices() {
+        restart_on_spare_devices({0, 1});
+        script.scenario.expect_recovery();
+        script.scenario.read_back_volumes();
+    }
+
+    Script& script;
+
+private:
+    std::map<size_t, SimulatedDevice::Contents> spare_devices_;
+};
+
+void expect_no_violation(const std::function<void(OldLogScript&)>& steps, Duration flush_age = kFlushAge) {
+    const auto run_steps = [&](Script& script) {
+        OldLogScript old_logs(script);
+        steps(old_logs);
+    };
+    const RunOptions options =
+        make_run_options({.steps = run_steps, .shard_count = 4, .group_count = 2, .flush_age = flush_age});
+    for (uint64_t seed = 1; seed <= 3; ++seed)
+        EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
+}
+
+TEST(OldLogTest, OneFlushedShardRefusesEveryRevertedDriveGroupBeforeAnyChangeOfTheBucket) {
+    for (const size_t first_drive : {kGroupSize, size_t{0}}) {
+        SCOPED_TRACE(fmt::format("first_drive={}", first_drive));
+        expect_no_violation([&](OldLogScript& logs) {
+            logs.write_to_shard(kSecondShard);
+            logs.save_devices(first_drive, 2 * kGroupSize - first_drive);
+            logs.write_to_shard(kFirstShard);
+            logs.script.wait_for(kSettleTime);
+            logs.write_to_shard(kSecondShard);
+            const std::vector<std::string> keys = logs.list_data_objects();
+            logs.script.context.simulation.get_bucket().latency = {.minimum = 10ms, .maximum = 300ms};
+            logs.restart_on_spare_devices({0, 1});
+            logs.expect_no_service();
+            EXPECT_FALSE(logs.get_health().can_force_takeover);
+            logs.script.injector.heal(logs.script.crash_controller(0));
+            logs.expect_no_service();
+            EXPECT_EQ(logs.list_data_objects(), keys);
+            logs.expect_service_on_current_devices();
+        });
+    }
+}
+
+TEST(OldLogTest, EitherRunningControllerRefusesTheDriveGroupDurably) {
+    for (const std::vector<ControllerIndex>& restarted_controllers : {std::vector<ControllerIndex>{}, {0}}) {
+        SCOPED_TRACE(fmt::format("restarted_controller_count={}", restarted_controllers.size()));
+        const auto steps = [&](OldLogScript& logs) {
+            logs.save_devices(kGroupSize);
+            logs.write_to_shard(kSecondShard);  // Only controller 1 knows of this write.
+            logs.restart_on_spare_devices(restarted_controllers);
+            logs.expect_no_service();
+            logs.restart_all_nodes();
+            logs.expect_no_service();
+            logs.expect_service_on_current_devices();
+        };
+        expect_no_violation(steps, /*flush_age=*/1h);
+    }
+}
+
+TEST(OldLogTest, AnotherDriveGroupRevealsUnflushedWrites) {
+    const auto steps = [](OldLogScript& logs) {
+        logs.save_devices(kGroupSize);
+        logs.write_to_shard(kSecondShard);
+        logs.script.wait_for(3s);
+        logs.script.cut_power();
+        logs.restart_on_spare_devices({});
+        logs.expect_no_service();
+        logs.expect_service_on_current_devices();
+    };
+    expect_no_violation(steps, /*flush_age=*/1h);
+}
+
+TEST(OldLogTest, ForcedTakeoverAcceptsDevicesThatLackNoFlushedData) {
+    expect_no_violation([](OldLogScript& logs) {
+        logs.save_devices(kGroupSize);
+        for (int count = 0; count < 3; ++count) {
+            logs.script.injector.heal(logs.script.crash_controller(1));
+            logs.script.wait_for(kSettleTime);
+        }
+        logs.restart_on_spare_devices({0, 1});
+        logs.expect_no_service();
+        logs.force_takeover();
+        logs.script.scenario.expect_recovery();
+        logs.restart_all_nodes();
+        logs.script.scenario.expect_recovery();
+        logs.write_to_shard(kSecondShard);
+        logs.script.wait_for(kSettleTime);
+        expect_restore(logs.script.scenario, /*is_flushed=*/true);
+    });
+}
+
+TEST(OldLogTest, PowerCutDuringABucketOutageWaitsForTheBucket) {
+    expect_no_violation([](OldLogScript& logs) {
+        logs.write_to_shard(kSecondShard);
+        logs.script.set_bucket_reachable(false);
+        logs.restart_all_nodes();
+        logs.script.wait_for(60s);
+        logs.expect_no_service();
+        logs.script.set_bucket_reachable(true);
+        logs.script.wait_for(4s);
+        EXPECT_TRUE(logs.is_served(kSecondShard));
+    });
+}
+
+TEST(OldLogTest, OnlyTheFirstTakeoverOfABucketOutageMustBeForced) {
+    expect_no_violation([](OldLogScript& logs) {
+        Script& script = logs.script;
+        const auto expect_service_after = [&](Duration delay) {
+            script.wait_for(delay);
+            const Duration start_time = script.context.get_time();
+            script.write(logs.connect_to_shard(1, kFirstShard));
+            EXPECT_LT((script.context.get_time() - start_time) / 1ms, 100);
+        };
+        logs.write_to_shard(kFirstShard);
+        script.set_bucket_reachable(false);
+        logs.restart_all_nodes();
+        logs.expect_no_service();
+        logs.force_takeover();
+        expect_service_after(6s);
+        script.wait_for(20s);
+        script.injector.crash_controller(0, CrashMode::kKill);
+        expect_service_after(500ms);
+        script.set_bucket_reachable(true);
+        script.injector.heal_all();
+        script.scenario.expect_recovery();
+        script.wait_for(kSettleTime);
+        expect_restore(script.scenario, /*is_flushed=*/true);
+    });
+}
+
+TEST(OldLogTest, ForcedOldDevicesAreRefusedOnceTheBucketReturns) {
+    expect_no_violation([](OldLogScript& logs) {
+        logs.save_devices(kGroupSize);
+        logs.write_to_shard(kFirstShard);
+        logs.script.wait_for(kSettleTime);
+        const std::vector<std::string> keys = logs.list_data_objects();
+        logs.script.set_bucket_reachable(false);
+        logs.restart_on_spare_devices({0, 1});
+        logs.expect_no_service();
+        logs.force_takeover();
+        logs.script.wait_for(20s);
+        EXPECT_TRUE(logs.is_served(kSecondShard));
+        logs.script.set_bucket_reachable(true);
+        logs.script.wait_for(kSettleTime);
+        logs.expect_no_service();
+        EXPECT_EQ(logs.list_data_objects(), keys);
+        logs.script.cut_power();  // The other drives must forget the live sets of the forced epochs.
+        logs.expect_service_on_current_devices();
+    });
+}
+
+TEST(OldLogTest, OldDeviceUsesTheFailureBudgetUntilItsMissingRecordsAreFlushed) {
+    expect_no_violation([](OldLogScript& logs) {
+        Script& script = logs.script;
+        logs.save_devices(0, 2);
+        script.write_only_to({0, 1, 2, 3});
+        script.write(script.connect(0), 1);  // Shows that the first record committed, so takeover does not repair it.
+        script.set_bucket_reachable(false);
+        script.cut_power();
+        logs.restart_on_spare_devices({});
+        script.wait_for(kSettleTime);
+        logs.force_takeover();
+        script.wait_for(kSettleTime);
+        ASSERT_TRUE(logs.is_served(0));
+        EXPECT_EQ(logs.get_health().tolerable_drive_failures, 0);
+        EXPECT_FALSE(logs.get_health().drives[0].is_member);
+        EXPECT_FALSE(logs.get_health().drives[2].can_stop);
+        EXPECT_TRUE(logs.get_health().drives[2].is_member);
+        script.set_bucket_reachable(true);
+        script.scenario.expect_recovery();
+        EXPECT_EQ(logs.get_health().tolerable_drive_failures, 2);
+    });
+}
+
+}  // namespace
+}  // namespace vdarray
