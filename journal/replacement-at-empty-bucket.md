@@ -8,12 +8,15 @@ flushed data.
 **Cause:** The guard took `absent_object_count=0` as proof that the bucket had every strip. A drive that cannot list the
 array's bucket also reports 0.
 
-**Fix:** Every responding drive of the drive group must reach the verified bucket. A running drive also needs 5 other
-complete local disks, because an absent object can go unnoticed for over an hour.
+**Fix:** To replace a running drive, every responding drive of its group must reach the verified bucket, and 5 other
+local disks must be complete, because an absent object can go unnoticed for over an hour. A failed drive needs one
+verified drive in its group, and none at another bucket.
 
-**Cost:** A third replacement in one drive group waits for a refill, and none is accepted during a bucket outage.
+**Cost:** A third replacement in one drive group waits for a refill, and no running drive is replaced during a bucket
+outage.
 
 **Test:** `HealthTest.ReplacementNeedsTheArraysBucketAndFiveOtherCompleteDisks`,
 `tests/reproductions/upgrade/replace_accepted_at_empty_bucket.py`.
 
-**Failed attempts:** None.
+**Failed attempts:** Requiring every drive's verification for a failed drive too withheld the advice just after a third
+drive had returned, which `test_runbooks.py` detected.

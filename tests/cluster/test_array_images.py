@@ -68,7 +68,13 @@ def test_strip_files_that_are_the_last_copies_move_into_the_slot_file(image_clus
         path.unlink()
     verify_array(image_cluster.start(), image_cluster, "acknowledged")
     wait_until(lambda: not any(image_cluster.directory.glob("*/data/*-strips-*")), "no strip file remains")
-    assert all(list_local_strips(image_cluster, [name]) for name in DRIVES)
+
+    def has_every_strip():
+        names = {path.name.replace("+", "-") for path in (image_cluster.directory / OBJECT_STORE).glob("*+strips+*")}
+        return names and names == list_local_strips(image_cluster).keys()
+
+    # Collection can replace the segments meanwhile, and leave a drive group without any.
+    wait_until(has_every_strip, "the slot files have every strip of the bucket")
     assert image_cluster.run_json("array", "verify")["is_whole"]
 
 

@@ -71,12 +71,19 @@ std::string find_stop_obstacle(const HealthAssessment& assessment, size_t index,
 std::string find_replacement_obstacle(const HealthAssessment& assessment, size_t index) {
     const size_t group = index / kGroupSize;
     const std::string& name = assessment.config.drives[index].name;
+    // Replacing a failed drive restores redundancy, so it does not wait for drives that have only just started.
+    const auto is_verified = [](const DriveStatus& drive) {
+        return drive.is_responding && drive.report.local_disk.bucket_identity == BucketIdentity::kVerified;
+    };
+    const bool needs_every_drive = assessment.status.drives[index].is_responding ||
+                                   std::ranges::none_of(get_group_drives(assessment, index), is_verified);
     for (const DriveStatus& drive : get_group_drives(assessment, index)) {
         if (!drive.is_responding) continue;
         if (drive.report.local_disk.absent_object_count > 0)
             return fmt::format("the bucket lacks strips of drive group {}, so {} may hold their last copies", group,
                                name);
-        if (!reaches_array_bucket(drive)) {
+        if (drive.report.local_disk.bucket_identity == BucketIdentity::kMismatched ||
+            (needs_every_drive && !reaches_array_bucket(drive))) {
             return fmt::format(
                 "not every drive of drive group {} reaches the array's bucket, so {} may hold the last copies of "
                 "strips",

@@ -7,7 +7,6 @@ Expected: a request is retried successfully after one object_store.request_timeo
 restore point is never older than 25 s, and no write waits that long. With --control the firewall resets those
 connections. Needs root, for a network namespace.
 """
-# expected-failure: non-strict
 import os
 import re
 import threading
