@@ -14,3 +14,6 @@ although the change is stored.
 
 **Tests.** `tests/reproductions/admin/write_is_acknowledged_after_revoke.py` and
 `clients/write_accepted_after_revocation.py`.
+
+The first version passed the request through the worker's view gate, which a starting follower does not have yet. A later model
+tester found the crash, and `CatalogOrderTest.StartingFollowerEnforcesItsFirstCatalog` covers it.

@@ -63,5 +63,19 @@ TEST(CatalogOrderTest, FollowerUpdatesSucceedWhileTheLeaderUpdatesContinuously) 
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps})).violation, std::nullopt);
 }
 
+Task<Status> enforce_first_catalog(ControllerNode& node) {
+    while (!node.get_cached_catalog()) co_await sleep_for(1us);
+    co_return co_await node.enforce_catalog({0});
+}
+
+TEST(CatalogOrderTest, StartingFollowerEnforcesItsFirstCatalog) {
+    const auto steps = [](Script& script) {
+        script.injector.heal(script.crash_controller(1));
+        auto call = script.scenario.array.controllers[1].call(enforce_first_catalog, 20s);
+        EXPECT_EQ(script.context.try_run_task(std::move(call), 30s).value(), Status());
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps})).violation, std::nullopt);
+}
+
 }  // namespace
 }  // namespace vdarray

@@ -24,6 +24,9 @@ Worker::Worker(const Runtime& runtime, const WorkerContext& context, size_t inde
       tasks_(runtime.executor) {}
 
 void Worker::submit(IoRequest request, Callback<IoResult> on_complete) {
+    // This request has no client, and can arrive before the first view. Its owner confirms the epoch.
+    if (request.operation == IoOperation::kEnforceCatalog)
+        return routers_.submit(std::move(request), std::move(on_complete));
     routers_.submit(std::move(request), view_gate_->guard_reply(std::move(on_complete)));
 }
 

@@ -6,7 +6,6 @@ volume has no limit, and no node fails.
 
 Expected: the block keeps the new host's data. With --control the old host answers before the revocation.
 """
-# expected-failure: strict
 import time
 
 from clients_support import IS_CONTROL, run_cluster, run_main
