@@ -83,8 +83,15 @@ void add_adopt_bucket_command(CLI::App& group) {
         "adopt-bucket", "Accept the empty bucket that every node reaches, and upload the data to it");
     set_api_action(command, [](const AdminClient& client, const ArrayTarget& /*target*/) {
         const Result<Json> result = client.call("POST", "/v1/array/adopt-bucket", Json::object());
-        if (result.ok()) fmt::print("The drives upload their strips; `vdarray status` shows the progress.\n");
-        return result.status();
+        RETURN_IF_ERROR(result.status());
+        fmt::print("The drives upload their strips; `vdarray status` shows the progress.\n");
+        for (const Json& hold : client.call("GET", "/v1/holds").value_or(Json::array())) {
+            fmt::print(
+                "Hold {0} stays in the previous bucket. Copy that bucket's objects, or run `vdarray array release "
+                "{0}`.\n",
+                hold.at("name").get<std::string>());
+        }
+        return Status();
     });
 }
 

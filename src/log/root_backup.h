@@ -22,6 +22,7 @@ public:
     bool is_check_running() const { return is_check_pending() && runtime_.executor.get_time() < check_deadline_; }
     // True if the last listing had a copy of a later epoch: that of a successor, or of a clone of the drives.
     bool is_copy_superseded() const { return is_copy_superseded_; }
+    uint64_t get_copied_revision() const { return copied_revision_; }
     // Call it on any sign that the bucket has lost objects.
     void request_verification();
     uint64_t get_verification_request_count() const { return request_count_; }

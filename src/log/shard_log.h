@@ -45,6 +45,7 @@ public:
     Duration get_restore_point_age() const { return restore_point_.get_age(); }
     bool is_root_copy_absent() const { return backup_.is_copy_absent(); }
     bool is_root_copy_superseded() const { return backup_.is_copy_superseded(); }
+    uint64_t get_copied_revision() const { return backup_.get_copied_revision(); }
     // The drives' verifications since whose start the root copy has been checked, successfully or not.
     std::vector<uint64_t> list_checked_verifications() const;
     SlotMask get_live_members() const { return queue_.get_voters(); }

@@ -4,6 +4,7 @@
 
 #include "common/mutation.h"
 #include "controller/control_plane/array_format.h"
+#include "rpc/channel.h"
 #include "segment/restore_source.h"
 
 namespace vdarray {
@@ -12,6 +13,8 @@ namespace {
 // The copies in the bucket can be older than the last epoch and the last volume id that the source used.
 constexpr uint32_t kRestoredEpochGap = 1U << 16;
 constexpr VolumeId kRestoredVolumeIdGap = 1U << 16;
+
+constexpr Duration kDriveProbeTimeout = 2s;
 
 // Drives keep the array id of their first root, so an interrupted restore continues under that id and with its source.
 Status select_started_source(const Root& started_root, ArraySelection& selection) {
@@ -29,6 +32,29 @@ Status select_started_source(const Root& started_root, ArraySelection& selection
     }
     selection.array_id = source_id;
     return {};
+}
+
+// Tokens show nothing in a copy of the bucket, or if the source cannot upload. Its drives need no secret to answer.
+Task<bool> is_served_by_drives(Runtime runtime, const ArraySummary& source) {
+    if (!source.catalog.ok()) co_return false;
+    bool is_served = false;
+    ChannelHandler handler;
+    std::set<std::string> answered_names;
+    std::vector<std::unique_ptr<ChannelClient>> clients;
+    for (const DriveNodeConfig& drive : source.catalog->topology.drives) {
+        const auto record_answer = [&](ArrayId array_id) {
+            is_served |= array_id == source.array_id;
+            answered_names.insert(drive.name);
+        };
+        clients.push_back(make_channel_client(
+            runtime,
+            {.address = {drive.host, drive.log_port}, .server_name = drive.name, .on_served_array_id = record_answer},
+            handler));
+    }
+    const Instant deadline = runtime.executor.get_time() + kDriveProbeTimeout;
+    while (!is_served && answered_names.size() < clients.size() && runtime.executor.get_time() < deadline)
+        co_await sleep_for(10ms);
+    co_return is_served;
 }
 
 size_t count_held_roots(const ArraySummary& array) {
@@ -122,7 +148,8 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     ArrayFormatter formatter(runtime, config);
     const Result<Root> started_root = co_await formatter.inspect_drives();
     CO_RETURN_IF_ERROR(started_root.status());
-    CO_RETURN_IF_ERROR(select_started_source(*started_root, options.source));
+    // A few drives from an abandoned restore must not choose the source.
+    if (formatter.is_first_group_formatted()) CO_RETURN_IF_ERROR(select_started_source(*started_root, options.source));
     const Result<std::vector<ArraySummary>> arrays = co_await select_arrays(runtime, options.source);
     CO_RETURN_IF_ERROR(arrays.status());
     if (std::ranges::count(*arrays, arrays->front().array_id, &ArraySummary::array_id) != std::ssize(*arrays)) {
@@ -131,8 +158,12 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
                              describe_arrays(*arrays));
     }
     const ArraySummary& source = *std::ranges::max_element(*arrays, {}, count_held_roots);
+    options.source.array_id = source.array_id;
+    CO_RETURN_IF_ERROR(select_started_source(*started_root, options.source));
     // This can take seconds, so it precedes the inspection, whose result a running source outdates.
-    const ArrayActivity activity = co_await probe_array_activity(runtime, source.array_id);
+    ArrayActivity activity = co_await probe_array_activity(runtime, source.array_id);
+    if (activity != ArrayActivity::kRunning && co_await is_served_by_drives(runtime, source))
+        activity = ArrayActivity::kRunning;
     if (activity == ArrayActivity::kUnknown && !(options.is_drill && source.selected_hold_id != kNoHold)) {
         co_return make_error(StatusCode::kUnavailable,
                              "cannot read the objects under {}tokens/, which show whether that array is running; check "

@@ -109,10 +109,14 @@ private:
             set_root(*std::move(root), *state);
             co_return Status();
         }
-        co_return make_error(
+        co_return make_changed_map_error();
+    }
+
+    Status make_changed_map_error() const {
+        return make_error(
             StatusCode::kAborted,
-            "array {:016x} is running, and replaced the block map of shard {} {} times while it was read; use --hold",
-            address_.array_id, address_.shard, kMaxRootChangeCount);
+            "array {:016x} is running, and replaced the block map of shard {} while it was read; use --hold",
+            address_.array_id, address_.shard);
     }
 
     // Returns true if one of them is lost.
@@ -176,6 +180,9 @@ private:
         Result<std::set<VolumeId>> found = co_await find_volumes_in_segments(reader_, runs_, segments);
         if (found.ok()) volumes = *found;
         if (!absl::IsDataLoss(found.status())) co_return found.status();
+        const RunList scanned_runs = runs_;
+        CO_RETURN_IF_ERROR(co_await load_newest_root());
+        if (std::ranges::search(runs_, scanned_runs).empty()) co_return make_changed_map_error();
         add_volumes_below(catalog_.next_volume_id, volumes);
         co_return Status();
     }

@@ -145,6 +145,8 @@ struct ChannelOptions {
     // that both have one are compared.
     std::shared_ptr<NodeDirectory> directory;
     ServerPort server;
+    // If set, a client only receives Hello::served_array_id, and never authenticates.
+    std::function<void(uint64_t)> on_served_array_id;
 };
 
 // Keeps one channel to a server open. It reconnects within 50 ms of a server starting to listen, and within 300 ms of

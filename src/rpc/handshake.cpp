@@ -12,7 +12,14 @@ Handshake::Handshake(ChannelRole role, const ChannelOptions& options, const Runt
       secret_(options.secret),
       directory_(options.directory),
       server_index_(options.server.index),
-      own_hello_{options.server_name, {runtime.random.generate_uint64(), runtime.random.generate_uint64()}} {}
+      on_served_array_id_(options.on_served_array_id),
+      own_hello_{options.server_name, {runtime.random.generate_uint64(), runtime.random.generate_uint64()}} {
+    if (role != ChannelRole::kServer || !directory_) return;
+    for (ControllerIndex index = 0; index < kControllerCount; ++index) {
+        if (directory_->has_running_controller(index, clock_.get_time()))
+            own_hello_.served_array_id = directory_->get_identity().array_id;
+    }
+}
 
 Status Handshake::handle_message(Channel& channel, const Message& message) {
     if (!peer_hello_ && message.type == Hello::kType) return handle_hello(channel, message.body);
@@ -24,6 +31,10 @@ Status Handshake::handle_message(Channel& channel, const Message& message) {
 Status Handshake::handle_hello(Channel& channel, ByteSpan body) {
     Result<Hello> hello = decode<Hello>(body);
     RETURN_IF_ERROR(hello.status());
+    if (on_served_array_id_) {
+        on_served_array_id_(hello->served_array_id);
+        return {};
+    }
     if (hello->server_name != own_hello_.server_name) {
         const bool is_client = role_ == ChannelRole::kClient;
         return make_error(StatusCode::kFailedPrecondition,

@@ -13,8 +13,9 @@ struct Hello {
 
     std::string server_name;
     std::array<uint64_t, 2> nonce{};
+    ArrayId served_array_id = 0;  // Of a server to which a running controller is connected.
 
-    VDARRAY_FIELDS(server_name, nonce)
+    VDARRAY_FIELDS(server_name, nonce, served_array_id)
 };
 
 struct Authenticate {
@@ -58,6 +59,7 @@ private:
     std::shared_ptr<NodeDirectory> directory_;
     uint16_t server_index_;
     NodeIdentity peer_;
+    std::function<void(ArrayId)> on_served_array_id_;
     Hello own_hello_;
     std::optional<Hello> peer_hello_;
     bool is_complete_ = false;

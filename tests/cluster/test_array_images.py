@@ -97,13 +97,14 @@ def blank_cluster(image_cluster, make_cluster):
     return cluster
 
 
-def test_image_is_restored_from_its_bucket(image_cluster, blank_cluster):
+# A restore connects to the drive ports in the image's catalog, which can belong to another test.
+def test_image_is_restored_from_its_bucket(isolated_network, image_cluster, blank_cluster):
     run_vdarray("array", "restore", "--config", blank_cluster.config_path)
     verify_array(blank_cluster.start(), image_cluster, "flushed")
 
 
 @pytest.mark.parametrize("image_cluster", IMAGE_PATHS[1:], ids=lambda path: path.name, indirect=True)
-def test_image_is_restored_from_its_hold(image_cluster, blank_cluster):
+def test_image_is_restored_from_its_hold(isolated_network, image_cluster, blank_cluster):
     run_vdarray("array", "restore", "--config", blank_cluster.config_path, "--hold", HOLD_NAME)
     verify_array(blank_cluster.start(), image_cluster, "held")
 

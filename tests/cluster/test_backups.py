@@ -3,6 +3,8 @@
 from concurrent.futures import ThreadPoolExecutor
 from urllib.request import Request
 
+import pytest
+
 from harness import CONTROLLERS, HTTP_OPENER, run_vdarray, wait_until
 from recovery import (
     VOLUMES, copy_bucket, get_endpoint_setting, get_restore_error, list_objects, replace_nodes, run_restore,
@@ -135,3 +137,35 @@ def test_verify_fails_for_a_root_copy_that_cannot_be_repaired(make_cluster):
         url = f"{settings['endpoint']}/{settings['bucket']}/{path.name.replace('+', '/')}"
         HTTP_OPENER.open(Request(url, method="DELETE"), timeout=10).close()
     assert cluster.get_cli_error("array", "verify", "--quick").endswith(f"missing redundancy: {VOLUMES[3]}\n")
+
+
+def test_a_restore_from_a_copy_of_a_running_array_is_a_drill(make_cluster):
+    source, _, _ = start_filled_cluster(make_cluster)
+    backup = start_blank_cluster(make_cluster, {})
+    source.run_cli("array", "hold", "nightly")
+    copy_bucket(source, backup)
+    assert run_restore(backup, "--hold", "nightly")["is_drill"]
+    source.kill_nodes(*CONTROLLERS)
+    assert not run_restore(backup, "--hold", "nightly")["is_drill"]
+
+
+@pytest.mark.xfail(strict=True, reason="a stopped source cannot be told from a lost one")
+def test_a_drill_of_a_stopped_source_gets_new_identifiers_without_the_option(make_cluster):
+    source, _, _ = start_filled_cluster(make_cluster)
+    drill = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(source)})
+    source.kill_nodes(*CONTROLLERS)
+    assert run_restore(drill)["is_drill"]
+
+
+def test_the_source_is_needed_while_a_root_copy_refers_to_it(make_cluster):
+    cluster, _, _ = start_filled_cluster(make_cluster)
+    cluster.run_cli("array", "hold", "nightly")
+    array_id = run_restore(replace_nodes(cluster), "--hold", "nightly")["array_id"]
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/roots/0000/"}])
+    for name in CONTROLLERS:
+        cluster.start_node(name)
+    wait_until(lambda: len(list_objects(cluster, f"{array_id}/strips/")) >= 7 * len(VOLUMES), "the strips are copied")
+    wait_until_restorable(cluster)
+    assert cluster.get_status()["restore"]["is_source_needed"]
+    cluster.set_bucket_denials([])
+    assert not cluster.wait_until_healthy()["restore"]["is_source_needed"]

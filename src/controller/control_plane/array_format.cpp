@@ -2,6 +2,7 @@
 
 #include "io/retry.h"
 #include "log/root_copies.h"
+#include "segment/restore_source.h"
 
 namespace vdarray {
 namespace {
@@ -54,7 +55,8 @@ Task<Result<Root>> ArrayFormatter::inspect_drives() {
         for (size_t slot = 0; slot < kGroupSize; ++slot) {
             const ArrayId drive_array_id = group.get_report(slot).array_id;
             if (drive_array_id == 0) continue;
-            const Result<bool> is_used = co_await has_been_in_service(index, slot);
+            Result<bool> is_used = co_await has_been_in_service(index, slot);
+            if (is_used.ok() && !*is_used && array_id == 0) is_used = co_await has_served_elsewhere(drive_array_id);
             CO_RETURN_IF_ERROR(is_used.status());
             if (*is_used || (array_id != 0 && array_id != drive_array_id)) {
                 co_return make_error(StatusCode::kAlreadyExists,
@@ -82,6 +84,28 @@ Task<Result<bool>> ArrayFormatter::has_been_in_service(size_t group_index, size_
     }
     // A lower view is from a controller of the source, which fenced the drive while it was blank.
     co_return highest_view > first_epoch;
+}
+
+// A drive that left its array before the first start has no view, so only the bucket shows that the id is in use.
+Task<Result<bool>> ArrayFormatter::has_served_elsewhere(ArrayId array_id) {
+    for (ObjectStore* object_store : get_object_stores(runtime_)) {
+        const auto roots =
+            co_await read_newest_root_copies(runtime_.replace_object_store(*object_store), array_id, kNoHold);
+        if (absl::IsPermissionDenied(roots.status()) && object_store != &runtime_.object_store) continue;
+        CO_RETURN_IF_ERROR(roots.status());
+        if (std::ranges::any_of(*roots, [](const auto& entry) { return entry.second.view != Epoch{}; })) co_return true;
+    }
+    const Result<ObjectListing> strips = co_await retry_request(
+        runtime_.random, [&] { return runtime_.object_store.list_objects(get_strips_prefix(array_id), ""); });
+    CO_RETURN_IF_ERROR(strips.status());
+    co_return !strips->objects.empty();
+}
+
+bool ArrayFormatter::is_first_group_formatted() const {
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (groups_.front()->get_report(slot).array_id == 0) return false;
+    }
+    return true;
 }
 
 // The counter does not rise with each attempt, because a controller that starts meanwhile uses the next one. The random

@@ -14,6 +14,7 @@ public:
     // Returns the newest root of an array whose formatting has begun, or a default root if every drive is blank. Gives
     // kAlreadyExists if a drive belongs to an array that has been in service.
     Task<Result<Root>> inspect_drives();
+    bool is_first_group_formatted() const;
     // Returns an epoch for a restore, with at least `min_counter`, that is higher than that of any earlier attempt.
     Epoch choose_restore_epoch(uint32_t min_counter) const;
     // Stores a root of `epoch` for each shard of `catalog`, with the checkpoint and lineage that it has in `roots`.
@@ -21,6 +22,7 @@ public:
 
 private:
     Task<Result<bool>> has_been_in_service(size_t group_index, size_t slot);
+    Task<Result<bool>> has_served_elsewhere(ArrayId array_id);
     Task<Status> retire_catalog(Epoch epoch);
     Task<Status> write_objects(const std::map<ShardId, Root>& roots);
 

@@ -302,6 +302,8 @@ ShardStatus ShardOwner::get_status() const {
     StoreStatus store = store_->get_status();
     store.redundancy.is_root_copy_absent = log_.is_root_copy_absent();
     store.redundancy.is_root_copy_superseded = log_.is_root_copy_superseded();
+    store.redundancy.root_revision = log_.get_root().revision;
+    store.redundancy.copied_root_revision = log_.get_copied_revision();
     store.redundancy.checked_verification_ids = log_.list_checked_verifications();
     return {.shard = log_.get_root().shard,
             .owner = get_epoch().get_controller(),

@@ -5,7 +5,6 @@ the volumes of drive group 0. The command is repeated, and the drives resume whi
 Expected: the repetition is refused, or a restore of the hold has those writes.
 --control: the first command is left out.
 """
-# expected-failure: strict
 import json
 import signal
 import subprocess

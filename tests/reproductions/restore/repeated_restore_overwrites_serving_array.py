@@ -5,7 +5,6 @@ inspects the bucket, and a client writes.
 Expected: the repetition is refused, and the client reads what it wrote.
 --control: the controllers start before the repetition does.
 """
-# expected-failure: strict
 import os
 import subprocess
 import time

@@ -5,7 +5,6 @@ bucket runs `array restore` without options.
 Expected: the restore is refused or is a drill.
 --control: the bucket denies nothing.
 """
-# expected-failure: strict
 import json
 
 from restore_support import Array, IS_CONTROL, VOLUMES, print_result, run_main

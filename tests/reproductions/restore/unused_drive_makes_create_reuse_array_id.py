@@ -5,7 +5,6 @@ Later a second array is created in the same bucket, on 13 blank drives and the f
 Expected: the second `array create` is refused or makes a new id, and the first array stays restorable.
 --control: the first drive-05 is not reused.
 """
-# expected-failure: strict
 import json
 import time
 

@@ -5,7 +5,6 @@ and flushes new data. Every node of B is then lost, and `array restore` runs on 
 Expected: the restore is refused, or has the data of B. No object of B is deleted.
 --control: the first drive-05 is wiped too.
 """
-# expected-failure: strict
 import shutil
 import time
 

@@ -5,7 +5,6 @@ Trigger: backup.toml is the file with which the copy would be restored: [restore
 Expected: it fails, or says which bucket it has verified.
 --control: backup.toml names the backup bucket in [object_store].
 """
-# expected-failure: strict
 from restore_support import Array, IS_CONTROL, VOLUMES, print_result, run_main
 
 

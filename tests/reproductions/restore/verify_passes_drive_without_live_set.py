@@ -5,7 +5,6 @@ lacks that drive's objects, so one strip of each segment of its drive group has 
 Expected: `array verify` fails, or rebuilds the strips.
 --control: the port is open. Needs root and nft, for a network namespace of its own.
 """
-# expected-failure: strict
 import ctypes
 import subprocess
 import time

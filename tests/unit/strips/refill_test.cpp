@@ -79,6 +79,26 @@ TEST_F(Refill, AnUploadWhoseReplyIsLostLeavesNoAbsentObject) {
     EXPECT_EQ(get_status(0).absent_object_count, 0);
 }
 
+TEST_F(Refill, AListingThatPredatesAnUploadLeavesNoAbsentObject) {
+    write_segments(0, 1);
+    const SegmentKeys keys = get_keys(0);
+    const std::string name = format_object_key(*std::ranges::find(keys, 0, &StripKey::drive));
+    bucket.objects.erase(name);
+    bucket.on_change = [&](const std::string& /*key*/, const Buffer* /*data*/) {
+        directories[0]->latency = {.minimum = 10s, .maximum = 10s};
+    };
+    restart_wiped(0);
+    ASSERT_TRUE(simulation.run_until(
+        [&] { return bucket.objects.contains(name) && get_status(0).absent_object_count == 0; }, 10s));
+    // The repair is now writing the local copy.
+    auto object = bucket.objects.extract(name);
+    ASSERT_TRUE(simulation.run_until([&] { return get_status(0).absent_object_count == 1; }, 9s));
+    bucket.objects.insert(std::move(object));
+    directories[0]->latency = {};
+    simulation.run_for(30s);
+    EXPECT_EQ(get_status(0).absent_object_count, 0);
+}
+
 TEST_F(Refill, StripsWithoutAnyCopyAreRebuiltAtTheRefillRate) {
     write_segments(0, 100);
     set_refill_rate(10);
