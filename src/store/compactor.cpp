@@ -69,6 +69,11 @@ void Compactor::update_conditions(const PoolSpace& pool, Sequence applied_sequen
     manifest_.get_change_condition().notify_all();
 }
 
+void Compactor::update_redundancy(const ShardRedundancy& redundancy) {
+    has_unused_lost_segments_ = redundancy.lost_strip_count > 0 && redundancy.unreadable_segment_count > 0 &&
+                                !redundancy.may_affect_all_volumes && redundancy.unreadable_volumes.empty();
+}
+
 SpaceUsage Compactor::get_usage() const {
     SpaceUsage usage = manifest_.get_usage_with_jobs();
     usage.stored_bytes += deleter_.get_pending_bytes().get_total();
@@ -108,6 +113,9 @@ std::optional<CollectionPlan> Compactor::plan_next_pass() const {
         return run->is_partial() || (has_all_runs && (run == unreadable_run_ || run->footer.input_run_count > 0));
     };
     if (std::ranges::any_of(runs, needs_pass)) return CollectionPlan();
+    if (has_unused_lost_segments_ && has_all_runs && now >= cooldown_end_time_ &&
+        std::ranges::any_of(runs, &Run::is_upper))
+        return CollectionPlan();
     PoolSpace pool = pool_;
     pool.usage.stored_bytes = other_stored_bytes_ + get_usage().stored_bytes;
     return plan_collection({.shard = ShardSummary::make(runs),

@@ -16,6 +16,8 @@ public:
     void start_compacting();
     // Also serves as the periodic tick. `applied_sequence` tells whether the shard is idle.
     void update_conditions(const PoolSpace& pool, Sequence applied_sequence);
+    // Only a pass releases a lost segment that no volume uses, and until then the array is degraded.
+    void update_redundancy(const ShardRedundancy& redundancy);
     // Leaves SpaceUsage::unflushed_bytes at 0.
     SpaceUsage get_usage() const;
 
@@ -58,6 +60,7 @@ private:
     Instant retry_time_;          // Passes leave out `unreadable_run_` until then.
     Instant reclaim_retry_time_;  // Until then, the garbage that the last pass left starts no pass.
     bool is_idle_pass_ = true;    // Also true if an earlier owner started the pass.
+    bool has_unused_lost_segments_ = false;
     CollectionHistory history_;
     double jitter_ = random_.generate_fraction();
     std::set<SegmentId> unreadable_segments_;

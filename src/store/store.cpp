@@ -57,6 +57,7 @@ public:
         if (space.controller_stored_bytes > 0) resize_map_cache(space.controller_stored_bytes);
         jobs_.set_pool_space(space);
         flusher_.set_pool_space(space);
+        compactor_.update_redundancy(publisher_.get_redundancy());
         compactor_.update_conditions(space, applied_sequence_);
     }
 

@@ -5,7 +5,6 @@ whose read fails is overwritten. docs/recovery.md: "The source counts as needed 
 Expected: within 90 s `restore.is_source_needed` is false, and `array hold` succeeds.
 --control: the whole volume is overwritten.
 """
-# expected-failure: strict
 import collections
 import json
 import time
