@@ -13,3 +13,8 @@ still gets the replies.
 
 **Tests.** The half-close test of `test_nbd_clients.py`, and
 `tests/reproductions/clients/requests_before_disconnect_are_dropped.py`. Simulated sockets have no half-close.
+
+A later model tester found two faults in the first version. The end of the stream overtook a disconnect request that was still
+unparsed behind a wait for memory, so the connection now also looks at the end of its unread input. And the replies of a failed
+stream stayed charged, so its waiting reads never ran and it was never released. The tests are
+`writes_before_disconnect_dropped_while_paused.py` and `disconnect_with_waiting_reads_stays_attached.py`.

@@ -64,14 +64,10 @@ void ClientConnection::set_timeout(Duration timeout, std::string_view reason) {
     if (timeout > 0s) timeout_timer_.start(timeout, [this, reason] { close_with_reason(reason); });
 }
 
-void ClientConnection::keep_requests_after_close() {
-    keeps_requests_after_close_ = true;
-    stream_->allow_half_close();
-}
-
 void ClientConnection::on_close(const Status& /*reason*/) {
     has_stream_ended_ = true;
-    if (!is_open_ || !keeps_requests_after_close_) close();
+    if (!is_open_ || !keeps_requests_after_close_) return close();
+    release_sent_output();
 }
 
 void ClientConnection::expect_input(MutableByteSpan target) {
@@ -108,6 +104,11 @@ ByteSpan ClientConnection::consume_input(ByteSpan bytes) {
     is_consuming_input_ = true;
     while (is_open_ && !is_input_paused_ && fill_target(bytes)) on_input();
     is_consuming_input_ = false;
+    if (is_open_ && keeps_requests_after_close_ != has_disconnect_request(bytes)) {
+        keeps_requests_after_close_ = !keeps_requests_after_close_;
+        stream_->set_half_close_allowed(keeps_requests_after_close_);
+        if (has_stream_ended_) close();
+    }
     update_stream_pause();
     return bytes;
 }
@@ -142,7 +143,7 @@ bool ClientConnection::try_reserve(const Reservation& reservation) {
 void ClientConnection::release_reservation(const Reservation& reservation) {
     if (!stream_) return;
     pool_.remove_charge(*this, reservation.account, reservation.get_charge());
-    const size_t queued_size = stream_->get_queued_bytes();
+    const size_t queued_size = get_queued_output_size();
     if (queued_size > kDrainThreshold) {
         const size_t reply_size = reservation.account.second ? 0 : reservation.data_size;
         const size_t charge = std::max(reply_size, queued_size - std::min(queued_size, output_charge_));
@@ -163,7 +164,7 @@ void ClientConnection::on_drain() {
 }
 
 void ClientConnection::release_sent_output() {
-    const size_t queued_size = stream_->get_queued_bytes();
+    const size_t queued_size = get_queued_output_size();
     const size_t charge = queued_size > kDrainThreshold ? queued_size : 0;
     if (charge < output_charge_) release_output_charge(output_charge_ - charge);
 }

@@ -44,6 +44,9 @@ protected:
     virtual void on_budget_available() = 0;
     virtual void on_topology_change() {}
     virtual void on_closed() {}
+    // While this is true the connection outlasts its stream. Otherwise the end of the stream cancels the submitted
+    // requests, as a client that reconnects sends them again. Called whenever input has been consumed.
+    virtual bool has_disconnect_request(ByteSpan /*unread_input*/) const { return false; }
     // Never called with IoStatus::kNeedsProof.
     virtual void on_result(const ClientRequest& /*request*/, IoResult /*result*/) {}
     // Must lead to complete_proof() or close(). One proof runs at a time, for all writes that were held when it began.
@@ -72,9 +75,6 @@ protected:
     void release_reservation(const Reservation& reservation);
 
     void submit(ClientRequest request);
-    // The connection outlasts its stream, until the protocol closes it. Otherwise the end of the stream cancels the
-    // submitted requests, as a client that reconnects sends them again.
-    void keep_requests_after_close();
 
     // Continues the stream in the object that `factory` makes on the worker of `target`, and closes this object.
     void move_to(ConnectionPool& target, ConnectionFactory factory);
@@ -100,6 +100,7 @@ private:
     ByteSpan consume_input(ByteSpan bytes);
     bool fill_target(ByteSpan& bytes);
     void update_stream_pause();
+    size_t get_queued_output_size() const { return has_stream_ended_ ? 0 : stream_->get_queued_bytes(); }
     void release_sent_output();
     void release_output_charge(size_t size);
     void submit_to_pool(ClientRequest request);

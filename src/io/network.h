@@ -57,8 +57,8 @@ public:
     // Subjects this connection's output to Network::set_output_gate. Destroying it without close_after_send then also
     // discards the output that the kernel holds.
     virtual void enable_output_gate() = 0;
-    // The end of the peer's stream no longer closes the connection, so a peer that half-closes still gets the output.
-    virtual void allow_half_close() {}
+    // While allowed, the end of the peer's stream does not close the connection, so the peer still gets the output.
+    virtual void set_half_close_allowed(bool /*is_allowed*/) {}
     // Sends the queued output, ends the stream, then calls on_close.
     virtual void close_after_send() = 0;
     // Stops all handler calls. Queued output and undelivered input move with the result, which is null if the

@@ -93,9 +93,12 @@ void TcpConnection::set_receive_paused(bool is_paused) {
     if (std::exchange(is_paused_, is_paused) && !is_paused) defer_state_change();
 }
 
-void TcpConnection::allow_half_close() {
-    is_half_close_allowed_ = true;
-    if (!is_closed_ && close_reason_ == make_stream_error(0)) close_reason_ = {};
+void TcpConnection::set_half_close_allowed(bool is_allowed) {
+    is_half_close_allowed_ = is_allowed;
+    if (is_closed_ || !has_input_ended_) return;
+    if (is_allowed && close_reason_ == make_stream_error(0)) close_reason_ = {};
+    if (!is_allowed) close_reason_.Update(make_stream_error(0));
+    defer_state_change();
 }
 
 void TcpConnection::close_after_send() {

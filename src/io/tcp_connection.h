@@ -38,7 +38,7 @@ public:
     uint64_t count_transferred_bytes() const override;
     void set_receive_paused(bool is_paused) override;
     void enable_output_gate() override { is_gated_ = true; }
-    void allow_half_close() override;
+    void set_half_close_allowed(bool is_allowed) override;
     void close_after_send() override;
     Future<std::unique_ptr<DetachedConnection>> detach() override;
     Address get_local_address() const override { return stream_.local_address; }

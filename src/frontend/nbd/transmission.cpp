@@ -73,6 +73,14 @@ private:
         if (!status.ok()) close_with_reason(get_message(status));
     }
 
+    // A payload that ends like a disconnect request only delays the close until it has been consumed.
+    bool has_disconnect_request(ByteSpan unread_input) const override {
+        if (is_leaving_ && header_.command == Command::kDisconnect) return true;
+        if (unread_input.size() < sizeof(Request)) return false;
+        const auto last = load_object<Request>(unread_input.last(sizeof(Request)));
+        return last.magic == kRequestMagic && last.command == Command::kDisconnect;
+    }
+
     void start_proof() override { spawn(confirm_generation()); }
 
     Task<> confirm_generation() {
@@ -92,7 +100,6 @@ private:
         if (header_.command == Command::kDisconnect || &get_home_pool() != &get_pool()) {
             pause_input();
             is_leaving_ = true;
-            if (header_.command == Command::kDisconnect) keep_requests_after_close();
             return leave_if_finished();
         }
         rules_ = find_command_rules(header_.command);

@@ -6,7 +6,6 @@ an interrupted backup does. Nothing fails.
 Expected: the volume is detached within 15 s, and `volume delete` succeeds. With --control the client closes its socket
 without NBD_CMD_DISC.
 """
-# expected-failure: strict
 import os
 import socket
 import struct

@@ -5,7 +5,6 @@ sends NBD_CMD_DISC, shuts down the sending direction of the socket, and waits fo
 
 Expected: every write is executed and answered. With --control the client waits for the replies before nbd_shutdown.
 """
-# expected-failure: strict
 import contextlib
 import os
 import time
