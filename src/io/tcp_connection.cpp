@@ -130,6 +130,20 @@ void TcpConnection::start_operations(std::optional<Instant> gate_deadline) {
     if (is_ready_to_send())
         is_gated_ && !gate_deadline ? schedule() : start_send(is_gated_ ? gate_deadline : std::nullopt);
     if (is_delivering() && !receive_id_ && !has_input_ended_ && stream_.undelivered_input.empty()) start_receive();
+    if (is_gated_ && is_active() && is_paused_ && !stream_.undelivered_input.empty()) start_failure_poll();
+}
+
+// Without a receive in flight, only the next send would notice a reset.
+void TcpConnection::start_failure_poll() {
+    if (std::exchange(has_failure_poll_started_, true)) return;
+    io_uring_sqe* entry = ring_.prepare([shared = shared_](const Ring::Completion& completion) {
+        TcpConnection* connection = shared->connection;
+        if (connection == nullptr || completion.result < 0 || (completion.result & (POLLERR | POLLHUP)) == 0) return;
+        connection->close_reason_.Update(make_stream_error(-ECONNRESET));
+        if (connection->is_paused_) shared->stream.undelivered_input.clear();
+        connection->defer_state_change();
+    });
+    io_uring_prep_poll_add(entry, stream_.socket.get(), POLLERR | POLLHUP);
 }
 
 void TcpConnection::start_send(std::optional<Instant> deadline) {

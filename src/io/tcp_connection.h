@@ -68,6 +68,7 @@ private:
     void start_page_send();
     int send_queued_pages();
     void start_receive();
+    void start_failure_poll();
     void cancel_receive();
     void complete_send(int result);
     void complete_receive(const Ring::Completion& completion);
@@ -89,6 +90,7 @@ private:
     bool is_paused_ = false;
     bool is_gated_ = false;
     bool is_half_close_allowed_ = false;
+    bool has_failure_poll_started_ = false;
     bool has_input_ended_ = false;
     bool is_drain_awaited_ = false;
     bool is_receive_cancelled_ = false;

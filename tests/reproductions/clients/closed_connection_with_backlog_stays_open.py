@@ -6,7 +6,6 @@ effect as the limit.
 
 Expected: the volume is detached, and the writes that had not started are dropped. With --control the client sends 16.
 """
-# expected-failure: strict
 import socket
 import struct
 import time
