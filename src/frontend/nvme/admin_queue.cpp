@@ -297,8 +297,13 @@ void AdminQueue::update_namespaces(CatalogSnapshot catalog) {
     if (is_discovery_) return;
     const HostAccess access = catalog->resolve_host_access(host_);
     NamespaceMap namespaces;
-    for (const auto& [id, volume] : catalog->volumes) {
-        if (!volume.is_deleting && access.is_volume_visible(id)) namespaces.emplace(id, &volume);
+    if (access.is_unrestricted) {
+        for (const auto& [id, volume] : catalog->volumes) {
+            if (!volume.is_deleting) namespaces.emplace(id, &volume);
+        }
+    }
+    for (const VolumeId id : access.granted_volumes) {
+        if (const Volume* volume = catalog->find_volume(id)) namespaces.emplace(id, volume);
     }
     replace_namespaces(std::move(namespaces));
     catalog_ = std::move(catalog);

@@ -5,7 +5,6 @@ runs `host grant HOST VOLUME` for one host after another, for 8 s. No node fails
 
 Expected: an NBD client of controller-0 keeps its connection. With --control the hosts are not connected.
 """
-# expected-failure: non-strict
 import resource
 import time
 
