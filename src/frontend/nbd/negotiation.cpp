@@ -47,8 +47,10 @@ public:
 private:
     enum class Input { kClientFlags, kOptionHeader, kOptionData };
 
+    void restart_timeout() { set_timeout(kHandshakeTimeout, "no export was opened within the handshake timeout"); }
+
     void on_start() override {
-        set_timeout(kHandshakeTimeout, "no export was opened within the handshake timeout");
+        restart_timeout();
         send_object(ServerGreeting{});
         expect_object(client_flags_);
     }
@@ -154,7 +156,11 @@ private:
         send_reply(OptionReply::kInfo, get_object_bytes(ExportInfo{.description = describe_export(*target)}));
         send_reply(OptionReply::kInfo, get_object_bytes(sizes));
         send_reply(OptionReply::kAck);
-        if (is_opening) start_transmission(*target);
+        if (is_opening) co_return start_transmission(*target);
+        // A client that describes each listed export in turn gets the whole timeout for each.
+        if (target->volume <= last_described_volume_) co_return;
+        last_described_volume_ = target->volume;
+        restart_timeout();
     }
 
     // Every export has the same contexts, so the name is not looked up.
@@ -237,6 +243,7 @@ private:
     PooledFrontend& frontend_;
     const HostIdentity host_;
     Input input_ = Input::kClientFlags;
+    VolumeId last_described_volume_ = 0;
     ClientFlags client_flags_;
     OptionHeader header_;
     std::vector<uint8_t> data_;

@@ -5,7 +5,6 @@ for each export. The controller resets the connection 15 s after accepting it, a
 
 Expected: nbdinfo lists every volume and exits with 0. With --control the array has 20 volumes.
 """
-# expected-failure: strict
 from clients_support import IS_CONTROL, harness, run_cluster, run_main
 
 VOLUME_COUNT = 20 if IS_CONTROL else 100
