@@ -57,7 +57,10 @@ def wait_until(get_result, description, timeout=60, interval=0.05):
 
 def is_process_running(pid):
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] not in "ZX"
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        # The main thread becomes a zombie while the other threads still hold the ports and locks.
+        state, thread_count = fields[0], int(fields[17])
+        return state not in "ZX" or thread_count > 1
     except (FileNotFoundError, ProcessLookupError):
         return False
 

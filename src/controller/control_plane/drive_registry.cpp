@@ -112,7 +112,8 @@ bool DriveRegistry::is_array_confirmed(ArrayId array_id) const {
         confirmation_count +=
             process != nullptr && process->array_id != 0 && (array_id == 0 || process->array_id == array_id);
     }
-    return confirmation_count >= kWriteQuorum;
+    // The file must locate kFenceQuorum drives, of which as many as the failure budget can be blank.
+    return confirmation_count >= kFenceQuorum - (kGroupSize - kFenceQuorum);
 }
 
 Status DriveRegistry::check_announced_drive(const NodeIdentity& drive, const Config& config) {
