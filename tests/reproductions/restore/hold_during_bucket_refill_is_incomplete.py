@@ -8,7 +8,7 @@ Expected: `array hold` is refused, or waits, or its hold is whole once the drive
 """
 import time
 
-from restore_support import Array, IS_CONTROL, MIB, VOLUMES, print_result, run_main
+from restore_support import Array, CONTROLLERS, IS_CONTROL, MIB, VOLUMES, print_result, run_main
 
 
 def wait_until_uploaded(array):
@@ -24,8 +24,8 @@ def detect_fault():
     array.wait_until_healthy()
     array.kill_all_nodes()
     array.set_config_value("object_store.endpoint", new_bucket.get_endpoint())
-    array.start_nodes(*array.list_drives())
-    array.start_controllers()
+    array.start_nodes(*array.list_drives(), *CONTROLLERS)
+    array.wait_for_status(lambda status: "adopt-bucket" in str(status), "adopt-bucket is advised")
     array.run_cli("array", "adopt-bucket")
     array.wait_for_status(lambda status: status["redundancy"]["absent_object_count"] > 0, "the upload starts")
     time.sleep(2)

@@ -80,8 +80,9 @@ TEST_F(Refill, AnUploadWhoseReplyIsLostLeavesNoAbsentObject) {
 }
 
 TEST_F(Refill, AListingThatPredatesAnUploadLeavesNoAbsentObject) {
-    write_segments(0, 1);
-    const SegmentKeys keys = get_keys(0);
+    write_segments(0, 2);
+    set_refill_rate(1);  // The audit queues the second strip before refill reaches it.
+    const SegmentKeys keys = get_keys(1);
     const std::string name = format_object_key(*std::ranges::find(keys, 0, &StripKey::drive));
     bucket.objects.erase(name);
     bucket.on_change = [&](const std::string& /*key*/, const Buffer* /*data*/) {
