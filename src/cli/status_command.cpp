@@ -22,9 +22,10 @@ std::string format_drive_group_fills(const Json& capacity) {
 }
 
 std::string format_traffic(const Json& traffic, const std::string& operation) {
-    return fmt::format("{}/s, {}/s, p99 {:.2f} ms", format_cell(traffic.at(operation + "s_per_second")),
+    const double p99_seconds = traffic.at(operation + "_p99_seconds");
+    return fmt::format("{}/s, {}/s, {}", format_cell(traffic.at(operation + "s_per_second")),
                        format_size_cell(traffic.at(operation + "_bytes_per_second")),
-                       1000 * traffic.at(operation + "_p99_seconds").get<double>());
+                       p99_seconds > 0 ? fmt::format("p99 {:.2f} ms", 1000 * p99_seconds) : "none completed");
 }
 
 std::string format_lag(const Json& object_store) {

@@ -234,3 +234,14 @@ def test_expiration_rule_is_reported_and_refused(proxy, settings, cluster, make_
     with pytest.raises(AssertionError, match="a lifecycle rule would delete"):
         new_cluster.start(settings)
     new_cluster.allow_exit(*new_cluster.get_nodes())
+
+
+@pytest.mark.xfail(strict=False, reason="only the next token shows that a node's route leads to another bucket")
+def test_no_strip_is_uploaded_after_the_route_changes_to_another_bucket(proxy, cluster, tmp_path):
+    restart_with_credentials(cluster, [DRIVES[0], DRIVES[7]], "rerouted")
+    with run_bucket_proxy(EXAMPLE_CONFIG, tmp_path / "other") as other:
+        proxy.set_fault(lambda request: other.forward_request(request) if request.access_key_id == "rerouted" else None)
+        write_new_volume(cluster)
+        cluster.wait_until_flushed()
+        proxy.set_fault(None)
+    assert list((tmp_path / "other").glob("*+strips+*")) == []

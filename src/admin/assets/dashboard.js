@@ -58,7 +58,8 @@ function renderSummary({ tolerable_failures: tolerable, traffic, capacity, objec
     makeSummaryCard(
       "Writes",
       `${formatCount(traffic.writes_per_second)} per second`,
-      `${formatSize(traffic.write_bytes_per_second)}/s, p99 ${(1000 * traffic.write_p99_seconds).toFixed(2)} ms`,
+      `${formatSize(traffic.write_bytes_per_second)}/s, ` +
+        (traffic.write_p99_seconds ? `p99 ${(1000 * traffic.write_p99_seconds).toFixed(2)} ms` : "none completed"),
     ),
     makeSummaryCard(
       "Capacity used",
@@ -81,15 +82,16 @@ function renderChart(id, getValue) {
   const maximum = Math.ceil(peak / unit) * unit;
   const getX = (index) => right - ((right - left) * (trafficHistory.length - 1 - index)) / (HISTORY_LENGTH - 1);
   const getY = (value) => bottom - ((bottom - top) * value) / maximum;
+  // A null value leaves a gap in the line.
+  const formatPoint = (value, index, values) =>
+    value === null ? "" : `${index > 0 && values[index - 1] !== null ? "L" : "M"}${getX(index)},${getY(value)}`;
   getElement(id).replaceChildren(
     ...[0, maximum / 2, maximum].flatMap((value) => [
       makeSvgElement("line", { x1: left, x2: right, y1: getY(value), y2: getY(value) }),
       makeSvgElement("text", { x: left - 6, y: getY(value) + 4 }, formatCompact(value)),
     ]),
     makeSvgElement("text", { x: right, y: bottom + 16 }, "last minute"),
-    ...series.map(([name, values]) =>
-      makeSvgElement("polyline", { class: name, points: values.map((value, index) => [getX(index), getY(value)]) }),
-    ),
+    ...series.map(([name, values]) => makeSvgElement("path", { class: name, d: values.map(formatPoint).join("") })),
   );
 }
 
@@ -97,7 +99,7 @@ function renderTraffic(traffic) {
   trafficHistory.push(traffic);
   if (trafficHistory.length > HISTORY_LENGTH) trafficHistory.shift();
   renderChart("rate-chart", (sample, operation) => sample[`${operation}s_per_second`]);
-  renderChart("latency-chart", (sample, operation) => 1000 * sample[`${operation}_p99_seconds`]);
+  renderChart("latency-chart", (sample, operation) => 1000 * sample[`${operation}_p99_seconds`] || null);
 
   const volumes = traffic.busiest_volumes.slice(0, SHOWN_VOLUME_COUNT);
   const meters = volumes.map(({ name, requests_per_second: rate }) =>

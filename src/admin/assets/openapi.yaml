@@ -381,8 +381,8 @@ components:
             writes_per_second: {type: integer}
             read_bytes_per_second: {type: integer}
             write_bytes_per_second: {type: integer}
-            read_p99_seconds: {type: number}
-            write_p99_seconds: {type: number}
+            read_p99_seconds: {type: number, description: 0 only if no read completed.}
+            write_p99_seconds: {type: number, description: 0 only if no write completed.}
             busiest_volumes:
               type: array
               items: {type: object, properties: {name: {type: string}, requests_per_second: {type: integer}}}
