@@ -70,6 +70,7 @@ void ConnectionPool::for_each_connection(void (ClientConnection::*method)()) {
 
 void ConnectionPool::reset() {
     ++reset_count_;
+    for (const auto& [id, connection] : connections_) connection->request_indexes_.clear();
     requests_.clear();
     free_request_indexes_.clear();
     for_each_connection(&ClientConnection::close);
