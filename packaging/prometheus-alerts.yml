@@ -81,12 +81,12 @@ groups:
       - alert: VdarrayVolumeUnreadable
         expr: max by (job, volume) (vdarray_volume_unreadable and on (job, instance) vdarray_array_serving == 1) == 1
         labels: {severity: page}
-        annotations: {summary: "A volume{{ with $labels.volume }} ({{ . }}){{ end }} has unreadable data. Run `vdarray status`."}
+        annotations: {summary: "{{ with $labels.volume }}Volume {{ . }}{{ else }}A volume{{ end }} has unreadable data. Run `vdarray status`."}
       - alert: VdarrayVolumeLacksRedundancy
         expr: max by (job, volume) (vdarray_volume_degraded and on (job, instance) vdarray_array_serving == 1) == 1
         for: 5m
         labels: {severity: page}
-        annotations: {summary: "A volume{{ with $labels.volume }} ({{ . }}){{ end }} lacks a copy of some data. Run `vdarray status`."}
+        annotations: {summary: "{{ with $labels.volume }}Volume {{ . }}{{ else }}A volume{{ end }} lacks a copy of some data. Run `vdarray status`."}
       - alert: VdarrayDataUnreadable
         expr: increase(vdarray_store_read_errors_total[1h]) > 0
         labels: {severity: page}
