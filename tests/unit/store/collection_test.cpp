@@ -153,6 +153,7 @@ TEST_F(Collection, DeletesNothingUntilTheCheckpointIsCopied) {
     // Above 98% of the capacity, flush adds 0.8% every 5 s, and writes stall at 106%.
     EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 1; }, 30s));
     for (const auto& [id, strips] : segments) EXPECT_TRUE(storage.segments.contains(id));
+    EXPECT_LT(storage.get_stored_bytes(), 1.07 * harness->pool_capacity);
     EXPECT_FALSE(get_store().is_full());
     harness->get_durable_state().is_copy_paused = false;
     EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 0; }, 10s));

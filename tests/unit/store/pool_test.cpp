@@ -93,8 +93,11 @@ TEST_F(Pool, SpreadsDataToANewDriveGroupUnderLoad) {
     // A segment is 0.5% of a drive group, and each pass frees 64 of them.
     double spread_sum = 0;
     for (int second = 0; second < 20; ++second) {
+        const double previous_spread = get_fill_spread(measure_pool());
         overwrite_blocks(kBlockCount / 10, 1000);
-        spread_sum += get_fill_spread(measure_pool());
+        const double spread = get_fill_spread(measure_pool());
+        EXPECT_LT(std::min(previous_spread, spread), 0.03) << "second " << second;
+        spread_sum += spread;
     }
     EXPECT_LT(spread_sum / 20, 0.025);
     expect_blocks(0, kBlockCount);
