@@ -87,7 +87,8 @@ Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id) {
     struct Token {
         ObjectStore* object_store = nullptr;
         std::string key;
-        uint64_t first_serial_number = 0;
+        uint64_t serial_number = 0;
+        int renewal_count = 0;
     };
     bool has_failed = false;
     const auto read_token = [&](ObjectStore& object_store, const std::string& key) {
@@ -107,15 +108,17 @@ Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id) {
         }
     }
     if (tokens.empty()) co_return has_failed || is_denied ? ArrayActivity::kUnknown : ArrayActivity::kStopped;
-    // One renewal can be a late PUT of a controller that has stopped.
+    // One renewal can be a late PUT of a controller that has stopped. It can skip serial numbers, because an earlier
+    // late PUT can have replaced the token with an old one.
     for (int poll_index = 0, poll_count = kTokenPollCount; poll_index < poll_count; ++poll_index) {
         co_await sleep_for(kTokenPollInterval);
-        for (const Token& token : tokens) {
+        for (Token& token : tokens) {
             const Result<Buffer> value = co_await read_token(*token.object_store, token.key);
             if (!value.ok() && !absl::IsNotFound(value.status())) co_return ArrayActivity::kUnknown;
-            const uint64_t serial_number = get_serial_number(value);
-            if (serial_number > token.first_serial_number + 1) co_return ArrayActivity::kRunning;
-            if (serial_number > token.first_serial_number) poll_count = 2 * kTokenPollCount;
+            const uint64_t previous_serial_number = std::exchange(token.serial_number, get_serial_number(value));
+            if (token.serial_number > previous_serial_number) ++token.renewal_count;
+            if (token.renewal_count > 1) co_return ArrayActivity::kRunning;
+            if (token.serial_number != previous_serial_number) poll_count = 2 * kTokenPollCount;
         }
     }
     co_return has_failed ? ArrayActivity::kUnknown : ArrayActivity::kStopped;

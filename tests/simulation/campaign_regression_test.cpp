@@ -57,12 +57,13 @@ bool wait_for_token_renewals(Script& script, ControllerIndex controller, int ren
     return script.context.wait_until(count_renewals, timeout);
 }
 
+// One late PUT restores an old token, and another one then raises its serial number by 2.
 TEST_P(CampaignRegressionTest, LateTokenUploadDoesNotMakeAStoppedSourceLookRunning) {
     const auto steps = [](Script& script) {
         script.write(script.connect(0));
         script.wait_for(5s);
         const Buffer previous_token = get_token(script.scenario, 1);
-        ASSERT_TRUE(wait_for_token_renewals(script, 1, 1, 5s));
+        ASSERT_TRUE(wait_for_token_renewals(script, 1, 2, 5s));
         const Buffer late_token = std::exchange(get_token(script.scenario, 1), previous_token);
         script.context.simulation.get_scheduler().schedule(
             2s, [&token = get_token(script.scenario, 1), late_token] { token = late_token; });

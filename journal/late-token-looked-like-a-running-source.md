@@ -1,0 +1,16 @@
+# A restore took a destroyed array for a running one
+
+**Found by** the simulator: seeds 30716 and 63797 of `e7df621`.
+
+**Symptom.** Seconds after every node had been destroyed, `array restore` refused with "array is running".
+
+**Cause.** The restore polls the source's tokens, and allowed one late PUT by ignoring a rise of the serial number by 1.
+But an earlier late PUT can put back an old token. The seeds' restores saw one change each: from 6 to 10, and from 2 to 10.
+By the same comparison, a running source whose token went back after the first read could have passed for stopped.
+
+**Fix.** The restore counts the rises that it sees, and takes two for a running source. Any change extends the polling.
+Two late PUTs in ascending order still cause a refusal, which a repetition of the command passes.
+
+**Cost.** After a token has gone back, a restore polls for 10 s instead of 5 s.
+
+**Test.** `LateTokenUploadDoesNotMakeAStoppedSourceLookRunning`. With only this change, both seeds pass on `e7df621`.
