@@ -160,9 +160,18 @@ TEST_F(ArrayFormatTest, OwnerRepairsADamagedOrAbsentRootCopy) {
     EXPECT_TRUE(std::ranges::equal(bucket.objects[key], original_object));
     EXPECT_EQ(count_root_repairs(), 2);
 
-    // The catalog's copy can also be replaced by that of a later version.
+    // The catalog gets a new version every 30 s, which must not be what restores an absent copy.
+    const std::string previous_key = list_root_keys().back();
+    ASSERT_TRUE(context.wait_until([&] { return list_root_keys().back() != previous_key; }, 1min));
+    context.wait_for(1s);
+    const auto absent_copy = bucket.objects.extract(list_root_keys().back());
+    context.wait_for(6s);
+    EXPECT_TRUE(std::ranges::equal(bucket.objects[absent_copy.key()], absent_copy.mapped()));
+    EXPECT_EQ(count_root_repairs(), 3);
+
+    // Damage is found within 30 s too, so a later version can replace the copy first.
     flip_bit(list_root_keys().back(), 20);
-    context.wait_for(1min);
+    context.wait_for(31s);
     const std::string catalog_key = list_root_keys().back();
     const Result<Root> root = decode_root_copy(catalog_key, bucket.objects[catalog_key]);
     ASSERT_EQ(root.status(), Status());
