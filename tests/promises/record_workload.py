@@ -16,7 +16,7 @@ import sys
 from pathlib import Path
 
 from records import VOLUMES_FILE, get_history_path, get_time
-from workload import HOST_NQNS, Workload
+from workload import HOST_NQNS, ProcessBarrier, Workload
 
 # A few volumes at a time receive additional load, so that shards move between workers and controllers.
 HOT_VOLUME_COUNT = 2
@@ -52,11 +52,11 @@ def get_volume_load(arguments, volume_index):
     return arguments.rate * (weights[volume_index] / sum(weights) + is_hot * HOT_RATE_SHARE), is_hot
 
 
-def record_volume(output_directory, status, volume, get_load, should_stop):
+def record_volume(output_directory, status, volume, get_load, should_stop, idle_barrier):
     """Exits with an error after an exception in a callback, such as for a reply that violates the protocol."""
     async def run_workload(workload):
         asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
-        await workload.run(get_load, should_stop)
+        await workload.run(get_load, should_stop, idle_barrier)
 
     errors = []
     controllers = {controller["name"]: controller for controller in status["controllers"]}
@@ -88,11 +88,12 @@ def main():
     status = run_json(arguments, "status")
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     (arguments.output_directory / VOLUMES_FILE).write_text(json.dumps(volumes))
+    idle_barrier = ProcessBarrier(len(volumes))
     processes = []
     for index, volume in enumerate(volumes):
         get_load = functools.partial(get_volume_load, arguments, index)
         processes.append(multiprocessing.get_context("fork").Process(target=record_volume, args=(
-            arguments.output_directory, status, volume, get_load, lambda: get_time() > stop_time.value)))
+            arguments.output_directory, status, volume, get_load, lambda: get_time() > stop_time.value, idle_barrier)))
         processes[-1].start()
     for process in processes:
         process.join()

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import itertools
+import multiprocessing
 import random
 
 from nbd_connection import NbdConnection
@@ -63,6 +64,19 @@ def create_clients(history, volume_name, controllers, subsystem_nqn):
     return clients
 
 
+class ProcessBarrier:
+    """A single-use barrier for forked processes, which does not block their event loops."""
+
+    def __init__(self, process_count):
+        self._remaining_count = multiprocessing.Value("i", process_count)
+
+    async def wait_for_all(self):
+        with self._remaining_count.get_lock():
+            self._remaining_count.value -= 1
+        while self._remaining_count.value > 0:
+            await asyncio.sleep(POLL_INTERVAL)
+
+
 class Workload:
     def __init__(self, volume, controllers, subsystem_nqn, history_file):
         self._history = History(volume["id"], history_file)
@@ -73,10 +87,11 @@ class Workload:
         self._cumulative_weights = list(itertools.accumulate(rank**-1.2 for rank in range(1, REGION_COUNT + 1)))
         self._recent_writes = collections.deque(maxlen=256)
 
-    async def run(self, get_load, should_stop):
+    async def run(self, get_load, should_stop, idle_barrier):
         """Sends requests until should_stop(), and then reads everything back.
 
         get_load() returns the current requests per second, and whether the volume is hot.
+        idle_barrier is a ProcessBarrier of all volumes' workloads.
         """
         tasks = [asyncio.create_task(client.maintain_connection()) for client in self._clients]
         try:
@@ -85,9 +100,10 @@ class Workload:
                 self._send_burst(is_hot)
                 await asyncio.sleep(random.expovariate(rate / ((1 + MAX_BURST_SIZE) / 2)))
             async with asyncio.timeout(FINAL_READ_TIMEOUT):
-                # The final read saturates this process. A resend that it delayed would count as a stall of the array.
+                # Final reads saturate the client's link. A resend that they delayed would count as the array's stall.
                 while not all(client.is_idle for client in self._clients):
                     await asyncio.sleep(POLL_INTERVAL)
+                await idle_barrier.wait_for_all()
                 await asyncio.gather(*(self._read_all_regions(client) for client in self._clients
                                        if not isinstance(client, MultipathClient)))
         except TimeoutError:
