@@ -5,11 +5,13 @@ import collections
 import dataclasses
 import itertools
 
-from records import CONTROLLERS, DRIVE_GROUPS, OBJECT_STORE, Violation, create_violation
+from records import CONTROLLERS, DEPOSED_KIND, DRIVE_GROUPS, OBJECT_STORE, Violation, create_violation
 
 # Faults during which the rest of the array receives nothing from a node. Other kinds only degrade a node.
 SILENT_KINDS = {"pause", "isolate"}
 OUTAGE_KINDS = SILENT_KINDS | {"kill", "wipe", "wipe_local_disk", "old_log", "corrupt", "power_loss", "destroy"}
+FULL_LOGS_KIND = "full_logs"  # The part of an object store outage during which the logs are full.
+CATALOG_GROUP_INDEX = 0
 MAX_STALL = 10
 RECOVERY_TIME = 5  # The summary attributes a stall to a fault that ended at most this long before.
 # With 3 drives out, 4 still make a write durable. The owner stops once array.failure_timeout has revealed the third.
@@ -21,7 +23,7 @@ MIN_DEPOSING_DURATION = 3  # Far above array.failure_timeout, and above the tran
 class FaultResult:
     violations: list = dataclasses.field(default_factory=list)
     counts: collections.Counter = dataclasses.field(default_factory=collections.Counter)
-    # The longest time without an acknowledged write, by (scenario, protocol or "any").
+    # The longest time without an answered read, or without an acknowledged write, by (scenario, protocol or "any").
     stalls: dict = dataclasses.field(default_factory=lambda: collections.defaultdict(float))
 
 
@@ -60,6 +62,15 @@ def check_deposed_controllers(writes, faults, result):
                 result.counts["writes sent to a deposed controller"] += 1
 
 
+def check_observed_depositions(writes, faults, result):
+    """P3 for a pause of any length. A write that was sent after its start cannot have had a reply in transit."""
+    for fault in faults:
+        if fault.kind == DEPOSED_KIND:
+            result.violations += [create_violation("acknowledgment by a deposed controller", str(fault), write)
+                                  for write in writes if write.controller == fault.node and write.is_answered
+                                  and write.connect_time < fault.start_time < write.send_time]
+
+
 def check_failure_budget(writes, faults, group_index, result):
     """P4: no write is both sent and acknowledged while 3 or more drives of its group are out."""
     for min_count, detection_time in ((3, DETECTION_TIME), (4, 0)):
@@ -73,35 +84,54 @@ def check_failure_budget(writes, faults, group_index, result):
 
 
 def find_restart_waits(faults, group):
-    """Returns the intervals from when most drives of group have exited until all of its drives have returned."""
+    """Returns the intervals in which group waits for nodes because too many of its drives have exited.
+
+    After 3 exits it needs the object store, and after 4 also all of its drives.
+    """
     exit_faults = [fault for fault in faults if fault.kind not in SILENT_KINDS]
-    outages = find_outages(faults, group, 1)
-    return [(exit_time, end_time) for exit_time, _ in find_outages(exit_faults, group, len(group) // 2 + 1)
-            for start_time, end_time in outages if start_time <= exit_time < end_time]
+    return [(max(exit_time, start_time), end_time)
+            for exit_count, nodes in ((3, [OBJECT_STORE]), (4, group))
+            for exit_time, return_time in find_outages(exit_faults, group, exit_count)
+            for start_time, end_time in find_outages(faults, nodes, 1)
+            if start_time < return_time and exit_time < end_time]
 
 
-def find_permitted_stalls(faults):
-    """Returns the intervals in which the array need not acknowledge writes."""
-    thresholds = [(CONTROLLERS, 2), ([OBJECT_STORE], 1), *((group, 3) for group in DRIVE_GROUPS)]
-    outages = [outage for nodes, min_count in thresholds for outage in find_outages(faults, nodes, min_count)]
-    return outages + [wait for group in DRIVE_GROUPS for wait in find_restart_waits(faults, group)]
+def find_permitted_stalls(faults, group_index):
+    """Returns the sorted intervals in which a volume with its log on that drive group need not be served."""
+    intervals = find_outages(faults, CONTROLLERS, 2)
+    intervals += [(fault.start_time, fault.end_time) for fault in faults if fault.kind == FULL_LOGS_KIND]
+    for index in {CATALOG_GROUP_INDEX, group_index}:
+        intervals += find_outages(faults, DRIVE_GROUPS[index], 3) + find_restart_waits(faults, DRIVE_GROUPS[index])
+    return sorted(intervals)
 
 
-def check_stalls(writes, faults, protocol, time_range, result):
-    """P5: acknowledgments resume within MAX_STALL of the last one, or of the return to within the failure budget."""
-    permitted_stalls = find_permitted_stalls(faults)
-    reply_times = [write.reply_time for write in writes if write.is_answered and protocol in ("any", write.protocol)]
-    for start_time, end_time in itertools.pairwise(sorted([*time_range, *reply_times])):
-        if end_time - start_time < 0.1:
-            continue
-        causes = [fault for fault in faults
-                  if fault.start_time < end_time and start_time < fault.end_time + RECOVERY_TIME]
-        scenario = max(causes, key=lambda fault: fault.start_time).scenario if causes else "no fault"
-        stall = end_time - max([start_time, *(end for start, end in permitted_stalls if start < end_time)])
-        result.stalls[scenario, protocol] = max(result.stalls[scenario, protocol], stall)
-        if stall > MAX_STALL:
-            summary = f"{scenario}: no write was acknowledged over {protocol} from {start_time:.3f} to {end_time:.3f}"
-            result.violations.append(Violation("stall", summary))
+def measure_stall(start_time, end_time, permitted_stalls):
+    """Returns the length of the longest part of the interval that is outside the sorted permitted_stalls."""
+    stall = 0
+    for permitted_start_time, permitted_end_time in permitted_stalls:
+        stall = max(stall, min(permitted_start_time, end_time) - start_time)
+        start_time = max(start_time, permitted_end_time)
+    return max(stall, end_time - start_time)
+
+
+def check_stalls(operations, faults, permitted_stalls, time_range, result):
+    """P5: reads and writes each resume within MAX_STALL of the last reply, or of the end of a permitted stall."""
+    for protocol, is_read in itertools.product(("any", "nbd", "nvme"), (False, True)):
+        reply_times = [operation.reply_time for operation in operations
+                       if operation.is_answered and protocol in ("any", operation.protocol)
+                       and (operation.kind == "read") == is_read and operation.send_time <= time_range[1]]
+        for start_time, end_time in itertools.pairwise(sorted([*time_range, *reply_times])):
+            if end_time - start_time < 0.1:
+                continue
+            causes = [fault for fault in faults
+                      if fault.start_time < end_time and start_time < fault.end_time + RECOVERY_TIME]
+            scenario = max(causes, key=lambda fault: fault.start_time).scenario if causes else "no fault"
+            stall = measure_stall(start_time, end_time, permitted_stalls)
+            result.stalls[scenario, protocol] = max(result.stalls[scenario, protocol], stall)
+            if stall > MAX_STALL:
+                summary = (f"{scenario}: no {'read' if is_read else 'write'} was answered over {protocol} "
+                           f"from {start_time:.3f} to {end_time:.3f}")
+                result.violations.append(Violation("stall", summary))
 
 
 def check_faults(operations, faults, group_index):
@@ -111,8 +141,8 @@ def check_faults(operations, faults, group_index):
     result.violations += [create_violation("I/O error", operation.error, operation)
                           for operation in operations if operation.error]
     check_deposed_controllers(writes, faults, result)
+    check_observed_depositions(writes, faults, result)
     check_failure_budget(writes, faults, group_index, result)
     time_range = (writes[0].send_time, max([writes[-1].send_time, *(fault.end_time for fault in faults)]))
-    for protocol in ("any", "nbd", "nvme"):
-        check_stalls(writes, faults, protocol, time_range, result)
+    check_stalls(operations, faults, find_permitted_stalls(faults, group_index), time_range, result)
     return result

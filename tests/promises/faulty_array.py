@@ -1,5 +1,6 @@
 """A local array on which faults are injected and recorded."""
 
+import dataclasses
 import json
 import os
 import re
@@ -9,7 +10,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from records import CONTROLLERS, Fault, get_time
+from records import CONTROLLERS, DEPOSED_KIND, Fault, get_time
 
 # Frequent flushes and small disks, so that faults also hit flushing and garbage collection.
 SETTINGS = ["store.flush_age=3s", "drive.data_capacity=512MiB"]
@@ -33,6 +34,7 @@ class FaultyArray:
         self._binary = binary
         self._random = random_source
         self._active_faults = {}
+        self._peer_view_counts = {}  # By paused controller: _count_peer_views at the start of its pause.
 
     def run_cli(self, *arguments):
         result = subprocess.run([self._binary, *arguments, "--directory", self.directory], capture_output=True,
@@ -70,6 +72,8 @@ class FaultyArray:
                 time.sleep(0.001)
             self._active_faults[name] = Fault(self.scenario, kind, name, get_time())
             self.faults.append(self._active_faults[name])
+            if kind == "pause" and name in CONTROLLERS:
+                self._peer_view_counts[name] = self._count_peer_views(name)
 
     def recover_nodes(self, names=None):
         """Resumes or restarts names, or every failed node, in random order."""
@@ -78,10 +82,16 @@ class FaultyArray:
             node, fault = self._get_nodes()[name], self._active_faults.pop(name)
             self._damage_storage(node, fault.kind)
             fault.end_time = get_time()
+            if name in self._peer_view_counts and self._peer_view_counts.pop(name) < self._count_peer_views(name):
+                self.faults.append(dataclasses.replace(fault, kind=DEPOSED_KIND))
             if fault.kind == "pause":
                 os.kill(node["pid"], signal.SIGCONT)
             else:
                 self.run_cli("cluster", "start-node", name, *(["--wipe"] if fault.kind == "wipe" else []))
+
+    def _count_peer_views(self, controller):
+        peer = CONTROLLERS[1 - CONTROLLERS.index(controller)]
+        return (self.directory / f"logs/{peer}.log").read_text().count("leading view")
 
     def _damage_storage(self, node, kind):
         if kind == "kill" and node["role"] == "drive":

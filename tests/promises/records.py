@@ -18,6 +18,7 @@ FAULTS_FILE = "faults.jsonl"
 CONTROLLERS = ["controller-0", "controller-1"]
 DRIVE_GROUPS = [[f"drive-{index:02}" for index in range(first, first + 7)] for first in (0, 7)]
 OBJECT_STORE = "object-store"
+DEPOSED_KIND = "deposed"  # In Fault.kind: repeats a pause of a controller during which its peer acquired a new view.
 CLOCK_OFFSET = time.time() - time.monotonic()
 
 

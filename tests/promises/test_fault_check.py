@@ -1,11 +1,12 @@
 """The checks for P3, P4 and P5 detect their violations, and accept the permitted behaviour."""
 
+import dataclasses
 import math
 
 import pytest
 
-from fault_check import check_faults
-from records import CONTROLLERS, DRIVE_GROUPS, Fault, Operation
+from fault_check import FULL_LOGS_KIND, check_faults
+from records import CONTROLLERS, DEPOSED_KIND, DRIVE_GROUPS, OBJECT_STORE, Fault, Operation
 
 
 def create_writes(send_times, controller=CONTROLLERS[1], latency=0.01, **fields):
@@ -17,8 +18,10 @@ def create_faults(kind, nodes):
     return [Fault("test", kind, node, 9.5, 29.5) for node in nodes]
 
 
-def get_violation_kinds(operations, faults):
-    return {violation.kind for violation in check_faults(operations, faults, group_index=0).violations}
+def get_violation_kinds(writes, faults, group_index=0, read_times=None):
+    """Without read_times, each write has a read with the same times."""
+    reads = [dataclasses.replace(write, kind="read") for write in (create_writes(read_times) if read_times else writes)]
+    return {violation.kind for violation in check_faults(writes + reads, faults, group_index).violations}
 
 
 @pytest.mark.parametrize("latency, expected_kinds", [
@@ -35,7 +38,7 @@ def test_reply_of_a_paused_controller(latency, expected_kinds):
     (DRIVE_GROUPS[0][:3], 20, {"acknowledgment beyond the budget"}),
     (DRIVE_GROUPS[0][:4], 10, {"acknowledgment beyond the budget"}),
     (DRIVE_GROUPS[0][:3], 10, set()),
-    (DRIVE_GROUPS[1][:3], 20, set()),
+    (DRIVE_GROUPS[1][:3], 20, {"stall"}),
 ])
 def test_acknowledgment_during_a_drive_outage(drives, send_time, expected_kinds):
     operations = create_writes([*range(10), send_time, *range(30, 40)])
@@ -64,6 +67,48 @@ def test_last_drive_is_awaited_only_after_most_drives_have_exited(kind, drive_co
     faults = create_faults(kind, DRIVE_GROUPS[0][:drive_count])
     faults[0].end_time = 39.5
     assert get_violation_kinds(create_writes([*range(10), *range(resume_time, 60)]), faults) == expected_kinds
+
+
+@pytest.mark.parametrize("send_time, connect_time, expected_kinds", [
+    (10, 0, {"acknowledgment by a deposed controller"}),
+    (9.4, 0, set()),
+    (12, 11, set()),
+])
+def test_reply_after_a_deposition_during_a_short_pause(send_time, connect_time, expected_kinds):
+    faults = [Fault("test", kind, CONTROLLERS[0], 9.5, 10.7) for kind in ("pause", DEPOSED_KIND)]
+    operations = create_writes(range(20)) + create_writes([send_time], CONTROLLERS[0], 1, connect_time=connect_time)
+    assert get_violation_kinds(operations, faults) == expected_kinds
+
+
+@pytest.mark.parametrize("faults, group_index, expected_kinds", [
+    (create_faults("kill", [OBJECT_STORE]), 0, {"stall"}),
+    (create_faults("kill", [OBJECT_STORE]) + [Fault("test", FULL_LOGS_KIND, OBJECT_STORE, 15, 29.5)], 0, set()),
+    (create_faults("kill", DRIVE_GROUPS[0][:3]), 1, set()),
+    (create_faults("kill", DRIVE_GROUPS[1][:3]), 1, set()),
+    (create_faults("kill", DRIVE_GROUPS[1][:3]), 0, {"stall"}),
+    ([Fault("test", "kill", name, 25, 29.5) for name in CONTROLLERS], 0, {"stall"}),
+])
+def test_scope_of_a_permitted_stall(faults, group_index, expected_kinds):
+    assert get_violation_kinds(create_writes([*range(10), *range(30, 40)]), faults, group_index) == expected_kinds
+
+
+@pytest.mark.parametrize("kind, drive_count, expected_kinds", [
+    ("kill", 3, set()),
+    ("kill", 2, {"stall"}),
+    ("pause", 3, {"stall"}),
+])
+def test_object_store_is_awaited_only_after_three_drives_have_exited(kind, drive_count, expected_kinds):
+    faults = [Fault("test", kind, name, 9.5, 12) for name in DRIVE_GROUPS[0][:drive_count]]
+    faults += create_faults("kill", [OBJECT_STORE])
+    assert get_violation_kinds(create_writes([*range(10), *range(30, 40)]), faults) == expected_kinds
+
+
+def test_acknowledgment_during_an_outage_of_the_other_drive_group():
+    assert get_violation_kinds(create_writes(range(40)), create_faults("kill", DRIVE_GROUPS[1][:3])) == set()
+
+
+def test_stall_of_reads_is_reported():
+    assert get_violation_kinds(create_writes(range(40)), [], read_times=[*range(10), *range(20, 40)]) == {"stall"}
 
 
 def test_error_status_is_reported():
