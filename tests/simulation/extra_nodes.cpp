@@ -48,11 +48,13 @@ FaultInjector::FaultId start_disagreeing_drive(Scenario& scenario, size_t index)
 FaultInjector::FaultId start_duplicate_drive(Scenario& scenario, size_t index) {
     const ExtraNode extra = start_extra_drive(scenario, index, scenario.context.random.generate_bool(0.5));
     scenario.budget.begin_drive_fault(index);
+    scenario.budget.record_drive_restart(index);
     scenario.budget.record_log_loss(index, LogLoss::kUndetectable);
-    scenario.stall_monitor.ignore_drive(index);
+    scenario.stall_monitor.begin_duplicate_drive(index);
     return scenario.injector.add_transient_fault(extra.node.get_host() + " is a duplicate", [&scenario, extra, index] {
         scenario.injector.heal(extra.fault);
         scenario.budget.end_drive_fault(index);
+        scenario.stall_monitor.end_duplicate_drive(index);
     });
 }
 

@@ -49,6 +49,12 @@ void FailureBudget::begin_drive_fault(size_t drive) {
     ++state.fault_serial;
 }
 
+// A drive that was only paused or cut off is still a member.
+void FailureBudget::end_drive_fault(size_t drive) {
+    DriveState& state = drives_[drive];
+    state.is_failed = --state.fault_count > 0 || state.needs_admission;
+}
+
 bool FailureBudget::is_progress_required() const {
     if (std::ranges::count(controller_fault_counts_, 0) == 0 || is_data_loss_possible()) return false;
     for (size_t group = 0; group < context_.config.get_group_count(); ++group) {
@@ -110,6 +116,7 @@ Task<> FailureBudget::update_recovery(size_t group) {
         if (!candidate.has_recovered) continue;
         spdlog::info("{} no longer counts as failed", context_.config.drives[candidate.drive].name);
         drives_[candidate.drive].is_failed = false;
+        drives_[candidate.drive].needs_admission = false;
         drives_[candidate.drive].log_loss = LogLoss::kNone;
     }
 }

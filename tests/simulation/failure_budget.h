@@ -25,7 +25,9 @@ public:
     void begin_controller_fault(ControllerIndex controller) { ++controller_fault_counts_[controller]; }
     void end_controller_fault(ControllerIndex controller) { --controller_fault_counts_[controller]; }
     void begin_drive_fault(size_t drive);
-    void end_drive_fault(size_t drive) { --drives_[drive].fault_count; }
+    void end_drive_fault(size_t drive);
+    // The current fault replaces the drive's process, which ends its membership.
+    void record_drive_restart(size_t drive) { drives_[drive].needs_admission = true; }
     void record_log_loss(size_t drive, LogLoss loss) {
         drives_[drive].log_loss = std::max(drives_[drive].log_loss, loss);
     }
@@ -38,6 +40,7 @@ public:
 private:
     struct DriveState {
         bool is_failed = false;
+        bool needs_admission = false;
         int fault_count = 0;
         uint64_t fault_serial = 0;
         LogLoss log_loss = LogLoss::kNone;

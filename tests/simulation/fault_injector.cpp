@@ -72,8 +72,19 @@ FaultInjector::FaultId FaultInjector::partition_controller(ControllerIndex index
     return last_id_;
 }
 
+FaultInjector::FaultId FaultInjector::impair_controller_links(ControllerIndex index, SimulatedInterface faults) {
+    Fault& fault = add_controller_fault(
+        index, fmt::format("loss_probability={} bandwidth={}", faults.loss_probability, faults.bandwidth));
+    const std::string& host = array_.controllers[index].get_host();
+    context_.network.set_interface_faults(host, faults);
+    fault.undo_steps.emplace_back([this, host] { context_.network.set_interface_faults(host, {}); });
+    record_controller_pause(fault);
+    return last_id_;
+}
+
 FaultInjector::FaultId FaultInjector::crash_drive(size_t index, CrashMode mode, LogDamage damage) {
     Fault& fault = add_drive_fault(index, fmt::format("{}, log {}", get_name(mode), get_name(damage)));
+    budget_.record_drive_restart(index);
     keep_down(fault, array_.drives[index], mode);
     record_drive_outage(fault, index);
     damage_log(index, damage);
@@ -101,6 +112,7 @@ FaultInjector::FaultId FaultInjector::partition_drive(size_t index, std::vector<
 
 FaultInjector::FaultId FaultInjector::fail_log_writes(size_t index) {
     Fault& fault = add_drive_fault(index, "log writes fail");
+    budget_.record_drive_restart(index);
     SimulatedDrive& drive = array_.drives[index];
     drive.device.write_error = absl::InternalError("injected write error");
     fault.undo_steps.emplace_back([this, &drive] {
@@ -112,6 +124,7 @@ FaultInjector::FaultId FaultInjector::fail_log_writes(size_t index) {
 
 FaultInjector::FaultId FaultInjector::corrupt_log_device(size_t index) {
     Fault& fault = add_drive_fault(index, "bits flip on the log device");
+    budget_.record_drive_restart(index);
     damage_log(index, LogDamage::kFlippedBit);
     // Only a restart examines the whole device, so the drive cannot count as recovered before one.
     fault.undo_steps.emplace_back([this, index] { restart(array_.drives[index]); });
@@ -138,10 +151,13 @@ void FaultInjector::add_denial(Fault& fault, const SimulatedBucket::Denial& deni
     fault.undo_steps.emplace_back([&denials, denial] { denials.erase(std::ranges::find(denials, denial)); });
 }
 
+FaultInjector::FaultId FaultInjector::add_tolerated_fault(std::string description, Callback<> undo) {
+    add_fault(std::move(description)).undo_steps.push_back(std::move(undo));
+    return last_id_;
+}
+
 FaultInjector::FaultId FaultInjector::add_transient_fault(std::string description, Callback<> undo) {
-    Fault& fault = add_fault(std::move(description));
-    fault.is_transient = true;
-    fault.undo_steps.push_back(std::move(undo));
+    faults_.at(add_tolerated_fault(std::move(description), std::move(undo))).is_transient = true;
     return last_id_;
 }
 
@@ -166,6 +182,7 @@ void FaultInjector::heal(FaultId id) {
     const auto entry = faults_.extract(id);
     if (entry.empty()) return;
     spdlog::warn("healing fault {}: {}", id, entry.mapped().description);
+    last_change_time_ = context_.get_time();
     for (Callback<>& step : entry.mapped().undo_steps) step();
 }
 
@@ -192,6 +209,7 @@ std::vector<FaultInjector::FaultId> FaultInjector::list_faults() const {
 
 FaultInjector::Fault& FaultInjector::add_fault(std::string description) {
     spdlog::warn("injecting fault {}: {}", ++last_id_, description);
+    last_change_time_ = context_.get_time();
     return faults_[last_id_] = {.description = std::move(description)};
 }
 
@@ -254,7 +272,11 @@ void FaultInjector::block_links(Fault& fault, const std::string& host, const std
                                 LinkDirection direction) {
     NetworkFabric& network = context_.network;
     const bool resets_on_heal = context_.random.generate_bool(0.5);
-    fault.undo_steps.emplace_back([this] { stall_monitor_.restart_detection(); });
+    for (size_t index = 0; index < array_.drives.size(); ++index) {
+        const std::string& drive = array_.drives[index].get_host();
+        if (drive == host || std::ranges::count(others, drive) > 0)
+            fault.undo_steps.emplace_back([this, index] { stall_monitor_.restart_detection(index); });
+    }
     for (const std::string& other : others) {
         if (direction != LinkDirection::kInbound) network.block_link(host, other);
         if (direction != LinkDirection::kOutbound) network.block_link(other, host);

@@ -25,6 +25,8 @@ public:
     FaultId pause_controller_thread(ControllerIndex index, size_t thread);
     // Healing a partition delivers the held data, or resets the connections.
     FaultId partition_controller(ControllerIndex index, std::vector<std::string> hosts, LinkDirection direction);
+    // Loss or a bandwidth limit on all its links. The controller counts as failed.
+    FaultId impair_controller_links(ControllerIndex index, SimulatedInterface faults);
 
     // Faults of a drive. `damage` happens while the drive is down. kOld returns to the last save_log_device.
     FaultId crash_drive(size_t index, CrashMode mode, LogDamage damage = LogDamage::kNone);
@@ -40,7 +42,9 @@ public:
     FaultId deny_controller_access(ControllerIndex index, SimulatedBucket::Denial denial);
     FaultId deny_drive_access(size_t index, SimulatedBucket::Denial denial);
 
-    // A fault that uses none of the budget, but can delay I/O while it lasts. The caller has applied it.
+    // A fault that uses none of the budget, and must not stop I/O. The caller has applied it.
+    FaultId add_tolerated_fault(std::string description, Callback<> undo);
+    // The same, but it can stop I/O while it lasts.
     FaultId add_transient_fault(std::string description, Callback<> undo);
     FaultId partition_clients(ControllerIndex index, LinkDirection direction);
     FaultId drain_controller(ControllerIndex index);
@@ -51,6 +55,8 @@ public:
     void heal_transient_faults();
     void heal_all();
     std::vector<FaultId> list_faults() const;
+    // When a fault was last injected or healed.
+    Duration get_last_change_time() const { return last_change_time_; }
 
 private:
     struct Fault {
@@ -84,6 +90,7 @@ private:
     std::map<std::string, FaultId> pause_ids_;  // By host: the latest pause of the whole process.
     std::map<FaultId, Fault> faults_;
     FaultId last_id_ = 0;
+    Duration last_change_time_{};
 };
 
 }  // namespace vdarray

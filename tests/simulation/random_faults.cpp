@@ -16,18 +16,29 @@ RandomFaults::RandomFaults(Scenario& scenario)
       budget_(scenario.budget),
       injector_(scenario.injector),
       bucket_damage_(scenario) {
-    const std::initializer_list<std::pair<Generator, size_t>> weights = {
-        {&RandomFaults::crash_controller, 4},      {&RandomFaults::pause_controller, 4},
-        {&RandomFaults::partition_controller, 4},  {&RandomFaults::drain_controller, 1},
-        {&RandomFaults::crash_drive, 5},           {&RandomFaults::pause_drive, 2},
-        {&RandomFaults::partition_drive, 2},       {&RandomFaults::break_log_device, 1},
-        {&RandomFaults::fail_many_drives, 2},      {&RandomFaults::cut_power, 2},
-        {&RandomFaults::reset_connections, 2},     {&RandomFaults::delay_link, 2},
-        {&RandomFaults::partition_clients, 1},     {&RandomFaults::slow_down_thread, 1},
-        {&RandomFaults::break_local_disk, 1},      {&RandomFaults::break_object_store, 2},
-        {&RandomFaults::slow_down_log_devices, 2}, {&RandomFaults::deny_bucket_access, 3},
-        {&RandomFaults::damage_bucket, 2},         {&RandomFaults::misdirect_node, 2},
-        {&RandomFaults::start_extra_node, 2},      {&RandomFaults::delay_controller, 2}};
+    const std::initializer_list<std::pair<Generator, size_t>> weights = {{&RandomFaults::crash_controller, 4},
+                                                                         {&RandomFaults::pause_controller, 4},
+                                                                         {&RandomFaults::partition_controller, 4},
+                                                                         {&RandomFaults::drain_controller, 1},
+                                                                         {&RandomFaults::crash_drive, 5},
+                                                                         {&RandomFaults::pause_drive, 2},
+                                                                         {&RandomFaults::partition_drive, 2},
+                                                                         {&RandomFaults::break_log_device, 1},
+                                                                         {&RandomFaults::fail_many_drives, 2},
+                                                                         {&RandomFaults::cut_power, 2},
+                                                                         {&RandomFaults::reset_connections, 2},
+                                                                         {&RandomFaults::delay_link, 2},
+                                                                         {&RandomFaults::partition_clients, 1},
+                                                                         {&RandomFaults::slow_down_thread, 1},
+                                                                         {&RandomFaults::break_local_disk, 1},
+                                                                         {&RandomFaults::break_object_store, 2},
+                                                                         {&RandomFaults::slow_down_log_devices, 2},
+                                                                         {&RandomFaults::deny_bucket_access, 3},
+                                                                         {&RandomFaults::damage_bucket, 2},
+                                                                         {&RandomFaults::misdirect_node, 2},
+                                                                         {&RandomFaults::start_extra_node, 2},
+                                                                         {&RandomFaults::delay_controller, 2},
+                                                                         {&RandomFaults::impair_controller_links, 2}};
     while (generators_.empty()) {
         for (const auto& [generator, weight] : weights) {
             if (random_.generate_bool(0.5)) generators_.insert(generators_.end(), weight, generator);
@@ -76,14 +87,20 @@ RandomFaults::FaultIds RandomFaults::drain_controller() {
     return {injector_.drain_controller(random_.generate_below(kControllerCount))};
 }
 
-// No loss or bandwidth limit, whose delays have no bound that StallMonitor could allow for.
+RandomFaults::FaultIds RandomFaults::impair_controller_links() {
+    const auto index = choose_controller();
+    if (!index) return {};
+    return {injector_.impair_controller_links(
+        *index, random_.choose_from<SimulatedInterface>(
+                    {{.loss_probability = 0.1}, {.loss_probability = 0.3}, {.bandwidth = 2'500'000}}))};
+}
+
 RandomFaults::FaultIds RandomFaults::delay_controller() {
     const std::string& host = array_.controllers[random_.generate_below(kControllerCount)].get_host();
     const Duration delay = random_.generate_duration(20ms, kMaxExtraDelay / 2);
     context_.network.set_interface_faults(host, {.delay = delay});
-    return {
-        injector_.add_transient_fault(fmt::format("{}: delay of {} ms on every link", host, delay / 1ms),
-                                      [&network = context_.network, host] { network.set_interface_faults(host, {}); })};
+    return {add_latency_fault(fmt::format("{}: delay of {} ms on every link", host, delay / 1ms),
+                              [&network = context_.network, host] { network.set_interface_faults(host, {}); })};
 }
 
 RandomFaults::FaultIds RandomFaults::crash_drive() {
@@ -123,9 +140,9 @@ RandomFaults::FaultIds RandomFaults::slow_down_log_devices() {
         if (!random_.generate_bool(probability)) continue;
         drive.device.latency.spike_probability = random_.choose_from({0.3, 1.0});
         drive.device.latency.spike_maximum = kMaxExtraDelay;
-        ids.push_back(injector_.add_transient_fault(
-            drive.get_host() + ": slow log device",
-            [&drive, latency = context_.tunables.disk_latency] { drive.device.latency = latency; }));
+        ids.push_back(
+            add_latency_fault(drive.get_host() + ": slow log device",
+                              [&drive, latency = context_.tunables.disk_latency] { drive.device.latency = latency; }));
     }
     return ids;
 }
@@ -168,7 +185,7 @@ RandomFaults::FaultIds RandomFaults::delay_link() {
         if (random_.generate_bool(0.5)) std::swap(link.first, link.second);
         const Duration delay = random_.generate_log_duration(1ms, kMaxExtraDelay);
         context_.network.set_extra_delay(link.first, link.second, delay);
-        ids.push_back(injector_.add_transient_fault(
+        ids.push_back(add_latency_fault(
             fmt::format("delay of {} ms from {} to {}", delay / 1ms, link.first, link.second),
             [&network = context_.network, link] { network.set_extra_delay(link.first, link.second, 0ns); }));
     }
@@ -243,7 +260,7 @@ RandomFaults::FaultIds RandomFaults::break_local_disk() {
         if (kind == 2) drive.directory.error = absl::InternalError("injected local disk error");
         const std::string description =
             fmt::format("{}: local disk {}", drive.get_host(), std::array{"damaged", "full", "failing"}[kind]);
-        ids.push_back(injector_.add_transient_fault(description, [&directory = drive.directory] {
+        ids.push_back(injector_.add_tolerated_fault(description, [&directory = drive.directory] {
             directory.capacity = UINT64_MAX;
             directory.error = {};
         }));
@@ -289,6 +306,14 @@ RandomFaults::FaultIds RandomFaults::deny_bucket_access() {
         ids.push_back(injector_.deny_drive_access(random_.generate_below(array_.drives.size()), denial));
     }
     return ids;
+}
+
+// A client whose request_timeout is below the latency of a request makes no progress, whatever the array does.
+RandomFaults::FaultId RandomFaults::add_latency_fault(std::string description, Callback<> undo) {
+    constexpr Duration kMaxRequestLatency = 7 * kMaxExtraDelay;  // Three round trips and a log write.
+    return context_.tunables.workload.request_timeout > kMaxRequestLatency
+               ? injector_.add_tolerated_fault(std::move(description), std::move(undo))
+               : injector_.add_transient_fault(std::move(description), std::move(undo));
 }
 
 std::optional<ControllerIndex> RandomFaults::choose_controller() {

@@ -24,6 +24,7 @@ private:
     FaultIds partition_controller();
     FaultIds drain_controller();
     FaultIds delay_controller();
+    FaultIds impair_controller_links();
     FaultIds crash_drive();
     FaultIds pause_drive();
     FaultIds partition_drive();
@@ -42,6 +43,7 @@ private:
     FaultIds break_object_store();
     FaultIds deny_bucket_access();
 
+    FaultId add_latency_fault(std::string description, Callback<> undo);
     std::optional<ControllerIndex> choose_controller();
     std::optional<size_t> choose_drive();
     LogDamage choose_log_damage(size_t drive);

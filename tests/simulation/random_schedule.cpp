@@ -94,7 +94,7 @@ void run_round(Scenario& scenario, RandomFaults& faults) {
     scenario.injector.heal_transient_faults();
     if (scenario.budget.is_progress_required()) {
         faults.get_bucket_damage().keep_segments_readable(/*excludes_failed_drives=*/true);
-        scenario.expect_progress();
+        scenario.expect_progress(scenario.injector.get_last_change_time());
         expect_reported_denials(scenario);
     } else {
         context.wait_for(random.generate_duration(0ns, kMaxOutageDuration));

@@ -38,10 +38,8 @@ Future<BlockResult> RecordedConnection::submit(BlockRequest request) {
 void RecordedConnection::record_result(const Submission& submission, const BlockResult& result) {
     spdlog::debug("{}: {}", describe(submission), result.ok() ? "ok" : get_message(result.status()));
     if (!result.ok()) {
-        const bool is_expected =
-            absl::IsUnavailable(result.status()) || record_.is_being_deleted ||
-            (absl::IsResourceExhausted(result.status()) && submission.operation == BlockOperation::kWrite);
-        if (is_expected) return;
+        // The volumes fit the array, so ENOSPC is an error too.
+        if (absl::IsUnavailable(result.status()) || record_.is_being_deleted) return;
         record_.context.report_violation("I/O error",
                                          fmt::format("{}: {}", describe(submission), get_message(result.status())));
         return;

@@ -100,10 +100,10 @@ void Scenario::wait_for_events(uint64_t event_count) {
     context.wait_until([&] { return scheduler.get_event_count() >= final_count; }, kProgressTimeout);
 }
 
-void Scenario::expect_progress() {
+void Scenario::expect_progress(Duration fault_time) {
     const Duration start_time = context.get_time();
     for (VolumeWorkload* workload : permanent_workloads_) {
-        const Duration timeout = start_time + kProgressTimeout - context.get_time();
+        const Duration timeout = fault_time + kProgressTimeout - context.get_time();
         if (context.wait_until([&] { return workload->has_progress_since(start_time); }, timeout)) continue;
         context.abort_run(
             "progress", fmt::format("shard {} has not served both a read and a write since {} ms; {}",

@@ -22,7 +22,9 @@ public:
     // Returns after `event_count` further events, so most often in a period of high activity.
     void wait_for_events(uint64_t event_count);
     // Requires a successful read and write on every volume within the failover time that the array promises.
-    void expect_progress();
+    void expect_progress() { expect_progress(context.get_time()); }
+    // The same for requests that start after this call, but the failover time counts from `fault_time`.
+    void expect_progress(Duration fault_time);
     // Requires full health and balance. No fault may be active.
     void expect_recovery();
     // Requires that no shard changes its epoch once the last fault is well past.

@@ -9,20 +9,25 @@ void StallMonitor::begin_drive_outage(size_t drive) {
     if (outages_[drive].count++ == 0) outages_[drive].start_time = context_.get_time();
 }
 
+void StallMonitor::end_duplicate_drive(size_t drive) {
+    --outages_[drive].duplicate_count;
+    outages_[drive].start_time = context_.get_time();
+}
+
 void StallMonitor::end_controller_pause() {
     --controller_pause_count_;
-    restart_detection();
+    for (size_t drive = 0; drive < outages_.size(); ++drive) restart_detection(drive);
 }
 
 void StallMonitor::check_acknowledgment(ShardId shard, Duration write_start_time) {
     const Duration detection_time = context_.config.array.failure_timeout + kDetectionMargin;
-    const bool can_detect = controller_pause_count_ == 0 && detection_start_time_ + detection_time < write_start_time;
     size_t down_count = 0;
     size_t detected_count = 0;
     for (const Outage& outage : std::span(outages_).subspan(context_.get_group(shard) * kGroupSize, kGroupSize)) {
-        if (outage.count == 0 || outage.is_ignored) continue;
+        if (outage.count == 0 || outage.duplicate_count > 0) continue;
         if (outage.start_time < write_start_time) ++down_count;
-        if (can_detect && outage.start_time + detection_time < write_start_time) ++detected_count;
+        const Duration silence_start_time = std::max(outage.start_time, outage.detection_start_time);
+        if (controller_pause_count_ == 0 && silence_start_time + detection_time < write_start_time) ++detected_count;
     }
     // Three silent drives leave a write quorum, so the owner first has to detect them.
     if (kGroupSize - down_count < kWriteQuorum || kGroupSize - detected_count < kFenceQuorum) {

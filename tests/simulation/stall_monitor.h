@@ -10,29 +10,30 @@ public:
     explicit StallMonitor(RunContext& context) : context_(context), outages_(context.config.drives.size()) {}
 
     // Calls nest.
-    // Its outages no longer count, because another process may have its slot.
-    void ignore_drive(size_t drive) { outages_[drive].is_ignored = true; }
+    // Meanwhile the drive's outages do not count, because the duplicate may have its slot.
+    void begin_duplicate_drive(size_t drive) { ++outages_[drive].duplicate_count; }
+    void end_duplicate_drive(size_t drive);
     void begin_drive_outage(size_t drive);
     void end_drive_outage(size_t drive) { --outages_[drive].count; }
-    // A paused controller cannot detect an outage.
+    // A paused controller cannot detect an outage. Nor can one whose messages have unbounded delays.
     void begin_controller_pause() { ++controller_pause_count_; }
     void end_controller_pause();
     // What a drive sent before its outage can arrive now, and make it look alive.
-    void restart_detection() { detection_start_time_ = context_.get_time(); }
+    void restart_detection(size_t drive) { outages_[drive].detection_start_time = context_.get_time(); }
 
     void check_acknowledgment(ShardId shard, Duration write_start_time);
 
 private:
     struct Outage {
-        bool is_ignored = false;
+        int duplicate_count = 0;
         int count = 0;
         Duration start_time{};
+        Duration detection_start_time{};
     };
 
     RunContext& context_;
     std::vector<Outage> outages_;
     int controller_pause_count_ = 0;
-    Duration detection_start_time_{};
 };
 
 }  // namespace vdarray
