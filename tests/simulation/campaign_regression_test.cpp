@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "format/object_keys.h"
+#include "simulation/extra_nodes.h"
 #include "simulation/restore_checks.h"
 #include "simulation/script.h"
 
@@ -122,6 +123,25 @@ TEST_P(CampaignRegressionTest, ExpectedFailureWritesResumeWhenThreeRestartedDriv
     };
     EXPECT_THAT(find_violation_with_backlog(steps),
                 Optional(AllOf(StartsWith("progress"), HasSubstr("waiting for the admission"))));
+}
+
+// The hosts have no path to the duplicate, so only its peer can serve them.
+TEST_P(CampaignRegressionTest, ControllerJoinsTheDuplicateOfItsPeerThatTheDrivesHaveAdmitted) {
+    for (ControllerIndex index = 0; index < kControllerCount; ++index) {
+        const auto steps = [index](Script& script) {
+            const Script::Drives drives = {0, 1, 2, 3, 4, 5, 6};
+            script.cut_power();
+            script.injector.heal_all();
+            const std::array partitions = {script.partition(0, drives), script.partition(1, drives)};
+            script.wait_for(500ms);
+            start_extra_controller(script.scenario, index, nullptr);
+            script.wait_for(1s);
+            for (const Script::FaultId partition : partitions) script.injector.heal(partition);
+            script.scenario.start_load();
+            script.scenario.expect_progress();
+        };
+        EXPECT_EQ(find_violation({.steps = steps, .has_hosts = true}), std::nullopt) << "index " << int{index};
+    }
 }
 
 // The parameters say whether the second drive group came from an expansion, so that the configuration of controller 1

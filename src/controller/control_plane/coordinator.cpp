@@ -188,11 +188,15 @@ void Coordinator::apply_catalog(const Catalog& catalog) {
 
 void Coordinator::apply_survey(const DriveSurvey& survey) {
     if (!catalog_.get_snapshot()) runtime_.directory->set_array_id(survey.has_array_quorum ? survey.array_id : 0);
-    // A drive that has just started can briefly admit a duplicate of the connected peer.
+    if (!survey.peer) return;
     const Channel* channel = peer_.get_channel();
-    if (survey.peer && (channel == nullptr || channel->get_peer().address == format_node_address(survey.peer->node))) {
-        runtime_.directory->set_controller(1 - index_, survey.peer->node);
+    if (channel != nullptr && channel->get_peer().address != format_node_address(survey.peer->node)) {
+        // A drive that has just started can briefly admit a duplicate of the connected peer, but an active one has a
+        // fence quorum.
+        if (!survey.peer->is_active || !peer_state_ || peer_state_->fitness != Fitness::kUnavailable) return;
+        peer_.close(make_error(StatusCode::kUnavailable, "the drives have admitted another process of the peer"));
     }
+    runtime_.directory->set_controller(1 - index_, survey.peer->node);
 }
 
 Task<> Coordinator::admit_follower() {
