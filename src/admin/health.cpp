@@ -21,6 +21,7 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     check_catalog_capacity(assessment);
     check_shards(assessment);
     check_flush(assessment);
+    check_progress(assessment);
     check_node_placement(assessment);
     check_hosts(assessment);
     if (!report.problems.empty()) report.health = report.problems.front().health;

@@ -31,6 +31,17 @@ struct ShardHoldStatus {
     VDARRAY_FIELDS(taken_ids, damaged_ids)
 };
 
+// What the requests of an open shard wait for.
+enum class WaitCause : uint8_t { kLogWrites, kLogSpace, kFlush, kReplay, kReads };
+
+struct ShardWait {
+    Duration duration{};  // Since the last progress of the writes, or the arrival of the oldest open read.
+    WaitCause cause = WaitCause::kLogWrites;
+    uint8_t slots = 0;  // For kLogWrites, the drives that have not stored the oldest record.
+
+    VDARRAY_FIELDS(duration, cause, slots)
+};
+
 struct ShardStatus {
     ShardId shard = 0;
     std::optional<ControllerIndex> owner;  // Absent while no controller serves the shard.
@@ -55,11 +66,13 @@ struct ShardStatus {
     ShardOutage outage;               // Meaningful while `problem` is not empty.
     ShardHoldStatus holds;
     VolumeId lost_map_volume_limit = 0;  // See Lineage.
+    ShardWait wait;
 
+    bool is_stalled(Duration timeout) const { return !problem.empty() || wait.duration > timeout; }
     // True if the shard's load is known and a takeover would be quick.
     bool is_settled() const { return load && problem.empty() && !has_inherited_records; }
 
-    VDARRAY_FIELDS(shard, owner, epoch, live_member_mask, problem, outage, usage, volumes, replay_remaining_bytes,
+    VDARRAY_FIELDS(shard, owner, epoch, live_member_mask, problem, outage, wait, usage, volumes, replay_remaining_bytes,
                    oldest_unflushed_age, restore_point_age, write_buffer_fill, backpressure, is_full, redundancy,
                    has_inherited_records, lagging_member_mask, worker, load, holds, lost_map_volume_limit)
 };
@@ -90,9 +103,11 @@ struct ControllerStatus {
     Duration failback_delay{};    // Until it may own shards again, if no further fault occurs.
     ObjectStoreStatus object_store;
     std::vector<HostPath> host_paths;
+    // By drive group, the slots that answer the control thread and every worker that uses them.
+    std::vector<uint8_t> reachable_slots;
 
-    VDARRAY_FIELDS(state, is_leader, bucket_identity, host_paths, traffic, attached_volumes, fitness, late_percentage,
-                   failback_delay, object_store)
+    VDARRAY_FIELDS(state, is_leader, bucket_identity, host_paths, reachable_slots, traffic, attached_volumes, fitness,
+                   late_percentage, failback_delay, object_store)
 };
 
 struct DriveStatus {

@@ -39,6 +39,7 @@ void PeerLink::on_open(Channel& channel) {
     }
     channel_ = &channel;
     silence_.restart();
+    channel.send(PeerHeartbeat{}, 0, Buffer::allocate_zeroed(kPathProbeSize));
     listener_.on_peer_connect();
 }
 

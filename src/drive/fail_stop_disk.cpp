@@ -10,11 +10,17 @@ FailStopDisk::FailStopDisk(Executor& executor, Disk& disk, Callback<Status> on_f
     scope_.spawn(detect_hung_writes());
 }
 
+bool FailStopDisk::is_hung() const {
+    return has_pending_writes() && scope_.get_executor().get_time() - progress_time_ > kHangTimeout;
+}
+
 Task<> FailStopDisk::write_and_sync(uint64_t offset, Buffer data) {
+    if (!has_pending_writes()) progress_time_ = scope_.get_executor().get_time();
     size_t& pending_count = pending_write_counts_[current_period_];
     ++pending_count;
     if (!has_failed()) check_result(co_await disk_.write_and_sync(offset, std::move(data)), "write", offset);
     --pending_count;
+    progress_time_ = scope_.get_executor().get_time();
     if (has_failed()) co_await std::suspend_always{};
 }
 

@@ -13,17 +13,21 @@ class FailStopDisk {
 public:
     // A write fails after between one and two times this long.
     static constexpr Duration kWriteTimeout = 30s;
+    static constexpr Duration kHangTimeout = 2s;
 
     FailStopDisk(Executor& executor, Disk& disk, Callback<Status> on_failure);
 
     uint64_t get_size() const { return disk_.get_size(); }
     DiskProperties get_properties() const { return disk_.get_properties(); }
+    // True while writes are pending, and none has completed for kHangTimeout.
+    bool is_hung() const;
     Task<> write_and_sync(uint64_t offset, Buffer data);
     Task<Buffer> read(uint64_t offset, size_t length);
     void report_failure(Status error);
 
 private:
     bool has_failed() const { return !on_failure_; }
+    bool has_pending_writes() const { return pending_write_counts_[0] + pending_write_counts_[1] > 0; }
     void check_result(const Status& status, const char* operation, uint64_t offset);
     Task<> detect_hung_writes();
 
@@ -32,6 +36,7 @@ private:
     // The incomplete writes that were issued in the current period of kWriteTimeout, and in the other one before it.
     std::array<size_t, 2> pending_write_counts_{};
     size_t current_period_ = 0;
+    Instant progress_time_;  // Of the last completion, or of the write that ended an idle period.
     TaskScope scope_;
 };
 

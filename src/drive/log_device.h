@@ -48,6 +48,7 @@ public:
     // Space below this position may be overwritten at any time.
     LogPosition get_tail_position() const { return superblock_.tail_position; }
     uint64_t get_capacity_bytes() const;
+    bool is_hung() const { return disk_.is_hung(); }
     uint64_t get_used_bytes() const { return writer_->get_head_position() - durable_tail_position_; }
 
     // Oldest first.

@@ -213,6 +213,7 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
                                 .catalog_epoch = get_catalog_epoch(device_.get_metadata(kCatalogShard)),
                                 .log_capacity_bytes = device_.get_capacity_bytes(),
                                 .log_used_bytes = device_.get_used_bytes(),
+                                .is_log_hung = device_.is_hung(),
                                 .shards_to_flush = device_.get_shards_to_flush(),
                                 .local_disk = strips_.get_status()};
     if (request.presence) reply.refusals = directory_.list_refusals(now);

@@ -21,16 +21,14 @@ struct ShardPromise {
 // What a controller says about itself, for its peer to read through the drives.
 struct ControllerPresence {
     Fitness fitness = Fitness::kUnavailable;
-    bool is_handing_over = false;  // Its peer has better access to the bucket.
-    bool is_active = false;        // It serves clients, or is acquiring the catalog in order to.
-    uint32_t responding_drive_count = 0;
-    uint32_t responding_catalog_drive_count = 0;  // Those of the catalog's drive group.
-    Epoch last_view;                              // See NodeIdentity.
+    bool is_handing_over = false;          // Its peer has better access to the bucket.
+    bool is_active = false;                // It serves clients, or is acquiring the catalog in order to.
+    std::vector<uint8_t> reachable_slots;  // See ControllerStatus.
+    Epoch last_view;                       // See NodeIdentity.
     ControllerNodeConfig node;
     Lateness lateness;
 
-    VDARRAY_FIELDS(fitness, lateness, is_handing_over, is_active, responding_drive_count,
-                   responding_catalog_drive_count, last_view, node)
+    VDARRAY_FIELDS(fitness, lateness, is_handing_over, is_active, reachable_slots, last_view, node)
 };
 
 struct ObservedPresence {
@@ -83,6 +81,7 @@ struct DriveHeartbeat {
         Epoch catalog_epoch;              // Promised for kCatalogShard.
         uint64_t log_capacity_bytes = 0;  // Excludes reserved space.
         uint64_t log_used_bytes = 0;
+        bool is_log_hung = false;              // See FailStopDisk::is_hung.
         std::vector<ShardId> shards_to_flush;  // Those that pin the oldest log space, once the log is filling.
         std::vector<NodeRefusal> refusals;     // Only for a request with a presence.
         // Absent if the controller sent no presence, or if the connection that carried its last one has closed.
@@ -90,8 +89,8 @@ struct DriveHeartbeat {
         LocalDiskStatus local_disk;
         ObjectStoreStatus object_store;
 
-        VDARRAY_FIELDS(member, array_id, catalog_epoch, log_capacity_bytes, log_used_bytes, shards_to_flush, refusals,
-                       controllers, local_disk, object_store)
+        VDARRAY_FIELDS(member, array_id, catalog_epoch, log_capacity_bytes, log_used_bytes, is_log_hung,
+                       shards_to_flush, refusals, controllers, local_disk, object_store)
     };
 
     ControllerIndex controller = 0;

@@ -9,6 +9,8 @@
 namespace vdarray {
 namespace {
 
+// Requests that are answered at once, such as invalid ones, never exhaust the memory budget.
+constexpr size_t kMaxInputsPerIteration = 1024;
 constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kCatalogRetryInterval = 100ms;
 
@@ -24,6 +26,7 @@ ClientConnection::ClientConnection(ConnectionContext context)
       stream_(std::move(context.stream)),
       peer_address_(stream_->get_peer_address()),
       timeout_timer_(pool_.get_executor()),
+      yield_timer_(pool_.get_executor()),
       scope_(pool_.get_executor()) {}
 
 VolumeService& ClientConnection::get_service() const { return pool_.get_service(); }
@@ -102,7 +105,14 @@ void ClientConnection::on_receive(ByteSpan bytes) {
 
 ByteSpan ClientConnection::consume_input(ByteSpan bytes) {
     is_consuming_input_ = true;
-    while (is_open_ && !is_input_paused_ && fill_target(bytes)) on_input();
+    while (is_open_ && !should_hold_input() && fill_target(bytes)) {
+        on_input();
+        if (++input_count_ < kMaxInputsPerIteration || bytes.empty()) continue;
+        input_count_ = 0;
+        yield_timer_.start(0ns, [this] {
+            if (!is_input_paused_) resume_input();
+        });
+    }
     is_consuming_input_ = false;
     if (is_open_ && keeps_requests_after_close_ != has_disconnect_request(bytes)) {
         keeps_requests_after_close_ = !keeps_requests_after_close_;
@@ -122,8 +132,8 @@ bool ClientConnection::fill_target(ByteSpan& bytes) {
 }
 
 void ClientConnection::update_stream_pause() {
-    if (!is_open_ || is_stream_paused_ == is_input_paused_) return;
-    is_stream_paused_ = is_input_paused_;
+    if (!is_open_ || is_stream_paused_ == should_hold_input()) return;
+    is_stream_paused_ = should_hold_input();
     stream_->set_receive_paused(is_stream_paused_);
 }
 

@@ -99,6 +99,7 @@ private:
     // Returns the part of `bytes` that is left when input pauses.
     ByteSpan consume_input(ByteSpan bytes);
     bool fill_target(ByteSpan& bytes);
+    bool should_hold_input() const { return is_input_paused_ || yield_timer_.is_pending(); }
     void update_stream_pause();
     size_t get_queued_output_size() const { return has_stream_ended_ ? 0 : stream_->get_queued_bytes(); }
     void release_sent_output();
@@ -138,6 +139,8 @@ private:
     std::vector<ClientRequest> writes_awaiting_proof_;
 
     Timer timeout_timer_;
+    Timer yield_timer_;       // Pending while the input waits for the executor's next iteration.
+    size_t input_count_ = 0;  // Since the last such wait.
     TaskScope scope_;
 };
 

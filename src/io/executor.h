@@ -22,6 +22,8 @@ public:
 
     // The wall clock, for reports only. It can jump.
     virtual uint64_t get_unix_time_ms() const = 0;
+    // What this thread has used so far. Own thread only.
+    virtual Duration get_cpu_time() const = 0;
     // Computes until this thread has had `duration` of CPU time. Own thread only.
     virtual void consume_cpu_time(Duration duration) = 0;
     // Runs `callback` after the current callback and before queued output is sent. Own thread only.

@@ -57,12 +57,13 @@ Ring& Reactor::select_send_ring(Ring& home_ring) {
     return difference >= min_difference ? idlest_ring : home_ring;
 }
 
+Duration Reactor::get_cpu_time() const {
+    timespec time{};
+    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 void Reactor::consume_cpu_time(Duration duration) {
-    const auto get_cpu_time = [] {
-        timespec time{};
-        ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-        return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-    };
     for (const Duration end_time = get_cpu_time() + duration; get_cpu_time() < end_time;) {
     }
 }

@@ -49,6 +49,7 @@ public:
 
     Instant get_time() const override { return std::chrono::steady_clock::now(); }
     uint64_t get_unix_time_ms() const override { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+    Duration get_cpu_time() const override;
     void consume_cpu_time(Duration duration) override;
     void defer(Callback<> callback) override { deferred_.push_back(std::move(callback)); }
     void post(Callback<> callback) override;

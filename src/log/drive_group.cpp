@@ -7,10 +7,16 @@
 
 namespace vdarray {
 
+constexpr uint64_t kProbeRequestId = DriveLink::kFirstRequestId - 1;
+
 class DriveGroup::Link final : public ChannelHandler {
 public:
     Link(const Runtime& runtime, DriveGroup& group, size_t slot, ChannelHandler* shared_link)
-        : group_(group), slot_(slot), shared_link_(shared_link), silence_(group.config_.array) {
+        : group_(group),
+          slot_(slot),
+          shared_link_(shared_link),
+          silence_(group.config_.array),
+          absence_(group.config_.array, group.config_.array.failure_timeout / 2) {
         client = make_channel_client(
             runtime,
             make_drive_channel_options(runtime, group.config_, group.first_drive_ + slot, TrafficClass::kLowLatency),
@@ -26,7 +32,11 @@ public:
 
     bool take_lateness() { return std::exchange(had_late_reply_, false) || is_heartbeat_overdue(); }
 
+    bool is_unreachable() const { return !has_slot(group_.responding_slots_, slot_) && absence_.has_expired(); }
+
     void check_silence() {
+        absence_.count_interval();
+        if (has_slot(group_.responding_slots_, slot_)) absence_.restart();
         Channel* channel = client->get_channel();
         silence_.count_interval();
         if (channel == nullptr || !silence_.has_expired()) return;
@@ -37,11 +47,13 @@ public:
         if (shared_link_ != nullptr) shared_link_->on_open(channel);
         ++connection_number;
         silence_.restart();
+        channel.send(Echo{}, kProbeRequestId, Buffer::allocate_zeroed(kPathProbeSize));
         send_heartbeat();
     }
 
     void on_message(Channel& channel, const Message& message) override {
         silence_.restart();
+        if (message.request_id == kProbeRequestId) return;
         if (message.request_id >= DriveLink::kFirstRequestId && shared_link_ != nullptr) {
             shared_link_->on_message(channel, message);
         } else if (message.type != MessageType::kReply) {
@@ -82,6 +94,7 @@ private:
     size_t slot_;
     ChannelHandler* shared_link_;
     FailureTimer silence_;
+    FailureTimer absence_;
     std::deque<Instant> heartbeat_deadlines_;  // Of the unanswered ones.
     bool had_late_reply_ = false;
 };
@@ -117,6 +130,14 @@ void DriveGroup::collect_late_drives(std::set<size_t>& drives) {
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         if (links_[slot]->take_lateness()) drives.insert(first_drive_ + slot);
     }
+}
+
+SlotMask DriveGroup::get_unreachable_slots() const {
+    SlotMask slots = 0;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (links_[slot]->is_unreachable()) slots |= get_slot_bit(slot);
+    }
+    return slots;
 }
 
 SlotMask DriveGroup::get_live_members(const std::array<Member, kGroupSize>& members) const {

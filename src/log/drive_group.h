@@ -21,7 +21,7 @@ constexpr size_t count_slots(SlotMask mask) { return std::popcount(mask); }
 inline Duration get_lateness_threshold(const Config::Array& timing) { return timing.failure_timeout / 25; }
 
 // A drive responds from its first heartbeat reply on a connection until that connection closes. A connection that is
-// silent for array.failure_timeout is closed.
+// silent for array.failure_timeout is closed. That heartbeat follows an echo of kPathProbeSize bytes.
 class DriveGroup {
 public:
     // Called synchronously, before any task sees the change.
@@ -46,6 +46,8 @@ public:
 
     size_t get_index() const { return first_drive_ / kGroupSize; }
     SlotMask get_responding_slots() const { return responding_slots_; }
+    // Unlike the complement of that, excludes connections that are only just being opened.
+    SlotMask get_unreachable_slots() const;
     // The responding slots whose drive is the member that `members` names.
     SlotMask get_live_members(const std::array<Member, kGroupSize>& members) const;
     // The responding slots whose drive is blank or belongs to `array_id`.

@@ -41,6 +41,10 @@ public:
     void set_member(size_t slot, Member member);
     SlotMask get_voters() const { return voters_; }
     bool has_uncommitted_records() const { return !records_.empty(); }
+    // The drives that have yet to answer for the oldest uncommitted record.
+    SlotMask get_awaited_slots() const {
+        return records_.empty() ? 0 : records_.front().sent_slots & ~records_.front().holding_slots;
+    }
     Sequence get_commit_sequence() const { return commit_sequence_; }
     const ShardEpoch& get_owner() const { return owner_; }
 

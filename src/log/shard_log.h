@@ -34,6 +34,7 @@ public:
     ShardLog(const Options& options, RecoveredShard shard, Listener& listener);
 
     RecordQueue& get_queue() { return queue_; }
+    const RecordQueue& get_queue() const { return queue_; }
     RecordReader& get_reader() { return reader_; }
     RootBackup& get_backup() { return backup_; }
     const Root& get_root() const { return roots_.get_root(); }
@@ -44,7 +45,10 @@ public:
     }
     Duration get_restore_point_age() const { return restore_point_.get_age(); }
     bool is_root_copy_absent() const { return backup_.is_copy_absent(); }
-    bool is_root_copy_superseded() const { return backup_.is_copy_superseded(); }
+    // An owner that is cut off from its drives cannot tell its successor's copies from those of a clone.
+    bool is_root_copy_superseded() const {
+        return backup_.is_copy_superseded() && count_slots(get_live_members()) >= kFenceQuorum;
+    }
     uint64_t get_copied_revision() const { return backup_.get_copied_revision(); }
     // The drives' verifications since whose start the root copy has been checked, successfully or not.
     std::vector<uint64_t> list_checked_verifications() const;

@@ -8,6 +8,8 @@
 namespace vdarray {
 namespace {
 
+constexpr int kMaxStepTimeoutFactor = 64;
+
 Buffer encode_fragments_for_slot(const std::vector<Record>& records, size_t slot) {
     size_t size = 0;
     for (const Record& record : records) size += get_fragment_size(record.header);
@@ -48,6 +50,7 @@ public:
           array_id_(array_id),
           promise_(promise),
           excluded_slots_(std::exchange(takeover.damaged_slots_, 0)),
+          step_timeout_factor_(std::exchange(takeover.step_timeout_factor_, 1)),
           step_timer_(executor),
           tasks_(executor) {}
 
@@ -59,8 +62,13 @@ public:
 private:
     // The timeout is longer than it takes to notice a silent drive, so that the next attempt does not depend on it.
     // Each step has its own, because on slow log devices a new attempt would only repeat the steps that succeeded.
-    void start_step() {
-        step_timer_.start(2 * takeover_.config_.array.failure_timeout, [this] {
+    void start_step(int period_count = 1) {
+        step_timer_.start(2 * takeover_.config_.array.failure_timeout, [this, period_count] {
+            if (is_waiting_for_log_devices()) {
+                if (period_count < step_timeout_factor_) return start_step(period_count + 1);
+                // The writes of this attempt will delay those of the next one.
+                takeover_.step_timeout_factor_ = std::min(4 * step_timeout_factor_, kMaxStepTimeoutFactor);
+            }
             if (reader_) takeover_.damaged_slots_ = reader_->get_damaged_slots();
             takeover_.outage_ = classify_timeout();
             outcome_.set_value(make_timeout_error());
@@ -146,6 +154,7 @@ private:
 
     Task<> request_fence(size_t slot) {
         const Member member = drives_.get_report(slot).member;
+        connection_numbers_[slot] = drives_.get_connection_number(slot);
         auto response = co_await drives_.call(slot, Fence{promise_});
         if (!response.ok()) co_return;
         Fence::Reply& reply = response->body;
@@ -227,8 +236,21 @@ private:
         return slots;
     }
 
+    bool is_waiting_for_log_devices() const {
+        const SlotMask responding_slots = drives_.get_slots_of_array(array_id_);
+        if (count_slots(responding_slots) < kFenceQuorum || (reader_ && reader_->get_damaged_slots() != 0))
+            return false;
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            if (reports_[slot] && connection_numbers_[slot] != drives_.get_connection_number(slot)) return false;
+        }
+        return (get_silent_slots() & responding_slots) != 0 || plan_recovery(reports_, is_forced()).ok();
+    }
+
     ShardOutage classify_timeout() const {
-        if (plan_recovery(reports_, is_forced()).ok()) return {OutageCause::kSlowDrives};
+        const bool are_all_responding = drives_.get_slots_of_array(array_id_) == kAllSlots;
+        if (plan_recovery(reports_, is_forced()).ok() || (are_all_responding && get_silent_slots() != 0)) {
+            return {OutageCause::kSlowDrives};
+        }
         if (get_silent_slots() == 0) return {OutageCause::kLostLogs};
         return {OutageCause::kSilentDrives, get_silent_slots(), plan_recovery(reports_, /*is_forced=*/true).ok()};
     }
@@ -259,13 +281,15 @@ private:
     ShardPromise promise_;
     SlotMask excluded_slots_;
     FenceReports reports_;
-    std::array<Member, kGroupSize> fenced_drives_;  // The senders of `reports_`, also for excluded slots.
+    std::array<uint64_t, kGroupSize> connection_numbers_{};  // Of the fences.
+    std::array<Member, kGroupSize> fenced_drives_;           // The senders of `reports_`, also for excluded slots.
     std::optional<RecordReader> reader_;
     size_t repaired_count_ = 0;
     SlotMask full_slots_ = 0;
     Status timeout_cause_;  // What the attempt is waiting for.
     Condition progress_;
     Promise<Result<RecoveredShard>> outcome_;
+    int step_timeout_factor_;
     Timer step_timer_;
     TaskScope tasks_;
 };

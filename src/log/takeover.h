@@ -57,6 +57,7 @@ private:
     Epoch highest_peer_epoch_;
     SlotMask damaged_slots_ = 0;  // Drives that could not deliver a tail record count as blank in the next attempt.
     Instant force_deadline_;
+    int step_timeout_factor_ = 1;  // Grows with each attempt that times out while it waits for log devices.
     ShardOutage outage_;
 };
 

@@ -5,6 +5,10 @@
 
 namespace vdarray {
 
+// More than a jumbo frame. A connection starts with a message of this size, so that a path that drops large packets
+// never counts as working.
+constexpr size_t kPathProbeSize = 10 * kKiB;
+
 // These serve both the client and the server of a port. A runtime without a directory is that of a tool, which takes
 // its settings and all addresses from `config`.
 ChannelOptions make_drive_channel_options(const Runtime& runtime, const Config& config, size_t drive,

@@ -1,5 +1,7 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "admin/health.h"
+#include "simulation/bucket_access_schedules.h"
 #include "simulation/takeover_schedules.h"
 
 namespace vdarray {
@@ -75,6 +77,179 @@ TEST(FullLogTest, LossOfTheUnrepairedRecordsBlocksNoLaterTakeover) {
 
 TEST(DepositionTest, OldControllerAcknowledgesNothingOnAnUnfencedDriveGroup) {
     expect_success(make_two_rack_schedule());
+}
+
+void expect_write(Script& script, ControllerIndex controller, size_t volume_index) {
+    RecordedConnection* connection = script.connect(controller, volume_index);
+    ASSERT_NE(connection, nullptr);
+    script.submit_write(connection);
+    EXPECT_TRUE(script.context.wait_until([&] { return is_last_request_complete(script, volume_index); }, 8s))
+        << "controller " << +controller << ", volume " << volume_index;
+}
+
+void expect_stable_service(Script& script) {
+    const auto write_all_volumes = [&] {
+        for (size_t index = 0; index < script.context.config.array.shard_count; ++index) {
+            for (const ControllerIndex controller : {0, 1}) expect_write(script, controller, index);
+        }
+    };
+    write_all_volumes();
+    const auto keep_writing = [&] {
+        for (int count = 0; count < 15; ++count) {
+            write_all_volumes();
+            script.wait_for(1s);
+        }
+    };
+    EXPECT_EQ(count_takeovers(script, keep_writing), 0);
+}
+
+TEST(ProgressTest, EachControllerServesTheDriveGroupThatItReaches) {
+    for (const ControllerIndex controller : {0, 1}) {
+        for (const Script::Drives& drives : {Script::Drives{0, 1, 2}, {0, 1, 2, 3, 4, 5, 6}}) {
+            const auto steps = [&](Script& script) {
+                script.partition(controller, drives);
+                script.partition(1 - controller, {7, 8, 9});
+                script.wait_for(4s);
+                expect_stable_service(script);
+            };
+            expect_success({.steps = steps, .shard_count = 4, .group_count = 2});
+        }
+    }
+}
+
+TEST(ProgressTest, CrossedPartitionDoesNotLeaveTheLogsFull) {
+    const auto steps = [](Script& script) {
+        for (const size_t index : {0, 1, 0, 1}) expect_write(script, 0, index);
+        script.partition(0, {0, 1});
+        script.partition(1, {2, 3});
+        for (size_t count = 0; count < 100 && !testing::Test::HasFailure(); ++count) expect_write(script, 0, count % 2);
+        expect_stable_service(script);
+    };
+    expect_success({.steps = steps, .shard_count = 2, .log_size = kMiB});
+}
+
+TEST(ProgressTest, HungLogDevicesAreAStallAndMoveNoShardTwice) {
+    const auto steps = [](Script& script) {
+        RecordedConnection* connection = script.connect(0);
+        script.set_log_latency(25s);
+        script.start_write(connection);
+        script.wait_for(2200ms);
+        const HealthReport report = assess_health(script.context.config, script.scenario.get_status(1).value());
+        ASSERT_EQ(report.health, Health::kStalled);
+        EXPECT_THAT(report.problems.at(0).description, testing::HasSubstr("log writes are unanswered by drive-00"));
+        script.wait_for(3s);
+        for (int count = 0; count < 30; ++count) {
+            script.wait_for(500ms);
+            const ArrayStatus status = script.scenario.get_status(0).value();
+            EXPECT_NE(status.shards[0].owner, 0);
+            EXPECT_TRUE(std::ranges::all_of(status.controllers, is_serving, &ControllerStatus::state));
+        }
+        script.set_log_latency(50us);
+        script.wait_for(25s);
+    };
+    expect_success({.steps = steps, .shard_count = 2});
+}
+
+TEST(ProgressTest, DrivesThatAwaitAnExpansionDoNotDecideTheElection) {
+    const auto steps = [](Script& script) {
+        script.write(script.connect(0));
+        // Controller 1 keeps its catalog, so only controller 0 watches the second drive group.
+        const Script::FaultId crash = script.crash_controller(0);
+        const Script::FaultId isolation = script.partition(1, {0, 1, 2, 3, 4, 5, 6});
+        script.restart_drives({0, 1, 2, 3, 4, 5, 6});
+        script.partition(0, {0});
+        script.injector.heal(crash);
+        script.wait_for(3s);
+        script.injector.heal(isolation);
+        script.scenario.read_back_volumes();
+    };
+    expect_success({.steps = steps, .shard_count = 2, .group_count = 2, .added_drive_group_count = 1});
+}
+
+TEST(ProgressTest, TakeoverThatNeedsAllDrivesGoesToTheControllerThatReachesThem) {
+    for (const bool has_peer_link : {true, false}) {
+        const auto steps = [has_peer_link](Script& script) {
+            if (!has_peer_link) script.partition_controllers();
+            script.partition(0, {7});
+            script.partition(1, {0});
+            script.wait_for(3s);
+            script.restart_drives({7, 8, 9, 10, 11, 12, 13});
+            script.wait_for(7s);
+            expect_stable_service(script);
+        };
+        expect_success({.steps = steps, .shard_count = 4, .group_count = 2});
+    }
+}
+
+TEST(ProgressTest, TakeoverFinishesOnLogDevicesThatAreSlowerThanItsTimeout) {
+    expect_success({[](Script& script) {
+        script.write(script.connect(0));
+        script.set_log_latency(3s);
+        script.crash_controller(0);
+        script.scenario.expect_within("progress", 90s, [&] {
+            return script.scenario.get_status(1).value().shards[0].owner == 1 ? "" : "the shard is offline";
+        });
+        script.set_log_latency(50us);
+    }});
+}
+
+TEST(ProgressTest, FailingPeerLinkStartsEverFewerViews) {
+    const auto steps = [](Script& script) {
+        const auto get_view = [&] { return script.scenario.get_status(0).value().catalog_shard.epoch.get_counter(); };
+        const uint32_t initial_view = get_view();
+        for (int count = 0; count < 40; ++count) {
+            script.context.network.reset_connections("controller-0", "controller-1");
+            script.wait_for(1s);
+        }
+        EXPECT_LE(get_view() - initial_view, 5);
+        script.scenario.expect_recovery();
+    };
+    expect_success({.steps = steps, .shard_count = 2});
+}
+
+TEST(ProgressTest, FlushOfABacklogCausesNoTakeover) {
+    const auto steps = [](Script& script) {
+        RecordedConnection* connection = script.connect(0);
+        script.set_bucket_reachable(false);
+        const uint64_t volume_size = connection->get_volume().size_bytes;
+        for (uint64_t size = kMaxRecordPayload; size <= 64 * kMiB; size += kMaxRecordPayload) {
+            const auto reply = connection->submit({BlockOperation::kWrite, volume_size - size, kMaxRecordPayload});
+            ASSERT_TRUE(script.context.wait_until([&] { return reply.is_ready(); }, 1s));
+        }
+        const auto flush_backlog = [&] {
+            script.context.network.set_interface_faults("controller-0", {.bandwidth = 25'000'000});
+            script.set_bucket_reachable(true);
+            script.wait_for(15s);
+        };
+        EXPECT_EQ(count_takeovers(script, flush_backlog), 0);
+        EXPECT_EQ(script.scenario.get_status(0).value().shards[0].usage.unflushed_bytes, 0);
+        script.context.network.set_interface_faults("controller-0", {});
+    };
+    RunOptions options = make_run_options({.steps = steps, .flush_age = 1s, .log_size = 64 * kMiB});
+    options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
+        configure(tunables);
+        tunables.workload.active_size = tunables.config.drive.data_capacity = 64 * kMiB;
+        tunables.config.store.strip_size = 256 * kKiB;
+        tunables.config.controller.write_buffer_size = 256 * kMiB;
+    };
+    EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
+}
+
+TEST(ProgressTest, WorkerThatIsLateBecauseOfItsOwnWorkCausesNoTakeover) {
+    const auto steps = [](Script& script) {
+        SimulatedExecutor& worker = script.scenario.array.controllers[1].get_process().get_thread(1).executor;
+        const auto keep_worker_busy = [&] {
+            for (int count = 0; count < 50; ++count) {
+                worker.pause();
+                script.wait_for(190ms);
+                worker.cpu_time += 190ms;
+                worker.resume();
+                script.wait_for(10ms);
+            }
+        };
+        EXPECT_EQ(count_takeovers(script, keep_worker_busy), 0);
+    };
+    expect_success({.steps = steps, .shard_count = 2});
 }
 
 }  // namespace

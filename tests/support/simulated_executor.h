@@ -36,6 +36,7 @@ public:
     Instant get_time() const override { return clock_.get_time(); }
     uint64_t get_unix_time_ms() const override { return clock_.get_unix_time_ms(); }
     // Pauses the thread afterwards, for as long as the computation would have taken.
+    Duration get_cpu_time() const override { return cpu_time; }
     void consume_cpu_time(Duration duration) override;
     void defer(Callback<> callback) override;
     void post(Callback<> callback) override;
@@ -71,6 +72,7 @@ public:
     // Aborts if the caller runs on another thread of the same process.
     void check_thread() const;
 
+    Duration cpu_time{};          // Only tests advance it.
     int cpu_slowdown_factor = 1;  // For consume_cpu_time.
 
 private:

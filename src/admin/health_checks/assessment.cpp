@@ -18,6 +18,12 @@ std::vector<const ShardStatus*> HealthAssessment::list_drive_group_shards(size_t
     return shards;
 }
 
+uint8_t HealthAssessment::get_cut_slots(size_t controller, size_t group) const {
+    const std::vector<uint8_t>& own_slots = status.controllers[controller].reachable_slots;
+    const std::vector<uint8_t>& peer_slots = status.controllers[1 - controller].reachable_slots;
+    return group < std::min(own_slots.size(), peer_slots.size()) ? peer_slots[group] & ~own_slots[group] : 0;
+}
+
 std::string format_volume_names(std::span<const std::string> names) {
     constexpr size_t kMaxNameCount = 20;
     if (names.empty()) return "";

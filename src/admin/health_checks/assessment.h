@@ -20,6 +20,8 @@ struct HealthAssessment {
     void add_problem(Health health, std::string description, std::string action);
     // The shards whose logs are on the drive group, including the catalog shard.
     std::vector<const ShardStatus*> list_drive_group_shards(size_t group) const;
+    // The slots of the drive group that only the peer of `controller` reaches.
+    uint8_t get_cut_slots(size_t controller, size_t group) const;
 };
 
 // The end of a description that names volumes, or nothing if `names` is empty.
@@ -54,5 +56,7 @@ void check_object_store(HealthAssessment& assessment);
 void check_fitness(HealthAssessment& assessment);
 
 void check_flush(HealthAssessment& assessment);
+
+void check_progress(HealthAssessment& assessment);
 
 }  // namespace vdarray

@@ -10,6 +10,17 @@ namespace {
 constexpr Duration kStallAge = 5s;
 constexpr double kFullLogFraction = 0.95;
 
+// The age of inherited records is only an upper bound.
+Duration get_flush_lag(const ShardStatus& shard) {
+    return shard.has_inherited_records ? std::min(shard.oldest_unflushed_age, shard.restore_point_age)
+                                       : shard.oldest_unflushed_age;
+}
+
+// The writes of a shard with inherited records have already waited for its takeover.
+bool is_flush_overdue(const ShardStatus& shard) {
+    return shard.has_inherited_records || shard.oldest_unflushed_age > kStallAge;
+}
+
 }  // namespace
 
 void check_flush(HealthAssessment& assessment) {
@@ -18,16 +29,16 @@ void check_flush(HealthAssessment& assessment) {
                                "Wait. Check the object store if this lasts.");
     }
     const auto is_blocked = [](const ShardStatus& shard) {
-        return shard.problem.empty() && shard.backpressure >= 1 && shard.oldest_unflushed_age > kStallAge;
+        return shard.problem.empty() && shard.backpressure >= 1 && is_flush_overdue(shard);
     };
     const auto is_log_full = [](const DriveStatus& drive) {
         return drive.is_responding && drive.report.log_used_bytes > kFullLogFraction * drive.report.log_capacity_bytes;
     };
     Duration lag{};
-    for (const ShardStatus& shard : assessment.status.shards) lag = std::max(lag, shard.oldest_unflushed_age);
+    for (const ShardStatus& shard : assessment.status.shards) lag = std::max(lag, get_flush_lag(shard));
     const bool is_stalled =
         std::ranges::any_of(assessment.status.shards, is_blocked) ||
-        (lag > kStallAge &&
+        (std::ranges::any_of(assessment.status.shards, is_flush_overdue) &&
          std::cmp_greater_equal(std::ranges::count_if(assessment.status.drives, is_log_full), kWriteQuorum));
     if (!is_stalled) return;
     assessment.add_problem(

@@ -13,6 +13,11 @@ void check_drive(HealthAssessment& assessment, size_t index, size_t member_count
     const DriveHealth& health = assessment.report.drives[index];
     const std::string& name = assessment.config.drives[index].name;
     if (drive.is_refused) return;
+    const auto is_cut_off = [&](size_t controller) {
+        return std::bitset<kGroupSize>(assessment.get_cut_slots(controller, index / kGroupSize))
+            .test(index % kGroupSize);
+    };
+    if (is_cut_off(0) || is_cut_off(1)) return;  // See check_progress.
     if (!drive.is_responding) {
         const std::string action_if_lost =
             health.replacement_obstacle.empty()
@@ -20,6 +25,9 @@ void check_drive(HealthAssessment& assessment, size_t index, size_t member_count
                 : fmt::format("Keep its log device; only if that is destroyed, start {} with a blank one.", name);
         assessment.add_problem(Health::kDegraded, fmt::format("{} is down: {}", name, drive.problem),
                                fmt::format("Start {}, or make it reachable if it runs. {}", name, action_if_lost));
+    } else if (drive.report.is_log_hung) {
+        assessment.add_problem(Health::kDegraded, fmt::format("the log device of {} completes no writes", name),
+                               "Check that device, and keep its contents. The drive exits if this lasts a minute.");
     } else if (!health.is_member) {
         assessment.add_problem(Health::kDegraded, fmt::format("{} is joining its drive group", name),
                                member_count >= kWriteQuorum
@@ -101,7 +109,8 @@ std::string find_replacement_obstacle(const HealthAssessment& assessment, size_t
 void check_members(HealthAssessment& assessment, size_t group) {
     std::bitset<kGroupSize> members;
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        members[slot] = assessment.status.drives[group * kGroupSize + slot].is_responding;
+        const DriveStatus& drive = assessment.status.drives[group * kGroupSize + slot];
+        members[slot] = drive.is_responding && !drive.report.is_log_hung;
     }
     std::bitset<kGroupSize> lagging_members;
     bool is_group_owned = !assessment.status.shards.empty();

@@ -62,7 +62,8 @@ Task<> Coordinator::run_roles() {
                                      (peer_state_->array_id == runtime_.directory->get_identity().array_id ||
                                       !is_rule_enabled(Rule::kRefuseOtherArray));
         if (is_peer_leading && view_ != Epoch{} && peer_state_->view > view_) enter_standby();
-        if (is_peer_leading && view_ == Epoch{} && collector_.are_workers_linked_to_peer() && !should_yield_to_peer()) {
+        if (is_peer_leading && view_ == Epoch{} && collector_.are_workers_linked_to_peer() && !should_yield_to_peer() &&
+            rejoin_backoff_.can_rejoin(runtime_.executor.get_time())) {
             role_tasks_.spawn(follow_leader(peer_state_->view));
         } else {
             // With an outdated list of drives, this controller may never become eligible.
@@ -96,8 +97,8 @@ Task<> Coordinator::run_election_round(Instant start_time) {
             catalog_problem_ = "the log devices hold no catalog";
         }
     }
-    switch (
-        choose_action({index_, is_eligible(state_.fitness) && !state_.is_handing_over, view_, survey, has_waited})) {
+    switch (choose_action({index_, is_eligible(state_.fitness) && !state_.is_handing_over, view_, survey, has_waited,
+                           count_reachable_drives(drives_.get_presence().reachable_slots, kCatalogDriveGroup)})) {
         case ElectionChoice::kStandBy:
             co_return enter_standby();
         case ElectionChoice::kLead:
@@ -238,6 +239,8 @@ Task<> Coordinator::follow_leader(Epoch view) {
 // The shards and clients of this controller continue after its role, until the election decides.
 Task<> Coordinator::hold_role() {
     while (pending_change_ == RoleChange::kNone) co_await changed_.wait();
+    if (session_state_ == SessionState::kFollowerAdmitted)
+        rejoin_backoff_.record_session_end(runtime_.executor.get_time());
     role_tasks_.cancel_all();
     leadership_.reset();
     restarts_.record_catalog_progress();
@@ -298,8 +301,9 @@ Task<> Coordinator::announce_catalog_versions() {
 }
 
 Task<> Coordinator::run_balancing() {
+    const Duration interval = 2 * config_.array.heartbeat_interval;
     while (true) {
-        co_await sleep_for(2 * config_.array.heartbeat_interval);
+        co_await sleep_for(interval);
         if (state_.view == Epoch{}) continue;
         placement_.balance_workers(collector_.get_local_shards(), catalog_.get_snapshot()->topology);
         const std::optional<ControllerReport>& peer_report = collector_.get_peer_report();
@@ -307,6 +311,10 @@ Task<> Coordinator::run_balancing() {
         std::vector<ShardStatus> shards = collector_.get_local_shards();
         shards.insert(shards.end(), peer_report->shards.begin(), peer_report->shards.end());
         leadership_->balance_controllers(shards);
+        std::array<ControllerReport, kControllerCount> reports;
+        reports[index_] = {{.reachable_slots = collector_.get_reachable_slots()}, collector_.get_local_shards()};
+        reports[1 - index_] = *peer_report;
+        leadership_->resolve_stalls(reports, interval);
     }
 }
 
@@ -317,12 +325,17 @@ Task<> Coordinator::run_health_checks() {
     Instant ineligible_until;
     bool was_peer_slow = false;  // The drives still say so just after a recovered peer has joined.
     while (true) {
+        const Instant previous_time = runtime_.executor.get_time();
         co_await sleep_for(config_.array.heartbeat_interval);
         const Instant now = runtime_.executor.get_time();
         const DriveSurvey survey = drives_.get_last_survey();
         apply_survey(survey);
         stop_if_logs_are_stale();
         assess_fitness(/*may_serve=*/now >= ineligible_until && stale_log_problem_.empty());
+        const bool has_controller_failed = now - previous_time > config_.array.failure_timeout / 2 ||
+                                           !is_eligible(state_.fitness) || !survey.peer ||
+                                           !is_eligible(survey.peer->fitness);
+        if (has_controller_failed || survey.peer->is_handing_over) rejoin_backoff_ = {};
         if (state_.view != Epoch{} && survey.catalog_epoch > state_.view) end_role();
         // A slow controller's own close of the connection can take long to arrive. Seven drives relay its fitness.
         const bool is_peer_slow = survey.peer && survey.peer->fitness == Fitness::kSlow;
@@ -333,7 +346,8 @@ Task<> Coordinator::run_health_checks() {
         // Such a controller can confirm no reply, and may not learn of a new view.
         const bool is_isolated =
             count_slots(drives_.get_catalog_group().get_responding_slots()) < kWriteQuorum && !peer_state_;
-        const bool should_stand_by = view_ != Epoch{} && (is_isolated || should_yield_to_peer());
+        const bool should_stand_by =
+            view_ != Epoch{} && (is_isolated || should_yield_to_peer() || is_catalog_stalled_by_partition());
         standby_timer.count_interval();
         if (!should_stand_by) standby_timer.restart();
         if (!standby_timer.has_expired()) continue;
@@ -357,7 +371,10 @@ void Coordinator::stop_if_logs_are_stale() {
 void Coordinator::assess_fitness(bool may_serve) {
     bucket_access_.set_array_id(catalog_.get_snapshot() ? catalog_.get_snapshot()->array_id
                                                         : drives_.get_last_survey().array_id);
-    fitness_.add_observation({.is_available = may_serve && drives_.get_min_responding_count() >= kFenceQuorum &&
+    const std::vector<SlotMask> reachable_slots = collector_.get_reachable_slots();
+    drives_.set_reachable_slots(reachable_slots);
+    const auto has_fence_quorum = [](SlotMask slots) { return count_slots(slots) >= kFenceQuorum; };
+    fitness_.add_observation({.is_available = may_serve && std::ranges::all_of(reachable_slots, has_fence_quorum) &&
                                               collector_.are_workers_running() && !is_stalled_by_partition(),
                               .bucket_access = bucket_access_.get_status().access,
                               .peer_fitness = get_peer_fitness(),
@@ -382,20 +399,46 @@ Fitness Coordinator::get_peer_fitness() const {
     return peer_state_ ? peer_state_->fitness : drives_.get_last_survey().peer.value_or(ControllerPresence{}).fitness;
 }
 
+std::vector<SlotMask> Coordinator::get_peer_reachable_slots() const {
+    if (const auto peer = drives_.get_last_survey().peer) return peer->reachable_slots;
+    const std::optional<ControllerReport>& report = collector_.get_peer_report();
+    return report ? report->controller.reachable_slots : std::vector<SlotMask>();
+}
+
 // A fence quorum of responding drives is not enough if some of them are blank or have restarted.
-bool Coordinator::is_stalled_by_partition() const {
+bool Coordinator::is_catalog_stalled_by_partition() const {
     const ShardLog* log = catalog_.get_log();
-    const bool is_catalog_stalled = log != nullptr ? !log->describe_stall().empty() : !catalog_problem_.empty();
-    if (!is_catalog_stalled && !collector_.has_stalled_shard()) return false;
-    const std::optional<ControllerPresence> peer = drives_.get_last_survey().peer;
-    if (!peer || !is_eligible(peer->fitness)) return false;
-    // Only the catalog's drive group can end its stall, and a controller without the catalog may know no other one.
-    if (is_catalog_stalled) {
-        const size_t own_count = count_slots(drives_.get_catalog_group().get_responding_slots());
-        if (peer->responding_catalog_drive_count < own_count) return false;
-        if (peer->responding_catalog_drive_count > own_count && (log != nullptr || !peer->is_active)) return true;
+    if (log != nullptr ? log->describe_stall().empty() : catalog_problem_.empty()) return false;
+    // The problem is then that of an earlier election.
+    if (!state_.is_active() && drives_.get_last_survey().peer.value_or(ControllerPresence{}).is_active) return false;
+    const size_t peer_count = count_reachable_drives(get_peer_reachable_slots(), kCatalogDriveGroup);
+    return peer_count >= kFenceQuorum &&
+           peer_count > count_reachable_drives(collector_.get_reachable_slots(), kCatalogDriveGroup);
+}
+
+// Within a session, the leader moves only the stalled shards. A controller without a catalog also watches the drive
+// groups that its configuration lists for a later expansion, so only those that both watch are compared.
+bool Coordinator::is_stalled_by_partition() const {
+    if (is_catalog_stalled_by_partition()) return true;
+    const auto is_stalled = [this](const ShardStatus& shard) {
+        return shard.is_stalled(config_.array.failure_timeout);
+    };
+    if (session_state_ == SessionState::kFollowerAdmitted || !is_eligible(get_peer_fitness()) ||
+        std::ranges::none_of(collector_.get_local_shards(), is_stalled)) {
+        return false;
     }
-    return peer->responding_drive_count > drives_.get_responding_count();
+    const std::vector<SlotMask> own_slots = collector_.get_reachable_slots();
+    const std::vector<SlotMask> peer_slots = get_peer_reachable_slots();
+    int peer_advantage = 0;
+    for (size_t group = 0; group < std::min(own_slots.size(), peer_slots.size()); ++group) {
+        peer_advantage += std::popcount(peer_slots[group]) - std::popcount(own_slots[group]);
+    }
+    const auto can_only_peer_acquire = [&](const ShardStatus& shard) {
+        const size_t group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
+        return !shard.problem.empty() && count_reachable_drives(peer_slots, group) == kGroupSize &&
+               count_reachable_drives(own_slots, group) < kGroupSize;
+    };
+    return peer_advantage > 0 || std::ranges::any_of(collector_.get_local_shards(), can_only_peer_acquire);
 }
 
 // Without a connection between the controllers only one of them can serve, so a hand-over needs an election.
@@ -415,6 +458,7 @@ void Coordinator::change_state(const std::function<void(PeerState&)>& edit) {
         drives_.set_presence({.fitness = state_.fitness,
                               .is_handing_over = state_.is_handing_over,
                               .is_active = state_.is_active(),
+                              .reachable_slots = collector_.get_reachable_slots(),
                               .lateness = speed_.get_lateness()});
     }
     update_leadership();

@@ -13,6 +13,7 @@
 #include "controller/control_plane/fitness_assessor.h"
 #include "controller/control_plane/leadership.h"
 #include "controller/control_plane/object_store_relay.h"
+#include "controller/control_plane/rejoin_backoff.h"
 #include "controller/control_plane/restart_verifier.h"
 #include "controller/control_plane/speed_monitor.h"
 #include "controller/control_plane/status_collector.h"
@@ -87,6 +88,8 @@ private:
     void stop_if_logs_are_stale();
     void assess_fitness(bool may_serve);
     Fitness get_peer_fitness() const;
+    std::vector<SlotMask> get_peer_reachable_slots() const;
+    bool is_catalog_stalled_by_partition() const;
     bool is_stalled_by_partition() const;
     bool should_yield_to_peer() const;
     void change_state(const std::function<void(PeerState&)>& edit);
@@ -120,6 +123,7 @@ private:
     Epoch session_view_;                   // Zero unless a session has begun on this side.
     SessionState session_state_ = SessionState::kNone;
     RoleChange pending_change_ = RoleChange::kNone;
+    RejoinBackoff rejoin_backoff_;
     bool are_ports_open_ = false;
     std::vector<ArrayId> running_source_ids_;
     std::string catalog_problem_;

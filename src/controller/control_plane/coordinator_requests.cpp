@@ -108,6 +108,7 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
     controller.bucket_identity = bucket_guard_.get_identity();
     controller.is_leader = state_.is_leader();
     controller.fitness = state_.fitness;
+    controller.reachable_slots = collector_.get_reachable_slots();
     controller.late_percentage = speed_.get_lateness().late_percentage;
     controller.failback_delay = fitness_.get_failback_delay();
     controller.object_store = bucket_access_.get_status();

@@ -33,22 +33,8 @@ void DriveWatcher::set_presence(ControllerPresence presence) {
     get_catalog_group().send_heartbeats();
 }
 
-size_t DriveWatcher::get_min_responding_count() const {
-    size_t count = kGroupSize;
-    for (const auto& group : groups_) count = std::min(count, count_slots(group->get_responding_slots()));
-    return count;
-}
-
-uint32_t DriveWatcher::get_responding_count() const {
-    uint32_t count = 0;
-    for (const auto& group : groups_) count += count_slots(group->get_responding_slots());
-    return count;
-}
-
 DriveHeartbeat DriveWatcher::make_heartbeat() const {
     DriveHeartbeat heartbeat{controller_, presence_};
-    heartbeat.presence->responding_drive_count = get_responding_count();
-    heartbeat.presence->responding_catalog_drive_count = count_slots(get_catalog_group().get_responding_slots());
     heartbeat.presence->last_view = runtime_.directory->get_identity().last_view;
     heartbeat.presence->node = config_.controllers[controller_];
     return heartbeat;

@@ -30,14 +30,12 @@ public:
     const NodeIdentity* find_process(size_t drive) const;
     // `cause` is the drive's problem until it responds.
     void record_refusal_to_start(size_t drive, std::string cause);
-    // ControllerPresence::responding_drive_count is filled in when a heartbeat is sent.
     void set_presence(ControllerPresence presence);
-    // Replaces that member of the presence, from the next heartbeat on.
+    // These two replace that member of the presence, from the next heartbeat on.
     void set_lateness(Lateness lateness) { presence_.lateness = lateness; }
+    void set_reachable_slots(std::vector<SlotMask> slots) { presence_.reachable_slots = std::move(slots); }
+    const ControllerPresence& get_presence() const { return presence_; }
 
-    // The number of responding drives in the group that has the fewest.
-    size_t get_min_responding_count() const;
-    uint32_t get_responding_count() const;
     // From the last heartbeats, which are old if this thread was paused.
     DriveSurvey get_last_survey() const;
     // From replies to requests sent after the call. Waits only briefly for drives beyond a fence quorum.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "controller/control_plane/drive_watcher.h"
+#include "controller/control_plane/stall_resolver.h"
 
 namespace vdarray {
 
@@ -13,7 +14,15 @@ struct ElectionInput {
     Epoch view;  // The view that this controller has just left, with its clients still connected. Zero in standby.
     DriveSurvey survey;
     bool has_waited_for_peer = false;  // The peer has had time to start a new view.
+    size_t catalog_drive_count = 0;    // The reachable drives of that drive group, as the peer is told.
 };
+
+// For two controllers that are both eligible, or both ineligible.
+inline bool is_preferred_leader(const ElectionInput& input, const ControllerPresence& peer) {
+    const size_t peer_count = count_reachable_drives(peer.reachable_slots, kCatalogDriveGroup);
+    if (input.is_eligible || input.catalog_drive_count == peer_count) return input.controller == 0;
+    return input.catalog_drive_count > peer_count;
+}
 
 // For a controller that is neither leader nor follower.
 inline ElectionChoice choose_action(const ElectionInput& input) {
@@ -24,7 +33,8 @@ inline ElectionChoice choose_action(const ElectionInput& input) {
     const bool has_peer_fenced =
         survey.catalog_epoch > input.view && survey.catalog_epoch.get_controller() != input.controller;
     const bool outranks_peer =
-        !survey.peer || (input.is_eligible == is_peer_eligible ? input.controller == 0 : input.is_eligible);
+        !survey.peer ||
+        (input.is_eligible == is_peer_eligible ? is_preferred_leader(input, *survey.peer) : input.is_eligible);
     if (!is_in_standby && is_peer_active && (has_peer_fenced || (!outranks_peer && input.has_waited_for_peer))) {
         return ElectionChoice::kStandBy;
     }

@@ -4,15 +4,13 @@
 
 #include "bucket/access_monitor.h"
 #include "common/mutation.h"
+#include "controller/control_plane/failback_delay.h"
 
 namespace vdarray {
 namespace {
 
-constexpr Duration kMaxFailbackDelay = 5min;
 // Long enough for the peer to notice that the requests of the shards fail there too.
 constexpr Duration kPeerTrialTime = 5s;
-// The backoff halves whenever the controller has been fit for this many times its length.
-constexpr int kBackoffDecayFactor = 4;
 
 // A controller is slow if it is late this often while its peer is hardly ever.
 constexpr uint8_t kSlowPercentage = 60;
@@ -107,8 +105,7 @@ Fitness FitnessAssessor::classify(const Observation& observation) const {
 
 // A fault that recurs before the failback has moved no shard, and so does not lengthen the backoff.
 void FitnessAssessor::start_failback_delay() {
-    if (failback_delay_ == 0s)
-        full_failback_delay_ = std::clamp(2 * full_failback_delay_, kMinFailbackDelay, kMaxFailbackDelay);
+    if (failback_delay_ == 0s) full_failback_delay_ = double_failback_delay(full_failback_delay_);
     if (!is_rule_enabled(Rule::kBackOffFailback)) full_failback_delay_ = kMinFailbackDelay;
     failback_delay_ = full_failback_delay_;
 }

@@ -33,8 +33,6 @@ public:
     Duration get_failback_delay() const { return failback_delay_; }
 
 private:
-    static constexpr Duration kMinFailbackDelay = 3s;
-
     Fitness classify(const Observation& observation) const;
     bool is_slower_than_peer(const Observation& observation) const;
     void assess_speed(const Observation& observation);

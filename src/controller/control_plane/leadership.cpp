@@ -30,6 +30,8 @@ Leadership::Leadership(const Options& options)
       local_shards_(options.local_shards),
       log_mover_(options.log_mover),
       balancer_(kControllerCount, get_min_controller_load(options.config.controller)),
+      failure_timeout_(options.config.array.failure_timeout),
+      stall_resolvers_(kMaxDriveCount / kGroupSize, StallResolver(failure_timeout_)),
       placements_(catalog_.get_snapshot()->shard_count),
       tasks_(options.executor) {
     for (size_t shard = 0; shard < placements_.size(); ++shard) {
@@ -50,6 +52,7 @@ void Leadership::set_controller_states(const PeerState& leader, std::optional<Pe
 
 ControllerIndex Leadership::choose_owner(ShardId shard) const {
     if (!follower_) return controller_;
+    if (const std::optional<ControllerIndex> owner = find_required_owner(shard)) return *owner;
     const Placement& placement = placements_[shard];
     const ControllerIndex other = 1 - placement.owner;
     const PeerState& source = get_state(placement.owner);
@@ -62,7 +65,40 @@ ControllerIndex Leadership::choose_owner(ShardId shard) const {
     return can_move ? placement.preferred_owner : placement.owner;
 }
 
+std::optional<ControllerIndex> Leadership::find_required_owner(ShardId shard) const {
+    const auto owner = stall_resolvers_[catalog_.get_snapshot()->topology.get_log_drive_group(shard)].get_owner();
+    return owner && !get_state(*owner).is_handing_over ? owner : std::nullopt;
+}
+
+void Leadership::resolve_stalls(const std::array<ControllerReport, kControllerCount>& reports, Duration interval) {
+    if (!follower_) return;
+    const Topology& topology = catalog_.get_snapshot()->topology;
+    std::vector<StallResolver::Observations> observations(stall_resolvers_.size());
+    for (size_t index = 0; index < kControllerCount; ++index) {
+        const std::vector<SlotMask>& reachable_slots = reports[index].controller.reachable_slots;
+        for (size_t group = 0; group < std::min(reachable_slots.size(), observations.size()); ++group) {
+            observations[group][index].reachable_slots = reachable_slots[group];
+        }
+        for (const ShardStatus& shard : reports[index].shards) {
+            if (shard.shard >= placements_.size() || !shard.is_stalled(failure_timeout_)) continue;
+            StallResolver::Observation& observation = observations[topology.get_log_drive_group(shard.shard)][index];
+            observation.is_stalled = true;
+            observation.is_cause_unknown |= shard.problem.empty() && shard.wait.cause == WaitCause::kLogWrites;
+        }
+    }
+    for (size_t group = 0; group < topology.get_drive_group_count(); ++group) {
+        const std::optional<ControllerIndex> previous_owner = stall_resolvers_[group].get_owner();
+        stall_resolvers_[group].add_observations(observations[group], interval);
+        const std::optional<ControllerIndex> owner = stall_resolvers_[group].get_owner();
+        if (owner == previous_owner) continue;
+        if (owner) spdlog::warn("drive group {} is stalled: moving its shards to controller index {}", group, *owner);
+        states_changed_.notify_all();
+    }
+}
+
 bool Leadership::is_balanced() const {
+    const auto has_owner = [](const StallResolver& resolver) { return resolver.get_owner().has_value(); };
+    if (std::ranges::any_of(stall_resolvers_, has_owner)) return false;
     if (follower_ && (!is_eligible(follower_->fitness) || follower_->fitness == Fitness::kUntested)) return false;
     for (size_t shard = 0; shard < placements_.size(); ++shard) {
         if (placements_[shard].is_moving || placements_[shard].owner != choose_owner(shard)) return false;
@@ -108,10 +144,10 @@ Task<> Leadership::run_placement(ShardId shard) {
         const bool is_log_moving = moving_log_ == shard;
         placement.is_moving = true;
         Status status = absl::CancelledError();
-        if (!must_skip_flush(placement.owner)) {
+        if (!must_skip_flush(shard)) {
             co_await await_either(
                 release_shard(shard, is_log_moving ? ReleaseMode::kEmptyLog : ReleaseMode::kFlush, status),
-                wait_for_hand_over(placement.owner));
+                wait_for_hand_over(shard));
         }
         if (!status.ok()) co_await release_shard(shard, ReleaseMode::kImmediate, status);
         if (!status.ok()) co_return;
@@ -129,12 +165,15 @@ Task<> Leadership::release_shard(ShardId shard, ReleaseMode mode, Status& status
     }
 }
 
-bool Leadership::must_skip_flush(ControllerIndex owner) const {
-    return follower_ && get_state(owner).is_handing_over && is_rule_enabled(Rule::kHandOverNeedsNoFlush);
+bool Leadership::must_skip_flush(ShardId shard) const {
+    if (!follower_) return false;
+    const ControllerIndex owner = placements_[shard].owner;
+    return find_required_owner(shard).value_or(owner) != owner ||
+           (get_state(owner).is_handing_over && is_rule_enabled(Rule::kHandOverNeedsNoFlush));
 }
 
-Task<> Leadership::wait_for_hand_over(ControllerIndex owner) {
-    while (!must_skip_flush(owner)) co_await states_changed_.wait();
+Task<> Leadership::wait_for_hand_over(ShardId shard) {
+    while (!must_skip_flush(shard)) co_await states_changed_.wait();
 }
 
 // One log moves at a time, and only once the follower knows the target's drives.

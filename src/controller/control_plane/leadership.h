@@ -4,6 +4,7 @@
 
 #include "controller/control_plane/log_mover.h"
 #include "controller/control_plane/shard_placement.h"
+#include "controller/control_plane/stall_resolver.h"
 
 namespace vdarray {
 
@@ -30,6 +31,8 @@ public:
     bool is_balanced() const;
     // Starts moves that even out the load of the controllers. `statuses` come from the reports of both.
     void balance_controllers(const std::vector<ShardStatus>& statuses);
+    // Moves shards that make no progress. `reports` are by controller. Call once per `interval`.
+    void resolve_stalls(const std::array<ControllerReport, kControllerCount>& reports, Duration interval);
 
 private:
     struct Placement {
@@ -45,8 +48,9 @@ private:
         return controller == controller_ ? leader_ : *follower_;
     }
     Task<> release_shard(ShardId shard, ReleaseMode mode, Status& status);
-    bool must_skip_flush(ControllerIndex owner) const;
-    Task<> wait_for_hand_over(ControllerIndex owner);
+    std::optional<ControllerIndex> find_required_owner(ShardId shard) const;
+    bool must_skip_flush(ShardId shard) const;
+    Task<> wait_for_hand_over(ShardId shard);
     Task<> run_placement(ShardId shard);
     Task<> run_log_moves(Duration interval);
     Task<> move_log(ShardId shard);
@@ -62,6 +66,8 @@ private:
     LogMover& log_mover_;
     std::optional<ShardId> moving_log_;
     LoadBalancer balancer_;
+    Duration failure_timeout_;
+    std::vector<StallResolver> stall_resolvers_;  // By drive group.
     PeerState leader_;
     std::optional<PeerState> follower_;
     std::vector<Placement> placements_;

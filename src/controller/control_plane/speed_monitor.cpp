@@ -1,5 +1,7 @@
 #include "controller/control_plane/speed_monitor.h"
 
+#include <ranges>
+
 namespace vdarray {
 namespace {
 
@@ -10,7 +12,9 @@ constexpr Duration kPauseLifetime = 30s;
 constexpr size_t kIgnoredDriveCount = kGroupSize - kFenceQuorum;
 // Above this ShardLoad::total, late workers can be the effect of the load.
 constexpr uint64_t kHighLoad = 2000;
-constexpr uint8_t kSuspectPeerPercentage = 25;  // Early enough for a test to end before the peer yields.
+constexpr double kBusyCpuShare = 0.3;
+constexpr uint64_t kMinBacklogDecrease = 24 * kMiB;  // Over all samples.
+constexpr uint8_t kSuspectPeerPercentage = 25;       // Early enough for a test to end before the peer yields.
 
 // The test needs about 100 Mbit/s in each direction, and a quarter of a CPU.
 constexpr Duration kLoadTestInterval = 1s;
@@ -42,13 +46,16 @@ Task<> SpeedMonitor::run_sampling() {
         current_sample_.is_thread_late |= now - expected_time > get_lateness_threshold(timing_);
         current_sample_.cpu_wait_time += now - expected_time;
         if (worker_samples_.get_task_count() == 0) worker_samples_.spawn(sample_workers());
-        current_sample_.is_thread_late |= now > worker_deadline_ && !has_high_load();
+        current_sample_.is_worker_late |= now > worker_deadline_ && !has_high_load();
         const size_t interval_count = (now - start_time) / timing_.heartbeat_interval;
         if (interval_count == 0) continue;
         start_time += interval_count * timing_.heartbeat_interval;
 
         for (size_t index = 0; index < options_.drives.get_drive_group_count(); ++index) {
             options_.drives.get_group(index).collect_late_drives(current_sample_.late_drives);
+        }
+        for (const ShardStatus& shard : options_.collector.get_local_shards()) {
+            current_sample_.unflushed_bytes += shard.usage.unflushed_bytes;
         }
         current_sample_.cpu_wait_time /= interval_count;
         const Sample sample = std::exchange(current_sample_, {});
@@ -58,14 +65,36 @@ Task<> SpeedMonitor::run_sampling() {
 
 Task<> SpeedMonitor::sample_workers() {
     worker_deadline_ = options_.executor.get_time() + get_lateness_threshold(timing_);
-    const auto late_drives =
-        co_await options_.workers.run_on_all([](Worker& worker) { return worker.get_shards().take_late_drives(); });
+    const auto answers = co_await options_.workers.run_on_all([](Worker& worker) {
+        return std::pair(worker.get_shards().take_late_drives(), worker.get_tasks().get_executor().get_cpu_time());
+    });
+    const auto cpu_times = std::views::values(answers);
+    record_worker_cpu_times({cpu_times.begin(), cpu_times.end()});
     if (has_high_load()) co_return;
-    current_sample_.is_thread_late |= options_.executor.get_time() > worker_deadline_;
-    for (const std::set<size_t>& drives : late_drives) current_sample_.late_drives.insert(drives.begin(), drives.end());
+    current_sample_.is_worker_late |= options_.executor.get_time() > worker_deadline_;
+    for (const auto& [drives, cpu_time] : answers) current_sample_.late_drives.insert(drives.begin(), drives.end());
+}
+
+// A worker that gets more CPU time than the load test needs is late because of its own work, whatever that work is.
+void SpeedMonitor::record_worker_cpu_times(std::vector<Duration> cpu_times) {
+    const Instant now = options_.executor.get_time();
+    if (now - cpu_sample_time_ < 2 * timing_.heartbeat_interval) return;
+    for (size_t index = 0; index < worker_cpu_times_.size(); ++index) {
+        if (cpu_times[index] - worker_cpu_times_[index] < kBusyCpuShare * (now - cpu_sample_time_)) continue;
+        busy_expiry_time_ = now + timing_.failure_timeout / 2;
+        for (Sample& sample : samples_) sample.is_worker_late = false;
+    }
+    worker_cpu_times_ = std::move(cpu_times);
+    cpu_sample_time_ = now;
+}
+
+// Flushing a backlog saturates the network and the CPUs, and shows that both are faster than the load test needs.
+bool SpeedMonitor::is_backlog_shrinking() const {
+    return samples_.front().unflushed_bytes > samples_.back().unflushed_bytes + kMinBacklogDecrease;
 }
 
 bool SpeedMonitor::has_high_load() const {
+    if (options_.executor.get_time() < busy_expiry_time_) return true;
     uint64_t load = 0;
     for (const ShardStatus& shard : options_.collector.get_local_shards()) {
         if (shard.replay_remaining_bytes > 0) return true;
@@ -87,9 +116,15 @@ size_t SpeedMonitor::limit_sample_count(size_t interval_count) {
 void SpeedMonitor::add_sample(Sample sample) {
     samples_.pop_front();
     samples_.push_back(std::move(sample));
+    if (is_backlog_shrinking()) {
+        for (Sample& entry : samples_) {
+            entry = {.unflushed_bytes = entry.unflushed_bytes, .cpu_wait_time = entry.cpu_wait_time};
+        }
+    }
     const std::set<size_t> ignored_drives = find_worst_drives();
     const size_t late_count = std::ranges::count_if(samples_, [&](const Sample& entry) {
-        return entry.is_thread_late || !std::ranges::includes(ignored_drives, entry.late_drives);
+        return entry.is_thread_late || entry.is_worker_late ||
+               !std::ranges::includes(ignored_drives, entry.late_drives);
     });
     lateness_.late_percentage = 100 * late_count / samples_.size();
     Duration wait_time{};

@@ -31,12 +31,16 @@ private:
     struct Sample {
         std::set<size_t> late_drives;
         bool is_thread_late = false;
+        bool is_worker_late = false;
+        uint64_t unflushed_bytes = 0;
         Duration cpu_wait_time{};
     };
 
     Task<> run_sampling();
     Task<> sample_workers();
+    void record_worker_cpu_times(std::vector<Duration> cpu_times);
     bool has_high_load() const;
+    bool is_backlog_shrinking() const;
     size_t limit_sample_count(size_t interval_count);
     void add_sample(Sample sample);
     std::set<size_t> find_worst_drives() const;
@@ -51,6 +55,9 @@ private:
     std::deque<Sample> samples_;
     Lateness lateness_;
     Instant worker_deadline_ = Instant::max();  // For the answers to the last request for a sample.
+    std::vector<Duration> worker_cpu_times_;
+    Instant cpu_sample_time_;
+    Instant busy_expiry_time_ = Instant::min();
     Instant pause_expiry_time_ = Instant::min();
     int load_test_failure_count_ = kMaxLoadTestFailureCount;
     TaskScope worker_samples_;

@@ -69,6 +69,7 @@ Task<> StatusCollector::refresh_local_report() {
     missed_report_count_ = 0;
     are_workers_linked_to_peer_ = std::ranges::all_of(reports, &WorkerReport::is_linked_to_peer);
     local_report_.shards.clear();
+    unreachable_slots_.clear();
     local_report_.controller.host_paths.clear();
     std::set<VolumeId> attached_volumes;
     for (const WorkerReport& report : reports) {
@@ -78,10 +79,20 @@ Task<> StatusCollector::refresh_local_report() {
             std::ranges::copy(*paths, std::back_inserter(local_report_.controller.host_paths));
         }
         traffic_.merge(report.traffic);
+        unreachable_slots_.push_back(report.unreachable_slots);
     }
     local_report_.controller.attached_volumes.assign(attached_volumes.begin(), attached_volumes.end());
     record_usage(local_report_.shards);
     record_restore_points(local_report_.shards);
+}
+
+std::vector<SlotMask> StatusCollector::get_reachable_slots() const {
+    std::vector<SlotMask> slots(drives_.get_drive_group_count());
+    for (size_t group = 0; group < slots.size(); ++group) {
+        slots[group] = drives_.get_group(group).get_responding_slots();
+        for (const std::vector<SlotMask>& unreachable : unreachable_slots_) slots[group] &= ~unreachable[group];
+    }
+    return slots;
 }
 
 Task<> StatusCollector::refresh_peer_report() {

@@ -23,11 +23,8 @@ public:
     bool are_workers_running() const {
         return missed_report_count_ * config_.array.heartbeat_interval < config_.array.failure_timeout;
     }
-    // True if a shard that is assigned to this controller is offline or refuses to commit.
-    bool has_stalled_shard() const {
-        return std::ranges::any_of(local_report_.shards,
-                                   [](const ShardStatus& shard) { return !shard.problem.empty(); });
-    }
+    // See ControllerStatus::reachable_slots.
+    std::vector<SlotMask> get_reachable_slots() const;
     const std::vector<ShardStatus>& get_local_shards() const { return local_report_.shards; }
     const std::optional<ControllerReport>& get_peer_report() const { return peer_report_; }
     // For a shard that is between owners, from the report of the last one.
@@ -51,6 +48,7 @@ private:
     const WorkerPool& workers_;
     const DriveWatcher& drives_;
     ControllerReport local_report_;
+    std::vector<std::vector<SlotMask>> unreachable_slots_;  // By worker and drive group.
     std::optional<ControllerReport> peer_report_;
     std::map<ShardId, SpaceUsage> shard_usages_;  // The last known, also of shards that are between owners.
     std::map<ShardId, Instant> oldest_uncopied_change_times_;

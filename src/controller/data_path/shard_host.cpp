@@ -164,6 +164,14 @@ std::set<size_t> ShardHost::take_late_drives() {
     return drives;
 }
 
+std::vector<SlotMask> ShardHost::get_unreachable_slots() const {
+    std::vector<SlotMask> slots(groups_.size());
+    for (const auto& group : groups_) {
+        if (group) slots[group->drives.get_index()] = group->drives.get_unreachable_slots();
+    }
+    return slots;
+}
+
 std::vector<ShardStatus> ShardHost::get_statuses() const {
     std::vector<ShardStatus> statuses;
     for (const auto& shard : shards_) {

@@ -58,6 +58,8 @@ public:
     std::vector<LogProgress> list_log_progress() const;
     // See DriveGroup::collect_late_drives.
     std::set<size_t> take_late_drives();
+    // By drive group.
+    std::vector<SlotMask> get_unreachable_slots() const;
 
 private:
     struct Group {

@@ -106,6 +106,7 @@ void ShardOwner::apply_catalog() {
 
 void ShardOwner::submit(Piece piece) {
     load_.record_piece(piece);
+    if (!has_open_mutations()) mutation_progress_time_ = executor_.get_time();
     if (piece.request.operation == IoOperation::kEnforceCatalog) {
         tasks_.spawn(enforce_catalog(std::move(piece)));
     } else if (!piece.id.is_mutation) {
@@ -131,6 +132,7 @@ void ShardOwner::admit_waiting_pieces() {
 }
 
 void ShardOwner::report_mutation_result(const PieceId& id, IoResult result) {
+    mutation_progress_time_ = executor_.get_time();
     result.backpressure = static_cast<uint8_t>(get_backpressure() * UINT8_MAX);
     listener_.on_piece_result(id, std::move(result));
 }
@@ -217,6 +219,7 @@ Task<> ShardOwner::serve_read(Piece piece) {
     const IoRequest& request = piece.request;
     while (log_.has_unrepaired_tail() && is_replaying_headers_) co_await sleep_for(kAdmissionRetryInterval);
     if (depends_on_unrepaired_record(request)) co_return;  // The router sends it again to the next epoch.
+    const auto arrival = read_arrival_times_.insert(read_arrival_times_.end(), executor_.get_time());
     Future<> confirmation = log_.get_queue().confirm_epoch();
     IoResult result;
     if (request.operation == IoOperation::kRead) {
@@ -234,6 +237,7 @@ Task<> ShardOwner::serve_read(Piece piece) {
     } else {
         co_await sleep_for(0ns);
     }
+    read_arrival_times_.erase(arrival);
     if (!access_.is_request_allowed(*catalog_, request)) result = {.status = IoStatus::kNoVolume};
     listener_.on_piece_result(piece.id, std::move(result));
 }
@@ -298,6 +302,22 @@ Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
 
 Task<> ShardOwner::confirm_epoch() { co_await log_.get_queue().confirm_epoch(); }
 
+bool ShardOwner::has_open_mutations() const {
+    return log_.get_queue().has_uncommitted_records() || !waiting_pieces_.empty() || !deferred_retries_.empty();
+}
+
+ShardWait ShardOwner::get_wait() const {
+    const Instant now = executor_.get_time();
+    const Duration mutation_wait = has_open_mutations() ? now - mutation_progress_time_ : 0s;
+    const Duration read_wait = read_arrival_times_.empty() ? 0s : now - read_arrival_times_.front();
+    if (read_wait > mutation_wait) return {read_wait, is_replaying_headers_ ? WaitCause::kReplay : WaitCause::kReads};
+    const RecordQueue& queue = log_.get_queue();
+    if (const SlotMask slots = queue.get_awaited_slots()) return {mutation_wait, WaitCause::kLogWrites, slots};
+    if (is_replaying_headers_) return {mutation_wait, WaitCause::kReplay};
+    const bool is_log_full = log_.get_backpressure() >= 1 || queue.has_uncommitted_records();
+    return {mutation_wait, is_log_full ? WaitCause::kLogSpace : WaitCause::kFlush};
+}
+
 ShardStatus ShardOwner::get_status() const {
     StoreStatus store = store_->get_status();
     store.redundancy.is_root_copy_absent = log_.is_root_copy_absent();
@@ -324,7 +344,8 @@ ShardStatus ShardOwner::get_status() const {
             .load = load_.get_load(),
             .outage = log_.get_outage(),
             .holds = holds_->get_status(),
-            .lost_map_volume_limit = log_.get_root().lineage.lost_map_volume_limit};
+            .lost_map_volume_limit = log_.get_root().lineage.lost_map_volume_limit,
+            .wait = get_wait()};
 }
 
 }  // namespace vdarray

@@ -1,6 +1,8 @@
 // Serves one shard under one epoch: orders its writes in the log, applies them to the store, and answers reads.
 #pragma once
 
+#include <list>
+
 #include "controller/data_path/access_cache.h"
 #include "controller/data_path/applied_piece_table.h"
 #include "controller/data_path/failed_reads.h"
@@ -75,6 +77,8 @@ private:
     bool depends_on_unrepaired_record(const IoRequest& request) const;
     std::optional<IoResult> find_early_result(const Piece& piece);
     Task<> enforce_catalog(Piece piece);
+    bool has_open_mutations() const;
+    ShardWait get_wait() const;
     Task<> serve_read(Piece piece);
     Task<> deliver_early_results();
 
@@ -103,6 +107,8 @@ private:
     Timer admission_timer_;
     std::vector<std::pair<PieceId, IoResult>> early_results_;  // Of pieces that need no record.
     Condition early_result_added_;
+    Instant mutation_progress_time_;         // Of the last result, or of the arrival that ended an idle period.
+    std::list<Instant> read_arrival_times_;  // Of the open reads, ascending.
 
     ShardLog log_;
     std::unique_ptr<Store> store_;

@@ -133,6 +133,7 @@ void Worker::set_pool_space(const PoolSpace& pool) {
 
 WorkerReport Worker::take_report() {
     WorkerReport report{shards_.get_statuses(), {}, std::exchange(traffic_, {}), transport_.is_linked_to_peer()};
+    report.unreachable_slots = shards_.get_unreachable_slots();
     for (ShardStatus& shard : report.shards) shard.worker = index_;
     for (Frontend* frontend : context_.frontends) {
         if (HostPathList paths = frontend->get_host_paths(index_)) report.host_path_lists.push_back(std::move(paths));

@@ -17,6 +17,7 @@ struct WorkerReport {
     TrafficMeter traffic;  // Since the previous report.
     bool is_linked_to_peer = false;
     std::vector<HostPathList> host_path_lists;
+    std::vector<SlotMask> unreachable_slots;  // By drive group.
 };
 
 class Worker final : public VolumeService, ShardHost::Listener, ShardRouter::Listener {

@@ -4,7 +4,6 @@ Trigger: a client pipelines unaligned reads on 32 connections, and reads the EIN
 
 Expected: another client's connection to that controller keeps working for 20 s. With --control the reads are valid.
 """
-# expected-failure: strict
 import contextlib
 import socket
 import struct

@@ -5,7 +5,6 @@ its volumes on group 1 serve over 2,000 requests/s. controller-1 has no fault. E
 volume waits over 10 s for a write. `--control` leaves out the load on the other volumes. Needs root, for a network
 namespace, and fio.
 """
-# expected-failure: strict
 import collections
 import json
 import subprocess

@@ -5,7 +5,6 @@ connection tracking table or a changed stateful firewall. `status` is `healthy`,
 Expected: the drain is refused or the shards return to controller-0, which has no fault. No volume waits for 10 s.
 --control drops nothing. Needs root, for a network namespace.
 """
-# expected-failure: strict
 import time
 
 from history_support import Array, Client, describe_status, run_main

@@ -5,7 +5,6 @@ Every node runs, the controllers reach each other and the bucket, and either con
 Expected: no volume waits over 10 s for a write. `--control` cuts both controllers off from the same two drives.
 Needs root, for a network namespace.
 """
-# expected-failure: strict
 import time
 
 from history_support import Array, Client, run_main

@@ -7,7 +7,6 @@ volumes.
 Expected: writes continue, if necessary on one controller.
 --control cuts the same two drives from both controllers.
 """
-# expected-failure: strict
 import os
 import threading
 import time

@@ -6,7 +6,6 @@ a client of controller-0 writes to a volume whose preferred owner is controller-
 Expected: one stable owner. controller-1 stays on standby, or at least rejoins with a growing delay.
 --control cuts the link completely.
 """
-# expected-failure: strict
 import os
 import sys
 import time

@@ -5,7 +5,6 @@ hundredth of array.failure_timeout, and serves one at a time. All the takeovers 
 
 Expected: every shard has an owner within 90 s. --control has 128 shards.
 """
-# expected-failure: strict
 import time
 
 from takeover_support import CONTROLLERS, DRIVES, run_main

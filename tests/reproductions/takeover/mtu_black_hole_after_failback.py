@@ -7,7 +7,6 @@ records. controller-0 and all drives are healthy.
 Expected: it yields, and no volume goes without an acknowledged write for 10 s.
 --control starts the same packet loss after the failback has finished.
 """
-# expected-failure: strict
 import os
 import threading
 import time

@@ -161,6 +161,34 @@ TEST_F(HealthTest, AShardWithoutAnOwnerIsStalled) {
     EXPECT_EQ(get_report().health, Health::kStalled);
 }
 
+TEST_F(HealthTest, DriveThatOnlyThePeerReachesIsNotReportedAsDown) {
+    status.drives[1].is_responding = false;
+    status.controllers[0].reachable_slots = {0b1111101};
+    status.controllers[1].reachable_slots = {0b1111111};
+    EXPECT_THAT(get_report().problems.back().description, HasSubstr("does not reach " + config.drives[1].name));
+    for (const Problem& problem : get_report().problems)
+        EXPECT_THAT(problem.action, testing::Not(HasSubstr("replace")));
+}
+
+TEST_F(HealthTest, HungLogDeviceCountsAgainstTheFailureBudget) {
+    status.drives[1].report.is_log_hung = true;
+    EXPECT_EQ(get_report().health, Health::kDegraded);
+    EXPECT_EQ(get_report().tolerable_drive_failures, 1);
+}
+
+TEST_F(HealthTest, WritesThatWaitAfterATakeoverAreAStallAtOnce) {
+    status.shards[0].has_inherited_records = true;
+    status.shards[0].oldest_unflushed_age = 4s;
+    status.shards[0].restore_point_age = 3s;
+    EXPECT_EQ(get_report().health, Health::kDegraded);
+    status.shards[0].backpressure = 1;
+    EXPECT_EQ(get_report().health, Health::kStalled);
+    EXPECT_EQ(get_report().problems.at(0).description, "writes wait because flush is 3 s behind");
+    status.shards[0].backpressure = 0;
+    for (DriveStatus& drive : status.drives) drive.report.log_used_bytes = kGiB;
+    EXPECT_EQ(get_report().health, Health::kStalled);
+}
+
 TEST_F(HealthTest, StaleRestorePointDegradesHealthUntilWritesWait) {
     status.shards[0].backpressure = 1;
     EXPECT_TRUE(get_report().problems.empty());
