@@ -3,10 +3,14 @@
 import os
 import shutil
 
+import pytest
+
 from harness import DRIVES, MIB, OBJECT_STORE
 
 
-def test_volume_without_any_strip_stalls_no_other_and_stays_reported(make_cluster):
+@pytest.fixture
+def damaged_array(make_cluster):
+    """A stopped array without any strip, the former contents of its volume "ledger", and the removed objects."""
     cluster = make_cluster().start({"store.flush_age": "200ms"})
     cluster.create_volumes("ledger", "other")
     expected = bytearray(os.urandom(4 * MIB))
@@ -19,7 +23,18 @@ def test_volume_without_any_strip_stalls_no_other_and_stays_reported(make_cluste
         path.unlink()
     for name in DRIVES:
         shutil.rmtree(cluster.directory / name / "data")
+    return cluster, expected, objects
 
+
+@pytest.mark.xfail(strict=True, reason="the runs below a lost footer are never released")
+def test_deleting_the_volumes_of_a_lost_footer_frees_their_space(damaged_array):
+    cluster = damaged_array[0].start()
+    cluster.run_cli("volume", "delete", "ledger")
+    cluster.wait_for_status(lambda status: status["capacity"]["used_bytes"] < MIB, "the space is free", timeout=15)
+
+
+def test_volume_without_any_strip_stalls_no_other_and_stays_reported(damaged_array):
+    cluster, expected, objects = damaged_array
     for first_offset in [0, 512]:
         cluster.start()
         with cluster.open_volume("ledger") as handle:
