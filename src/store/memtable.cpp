@@ -92,15 +92,15 @@ void Memtable::index_zero_range(const VolumeRange& range, RecordNumber record) {
 }
 
 void Memtable::index_discarded_blocks(KeyRange keys, RecordNumber record) {
-    for (const BlockKey boundary : {keys.begin, keys.end}) {
-        const auto next = discards_.lower_bound(boundary);
-        if (next == discards_.begin()) continue;
+    auto next = discards_.lower_bound(keys.begin);
+    DiscardedRange last_range;  // The last one that begins below keys.end.
+    if (next != discards_.begin()) {
         DiscardedRange& previous = std::prev(next)->second;
-        if (previous.end <= boundary) continue;
-        discards_.emplace_hint(next, boundary, previous);
-        previous.end = boundary;
+        last_range = previous;
+        previous.end = std::min(previous.end, keys.begin);
     }
-    const auto next = discards_.erase(discards_.lower_bound(keys.begin), discards_.lower_bound(keys.end));
+    for (; next != discards_.end() && next->first < keys.end; next = discards_.erase(next)) last_range = next->second;
+    if (last_range.end > keys.end) next = discards_.emplace_hint(next, keys.end, last_range);
     discards_.emplace_hint(next, keys.begin, DiscardedRange{keys.end, record});
     discarded_block_count_ += keys.get_block_count();
 }

@@ -1,8 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-
-#include <map>
 
 #include "format/record.h"
 #include "io/executor.h"
@@ -104,7 +103,7 @@ private:
     // The newest record for each sector, unless `discards_` has a newer one. Reserved up front, so it never rehashes.
     absl::flat_hash_map<BlockKey, BlockRecords> blocks_;
     std::vector<SectorRecords> mixed_blocks_;
-    std::map<BlockKey, DiscardedRange> discards_;  // Disjoint ranges of whole blocks, by first key.
+    absl::btree_map<BlockKey, DiscardedRange> discards_;  // Disjoint ranges of whole blocks, by first key.
     std::vector<BlockKey> partial_keys_;
     uint64_t size_ = 0;
     uint64_t payload_bytes_ = 0;
