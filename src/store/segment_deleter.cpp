@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kFirstSweepDelay = 200ms;
 constexpr Duration kMinSweepInterval = 2s;
 constexpr Duration kMaxSweepInterval = 1h;
+// A batch then continues in the background, so that an undeletable object delays no other batch or sweep.
+constexpr Duration kBatchTimeout = 5s;
 // Of the shard's stored bytes. The bucket holds this in the capacity above kFlushLimitStoredFraction.
 constexpr double kMaxEarlyReleaseFraction = 0.01;
 
@@ -61,7 +63,7 @@ Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunLi
     for (std::span remaining(segments); !remaining.empty();) {
         const std::span batch = remaining.first(std::min(remaining.size(), SegmentStorage::kDeletionBatchSize));
         remaining = remaining.subspan(batch.size());
-        co_await delete_batch(batch);
+        co_await await_with_timeout(start_task(scope_, delete_batch({batch.begin(), batch.end()})), kBatchTimeout);
     }
     jobs_.get_metrics().deleted_segments.Increment(segments.size());
     jobs_.dispose_value(std::move(retired_runs));
@@ -69,7 +71,7 @@ Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunLi
 
 // A drive frees its local copies at once, and answers only when the object store has deleted the objects too.
 // Up to kMaxEarlyReleaseFraction of the shard counts as free when the request is sent, and the rest on the response.
-Task<> SegmentDeleter::delete_batch(std::span<const SegmentUsage> segments) {
+Task<> SegmentDeleter::delete_batch(std::vector<SegmentUsage> segments) {
     const auto release_bytes = [this](const SegmentUsage& segment) {
         pending_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), -int64_t{segment.stored_bytes});
     };
@@ -86,11 +88,13 @@ Task<> SegmentDeleter::delete_batch(std::span<const SegmentUsage> segments) {
         if (!log_.is_segment_held(segment.id)) ids.push_back(segment.id);
     }
     if (!ids.empty()) {
-        co_await jobs_.run_job([ids = std::move(ids)](const JobContext& context) {
+        deleting_segments_.insert(ids.begin(), ids.end());
+        co_await jobs_.run_job([ids](const JobContext& context) {
             return context.reader.storage.delete_segments(context.reader.shard, ids);
         });
+        for (const SegmentId& id : ids) deleting_segments_.erase(id);
     }
-    std::ranges::for_each(segments.subspan(released_count), release_bytes);
+    std::ranges::for_each(std::span(segments).subspan(released_count), release_bytes);
 }
 
 Task<Status> SegmentDeleter::delete_orphans() {
@@ -98,7 +102,9 @@ Task<Status> SegmentDeleter::delete_orphans() {
         co_await jobs_.run_job([runs = manifest_.get_runs(), floor = manifest_.get_segment_floor()](
                                    const JobContext& context) { return find_orphans(context, *runs, floor); });
     CO_RETURN_IF_ERROR(orphans.status());
-    std::erase_if(*orphans, [this](const SegmentUsage& segment) { return log_.is_segment_held(segment.id); });
+    std::erase_if(*orphans, [this](const SegmentUsage& segment) {
+        return log_.is_segment_held(segment.id) || deleting_segments_.contains(segment.id);
+    });
     if (!orphans->empty()) co_await delete_segments(*std::move(orphans), {});
     co_return Status();
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "store/manifest.h"
 
 namespace vdarray {
@@ -23,7 +25,7 @@ public:
 
 private:
     Task<> delete_segments(std::vector<SegmentUsage> segments, RunList retired_runs);
-    Task<> delete_batch(std::span<const SegmentUsage> segments);
+    Task<> delete_batch(std::vector<SegmentUsage> segments);
     Task<Status> delete_orphans();
 
     StoreLog& log_;
@@ -31,6 +33,7 @@ private:
     Manifest& manifest_;
     const ShardId shard_;
     DriveGroupBytes pending_bytes_;
+    std::set<SegmentId> deleting_segments_;  // Those of the batches in flight.
     Promise<> sweep_request_;
     TaskScope scope_;
 };

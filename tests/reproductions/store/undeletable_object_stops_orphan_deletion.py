@@ -5,7 +5,6 @@ has found it, a second orphan of the same shard appears, as a deposed owner's la
 Expected (docs/storage.md): the second orphan is deleted by the next sweep, which is due within 30 s.
 --control denies nothing.
 """
-# expected-failure: strict
 import json
 import sys
 import time
