@@ -12,6 +12,9 @@ and counts them as live, without reading them. Each pass combines the chunks tha
 flush now waits at most 2 s for such a read. A strip read also waits for silent drives when objects are damaged, and reports no loss
 unless the object store answers a listing.
 
+An independent model tester found that in the first version the older chunks kept a small array full after the fault, as nothing
+started a pass. They now start one after 10 minutes, or 10 s in a full pool.
+
 | Rejected on paper | Reason |
 |---|---|
 | Flush retries until the read succeeds | A real loss would fill the logs of the whole drive group. |

@@ -10,6 +10,9 @@ garbage to 0, so no urgent pass followed.
 **Fix.** The counts are kept. An idle pass without gain ends only idle passes, and any other delays the next attempt by 10 s
 more than the cooldown. Segments that were unreadable count again after 2 minutes.
 
+An independent model tester found that the first version made an idle shard of a few blocks repeat a pass every 10 s, because padding
+counts as garbage. A pass without gain therefore still resets a count below one segment (`Pool.RepeatsNoPassForThePaddingOfOneBlock`).
+
 **Cost.** Under space pressure, a pass without gain can repeat at that interval.
 
 **Tests.** `Collection.ReclaimsTheGarbageOfAnIdleShardAfterATakeover` and

@@ -14,6 +14,7 @@ constexpr int kCooldownToPassDurationRatio = 3;
 constexpr Duration kFailedPassRetryDelay = 1min;
 constexpr Duration kUnreadableSegmentRetryDelay = 2min;
 constexpr Duration kReclaimRetryDelay = 10s;
+constexpr Duration kCompletionRetryDelay = 10min;
 constexpr double kSmoothing = 1.0 / 16;  // The weight of one heartbeat.
 // A pass may have this much of the shard's writes in flight. At an upload latency of 200 ms, it then relocates 5 times
 // as fast as the shard is written, and the passes of all shards together take memory in proportion to the write rate.
@@ -109,7 +110,13 @@ std::optional<CollectionPlan> Compactor::plan_next_pass() const {
     const RunList runs = get_collectable_runs();
     // Only a pass over all the runs frees the blocks that newer runs shadow in one that was left out.
     const bool has_all_runs = runs.size() == manifest_.get_runs()->size();
+    // The older chunks of incomplete blocks count as live until a pass can read them.
+    const bool is_completion_due =
+        now >= (is_pool_full(pool_) ? pass_end_time_ + kReclaimRetryDelay
+                                    : std::max(pass_end_time_, cooldown_end_time_) + kCompletionRetryDelay);
+    const auto has_older_chunks = [](const IncompleteBlock& block) { return !block.older_chunks.empty(); };
     const auto needs_pass = [&](const RunPointer& run) {
+        if (is_completion_due && std::ranges::any_of(run->footer.incomplete_blocks, has_older_chunks)) return true;
         return run->is_partial() || (has_all_runs && (run == unreadable_run_ || run->footer.input_run_count > 0));
     };
     if (std::ranges::any_of(runs, needs_pass)) return CollectionPlan();
@@ -230,6 +237,7 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
             pin.get_size());
     }
     newest_collected_run_ = nullptr;
+    pass_end_time_ = get_time();
     cooldown_end_time_ =
         get_time() + std::max(kMinCooldown, kCooldownToPassDurationRatio * (get_time() - pass_start_time_));
     const Status status = output.ok() ? install_output(input.runs, std::move(output->merge)) : output.status();
@@ -241,6 +249,8 @@ Task<> Compactor::collect_garbage(CollectionPlan plan) {
         history_ = *output->history;
         // A pass without progress would only repeat itself. An idle one has not tried the fuller segments.
         if (!output->has_progress) history_.idle_reclaimable_bytes = 0;
+        // Less than a segment can be the padding of the pass's own output.
+        if (!output->has_progress && history_.reclaimable_bytes < segment_block_capacity_ * kBlockSize) history_ = {};
         reclaim_retry_time_ =
             output->has_progress || is_idle_pass_ ? get_time() : cooldown_end_time_ + kReclaimRetryDelay;
         jitter_ = random_.generate_fraction();

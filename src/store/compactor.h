@@ -56,6 +56,7 @@ private:
     Sequence applied_sequence_ = 0;
     Instant last_activity_time_;
     Instant pass_start_time_ = last_activity_time_;
+    Instant pass_end_time_ = last_activity_time_;
     Instant cooldown_end_time_;   // Passes that are not urgent wait until then.
     Instant retry_time_;          // Passes leave out `unreadable_run_` until then.
     Instant reclaim_retry_time_;  // Until then, the garbage that the last pass left starts no pass.

@@ -85,6 +85,19 @@ TEST_F(IncompleteBlocks, AreFlushedWhileTheirOlderContentsAreUnreachable) {
     expect_contents();
 }
 
+TEST_F(IncompleteBlocks, StopFillingThePoolOnceTheyAreReadable) {
+    fill_volume();
+    storage.hidden_segments = data_segments;
+    for (uint64_t offset = 0; offset < kDataSize; offset += kBlockSize) write_bytes(offset, kSectorSize);
+    harness->flush_records();
+    harness->pool_capacity = 2.3 * kDataSize;
+    simulation.run_for(1min);
+    ASSERT_TRUE(get_store().is_full());
+    storage.hidden_segments.clear();
+    EXPECT_TRUE(simulation.run_until([this] { return !get_store().is_full(); }, 20s));
+    expect_contents();
+}
+
 TEST_F(IncompleteBlocks, KeepTheirVolumeNamedAsAUserOfTheLostSegments) {
     fill_volume();
     for (const SegmentId& id : data_segments) storage.segments.erase(id);

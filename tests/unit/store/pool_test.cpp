@@ -116,6 +116,15 @@ TEST_F(Pool, UsesAnUnavailableDriveGroupOnlyWhenTheOthersAreFull) {
     EXPECT_LT(get_fill_spread(measure_pool()), 0.03);
 }
 
+TEST_F(Pool, RepeatsNoPassForThePaddingOfOneBlock) {
+    start_pool({{kDataSize}});
+    fill_blocks(0, 1);
+    simulation.run_for(1min);
+    const double pass_count = harness->get_counter("store_collection_passes_total");
+    simulation.run_for(15min);
+    EXPECT_EQ(harness->get_counter("store_collection_passes_total"), pass_count);
+}
+
 TEST_F(Pool, CombinesTheSegmentsOfSmallFlushes) {
     start_pool({{100 * kDataSize}});
     for (uint64_t index = 0; index < 600; ++index) {
