@@ -12,4 +12,5 @@ has its own epoch, which fences lower attempts and stays below that of a control
 **Cost.** After a failed repetition the command must be run again.
 
 **Test.** `tests/reproductions/restore/failed_repeat_replaces_restored_data.py`,
-`test_controllers_wait_for_the_repetition_of_a_failed_restore`, `test_concurrent_restores_do_not_mix_their_shards`.
+`test_controllers_wait_for_the_repetition_of_a_failed_restore`, `test_a_restore_that_another_one_overtakes_fails`,
+`tests/reproductions/restore/repeated_restore_overwrites_serving_array.py`.

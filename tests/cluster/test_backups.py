@@ -5,7 +5,7 @@ from urllib.request import Request
 
 import pytest
 
-from harness import CONTROLLERS, HTTP_OPENER, run_vdarray, wait_until
+from harness import CONTROLLERS, HTTP_OPENER, make_credentials_environment, run_vdarray, wait_until
 from recovery import (
     VOLUMES, copy_bucket, get_endpoint_setting, get_restore_error, list_objects, replace_nodes, run_restore,
     select_volumes, set_config_values, start_blank_cluster, start_filled_cluster, verify_bucket, verify_volumes,
@@ -100,21 +100,22 @@ def test_controllers_wait_for_the_repetition_of_a_failed_restore(make_cluster):
     verify_volumes(cluster, contents)
 
 
-def test_concurrent_restores_do_not_mix_their_shards(make_cluster):
-    cluster, _, first_contents = start_filled_cluster(make_cluster)
+def test_a_restore_that_another_one_overtakes_fails(make_cluster):
+    cluster, _, _ = start_filled_cluster(make_cluster)
     cluster.run_cli("array", "hold", "first")
-    contents = {"first": first_contents, "second": write_volumes(cluster)}
+    contents = write_volumes(cluster)
     cluster.run_cli("array", "hold", "second")
-    run_restore(replace_nodes(cluster))
-
-    def is_restored(name):
-        arguments = ["array", "restore", "--config", cluster.config_path, "--hold", name]
-        return run_vdarray(*arguments, check=False).returncode == 0
-
+    prefix = f"{run_restore(replace_nodes(cluster))['array_id']}/roots/"
+    cluster.set_bucket_denials(
+        [{"access_key_id": "first", "operations": ["PUT"], "prefix": f"{prefix}ffff/", "effect": "hang"}])
     with ThreadPoolExecutor() as executor:
-        candidates = [contents[name] for name, result in zip(contents, executor.map(is_restored, contents)) if result]
-    cluster.start()
-    assert {volume: cluster.read_volume(volume, len(data)) for volume, data in first_contents.items()} in candidates
+        first_restore = executor.submit(run_vdarray, "array", "restore", "--config", cluster.config_path, "--hold",
+                                        "first", check=False, env=make_credentials_environment("first"))
+        wait_until(lambda: len(list_objects(cluster, f"{prefix}0000/")) == 2, "the first restore has stored its shards")
+        run_restore(cluster, "--hold", "second")
+        cluster.set_bucket_denials([])
+        assert "another restore" in first_restore.result().stderr
+    verify_volumes(cluster.start(), contents)
 
 
 def test_verify_outlasts_failed_listings(make_cluster):

@@ -159,6 +159,8 @@ bool ShardOwner::try_to_admit(Piece& piece) {
         // This check must be where the order of writes is decided.
         const uint64_t token = writers_.admit_write(piece.request.volume, piece.request.writer, executor_.get_time());
         if (token == 0 || !is_rule_enabled(Rule::kHoldAbandonedWrite)) {
+            highest_request_catalog_version_ =
+                std::max(highest_request_catalog_version_, piece.request.catalog_version);
             Record record{header, std::move(piece.request.data)};
             // A busy worker leaves compression to flush.
             if (!log_.get_queue().is_behind_schedule()) compress_record(record);
@@ -291,7 +293,7 @@ Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
                      checkpoint.flushed_sequence);
     ASSERT_INVARIANT(checkpoint.state.size() <= kMaxCheckpointStateSize, "checkpoint state size={}",
                      checkpoint.state.size());
-    checkpoint.catalog_version = catalog_->version;
+    checkpoint.catalog_version = std::max(catalog_->version, highest_request_catalog_version_);
     checkpoint.deleted_volumes = list_last_deletions(*catalog_, log_.get_root().shard);
     AppliedPieceTable applied_pieces = applied_pieces_;
     for (const RecordHeader& header : unrepaired_headers_) {

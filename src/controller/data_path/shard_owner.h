@@ -93,6 +93,7 @@ private:
     LoadMeter load_;
     AccessCache access_;
     Condition catalog_changed_;
+    uint64_t highest_request_catalog_version_ = 0;  // The other controller can know a new size before this worker does.
     Sequence last_appended_sequence_ = 0;
 
     // Until the recovered headers are in applied_pieces_, newer records and retried pieces wait.
