@@ -20,3 +20,5 @@ memtable starts the timeout. The fix comes from unreleased work.
 `Eviction.HidesAnOutageThatBeginsWhileFlushWaitsForSpace`.
 
 **Failed attempts:** With a limit of 4 s, a shard without free space, which flushes every 5 s, had an outage each time.
+Doubling the timeout after real outages too stalled a light writer for 4.4 s under a flapping bucket, as an independent
+model tester of the fix found. Failing probes now reset it (`repeated_bucket_outage_stalls_writes.py`).

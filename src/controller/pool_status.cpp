@@ -25,7 +25,13 @@ PoolSpace make_pool_space(const Config& config, std::span<const DriveStatus> dri
         drive_groups[index] = get_drive_group_capacity(config, drives.subspan(index * kGroupSize, kGroupSize),
                                                        usage.drive_group_bytes.get_bytes(index));
     }
-    return PoolSpace::make(std::move(drive_groups), std::move(usage));
+    PoolSpace pool = PoolSpace::make(std::move(drive_groups), std::move(usage));
+    const auto has_lost_bucket = [](const DriveStatus& drive) {
+        return drive.is_responding && drive.report.object_store.access == BucketAccess::kLost;
+    };
+    pool.is_bucket_lost =
+        2 * std::ranges::count_if(drives, has_lost_bucket) > std::ranges::count_if(drives, &DriveStatus::is_responding);
+    return pool;
 }
 
 PoolSpace make_pool_space(const Config& config, const ArrayStatus& status) {

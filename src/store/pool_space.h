@@ -50,6 +50,7 @@ struct PoolSpace {
     // The shard may use this multiple of StoreOptions::write_buffer_size. See compute_write_buffer_scale().
     double write_buffer_scale = 1;
     uint64_t controller_stored_bytes = 0;  // Of the shards that divide controller.map_cache_size. 0 if unknown.
+    bool is_bucket_lost = false;           // The probes of most responding drives fail.
 };
 
 // These return 0 for a capacity of 0.

@@ -82,6 +82,7 @@ void WriteThrottle::update_catch_up_state(const SpaceUsage& pool_usage) {
 
 void WriteThrottle::update_conditions(const PoolSpace& pool, Duration flush_delay) {
     const bool was_catching_up = is_catching_up();
+    if (pool.is_bucket_lost) stall_timeout_ = WriteCache::kFlushStallTimeout;
     update_stall_state(flush_delay);
     update_catch_up_state(pool.usage);
     needs_eviction_ =
