@@ -37,7 +37,7 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
                              "the log device has {} bytes and needs at least {}; raise log.device_size",
                              disk_.get_size(), kLogRingOffset + kMinLogRingSize);
     }
-    const Status recovery = co_await recover(drive_index);
+    const Status recovery = co_await recover(drive_index, random);
     if (absl::IsFailedPrecondition(recovery)) co_return recovery;
     if (absl::IsDataLoss(recovery)) {
         spdlog::error("the log device is corrupt and is reformatted as a blank one: {}", get_message(recovery));
@@ -56,7 +56,7 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
 }
 
 // Errors: kNotFound (blank), kDataLoss (corrupt) and kFailedPrecondition (refused, and left unchanged).
-Task<Status> LogDevice::recover(uint32_t drive_index) {
+Task<Status> LogDevice::recover(uint32_t drive_index, Random& random) {
     Result<Superblock> superblock = co_await stored_superblock_.load_value<Superblock>();
     if (!superblock.ok()) CO_RETURN_IF_ERROR(co_await check_no_foreign_data(disk_));
     CO_RETURN_IF_ERROR(superblock.status());
@@ -66,16 +66,42 @@ Task<Status> LogDevice::recover(uint32_t drive_index) {
         co_await sleep_for(kOtherWriterDetectionDelay);
         CO_RETURN_IF_ERROR(co_await check_no_other_writer());
     }
-    for (const ShardId shard : superblock_.shards) CO_RETURN_IF_ERROR(co_await load_shard(shard));
+    Status metadata_damage;
+    for (const ShardId shard : std::exchange(superblock_.shards, {})) {
+        const Status status = co_await load_shard(shard);
+        if (absl::IsFailedPrecondition(status)) co_return status;
+        if (status.ok()) superblock_.shards.push_back(shard);
+        metadata_damage.Update(status);
+    }
+    // Without a root, the fragments belong to no known array.
+    if (array_id_ == 0) CO_RETURN_IF_ERROR(metadata_damage);
     co_await repair_metadata(0ns);
 
-    const Result<LogPosition> head_position =
+    const RecoveredRing ring =
         co_await recover_ring(ring_, superblock_, [this](const RecordHeader& header, FragmentLocation location) {
             get_shard(header.shard).index.insert_fragment({header, location});
         });
-    CO_RETURN_IF_ERROR(head_position.status());
-    superblock_.boot_position = *head_position;
+    superblock_.boot_position = ring.head_position;
+    if (!ring.damage.ok()) {
+        replace_log_id(ring.damage, random);
+        superblock_.damage_end_position = ring.head_position;
+        superblock_.intact_fragment_count = ring.intact_fragment_count;
+    }
+    if (!metadata_damage.ok()) {
+        replace_log_id(metadata_damage, random);
+        superblock_.former_log_ids.clear();
+    }
+    flush_position_ = superblock_.damage_end_position;
     co_return Status();
+}
+
+// Under a new id the drive is no member, so its lack of a record proves nothing. Its fragments can still be read.
+void LogDevice::replace_log_id(const Status& damage, Random& random) {
+    spdlog::error("the log device is corrupt, and rejoins with its intact fragments: {}", get_message(damage));
+    metrics_.corruptions.Increment();
+    std::vector<uint64_t>& former_ids = superblock_.former_log_ids;
+    if (former_ids.size() >= kMaxFormerLogIdCount) former_ids.erase(former_ids.begin());
+    former_ids.push_back(std::exchange(superblock_.log_id, random.generate_id()));
 }
 
 Task<Status> LogDevice::check_no_other_writer() {
@@ -97,11 +123,16 @@ Status LogDevice::validate_superblock(uint32_t drive_index) const {
                           "the log device was formatted with {} bytes and now has {}; restore its size, or replace it",
                           kLogRingOffset + superblock_.ring_size, disk_.get_size());
     }
-    const bool is_well_formed = superblock_.log_id != 0 && superblock_.ring_size >= kMinLogRingSize &&
-                                superblock_.ring_size % kBlockSize == 0 && superblock_.tail_position < kMaxPosition &&
-                                superblock_.tail_position % kBlockSize == 0 &&
-                                superblock_.log_progress.size() <= kMaxLogProgressEntryCount &&
-                                std::ranges::all_of(superblock_.shards, is_valid_shard);
+    const auto is_valid_position = [this](LogPosition position) {
+        return position % kBlockSize == 0 && position <= superblock_.tail_position + superblock_.ring_size;
+    };
+    const bool is_well_formed =
+        is_valid_position(superblock_.durable_position) && is_valid_position(superblock_.damage_end_position) &&
+        superblock_.former_log_ids.size() <= kMaxFormerLogIdCount && superblock_.log_id != 0 &&
+        superblock_.ring_size >= kMinLogRingSize && superblock_.ring_size % kBlockSize == 0 &&
+        superblock_.tail_position < kMaxPosition && superblock_.tail_position % kBlockSize == 0 &&
+        superblock_.log_progress.size() <= kMaxLogProgressEntryCount &&
+        std::ranges::all_of(superblock_.shards, is_valid_shard);
     return is_well_formed ? Status() : absl::DataLossError("the superblock has a value out of range");
 }
 
@@ -228,6 +259,7 @@ Task<> LogDevice::store_positions() {
     const LogPosition durable_position = writer_->get_durable_position();
     LogPosition tail_position = durable_position;
     for (const auto& [id, shard] : shards_) tail_position = std::min(tail_position, shard.index.get_oldest_position());
+    if (tail_position < superblock_.damage_end_position) tail_position = superblock_.tail_position;
     const bool has_moved =
         tail_position != superblock_.tail_position || durable_position != superblock_.durable_position;
     if (!has_moved && !has_unstored_log_progress_) co_return;

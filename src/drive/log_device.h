@@ -16,10 +16,12 @@ class LogDevice {
 public:
     LogDevice(Executor& executor, FailStopDisk& disk, LogMetrics& metrics);
 
-    // Recovers the device, or formats it if it is blank or corrupt. Must succeed before any other call.
+    // Recovers the device, or formats it if it is blank or has lost all its metadata. Must succeed before any other
+    // call.
     Task<Status> open(uint32_t drive_index, Random& random);
 
     uint64_t get_log_id() const { return superblock_.log_id; }
+    const std::vector<uint64_t>& get_former_log_ids() const { return superblock_.former_log_ids; }
     ArrayId get_array_id() const { return array_id_; }  // That of the stored roots.
 
     const ShardMetadata& get_metadata(ShardId shard) { return get_shard(shard).metadata; }
@@ -47,6 +49,7 @@ public:
     LogRing& get_ring() { return ring_; }
     // Space below this position may be overwritten at any time.
     LogPosition get_tail_position() const { return superblock_.tail_position; }
+    LogPosition get_damage_end_position() const { return superblock_.damage_end_position; }
     uint64_t get_capacity_bytes() const;
     bool is_hung() const { return disk_.is_hung(); }
     uint64_t get_used_bytes() const { return writer_->get_head_position() - durable_tail_position_; }
@@ -75,10 +78,11 @@ private:
     };
 
     Shard& get_shard(ShardId shard);
-    Task<Status> recover(uint32_t drive_index);
+    Task<Status> recover(uint32_t drive_index, Random& random);
     Status validate_superblock(uint32_t drive_index) const;
     Task<Status> check_no_other_writer();
     Task<Status> load_shard(ShardId id);
+    void replace_log_id(const Status& damage, Random& random);
     void format(uint32_t drive_index, Random& random);
     MirroredValue::Generation store_superblock();
     Task<> run_trim(ShardId id);

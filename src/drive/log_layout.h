@@ -32,6 +32,8 @@ constexpr uint64_t kMinLogRingSize = 128 * kKiB;
 // A byte offset in the endless stream of ring writes. It is stored at `position % ring_size` in the ring.
 using LogPosition = uint64_t;
 
+constexpr size_t kMaxFormerLogIdCount = 4;
+
 struct Superblock {
     uint64_t log_id = 0;
     uint32_t drive_index = 0;
@@ -46,9 +48,14 @@ struct Superblock {
     std::vector<ShardId> shards;                 // Those whose region has been written.
     uint64_t lock_id = 0;                        // Of the last process that opened the device. See DiskProperties.
     std::vector<LogProgressEntry> log_progress;  // In the order of their last change.
+    // Damage below this position is known, and has changed `log_id`.
+    LogPosition damage_end_position = 0;
+    uint32_t intact_fragment_count = 0;    // From the tail to that position. The tail passes all of them at once.
+    std::vector<uint64_t> former_log_ids;  // See Fence::Reply.
 
     VDARRAY_FIELDS(log_id, drive_index, ring_size, ring_key, boot_number, boot_position, tail_position,
-                   durable_position, shards, kSinceVersion3, lock_id, log_progress)
+                   durable_position, shards, kSinceVersion3, lock_id, log_progress, damage_end_position,
+                   intact_fragment_count, former_log_ids)
 };
 
 // The contents of a shard's region.

@@ -50,46 +50,78 @@ struct ScanResult {
     LogPosition head_position = 0;     // The end of the last intact write.
     LogPosition durable_position = 0;  // The highest that was recorded anywhere.
     std::vector<LogWriteHeader> gaps;  // The filler for each damaged range below `head_position`.
+    std::vector<std::pair<RecordHeader, FragmentLocation>> salvaged_fragments;  // Of damaged and unfinished writes.
 };
 
 Task<ScanResult> scan_ring(LogRing& ring, const Superblock& superblock, FragmentConsumer& consumer) {
     const LogPosition end = superblock.tail_position + ring.get_size();
     const uint64_t window = is_rule_enabled(Rule::kScanPastUnfinishedWrite) ? kLogWriteWindow : kBlockSize;
-    ScanResult result{superblock.tail_position, superblock.durable_position};
+    ScanResult result{std::max(superblock.tail_position, superblock.damage_end_position), superblock.durable_position};
     ReadAhead reader(co_await GetExecutor{}, ring, superblock.tail_position, end);
     std::vector<FragmentView> fragments;
-    for (LogPosition position = result.head_position; position < std::min(end, result.head_position + window);) {
+    const auto get_scan_end = [&] {
+        return std::min(end, std::max(result.head_position, result.durable_position) + window);
+    };
+    for (LogPosition position = superblock.tail_position; position < get_scan_end();) {
         if (!reader.contains(position)) co_await reader.advance_to(position);
         const ByteSpan bytes = reader.get_bytes(position);
         const std::optional<LogWriteHeader> header = ring.parse_header(position, bytes);
         if (header) result.durable_position = std::max(result.durable_position, header->durable_position);
+        const auto get_location = [&](const FragmentView& fragment) {
+            return FragmentLocation{position, static_cast<uint32_t>(fragment.bytes.data() - bytes.data())};
+        };
         if (!header || header->size > end - position || !parse_write_fragments(*header, bytes, fragments)) {
+            for (const FragmentView& fragment : ring.salvage_fragments(position, bytes)) {
+                result.salvaged_fragments.emplace_back(fragment.header.record, get_location(fragment));
+            }
             position += kBlockSize;
             continue;
         }
-        if (const auto gap_size = static_cast<uint32_t>(position - result.head_position); gap_size > 0) {
-            result.gaps.push_back({.position = result.head_position, .size = gap_size});
+        if (position > result.head_position) {
+            result.gaps.push_back(
+                {.position = result.head_position, .size = static_cast<uint32_t>(position - result.head_position)});
         }
-        for (const FragmentView& fragment : fragments) {
-            consumer(fragment.header.record, {position, static_cast<uint32_t>(fragment.bytes.data() - bytes.data())});
-        }
-        result.head_position = position += header->size;
+        for (const FragmentView& fragment : fragments) consumer(fragment.header.record, get_location(fragment));
+        position += header->size;
+        result.head_position = std::max(result.head_position, position);
     }
     co_return result;
 }
 
 }  // namespace
 
-Task<Result<LogPosition>> recover_ring(LogRing& ring, const Superblock& superblock, FragmentConsumer consumer) {
-    const ScanResult scan = co_await scan_ring(ring, superblock, consumer);
-    const LogPosition first_damage = scan.gaps.empty() ? scan.head_position : scan.gaps.front().position;
+Task<RecoveredRing> recover_ring(LogRing& ring, const Superblock& superblock, FragmentConsumer consumer) {
+    uint32_t fragment_count = 0;
+    uint32_t count_in_known_damage = 0;
+    FragmentConsumer add_fragment = [&](const RecordHeader& header, FragmentLocation location) {
+        ++fragment_count;
+        count_in_known_damage += location.write_position < superblock.damage_end_position;
+        consumer(header, location);
+    };
+    const ScanResult scan = co_await scan_ring(ring, superblock, add_fragment);
+    const auto add_salvaged_fragments = [&](LogPosition begin, LogPosition end) {
+        for (const auto& [header, location] : scan.salvaged_fragments) {
+            const LogPosition fragment_end = location.get_position() + get_fragment_size(header);
+            if (fragment_end > begin && fragment_end <= end) add_fragment(header, location);
+        }
+    };
+    add_salvaged_fragments(0, superblock.damage_end_position);
+    LogPosition first_damage = scan.gaps.empty() ? scan.head_position : scan.gaps.front().position;
+    if (superblock.tail_position < superblock.damage_end_position &&
+        count_in_known_damage < superblock.intact_fragment_count) {
+        first_damage = superblock.tail_position;
+    }
     if (first_damage < scan.durable_position && is_rule_enabled(Rule::kCorruptDeviceIsBlank)) {
-        co_return make_error(StatusCode::kDataLoss, "the write at position {} is damaged, and position {} was durable",
-                             first_damage, scan.durable_position);
+        const LogPosition head_position = std::max(scan.head_position, scan.durable_position);
+        add_salvaged_fragments(superblock.damage_end_position, head_position);
+        const Status damage =
+            make_error(StatusCode::kDataLoss, "a write from position {} on is damaged, and position {} was durable",
+                       first_damage, scan.durable_position);
+        co_return RecoveredRing{head_position, damage, fragment_count};
     }
     // This boot will record durable positions beyond the gaps, which the next recovery would take for corruption.
     for (const LogWriteHeader& filler : scan.gaps) co_await ring.write(filler, Buffer::allocate(kBlockSize));
-    co_return scan.head_position;
+    co_return RecoveredRing{scan.head_position};
 }
 
 }  // namespace vdarray

@@ -7,9 +7,15 @@ namespace vdarray {
 
 using FragmentConsumer = Callback<const RecordHeader&, FragmentLocation>;
 
-// Passes the fragments of every intact write from `superblock.tail_position` onward to `consumer`, covers unfinished
-// writes between them with fillers, and returns the end of the last intact write. Returns kDataLoss if a write that
-// had been durable is damaged; the caller then discards what `consumer` received.
-Task<Result<LogPosition>> recover_ring(LogRing& ring, const Superblock& superblock, FragmentConsumer consumer);
+struct RecoveredRing {
+    LogPosition head_position = 0;
+    // kDataLoss if a write that had been durable is damaged, and the superblock does not yet record that.
+    Status damage;
+    uint32_t intact_fragment_count = 0;  // Set with `damage`.
+};
+
+// Passes every intact fragment from `superblock.tail_position` onward to `consumer`, except those of unfinished writes.
+// Covers these with fillers, unless it reports damage: then it changes nothing.
+Task<RecoveredRing> recover_ring(LogRing& ring, const Superblock& superblock, FragmentConsumer consumer);
 
 }  // namespace vdarray

@@ -74,4 +74,35 @@ std::optional<LogWriteHeader> LogRing::parse_header(LogPosition position, ByteSp
     return is_well_formed ? std::optional(header) : std::nullopt;
 }
 
+// Client data can imitate a fragment, so fragments are found only by following the lengths from the write's header.
+std::vector<FragmentView> LogRing::salvage_fragments(LogPosition position, ByteSpan bytes) const {
+    constexpr int kMaxFlippedBitCount = 8;
+    LogWriteHeader header;
+    std::memcpy(&header, bytes.data(), sizeof(header));
+    if (std::popcount(header.ring_key ^ superblock_.ring_key) > kMaxFlippedBitCount) return {};
+    const bool is_header_intact = header.checksum == compute_header_checksum(header);
+    if (is_header_intact && !parse_header(position, bytes)) return {};
+    ByteSpan input = bytes.first(std::min(bytes.size(), kMaxLogWriteSize)).subspan(sizeof(header));
+    if (is_header_intact) input = input.first(std::min<size_t>(input.size(), header.fragments_size));
+
+    std::vector<FragmentView> fragments;
+    std::optional<size_t> count_before_damage;
+    LogWriteHeader computed;
+    while (input.size() >= sizeof(FragmentHeader)) {
+        std::optional<FragmentView> fragment = parse_fragment(input);
+        if (!fragment) {
+            if (!count_before_damage) count_before_damage = fragments.size();
+            std::memcpy(&fragment.emplace().header, input.data(), sizeof(FragmentHeader));
+            input = input.subspan(std::min(input.size(), get_fragment_size(fragment->header.record)));
+        } else if (fragment->header.record.shard < kMaxShardCount) {
+            fragments.push_back(*fragment);
+        }
+        computed.add_fragment(*fragment);
+    }
+    // A match shows that the lengths of the damaged fragments were right.
+    if (count_before_damage && computed.fragments_checksum != header.fragments_checksum)
+        fragments.resize(*count_before_damage);
+    return fragments;
+}
+
 }  // namespace vdarray

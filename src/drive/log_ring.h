@@ -52,6 +52,8 @@ public:
     // Returns the header at the start of `bytes` only if this device wrote it at `position`, in the boot that owns
     // that position.
     std::optional<LogWriteHeader> parse_header(LogPosition position, ByteSpan bytes) const;
+    // Returns the intact fragments of the write at the start of `bytes`, of which the header or a fragment is damaged.
+    std::vector<FragmentView> salvage_fragments(LogPosition position, ByteSpan bytes) const;
 
 private:
     uint64_t get_device_offset(LogPosition position) const { return kLogRingOffset + position % get_size(); }

@@ -23,7 +23,8 @@ Task<std::optional<uint32_t>> verify_write(LogRing& ring, LogPosition position) 
 Task<> scrub_ring(LogDevice& device) {
     const LogPosition end = device.get_writer().get_durable_position();
     uint64_t step_size = 0;
-    for (LogPosition position = device.get_tail_position(); position < end;) {
+    for (LogPosition position = std::max(device.get_tail_position(), device.get_damage_end_position());
+         position < end;) {
         const std::optional<uint32_t> size = co_await verify_write(device.get_ring(), position);
         if (!size) co_return device.report_damage(position);
         for (step_size += *size; step_size >= kStepSize; step_size -= kStepSize) co_await sleep_for(kStepInterval);

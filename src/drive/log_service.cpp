@@ -238,7 +238,9 @@ void LogService::handle_request(Caller caller, const Fence& request) {
         return caller.send_reply(Fence::Reply{.rejection = metadata.promise});
     }
     device_.update_metadata(request.promise, std::nullopt);
-    Fence::Reply reply{.root = metadata.root, .held = device_.get_index(shard).get_held_records()};
+    Fence::Reply reply{.root = metadata.root,
+                       .held = device_.get_index(shard).get_held_records(),
+                       .former_log_ids = device_.get_former_log_ids()};
     pending_replies_.spawn(reply_when_durable(std::move(caller), shard, std::move(reply)));
 }
 

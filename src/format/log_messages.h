@@ -167,8 +167,10 @@ struct Fence {
         std::optional<ShardPromise> rejection;
         std::optional<Root> root;
         std::vector<HeldRecords> held;  // Ascending. An epoch has several entries if its records lie far apart.
+        // The ids that the device had before it lost fragments. It has kept every promise and root.
+        std::vector<uint64_t> former_log_ids;
 
-        VDARRAY_FIELDS(rejection, root, held)
+        VDARRAY_FIELDS(rejection, root, held, former_log_ids)
     };
 
     ShardPromise promise;

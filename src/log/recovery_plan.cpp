@@ -10,6 +10,7 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
     SlotMask replied = 0;
     SlotMask restarted = 0;
     SlotMask vacant = 0;
+    SlotMask damaged = 0;
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         const Member& member = plan.root.members[slot];
         if (member.is_vacant()) vacant |= get_slot_bit(slot);
@@ -19,6 +20,8 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
             plan.replied_members |= get_slot_bit(slot);
         } else if (reports[slot]->member.log_id == member.log_id) {
             restarted |= get_slot_bit(slot);
+        } else if (std::ranges::count(reports[slot]->reply.former_log_ids, member.log_id) > 0) {
+            damaged |= get_slot_bit(slot);
         }
     }
     if (count_slots(replied) < kFenceQuorum && is_rule_enabled(Rule::kFenceQuorum) &&
@@ -27,6 +30,13 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
     }
     const size_t needed_count = is_rule_enabled(Rule::kFenceQuorum) ? kFenceQuorum - (vacant != 0 ? 1 : 0) : 2;
     if (count_slots(plan.replied_members) >= needed_count) return {};
+
+    // A damaged device counts as lost while the failure budget allows it. Beyond that, its promise and root still
+    // count.
+    if (count_slots(plan.replied_members | restarted | vacant) < kFenceQuorum) {
+        plan.damaged_members = damaged;
+        restarted |= damaged;
+    }
 
     // Two lost logs and two vacant slots leave too few members to commit a root. No record depends on a vacant slot, so
     // its drive can join as if it had restarted. Only as many join as are needed, so that every quorum of the new root
@@ -90,7 +100,19 @@ void find_record_holders(const FenceReports& reports, RecoveryPlan& plan) {
         }
     }
     const auto is_gap = [](SlotMask slots) { return count_slots(slots) < kDataFragmentCount; };
-    holders.slots.erase(std::ranges::find_if(holders.slots, is_gap), holders.slots.end());
+    const auto gap = std::ranges::find_if(holders.slots, is_gap);
+    if (gap != holders.slots.end()) plan.next_record_holders = *gap;
+    holders.slots.erase(gap, holders.slots.end());
+}
+
+// Only an undamaged member shows that it never held a record.
+bool may_have_lost_next_record(const RecoveryPlan& plan, const Root& root) {
+    const SlotMask non_holders = plan.replied_members & ~plan.damaged_members & ~plan.next_record_holders;
+    size_t possible_holder_count = 0;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        possible_holder_count += !root.members[slot].is_vacant() && !has_slot(non_holders, slot);
+    }
+    return plan.damaged_members != 0 && root.shard != kCatalogShard && possible_holder_count >= kWriteQuorum;
 }
 
 // A committed record is on kWriteQuorum drives, unless one of them has returned with an old log device. Any restarted
@@ -141,6 +163,11 @@ Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced) 
         return make_error(StatusCode::kDataLoss,
                           "committed record {} has fewer than {} fragments on the drives that answered",
                           plan.holders.get_last_sequence() + 1, kDataFragmentCount);
+    }
+    if (!is_forced && may_have_lost_next_record(plan, *root)) {
+        return make_error(StatusCode::kDataLoss,
+                          "{} log devices are damaged, and may have lost the shard's last records",
+                          count_slots(plan.damaged_members));
     }
     if (plan.restarted_members != 0) record_lagging_members(plan);
     return plan;

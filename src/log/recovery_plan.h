@@ -23,6 +23,8 @@ struct RecoveryPlan {
     Sequence commit_sequence = 0;
     SlotMask replied_members = 0;
     SlotMask restarted_members = 0;      // Those of `replied_members` for which a restarted drive stands.
+    SlotMask damaged_members = 0;        // Those of `restarted_members` whose device has lost fragments.
+    SlotMask next_record_holders = 0;    // Of the record that follows `holders`.
     bool may_have_missed_fence = false;  // The members that still run need not include one of a fence quorum.
     bool relies_on_all_slots = false;    // Restarted drives stand for members because every slot has replied.
     bool may_have_missed_root = false;   // The members that still run need not include one of a write quorum.
@@ -34,7 +36,8 @@ const Root* find_highest_root(const FenceReports& reports);
 Sequence find_last_restorable_sequence(const FenceReports& reports, const Root& root);
 
 // Fails, with the reason, if `reports` are not enough to block the old owner and to find every committed record.
-// With `is_forced`, restarted drives stand for members although some slots have not replied.
+// With `is_forced`, restarted drives stand for members although some slots have not replied, and the log can end
+// at a record that damaged devices may have lost.
 Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced);
 
 }  // namespace vdarray

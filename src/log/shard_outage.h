@@ -15,6 +15,7 @@ enum class OutageCause : uint8_t {
     kNoArray,         // Every drive answers, and all are blank.
     kStaleLogs,       // The bucket has a later root than the log devices.
     kOutdatedLogs,    // The log devices lack a committed root or record, but no data that the bucket is known to have.
+    kDamagedLogs,     // Too few log devices are undamaged to show where the log ends.
     kUnverifiedLogs,  // The drives have restarted, and the bucket has not answered since.
 };
 

@@ -251,8 +251,9 @@ private:
         if (plan_recovery(reports_, is_forced()).ok() || (are_all_responding && get_silent_slots() != 0)) {
             return {OutageCause::kSlowDrives};
         }
-        if (get_silent_slots() == 0) return {OutageCause::kLostLogs};
-        return {OutageCause::kSilentDrives, get_silent_slots(), plan_recovery(reports_, /*is_forced=*/true).ok()};
+        const bool can_force = plan_recovery(reports_, /*is_forced=*/true).ok();
+        if (get_silent_slots() != 0) return {OutageCause::kSilentDrives, get_silent_slots(), can_force};
+        return {can_force ? OutageCause::kDamagedLogs : OutageCause::kLostLogs, 0, can_force};
     }
 
     // The operator may have forced it only because of the bucket, so a drive that responds gets one attempt to answer.

@@ -6,7 +6,6 @@ Expected (P1, P7): `status` counts the two drives as failed, or they recreate th
 survives the failures that `status` allows.
 --control removes no log file.
 """
-# expected-failure: strict
 import shutil
 import signal
 import sys

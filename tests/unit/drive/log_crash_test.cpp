@@ -96,7 +96,7 @@ private:
         RC_ASSERT(harness_.start_drive());
         if (const uint64_t log_id = harness_.send_heartbeat().member.log_id; std::exchange(log_id_, log_id) != log_id) {
             RC_ASSERT(step == Step::kFlipBitAndCrash);
-            shards_ = {};
+            for (ShardModel& model : shards_) model.unflushed_sequences.clear();
         }
         for (size_t shard = 0; shard < shards_.size(); ++shard) verify_shard(shard);
     }

@@ -17,6 +17,20 @@ protected:
     void append_separately(Sequence first, Sequence last) {
         for (Sequence sequence = first; sequence <= last; ++sequence) append_records(sequence, sequence);
     }
+    void expect_new_log_id_at_restart(const std::vector<Sequence>& expected_sequences) {
+        const uint64_t former_log_id = send_heartbeat().member.log_id;
+        for (int count = 0; count < 2; ++count) {
+            ASSERT_TRUE(restart_drive());
+            EXPECT_NE(send_heartbeat().member.log_id, former_log_id);
+            EXPECT_THAT(send_fence(kFirstEpoch).former_log_ids, ElementsAre(former_log_id));
+            EXPECT_EQ(get_held_sequences(), expected_sequences);
+            for (const Sequence sequence : expected_sequences) {
+                EXPECT_TRUE(std::ranges::equal(read_fragments(sequence, sequence),
+                                               make_test_fragment(0, kFirstEpoch, sequence)));
+            }
+            simulation.run_for(15s);
+        }
+    }
     void expect_reformat_at_restart() {
         const uint64_t log_id = send_heartbeat().member.log_id;
         ASSERT_TRUE(restart_drive());
@@ -87,18 +101,46 @@ TEST_F(LogRecoveryTest, IgnoresWritesOfAnEarlierFormat) {
     EXPECT_THAT(get_held_sequences(), IsEmpty());
 }
 
-TEST_F(LogRecoveryTest, DamageBeforeTheDurablePositionMakesTheDeviceBlank) {
+TEST_F(LogRecoveryTest, DamageBeforeTheDurablePositionChangesTheLogIdAndKeepsTheOtherFragments) {
     commit_root(make_root(0, kFirstEpoch, 1));
     append_separately(1, 3);
+    append_records(4, 6);
+    append_records(7, 7);
+    device.flip_bit(get_block_offset(0) + offsetof(LogWriteHeader, ring_key));
     device.flip_bit(get_block_offset(1) + 500);
-    expect_reformat_at_restart();
+    device.flip_bit(get_block_offset(3) + 3000);
+    expect_new_log_id_at_restart({1, 3, 4, 6, 7});
+    EXPECT_THAT(send_heartbeat().shards_to_flush, ElementsAre(0));
+    commit_root(make_root(0, kFirstEpoch, 2, 7));
+    EXPECT_EQ(send_heartbeat().log_used_bytes, 0);
 }
 
-TEST_F(LogRecoveryTest, DamageToTheLastWriteOfAnIdleLogMakesTheDeviceBlank) {
+TEST_F(LogRecoveryTest, DamageToTheLastWriteOfAnIdleLogChangesTheLogId) {
     append_records(1, 1);
     simulation.run_for(2s);
     device.flip_bit(get_block_offset(0) + 500);
-    expect_reformat_at_restart();
+    expect_new_log_id_at_restart({});
+}
+
+TEST_F(LogRecoveryTest, LossOfOneShardsMetadataKeepsTheFragmentsButNoFormerLogId) {
+    for (const ShardId shard : {0, 1}) commit_root(make_root(shard, kFirstEpoch, 1));
+    append_separately(1, 2);
+    const uint64_t log_id = send_heartbeat().member.log_id;
+    const MirroredRegion region = get_shard_region(1);
+    for (const uint64_t offset : {region.offset, region.offset + region.copy_size}) device.flip_bit(offset + 40);
+    ASSERT_TRUE(restart_drive());
+    EXPECT_NE(send_heartbeat().member.log_id, log_id);
+    EXPECT_THAT(send_fence(kFirstEpoch).former_log_ids, IsEmpty());
+    EXPECT_THAT(get_held_sequences(), ElementsAre(1, 2));
+}
+
+TEST(SuperblockTest, LargestValueFitsInOneBlock) {
+    constexpr size_t kImageHeaderSize = 32;
+    Superblock superblock;
+    superblock.shards.resize(kMaxShardCount + 1);
+    superblock.log_progress.resize(kMaxLogProgressEntryCount);
+    superblock.former_log_ids.resize(kMaxFormerLogIdCount);
+    EXPECT_LE(kImageHeaderSize + encode(superblock).size(), kSuperblockRegion.copy_size);
 }
 
 TEST_F(LogRecoveryTest, LossOfBothRootCopiesMakesTheDeviceBlank) {

@@ -20,6 +20,11 @@ protected:
     void restart_drives(std::initializer_list<size_t> slots) {
         for (const size_t slot : slots) reports[slot]->member.boot_id = 2;
     }
+    void damage_logs(std::initializer_list<size_t> slots) {
+        for (const size_t slot : slots) {
+            reports[slot]->reply.former_log_ids = {std::exchange(reports[slot]->member.log_id, 100 + slot)};
+        }
+    }
     void add_record(Sequence sequence, std::initializer_list<size_t> slots, Sequence commit_sequence = 0,
                     Epoch epoch = kOpenEpoch) {
         HeldRecords held{{epoch, {sequence}}, commit_sequence};
@@ -93,6 +98,23 @@ TEST_F(RecoveryPlanTest, WaitsForMoreDrivesWhenACommittedRecordIsMissing) {
     add_replies({5});
     add_record(1, {5});
     EXPECT_EQ(plan_recovery(reports, false)->holders.get_last_sequence(), 2);
+}
+
+TEST_F(RecoveryPlanTest, UsesTheFragmentsOfDamagedLogsButNotTheirLackOfARecord) {
+    add_replies({0, 1, 2, 3, 4, 5, 6});
+    add_record(1, {0, 1, 3});
+    damage_logs({0, 1});
+    EXPECT_EQ(plan_recovery(reports, false)->replied_members, 0b1111100);
+    damage_logs({2});
+    EXPECT_EQ(plan_recovery(reports, false)->holders.get_last_sequence(), 1);
+    add_record(2, {3}, 1);
+    EXPECT_EQ(plan_recovery(reports, false).status().code(), StatusCode::kDataLoss);
+    EXPECT_EQ(plan_recovery(reports, true)->holders.get_last_sequence(), 1);
+    add_record(2, {0}, 1);
+    EXPECT_EQ(plan_recovery(reports, false)->holders.get_last_sequence(), 2);
+    EXPECT_EQ(plan_recovery(reports, false)->root.get_lagging_slots(), 0b0000100);
+    damage_logs({3});
+    EXPECT_FALSE(plan_recovery(reports, false).ok());
 }
 
 TEST_F(RecoveryPlanTest, IgnoresRecordsThatTheRootDoesNotAssign) {
