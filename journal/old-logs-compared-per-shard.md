@@ -8,7 +8,7 @@
   Takeover waits for that verdict between its fence and its first write. Refused devices therefore keep their roots, and every
   controller and every restart reaches the same verdict. A later root copy with unchanged data now counts as evidence too.
 - **Cost.** One listing, and one query per shard and drive, after 4 or more drives of a group restart. Not measured.
-- **Limit.** If several groups are reverted, and the only one with evidence is still down, the others start. Their current
+- **Limit.** If several groups are reverted, and the only one with evidence still lacks a drive, the others start. Their current
   devices are then refused.
 - **Rejected.** A "refused" flag in the catalog would lock the current devices out, and could be reverted with drive group 0.
 - **Tests.** `OldLogTest`, `old_logs_served_before_refusal.py`, and the three `refused_old_group_*.py`.

@@ -1,8 +1,8 @@
 // Evidence of how far the logs of a drive group have advanced, which the drives of every group keep.
 #pragma once
 
-#include "common/codec.h"
 #include "format/message_type.h"
+#include "format/root.h"
 
 namespace vdarray {
 
@@ -54,9 +54,10 @@ struct GetLogProgress {
     static constexpr MessageType kType = MessageType::kGetLogProgress;
     struct Reply {
         std::vector<LogProgress> shards;
-        bool has_refused_logs = false;  // The bucket has shown it that a drive group is on old log devices.
+        bool has_refused_logs = false;        // The bucket has shown it that a drive group is on old log devices.
+        std::vector<Member> accepted_drives;  // The operator has accepted that their log devices lack data.
 
-        VDARRAY_FIELDS(shards, has_refused_logs)
+        VDARRAY_FIELDS(shards, has_refused_logs, accepted_drives)
     };
 
     ArrayId array_id = 0;

@@ -115,6 +115,7 @@ struct Root {
     std::vector<HeldRoot> held_roots;
     std::optional<UnconfirmedRestart> unconfirmed_restart;  // Until an owner has compared it with the root copies.
     LaggingMembers lagging_members;
+    uint64_t catalog_change_time_ms = 0;  // Unix time of the catalog's last takeover or update. 0 for a data shard.
 
     auto get_version() const { return std::tuple(epoch, revision); }
     // The members that still count toward the failure budget.
@@ -132,7 +133,7 @@ struct Root {
 
     VDARRAY_FIELDS(array_id, shard, epoch, revision, view, members, ranges, commit_sequence, applied_pieces, checkpoint,
                    kSinceVersion2, lineage, oldest_uncopied_change_ms, held_roots, unconfirmed_restart, kSinceVersion3,
-                   lagging_members)
+                   lagging_members, catalog_change_time_ms)
 };
 
 }  // namespace vdarray

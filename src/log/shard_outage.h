@@ -8,15 +8,16 @@ namespace vdarray {
 enum class OutageCause : uint8_t {
     kUnknown,
     kSilentDrives,
-    kSlowDrives,      // Enough drives answer, but their log devices do not finish a step of takeover in time.
-    kAdmission,       // Enough drives answer, but they become members only after a flush.
-    kLostLogs,        // Every drive answers, and too few of them have the shard's log.
-    kFullLogs,        // Only a flush can make room for the records that were in flight at takeover.
-    kNoArray,         // Every drive answers, and all are blank.
-    kStaleLogs,       // The bucket has a later root than the log devices.
-    kOutdatedLogs,    // The log devices lack a committed root or record, but no data that the bucket is known to have.
-    kDamagedLogs,     // Too few log devices are undamaged to show where the log ends.
-    kUnverifiedLogs,  // The drives have restarted, and the bucket has not answered since.
+    kSlowDrives,    // Enough drives answer, but their log devices do not finish a step of takeover in time.
+    kAdmission,     // Enough drives answer, but they become members only after a flush.
+    kLostLogs,      // Every drive answers, and too few of them have the shard's log.
+    kFullLogs,      // Only a flush can make room for the records that were in flight at takeover.
+    kNoArray,       // Every drive answers, and all are blank.
+    kStaleLogs,     // The bucket has a later root than the log devices.
+    kOutdatedLogs,  // The log devices lack a committed root or record, but no data that the bucket is known to have.
+    kDamagedLogs,   // Too few log devices are undamaged to show where the log ends.
+    kSilentDriveGroups,  // The drives have restarted, and too few drives of other groups have answered since.
+    kUnverifiedLogs,     // The drives have restarted, and the bucket has not answered since.
 };
 
 struct ShardOutage {

@@ -86,6 +86,7 @@ private:
         start_step();
         timeout_cause_ = make_error(StatusCode::kUnavailable, "too few drives stored the new root");
         Root root = make_successor_root(plan, promise_);
+        if (root.shard == kCatalogShard) root.catalog_change_time_ms = executor_.get_unix_time_ms();
         if (is_tail_repaired) open_epoch_range(root, plan.holders.get_last_sequence());
         RootWriter writer(executor_, drives_, std::move(root), make_rejection_handler());
         co_await writer.wait_until_first_root_is_committed();

@@ -4,7 +4,7 @@
 
 #include "admin/health.h"
 #include "simulation/restore_checks.h"
-#include "simulation/script.h"
+#include "simulation/restore_schedules.h"
 
 namespace vdarray {
 namespace {
@@ -25,14 +25,16 @@ public:
         }
     }
 
+    void exchange_device(size_t drive) {
+        script.injector.crash_drive(drive, CrashMode::kKill);
+        std::swap(script.scenario.array.drives[drive].device.contents, spare_devices_.at(drive));
+    }
+
     // Exchanges the saved devices with those in use.
     void restart_on_spare_devices(const std::vector<ControllerIndex>& restarted_controllers) {
         script.scenario.live_data_monitor.stop_checks();
         for (const ControllerIndex controller : restarted_controllers) script.crash_controller(controller);
-        for (auto& [drive, contents] : spare_devices_) {
-            script.injector.crash_drive(drive, CrashMode::kKill);
-            std::swap(script.scenario.array.drives[drive].device.contents, contents);
-        }
+        for (const auto& [drive, contents] : spare_devices_) exchange_device(drive);
         script.injector.heal_all();
     }
 
@@ -161,6 +163,67 @@ TEST(OldLogTest, AnotherDriveGroupRevealsUnflushedWrites) {
         logs.expect_service_on_current_devices();
     };
     expect_no_violation(steps, /*flush_age=*/1h);
+}
+
+TEST(OldLogTest, RefusalLastsUntilAtMostTwoOldDevicesRemain) {
+    const auto steps = [](OldLogScript& logs) {
+        logs.save_devices(kGroupSize);
+        logs.write_to_shard(kSecondShard);
+        logs.restart_on_spare_devices({});
+        for (size_t slot = 0; slot < kFenceQuorum; ++slot) {
+            logs.expect_no_service();
+            logs.exchange_device(kGroupSize + slot);
+            logs.restart_all_nodes();
+        }
+        logs.script.scenario.expect_recovery();
+    };
+    expect_no_violation(steps, /*flush_age=*/1h);
+}
+
+TEST(OldLogTest, VerdictWaitsForAnotherDriveGroup) {
+    const auto steps = [](OldLogScript& logs) {
+        logs.save_devices(0);
+        logs.write_to_shard(0);
+        logs.script.wait_for(3s);
+        logs.script.cut_power();
+        logs.restart_on_spare_devices({});
+        for (size_t slot = 0; slot < kGroupSize; ++slot)
+            logs.script.injector.crash_drive(kGroupSize + slot, CrashMode::kKill);
+        logs.script.wait_for(kSettleTime);
+        EXPECT_TRUE(logs.get_health().can_force_takeover);
+        logs.script.injector.heal_all();
+        logs.expect_no_service();
+        EXPECT_FALSE(logs.is_served(0));
+        logs.expect_service_on_current_devices();
+    };
+    expect_no_violation(steps, /*flush_age=*/1h);
+}
+
+TEST(OldLogTest, CloneIsRefusedHoweverSoonItStarts) {
+    for (const bool restarts_original : {false, true}) {
+        const auto steps = [&](Script& script) {
+            start_a_clone_after(script, [&] {
+                if (!restarts_original) return;
+                script.cut_power();
+                script.injector.heal_all();
+            });
+        };
+        EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation, std::nullopt)
+            << "restarts_original=" << restarts_original;
+    }
+}
+
+// An expected failure: to its clone, a paused array looks stopped.
+TEST(OldLogTest, CloneOfAPausedArrayIsNotRefused) {
+    const auto steps = [](Script& script) {
+        start_a_clone_after(script, [&] {
+            for (ControllerIndex index = 0; index < kControllerCount; ++index) {
+                script.injector.heal_after(script.injector.pause_controller(index, ClockMode::kRunning), 45s);
+            }
+        });
+    };
+    EXPECT_THAT(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation,
+                testing::Optional(testing::StartsWith("live copies")));
 }
 
 TEST(OldLogTest, ForcedTakeoverAcceptsDevicesThatLackNoFlushedData) {

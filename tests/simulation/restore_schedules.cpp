@@ -128,6 +128,20 @@ void run_and_discard_a_clone_of_the_drives(Script& script) {
     expect_restore(scenario, /*is_flushed=*/true);
 }
 
+void start_a_clone_after(Script& script, const std::function<void()>& steps) {
+    const Config config = make_drill_config(script.context.config);
+    SimulatedArray clone(script.context, config);
+    write_and_collect(script);
+    copy_log_devices(script.scenario.array, clone);
+    steps();
+    start_clone(script, clone);
+    script.wait_for(70s);  // The original lists its root copies every 30 s, and is degraded if one is the clone's.
+    script.scenario.expect_recovery();
+    clone.crash_all(CrashMode::kKill);
+    write_and_collect(script);
+    expect_restore(script.scenario, /*is_flushed=*/true);
+}
+
 void start_a_clone_of_an_idle_array(Script& script) {
     write_and_collect(script);
     const Config config = make_drill_config(script.context.config);

@@ -47,9 +47,9 @@ bool can_force_takeover(const HealthAssessment& assessment, const ShardStatus& s
     const auto would_serve = [](const ShardStatus* other) {
         return other->problem.empty() || other->outage.can_force_takeover;
     };
-    const bool awaits_verdict = shard.outage.cause == OutageCause::kOutdatedLogs ||
-                                shard.outage.cause == OutageCause::kDamagedLogs ||
-                                shard.outage.cause == OutageCause::kUnverifiedLogs;
+    const bool awaits_verdict =
+        shard.outage.cause == OutageCause::kOutdatedLogs || shard.outage.cause == OutageCause::kSilentDriveGroups ||
+        shard.outage.cause == OutageCause::kDamagedLogs || shard.outage.cause == OutageCause::kUnverifiedLogs;
     return !shard.problem.empty() && (awaits_verdict || !list_awaited_drives(assessment, shard).empty()) &&
            std::ranges::all_of(assessment.list_drive_group_shards(shard.log_drive_group), would_serve);
 }
@@ -90,8 +90,12 @@ std::string get_outage_action(const HealthAssessment& assessment, const ShardSta
         case OutageCause::kDamagedLogs:
             return "To serve every write that the log devices still hold, run `vdarray controller force-takeover "
                    "--accept-data-loss`.";
+        case OutageCause::kSilentDriveGroups:
         case OutageCause::kUnverifiedLogs:
-            return fmt::format("Make the array's bucket reachable. Service resumes unaided.{}",
+            return fmt::format("{}. Service resumes unaided.{}",
+                               shard.outage.cause == OutageCause::kUnverifiedLogs
+                                   ? "Make the array's bucket reachable"
+                                   : "Start the drives of the other drive groups",
                                can_force_takeover(assessment, shard)
                                    ? " If that is impossible, and no log device was restored from a copy, run "
                                      "`vdarray controller force-takeover --accept-data-loss`."

@@ -45,20 +45,19 @@ Task<Result<GetLogProgress::Reply>> LogProgressTracker::serve(GetLogProgress req
     co_return reply;
 }
 
-Task<std::set<LogProgress>> LogProgressTracker::exchange_with_drives(ExchangeLogProgress request) const {
-    std::set<LogProgress> evidence;
-    const auto add_reply = [&](const Result<Response<ExchangeLogProgress::Reply>>& response) {
-        if (!response.ok()) return;
-        for (const LogProgressEntry& entry : response->body.entries) evidence.insert(entry.progress);
-    };
+Task<StoredLogProgress> LogProgressTracker::exchange_with_drives(ExchangeLogProgress request) const {
+    StoredLogProgress stored;
     std::vector<Task<>> calls;
     calls.reserve(drives_.get_drive_group_count() * kGroupSize);
     for (size_t drive = 0; drive < drives_.get_drive_group_count() * kGroupSize; ++drive) {
+        const auto add_reply = [&stored, drive](const auto& response) {
+            if (response.ok()) stored[drive] = response->body.entries;
+        };
         DriveGroup& group = drives_.get_group(drive / kGroupSize);
         calls.push_back(forward_result(group.call(drive % kGroupSize, request), add_reply));
     }
     co_await await_with_timeout(await_all(std::move(calls)), config_.array.failure_timeout);
-    co_return evidence;
+    co_return stored;
 }
 
 // Unchanged entries are sent again for the drives that missed them. They cause no write on the others.

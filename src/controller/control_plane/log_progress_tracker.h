@@ -6,6 +6,9 @@
 
 namespace vdarray {
 
+// By drive index, for the drives that have answered.
+using StoredLogProgress = std::map<size_t, std::vector<LogProgressEntry>>;
+
 class LogProgressTracker {
 public:
     // The references outlive the tracker.
@@ -16,7 +19,7 @@ public:
     void record_catalog_progress();
     Task<Result<GetLogProgress::Reply>> serve(GetLogProgress request);
     // Sends `request` to every responding drive, and returns the entries of the replies.
-    Task<std::set<LogProgress>> exchange_with_drives(ExchangeLogProgress request) const;
+    Task<StoredLogProgress> exchange_with_drives(ExchangeLogProgress request) const;
 
 private:
     void record_progress(const LogProgress& progress);

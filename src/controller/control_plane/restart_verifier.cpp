@@ -1,5 +1,6 @@
 #include "controller/control_plane/restart_verifier.h"
 
+#include "common/mutation.h"
 #include "controller/control_plane/topology_discovery.h"
 #include "io/retry.h"
 #include "log/root_copies.h"
@@ -11,6 +12,9 @@ constexpr Duration kGuardPollInterval = 10ms;
 constexpr Duration kMaxRetryDelay = 1s;
 // A takeover that is forced because of silent drives still gives the bucket this long to answer.
 constexpr Duration kForcedBucketTimeout = 3s;
+constexpr size_t kMaxLostLogCount = kGroupSize - kFenceQuorum;
+// Within this time after a catalog root, a running array has copied a later one to the bucket.
+constexpr std::chrono::milliseconds kCloneDetectionPeriod = 35s;
 
 std::vector<ShardId> list_group_shards(const Topology& topology, size_t drive_group) {
     std::vector<ShardId> shards;
@@ -19,6 +23,24 @@ std::vector<ShardId> list_group_shards(const Topology& topology, size_t drive_gr
     }
     if (drive_group == kCatalogDriveGroup) shards.push_back(kCatalogShard);
     return shards;
+}
+
+// Returns the evidence that each device of the group has stored at a refusal, unless a takeover has followed.
+std::vector<LogProgress> list_refused_devices(size_t drive_group, const std::map<ShardId, FenceReports>& shards,
+                                              const StoredLogProgress& stored) {
+    std::vector<LogProgress> refusals;
+    for (const auto& [drive, entries] : stored) {
+        if (drive / kGroupSize != drive_group) continue;
+        for (const auto& [entry_group, source, progress] : entries) {
+            if (entry_group != drive_group || source != LogProgressEntry::kRefusalSource ||
+                !shards.contains(progress.shard))
+                continue;
+            const std::optional<FenceReport>& report = shards.at(progress.shard)[drive % kGroupSize];
+            if (report && report->reply.root && report->reply.root->epoch <= progress.epoch)
+                refusals.push_back(progress);
+        }
+    }
+    return refusals;
 }
 
 RestartVerdict make_pending_verdict(size_t drive_group) {
@@ -46,7 +68,11 @@ bool RestartVerifier::is_forced(const Check& check) const {
 
 Task<Result<GetLogProgress::Reply>> RestartVerifier::serve(GetLogProgress request) {
     Result<GetLogProgress::Reply> reply = co_await progress_.serve(request);
-    if (reply.ok()) reply->has_refused_logs = !refusal_.empty();
+    CO_RETURN_IF_ERROR(reply.status());
+    reply->has_refused_logs = !refusal_.empty();
+    for (const auto& [drive_group, check] : checks_) {
+        if (check.is_loss_accepted) std::ranges::copy(check.query.drives, std::back_inserter(reply->accepted_drives));
+    }
     co_return reply;
 }
 
@@ -66,7 +92,7 @@ Task<RestartVerdict> RestartVerifier::check_restart(RestartQuery query) {
         checks_.erase(query.drive_group);
         Check& check = checks_.try_emplace(query.drive_group, executor, group_query).first->second;
         check.verdict = make_pending_verdict(query.drive_group);
-        check.listing_task.spawn(list_copies(check));
+        restart_listing(check);
         check.comparison_task.spawn(run_comparisons(check));
     }
     const Instant deadline = executor.get_time() + options_.config.array.failure_timeout;
@@ -79,6 +105,12 @@ Task<RestartVerdict> RestartVerifier::check_restart(RestartQuery query) {
         co_await verdict_changed_.wait_for(deadline - executor.get_time());
     }
     co_return make_pending_verdict(query.drive_group);
+}
+
+void RestartVerifier::restart_listing(Check& check) {
+    check.is_listing_verified = false;
+    check.listing_task.cancel_all();
+    check.listing_task.spawn(list_copies(check));
 }
 
 // The absence of a later root proves nothing until the bucket is known to be the array's.
@@ -103,14 +135,40 @@ Task<> RestartVerifier::list_copies(Check& check) {
 
 Task<> RestartVerifier::run_comparisons(Check& check) {
     Backoff backoff(options_.runtime.random, options_.config.array.heartbeat_interval, kMaxRetryDelay);
+    bool has_waited_for_original = false;
     while (refusal_.empty()) {
         Future<> input_change = input_changed_.wait();
         const Findings findings = co_await compare_group(check);
         check.verdict = make_verdict(check, findings);
+        if (check.verdict.status.ok() && !is_forced(check) && findings.clone_detection_delay > 0s &&
+            !std::exchange(has_waited_for_original, true)) {
+            check.verdict = {make_error(
+                StatusCode::kUnavailable,
+                "the drives have new addresses and may be clones; waiting {} s for a sign of the original array",
+                findings.clone_detection_delay / 1s + 1)};
+            co_await sleep_for(findings.clone_detection_delay);
+            check.newest_copies.clear();
+            restart_listing(check);
+            continue;
+        }
         verdict_changed_.notify_all();
         if (check.verdict.status.ok() && !check.verdict.is_forced) break;
         co_await await_with_timeout(std::move(input_change), backoff.get_next_delay());
     }
+}
+
+// A clone that has just been made is still current. On the original's network, its drives need other addresses.
+Duration RestartVerifier::compute_clone_detection_delay(const Topology& topology, const Root& catalog_root) const {
+    size_t moved_count = 0;
+    for (size_t drive = 0; drive < kGroupSize; ++drive) {
+        const NodeIdentity* process = options_.drives.find_process(drive);
+        moved_count += process != nullptr && process->address != format_node_address(topology.drives[drive]);
+    }
+    // The mutation needs a clone that is accepted.
+    if (moved_count < kWriteQuorum || !is_rule_enabled(Rule::kReportForeignRootCopy)) return 0s;
+    const uint64_t now_ms = options_.runtime.executor.get_unix_time_ms();
+    const std::chrono::milliseconds age(now_ms - std::min(now_ms, catalog_root.catalog_change_time_ms));
+    return kCloneDetectionPeriod - std::min(age, kCloneDetectionPeriod);
 }
 
 RestartVerdict RestartVerifier::make_verdict(const Check& check, const Findings& findings) const {
@@ -119,14 +177,21 @@ RestartVerdict RestartVerifier::make_verdict(const Check& check, const Findings&
     if (!findings.catalog_error.ok()) return {findings.catalog_error};
     if (!findings.is_complete) return make_pending_verdict(drive_group);
     const bool is_acceptable = findings.missing_data.empty() || check.is_loss_accepted;
+    const Duration elapsed = options_.runtime.executor.get_time() - check.start_time;
+    const bool can_force = elapsed >= kForcedBucketTimeout && !findings.has_peer_refused;
+    if (is_acceptable && !findings.have_other_groups_answered && !is_forced(check)) {
+        return {make_error(StatusCode::kUnavailable,
+                           "drive group {} has restarted, and waits for {} drives of other drive groups to show that "
+                           "its log devices are current",
+                           drive_group, kMaxLostLogCount + 1),
+                {.cause = OutageCause::kSilentDriveGroups, .can_force_takeover = can_force}};
+    }
     if (findings.has_bucket_answered && is_acceptable) return {};
     if (findings.has_bucket_answered) {
         return {make_error(StatusCode::kDataLoss, "the log devices of drive group {} are old copies, which lack {}",
                            drive_group, findings.missing_data),
                 {.cause = OutageCause::kOutdatedLogs, .can_force_takeover = true}};
     }
-    const Duration elapsed = options_.runtime.executor.get_time() - check.start_time;
-    const bool can_force = elapsed >= kForcedBucketTimeout && !findings.has_peer_refused;
     if (can_force && is_acceptable && is_forced(check)) return {.is_forced = true};
     const Status error = check.listing_error.ok() ? options_.bucket_guard.check_access() : check.listing_error;
     std::string message = fmt::format(
@@ -143,14 +208,22 @@ Task<RestartVerifier::Findings> RestartVerifier::compare_group(Check& check) {
     const RestartQuery& query = check.query;
     const std::map<ShardId, RootCopyKey> copies = check.newest_copies;
     Findings findings{.has_bucket_answered = check.is_listing_verified};
-    const std::set<LogProgress> evidence = co_await collect_evidence(query.array_id, findings);
+    const std::set<LogProgress> evidence = co_await collect_controller_progress(check, findings);
+    const ExchangeLogProgress request{query.array_id};
+    const StoredLogProgress stored = co_await progress_.exchange_with_drives(request);
     const Result<CatalogSnapshot> catalog = co_await read_catalog(query);
     if (!catalog.ok()) co_return Findings{.is_complete = false, .catalog_error = catalog.status()};
     const Topology& topology = (*catalog)->topology;
-    // The verification needs a PUT, which a full bucket refuses.
-    findings.has_bucket_answered |=
-        copies.contains(kCatalogShard) && options_.bucket_guard.get_identity() != BucketIdentity::kMismatched &&
+    const size_t other_drive_count =
+        std::ranges::count_if(stored, [&](const auto& entry) { return entry.first / kGroupSize != query.drive_group; });
+    // Before it has the catalog, a controller reaches only the drive groups of its configuration file.
+    const size_t group_count = std::min(topology.get_drive_group_count(), options_.drives.get_drive_group_count());
+    findings.have_other_groups_answered = group_count == 1 || other_drive_count > kMaxLostLogCount;
+    const bool is_location_known =
         std::ranges::count((*catalog)->bucket_locations, get_bucket_location(options_.config)) > 0;
+    // The verification needs a PUT, which a full bucket refuses.
+    findings.has_bucket_answered |= copies.contains(kCatalogShard) && is_location_known &&
+                                    options_.bucket_guard.get_identity() != BucketIdentity::kMismatched;
     GroupReports shards =
         co_await query_shards(query.drive_group, query.array_id, list_group_shards(topology, query.drive_group));
     for (auto& [shard, reports] : shards) {
@@ -158,6 +231,20 @@ Task<RestartVerifier::Findings> RestartVerifier::compare_group(Check& check) {
             if (reports[slot] && reports[slot]->member != query.drives[slot]) reports[slot].reset();
         }
         if (copies.contains(shard)) co_await compare_with_copy(check, copies.at(shard), reports, findings);
+    }
+    co_await compare_with_evidence(check, shards, evidence, stored, findings);
+    co_await compare_other_groups(check, copies, topology, findings);
+    const Root* catalog_root = shards.contains(kCatalogShard) ? find_highest_root(shards.at(kCatalogShard)) : nullptr;
+    if (catalog_root != nullptr && is_location_known)
+        findings.clone_detection_delay = compute_clone_detection_delay(topology, *catalog_root);
+    co_return findings;
+}
+
+Task<> RestartVerifier::compare_with_evidence(Check& check, const GroupReports& shards, std::set<LogProgress> evidence,
+                                              const StoredLogProgress& stored, Findings& findings) {
+    const RestartQuery& query = check.query;
+    for (const auto& [drive, entries] : stored) {
+        for (const LogProgressEntry& entry : entries) evidence.insert(entry.progress);
     }
     std::optional<LogProgress> missing_progress;
     for (const LogProgress& progress : evidence) {
@@ -167,31 +254,37 @@ Task<RestartVerifier::Findings> RestartVerifier::compare_group(Check& check) {
         findings.is_complete &= comparison != LogComparison::kUnknown;
         if (comparison == LogComparison::kOld) missing_progress = progress;
     }
+    // The evidence is a sample, which a few current devices can satisfy while the rest still lack other records.
+    const std::vector<LogProgress> refusals = list_refused_devices(query.drive_group, shards, stored);
+    const bool is_refusal_stored = refusals.size() > kMaxLostLogCount;
+    if (is_refusal_stored) missing_progress = refusals.front();
     if (missing_progress) {
         findings.missing_data = fmt::format("root {} of epoch {} or record {} of shard {}", missing_progress->revision,
                                             missing_progress->epoch.get_counter(), missing_progress->commit_sequence,
                                             missing_progress->shard);
+        if (is_refusal_stored) co_return;
         ExchangeLogProgress request{.array_id = query.array_id, .must_be_durable = true};
         request.entries.push_back(
             {static_cast<uint8_t>(query.drive_group), LogProgressEntry::kRefusalSource, *missing_progress});
         co_await progress_.exchange_with_drives(std::move(request));
     }
-    co_await compare_other_groups(check, copies, topology, findings);
-    co_return findings;
 }
 
 // A connected peer is awaited. One that is not has left a sample of its progress on the drives.
-Task<std::set<LogProgress>> RestartVerifier::collect_evidence(ArrayId array_id, Findings& findings) {
+Task<std::set<LogProgress>> RestartVerifier::collect_controller_progress(Check& check, Findings& findings) {
+    const ArrayId array_id = check.query.array_id;
     std::vector<Task<Result<GetLogProgress::Reply>>> calls;
     calls.push_back(progress_.serve({array_id}));
     calls.push_back(options_.peer.call(GetLogProgress{array_id}));
     const auto replies = co_await await_all(std::move(calls));
-    const ExchangeLogProgress request{array_id};
-    std::set<LogProgress> evidence = co_await progress_.exchange_with_drives(request);
+    std::set<LogProgress> evidence;
     for (const Result<GetLogProgress::Reply>& reply : replies) {
         if (!reply.ok()) continue;
         evidence.insert(reply->shards.begin(), reply->shards.end());
         findings.has_peer_refused |= reply->has_refused_logs;
+        check.is_loss_accepted |= std::ranges::all_of(check.query.drives, [&](const Member& drive) {
+            return std::ranges::count(reply->accepted_drives, drive) > 0;
+        });
     }
     co_return evidence;
 }
@@ -249,9 +342,8 @@ Task<> RestartVerifier::compare_with_copy(Check& check, RootCopyKey key, const F
     const Root* root = find_highest_root(reports);
     const std::string description = "the root in " + format_root_copy_key(key);
     if (!copy.ok() && !absl::IsDataLoss(copy.status())) {
-        findings.is_complete = check.is_listing_verified = false;
-        check.listing_task.cancel_all();
-        check.listing_task.spawn(list_copies(check));
+        findings.is_complete = false;
+        restart_listing(check);
     } else if (!copy.ok() || root == nullptr || has_newer_data(*copy, *root)) {
         refusal_ = "the bucket holds newer data than the log devices, which lack " + description;
     } else if (!is_restart_forced(*root)) {

@@ -59,19 +59,25 @@ private:
         bool is_complete = true;   // Enough drives have answered for every comparison.
         std::string missing_data;  // Describes a committed root or record that the drives lack.
         bool has_bucket_answered = false;
+        bool have_other_groups_answered = false;
+        Duration clone_detection_delay{};
         bool has_peer_refused = false;
         Status catalog_error;
     };
 
+    void restart_listing(Check& check);
     Task<> list_copies(Check& check);
     Task<> run_comparisons(Check& check);
     Task<Findings> compare_group(Check& check);
-    Task<std::set<LogProgress>> collect_evidence(ArrayId array_id, Findings& findings);
+    Task<std::set<LogProgress>> collect_controller_progress(Check& check, Findings& findings);
+    Task<> compare_with_evidence(Check& check, const GroupReports& shards, std::set<LogProgress> evidence,
+                                 const StoredLogProgress& stored, Findings& findings);
     Task<GroupReports> query_shards(size_t drive_group, ArrayId array_id, std::vector<ShardId> shards) const;
     Task<> compare_with_copy(Check& check, RootCopyKey key, const FenceReports& reports, Findings& findings);
     Task<> compare_other_groups(Check& check, std::map<ShardId, RootCopyKey> copies, const Topology& topology,
                                 Findings& findings);
     Task<Result<CatalogSnapshot>> read_catalog(const RestartQuery& query) const;
+    Duration compute_clone_detection_delay(const Topology& topology, const Root& catalog_root) const;
     RestartVerdict make_verdict(const Check& check, const Findings& findings) const;
     bool is_forced(const Check& check) const;
 

@@ -1,0 +1,15 @@
+# A clone that started within 30 s was accepted
+
+- **Found by** the project's own documents.
+- **Symptom.** The clone and the original both ran, and deleted each other's objects.
+- **Cause.** Only the next periodic change of the catalog made a clone of an idle array old.
+- **Fix, in part.** Any later root copy now refuses a clone, so a restart of the original outdates it at once. If 4 drives of
+  the first drive group have new addresses and the bucket is the same, the verdict waits until 35 s after the catalog's last
+  change. By then a running original has changed it again.
+- **Cost.** An array that is moved to new addresses starts up to 35 s after it stopped.
+- **Not fixable.** A clone of a stopped array has the same devices and sees the same bucket as that array after a move, which
+  must start. The original is then the one that is refused.
+- **Open.** A clone with the same addresses, on another network, that starts before the next change; or one whose clock is
+  over 5 s ahead. Waiting after every restart would close this, and add up to 35 s to every power cut.
+- **Tests.** `OldLogTest.CloneIsRefusedHoweverSoonItStarts`. A paused original looks stopped: `CloneOfAPausedArrayIsNotRefused`
+  expects that failure.
