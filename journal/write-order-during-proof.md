@@ -6,12 +6,14 @@ generation, and an earlier version remained in 11 of 200 trials.
 **Cause.** A write that waited for its [proof](abandoned-write-proof.md) was passed by later ones, which the owner admitted
 once an earlier proof had succeeded.
 
-**Fix.** A connection that can need proofs submits a write only once its earlier overlapping writes have their results.
-Holding new writes only during a proof is not enough: another queue's proof can succeed between two writes that are already
-on their way.
+**Fix.** Each result carries a counter of the owner's refusals. A write that overlaps an unfinished one of its connection is
+admitted only if that counter has not changed since before the earlier one was submitted. Otherwise it waits for that write's
+result. Holding new writes only during a proof is not enough, because another queue's proof can succeed between two writes
+that are on their way. The first version always waited: 100 pipelined commits that each rewrote a sector took 555 ms, against
+15 ms.
 
-**Cost.** Overlapping writes of one such connection commit one after the other, and each write makes one insertion in a
-B-tree. Neither is measured.
+**Cost.** Overlapping writes of over 64 KiB wait for their predecessors. Each write makes one insertion in a B-tree, and
+forwarded pieces and results have 8 more bytes. None of these is measured.
 
-**Tests.** `NvmeIoTest.WriteDoesNotPassAnOverlappingOneThatAwaitsItsProof`, and
+**Tests.** `WriteSequencerTest`, `NvmeIoTest.WriteDoesNotPassAnOverlappingOneThatAwaitsItsProof`, and
 `tests/reproductions/clients/overlapping_writes_are_reordered.py`.

@@ -20,8 +20,11 @@ struct WriterIdentity {
     uint64_t association = 0;   // Unique per NVMe association or NBD client generation, across both controllers.
     uint64_t proof_token = 0;   // See IoStatus::kNeedsProof.
     bool is_multipath = false;  // The host sends its requests to whichever controller owns the shard.
+    // Unless 0, the write gets kNeedsProof if the owner has refused any since it reported this
+    // IoResult::refusal_version.
+    uint64_t expected_refusal_version = 0;
 
-    VDARRAY_FIELDS(host, association, proof_token, is_multipath)
+    VDARRAY_FIELDS(host, association, proof_token, is_multipath, expected_refusal_version)
 };
 
 using ConnectionId = uint64_t;  // Unique within a controller, and kept when the connection moves between workers.
@@ -78,8 +81,10 @@ struct IoResult {
     Buffer data;                            // For kRead.
     ReadVersion version;                    // For a piece of a kRead.
     uint8_t backpressure = 0;               // For a piece of a mutation: that of the shard, in units of 1 / UINT8_MAX.
+    uint64_t refusal_version =
+        0;  // For a piece of a mutation. Changes with each epoch and each write that needs a proof.
 
-    VDARRAY_FIELDS(status, proof_token, extents, version, backpressure)
+    VDARRAY_FIELDS(status, proof_token, extents, version, backpressure, refusal_version)
 };
 
 using CatalogSnapshot = std::shared_ptr<const Catalog>;

@@ -223,9 +223,11 @@ void ClientConnection::submit_to_pool(ClientRequest request) {
 void ClientConnection::handle_result(ClientRequest request, IoResult result) {
     has_progressed_ = true;
     if (result.status != IoStatus::kNeedsProof) {
-        for (ClientRequest& write : write_sequencer_.finish_request(request.io)) submit_to_pool(std::move(write));
+        for (ClientRequest& write : write_sequencer_.finish_request(request, result.refusal_version))
+            submit_to_pool(std::move(write));
         return on_result(request, std::move(result));
     }
+    if (!write_sequencer_.handle_refusal(request)) return;
     request.io.writer.proof_token = result.proof_token;
     writes_awaiting_proof_.push_back(std::move(request));
     start_next_proof();

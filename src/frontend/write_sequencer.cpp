@@ -16,41 +16,103 @@ uint64_t get_end_offset(const IoRequest& request) { return request.offset + requ
 
 bool WriteSequencer::try_start_request(ClientRequest& request) {
     if (!may_need_proof(request.io)) return true;
-    if (deferred_writes_.size() < kMaxPassedWriteCount && try_open_range(request.io, deferred_writes_.end()))
+    VolumeWrites& writes = volumes_[request.io.volume];
+    RequestList& deferred = writes.deferred_writes;
+    if (deferred.size() < kMaxPassedWriteCount && writes.try_open_range(request.io, deferred.end())) {
+        writes.record_submission(request);
         return true;
-    deferred_writes_.push_back(std::move(request));
+    }
+    const bool is_submitted = writes.unsubmitted_count == 0 && writes.try_submit_conditionally(request);
+    if (!is_submitted) ++writes.unsubmitted_count;
+    deferred.push_back(request);
+    return is_submitted;
+}
+
+bool WriteSequencer::handle_refusal(ClientRequest& write) {
+    VolumeWrites& writes = volumes_[write.io.volume];
+    writes.set_refusal_version(0);
+    const auto deferred = writes.find_deferred_write(write);
+    write.io.writer.expected_refusal_version = 0;
+    if (deferred == writes.deferred_writes.end()) return true;
+    deferred->io.writer.expected_refusal_version = deferred->submission_number = 0;
+    --writes.submitted_count;
+    --writes.outdated_count;
+    ++writes.unsubmitted_count;
     return false;
 }
 
-std::vector<ClientRequest> WriteSequencer::finish_request(const IoRequest& request) {
-    if (!may_need_proof(request)) return {};
-    start_offsets_.erase({request.volume, get_end_offset(request)});
-    std::vector<ClientRequest> started_writes;
-    size_t passed_count = 0;
-    for (auto write = deferred_writes_.begin();
-         write != deferred_writes_.end() && passed_count < kMaxPassedWriteCount;) {
-        if (try_open_range(write->io, write)) {
-            started_writes.push_back(std::move(*write));
-            write = deferred_writes_.erase(write);
-        } else {
-            ++write;
-            ++passed_count;
-        }
+std::vector<ClientRequest> WriteSequencer::finish_request(const ClientRequest& request, uint64_t refusal_version) {
+    if (!may_need_proof(request.io)) return {};
+    VolumeWrites& writes = volumes_[request.io.volume];
+    if (const auto deferred = writes.find_deferred_write(request); deferred != writes.deferred_writes.end()) {
+        writes.deferred_writes.erase(deferred);
+    } else {
+        writes.start_offsets.erase(get_end_offset(request.io));
     }
-    return started_writes;
+    --writes.submitted_count;
+    if (request.submission_number <= writes.last_outdated_number) --writes.outdated_count;
+    if (refusal_version != 0 && refusal_version != writes.refusal_version) writes.set_refusal_version(refusal_version);
+    return writes.start_deferred_writes();
 }
 
-bool WriteSequencer::try_open_range(const IoRequest& write, RequestList::iterator position) {
-    const auto next = start_offsets_.upper_bound({write.volume, write.offset});
-    if (next != start_offsets_.end() && next->first.first == write.volume && next->second < get_end_offset(write))
-        return false;
-    const auto is_overlapping = [&write](const ClientRequest& earlier) {
-        return earlier.io.volume == write.volume && earlier.io.offset < get_end_offset(write) &&
-               write.offset < get_end_offset(earlier.io);
-    };
-    if (std::any_of(deferred_writes_.begin(), position, is_overlapping)) return false;
-    start_offsets_.insert(next, {{write.volume, get_end_offset(write)}, write.offset});
+void WriteSequencer::VolumeWrites::set_refusal_version(uint64_t version) {
+    refusal_version = version;
+    last_outdated_number = last_submission_number;
+    outdated_count = submitted_count;
+}
+
+void WriteSequencer::VolumeWrites::record_submission(ClientRequest& write) {
+    write.submission_number = ++last_submission_number;
+    ++submitted_count;
+}
+
+// A write of several pieces could be refused in part, and only a proof resumes that.
+bool WriteSequencer::VolumeWrites::try_submit_conditionally(ClientRequest& write) {
+    if (refusal_version == 0 || outdated_count > 0 || get_data_size(write.io) > kMaxRecordPayload) return false;
+    write.io.writer.expected_refusal_version = refusal_version;
+    record_submission(write);
     return true;
+}
+
+bool WriteSequencer::VolumeWrites::try_open_range(const IoRequest& write, RequestList::iterator position) {
+    const auto next = start_offsets.upper_bound(write.offset);
+    if (next != start_offsets.end() && next->second < get_end_offset(write)) return false;
+    const auto is_overlapping = [&write](const ClientRequest& earlier) {
+        return earlier.io.offset < get_end_offset(write) && write.offset < get_end_offset(earlier.io);
+    };
+    if (std::any_of(std::make_reverse_iterator(position), deferred_writes.rend(), is_overlapping)) return false;
+    start_offsets.insert(next, {get_end_offset(write), write.offset});
+    return true;
+}
+
+WriteSequencer::RequestList::iterator WriteSequencer::VolumeWrites::find_deferred_write(const ClientRequest& write) {
+    if (write.io.writer.expected_refusal_version == 0) return deferred_writes.end();
+    return std::ranges::find(deferred_writes, write.submission_number, &ClientRequest::submission_number);
+}
+
+std::vector<ClientRequest> WriteSequencer::VolumeWrites::start_deferred_writes() {
+    std::vector<ClientRequest> started_writes;
+    size_t passed_count = 0;
+    for (auto write = deferred_writes.begin(); write != deferred_writes.end() && passed_count < kMaxPassedWriteCount;) {
+        if (!try_open_range(write->io, write)) {
+            ++write;
+            ++passed_count;
+            continue;
+        }
+        if (write->submission_number == 0) {
+            record_submission(*write);
+            started_writes.push_back(std::move(*write));
+            --unsubmitted_count;
+        }
+        write = deferred_writes.erase(write);
+    }
+    for (auto write = deferred_writes.begin(); unsubmitted_count > 0; ++write) {
+        if (write->submission_number != 0) continue;
+        if (!try_submit_conditionally(*write)) break;
+        started_writes.push_back(*write);
+        --unsubmitted_count;
+    }
+    return started_writes;
 }
 
 }  // namespace vdarray

@@ -133,6 +133,7 @@ void ShardOwner::admit_waiting_pieces() {
 
 void ShardOwner::report_mutation_result(const PieceId& id, IoResult result) {
     mutation_progress_time_ = executor_.get_time();
+    result.refusal_version = writers_.get_refusal_version();
     result.backpressure = static_cast<uint8_t>(get_backpressure() * UINT8_MAX);
     listener_.on_piece_result(id, std::move(result));
 }

@@ -163,7 +163,8 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
 
     // The owner would refuse the association's whole backlog at the limited rate, and the proven writes queue behind
     // it.
-    if (result.status == IoStatus::kNeedsProof && is_limited) {
+    // The refusal of a conditional write says nothing about the others.
+    if (result.status == IoStatus::kNeedsProof && is_limited && piece.parent->io.writer.expected_refusal_version == 0) {
         const IoRequest& refused = piece.parent->io;
         fail_waiting_pieces(result, [&refused](const RoutedRequest& request) {
             return is_mutation(request.io.operation) && request.io.volume == refused.volume &&

@@ -19,6 +19,7 @@ public:
 
     // Returns 0 if the write may be appended now, and otherwise the token that it must present.
     uint64_t admit_write(VolumeId volume, const WriterIdentity& writer, Instant now);
+    uint64_t get_refusal_version() const { return refusal_version_; }
 
 private:
     // An association that was refused, and has not been admitted since.
@@ -38,6 +39,7 @@ private:
 
     Random& random_;
     uint64_t initial_token_;  // Of a new entry.
+    uint64_t refusal_version_;
     absl::flat_hash_map<std::pair<VolumeId, uint64_t>, Entry> entries_;
 };
 

@@ -1,0 +1,101 @@
+#include "frontend/write_sequencer.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "controller/data_path/writer_table.h"
+
+namespace vdarray {
+namespace {
+
+// One connection and its owner, with a queue for each step between them.
+class WriteSequencerTest : public testing::Test {
+protected:
+    static constexpr size_t kBlockCount = 32;
+
+    bool generate_bool(double probability) {
+        return static_cast<double>(random.generate_below(1000)) < 1000 * probability;
+    }
+    void send_write(uint64_t first_block, uint64_t block_count) {
+        ClientRequest write{{IoOperation::kWrite, 0, 1, first_block * kBlockSize, block_count * kBlockSize, {1, 1}},
+                            ++sent_count};
+        if (sequencer.try_start_request(write)) submitted_writes.push_back(write);
+    }
+    void admit_next_write() {
+        if (submitted_writes.empty()) return;
+        const ClientRequest& write = submitted_writes.front();
+        const uint64_t token = owner->admit_write(1, write.io.writer, now += 1s);
+        for (uint64_t offset = 0; token == 0 && offset < write.io.length; offset += kBlockSize) {
+            ASSERT_LT(std::exchange(block_tags[(write.io.offset + offset) / kBlockSize], write.tag), write.tag);
+        }
+        results.emplace_back(write, IoResult{.proof_token = token, .refusal_version = owner->get_refusal_version()});
+        submitted_writes.pop_front();
+    }
+    void deliver_random_result() {
+        if (results.empty()) return;
+        std::swap(results[random.generate_below(results.size())], results.back());
+        auto [write, result] = results.back();
+        results.pop_back();
+        if (result.proof_token == 0) {
+            ++finished_count;
+            std::ranges::copy(sequencer.finish_request(write, result.refusal_version),
+                              std::back_inserter(submitted_writes));
+        } else if (sequencer.handle_refusal(write)) {
+            write.io.writer.proof_token = result.proof_token;
+            writes_in_proof.push_back(write);
+        }
+    }
+    void complete_proof() {
+        std::ranges::copy(std::exchange(writes_in_proof, {}), std::back_inserter(submitted_writes));
+    }
+    void finish_writes() {
+        while (!submitted_writes.empty() || !results.empty() || !writes_in_proof.empty()) {
+            ASSERT_NO_FATAL_FAILURE(admit_next_write());
+            deliver_random_result();
+            complete_proof();
+        }
+        EXPECT_EQ(finished_count, sent_count);
+    }
+
+    SeededRandom random{1};
+    std::optional<WriterTable> owner{random};
+    WriteSequencer sequencer;
+    Instant now;
+    uint64_t sent_count = 0;
+    uint64_t finished_count = 0;
+    std::array<uint64_t, 2 * kBlockCount> block_tags{};
+    std::deque<ClientRequest> submitted_writes;
+    std::vector<std::pair<ClientRequest, IoResult>> results;
+    std::vector<ClientRequest> writes_in_proof;
+};
+
+TEST_F(WriteSequencerTest, OverlappingWritesArePipelinedWhileNoneIsRefused) {
+    send_write(0, 1);
+    finish_writes();
+    for (int index = 0; index < 300; ++index) send_write(0, 1);
+    EXPECT_EQ(submitted_writes.size(), 300);
+    finish_writes();
+}
+
+TEST_F(WriteSequencerTest, OverlappingWritesKeepTheirOrderThroughRefusalsAndEpochs) {
+    for (int step = 0; step < 200000 && !HasFailure(); ++step) {
+        if (sent_count - finished_count < (step % 20000 < 10000 ? 8U : 200U) && generate_bool(0.4))
+            send_write(random.generate_below(kBlockCount),
+                       1 + random.generate_below(generate_bool(0.05) ? kBlockCount : 4));
+        if (generate_bool(0.5)) admit_next_write();
+        if (generate_bool(0.5)) deliver_random_result();
+        if (generate_bool(0.1)) complete_proof();
+        if (generate_bool(0.002)) owner.emplace(random);
+        if (!generate_bool(0.02)) continue;
+        // Another queue of the same association, or another path.
+        WriterIdentity writer{1, 1 + random.generate_below(2)};
+        writer.proof_token = owner->admit_write(1, writer, now);
+        owner->admit_write(1, writer, now);
+    }
+    finish_writes();
+    EXPECT_GT(sent_count, 10000);
+}
+
+}  // namespace
+}  // namespace vdarray
