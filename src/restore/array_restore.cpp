@@ -172,7 +172,11 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     }
     const bool is_source_running = activity == ArrayActivity::kRunning;
     if (is_source_running) CO_RETURN_IF_ERROR(check_running_source(source, options));
-    Result<RestorePoint> point = co_await inspect_restore_point(runtime, config, source, {.uses_both_buckets = true});
+    // A drill's source can delete what it no longer holds, so only a bucket with the hold counts.
+    const bool is_drill = options.is_drill || is_source_running;
+    const bool uses_both_buckets = !is_drill || std::ranges::count_if(*arrays, count_held_roots) > 1;
+    Result<RestorePoint> point =
+        co_await inspect_restore_point(runtime, config, source, {.uses_both_buckets = uses_both_buckets});
     CO_RETURN_IF_ERROR(point.status());
     if (const size_t drive_count = point->catalog.topology.drives.size(); drive_count > config.drives.size()) {
         co_return make_error(StatusCode::kFailedPrecondition,
@@ -183,7 +187,11 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     const Result<Lineage> lineage = make_lineage(*point, formatter);
     CO_RETURN_IF_ERROR(lineage.status());
 
-    Catalog catalog = make_catalog(config, *point, options.is_drill || is_source_running);
+    Catalog catalog = make_catalog(config, *point, is_drill);
+    for (const ArrayId id : source.conflicting_ids) {
+        if (!is_drill && std::ranges::count(catalog.restore.conflicting_ids, id) == 0)
+            catalog.restore.conflicting_ids.push_back(id);
+    }
     if (is_rule_enabled(Rule::kRestoreUnderNewId)) {
         catalog.array_id = started_root->array_id != 0 ? started_root->array_id : runtime.random.generate_id();
     }

@@ -126,6 +126,17 @@ std::string describe_origin(const Result<Catalog>& catalog) {
     return fmt::format("{}{}; {} volume(s)", origin, time, catalog->volumes.size());
 }
 
+void find_conflicting_arrays(std::span<ArraySummary> arrays) {
+    for (ArraySummary& array : arrays) {
+        for (const ArraySummary& other : arrays) {
+            if (!array.catalog.ok() || !other.catalog.ok() || !other.has_served || other.array_id == array.array_id)
+                continue;
+            if (other.catalog->get_host_visible_id() == array.catalog->get_host_visible_id())
+                array.conflicting_ids.push_back(other.array_id);
+        }
+    }
+}
+
 bool has_newer_root(const ArraySummary& array, const ArraySummary& other) {
     return std::ranges::any_of(array.root_versions, [&](const auto& entry) {
         return other.root_versions.contains(entry.first) && entry.second > other.root_versions.at(entry.first);
@@ -208,6 +219,7 @@ Task<Result<std::vector<ArraySummary>>> select_arrays(Runtime runtime, ArraySele
         co_return make_error(StatusCode::kNotFound, "the bucket holds no array{}",
                              selection.array_id ? fmt::format(" {:016x}", *selection.array_id) : "");
     }
+    find_conflicting_arrays(*arrays);
     std::ranges::sort(*arrays, {}, [](const ArraySummary& array) {
         return array.catalog.ok() ? array.catalog->creation_time_ms : 0;
     });

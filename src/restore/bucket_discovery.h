@@ -23,7 +23,8 @@ struct ArraySummary {
     uint64_t last_flush_ms = 0;  // The latest restore point of any shard. 0: unknown.
     std::map<ShardId, std::tuple<Epoch, uint64_t>> root_versions;
     std::map<HoldId, HoldSummary> holds;
-    HoldId selected_hold_id = kNoHold;  // Otherwise a key of `holds`.
+    std::vector<ArrayId> conflicting_ids;  // The other arrays found that have served with its host-visible identifiers.
+    HoldId selected_hold_id = kNoHold;     // Otherwise a key of `holds`.
 
     // The qualified names of the holds that have a catalog.
     std::vector<std::string> list_hold_names() const;

@@ -72,6 +72,8 @@ public:
 private:
     // Access to a source may have been revoked. Any strip that is needed from it then counts as missing.
     Task<Status> add_other_locations() {
+        // A whole hold needs no source.
+        if (context_.hold_id != kNoHold && !context_.options.uses_both_buckets) co_return Status();
         std::vector<ArrayId> array_ids(address_.lineage.source_ids.rbegin(), address_.lineage.source_ids.rend());
         std::erase(array_ids, 0);
         if (context_.options.uses_both_buckets) array_ids.push_back(address_.array_id);

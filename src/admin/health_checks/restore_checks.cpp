@@ -25,7 +25,7 @@ void check_source(HealthAssessment& assessment, const RestoreRecord& restore) {
     for (const ArrayId source_id : assessment.status.running_source_ids) {
         assessment.add_problem(
             Health::kHealthy,
-            fmt::format("Array {:016x}, the source of the restore, is running with the same NVMe identifiers. A host "
+            fmt::format("Array {:016x}, from before the restore, is running with the same NVMe identifiers. A host "
                         "that connects to both arrays can take them for two paths to one volume.",
                         source_id),
             "Stop the controllers of the array that hosts must not use.");
@@ -59,6 +59,16 @@ void check_foreign_root_copies(HealthAssessment& assessment, const Catalog& cata
 
 void check_holds(HealthAssessment& assessment, const Catalog& catalog) {
     for (const auto& [id, hold] : catalog.holds) {
+        const auto lacks_objects = [](const DriveStatus& drive) {
+            return drive.report.local_disk.absent_object_count + drive.report.local_disk.lost_strip_count > 0;
+        };
+        if (hold.state == HoldState::kPending && std::ranges::any_of(assessment.status.drives, lacks_objects)) {
+            assessment.add_problem(Health::kHealthy,
+                                   fmt::format("hold {} is pending until the bucket has every live strip", hold.name),
+                                   fmt::format("Wait for the uploads. If data is unreadable, overwrite it, or run "
+                                               "`vdarray array release {}` and delete its volumes.",
+                                               hold.name));
+        }
         const auto is_damaged = [id](const ShardStatus& shard) {
             return std::ranges::count(shard.holds.damaged_ids, id) > 0;
         };
