@@ -28,8 +28,10 @@ NameResolver::HostEntry NameResolver::refresh_entry(const std::string& host) {
     const Instant now = std::chrono::steady_clock::now();
     if (entry.result.valid() && now < entry.expiry_time) return entry;
     entry.start_time = now;
-    entry.result = start_blocking_call([look_up = look_up_, hosts = hosts_, host] {
+    entry.result = start_blocking_call([look_up = look_up_, weak_hosts = std::weak_ptr(hosts_), host] {
         ResolvedAddresses addresses = look_up({host, 0});
+        const std::shared_ptr<HostTable> hosts = weak_hosts.lock();
+        if (!hosts) return addresses;
         const std::lock_guard result_lock(hosts->mutex);
         hosts->entries[host].expiry_time = std::chrono::steady_clock::now() + kResultLifetime;
         if (addresses.ok()) hosts->entries[host].last_addresses = *addresses;
