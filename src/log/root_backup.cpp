@@ -101,6 +101,11 @@ Task<> RootBackup::run_deletions() {
         const std::string newest_key = copied_key_;
         const Result<std::vector<RootCopyKey>> keys = co_await list_copies();
         if (!keys.ok()) continue;
+        // If the bucket has lost the newest copy, an older one is the shard's only restore point.
+        if (keys->empty() || format_root_copy_key(keys->back()) < newest_key) {
+            request_verification();
+            continue;
+        }
         std::vector<Future<Status>> deletions;
         for (const RootCopyKey& key : *keys) {
             const std::string name = format_root_copy_key(key);

@@ -125,6 +125,25 @@ TEST_P(CampaignRegressionTest, ExpectedFailureWritesResumeWhenThreeRestartedDriv
                 Optional(AllOf(StartsWith("progress"), HasSubstr("waiting for the admission"))));
 }
 
+TEST_P(CampaignRegressionTest, OlderRootCopyIsKeptWhileTheNewestIsAbsent) {
+    const auto steps = [](Script& script) {
+        auto& objects = script.context.simulation.get_bucket().objects;
+        const std::string prefix = get_roots_prefix(script.scenario.array_id) + "0000/";
+        const auto get_newest_key = [&] {
+            const std::string key = std::prev(objects.upper_bound(prefix + '~'))->first;
+            return key.starts_with(prefix) ? key : "";
+        };
+        script.wait_for(6s);
+        const std::string older_key = get_newest_key();
+        script.injector.crash_controller(0, CrashMode::kKill);
+        ASSERT_TRUE(script.context.wait_until([&] { return get_newest_key() > older_key; }, 5s));
+        objects.erase(get_newest_key());
+        ASSERT_TRUE(script.context.wait_until([&] { return get_newest_key() != older_key; }, 10s));
+        EXPECT_GT(get_newest_key(), older_key);
+    };
+    EXPECT_EQ(find_violation({steps}), std::nullopt);
+}
+
 // The hosts have no path to the duplicate, so only its peer can serve them.
 TEST_P(CampaignRegressionTest, ControllerJoinsTheDuplicateOfItsPeerThatTheDrivesHaveAdmitted) {
     for (ControllerIndex index = 0; index < kControllerCount; ++index) {
