@@ -13,6 +13,7 @@ enum class Rule {
     kRootCommittedOnQuorum,
     kFlushBeforeReplacingMember,
     kStallBeyondFailureBudget,
+    kCommitOnFenceQuorum,
     kTakeoverNeverCreatesShard,  // Takeover has no such code to enable, so the test schedule creates the shard.
     kFenceQuorum,
     kTakeoverOnFenceQuorumOfSlots,
@@ -96,9 +97,10 @@ enum class Rule {
 
 #ifdef VDARRAY_RULE_MUTATIONS
 inline Rule disabled_rule = Rule::kNone;
-// kConfirmViewBeforeReply would hide the removal of the rules that fence a shard, so it is removed with any rule.
+// Two rules would hide the removal of others that fence a shard or count its drives, so they are removed with any rule.
 inline bool is_rule_enabled(Rule rule) {
-    return rule == Rule::kConfirmViewBeforeReply ? disabled_rule == Rule::kNone : rule != disabled_rule;
+    const bool hides_others = rule == Rule::kConfirmViewBeforeReply || rule == Rule::kCommitOnFenceQuorum;
+    return hides_others ? disabled_rule == Rule::kNone : rule != disabled_rule;
 }
 #else
 constexpr bool is_rule_enabled(Rule /*rule*/) { return true; }

@@ -14,8 +14,7 @@ class RecordQueue;
 
 class AppendBatcher final : DriveGroup::Observer {
 public:
-    // One more than kWriteQuorum, so that one slow drive delays nothing.
-    static constexpr size_t kSendCount = kWriteQuorum + 1;
+    static constexpr size_t kSendCount = kFenceQuorum;
 
     AppendBatcher(Executor& executor, DriveGroup& drives, Duration batch_interval);
     ~AppendBatcher() override;

@@ -49,10 +49,11 @@ void RecordQueue::update_voters() {
     const DriveGroup& drives = batcher_.get_drives();
     const SlotMask voters =
         is_rule_enabled(Rule::kOnlyMembersVote) ? drives.get_live_members(members_) : drives.get_responding_slots();
-    if (std::exchange(voters_, voters) == voters) return;
-    has_lost_sends_ = true;
-    batcher_.schedule_batch();
-    commit_durable_records();
+    if (std::exchange(voters_, voters) != voters) {
+        has_lost_sends_ = true;
+        batcher_.schedule_batch();
+    }
+    commit_durable_records();  // Another shard's append can have found a log full.
 }
 
 std::optional<Instant> RecordQueue::plan_batch(size_t size_limit) {
@@ -70,7 +71,7 @@ void RecordQueue::plan_resends(SlotMask candidates) {
         PendingRecord& pending = records_[index];
         const bool is_overdue = batcher_.get_batch_time() - pending.send_time >= batcher_.get_resend_delay();
         if (!is_overdue && !checks_every_record) break;
-        if (count_slots(pending.holding_slots) >= kWriteQuorum) continue;
+        if (is_durable(pending)) continue;
 
         const SlotMask unused_slots = candidates & ~pending.sent_slots;
         const size_t sent_count = count_slots(pending.sent_slots);
@@ -136,13 +137,18 @@ void RecordQueue::on_append_result(size_t slot, Sequence first_sequence, size_t 
     commit_durable_records();
 }
 
+// The fifth answer shows that at most two drives had failed, which their heartbeats would show only after a timeout.
+bool RecordQueue::is_durable(const PendingRecord& pending) const {
+    const SlotMask working_slots = pending.holding_slots | (voters_ & batcher_.get_full_slots());
+    return count_slots(pending.holding_slots) >= (is_rule_enabled(Rule::kDurableOnWriteQuorum) ? kWriteQuorum : 2) &&
+           (count_slots(working_slots) >= kFenceQuorum || !is_rule_enabled(Rule::kCommitOnFenceQuorum));
+}
+
 void RecordQueue::commit_durable_records() {
     if (count_slots(voters_) < kFenceQuorum && is_rule_enabled(Rule::kStallBeyondFailureBudget)) return;
-    const auto is_durable = [](const PendingRecord& pending) {
-        return count_slots(pending.holding_slots) >= (is_rule_enabled(Rule::kDurableOnWriteQuorum) ? kWriteQuorum : 2);
-    };
-    while (!records_.empty() && (is_durable(records_.front()) || (!is_rule_enabled(Rule::kCommitInOrder) &&
-                                                                  std::ranges::any_of(records_, is_durable)))) {
+    const auto can_commit = std::bind_front(&RecordQueue::is_durable, this);
+    while (!records_.empty() && (can_commit(records_.front()) || (!is_rule_enabled(Rule::kCommitInOrder) &&
+                                                                  std::ranges::any_of(records_, can_commit)))) {
         Record record = std::move(records_.front().record);
         const SlotMask holders = records_.front().holding_slots;
         records_.pop_front();

@@ -1,7 +1,8 @@
 // The uncommitted records and the open epoch checks of one shard under one epoch.
 //
-// Invariant: a record commits only after every earlier record, when kWriteQuorum members hold it, and while at least
-// kFenceQuorum members respond. Only a drive that is the root's member for its slot is sent a record or a check.
+// Invariant: a record commits only after every earlier record, when kWriteQuorum members hold it, kFenceQuorum
+// members hold it or have full logs, and while that many respond. Only a drive that is the root's member for its slot
+// is sent a record or a check.
 #pragma once
 
 #include <deque>
@@ -75,6 +76,7 @@ private:
     void plan_new_records(SlotMask candidates, size_t size_limit);
     void plan_epoch_check();
     Instant get_epoch_check_time() const;
+    bool is_durable(const PendingRecord& pending) const;
     void commit_durable_records();
 
     AppendBatcher& batcher_;

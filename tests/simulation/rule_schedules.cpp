@@ -339,6 +339,7 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(RootCommittedOnQuorum), "catalog", {lose_the_only_holder_of_a_catalog_update}),
         make_directed(RULE(FlushBeforeReplacingMember), linearizability, {replace_two_holders_then_miss_the_others}),
         make_directed(RULE(StallBeyondFailureBudget), "stall beyond the budget", {write_with_three_drives_down}),
+        make_directed(RULE(CommitOnFenceQuorum), "stall beyond the budget", {write_with_three_hung_log_devices}),
         make_directed(RULE(TakeoverNeverCreatesShard), linearizability,
                       {.steps = lose_every_log_of_the_second_group, .shard_count = 4, .group_count = 2}),
         make_random(RULE(FenceQuorum), linearizability),

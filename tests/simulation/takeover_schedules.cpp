@@ -35,4 +35,18 @@ bool is_last_request_complete(const Script& script, size_t volume_index) {
 
 DirectedSchedule make_two_rack_schedule() { return {.steps = separate_two_racks, .shard_count = 4, .group_count = 2}; }
 
+void write_with_three_hung_log_devices(Script& script) {
+    RecordedConnection* connection = script.connect(0);
+    script.write(connection);
+    for (const size_t drive : {0, 1, 2})
+        script.scenario.array.drives[drive].device.latency = {.minimum = 10s, .maximum = 10s};
+    for (const size_t range_index : {0, 1}) {
+        script.write(connection, range_index);
+        if (is_last_request_complete(script, 0)) {
+            script.context.abort_run("stall beyond the budget", "a write was acknowledged with 3 hung log devices");
+        }
+    }
+    script.set_log_latency(50us);
+}
+
 }  // namespace vdarray

@@ -117,6 +117,36 @@ TEST(ProgressTest, EachControllerServesTheDriveGroupThatItReaches) {
     }
 }
 
+// Expected failure: neither controller reaches 5 drives, and neither relays log traffic for the other.
+TEST(ProgressTest, ExpectedFailureWritesContinueWhenEachControllerLacksThreeOtherDrivesOfOneDriveGroup) {
+    const auto steps = [](Script& script) {
+        script.partition(0, {0, 1, 2});
+        script.partition(1, {3, 4, 5});
+        script.wait_for(10s);
+        script.write(script.connect(0));
+        EXPECT_FALSE(is_last_request_complete(script, 0));
+    };
+    expect_success({steps});
+}
+
+TEST(FailureBudgetTest, NoWriteIsAcknowledgedBeforeAThirdFailureIsDetected) {
+    expect_success({write_with_three_hung_log_devices});
+}
+
+TEST(DepositionTest, ControllerThatHadNoFaultKeepsItsClients) {
+    const auto steps = [](Script& script) {
+        RecordedConnection* connection = script.connect(1);
+        script.injector.heal_after(script.injector.pause_controller(0, ClockMode::kRunning), 700ms);
+        script.wait_for(700ms);
+        script.context.network.reset_connections("controller-0", "controller-1");
+        script.wait_for(2s);
+        script.write(connection);
+        EXPECT_TRUE(is_last_request_complete(script, 0));
+        EXPECT_TRUE(script.scenario.get_status(1).value().controllers[1].is_leader);
+    };
+    expect_success({steps});
+}
+
 TEST(ProgressTest, CrossedPartitionDoesNotLeaveTheLogsFull) {
     const auto steps = [](Script& script) {
         for (const size_t index : {0, 1, 0, 1}) expect_write(script, 0, index);
