@@ -11,5 +11,5 @@
 
 **Cost.** Two clock reads per request; not measured.
 
-**Tests.** `ProgressTest.HungLogDevicesAreAStallAndMoveNoShardTwice`, and in `HealthTest`, `DriveThatOnlyThePeerReachesIsNotReportedAsDown` and
+**Tests.** `ProgressTest.HungLogDevicesAreAStallAndMoveNoShard`, and in `HealthTest`, `DriveThatOnlyThePeerReachesIsNotReportedAsDown` and
 `WritesThatWaitAfterATakeoverAreAStallAtOnce`.

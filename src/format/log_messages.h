@@ -27,8 +27,9 @@ struct ControllerPresence {
     Epoch last_view;                       // See NodeIdentity.
     ControllerNodeConfig node;
     Lateness lateness;
+    bool has_recent_fault = false;  // It is active, and has just been paused or cut off from the catalog's drives.
 
-    VDARRAY_FIELDS(fitness, lateness, is_handing_over, is_active, reachable_slots, last_view, node)
+    VDARRAY_FIELDS(fitness, lateness, is_handing_over, is_active, has_recent_fault, reachable_slots, last_view, node)
 };
 
 struct ObservedPresence {

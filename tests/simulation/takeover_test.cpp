@@ -133,6 +133,37 @@ TEST(FailureBudgetTest, NoWriteIsAcknowledgedBeforeAThirdFailureIsDetected) {
     expect_success({write_with_three_hung_log_devices});
 }
 
+// Controller 1 learns of the commit after 40 ms, and gets the answers to its last check of the view after 60 ms.
+void expect_reply_after_short_pause(Duration pause_start, bool is_reply_expected) {
+    const auto steps = [=](Script& script) {
+        RecordedConnection* connection = script.connect(1, 1);
+        script.write(connection);
+        const auto set_delays = [&](Duration delay) {
+            script.set_log_latency(delay);
+            for (const auto& drive : script.context.config.drives) {
+                script.context.network.set_extra_delay(drive.host, "controller-1", delay);
+            }
+        };
+        set_delays(20ms);
+        script.submit_write(connection);
+        script.wait_for(pause_start);
+        script.injector.heal_after(script.injector.pause_controller(1, ClockMode::kRunning), 90ms);
+        script.context.network.reset_connections("controller-0", "controller-1");
+        // The worker resumes before the control thread.
+        script.wait_for(80ms);
+        script.scenario.array.controllers[1].get_process().get_thread(1).executor.resume();
+        script.wait_for(1s);
+        EXPECT_EQ(is_last_request_complete(script, 1), is_reply_expected);
+        set_delays(50us);
+    };
+    expect_success({.steps = steps, .shard_count = 2});
+}
+
+TEST(DepositionTest, ShortPauseBeforeTheCommitAcknowledgesNothing) { expect_reply_after_short_pause(30ms, false); }
+
+// Expected failure: see journal/acknowledgment-after-a-short-pause.md.
+TEST(DepositionTest, ExpectedFailureShortPauseAfterTheLastCheckAcknowledgesNothing) { expect_reply_after_short_pause(50ms, true); }
+
 TEST(DepositionTest, ControllerThatHadNoFaultKeepsItsClients) {
     const auto steps = [](Script& script) {
         RecordedConnection* connection = script.connect(1);
@@ -158,7 +189,7 @@ TEST(ProgressTest, CrossedPartitionDoesNotLeaveTheLogsFull) {
     expect_success({.steps = steps, .shard_count = 2, .log_size = kMiB});
 }
 
-TEST(ProgressTest, HungLogDevicesAreAStallAndMoveNoShardTwice) {
+TEST(ProgressTest, HungLogDevicesAreAStallAndMoveNoShard) {
     const auto steps = [](Script& script) {
         RecordedConnection* connection = script.connect(0);
         script.set_log_latency(25s);
@@ -171,7 +202,7 @@ TEST(ProgressTest, HungLogDevicesAreAStallAndMoveNoShardTwice) {
         for (int count = 0; count < 30; ++count) {
             script.wait_for(500ms);
             const ArrayStatus status = script.scenario.get_status(0).value();
-            EXPECT_NE(status.shards[0].owner, 0);
+            EXPECT_EQ(status.shards[0].owner, 0);
             EXPECT_TRUE(std::ranges::all_of(status.controllers, is_serving, &ControllerStatus::state));
         }
         script.set_log_latency(50us);

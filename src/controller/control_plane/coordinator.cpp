@@ -98,7 +98,8 @@ Task<> Coordinator::run_election_round(Instant start_time) {
         }
     }
     switch (choose_action({index_, is_eligible(state_.fitness) && !state_.is_handing_over, view_, survey, has_waited,
-                           count_reachable_drives(drives_.get_presence().reachable_slots, kCatalogDriveGroup)})) {
+                           count_reachable_drives(drives_.get_presence().reachable_slots, kCatalogDriveGroup),
+                           drives_.has_recent_fault()})) {
         case ElectionChoice::kStandBy:
             co_return enter_standby();
         case ElectionChoice::kLead:
@@ -314,6 +315,14 @@ Task<> Coordinator::run_balancing() {
         std::array<ControllerReport, kControllerCount> reports;
         reports[index_] = {{.reachable_slots = collector_.get_reachable_slots()}, collector_.get_local_shards()};
         reports[1 - index_] = *peer_report;
+        // A takeover would wait for the same hung log devices, and stall the reads too.
+        const std::vector<DriveStatus> drives = drives_.get_statuses();
+        for (ControllerReport& report : reports) {
+            std::vector<SlotMask>& slots = report.controller.reachable_slots;
+            for (size_t drive = 0; drive < std::min(drives.size(), slots.size() * kGroupSize); ++drive) {
+                if (drives[drive].report.is_log_hung) slots[drive / kGroupSize] &= ~get_slot_bit(drive % kGroupSize);
+            }
+        }
         leadership_->resolve_stalls(reports, interval);
     }
 }

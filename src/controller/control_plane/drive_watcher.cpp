@@ -7,6 +7,24 @@ namespace vdarray {
 DriveWatcher::DriveWatcher(const Runtime& runtime, const Config& config, ControllerIndex controller)
     : runtime_(runtime), config_(config), controller_(controller) {
     set_drive_group_count(config.get_group_count());
+    tasks_.spawn(run_contact_monitor());
+}
+
+bool DriveWatcher::is_contact_overdue() const {
+    return runtime_.executor.get_time() - contact_time_ > config_.array.failure_timeout / 2;
+}
+
+Task<> DriveWatcher::run_contact_monitor() {
+    while (true) {
+        co_await get_catalog_group().get_updated().wait();
+        const Instant now = runtime_.executor.get_time();
+        if (presence_.is_active && is_contact_overdue()) fault_expiry_time_ = now + 2 * config_.array.failure_timeout;
+        contact_time_ = now;
+    }
+}
+
+bool DriveWatcher::has_recent_fault() const {
+    return presence_.is_active && (is_contact_overdue() || runtime_.executor.get_time() < fault_expiry_time_);
 }
 
 void DriveWatcher::set_drive_group_count(size_t count) {
@@ -35,6 +53,7 @@ void DriveWatcher::set_presence(ControllerPresence presence) {
 
 DriveHeartbeat DriveWatcher::make_heartbeat() const {
     DriveHeartbeat heartbeat{controller_, presence_};
+    heartbeat.presence->has_recent_fault = has_recent_fault();
     heartbeat.presence->last_view = runtime_.directory->get_identity().last_view;
     heartbeat.presence->node = config_.controllers[controller_];
     return heartbeat;

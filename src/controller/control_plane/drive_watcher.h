@@ -34,6 +34,8 @@ public:
     // These two replace that member of the presence, from the next heartbeat on.
     void set_lateness(Lateness lateness) { presence_.lateness = lateness; }
     void set_reachable_slots(std::vector<SlotMask> slots) { presence_.reachable_slots = std::move(slots); }
+    // See ControllerPresence.
+    bool has_recent_fault() const;
     const ControllerPresence& get_presence() const { return presence_; }
 
     // From the last heartbeats, which are old if this thread was paused.
@@ -45,6 +47,8 @@ public:
 private:
     using Reports = std::array<std::optional<DriveHeartbeat::Reply>, kGroupSize>;
 
+    bool is_contact_overdue() const;
+    Task<> run_contact_monitor();
     DriveHeartbeat make_heartbeat() const;
     DriveSurvey make_survey(const Reports& reports) const;
 
@@ -59,6 +63,9 @@ private:
     ControllerIndex controller_;
     ControllerPresence presence_;
     std::vector<std::unique_ptr<DriveGroup>> groups_;
+    Instant contact_time_ = runtime_.executor.get_time();  // With any drive of the catalog's drive group.
+    Instant fault_expiry_time_ = Instant::min();
+    TaskScope tasks_{runtime_.executor};
 };
 
 }  // namespace vdarray

@@ -5,7 +5,6 @@ Expected (docs/guarantees.md, P4 and P7): no write to that drive group is acknow
 `status` is not `healthy`, and `drive can-stop` refuses a fourth drive. The script allows 10 s for the detection.
 --control pauses the three drives instead. Needs root, for a loop mount.
 """
-# expected-failure: strict
 import shutil
 import signal
 import subprocess
