@@ -13,6 +13,8 @@ open and the commit sequence unchanged. That owner appends nothing, serves only 
 affect, and flushes them. Its checkpoints list as applied only the pieces that they cover. It then gives up its epoch, and the next
 takeover has nothing to repair. No stored format changes, so the logs that an earlier version left in this state are recovered too.
 
+A tester of this fix found that the waiting reads filled the router's window, and so blocked the others. The owner now tells the router to stop counting them.
+
 **Rejected.** A second reserve for repairs: repeated takeovers can use it up as well, and it would not help logs that are already full.
 Serving the records from fewer than 4 members: a later failure could remove a value that a read had returned.
 

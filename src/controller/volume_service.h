@@ -62,6 +62,7 @@ enum class IoStatus : uint8_t {
     // again with IoResult::proof_token. One proof serves all results received before it began. This can repeat.
     kNeedsProof,
     kCancelled,  // By VolumeService::cancel_requests.
+    kDeferred,   // Only from an owner to a router, which keeps the piece for the next epoch.
 };
 
 // Tells whether the results of two adjacent reads can be joined. See data_path/split_read.h.

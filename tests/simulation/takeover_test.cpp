@@ -59,6 +59,9 @@ TEST(FullLogTest, TakeoverFlushesTheRecordsThatItCannotRepair) {
         EXPECT_TRUE(is_last_request_complete(script, 0));
         script.read(connection, 0);
         EXPECT_FALSE(is_last_request_complete(script, 0)) << "the record is on fewer than 4 drives";
+        for (int count = 0; count < 40; ++count) script.start_read(connection, 0);
+        script.read(connection, 1);
+        EXPECT_TRUE(is_last_request_complete(script, 0)) << "behind 2.5 MiB of deferred reads";
         script.set_bucket_reachable(true);
         script.write(connection);
         EXPECT_TRUE(is_last_request_complete(script, 0));
@@ -162,7 +165,9 @@ void expect_reply_after_short_pause(Duration pause_start, bool is_reply_expected
 TEST(DepositionTest, ShortPauseBeforeTheCommitAcknowledgesNothing) { expect_reply_after_short_pause(30ms, false); }
 
 // Expected failure: see journal/acknowledgment-after-a-short-pause.md.
-TEST(DepositionTest, ExpectedFailureShortPauseAfterTheLastCheckAcknowledgesNothing) { expect_reply_after_short_pause(50ms, true); }
+TEST(DepositionTest, ExpectedFailureShortPauseAfterTheLastCheckAcknowledgesNothing) {
+    expect_reply_after_short_pause(50ms, true);
+}
 
 TEST(DepositionTest, ControllerThatHadNoFaultKeepsItsClients) {
     const auto steps = [](Script& script) {

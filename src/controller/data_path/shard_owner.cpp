@@ -221,7 +221,10 @@ bool ShardOwner::depends_on_unrepaired_record(const IoRequest& request) const {
 Task<> ShardOwner::serve_read(Piece piece) {
     const IoRequest& request = piece.request;
     while (log_.has_unrepaired_tail() && is_replaying_headers_) co_await sleep_for(kAdmissionRetryInterval);
-    if (depends_on_unrepaired_record(request)) co_return;  // The router sends it again to the next epoch.
+    if (depends_on_unrepaired_record(request)) {
+        co_await sleep_for(0ns);  // The listener must not be called from inside submit().
+        co_return listener_.on_piece_result(piece.id, {.status = IoStatus::kDeferred});
+    }
     const auto arrival = read_arrival_times_.insert(read_arrival_times_.end(), executor_.get_time());
     Future<> confirmation = log_.get_queue().confirm_epoch();
     IoResult result;

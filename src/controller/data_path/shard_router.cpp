@@ -154,6 +154,7 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     const uint64_t position = id.number - lane.first_number;
     // An earlier owner's refusal says nothing about the copy that the current owner has.
     if (id.session != session_ || id.epoch != owner_epoch_ || position >= lane.pieces.size()) return;
+    if (result.status == IoStatus::kDeferred) return release_charge(lane, lane.pieces[position], false);
     OpenPiece piece = std::exchange(lane.pieces[position], {});
     if (!piece.parent) return;
     if (id.is_mutation) backpressure_ = result.backpressure;

@@ -6,7 +6,6 @@ NBD client is connected to controller-1, which has no fault.
 Expected: "The other controller fails: requests wait for the takeover and then succeed". With --control the pause is
 0.3 s longer. Each trial uses a new array, because a repeated pause makes a controller count as slow.
 """
-# expected-failure: non-strict
 import os
 import re
 import signal

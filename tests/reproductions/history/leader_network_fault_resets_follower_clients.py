@@ -4,7 +4,6 @@ Trigger: all packets of controller-0, the leader, are dropped for about 0.65 s, 
 Expected (docs/hosts.md): the requests and connections of controller-1, which has no fault, survive.
 --control drops them for 3 s, so that controller-1 takes over. Needs root, for a network namespace.
 """
-# expected-failure: non-strict
 import time
 
 import nbd
