@@ -14,6 +14,7 @@ A drive also reports a log device that has completed no write for 2 s, and `stat
 `array.failure_timeout`. Such a write is on 4 members, like every write of earlier versions, and survives the loss of any 2 of them.
 
 **Cost.** The fifth fragment no longer hides a slow drive. A write waits for the slowest of 5, or for a resend after twice the usual latency.
+A slightly slow drive then raised p99 by 28% in `SlowDriveTest`, so a drive now comes last at 1.125 times the usual latency instead of twice.
 With 2 drives down, it waits for all the others. At 2,000 writes/s on 4 CPUs of an overloaded machine, p50 was 1.2 to 1.8 ms both with and without the
 change, in three runs each. The effect on the reference benchmark is not measured.
 

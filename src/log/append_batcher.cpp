@@ -18,7 +18,7 @@ constexpr Duration kMaxBatchLateness = 70us;  // See journal/compression-before-
 constexpr size_t kMaxUnansweredSize = 4 * kMiB;
 constexpr size_t kMaxTrackedRequestCount = 4096;
 
-// Added to twice the latency of a quorum, to give the threshold for a slow drive and for a resend.
+// Part of the thresholds for a slow drive and for a resend.
 constexpr Duration kLatencySlack = 100us;
 constexpr Duration kMaxResendCheckInterval = 20ms;
 
@@ -117,14 +117,17 @@ void AppendBatcher::rank_slots() {
     }
     std::array<Duration, kGroupSize> sorted = latencies;
     std::ranges::sort(sorted);
-    resend_delay_ = 2 * std::min(sorted[kWriteQuorum - 1], kMaxResendCheckInterval) + kLatencySlack;
+    const Duration typical_latency = std::min(sorted[kWriteQuorum - 1], kMaxResendCheckInterval);
+    resend_delay_ = 2 * typical_latency + kLatencySlack;
     const Duration lag_threshold = std::max(sorted[kWriteQuorum - 1], kMaxResendCheckInterval);
     lagging_slots_ = 0;
     for (const size_t slot : ranking_) {
         if (latencies[slot] / 2 > lag_threshold) lagging_slots_ |= get_slot_bit(slot);
     }
+    // A record waits for the slowest drive that it is sent to.
+    const Duration slow_threshold = typical_latency + typical_latency / 8 + kLatencySlack;
     std::ranges::sort(ranking_, {}, [&](size_t slot) {
-        return std::pair(std::max(latencies[slot], resend_delay_), (slot + kGroupSize - rotation_) % kGroupSize);
+        return std::pair(std::max(latencies[slot], slow_threshold), (slot + kGroupSize - rotation_) % kGroupSize);
     });
 }
 

@@ -42,7 +42,7 @@ void flush_a_record_during_its_fetch(Script& script) {
 
 void lose_two_holders_of_evicted_records(Script& script) {
     RecordedConnection* connection = script.connect(0);
-    for (const size_t drive : {4, 5, 6}) script.scenario.array.drives[drive].device.latency = {5s, 5s};
+    for (const size_t drive : {5, 6}) script.scenario.array.drives[drive].device.latency = {5s, 5s};
     evict_records(script, connection);
     script.set_log_latency(50us);
     script.restart_drives({0, 1}, LogDamage::kBlank);
