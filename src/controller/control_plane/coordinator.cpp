@@ -96,6 +96,9 @@ Task<> Coordinator::run_election_round(Instant start_time) {
             catalog_outage_ = {OutageCause::kNoArray};
             catalog_problem_ = "the log devices hold no catalog";
         }
+    } else if (view_ == Epoch{} && survey.peer && survey.peer->is_active &&
+               catalog_outage_.cause == OutageCause::kSilentDrives) {
+        catalog_problem_.clear();  // It would hide the peer's more recent one.
     }
     switch (choose_action({index_, is_eligible(state_.fitness) && !state_.is_handing_over, view_, survey, has_waited,
                            count_reachable_drives(drives_.get_presence().reachable_slots, kCatalogDriveGroup),
