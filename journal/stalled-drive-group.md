@@ -16,7 +16,7 @@ Of two ineligible controllers, the one that reaches more of drive group 0 leads.
 **Not fixed.** If each controller lacks 3 drives of the same drive group, its writes stall. For the same 3 drives, no node can tell that from
 their failure, where writes must stall. For different ones, a controller would have to relay log traffic for its peer.
 
-**Cost.** One controller carries the whole drive group, and a drain of it waits, until both have reached the same drives for 3 s. That delay doubles with each recurrence.
+**Cost.** One controller carries the whole drive group, and a drain of it waits, until its peer has reached all of its drives for 3 s. That delay doubles with each recurrence.
 
 **Tests.** `ProgressTest` in `tests/simulation/takeover_test.cpp`; `crossed_partition_fills_logs.py` and `partial_partition_fills_logs.py` in
 `tests/reproductions`.

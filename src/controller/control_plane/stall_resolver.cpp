@@ -6,7 +6,9 @@ namespace vdarray {
 
 void StallResolver::add_observations(const Observations& observations, Duration interval) {
     const bool is_stalled = std::ranges::any_of(observations, &Observation::is_stalled);
-    const bool has_recovered = !is_stalled && observations[0].reachable_slots == observations[1].reachable_slots;
+    const bool has_recovered =
+        !is_stalled &&
+        (!owner_ || (observations[*owner_].reachable_slots & ~observations[1 - *owner_].reachable_slots) == 0);
     stall_time_ = is_stalled ? stall_time_ + interval : 0s;
     recovery_time_ = has_recovered ? recovery_time_ + interval : 0s;
     if (recovery_time_ > failback_delay_) owner_.reset();

@@ -36,7 +36,7 @@ private:
     std::optional<ControllerIndex> owner_;
     Duration stall_time_{};
     Duration choice_time_{};     // For which choose_owner() has differed from `owner_`.
-    Duration recovery_time_{};   // Without a stall, and with the same drives reachable from both controllers.
+    Duration recovery_time_{};   // Without a stall, and without a drive that only `owner_` reaches.
     Duration failback_delay_{};  // Doubles with each hand-over.
 };
 

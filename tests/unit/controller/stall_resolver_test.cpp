@@ -23,6 +23,14 @@ TEST(StallResolverTest, StallThatFollowsTheShardsMovesThemOnce) {
     EXPECT_EQ(observe_for(resolver, {kWorking, kWorking}, 4s), 1) << "the failback delay has doubled";
 }
 
+TEST(StallResolverTest, OwnerIsReleasedOnceItsPeerReachesMoreDrives) {
+    StallResolver resolver(1s);
+    constexpr StallResolver::Observation kCutOff{0b1111100};
+    EXPECT_EQ(observe_for(resolver, {kCutOff, {0b1110011, /*is_stalled=*/true}}, 1min), 0);
+    EXPECT_EQ(observe_for(resolver, {kCutOff, {0b1110011}}, 1min), 0);
+    EXPECT_EQ(observe_for(resolver, {kCutOff, kWorking}, 4s), std::nullopt);
+}
+
 TEST(StallResolverTest, OverloadAndSharedStallsMoveNothing) {
     StallResolver resolver(1s);
     EXPECT_EQ(observe_for(resolver, {kWorking, {kAllSlots, /*is_stalled=*/true}}, 1min), std::nullopt);
