@@ -15,7 +15,9 @@ counted as working again after its next small heartbeat. The workers' lateness w
 the drive do, whatever the load. Fitness, [placement](stalled-drive-group.md) and `status` all read that one set. In the first form the longest stall
 was 2.3 s.
 
+The first version of the fix left out the connections with which background threads read an inherited log. A tester of the fix found that.
+
 **Cost.** 10 KiB in each direction per new connection. The presence and status messages have changed.
 
-**Tests.** In `tests/reproductions`: `busy_controller_keeps_stalled_shards.py`, `mtu_black_hole_after_failback.py` and
-`controller_without_new_connections_keeps_shards.py`. The simulator's network has no packets.
+**Tests.** In `tests/reproductions`: `busy_controller_keeps_stalled_shards.py`, `mtu_black_hole_after_failback.py`,
+`owner_that_cannot_read_inherited_log_keeps_shards.py` and `controller_without_new_connections_keeps_shards.py`. The simulator's network has no packets.

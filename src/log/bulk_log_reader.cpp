@@ -34,6 +34,12 @@ BulkLogReader::Connections::Connections(const Runtime& runtime, const Config& co
     : drives(runtime, config, drive_group, [] { return DriveHeartbeat{}; }),
       connect_deadline(runtime.executor.get_time() + kConnectTimeout) {}
 
+std::vector<SlotMask> BulkLogReader::get_unreachable_slots() const {
+    std::vector<SlotMask> slots(kMaxDriveCount / kGroupSize);
+    for (const auto& [group, connections] : connections_) slots[group] = connections.drives.get_unreachable_slots();
+    return slots;
+}
+
 template <typename Value>
 Task<BulkLogReader::Outcome<Value>> BulkLogReader::run_reader(size_t drive_group, RecordSource source, RecordRun run,
                                                               auto start) {

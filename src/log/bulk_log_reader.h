@@ -19,6 +19,8 @@ public:
     // Both cover every record of source.holders, and retry until they succeed or are rejected.
     Task<Outcome<std::vector<Record>>> read_records(size_t drive_group, RecordSource source, RecordRun run);
     Task<Outcome<Unit>> scan_headers(size_t drive_group, RecordSource source, HeaderConsumer consumer);
+    // By drive group.
+    std::vector<SlotMask> get_unreachable_slots() const;
 
 private:
     struct Connections {

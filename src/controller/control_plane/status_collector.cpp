@@ -18,6 +18,19 @@ StatusCollector::StatusCollector(const Runtime& runtime, const Config& config, P
       tasks_(runtime.executor) {
     tasks_.spawn(run_local_collection());
     tasks_.spawn(run_peer_collection());
+    for (size_t index = 0; index < workers_.get_background_threads().size(); ++index) {
+        tasks_.spawn(run_log_reader_collection(index));
+    }
+}
+
+Task<> StatusCollector::run_log_reader_collection(size_t thread_index) {
+    while (true) {
+        co_await sleep_for(config_.array.heartbeat_interval);
+        const BackgroundThread thread = workers_.get_background_threads()[thread_index];
+        std::vector<SlotMask> slots = co_await run_on(thread.tasks->get_executor(),
+                                                      [thread] { return thread.log_reader->get_unreachable_slots(); });
+        log_reader_unreachable_slots_[thread_index] = std::move(slots);
+    }
 }
 
 Task<> StatusCollector::run_local_collection() {
@@ -91,6 +104,7 @@ std::vector<SlotMask> StatusCollector::get_reachable_slots() const {
     for (size_t group = 0; group < slots.size(); ++group) {
         slots[group] = drives_.get_group(group).get_responding_slots();
         for (const std::vector<SlotMask>& unreachable : unreachable_slots_) slots[group] &= ~unreachable[group];
+        for (const auto& [index, unreachable] : log_reader_unreachable_slots_) slots[group] &= ~unreachable[group];
     }
     return slots;
 }

@@ -35,6 +35,7 @@ public:
 private:
     Task<> run_local_collection();
     Task<> run_peer_collection();
+    Task<> run_log_reader_collection(size_t thread_index);
     Task<> refresh_pool_space();
     Task<> refresh_local_report();
     Task<> refresh_peer_report();
@@ -48,7 +49,8 @@ private:
     const WorkerPool& workers_;
     const DriveWatcher& drives_;
     ControllerReport local_report_;
-    std::vector<std::vector<SlotMask>> unreachable_slots_;  // By worker and drive group.
+    std::vector<std::vector<SlotMask>> unreachable_slots_;                  // By worker and drive group.
+    std::map<size_t, std::vector<SlotMask>> log_reader_unreachable_slots_;  // By background thread and drive group.
     std::optional<ControllerReport> peer_report_;
     std::map<ShardId, SpaceUsage> shard_usages_;  // The last known, also of shards that are between owners.
     std::map<ShardId, Instant> oldest_uncopied_change_times_;

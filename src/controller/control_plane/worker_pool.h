@@ -32,6 +32,8 @@ public:
         co_await run_on_all([](Worker&) { return Unit{}; });
     }
 
+    std::span<const BackgroundThread> get_background_threads() const { return context_.background_threads; }
+
     Task<IoResult> submit(IoRequest request) const {
         Worker& worker = *context_.workers.front();
         return run_task_on(worker.get_tasks(), [&worker, request = std::move(request)] {

@@ -6,7 +6,6 @@ them. Then every link is repaired, except one of that controller. The operator d
 Expected: the drain ends within 20 s, as the peer reaches all 14 drives. --control has only the one broken link.
 Needs root, for a network namespace.
 """
-# expected-failure: strict
 import os
 import subprocess
 import threading

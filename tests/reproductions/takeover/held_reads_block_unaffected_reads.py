@@ -8,7 +8,6 @@ Trigger, with at most two drives out at any time:
 Expected: a 1 MiB read of another volume of that shard, which has never been written, is answered.
 --control leaves out step 3.
 """
-# expected-failure: strict
 import contextlib
 import os
 import re

@@ -6,7 +6,6 @@ full conntrack table, while its open ones work. controller-0 is killed, and star
 Expected: the shards move to controller-0, which has no fault, and no write waits for over 10 s.
 --control drops nothing. Needs root, for a network namespace.
 """
-# expected-failure: strict
 import os
 import threading
 import time
