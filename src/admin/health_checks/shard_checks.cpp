@@ -88,6 +88,8 @@ std::string get_outage_action(const HealthAssessment& assessment, const ShardSta
             return "Start the drives on their current log devices. If those are destroyed, the writes that only they "
                    "held are lost: run `vdarray controller force-takeover --accept-data-loss`.";
         case OutageCause::kDamagedLogs:
+            if (!can_force_takeover(assessment, shard))
+                return "First follow the advice for the other shards of this drive group.";
             return "To serve every write that the log devices still hold, run `vdarray controller force-takeover "
                    "--accept-data-loss`.";
         case OutageCause::kSilentDriveGroups:

@@ -50,6 +50,23 @@ TEST_F(HealthTest, AHealthyArrayHasTheFullBudget) {
     EXPECT_EQ(get_report().tolerable_controller_failures, 1);
 }
 
+TEST_F(HealthTest, DamagedLogsGetTheAdviceToForceATakeoverOnlyIfItIsAccepted) {
+    for (const bool can_force : {true, false}) {
+        for (const ShardId shard : {2, 3}) {
+            status.shards[shard].owner.reset();
+            status.shards[shard].problem = "7 log devices are damaged";
+            status.shards[shard].outage = {OutageCause::kDamagedLogs, 0, true};
+        }
+        if (!can_force) status.shards[3].outage = {OutageCause::kLostLogs};
+        const HealthReport report = get_report();
+        EXPECT_EQ(report.can_force_takeover, can_force);
+        const auto advises_force = [](const auto& problem) {
+            return problem.action.find("force-takeover") != std::string::npos;
+        };
+        EXPECT_EQ(std::ranges::any_of(report.problems, advises_force), can_force);
+    }
+}
+
 TEST_F(HealthTest, TheWeakestGroupDecidesTheBudget) {
     fail_drive(0);
     fail_drive(7);
