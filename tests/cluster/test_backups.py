@@ -1,5 +1,6 @@
 """Which restore point a restore or a verification selects, and what it claims about it."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.request import Request
 
@@ -38,6 +39,21 @@ def test_a_copy_without_the_last_hold_fails_and_keeps_the_earlier_one(make_clust
     assert first_name in get_restore_error(backup, "--hold", "nightly")
     assert run_restore(backup, "--hold", first_name)["hold"] == first_name
     verify_volumes(backup.start(), contents)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the hold history is per user and host")
+def test_another_user_cannot_verify_an_outdated_copy_by_the_plain_hold_name(make_cluster, monkeypatch, tmp_path):
+    source, _, _ = start_filled_cluster(make_cluster)
+    backup = start_blank_cluster(make_cluster, {})
+    source.run_cli("array", "hold", "nightly")
+    copy_bucket(source, backup)
+    source.run_cli("array", "release", "nightly")
+    source.run_cli("array", "hold", "nightly")
+    assert "lacks hold" in get_verification_error(backup, "nightly")
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-user"))
+    result = backup.run_cli("array", "verify", "--bucket-only", "--quick", "--hold", "nightly", check=False)
+    if result.returncode == 0:
+        pytest.fail(f"the previous hold passed the verification: {result.stdout}")
 
 
 def test_an_old_copy_hides_neither_the_roots_nor_the_holds_of_the_array(make_cluster):
@@ -156,6 +172,22 @@ def test_a_drill_of_a_stopped_source_gets_new_identifiers_without_the_option(mak
     drill = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(source)})
     source.kill_nodes(*CONTROLLERS)
     assert run_restore(drill)["is_drill"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="with --array-id, no other array is listed")
+def test_a_restore_by_array_id_warns_of_a_running_sibling_restore(make_cluster):
+    sibling, source_id, _ = start_filled_cluster(make_cluster)
+    sibling.run_cli("array", "hold", "nightly")
+    sibling_id = run_restore(replace_nodes(sibling), "--hold", "nightly")["array_id"]
+    sibling.start().wait_until_healthy()
+    cluster = start_blank_cluster(make_cluster, {"object_store": get_endpoint_setting(sibling)})
+    assert not run_restore(cluster, "--hold", "nightly", "--array-id", source_id)["is_drill"]
+    cluster.start()
+    deadline = time.monotonic() + 12  # Longer than one probe of the sibling's tokens.
+    while f"Array {sibling_id}" not in str(cluster.get_status()["problems"]):
+        if time.monotonic() > deadline:
+            pytest.fail(f"status does not report that array {sibling_id} runs with the same NVMe identifiers")
+        time.sleep(0.5)
 
 
 def test_the_source_is_needed_while_a_root_copy_refers_to_it(make_cluster):

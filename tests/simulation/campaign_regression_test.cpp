@@ -73,6 +73,26 @@ TEST_P(CampaignRegressionTest, LateTokenUploadDoesNotMakeAStoppedSourceLookRunni
     EXPECT_EQ(find_violation({.steps = steps, .flush_age = 100ms}), std::nullopt);
 }
 
+// An expected failure: two late PUTs in ascending order look like two renewals.
+TEST_P(CampaignRegressionTest, TwoLateTokenUploadsMakeAStoppedSourceLookRunning) {
+    const auto steps = [](Script& script) {
+        script.write(script.connect(0));
+        script.wait_for(5s);
+        const Buffer previous_token = get_token(script.scenario, 1);
+        std::map<Duration, Buffer> late_tokens_by_delay;
+        for (const Duration delay : {2s, 4s}) {
+            ASSERT_TRUE(wait_for_token_renewals(script, 1, 1, 5s));
+            late_tokens_by_delay[delay] = get_token(script.scenario, 1);
+        }
+        Buffer& token = get_token(script.scenario, 1);
+        token = previous_token;
+        for (const auto& [delay, late_token] : late_tokens_by_delay)
+            script.context.simulation.get_scheduler().schedule(delay, [&token, value = late_token] { token = value; });
+        expect_restore(script.scenario, /*is_flushed=*/true);
+    };
+    EXPECT_THAT(find_violation({.steps = steps, .flush_age = 100ms}), Optional(HasSubstr("is running")));
+}
+
 TEST_P(CampaignRegressionTest, BucketVerificationResumesAfterErrorsDespiteAHungDrive) {
     const auto steps = [](Script& script) {
         script.injector.pause_drive_thread(4, 1);

@@ -165,6 +165,22 @@ TEST(OldLogTest, AnotherDriveGroupRevealsUnflushedWrites) {
     expect_no_violation(steps, /*flush_age=*/1h);
 }
 
+// An expected failure: neither a node nor the bucket has evidence of the acknowledged write.
+TEST(OldLogTest, RevertOfEveryNodeWithoutALaterFlushIsNotDetected) {
+    const auto steps = [](Script& script) {
+        OldLogScript logs(script);
+        logs.save_devices(0);
+        logs.write_to_shard(0);
+        logs.restart_on_spare_devices({0, 1});
+        script.wait_for(kSettleTime);
+        EXPECT_TRUE(logs.is_served(0));
+        script.read(logs.connect_to_shard(0, 0));
+        script.scenario.check_histories();
+    };
+    EXPECT_THAT(run_seed(1, make_run_options({.steps = steps})).violation,
+                testing::Optional(testing::HasSubstr("lost write")));
+}
+
 TEST(OldLogTest, RefusalLastsUntilAtMostTwoOldDevicesRemain) {
     const auto steps = [](OldLogScript& logs) {
         logs.save_devices(kGroupSize);

@@ -183,6 +183,22 @@ TEST(DepositionTest, ControllerThatHadNoFaultKeepsItsClients) {
     expect_success({steps});
 }
 
+// An expected failure: every drive is reachable from a controller, but neither controller has a fence quorum.
+TEST(ProgressTest, WritesStallWhileEachControllerLacksThreeDrivesOfOneGroup) {
+    const auto steps = [](Script& script) {
+        RecordedConnection* connection = script.connect(0);
+        ASSERT_NE(connection, nullptr);
+        script.partition(0, {0, 1, 2});
+        script.partition(1, {3, 4, 5});
+        script.wait_for(4s);
+        script.submit_write(connection);
+        script.wait_for(30s);
+        EXPECT_FALSE(is_last_request_complete(script, 0));
+        EXPECT_EQ(assess_health(script.context.config, script.scenario.get_status(0).value()).health, Health::kStalled);
+    };
+    expect_success({.steps = steps});
+}
+
 TEST(ProgressTest, CrossedPartitionDoesNotLeaveTheLogsFull) {
     const auto steps = [](Script& script) {
         for (const size_t index : {0, 1, 0, 1}) expect_write(script, 0, index);

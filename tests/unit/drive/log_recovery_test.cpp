@@ -232,6 +232,31 @@ TEST_F(LogRecoveryTest, RefusesABlockDeviceThatAnotherMachineUses) {
     EXPECT_TRUE(restart_drive());
 }
 
+// An expected failure: a paused machine writes no superblock, so the device looks unused.
+TEST_F(LogRecoveryTest, BlockDeviceOfAPausedMachineIsNotRefused) {
+    device.lock_id = 1;
+    ASSERT_TRUE(restart_drive());
+    const uint64_t log_id = send_heartbeat().member.log_id;
+    // The first machine's simulation does not advance while the second one runs.
+    DriveHarness second_machine(kRingSize);
+    second_machine.device.contents = device.contents;
+    second_machine.device.lock_id = 2;
+    ASSERT_TRUE(second_machine.start_drive());
+    EXPECT_EQ(second_machine.send_heartbeat().member.log_id, log_id);
+    device.contents = second_machine.device.contents;
+    simulation.run_for(2s);
+    EXPECT_THAT(std::string(fatal_error.message()), HasSubstr("another process has written"));
+}
+
+// An expected failure: the intact root and fragments are discarded.
+TEST_F(LogRecoveryTest, LossOfBothSuperblocksMakesTheDeviceBlank) {
+    commit_root(make_root(0, kFirstEpoch, 1));
+    append_separately(1, 3);
+    for (const uint64_t offset : {kSuperblockRegion.offset, kSuperblockRegion.offset + kSuperblockRegion.copy_size})
+        device.flip_bit(offset + 40);
+    expect_reformat_at_restart();
+}
+
 TEST_F(LogRecoveryTest, RefusesTheDeviceOfAnotherSlot) {
     crash_drive();
     const uint64_t write_count = device.get_write_count();

@@ -84,6 +84,14 @@ TEST_P(StorageTest, EphemeralDiskIsRecognizedThroughPartitionsAndMappedDevices) 
     }
 }
 
+// An expected failure: only the listed models count as ephemeral.
+TEST_P(StorageTest, EphemeralDiskOfAnUnknownModelIsNotRecognized) {
+    const fs::path device_directory = path;
+    fs::create_directories(device_directory / "device");
+    std::ofstream(device_directory / "device/model") << "Example Cloud NVMe Instance Storage\n";
+    EXPECT_FALSE(is_ephemeral_device(device_directory));
+}
+
 INSTANTIATE_TEST_SUITE_P(FileSystems, StorageTest, testing::Values("/dev/shm", "/var/tmp"));
 
 }  // namespace

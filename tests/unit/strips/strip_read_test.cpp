@@ -173,6 +173,15 @@ TEST_F(StripReadTest, WaitsForFailingLocalDisksIfTheObjectsAreAbsent) {
     EXPECT_EQ(read_block(0, 0), Status());
 }
 
+// An expected failure: the read fails instead of waiting for the objects, which the bucket only hides.
+TEST_F(StripReadTest, FailsWhileEverySourceFalselyDeniesAStrip) {
+    auto hidden_objects = std::exchange(bucket.objects, {});
+    for (SimulatedDirectory* directory : directories) directory->files.clear();
+    EXPECT_TRUE(absl::IsNotFound(read_block(0, 0)));
+    bucket.objects = std::move(hidden_objects);
+    EXPECT_EQ(read_block(0, 0), Status());
+}
+
 TEST_F(StripReadTest, WaitsForSilentDrivesIfTheirObjectsAreDamaged) {
     for (const uint32_t index : {0, 1, 2}) {
         crash_drive(keys[index].drive);
