@@ -16,11 +16,7 @@ Task<Result<std::vector<ArrayId>>> list_array_prefixes(Runtime runtime) {
     while (true) {
         const Result<ObjectListing> page =
             co_await retry_request(runtime.random, [&] { return runtime.object_store.list_objects("", start_after); });
-        if (!page.ok()) {
-            co_return make_error(page.status().code(),
-                                 "cannot search the bucket for arrays: {}; --array-id avoids the search",
-                                 get_message(page.status()));
-        }
+        CO_RETURN_IF_ERROR(page.status());
         if (page->objects.empty()) co_return array_ids;
         for (const FileEntry& object : page->objects) {
             ArrayId array_id = 0;
@@ -82,22 +78,36 @@ Task<Result<std::optional<ArraySummary>>> summarize_array(Runtime runtime, Array
     co_return array;
 }
 
+std::string describe_remedy(const Status& error, std::string_view table) {
+    if (absl::IsPermissionDenied(error)) return fmt::format("allow the credentials of [{}] to list and read it", table);
+    return fmt::format("check the endpoint, bucket and credentials of [{}]", table);
+}
+
 Task<Result<std::vector<ArraySummary>>> find_arrays(Runtime runtime, const ArraySelection& selection) {
     const std::optional<ArrayId> array_id = selection.array_id;
     std::vector<ArraySummary> arrays;
     for (ObjectStore* object_store : get_object_stores(runtime)) {
         const Runtime bucket = runtime.replace_object_store(*object_store);
+        const std::string table = object_store == &runtime.object_store ? "object_store" : "restore_source";
         Result<std::vector<ArrayId>> array_ids = std::vector{array_id.value_or(0)};
         if (!array_id) array_ids = co_await list_array_prefixes(bucket);
-        CO_RETURN_IF_ERROR(array_ids.status());
+        if (!array_ids.ok()) {
+            co_return make_error(
+                array_ids.status().code(),
+                "cannot search the bucket of [{}] for arrays: {}; {}, or avoid the search with --array-id", table,
+                get_message(array_ids.status()), describe_remedy(array_ids.status(), table));
+        }
         for (const ArrayId id : *array_ids) {
-            Result<std::optional<ArraySummary>> array = co_await summarize_array(
-                bucket, id, object_store == &runtime.object_store ? "object_store" : "restore_source");
+            Result<std::optional<ArraySummary>> array = co_await summarize_array(bucket, id, table);
             // A drill's own credentials need not cover its source's prefix.
             if (absl::IsPermissionDenied(array.status()) && !selection.hold_name.empty() &&
                 std::ranges::count(arrays, id, &ArraySummary::array_id) > 0)
                 continue;
-            CO_RETURN_IF_ERROR(array.status());
+            if (!array.ok()) {
+                co_return make_error(array.status().code(), "cannot read prefix {} in the bucket of [{}]: {}; {}",
+                                     get_array_prefix(id), table, get_message(array.status()),
+                                     describe_remedy(array.status(), table));
+            }
             if (array->has_value()) arrays.push_back(**std::move(array));
         }
     }

@@ -2,10 +2,9 @@
 
 Trigger: a stopped array's bucket is copied. The credentials of [object_store] are denied the source's prefix, and
 `array restore --array-id SOURCE` runs with the copy in [restore_source], without --hold.
-Expected: the restore succeeds, as it does with --hold, or its error names [object_store] as the denied bucket.
+Expected: the restore succeeds, as it does with --hold, or its error names [object_store] and the remedy.
 --control: nothing is denied.
 """
-# expected-failure: strict
 from restore_support import Array, IS_CONTROL, copy_bucket, print_result, run_main
 
 
@@ -24,7 +23,7 @@ def detect_fault():
         array.set_denials([{"prefix": f"{source_id}/"}])
     result = array.restore_array("--array-id", source_id, check=False)
     print_result("array restore", result)
-    return result.returncode != 0 and "[object_store]" not in result.stderr
+    return result.returncode != 0 and "allow the credentials of [object_store]" not in result.stderr
 
 
 run_main(detect_fault)
