@@ -40,6 +40,16 @@ RecordHeader make_header(const Piece& piece) {
                                                                         : Operation::kDropVolume};
 }
 
+// Pieces of different routers have no arrival order.
+bool overlaps_earlier_piece(const Piece& piece, std::span<const Piece> earlier_pieces) {
+    const IoRequest& request = piece.request;
+    return std::ranges::any_of(earlier_pieces, [&](const Piece& earlier_piece) {
+        const IoRequest& earlier = earlier_piece.request;
+        return earlier_piece.id.controller == piece.id.controller && earlier.volume == request.volume &&
+               earlier.offset < request.offset + request.length && request.offset < earlier.offset + earlier.length;
+    });
+}
+
 std::vector<VolumeId> list_last_deletions(const Catalog& catalog, ShardId shard) {
     std::vector<VolumeId> ids;
     for (const DeletedVolume& volume : catalog.recent_deletions) {
@@ -111,7 +121,7 @@ void ShardOwner::submit(Piece piece) {
         tasks_.spawn(enforce_catalog(std::move(piece)));
     } else if (!piece.id.is_mutation) {
         tasks_.spawn(serve_read(std::move(piece)));
-    } else if (piece.is_retry && is_replaying_headers_) {
+    } else if (is_replaying_headers_ && (piece.is_retry || overlaps_earlier_piece(piece, deferred_retries_))) {
         deferred_retries_.push_back(std::move(piece));
     } else if (!waiting_pieces_.empty() || !try_to_admit(piece)) {
         waiting_pieces_.push_back(std::move(piece));

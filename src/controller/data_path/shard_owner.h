@@ -99,7 +99,7 @@ private:
     // Until the recovered headers are in applied_pieces_, newer records and retried pieces wait.
     bool is_replaying_headers_;
     std::vector<RecordHeader> deferred_headers_;
-    std::vector<Piece> deferred_retries_;
+    std::vector<Piece> deferred_retries_;  // And the later mutations that overlap one of these, in arrival order.
     std::vector<RecordHeader> unrepaired_headers_;  // See RecoveredShard.
 
     Duration max_write_hold_;

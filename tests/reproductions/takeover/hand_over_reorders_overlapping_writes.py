@@ -6,7 +6,6 @@ sector of the previous one, as a database log does. controller-0 is drained and 
 Expected: "overlapping writes start in arrival order", so each sector holds the later of its two writes. The NBD
 protocol itself promises no order. --control leaves out the drains. --kill restarts controller-0 instead.
 """
-# expected-failure: strict
 import struct
 import sys
 import threading
