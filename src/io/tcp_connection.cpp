@@ -1,6 +1,8 @@
 #include "io/tcp_connection.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include "io/socket.h"
 #include "io/tcp_network.h"
@@ -26,10 +28,26 @@ Status make_stream_error(int result) {
     return absl::UnavailableError(make_system_error(-result, "the connection failed").message());
 }
 
+bool is_send_queue_empty(int socket) {
+    int queued_size = 0;
+    return ::ioctl(socket, SIOCOUTQ, &queued_size) == 0 && queued_size == 0;
+}
+
+void shut_down_socket(int socket, bool should_reset) {
+    if (should_reset) {
+        // Otherwise the kernel keeps retransmitting replies, and a deposed controller's arrive when a partition heals.
+        // This resets the connection now, whereas SO_LINGER would act only after the last operation.
+        const sockaddr no_peer{.sa_family = AF_UNSPEC};
+        std::ignore = ::connect(socket, &no_peer, sizeof(no_peer));
+    }
+    ::shutdown(socket, SHUT_RDWR);
+}
+
 }  // namespace
 
 std::unique_ptr<Connection> make_tcp_connection(TcpNetwork& network, FileDescriptor socket,
                                                 TrafficClass traffic_class) {
+    network.run_queued_shutdowns(1);  // So that the queue does not raise the peak number of descriptors.
     TcpStream stream;
     stream.local_address = get_local_socket_address(socket.get());
     stream.peer_address = get_peer_socket_address(socket.get());
@@ -51,13 +69,13 @@ TcpConnection::~TcpConnection() {
     if (is_scheduled_) network_.unschedule(*this);
     shared_->connection = nullptr;
     if (!stream_.socket.is_valid()) return;
-    if (is_gated_ && !is_closing_) {
-        // Otherwise the kernel keeps retransmitting replies, and a deposed controller's arrive when a partition heals.
-        // This resets the connection now, whereas SO_LINGER would act only after the last operation.
-        const sockaddr no_peer{.sa_family = AF_UNSPEC};
-        std::ignore = ::connect(stream_.socket.get(), &no_peer, sizeof(no_peer));
+    const bool should_reset = is_gated_ && !is_closing_;
+    // The reset can wait if the peer has closed and no reply is left that it could receive.
+    if (should_reset && has_input_ended_ && !send_id_ && is_send_queue_empty(stream_.socket.get())) {
+        network_.queue_shutdown([shared = shared_] { shut_down_socket(shared->stream.socket.get(), true); });
+    } else {
+        shut_down_socket(stream_.socket.get(), should_reset);
     }
-    ::shutdown(stream_.socket.get(), SHUT_RDWR);
 }
 
 void TcpConnection::start(ConnectionHandler& handler) {

@@ -9,6 +9,7 @@
 namespace vdarray {
 namespace {
 
+constexpr size_t kMaxShutdownsPerIteration = 2;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kAbandonmentPollInterval = 500ms;
 // The process can be suspended between the gate's answer and the system call. Later output must pass the gate again.
@@ -128,7 +129,17 @@ std::unique_ptr<Connection> TcpNetwork::attach(std::unique_ptr<DetachedConnectio
 
 void TcpNetwork::unschedule(TcpConnection& connection) { *std::ranges::find(scheduled_, &connection) = nullptr; }
 
+void TcpNetwork::run_queued_shutdowns(size_t max_count) {
+    for (size_t count = 0; count < max_count && !queued_shutdowns_.empty(); ++count) {
+        queued_shutdowns_.front()();
+        queued_shutdowns_.pop_front();
+    }
+}
+
 void TcpNetwork::start_operations() {
+    run_queued_shutdowns(kMaxShutdownsPerIteration);
+    if (!queued_shutdowns_.empty()) reactor_.defer([] {});  // Keeps the reactor from sleeping.
+
     const bool has_gated_output = std::ranges::any_of(
         scheduled_, [](const TcpConnection* connection) { return connection && connection->has_gated_output(); });
     std::optional<Instant> gate_deadline;

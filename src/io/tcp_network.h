@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "io/name_resolver.h"
@@ -31,6 +32,9 @@ public:
     void unschedule(TcpConnection& connection);
     // Prepares the sends and receives of the scheduled connections. The reactor submits them immediately afterwards.
     void start_operations();
+    // Each iteration runs only a few queued shutdowns, so that thousands of them do not delay other connections.
+    void queue_shutdown(Callback<> shutdown) { queued_shutdowns_.push_back(std::move(shutdown)); }
+    void run_queued_shutdowns(size_t max_count);
 
 private:
     using ConnectResult = Result<std::unique_ptr<Connection>>;
@@ -41,6 +45,7 @@ private:
     Reactor& reactor_;
     absl::AnyInvocable<bool()> is_gate_open_;
     std::vector<TcpConnection*> scheduled_;  // Null where a connection was unscheduled.
+    std::deque<Callback<>> queued_shutdowns_;
     std::optional<PageSender> page_sender_;
     NameResolver& resolver_ = NameResolver::get_process_resolver();
     TaskScope attempts_;

@@ -14,10 +14,18 @@ constexpr uint64_t kGuaranteedFlowCost = 16 * kKiB;
 constexpr size_t kMaxMutationSpan = 4096;
 constexpr size_t kMaxReadSpan = 256 * 1024;  // Bounds the entries of answered reads behind one that waits.
 constexpr size_t kMaxPartialWriteCount = 4096;
+// Removing cancelled requests scans all flows, so with many flows several closed connections share one scan.
+constexpr size_t kMaxScannedFlowsPerConnection = 4;
+constexpr Duration kMaxRemovalDelay = 50ms;
 
 // No proof keeps it from landing after its client's retry, so it stops as soon as its connection closes.
 bool is_anonymous_mutation(const IoRequest& request) {
     return is_mutation(request.operation) && request.writer.host == 0;
+}
+
+bool should_cancel(const RoutedRequest& request, const absl::flat_hash_set<ConnectionId>& closed_connections) {
+    const bool has_started = request.next_piece_index != 0 || request.completed_count != 0;
+    return closed_connections.contains(request.io.connection) && (!has_started || is_anonymous_mutation(request.io));
 }
 
 }  // namespace
@@ -39,15 +47,29 @@ void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
 }
 
 void ShardRouter::cancel_requests(const absl::flat_hash_set<ConnectionId>& connections) {
-    fail_waiting_pieces({.status = IoStatus::kCancelled}, [&connections](const RoutedRequest& request) {
-        const bool has_started = request.next_piece_index != 0 || request.completed_count != 0;
-        return connections.contains(request.io.connection) && (!has_started || is_anonymous_mutation(request.io));
-    });
+    closed_connections_.insert(connections.begin(), connections.end());
+    if (scheduler_->get_flow_count() <= closed_connections_.size() * kMaxScannedFlowsPerConnection) {
+        remove_cancelled_requests();
+    } else {
+        start_removal_timer();
+    }
     for (const OpenPiece& piece : mutations_.pieces) {
         if (piece.parent && connections.contains(piece.parent->io.connection) &&
             is_anonymous_mutation(piece.parent->io))
             piece.parent->is_cancelled = true;
     }
+}
+
+void ShardRouter::start_removal_timer() {
+    if (removal_timer_ || closed_connections_.empty()) return;
+    removal_timer_.emplace(*executor_).start(kMaxRemovalDelay, [this] { remove_cancelled_requests(); });
+}
+
+void ShardRouter::remove_cancelled_requests() {
+    removal_timer_.reset();
+    const auto connections = std::exchange(closed_connections_, {});
+    fail_waiting_pieces({.status = IoStatus::kCancelled},
+                        [&connections](const RoutedRequest& request) { return should_cancel(request, connections); });
 }
 
 void ShardRouter::fail_waiting_pieces(const IoResult& result,
@@ -64,6 +86,7 @@ void ShardRouter::fail_waiting_pieces(const IoResult& result,
 }
 
 std::vector<RoutedRequest*> ShardRouter::leave_worker() {
+    removal_timer_.reset();
     unscheduled_requests_ = scheduler_->remove_requests(*this, [](const RoutedRequest&) { return true; });
     std::vector<RoutedRequest*> requests;
     absl::flat_hash_set<const RoutedRequest*> added_requests;
@@ -84,10 +107,12 @@ void ShardRouter::join_worker(Executor& executor, RequestScheduler& scheduler, L
     executor_ = &executor;
     scheduler_ = &scheduler;
     listener_ = &listener;
+    start_removal_timer();
     for (auto& request : std::exchange(unscheduled_requests_, {})) scheduler.add_request(*this, std::move(request));
 }
 
 bool ShardRouter::can_start_piece(const Flow& flow) const {
+    if (!closed_connections_.empty() && should_cancel(flow.get_next_request(), closed_connections_)) return false;
     const bool is_mutation = flow.key.is_mutation;
     const Lane& lane = is_mutation ? mutations_ : reads_;
     if (lane.pieces.size() >= (is_mutation ? kMaxMutationSpan : kMaxReadSpan)) return false;

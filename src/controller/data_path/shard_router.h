@@ -28,6 +28,7 @@ public:
 
     void submit(IoRequest request, Callback<IoResult> on_complete);
     // Completes the requests of which no piece has started, and stops the writes that have no WriterIdentity.
+    // Their pieces stop starting at once, but their completion can be delayed.
     void cancel_requests(const absl::flat_hash_set<ConnectionId>& connections);
     // Ignored unless `epoch` is higher than the current owner's.
     void set_owner(Epoch epoch);
@@ -42,7 +43,7 @@ public:
     // The rest is for RequestScheduler.
     // Between 0 and 1, as of the owner's last result.
     double get_backpressure() const { return static_cast<double>(backpressure_) / UINT8_MAX; }
-    // If this returns false, a piece in that direction is open.
+    // If this returns false, a piece in that direction is open, or the next request is about to be removed.
     bool can_start_piece(const Flow& flow) const;
     // Sends the next piece of `request`.
     void start_piece(const std::shared_ptr<RoutedRequest>& request, PieceCharge charge);
@@ -67,6 +68,8 @@ private:
         std::vector<bool> applied_pieces;
     };
 
+    void start_removal_timer();
+    void remove_cancelled_requests();
     // Completes the pieces of the selected requests that have not started.
     void fail_waiting_pieces(const IoResult& result, absl::FunctionRef<bool(const RoutedRequest&)> is_selected);
     void release_charge(Lane& lane, OpenPiece& piece, bool should_record_latency);
@@ -87,6 +90,9 @@ private:
     Lane reads_;
     uint8_t backpressure_ = 0;
     RequestScheduler::RequestList unscheduled_requests_;  // Between leave_worker and join_worker.
+
+    absl::flat_hash_set<ConnectionId> closed_connections_;  // Their cancelled requests are still in the scheduler.
+    std::optional<Timer> removal_timer_;                    // Exists while it is pending.
 
     absl::btree_map<uint64_t, PartialWrite> partial_writes_;  // By the token given to the frontend.
     uint64_t next_partial_write_token_;

@@ -190,6 +190,21 @@ TEST_F(RequestSchedulerTest, CancelledRequestsUseNoAllowance) {
     EXPECT_THAT(started_connections, testing::ElementsAre(1, 2));
 }
 
+TEST_F(RequestSchedulerTest, CancellationsAmongManyFlowsShareOneScanAndStartNoPiece) {
+    constexpr ConnectionId kConnectionCount = 100;
+    set_volume_limit(1, 0);
+    for (ConnectionId connection = 1; connection <= kConnectionCount; ++connection)
+        submit_request({.connection = connection});
+    routers[0].cancel_requests({2});
+    routers[0].cancel_requests({3});
+    EXPECT_THAT(statuses, testing::IsEmpty());
+    set_volume_limit(0, 0);
+    simulation.run_for(1s);
+    EXPECT_EQ(std::ranges::count(statuses, IoStatus::kCancelled), 2);
+    EXPECT_EQ(started_connections.size(), kConnectionCount - 2);
+    EXPECT_THAT(started_connections, testing::Each(testing::Not(testing::AnyOf(2, 3))));
+}
+
 TEST_F(RequestSchedulerTest, RemovingALimitReleasesTheWaitingRequests) {
     set_volume_limit(1, 0);
     for (const ConnectionId connection : {1, 2}) submit_request({.connection = connection});

@@ -25,6 +25,7 @@ public:
 
     void set_volume_limits(const Catalog& catalog) { limits_.set_volume_limits(catalog); }
     bool has_limited_backlog(const Flow& flow) const { return !flow.entries.empty() && limits_.is_limited(flow); }
+    size_t get_flow_count() const { return flows_.size(); }
     // Calls ShardRouter::start_piece for each waiting piece of `request`, now or later.
     void add_request(ShardRouter& router, std::shared_ptr<RoutedRequest> request);
     // Removes the matching requests that have waiting pieces, and returns them in arrival order.
