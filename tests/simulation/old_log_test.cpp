@@ -325,7 +325,7 @@ TEST(OldLogTest, OldDeviceUsesTheFailureBudgetUntilItsMissingRecordsAreFlushed) 
     expect_no_violation([](OldLogScript& logs) {
         Script& script = logs.script;
         logs.save_devices(0, 2);
-        script.write_only_to({0, 1, 2, 3});
+        script.write_only_to({0, 1, 2, 3, 4});
         script.write(script.connect(0), 1);  // Shows that the first record committed, so takeover does not repair it.
         script.set_bucket_reachable(false);
         script.cut_power();
