@@ -22,3 +22,6 @@ memtable starts the timeout. The fix comes from unreleased work.
 **Failed attempts:** With a limit of 4 s, a shard without free space, which flushes every 5 s, had an outage each time.
 Doubling the timeout after real outages too stalled a light writer for 4.4 s under a flapping bucket, as an independent
 model tester of the fix found. Failing probes now reset it (`repeated_bucket_outage_stalls_writes.py`).
+
+We suspected this fix when writes waited for up to 12 s in `controller-killed`. In three alternated runs, the longest write took 3.3,
+1.7 and 12.0 s with it, and 8.9, 8.3 and 12.5 s without it, so it stays. `peak` followed by `store-pause-5s` was not repeated.

@@ -1,4 +1,4 @@
-"""RD5, VOL3: the close of an NBD connection with over 32 MiB outstanding is not noticed until a reply is sent.
+"""The close of an NBD connection with over 32 MiB outstanding is not noticed until a reply is sent.
 
 Trigger: a client sends 33 writes of 1 MiB to a volume with `--bandwidth 64KB`, and resets its connection while only the
 first has started. Three seconds later the operator removes the limit. A bucket outage with full logs has the same

@@ -1,4 +1,4 @@
-"""SEC5, NV6, RD5: a client that exits with many waiting requests makes a healthy controller reset all its clients.
+"""A client that exits with many waiting requests makes a healthy controller reset all its clients.
 
 Trigger: a client has 12,000 NBD connections, of the 16,384 that a worker takes, to a volume with `--iops 200`. Each has
 one 4 KiB read waiting when the client closes them all. No node fails.

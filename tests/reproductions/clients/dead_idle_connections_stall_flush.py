@@ -1,4 +1,4 @@
-"""OBJ2, OBJ7: after idle connections to the bucket die silently, each retry takes the next dead one and times out.
+"""After idle connections to the bucket die silently, each retry takes the next dead one and times out.
 
 Trigger: a firewall loses its state once, so it drops the packets of the existing connections to the bucket. New
 connections work throughout. Two volumes each get ten 4 KiB writes per second.

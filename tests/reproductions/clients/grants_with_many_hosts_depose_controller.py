@@ -1,4 +1,4 @@
-"""NV2, LOG7, RD4: with many volumes and NVMe hosts, a series of grants makes a healthy controller reset its clients.
+"""With many volumes and NVMe hosts, a series of grants makes a healthy controller reset its clients.
 
 Trigger: the array has 8,000 volumes and 1,000 registered hosts, each with an idle path to controller-0. The operator
 runs `host grant HOST VOLUME` for one host after another, for 8 s. No node fails.

@@ -1,4 +1,4 @@
-"""NBD1, B10: `nbdinfo --list` fails on an array with more than about 70 volumes.
+"""`nbdinfo --list` fails on an array with more than about 70 volumes.
 
 Trigger: the array has 100 volumes. Debian 12's nbdinfo sends two options per export on one connection, and takes 0.2 s
 for each export. The controller resets the connection 15 s after accepting it, although options keep arriving.

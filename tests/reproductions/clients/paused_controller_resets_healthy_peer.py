@@ -1,4 +1,4 @@
-"""NBD4, RD4: a pause of controller 0 for about array.failure_timeout resets the clients of the healthy controller 1.
+"""A pause of controller 0 for about array.failure_timeout resets the clients of the healthy controller 1.
 
 Trigger: controller-0 is paused, and resumes as soon as controller-1 has closed a connection to it, after about 1 s. An
 NBD client is connected to controller-1, which has no fault.

@@ -1,4 +1,4 @@
-"""SEC1, NV2: a revoked NVMe host's write that waited for a proof is applied and acknowledged at any later time.
+"""A revoked NVMe host's write that waited for a proof is applied and acknowledged at any later time.
 
 Trigger: the old host's first write is held until it answers the notice. Its answer is delayed, as by a paused VM. The
 operator runs `host revoke` and `host grant`, and the new host writes the same block. The answer arrives 2 s later. The

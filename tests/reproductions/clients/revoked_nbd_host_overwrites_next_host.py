@@ -1,4 +1,4 @@
-"""SEC1, NBD3: a revoked NBD host's writes are applied for seconds after the revocation, over the next host's data.
+"""A revoked NBD host's writes are applied for seconds after the revocation, over the next host's data.
 
 Trigger: a volume has `--bandwidth 4MB`. The old host has sent either one 16 MiB write, or sixteen 1 MiB writes and
 NBD_CMD_DISC. The operator runs `host revoke` and `host grant`. After the array has closed the old connection, the new

@@ -1,4 +1,4 @@
-"""VOL6, VOL7, NBD1: discards that are not aligned to 4 KiB allocate blocks in a volume that was never written.
+"""Discards that are not aligned to 4 KiB allocate blocks in a volume that was never written.
 
 Trigger: a client discards 5,000 adjacent ranges of 64 KiB from offset 512, as in a partition at an odd sector.
 

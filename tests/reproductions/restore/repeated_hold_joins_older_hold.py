@@ -1,4 +1,4 @@
-"""A hold must have every write that was acknowledged before its `array hold` command started (RST8).
+"""A hold must have every write that was acknowledged before its `array hold` command started.
 
 Trigger: four drives of drive group 1 are paused, so `array hold nightly` times out and exits with 1. Clients write to
 the volumes of drive group 0. The command is repeated, and the drives resume while it waits.

@@ -1,4 +1,4 @@
-"""`array restore` must change nothing once a controller has started (RST4, B1, B2).
+"""`array restore` must change nothing once a controller has started.
 
 Trigger: `array restore --hold old` succeeds, and is repeated without --hold. The controllers start while the repetition
 inspects the bucket, and a client writes.

@@ -1,4 +1,4 @@
-"""A restore must refuse a running source without a hold, or give its volumes new NVMe identifiers (RST2, RST7).
+"""A restore must refuse a running source without a hold, or give its volumes new NVMe identifiers.
 
 Trigger: the source's bucket is at its quota, so it denies every PUT. The source keeps serving, and a drill in another
 bucket runs `array restore` without options.

@@ -1,4 +1,4 @@
-"""`array create` must not take the id and prefix of a running array (P6).
+"""`array create` must not take the id and prefix of a running array.
 
 Trigger: drive-05 stops between `array create` and the first start of the controllers, and a blank drive replaces it.
 Later a second array is created in the same bucket, on 13 blank drives and the first drive-05.

@@ -1,4 +1,4 @@
-"""A restore must not take the id and prefix of an array that has served (P6, RST1, RST2).
+"""A restore must not take the id and prefix of an array that has served.
 
 Trigger: array A is restored as B. drive-05 stops before B's controllers start, and a blank drive replaces it. B serves
 and flushes new data. Every node of B is then lost, and `array restore` runs on 13 blank drives and the first drive-05.

@@ -1,4 +1,4 @@
-"""The verification of a backup must fail if the backup bucket is empty (RST8, RST10).
+"""The verification of a backup must fail if the backup bucket is empty.
 
 Trigger: backup.toml is the file with which the copy would be restored: [restore_source] names the backup bucket, and
 [object_store] the production bucket. The first copy stores nothing, and the documented verification follows.

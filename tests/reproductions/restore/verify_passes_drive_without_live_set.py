@@ -1,4 +1,4 @@
-"""`array verify` must exit with 1 unless every live strip has both copies (RST10).
+"""`array verify` must exit with 1 unless every live strip has both copies.
 
 Trigger: a replacement drive starts behind a firewall that blocks its bulk_port, so it gets no live set. The bucket
 lacks that drive's objects, so one strip of each segment of its drive group has no copy.

@@ -2,7 +2,7 @@
 
 Trigger: the log files of two running drives are removed. 25 s later, after two passes of the log scrub, `status` is
 asked how many drive failures are tolerable. If it allows one, a third drive is lost, in a power cut of all nodes.
-Expected (P1, P7): `status` counts the two drives as failed, or they recreate their logs. Every acknowledged write
+Expected: `status` counts the two drives as failed, or they recreate their logs. Every acknowledged write
 survives the failures that `status` allows.
 --control removes no log file.
 """
