@@ -30,6 +30,9 @@ public:
     void set_host_powered(const std::string& host, bool is_powered);
     bool has_unread_bytes(const std::string& source, const std::string& destination);
     size_t count_undelivered_bytes(const std::string& source, const std::string& destination);
+    uint64_t count_packets(const std::string& source, const std::string& destination) {
+        return get_link(source, destination).packet_count;
+    }
 
     NetworkOptions options;
 

@@ -148,6 +148,7 @@ void SimulatedSocket::send_output() {
 }
 
 void SimulatedSocket::receive_packet(size_t size) {
+    ++link_.packet_count;
     const Duration now = scheduler_.get_elapsed_time();
     Duration arrival_time = now + link_.generate_latency();
     for (SimulatedInterface* interface : {&link_.source, &link_.destination})

@@ -38,6 +38,7 @@ struct SimulatedLink {
     int block_count = 0;
     Duration blocked_since{};
     bool is_destination_powered = true;
+    uint64_t packet_count = 0;
 
     Duration generate_latency() const { return options.latency.generate_latency(random) + extra_delay; }
     bool is_reachable() const { return block_count == 0 && is_destination_powered; }
