@@ -1,21 +1,23 @@
-# The admission of a restarted drive waits for the whole backlog
+# Writes waited for the whole backlog after three drives restarted
 
-**Found by** the simulator: seeds 99655 and 90885 of `e7df621`. **Not fixed.**
+- **Found by** the simulator: seed 99655 of `e7df621`.
+- **Symptom.** Three drives of a drive group restarted after a bucket outage. Writes still stalled 10 s after the drives had returned.
+- **Cause.** Writes need a fifth member, and a drive was admitted only once every committed record had been flushed.
+- **Fix.** While only 4 members respond, the owner repeats its fence, which lists each drive's durable records. A drive replaces
+  its former member in one root if it holds every unflushed record that the member acknowledged. The owner does not know who
+  acknowledged an inherited record, so the drive must hold it, or the devices of 4 members must. The test is on contents, so a
+  blank or old device that lacks a record still waits for the flush. The two member sets comprise 8 processes, so 4 of one meet 5
+  of the other. The Spin model has the step, with the second criterion, and fails without the criterion.
+- **Cost.** One fence per second, shard and drive while writes are stalled in this way.
+- **Limits.** If all three devices lack records, writes wait for the flush. With 5 or more members a restarted drive waits too,
+  so the array serves but is not `healthy` until then (seed 90885, `BacklogShrinksUnderLoadUntilARestartedDriveIsAdmitted`).
+- **Tests.** `WritesResumeWhenThreeRestartedDrivesReturnToABacklog`,
+  `OnlyTheCompleteLogOfThreeRestartedDrivesIsReadmittedWithoutTheBucket`, and the `RecoveryPlanTest`s on complete logs.
 
-A restarted drive is admitted once every committed record has been flushed. In both seeds, bucket outages had left
-several MiB in the log, and a write buffer of 128 KiB flushed under 0.5 MB/s.
-
-| Seed | Symptom | Test |
-|---|---|---|
-| 99655 | Three drives of a drive group restarted, which is beyond the failure budget. Writes need a fifth member, so they still stalled 10 s after the drives had returned. | `ExpectedFailureWritesResumeWhenThreeRestartedDrivesReturnToABacklog` |
-| 90885 | The array served all volumes, but was not `healthy` 30 s after the last fault. Its backlog had fallen from 7.5 to 1.1 MB under load. No promise limits that time; the check's limit stays. | `BacklogShrinksUnderLoadUntilARestartedDriveIsAdmitted` |
-
-These fixes for the stall were rejected by reasoning, and not built:
+These fixes were rejected by reasoning, and not built:
 
 | Option | Objection |
 |---|---|
-| The owner acquires its shard again, so that a restarted drive stands for its former member. | The owner would drop its write buffer. If all three log devices are blank or old, that can hold the only copy of a record. The owner knows only the 4 holders that committed each record, so it cannot rule that out. |
-| Admit the drive before the flush. | Fence quorums would then count a member that lacks committed records. |
-
-Copying the unflushed fragments to the new drive would be safe, and independent of the bucket. It needs a new step in
-the membership protocol and its model, and its time also grows with the backlog.
+| The owner acquires its shard again, so that a restarted drive stands for its former member. | The owner would drop its write buffer. If all three log devices are blank or old, that can hold the only copy of a record. |
+| Admit every drive before the flush. | Fence quorums would count a member that lacks committed records. |
+| Copy the unflushed fragments to the new drive. | Its time also grows with the backlog. |

@@ -52,6 +52,7 @@ QUICK_SEARCHES = [
     Search(PRODUCTION, removed_rule="RejectStaleEpoch"),
     Search(CODED, updates=3, restarts=1),
     Search(CODED, updates=3, restarts=1, removed_rule="FlushBeforeReplacingMember"),
+    Search(CODED, updates=1, restarts=1, removed_rule="ReadmitOnlyCompleteLogs"),
     Search(CODED, restarts=1, removed_rule="OnlyMembersVote"),
     Search(CODED, restarts=1, removed_rule="RestartedMembersNeedAllSlots"),
     Search(CODED, updates=2, restarts=2),

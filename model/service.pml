@@ -59,7 +59,7 @@ inline commit_root() {
     FOR_SLOTS {
         if
         :: latest.members[slot_index] == VACANT -> owner.retired_slots = owner.retired_slots & ~BIT(slot_index)
-        :: latest.members[slot_index] == drives[slot_index].member && committed.members[slot_index] == VACANT ->
+        :: latest.members[slot_index] == drives[slot_index].member && committed.members[slot_index] != latest.members[slot_index] ->
             lost_slots = lost_slots & ~BIT(slot_index)
         :: else
         fi
@@ -122,6 +122,30 @@ inline advance_replacement() {
         start_root_update();
         latest.members[slot] = VACANT
     :: owner.retired_slots == 0 && committed.members[slot] == VACANT ->
+        start_root_update();
+        latest.members[slot] = drive.member
+    :: else
+    fi
+}
+
+/* Replaces a member without a flush, if its drive lacks only records that a write quorum of members' devices holds. */
+inline readmit_drive() {
+    last_sequence = 0;  /* The last record that prevents it. */
+    for (sequence_index : committed.flushed_sequence + 1 .. owner.commit_sequence) {
+        record_index = RECORD(committed.assigned_epochs[sequence_index], sequence_index);
+        slots = 0;
+        FOR_SLOTS {
+            slots = slots | (HAS(drives[slot_index].records, record_index) &&
+                             LOG_ID(drives[slot_index].member) == LOG_ID(committed.members[slot_index])) << slot_index
+        }
+#if !WITHOUT_ReadmitOnlyCompleteLogs
+        last_sequence = (HAS(drive.records, record_index) || COUNT(slots) >= WRITE_QUORUM -> last_sequence : sequence_index)
+#endif
+    }
+    if
+    :: last_sequence == 0 ->
+        owner.retired_slots = owner.retired_slots & ~BIT(slot);
+        for (record_index : 0 .. RECORD_COUNT - 1) { owner.holders[record_index] = owner.holders[record_index] & ~BIT(slot) }
         start_root_update();
         latest.members[slot] = drive.member
     :: else

@@ -116,6 +116,7 @@ end:
     :: d_step { CAN_APPEND(2) -> append_record(2) }
 #endif
     :: d_step { CAN_UPDATE_ROOT && drive.member != committed.members[slot] -> advance_replacement() }
+    :: d_step { CAN_UPDATE_ROOT && drive.member != committed.members[slot] && committed.members[slot] != VACANT -> readmit_drive() }
     od
 }
 

@@ -42,6 +42,7 @@ public:
     void add_record(SlotMask holders) { holders_.slots.push_back(holders); }
     // The records up to `sequence` are no longer needed.
     void remove_records_through(Sequence sequence);
+    const RecordHolders& get_holders() const { return holders_; }
     RecordSource get_source(Sequence first_sequence, Sequence last_sequence) const;
 
     // `sequences` are ascending, and the results are in the same order. A call for a removed record may never return.

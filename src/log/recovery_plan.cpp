@@ -173,4 +173,27 @@ Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced) 
     return plan;
 }
 
+SlotMask find_complete_logs(const FenceReports& reports, const Root& root, const RecordHolders& committed,
+                            Sequence last_recovered_sequence) {
+    RecoveryPlan plan{root};
+    find_record_holders(reports, plan);
+    if (plan.holders.get_last_sequence() < committed.get_last_sequence()) return 0;
+    SlotMask complete_logs = 0;
+    SlotMask member_devices = 0;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (!reports[slot]) continue;
+        complete_logs |= get_slot_bit(slot);
+        if (reports[slot]->member.log_id == root.members[slot].log_id) member_devices |= get_slot_bit(slot);
+    }
+    for (Sequence sequence = plan.holders.first_sequence; sequence <= committed.get_last_sequence(); ++sequence) {
+        const SlotMask holders = plan.holders.get_slots(sequence);
+        if (sequence > last_recovered_sequence) {
+            complete_logs &= holders | ~committed.get_slots(sequence);
+        } else if (count_slots(holders & member_devices) < kWriteQuorum) {
+            complete_logs &= holders;
+        }
+    }
+    return complete_logs;
+}
+
 }  // namespace vdarray

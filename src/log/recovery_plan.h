@@ -40,4 +40,10 @@ Sequence find_last_restorable_sequence(const FenceReports& reports, const Root& 
 // at a record that damaged devices may have lost.
 Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced);
 
+// The slots whose drive in `reports` can replace the member of `root` without a flush, because every committed record
+// keeps its write quorum. `committed` ends at the owner's commit sequence. After `last_recovered_sequence`, it names
+// the members that acknowledged each record.
+SlotMask find_complete_logs(const FenceReports& reports, const Root& root, const RecordHolders& committed,
+                            Sequence last_recovered_sequence);
+
 }  // namespace vdarray

@@ -12,6 +12,8 @@ constexpr size_t kMaxRangeCount = 512;
 // A planned move leaves few records, and its reads should not wait for a busy background thread.
 constexpr size_t kMaxHeaderCountOnWorker = 64;
 constexpr Duration kVerdictPollInterval = 100ms;
+// A hung log device must not delay the readmission of other drives for longer. Also the delay between attempts.
+constexpr Duration kReadmissionTimeout = 1s;
 
 }  // namespace
 
@@ -90,9 +92,16 @@ void ShardLog::remove_held_root(HoldId hold_id) {
     });
 }
 
-Task<> ShardLog::flush() {
+Task<> ShardLog::flush() { co_await wait_until_flushed(request_flush()); }
+
+// Returns the last sequence that the flush must cover.
+Sequence ShardLog::request_flush() {
     const Sequence sequence = std::max(queue_.get_commit_sequence(), last_recovered_sequence_);
     if (get_root().checkpoint.flushed_sequence < sequence) listener_.on_flush_request();
+    return sequence;
+}
+
+Task<> ShardLog::wait_until_flushed(Sequence sequence) {
     while (get_root().checkpoint.flushed_sequence < sequence) co_await roots_.get_committed().wait();
 }
 
@@ -218,8 +227,8 @@ SlotMask ShardLog::get_candidate_slots() const {
     return drives_.get_slots_of_array(get_root().array_id) & ~drives_.get_live_members(get_root().members);
 }
 
-// Consecutive roots differ in one slot, which is vacant in one of them. A slot whose drive fails again
-// stays vacant, so several can be. Any vacancy lowers the members that a fence needs by one.
+// Consecutive roots differ in one slot. After a flush, that slot is vacant in one of them. A slot whose drive fails
+// again stays vacant, so several can be. Any vacancy lowers the members that a fence needs by one.
 Task<> ShardLog::run_member_replacement() {
     co_await sleep_for(0ns);  // The listener may still be under construction.
     while (true) {
@@ -230,12 +239,61 @@ Task<> ShardLog::run_member_replacement() {
                 co_await commit_member(slot, drives_.get_report(slot).member);
                 continue;
             }
+            const Member former_member = get_root().members[slot];
             queue_.set_member(slot, {});
-            if (is_rule_enabled(Rule::kFlushBeforeReplacingMember)) co_await flush();
-            co_await commit_member(slot, {});
+            if (is_rule_enabled(Rule::kFlushBeforeReplacingMember)) co_await flush_or_readmit(slot);
+            if (get_root().members[slot] == former_member) co_await commit_member(slot, {});
         }
         co_await drives_.get_changed().wait();
     }
+}
+
+// Returns once every committed record is flushed, or `slot` has a new member. The flush can take arbitrarily long, so
+// writes that lack a fifth member do not wait for it.
+Task<> ShardLog::flush_or_readmit(size_t slot) {
+    const Member former_member = get_root().members[slot];
+    const Sequence sequence = request_flush();
+    while (get_root().checkpoint.flushed_sequence < sequence) {
+        Future<> drive_change = drives_.get_changed().wait();
+        if (count_slots(queue_.get_voters()) == kWriteQuorum) co_await readmit_complete_logs();
+        if (get_root().members[slot] != former_member) co_return;
+        co_await await_with_timeout(await_either(wait_until_flushed(sequence), std::move(drive_change)),
+                                    kReadmissionTimeout);
+    }
+}
+
+// The member sets of two consecutive roots comprise 8 processes, so a write quorum of either meets a fence quorum of
+// the other.
+Task<> ShardLog::readmit_complete_logs() {
+    const FenceReports reports = co_await repeat_fence();
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (!has_slot(get_candidate_slots(), slot) || !reports[slot] ||
+            reports[slot]->member != drives_.get_report(slot).member)
+            continue;
+        if (!has_slot(find_complete_logs(reports, get_root(), reader_.get_holders(), last_recovered_sequence_), slot))
+            continue;
+        queue_.set_member(slot, {});
+        co_await commit_member(slot, reports[slot]->member);
+    }
+}
+
+// Unlike a query, a fence reports only durable records.
+Task<FenceReports> ShardLog::repeat_fence() {
+    const Fence fence{{get_root().shard, get_root().epoch, get_root().view}};
+    FenceReports reports;
+    std::vector<Task<>> calls;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (!has_slot(drives_.get_slots_of_array(get_root().array_id), slot)) continue;
+        const auto store_report = [this, &reports, slot, member = drives_.get_report(slot).member,
+                                   connection_number = drives_.get_connection_number(slot)](auto response) {
+            if (!response.ok() || drives_.get_connection_number(slot) != connection_number) return;
+            if (response->body.rejection) return on_rejection(*response->body.rejection);
+            reports[slot] = FenceReport{member, std::move(response->body)};
+        };
+        calls.push_back(forward_result(drives_.call(slot, fence), store_report));
+    }
+    co_await await_with_timeout(await_all(std::move(calls)), kReadmissionTimeout);
+    co_return reports;
 }
 
 Task<> ShardLog::commit_member(size_t slot, Member member) {

@@ -88,6 +88,8 @@ private:
 
     template <typename Value>
     Task<Value> unwrap_outcome(Task<BulkLogReader::Outcome<Value>> read);
+    Sequence request_flush();
+    Task<> wait_until_flushed(Sequence sequence);
     Task<> confirm_restart();
     Task<> flush_unrepaired_tail();
     Task<> wait_for_other_tail_holders();
@@ -99,6 +101,9 @@ private:
     // The slots whose drive responds but is not the member.
     SlotMask get_candidate_slots() const;
     Task<> run_member_replacement();
+    Task<> flush_or_readmit(size_t slot);
+    Task<> readmit_complete_logs();
+    Task<FenceReports> repeat_fence();
     Task<> commit_member(size_t slot, Member member);
 
     Runtime runtime_;

@@ -99,7 +99,7 @@ def test_third_drive_returns_while_the_object_store_is_down(filled_cluster):
     filled_cluster.kill_nodes(OBJECT_STORE, *DRIVES[7:10])
     wait_for_stall(filled_cluster, DRIVES[7:10])
     filled_cluster.start_node("drive-07")
-    filled_cluster.wait_for_status(lambda status: has_problem(status, "the admission of drive-07$"), "it is awaited")
+    filled_cluster.wait_for_status(lambda status: status["health"] != "stalled", "drive-07 is the fifth member")
     filled_cluster.start_node(OBJECT_STORE)
     replace_drives_as_advised(filled_cluster, DRIVES[8:10])
 

@@ -9,10 +9,8 @@
 namespace vdarray {
 namespace {
 
-using testing::AllOf;
 using testing::HasSubstr;
 using testing::Optional;
-using testing::StartsWith;
 
 // The parameter is the seed.
 class CampaignRegressionTest : public testing::TestWithParam<uint64_t> {
@@ -135,14 +133,41 @@ TEST_P(CampaignRegressionTest, BacklogShrinksUnderLoadUntilARestartedDriveIsAdmi
     EXPECT_EQ(find_violation_with_backlog(steps), std::nullopt);
 }
 
-// Expected failure: writes need a fifth member, whose admission waits for the flush of the whole backlog.
-TEST_P(CampaignRegressionTest, ExpectedFailureWritesResumeWhenThreeRestartedDrivesReturnToABacklog) {
+TEST_P(CampaignRegressionTest, WritesResumeWhenThreeRestartedDrivesReturnToABacklog) {
     const auto steps = [](Script& script) {
         script.restart_drives({0, 3, 5});
         script.scenario.expect_progress();
     };
-    EXPECT_THAT(find_violation_with_backlog(steps),
-                Optional(AllOf(StartsWith("progress"), HasSubstr("waiting for the admission"))));
+    EXPECT_EQ(find_violation_with_backlog(steps), std::nullopt);
+}
+
+TEST_P(CampaignRegressionTest, OnlyTheCompleteLogOfThreeRestartedDrivesIsReadmittedWithoutTheBucket) {
+    for (const bool are_records_inherited : {false, true}) {
+        const auto steps = [&](Script& script) {
+            script.wait_for(8s);
+            script.injector.save_log_device(0);
+            script.set_bucket_reachable(false);
+            script.write_only_to({0, 1, 2, 3, 4});
+            script.write(script.connect(0), 1);  // Shows that the first record committed, so it is not repaired.
+            const ControllerIndex owner = are_records_inherited ? 1 : 0;
+            if (are_records_inherited) script.crash_controller(0);
+            script.wait_for(3s);
+            script.restart_drives({0}, LogDamage::kOld);
+            script.restart_drives({1}, LogDamage::kBlank);
+            script.wait_for(1s);
+            const Script::FaultId crash = script.injector.crash_drive(2, CrashMode::kKill);
+            script.wait_for(3s);
+            EXPECT_THAT(script.scenario.get_status(owner).value().shards.at(0).problem, HasSubstr("the admission of"));
+            script.injector.heal(crash);
+            script.wait_for(3s);
+            const ShardStatus status = script.scenario.get_status(owner).value().shards.at(0);
+            EXPECT_EQ(status.live_member_mask, 0b1111100);
+            EXPECT_EQ(status.problem, "");
+            script.write(script.connect(owner), 1);
+            script.cut_power();
+        };
+        EXPECT_EQ(find_violation({steps}), std::nullopt) << "are_records_inherited=" << are_records_inherited;
+    }
 }
 
 TEST_P(CampaignRegressionTest, OlderRootCopyIsKeptWhileTheNewestIsAbsent) {

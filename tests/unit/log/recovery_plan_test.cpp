@@ -43,6 +43,23 @@ TEST_F(RecoveryPlanTest, NeedsFiveMembers) {
     EXPECT_EQ(plan_recovery(reports, false)->replied_members, 0b1001111);
 }
 
+TEST_F(RecoveryPlanTest, LogIsCompleteIfItHoldsEveryRecordThatItsMemberAcknowledged) {
+    add_replies({0, 1, 2, 3, 4, 5});
+    add_record(1, {1, 2, 3, 4});
+    EXPECT_EQ(find_complete_logs(reports, root, {1, {0b0011111}}, 0), 0b0111110);
+    EXPECT_EQ(find_complete_logs(reports, root, {1, {0b0011111, 0b0011111}}, 0), 0);
+}
+
+TEST_F(RecoveryPlanTest, CompleteLogLacksARecoveredRecordOnlyIfFourDevicesOfMembersHoldIt) {
+    add_replies({0, 1, 2, 3, 4, 5});
+    restart_drives({0, 1});
+    add_record(1, {1, 2, 3, 4});
+    const RecordHolders committed{1, {0b0000110}};
+    EXPECT_EQ(find_complete_logs(reports, root, committed, 1), 0b0111111);
+    damage_logs({1});
+    EXPECT_EQ(find_complete_logs(reports, root, committed, 1), 0b0011110);
+}
+
 TEST_F(RecoveryPlanTest, CountsAVacantSlotAsAMemberButStillNeedsFiveDrives) {
     root.members[6] = {};
     add_replies({0, 1, 2, 3});
