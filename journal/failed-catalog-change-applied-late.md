@@ -11,10 +11,21 @@ and the leader refuses an update whose lock has expired. Safety does not depend 
 thread decides both.
 
 A request could also wait in a paused controller's socket until its client had timed out. The admin port now discards a change
-whose client has closed the connection. If the network delivers the request long before the close, the array cannot tell.
+whose client has closed the connection.
+
+A proxy can deliver the request long before the close. Commands therefore send the catalog version of the status that they
+have just read. The catalog has, for each of 64 name hashes, the version of the last admin change, including one that changed
+nothing, and an older request is refused. A command that is still running then repeats it. The leader's periodic advance expires
+every request after at most 30 s. One version for all names was rejected without a trial: a stream of unrelated changes would
+starve a command.
 
 **Cost.** A catalog read, and so a client's handshake, waits for a commit in progress, and for up to twice
 `array.failure_timeout` if the follower stops during an update. The messages between controllers changed. Latency is not
-measured.
+measured. The catalog grows by 512 bytes, and a change without effect needs a commit.
 
-**Tests.** `CatalogOrderTest` in the simulator, and `tests/reproductions/admin/failed_change_applies_after_list.py`.
+**Tests.** `CatalogOrderTest` in the simulator, and `tests/reproductions/admin/failed_change_applies_after_list.py` and
+`tests/cluster/test_access_changes.py`.
+
+**What remains.** A listing or a refused command stores nothing, so a request that was abandoned within those 30 s can still
+apply after it. If listings invalidated requests, a polling dashboard would starve changes on slow log devices. A program that omits
+`Base-Catalog-Version` gets no protection: its delayed request has the same bytes, at the same time, as a new one.

@@ -17,3 +17,9 @@ although the change is stored.
 
 The first version passed the request through the worker's view gate, which a starting follower does not have yet. A later model
 tester found the crash, and `CatalogOrderTest.StartingFollowerEnforcesItsFirstCatalog` covers it.
+
+**After a failed command.** A model reviewer noticed that `host remove` waited only for the shards of the host's remaining
+grants. After a revocation or deletion that was stored but not confirmed, it succeeded at once, and a repeated removal or
+deletion said that the name did not exist. `host remove` now waits for every shard that has a volume, and both repetitions wait
+before they answer. So `host remove` fails while any such shard is offline. The test is
+`test_no_later_command_reports_an_unconfirmed_revocation_as_done`.

@@ -5,12 +5,17 @@
 #include <fmt/format.h>
 
 #include <list>
+#include <random>
+#include <thread>
+
+#include "admin/http_transport.h"
 
 namespace vdarray {
 namespace {
 
 constexpr std::chrono::milliseconds kStatusTimeout = 3s;
 constexpr std::chrono::milliseconds kCallTimeout = 30s;
+constexpr std::chrono::milliseconds kMaxConflictDelay = 250ms;
 
 class HttpRequest {
 public:
@@ -35,6 +40,8 @@ public:
     }
 
     CURL* get_handle() const { return handle_; }
+    // The list is not empty, so its head stays the one that `handle_` has.
+    void add_header(const std::string& line) { curl_slist_append(headers_, line.c_str()); }
 
     Result<std::string> perform(const std::string& method, const std::string& body) {
         if (method != "GET") curl_easy_setopt(handle_, CURLOPT_COPYPOSTFIELDS, body.c_str());
@@ -53,7 +60,9 @@ public:
         long http_status = 0;
         curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &http_status);
         if (http_status == 200) return response_;
-        const StatusCode status_code = http_status == 503 ? StatusCode::kUnavailable : StatusCode::kFailedPrecondition;
+        const StatusCode status_code = http_status == 503   ? StatusCode::kUnavailable
+                                       : http_status == 412 ? StatusCode::kAborted
+                                                            : StatusCode::kFailedPrecondition;
         const Json error = Json::parse(response_, nullptr, false);
         if (error.contains("error") && error["error"].is_string()) {
             return make_error(status_code, "{}", error["error"].get<std::string>());
@@ -126,8 +135,8 @@ Result<AdminClient::StatusReply> AdminClient::select_controller() const {
     };
     if (std::ranges::any_of(failures, lacks_tls)) {
         return make_error(StatusCode::kUnavailable,
-                          "no controller completes a TLS handshake ({}); until they have restarted with "
-                          "admin.tls_certificate_file, use --endpoint http://HOST:PORT",
+                          "no controller completes a TLS handshake ({}); install the configuration file with "
+                          "admin.tls_certificate_file, the certificate and its key on the controllers",
                           fmt::join(failures, "; "));
     }
     return make_error(StatusCode::kUnavailable, "no controller responds ({}); check that the array is running",
@@ -141,11 +150,19 @@ Result<Json> AdminClient::get_status() const {
 }
 
 Result<Json> AdminClient::call(const std::string& method, const std::string& path, const Json& body) const {
-    const Result<StatusReply> controller = select_controller();
-    RETURN_IF_ERROR(controller.status());
-    HttpRequest request(endpoints_, controller->url + path, kCallTimeout);
     const std::string text = body.is_null() ? "{}" : format_json(body);
-    return parse_response(request.perform(method, text), controller->url);
+    const auto deadline = std::chrono::steady_clock::now() + kCallTimeout;
+    for (std::chrono::milliseconds max_delay = 2ms;; max_delay = std::min(2 * max_delay, kMaxConflictDelay)) {
+        const Result<StatusReply> controller = select_controller();
+        RETURN_IF_ERROR(controller.status());
+        HttpRequest request(endpoints_, controller->url + path, kCallTimeout);
+        if (const auto version = controller->status.find("catalog_version"); version != controller->status.end())
+            request.add_header(fmt::format("{}: {}", kBaseVersionHeader, version->dump()));
+        const Result<std::string> response = request.perform(method, text);
+        if (!absl::IsAborted(response.status()) || std::chrono::steady_clock::now() > deadline)
+            return parse_response(response, controller->url);
+        std::this_thread::sleep_for(std::chrono::milliseconds(std::random_device()()) % max_delay);
+    }
 }
 
 Result<std::string> AdminClient::fetch_text(const std::string& url) const {

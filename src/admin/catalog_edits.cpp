@@ -1,6 +1,7 @@
 #include "admin/catalog_edits.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <arpa/inet.h>
 
 #include <regex>
@@ -229,23 +230,34 @@ Status set_grants(Catalog& catalog, const std::string& host_name, const std::vec
     return is_granted ? check_catalog_size(catalog) : Status();
 }
 
+Status record_name_changes(Catalog& catalog, const std::vector<std::string>& names,
+                           std::optional<uint64_t> base_version) {
+    const auto previous_versions = catalog.min_base_versions;
+    for (const std::string& name : names) {
+        const size_t index = hash_host_name(name) % previous_versions.size();
+        if (base_version && *base_version < previous_versions[index]) {
+            return make_error(StatusCode::kAborted,
+                              "the request is based on catalog version {}, and version {} may conflict with it; "
+                              "nothing was changed, so repeat it",
+                              *base_version, previous_versions[index]);
+        }
+        catalog.min_base_versions[index] = catalog.version + 1;
+    }
+    return {};
+}
+
 std::set<ShardId> list_volume_shards(const Catalog& catalog, const std::vector<std::string>& volume_names) {
-    const auto volumes_by_name = index_volumes_by_name(catalog);
+    const absl::flat_hash_set<std::string_view> names(volume_names.begin(), volume_names.end());
     std::set<ShardId> shards;
-    for (const std::string& name : volume_names) {
-        if (const auto entry = volumes_by_name.find(name); entry != volumes_by_name.end())
-            shards.insert(entry->second->shard);
+    for (const auto& [id, volume] : catalog.volumes) {
+        if (names.contains(volume.name)) shards.insert(volume.shard);
     }
     return shards;
 }
 
-std::set<ShardId> list_granted_shards(const Catalog& catalog, const std::string& host_name) {
-    const Result<const Host*> host = get_host(catalog, host_name);
-    if (!host.ok()) return {};
+std::set<ShardId> list_used_shards(const Catalog& catalog) {
     std::set<ShardId> shards;
-    for (const VolumeId id : (*host)->granted_volumes) {
-        if (const Volume* volume = catalog.find_volume(id)) shards.insert(volume->shard);
-    }
+    for (const auto& [id, volume] : catalog.volumes) shards.insert(volume.shard);
     return shards;
 }
 

@@ -41,8 +41,13 @@ Status remove_host(Catalog& catalog, const std::string& name);
 Status set_grants(Catalog& catalog, const std::string& host_name, const std::vector<std::string>& volume_names,
                   bool is_granted);
 
-// These ignore names that do not exist.
+// Records a change of `names` in the next version of `catalog`. Gives kAborted if one of them may have changed since
+// `base_version`, because the request's client may have abandoned it and made that change.
+Status record_name_changes(Catalog& catalog, const std::vector<std::string>& names,
+                           std::optional<uint64_t> base_version);
+
+// These include the volumes that are being deleted.
 std::set<ShardId> list_volume_shards(const Catalog& catalog, const std::vector<std::string>& volume_names);
-std::set<ShardId> list_granted_shards(const Catalog& catalog, const std::string& host_name);
+std::set<ShardId> list_used_shards(const Catalog& catalog);
 
 }  // namespace vdarray

@@ -67,8 +67,8 @@ public:
             return make_error(StatusCode::kInvalidArgument, "give at least one name in names, and size_bytes");
         }
         const Result<CatalogSnapshot> catalog = update_catalog(
-            fmt::format("created {} volumes, the first {}", names.size(), names.front()),
-            [=](Catalog& catalog) { return vdarray::create_volumes(catalog, names, *size_bytes, group); });
+            request, fmt::format("created {} volumes, the first {}", names.size(), names.front()),
+            [=](Catalog& catalog) { return vdarray::create_volumes(catalog, names, *size_bytes, group); }, names);
         const std::set<std::string> created_names(names.begin(), names.end());
         return describe_volumes(catalog, [&](const Volume& volume) { return created_names.contains(volume.name); });
     }
@@ -83,7 +83,7 @@ public:
             return make_error(StatusCode::kInvalidArgument, "give a new size, IOPS limit or bandwidth limit");
         }
         const Result<CatalogSnapshot> catalog =
-            update_catalog("changed volume " + request.name, [name = request.name, changes](Catalog& catalog) {
+            update_catalog(request, "changed volume " + request.name, [name = request.name, changes](Catalog& catalog) {
                 return vdarray::change_volume(catalog, name, changes);
             });
         RETURN_IF_ERROR(catalog.status());
@@ -96,10 +96,12 @@ public:
         const Result<CatalogSnapshot> catalog = controller_.read_catalog();
         RETURN_IF_ERROR(catalog.status());
         const Result<const Volume*> volume = get_volume(**catalog, request.name);
+        // An earlier deletion can be stored and not in force.
+        if (!volume.ok()) RETURN_IF_ERROR(controller_.enforce_catalog(list_volume_shards(**catalog, {request.name})));
         RETURN_IF_ERROR(volume.status());
         if (!request.is_forced) RETURN_IF_ERROR(check_is_detached(**volume));
         const auto update = [id = (*volume)->id](Catalog& catalog) { return vdarray::delete_volume(catalog, id); };
-        RETURN_IF_ERROR(update_catalog("deleted volume " + request.name, update).status());
+        RETURN_IF_ERROR(update_catalog(request, "deleted volume " + request.name, update).status());
         return make_empty_reply(controller_.enforce_catalog({(*volume)->shard}));
     }
 
@@ -122,17 +124,19 @@ public:
         const std::string nqn = request.body.value("nqn", "");
         const auto addresses = request.body.value("addresses", std::vector<std::string>());
         const auto update = [=](Catalog& catalog) { return vdarray::add_host(catalog, name, nqn, addresses); };
-        return describe_one_host(update_catalog("added host " + name, update), name);
+        return describe_one_host(update_catalog(request, "added host " + name, update, {name}), name);
     }
 
     Result<Json> remove_host(const ApiRequest& request) {
-        const auto shards = std::make_shared<std::set<ShardId>>();
-        const auto update = [name = request.name, shards](Catalog& catalog) {
-            *shards = list_granted_shards(catalog, name);
-            return vdarray::remove_host(catalog, name);
-        };
-        RETURN_IF_ERROR(update_catalog("removed host " + request.name, update).status());
-        return make_empty_reply(controller_.enforce_catalog(*shards));
+        const auto update = [name = request.name](Catalog& catalog) { return vdarray::remove_host(catalog, name); };
+        Result<CatalogSnapshot> catalog = update_catalog(request, "removed host " + request.name, update);
+        const Status removal_status = catalog.status();
+        // An earlier revocation, deletion or removal can be stored and not in force, and it left no grant to select its
+        // shard by.
+        if (absl::IsNotFound(removal_status)) catalog = controller_.read_catalog();
+        RETURN_IF_ERROR(catalog.status());
+        RETURN_IF_ERROR(controller_.enforce_catalog(list_used_shards(**catalog)));
+        return make_empty_reply(removal_status);
     }
 
     template <bool IsGranted>
@@ -142,7 +146,8 @@ public:
         const auto update = [name = request.name, volumes](Catalog& catalog) {
             return vdarray::set_grants(catalog, name, volumes, IsGranted);
         };
-        const Result<CatalogSnapshot> catalog = update_catalog("changed the grants of host " + request.name, update);
+        const Result<CatalogSnapshot> catalog =
+            update_catalog(request, "changed the grants of host " + request.name, update, volumes);
         if (!IsGranted && catalog.ok())
             RETURN_IF_ERROR(controller_.enforce_catalog(list_volume_shards(**catalog, volumes)));
         return describe_one_host(catalog, request.name);
@@ -165,12 +170,12 @@ public:
         const auto update = [name](Catalog& catalog) {
             return vdarray::add_hold(catalog, name, std::chrono::system_clock::now().time_since_epoch() / 1ms);
         };
-        return describe_all_holds(update_catalog("added hold " + name, update));
+        return describe_all_holds(update_catalog(request, "added hold " + name, update, {name}));
     }
 
     Result<Json> release_hold(const ApiRequest& request) {
         const auto update = [name = request.name](Catalog& catalog) { return vdarray::release_hold(catalog, name); };
-        return make_empty_reply(update_catalog("released hold " + request.name, update).status());
+        return make_empty_reply(update_catalog(request, "released hold " + request.name, update).status());
     }
 
     Result<Json> expand_array(const ApiRequest& request) {
@@ -207,7 +212,7 @@ public:
         return describe_verification(*status.config, status, id);
     }
 
-    Result<Json> adopt_bucket(const ApiRequest& /*request*/) {
+    Result<Json> adopt_bucket(const ApiRequest& request) {
         const ArrayStatus status = controller_.get_view().status;
         if (summarize_redundancy(*status.config, status).has_verified_drive) {
             return make_error(StatusCode::kFailedPrecondition,
@@ -222,7 +227,8 @@ public:
             catalog.bucket_locations.fill(location);
             return Status();
         };
-        return make_empty_reply(update_catalog("adopted the bucket at " + location, update).status());
+        return make_empty_reply(
+            update_catalog(request, "adopted the bucket at " + location, update, {location}).status());
     }
 
     Result<Json> force_takeover(const ApiRequest& request) {
@@ -247,9 +253,17 @@ private:
         return describe_holds(**catalog);
     }
 
-    // `description` is logged only after the update has validated the names in it.
-    Result<CatalogSnapshot> update_catalog(const std::string& description, CatalogUpdate update) {
-        Result<CatalogSnapshot> catalog = controller_.update_catalog(std::move(update));
+    // `description` is logged only after the update has validated the names in it. `names` are the volumes, hosts
+    // and holds that the update concerns, besides `request.name`.
+    Result<CatalogSnapshot> update_catalog(const ApiRequest& request, const std::string& description,
+                                           CatalogUpdate update, std::vector<std::string> names = {}) {
+        if (!request.name.empty()) names.push_back(request.name);
+        Result<CatalogSnapshot> catalog =
+            controller_.update_catalog([update = std::move(update), names = std::move(names),
+                                        base_version = request.base_version](Catalog& edited) {
+                RETURN_IF_ERROR(record_name_changes(edited, names, base_version));
+                return update(edited);
+            });
         if (catalog.ok()) spdlog::info("admin API: {}", description);
         if (!absl::IsUnavailable(catalog.status())) return catalog;
         return make_error(

@@ -1,12 +1,13 @@
 #include "admin/http_server.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <httplib.h>
 #include <openssl/crypto.h>
+#include <pthread.h>
 
 #include <semaphore>
 
-#include "admin/http_transport.h"
 #include "common/files.h"
 
 namespace vdarray {
@@ -29,6 +30,17 @@ private:
     std::counting_semaphore<> idle_workers_{HttpServer::kConnectionCount};
 };
 
+// The library matches header lines of up to 8 KiB with std::regex, which recurses for each character. The default stack
+// size follows RLIMIT_STACK, and is 2 MiB if that is unlimited.
+void set_default_stack_size() {
+    constexpr size_t kStackSize = 32 * kMiB;
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstacksize(&attributes, kStackSize);
+    pthread_setattr_default_np(&attributes);
+    pthread_attr_destroy(&attributes);
+}
+
 int get_http_status(StatusCode code) {
     switch (code) {
         case StatusCode::kInvalidArgument:
@@ -41,6 +53,8 @@ int get_http_status(StatusCode code) {
         case StatusCode::kFailedPrecondition:
         case StatusCode::kResourceExhausted:
             return 409;
+        case StatusCode::kAborted:
+            return 412;
         case StatusCode::kUnavailable:
         case StatusCode::kDeadlineExceeded:
             return 503;
@@ -61,10 +75,17 @@ void set_result(httplib::Response& response, const Result<Json>& result) {
 Result<Json> call_handler(const auto& handler, const httplib::Request& request) {
     // The library copies values recursively, so their depth must be bounded.
     const auto limit_depth = [](int depth, Json::parse_event_t, Json&) { return depth < 4; };
+    std::optional<uint64_t> base_version;
+    if (const std::string text = request.get_header_value(kBaseVersionHeader);
+        !text.empty() && !absl::SimpleAtoi(text, &base_version.emplace())) {
+        return make_error(StatusCode::kInvalidArgument, "{} is {:?}; use the catalog_version of /v1/status",
+                          kBaseVersionHeader, text);
+    }
     try {
         const ApiRequest api_request{.name = request.matches.str(1),
                                      .body = Json::parse(request.body.empty() ? "{}" : request.body, limit_depth),
-                                     .is_forced = request.get_param_value("force") == "true"};
+                                     .is_forced = request.get_param_value("force") == "true",
+                                     .base_version = base_version};
         if (api_request.body.is_object()) return handler(api_request);
         return make_error(StatusCode::kInvalidArgument, "the request body must be a JSON object");
     } catch (const Json::exception& error) {
@@ -91,10 +112,11 @@ bool is_equal_in_constant_time(const std::string& left, const std::string& right
 
 }  // namespace
 
-Result<std::unique_ptr<HttpServer>> HttpServer::create(const Config::Admin& config, const Address& address) {
+Result<std::unique_ptr<HttpServer>> HttpServer::create(const Config::Admin& config, const Address& address,
+                                                       const std::filesystem::path& config_path) {
     const Result<std::string> token = read_secret_file(config.token_file);
     RETURN_IF_ERROR(token.status());
-    auto transport = make_http_transport(config);
+    auto transport = make_http_transport(config, config_path);
     RETURN_IF_ERROR(transport.status());
     std::unique_ptr<HttpServer> server(new HttpServer(*std::move(transport), *token));
     RETURN_IF_ERROR(server->bind_port(address));
@@ -176,6 +198,7 @@ void HttpServer::add_public_document(const std::string& path, const std::string&
 }
 
 Status HttpServer::run() {
+    set_default_stack_size();
     server_->listen_after_bind();
     return make_system_error(errno, "the admin port stopped accepting connections");
 }

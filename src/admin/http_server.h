@@ -3,9 +3,8 @@
 
 #include <functional>
 
+#include "admin/http_transport.h"
 #include "admin/json.h"
-#include "common/config.h"
-#include "common/status.h"
 
 namespace httplib {
 class Server;
@@ -20,6 +19,7 @@ struct ApiRequest {
     std::string name;  // The {name} segment of the path.
     Json body;         // An object.
     bool is_forced = false;
+    std::optional<uint64_t> base_version;  // From kBaseVersionHeader.
 };
 
 // Handlers run on the server's own threads. Every request other than a GET of a public document needs the token.
@@ -28,7 +28,8 @@ public:
     static constexpr size_t kConnectionCount = 8;  // Served at once. Others wait in the listen queue.
 
     // Reads the token and the TLS files, and binds the port.
-    static Result<std::unique_ptr<HttpServer>> create(const Config::Admin& config, const Address& address);
+    static Result<std::unique_ptr<HttpServer>> create(const Config::Admin& config, const Address& address,
+                                                      const std::filesystem::path& config_path);
     ~HttpServer();
 
     // A Json::exception from `handler` is reported as a malformed request.

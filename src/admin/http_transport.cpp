@@ -5,14 +5,33 @@
 #include <openssl/ssl.h>
 #include <poll.h>
 
+#include "common/config_file.h"
 #include "io/socket.h"
 
 namespace vdarray {
 namespace {
 
 constexpr auto kIoTimeout = 2s;
+constexpr uint8_t kTlsHandshakeRecordType = 22;
 
-using ServerTlsContext = std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)>;
+using ServerTlsContext = std::shared_ptr<SSL_CTX>;
+
+// Returns null if `config` has no certificate.
+Result<ServerTlsContext> load_tls_context(const Config::Admin& config) {
+    if (config.tls_certificate_file.empty()) return nullptr;
+    ServerTlsContext context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+    if (SSL_CTX_use_certificate_chain_file(context.get(), config.tls_certificate_file.c_str()) != 1 ||
+        SSL_CTX_use_PrivateKey_file(context.get(), config.tls_key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+        SSL_CTX_check_private_key(context.get()) != 1) {
+        ERR_clear_error();
+        return make_error(StatusCode::kInvalidArgument,
+                          "cannot load admin.tls_certificate_file {} with admin.tls_key_file {}; give readable PEM "
+                          "files of a certificate and its key",
+                          config.tls_certificate_file, config.tls_key_file);
+    }
+    SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+    return context;
+}
 
 // A blocking socket, with or without TLS, whose reads fail beyond a limit.
 class LimitedStream final : public httplib::Stream {
@@ -69,7 +88,8 @@ private:
 
 class LimitedServer final : public httplib::Server {
 public:
-    explicit LimitedServer(ServerTlsContext tls_context) : tls_context_(std::move(tls_context)) {
+    LimitedServer(ServerTlsContext tls_context, std::filesystem::path config_path)
+        : initial_tls_context_(std::move(tls_context)), config_path_(std::move(config_path)) {
         // The library sets both as options of each accepted socket.
         set_read_timeout(kIoTimeout);
         set_write_timeout(kIoTimeout);
@@ -77,8 +97,21 @@ public:
     }
 
 private:
+    ServerTlsContext load_current_tls_context() const {
+        const Result<Config> config = load_config_file(config_path_);
+        const ServerTlsContext context = config.ok() ? load_tls_context(config->admin).value_or(nullptr) : nullptr;
+        return context ? context : initial_tls_context_;
+    }
+
     bool process_and_close_socket(int socket) override {
-        LimitedStream stream(socket, tls_context_.get());
+        uint8_t first_byte = 0;
+        if (TEMP_FAILURE_RETRY(recv(socket, &first_byte, 1, MSG_PEEK)) != 1) {
+            close(socket);
+            return false;
+        }
+        const ServerTlsContext tls_context =
+            first_byte == kTlsHandshakeRecordType ? load_current_tls_context() : initial_tls_context_;
+        LimitedStream stream(socket, tls_context.get());
         bool is_closed = false;
         return process_request(stream, true, is_closed, [&stream](httplib::Request& request) {
             request.ranges.clear();  // Each range would get its own copy of the response.
@@ -91,24 +124,17 @@ private:
         });
     }
 
-    const ServerTlsContext tls_context_;
+    const ServerTlsContext initial_tls_context_;
+    const std::filesystem::path config_path_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<httplib::Server>> make_http_transport(const Config::Admin& config) {
-    ServerTlsContext context(nullptr, SSL_CTX_free);
-    if (config.tls_certificate_file.empty()) return std::make_unique<LimitedServer>(std::move(context));
-    context.reset(SSL_CTX_new(TLS_server_method()));
-    if (SSL_CTX_use_certificate_chain_file(context.get(), config.tls_certificate_file.c_str()) != 1 ||
-        SSL_CTX_use_PrivateKey_file(context.get(), config.tls_key_file.c_str(), SSL_FILETYPE_PEM) != 1) {
-        return make_error(StatusCode::kInvalidArgument,
-                          "cannot load admin.tls_certificate_file {} with admin.tls_key_file {}; give readable PEM "
-                          "files of a certificate and its key",
-                          config.tls_certificate_file, config.tls_key_file);
-    }
-    SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
-    return std::make_unique<LimitedServer>(std::move(context));
+Result<std::unique_ptr<httplib::Server>> make_http_transport(const Config::Admin& config,
+                                                             const std::filesystem::path& config_path) {
+    Result<ServerTlsContext> context = load_tls_context(config);
+    RETURN_IF_ERROR(context.status());
+    return std::make_unique<LimitedServer>(*std::move(context), config_path);
 }
 
 }  // namespace vdarray

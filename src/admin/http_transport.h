@@ -1,6 +1,7 @@
 // The connections of the admin port, with limits that the HTTP library lacks.
 #pragma once
 
+#include <filesystem>
 #include <memory>
 
 #include "common/config.h"
@@ -14,8 +15,12 @@ namespace vdarray {
 
 constexpr size_t kMaxAdminHeadSize = 64 * kKiB;  // The request line and the headers.
 constexpr size_t kMaxAdminBodySize = kMiB;
+constexpr const char* kBaseVersionHeader = "Base-Catalog-Version";
 
-// Returns a server that answers one request per connection, over TLS if `config` has a certificate.
-Result<std::unique_ptr<httplib::Server>> make_http_transport(const Config::Admin& config);
+// Returns a server that answers one request per connection, over TLS if `config` has a certificate. Commands
+// take the scheme and the trusted certificate from the current file, so until its restart the server also accepts TLS
+// with the certificate that `config_path` names.
+Result<std::unique_ptr<httplib::Server>> make_http_transport(const Config::Admin& config,
+                                                             const std::filesystem::path& config_path);
 
 }  // namespace vdarray

@@ -186,6 +186,7 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         {"array_name", config.array.name},
         {"array_id", fmt::format("{:016x}", catalog.array_id)},
         {"version", VDARRAY_VERSION},
+        {"catalog_version", status.catalog ? status.catalog->version : 0},
         {"reported_by", config.controllers[reporter].name},
         {"is_serving", is_serving(status.controllers[reporter].state)},
         {"slow_failover_hosts", report.slow_failover_hosts},

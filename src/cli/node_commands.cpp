@@ -34,9 +34,9 @@ void warn_if_file_system_is_small(const std::string& directory, uint64_t data_ca
                  directory, format_approximate_size(size), format_size(data_capacity));
 }
 
-[[noreturn]] void run_controller(Config config, ControllerIndex index) {
+[[noreturn]] void run_controller(Config config, const std::filesystem::path& config_path, ControllerIndex index) {
     apply_controller_defaults(config, index, detect_node_resources());
-    NodeProcess process(config, config.controllers[index], *config.preallocation.controller_memory);
+    NodeProcess process(config, config_path, config.controllers[index], *config.preallocation.controller_memory);
     std::vector<Runtime> background_threads;
     background_threads.reserve(*config.controller.background_thread_count);
     std::vector<Runtime> workers;
@@ -62,10 +62,10 @@ void warn_if_file_system_is_small(const std::string& directory, uint64_t data_ca
     process.run();
 }
 
-[[noreturn]] void run_drive(Config config, size_t index) {
+[[noreturn]] void run_drive(Config config, const std::filesystem::path& config_path, size_t index) {
     apply_drive_defaults(config, index, detect_node_resources());
     const DriveNodeConfig& drive = config.drives[index];
-    NodeProcess process(config, drive, *config.preallocation.drive_memory);
+    NodeProcess process(config, config_path, drive, *config.preallocation.drive_memory);
     const NodeThread& background = process.add_background_thread("strips");
     const NodeThread& foreground = process.add_foreground_thread("log", 0);
     Reactor& log_reactor = foreground.thread->get_reactor();
@@ -110,11 +110,12 @@ void add_node_options(CLI::App& command, std::vector<Node> Config::* nodes, auto
     command.add_option("--name", options->name, "Name of this node in the configuration file")->type_name("NAME");
     set_action(command, [&command, options, nodes, run_node]() -> Status {
         if (!command.get_subcommands().empty()) return {};
+        const std::filesystem::path config_path = std::filesystem::absolute(options->config_path);
         const Result<Config> config = load_node_config(options->config_path);
         RETURN_IF_ERROR(config.status());
         std::vector<std::string> names;
         for (const Node& node : (*config).*nodes) {
-            if (node.name == options->name) run_node(*config, names.size());
+            if (node.name == options->name) run_node(*config, config_path, names.size());
             names.push_back(node.name);
         }
         return make_error(StatusCode::kNotFound, "{} has no {} named {:?}; give --name with one of {}",

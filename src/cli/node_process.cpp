@@ -18,7 +18,8 @@ void exit_with_error(const Status& error) {
     _exit(1);
 }
 
-NodeProcess::NodeProcess(const Config& config, const NodeConfig& node, uint64_t preallocated_memory)
+NodeProcess::NodeProcess(const Config& config, const std::filesystem::path& config_path, const NodeConfig& node,
+                         uint64_t preallocated_memory)
     : config_(config), node_(node) {
     start_node_log(node.name);
     spdlog::info("foreground_cpus={} background_cpus={} io.poll_duration={} preallocated_memory={}",
@@ -27,7 +28,7 @@ NodeProcess::NodeProcess(const Config& config, const NodeConfig& node, uint64_t 
     pin_current_thread(node.background_cpus, "the background threads");
     if (const Status status = preallocate_heap(preallocated_memory); !status.ok()) exit_with_error(status);
     if (const Status status = check_bucket_access(config.object_store); !status.ok()) exit_with_error(status);
-    admin_server_ = get_value_or_exit(HttpServer::create(config.admin, {node.host, node.admin_port}));
+    admin_server_ = get_value_or_exit(HttpServer::create(config.admin, {node.host, node.admin_port}, config_path));
 }
 
 const NodeThread& NodeProcess::add_background_thread(const std::string& name) {

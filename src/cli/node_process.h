@@ -28,7 +28,8 @@ struct NodeThread {
 class NodeProcess {
 public:
     // Confines the calling thread, and so every thread that is not pinned later, to the node's background CPUs.
-    NodeProcess(const Config& config, const NodeConfig& node, uint64_t preallocated_memory);
+    NodeProcess(const Config& config, const std::filesystem::path& config_path, const NodeConfig& node,
+                uint64_t preallocated_memory);
 
     // Has its own S3 client.
     const NodeThread& add_background_thread(const std::string& name);

@@ -113,6 +113,8 @@ struct Catalog {
     RestoreRecord restore;
     HoldId next_hold_id = 1;
     std::map<HoldId, Hold> holds;
+    // By the hash of a volume, host or hold name: the lowest catalog version on which a change of it may be based.
+    std::array<uint64_t, 64> min_base_versions{};
 
     // The NVMe serial number, and the first half of each namespace's NGUID.
     ArrayId get_host_visible_id() const {
@@ -133,7 +135,7 @@ struct Catalog {
 
     VDARRAY_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts, recent_deletions,
                    must_repeat_deletions, kSinceVersion2, inherited_host_visible_id, topology, bucket_locations,
-                   creation_time_ms, restore, next_hold_id, holds)
+                   creation_time_ms, restore, next_hold_id, holds, kSinceVersion3, min_base_versions)
 };
 
 // The endpoint and bucket, as Catalog::bucket_locations stores them.

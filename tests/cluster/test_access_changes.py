@@ -1,12 +1,15 @@
 """Revocations, deletions and failed changes while a controller is paused or requests are waiting."""
 
 import http.client
+import re
 import socket
+import subprocess
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import CONTROLLERS
+from harness import BINARY, CONTROLLERS, DRIVES
 
 
 @pytest.mark.parametrize("method, path, body", [("POST", "/grant", '{"volumes": ["data"]}'), ("DELETE", "", None)])
@@ -25,26 +28,99 @@ def test_a_change_whose_client_gave_up_on_a_paused_controller_is_discarded(clust
     assert cluster.run_json("host", "list") == expected_hosts
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="see journal/failed-catalog-change-applied-late.md")
+def read_request(connection):
+    with connection.makefile("rb") as stream:
+        head = b"".join(iter(stream.readline, b"\r\n"))
+        length = re.search(rb"Content-Length: (\d+)", head)
+        return head + b"\r\n" + stream.read(int(length[1]) if length else 0)
+
+
+def deliver_request(cluster, request):
+    """Returns the response. The connection stays open until then, as that of a proxy does."""
+    with socket.create_connection(("127.0.0.1", cluster.get_node(0)["admin_port"]), timeout=30) as connection:
+        connection.sendall(request)
+        with connection.makefile("rb") as stream:
+            return stream.read()
+
+
+def abandon_command(cluster, *arguments):
+    """Runs a command through a proxy that withholds its change, kills the command, and returns that request."""
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        proxy.settimeout(30)
+        url = "http://%s:%d" % proxy.getsockname()
+        options = ["--endpoint", url, "--token-file", cluster.directory / "admin.token"]
+        with subprocess.Popen([BINARY, *arguments, *options]) as command:
+            while True:
+                with proxy.accept()[0] as connection:
+                    request = read_request(connection)
+                    if not request.startswith(b"GET"):
+                        command.kill()
+                        return request
+                    connection.sendall(deliver_request(cluster, request))
+
+
 def test_an_abandoned_grant_that_is_delivered_after_its_revocation_is_discarded(cluster):
     cluster.create_volumes("data")
     cluster.run_cli("host", "add", "db", "--address", "192.0.2.5")
     expected_hosts = cluster.run_json("host", "list")
-    headers = {"Authorization": f"Bearer {cluster.get_token()}", "Content-Type": "application/json"}
-    with socket.create_server(("127.0.0.1", 0)) as proxy:
-        client = http.client.HTTPConnection(*proxy.getsockname())
-        client.request("POST", "/v1/hosts/db/grant", '{"volumes": ["data"]}', headers)
-        client.close()
-        with proxy.accept()[0] as connection, connection.makefile("rb") as stream:
-            delayed_request = stream.read()
+    delayed_request = abandon_command(cluster, "host", "grant", "db", "data")
     cluster.run_cli("host", "revoke", "db", "data")
-    # The proxy forwards the client's close only after the response.
-    with socket.create_connection(("127.0.0.1", cluster.get_node(0)["admin_port"]), timeout=30) as connection:
-        connection.sendall(delayed_request)
-        connection.recv(1)
+    response = deliver_request(cluster, delayed_request)
+    assert cluster.run_json("host", "list") == expected_hosts
+    assert response.startswith(b"HTTP/1.1 412")
+
+
+def test_an_abandoned_deletion_does_not_delete_the_next_volume_of_that_name(cluster):
+    cluster.create_volumes("data")
+    delayed_request = abandon_command(cluster, "volume", "delete", "data")
+    cluster.run_cli("volume", "delete", "data")
+    cluster.create_volumes("data")
+    cluster.stop()
+    cluster.start().wait_until_healthy()
+    deliver_request(cluster, delayed_request)
+    assert "data" in cluster.list_volumes()
+
+
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception,
+                   reason="see journal/failed-catalog-change-applied-late.md")
+@pytest.mark.parametrize("has_base_version", [False, True])
+def test_an_abandoned_grant_is_discarded_after_a_listing_or_without_a_base_version(cluster, has_base_version):
+    cluster.create_volumes("data")
+    cluster.run_cli("host", "add", "db", "--address", "192.0.2.5")
+    delayed_request = abandon_command(cluster, "host", "grant", "db", "data")
+    if not has_base_version:
+        delayed_request = re.sub(rb"Base-Catalog-Version: \d+\r\n", b"", delayed_request)
+        cluster.run_cli("host", "revoke", "db", "data")
+    expected_hosts = cluster.run_json("host", "list")
+    deliver_request(cluster, delayed_request)
     if (hosts := cluster.run_json("host", "list")) != expected_hosts:
         pytest.fail(f"the abandoned grant was applied: hosts={hosts}")
+
+
+def test_concurrent_commands_on_one_host_all_succeed(cluster):
+    names = [f"volume-{index}" for index in range(24)]
+    cluster.create_volumes(*names)
+    cluster.run_cli("host", "add", "db", "--address", "192.0.2.5")
+    with ThreadPoolExecutor(len(names)) as executor:
+        list(executor.map(lambda name: cluster.run_cli("host", "grant", "db", name), names))
+    assert cluster.run_json("host", "list")[0]["volumes"] == names
+
+
+@pytest.mark.parametrize("commands", [
+    ["host revoke db data", "host revoke db data", "host remove db", "host remove db"],
+    ["volume delete data --force", "volume delete data --force", "host remove db"],
+], ids=["revocation", "deletion"])
+def test_no_later_command_reports_an_unconfirmed_revocation_as_done(cluster, commands):
+    cluster.create_volumes("unused", "data")
+    assert cluster.get_status()["shards"][cluster.list_volumes()["data"]["shard"]]["log_drive_group"] == 1
+    cluster.run_cli("host", "add", "db", "--address", "192.0.2.5")
+    cluster.run_cli("host", "grant", "db", "data")
+    cluster.kill_nodes(*DRIVES[7:11])  # The shard's owner can no longer confirm its epoch.
+    first_error = cluster.get_cli_error(*commands[0].split())
+    with ThreadPoolExecutor() as executor:
+        later_errors = list(executor.map(lambda command: cluster.get_cli_error(*command.split()), commands[1:]))
+    for error in [first_error, *later_errors]:
+        assert "has not confirmed that it is in force" in error
 
 
 def test_delete_needs_force_while_the_other_controller_is_silent_but_not_after_it_exits(cluster):

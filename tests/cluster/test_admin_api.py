@@ -126,11 +126,16 @@ def test_listeners_bind_to_loopback(shared_cluster):
     assert {line.split()[3].rpartition(":")[0] for line in lines} == {"127.0.0.1"}
 
 
-def test_tls_protects_the_admin_port(make_cluster):
-    cluster = make_cluster()
+def create_certificate(cluster):
     certificate, key = cluster.scratch_directory / "admin.crt", cluster.scratch_directory / "admin.key"
     names = ["-subj", "/CN=vdarray", "-addext", "subjectAltName=IP:127.0.0.1"]
     run_command("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-keyout", key, "-out", certificate, *names)
+    return certificate, key
+
+
+def test_tls_protects_the_admin_port(make_cluster):
+    cluster = make_cluster()
+    certificate, key = create_certificate(cluster)
     cluster.start({"admin.tls_certificate_file": certificate, "admin.tls_key_file": key})
     cluster.create_volumes("secure")
 
@@ -142,6 +147,16 @@ def test_tls_protects_the_admin_port(make_cluster):
     assert "secure" in run_vdarray(*arguments, "--ca-file", certificate).stdout
     with pytest.raises(OSError):
         cluster.get_metrics("drive-00")
+
+
+def test_commands_work_between_the_replacement_of_a_certificate_and_the_restart(make_cluster):
+    cluster = make_cluster()
+    certificate, key = create_certificate(cluster)
+    cluster.start({"admin.tls_certificate_file": certificate, "admin.tls_key_file": key})
+    key.write_text("incomplete")
+    cluster.create_volumes("first")
+    create_certificate(cluster)
+    cluster.create_volumes("second")
 
 
 def test_a_drive_with_another_secret_is_refused(cluster):

@@ -2,6 +2,7 @@
 
 import contextlib
 import gzip
+import resource
 import socket
 import ssl
 
@@ -59,3 +60,16 @@ def test_requests_beyond_the_limits_are_ended(connect_to_admin_port):
     response = read_response(b"GET /metrics HTTP/1.1\r\nRange: bytes=0-" + b",0-" * 100 + b"\r\n\r\n")
     assert response.count(b"# HELP vdarray_build_info") == 1
     assert b"malformed or incomplete" in read_response(b"GET /metrics HTTP/1.1\r\n")  # After the read timeout.
+
+
+def test_a_long_range_header_does_not_overflow_a_small_stack(make_cluster):
+    limits = resource.getrlimit(resource.RLIMIT_STACK)
+    resource.setrlimit(resource.RLIMIT_STACK, (2 * MIB, limits[1]))  # What threads get under `ulimit -s unlimited`.
+    try:
+        cluster = make_cluster().start()
+    finally:
+        resource.setrlimit(resource.RLIMIT_STACK, limits)
+    for ranges in (b"1" * 8100 + b"-", b"-" + b",-" * 4070):
+        with socket.create_connection(("127.0.0.1", cluster.get_node(0)["admin_port"]), timeout=30) as connection:
+            connection.sendall(b"GET /metrics HTTP/1.1\r\nRange: bytes=" + ranges + b"\r\n\r\n")
+            assert connection.recv(8) == b"HTTP/1.1"

@@ -4,7 +4,10 @@ info:
   version: "1"
   description: >-
     Both controllers serve every path. Drives serve /metrics and /v1/log. Prefer a controller whose status has
-    is_serving. A change that is answered with 503 may have been applied.
+    is_serving. A change that is answered with 503 may have been applied. A change of a volume, host or hold can
+    carry the header Base-Catalog-Version, with the catalog_version of a status. It is then answered with 412, and not
+    applied, if one of its names may have changed since that version, and at the latest after about 30 s. This keeps a
+    request that the network has delayed from overriding a later one. After a 412, get the status and send it again.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 security: [{token: []}]
 
@@ -251,7 +254,7 @@ components:
     Error:
       description: >-
         400: invalid value or unknown field. 401: missing or wrong token. 404: no such name or path. 409: refused in
-        the current state. 413: body over 1 MiB. 503: the catalog is unavailable.
+        the current state. 412: Base-Catalog-Version is outdated. 413: body over 1 MiB. 503: the catalog is unavailable.
       content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
@@ -323,6 +326,7 @@ components:
             is_source_needed: {type: boolean, description: False once every live strip is under the array's prefix.}
         holds: {$ref: "#/components/schemas/Holds"}
         version: {type: string}
+        catalog_version: {type: integer, description: For the header Base-Catalog-Version.}
         reported_by: {type: string}
         is_serving: {type: boolean, description: Whether the reporting controller accepts clients.}
         slow_failover_hosts:

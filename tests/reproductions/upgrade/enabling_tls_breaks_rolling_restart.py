@@ -7,7 +7,6 @@ docs/configuration.md lists no exception for these keys.
 Expected: every command of the rolling restart succeeds.
 --control changes store.flush_age instead.
 """
-# expected-failure: strict
 import subprocess
 
 from upgrade_support import CONTROLLERS, IS_CONTROL, Array, get_drive_names, log_message, run_main, write_config
