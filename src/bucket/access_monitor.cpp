@@ -36,7 +36,9 @@ public:
         : monitor_(monitor), store_(runtime.object_store), requests_(runtime.executor) {}
 
     Future<Status> put_object(std::string key, Buffer data) override {
-        return start_request(ObjectOperation::kPut, key, [&] { return store_.put_object(key, std::move(data)); });
+        const bool is_small_upload = data.size() < kProbePayloadSize;
+        return start_request(
+            ObjectOperation::kPut, key, [&] { return store_.put_object(key, std::move(data)); }, is_small_upload);
     }
     Future<Result<Buffer>> get_object(std::string key, std::optional<ByteRange> range) override {
         return start_request(ObjectOperation::kGet, key, [&] { return store_.get_object(key, range); });
@@ -58,19 +60,22 @@ private:
     bool is_on_monitor_thread() const { return &requests_.get_executor() == &monitor_.runtime_.executor; }
 
     template <typename Function, typename Value = AwaitedValue<std::invoke_result_t<Function>>>
-    Future<Value> start_request(ObjectOperation operation, std::string_view key, Function send_request) {
+    Future<Value> start_request(ObjectOperation operation, std::string_view key, Function send_request,
+                                bool is_small_upload = false) {
         const Promise<Value> result;
         if (const Status error = is_on_monitor_thread() ? monitor_.get_fail_fast_error(operation) : Status();
             !error.ok()) {
             result.set_value(error);
         } else {
-            requests_.spawn(observe_request({operation, std::string(get_key_directory(key))}, send_request(), result));
+            requests_.spawn(observe_request({operation, std::string(get_key_directory(key))}, send_request(), result,
+                                            is_small_upload));
         }
         return result.get_future();
     }
 
     template <typename Value>
-    Task<> observe_request(RequestClass request_class, Future<Value> response, Promise<Value> result) {
+    Task<> observe_request(RequestClass request_class, Future<Value> response, Promise<Value> result,
+                           bool is_small_upload) {
         Executor& executor = requests_.get_executor();
         const Instant start_time = executor.get_time();
         Throttles& throttles = throttles_[request_class];
@@ -84,10 +89,10 @@ private:
         const Status status = extract_status(value);
         if (is_failure(status)) throttles.successes = Throttle(kTickInterval);
         if (is_failure(status) || throttles.successes.try_acquire(executor.get_time())) {
-            monitor_.runtime_.executor.post(
-                [&monitor = monitor_, request_class, status, latency = executor.get_time() - start_time] {
-                    monitor.record_result(request_class, status, latency);
-                });
+            monitor_.runtime_.executor.post([&monitor = monitor_, request_class, status, is_small_upload,
+                                             latency = executor.get_time() - start_time] {
+                monitor.record_result(request_class, status, latency, is_small_upload);
+            });
         }
         result.set_value(std::move(value));
     }
@@ -137,11 +142,9 @@ Task<> AccessMonitor::run_ticks() {
 
 bool AccessMonitor::is_overdue(const Probe& probe) const {
     if (!probe.pending_since || tick_time_ - *probe.pending_since < kProbeTimeout) return false;
-    const auto has_recent_success = [this](const Probe& other) {
-        return other.request_success_time && tick_time_ - *other.request_success_time < kProbeTimeout;
-    };
-    if (!probe.error.ok() || std::ranges::none_of(probes_, has_recent_success)) return true;
-    return tick_time_ - *probe.pending_since >= kLoadedProbeTimeout && !has_recent_success(probe);
+    const auto is_recent = [this](std::optional<Duration> time) { return time && tick_time_ - *time < kProbeTimeout; };
+    if (!probe.error.ok() || std::ranges::none_of(probes_, is_recent, &Probe::request_success_time)) return true;
+    return tick_time_ - *probe.pending_since >= kLoadedProbeTimeout && !is_recent(probe.conclusive_success_time);
 }
 
 Task<> AccessMonitor::attempt_probe(ObjectOperation operation) {
@@ -149,7 +152,7 @@ Task<> AccessMonitor::attempt_probe(ObjectOperation operation) {
     const Duration start_time = tick_time_;
     probe.pending_since = probe.pending_since.value_or(start_time);
     probe.next_attempt_time = start_time + (probe.is_failing ? kProbeInterval : kProbeRetryInterval);
-    // An empty PUT passes a path that drops large packets, so it says nothing about uploads that are waiting.
+    // An empty or small PUT passes a path that drops large packets, so it says nothing about uploads that are waiting.
     const bool has_payload = operation == ObjectOperation::kPut && probe.request_start_time &&
                              start_time - *probe.request_start_time >= kProbeRetryInterval;
     const Status status =
@@ -160,6 +163,7 @@ Task<> AccessMonitor::attempt_probe(ObjectOperation operation) {
         const Duration interval = is_idle ? idle_probe_interval_ : kProbeInterval;
         probe = {.next_attempt_time = tick_time_ + interval,
                  .request_success_time = probe.request_success_time,
+                 .conclusive_success_time = probe.conclusive_success_time,
                  .request_start_time = probe.request_start_time,
                  .has_succeeded = true};
         co_return;
@@ -194,10 +198,15 @@ void AccessMonitor::record_start(ObjectOperation operation) {
     probe.request_start_time = probe.request_start_time.value_or(tick_time_);
 }
 
-void AccessMonitor::record_result(const RequestClass& request_class, const Status& status, Duration latency) {
+void AccessMonitor::record_result(const RequestClass& request_class, const Status& status, Duration latency,
+                                  bool is_small_upload) {
     if (!is_failure(status)) {
-        get_probe(request_class.first).request_success_time = tick_time_;
-        get_probe(request_class.first).request_start_time.reset();
+        Probe& probe = get_probe(request_class.first);
+        probe.request_success_time = tick_time_;
+        if (!is_small_upload) {
+            probe.conclusive_success_time = tick_time_;
+            probe.request_start_time.reset();
+        }
         streaks_.erase(request_class);
         return;
     }

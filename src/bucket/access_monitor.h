@@ -39,9 +39,10 @@ private:
 
     struct Probe {
         Duration next_attempt_time{};
-        std::optional<Duration> pending_since;         // The first attempt after the last success.
-        std::optional<Duration> request_success_time;  // Of an observed request with the same operation.
-        std::optional<Duration> request_start_time;    // Of the first observed request since that success.
+        std::optional<Duration> pending_since;            // The first attempt after the last success.
+        std::optional<Duration> request_success_time;     // Of an observed request with the same operation.
+        std::optional<Duration> conclusive_success_time;  // The same, without uploads below the probe's payload size.
+        std::optional<Duration> request_start_time;       // Of the first observed request since that success.
         bool has_succeeded = false;
         bool is_failing = false;
         std::string denied_directory;  // Where other requests were denied. Probes go there until one succeeds.
@@ -62,7 +63,7 @@ private:
     Task<> attempt_probe(ObjectOperation operation);
     Task<Status> send_probe(ObjectOperation operation, bool has_payload);
     void record_start(ObjectOperation operation);
-    void record_result(const RequestClass& request_class, const Status& status, Duration latency);
+    void record_result(const RequestClass& request_class, const Status& status, Duration latency, bool is_small_upload);
     // Returns the error with which `operation` must fail at once, or OK.
     Status get_fail_fast_error(ObjectOperation operation);
     std::string describe_probe_failure(ObjectOperation operation);

@@ -77,6 +77,30 @@ TEST(HandOverTest, DenialOfAPrefixMovesTheShardsOnce) {
     }
 }
 
+// As on a path that drops the packets of one shard's larger root copies, and those of the probe with a payload.
+TEST(HandOverTest, SmallUploadsThatSucceedDoNotHideLargerOnesThatHang) {
+    const auto steps = [](Script& script) {
+        SimulatedBucket& bucket = script.context.simulation.get_bucket();
+        const ArrayId array_id = script.scenario.array_id;
+        script.wait_for(5s);
+        for (const std::string& prefix :
+             {get_shard_roots_prefix(array_id, kNoHold, 0), get_probe_key(array_id, 0) + "-payload"}) {
+            bucket.faults.denials.push_back({"controller-0", ObjectOperation::kPut, prefix, /*is_silent=*/true});
+        }
+        RecordedConnection* connection = script.connect(0, 2);
+        for (int count = 0; count < 100; ++count) {
+            script.write(connection);
+            if (count == 5) script.write(script.connect(0));
+            script.wait_for(100ms);
+        }
+        expect_sole_owner(script, 1, 0s);
+        bucket.faults.denials.clear();
+        script.scenario.expect_recovery();
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 4, .flush_age = 50ms})).violation,
+              std::nullopt);
+}
+
 // As on a path that drops large packets.
 TEST(HandOverTest, FailuresThatProbesDoNotReproduceMoveTheShardsOnce) {
     const auto steps = [](Script& script) {

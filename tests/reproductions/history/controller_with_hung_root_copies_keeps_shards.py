@@ -6,7 +6,6 @@ Expected (docs/object-store.md): `status` names controller-0, and its shards mov
 current, and writes continue.
 --control drops all of these packets. Needs root, for a network namespace.
 """
-# expected-failure: strict
 import time
 
 from history_support import BUCKET, MIB, Array, Client, describe_status, run_main
