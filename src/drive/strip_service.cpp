@@ -76,6 +76,8 @@ public:
                 return start_token_read(channel, message);
             case SetBucketVerdict::kType:
                 return post_command<SetBucketVerdict>(channel, message);
+            case SetExpectedToken::kType:
+                return post_command<SetExpectedToken>(channel, message);
             case VerifyStrips::kType:
                 return post_command<VerifyStrips>(channel, message);
             default:
@@ -183,6 +185,7 @@ private:
         if (command) runtime_.executor.post([this, command = *command] { execute_command(command); });
     }
     void execute_command(SetBucketVerdict verdict) { witness_.set_verdict(verdict.is_array_bucket); }
+    void execute_command(SetExpectedToken token) { guard_.set_expected_token(token); }
     void execute_command(VerifyStrips request) { verifier_.start_verification(request); }
 
     void post_reports(absl::btree_set<StripKey> keys) {

@@ -79,6 +79,17 @@ struct SetBucketVerdict {
     VDARRAY_FIELDS(is_array_bucket)
 };
 
+// Log port, not answered. The array's bucket has a token of `controller` with at least `serial_number`.
+struct SetExpectedToken {
+    static constexpr MessageType kType = MessageType::kSetExpectedToken;
+
+    ArrayId array_id = 0;
+    ControllerIndex controller = 0;
+    uint64_t serial_number = 0;
+
+    VDARRAY_FIELDS(array_id, controller, serial_number)
+};
+
 // Log port. Starts a verification, which replaces a running one. LocalDiskStatus::verification has its progress.
 struct VerifyStrips {
     static constexpr MessageType kType = MessageType::kVerifyStrips;

@@ -41,6 +41,7 @@ enum class MessageType : uint16_t {
     kReadBucketToken = 65,
     kSetBucketVerdict = 66,
     kVerifyStrips = 67,
+    kSetExpectedToken = 68,
 
     // controller/peer_messages.h
     kPeerHeartbeat = 80,

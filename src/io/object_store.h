@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 
 #include "io/disk.h"
@@ -35,6 +36,8 @@ inline std::string_view get_key_directory(std::string_view key) {
     return key.substr(0, key.find('/', key.find('/') + 1));
 }
 
+class SharedRouteCheck;
+
 // One thread's client of the bucket. Each call is one attempt with a timeout, and a failed call may have taken effect.
 // Errors: kNotFound (no such key), kPermissionDenied (credentials), kFailedPrecondition (no such bucket, or another
 // permanent refusal), kOutOfRange (the object ends before the range does) and kUnavailable (retry). Keys use the
@@ -49,6 +52,8 @@ public:
     virtual Future<Status> delete_object(std::string key) = 0;
     // Returns one page of the keys that start with `prefix` and are greater than `start_after`.
     virtual Future<Result<ObjectListing>> list_objects(std::string prefix, std::string start_after) = 0;
+    // A client with a pool of connections makes each pass `check` before its first PUT or DELETE. Precedes any request.
+    virtual void set_route_check(const std::shared_ptr<const SharedRouteCheck>& /*check*/) {}
 };
 
 }  // namespace vdarray

@@ -25,6 +25,10 @@ public:
     Future<Result<ObjectListing>> list_objects(std::string prefix, std::string start_after) override {
         return local_.list_objects(std::move(prefix), std::move(start_after));
     }
+    void set_route_check(const std::shared_ptr<const SharedRouteCheck>& check) override {
+        local_.set_route_check(check);
+        for (const std::unique_ptr<ObjectStore>& helper : helpers_) helper->set_route_check(check);
+    }
 
 private:
     template <typename Request>

@@ -23,6 +23,9 @@ public:
         return forward_request(
             [&store = store_, prefix, start_after] { return store.list_objects(prefix, start_after); });
     }
+    void set_route_check(const std::shared_ptr<const SharedRouteCheck>& check) override {
+        store_.set_route_check(check);
+    }
 
 private:
     template <typename Request>

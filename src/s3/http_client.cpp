@@ -36,9 +36,8 @@ public:
           ca_file_(config.ca_file),
           request_timeout_(config.request_timeout) {}
 
-    Task<Result<HttpResponse>> send_request(HttpRequest request) override {
+    Task<Result<HttpResponse>> send_request(HttpRequest request, std::optional<ConnectionCheck> check) override {
         Executor& executor = co_await GetExecutor{};
-        const std::string head = format_request_head(request, route_);
         std::unique_ptr<HttpConnection> connection = take_idle_connection();
         bool has_timed_out = false;
         const InactivityTimer timer(
@@ -52,7 +51,7 @@ public:
             });
         // The server may have closed an idle connection just now. All requests are idempotent, so this one is resent.
         if (connection) {
-            Result<HttpResponse> response = co_await connection->send_request(head, request.body);
+            Result<HttpResponse> response = co_await send_checked_request(*connection, request, check);
             if (has_timed_out || connection->has_response_started())
                 co_return finish_exchange(std::move(connection), std::move(response));
         }
@@ -65,12 +64,29 @@ public:
         expire_tls_context(opened->status(), executor.get_time());
         CO_RETURN_IF_ERROR(opened->status());
         connection = **std::move(opened);
-        Result<HttpResponse> response = co_await connection->send_request(head, request.body);
+        Result<HttpResponse> response = co_await send_checked_request(*connection, request, check);
         expire_tls_context(response.status(), executor.get_time());
         co_return finish_exchange(std::move(connection), std::move(response));
     }
 
 private:
+    Task<Result<HttpResponse>> send_checked_request(HttpConnection& connection, const HttpRequest& request,
+                                                    const std::optional<ConnectionCheck>& check) {
+        if (check && !connection.is_checked()) {
+            const Result<HttpResponse> response =
+                co_await connection.send_request(format_request_head(check->request, route_), check->request.body);
+            CO_RETURN_IF_ERROR(response.status());
+            if (const Status status = check->check_response(*response); !status.ok()) {
+                connection.close(status);
+                co_return status;
+            }
+            // A server without keep-alive allows no check of the request's own connection.
+            if (!connection.is_open()) co_return co_await send_request(request, std::nullopt);
+            connection.mark_checked();
+        }
+        co_return co_await connection.send_request(format_request_head(request, route_), request.body);
+    }
+
     // The operator may have added the authority of a new certificate.
     void expire_tls_context(const Status& status, Instant now) {
         if (absl::IsFailedPrecondition(status) && now >= tls_reload_time_) tls_context_ = TlsContext();

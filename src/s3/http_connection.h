@@ -24,6 +24,9 @@ public:
     std::string get_server_host() const { return is_open() ? connection_->get_peer_address().host : ""; }
     // Fails the request in flight.
     void close(const Status& reason);
+    // See ConnectionCheck.
+    bool is_checked() const { return is_checked_; }
+    void mark_checked() { is_checked_ = true; }
 
 private:
     static const http_parser_settings& get_parser_settings();
@@ -44,6 +47,7 @@ private:
     ResponseBody response_body_;
     bool has_response_started_ = false;
     bool has_content_length_ = false;
+    bool is_checked_ = false;
 };
 
 }  // namespace vdarray

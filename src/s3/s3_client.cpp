@@ -13,6 +13,7 @@
 #include "io/blocking_call.h"
 #include "io/bucket_setting_gauges.h"
 #include "io/retry.h"
+#include "io/route_check.h"
 #include "io/system_random.h"
 #include "s3/credentials.h"
 #include "s3/deletion_batcher.h"
@@ -71,6 +72,7 @@ public:
     Future<Result<ObjectListing>> list_objects(std::string prefix, std::string start_after) override {
         return start_task(requests_, run_list(std::move(prefix), std::move(start_after)));
     }
+    void set_route_check(const std::shared_ptr<const SharedRouteCheck>& check) override { route_check_ = check; }
 
 private:
     Task<Status> run_put(std::string key, Buffer data) {
@@ -221,12 +223,28 @@ private:
         co_return response;
     }
 
-    Task<Result<HttpResponse>> sign_and_send(ObjectOperation operation, HttpRequest request) {
+    HttpRequest add_signature(HttpRequest request) const {
         if (!credentials_.access_key_id.empty()) {
             sign_request(request, credentials_, config_.region, std::time(nullptr) + clock_offset_);
         }
+        return request;
+    }
+
+    // After a change of DNS or of a load balancer, new connections lead elsewhere while the pool keeps the old ones.
+    std::optional<ConnectionCheck> make_connection_check(const HttpRequest& request) const {
+        if (!route_check_ || request.method == "GET") return std::nullopt;
+        const auto check = route_check_->find_check(std::string_view(request.url).substr(bucket_url_.size() + 1));
+        if (!check) return std::nullopt;
+        return ConnectionCheck{add_signature({"GET", bucket_url_ + '/' + check->key}),
+                               [check = *check](const HttpResponse& response) {
+                                   const Status status = check_response(ObjectOperation::kGet, response);
+                                   return check.check_object(status.ok() ? Result<Buffer>(response.body) : status);
+                               }};
+    }
+
+    Task<Result<HttpResponse>> sign_and_send(ObjectOperation operation, const HttpRequest& request) {
         get_metrics(operation).requests.Increment();
-        return http_client_->send_request(std::move(request));
+        return http_client_->send_request(add_signature(request), make_connection_check(request));
     }
 
     // Returns true if `response` rejects the request's time and gives the server's.
@@ -277,6 +295,7 @@ private:
     std::map<std::string, std::string> expiring_keys_;  // By directory: the last key that a rule matched.
     SystemRandom random_;
     const std::unique_ptr<HttpClient> http_client_;
+    std::shared_ptr<const SharedRouteCheck> route_check_;
     size_t active_count_ = 0;
     Condition request_finished_;
     DeletionBatcher deletions_;

@@ -10,48 +10,90 @@ namespace {
 
 class GuardedObjectStore final : public ObjectStore {
 public:
-    GuardedObjectStore(const Runtime& runtime, const BucketGuard& guard)
-        : target_(runtime.object_store), guard_(guard), reads_(runtime.executor) {}
+    GuardedObjectStore(const Runtime& runtime, const BucketGuard& guard, const SharedRouteCheck& route_check)
+        : target_(runtime.object_store), guard_(guard), route_check_(route_check), requests_(runtime.executor) {}
 
     Future<Status> put_object(std::string key, Buffer data) override {
-        if (Status status = guard_.check_access(); !status.ok()) return make_ready_future(std::move(status));
-        return target_.put_object(std::move(key), std::move(data));
+        return start_task(requests_, run_put(std::move(key), std::move(data)));
     }
     Future<Result<Buffer>> get_object(std::string key, std::optional<ByteRange> range) override {
-        Future<Result<Buffer>> read = target_.get_object(std::move(key), range);
-        Status status = guard_.check_access();
-        if (status.ok()) return read;
-        return start_task(reads_, replace_not_found(std::move(read), std::move(status)));
+        return start_task(requests_, run_get(std::move(key), range));
     }
-    Future<Status> delete_object(std::string key) override {
-        if (Status status = guard_.check_access(); !status.ok()) return make_ready_future(std::move(status));
-        return target_.delete_object(std::move(key));
-    }
+    Future<Status> delete_object(std::string key) override { return start_task(requests_, run_delete(std::move(key))); }
     Future<Result<ObjectListing>> list_objects(std::string prefix, std::string start_after) override {
-        if (Status status = guard_.check_access(); !status.ok()) {
-            return make_ready_future(Result<ObjectListing>(std::move(status)));
-        }
-        return target_.list_objects(std::move(prefix), std::move(start_after));
+        return start_task(requests_, run_list(std::move(prefix), std::move(start_after)));
     }
 
 private:
+    Task<Status> run_put(std::string key, Buffer data) {
+        CO_RETURN_IF_ERROR(co_await check_route(key));
+        CO_RETURN_IF_ERROR(co_await target_.put_object(key, std::move(data)));
+        co_return co_await check_route(key);
+    }
+
     // Strips are immutable and carry checksums, so an object of any bucket is usable. Its absence proves nothing.
-    static Task<Result<Buffer>> replace_not_found(Future<Result<Buffer>> read, Status replacement) {
-        Result<Buffer> object = co_await read;
-        if (absl::IsNotFound(object.status())) co_return replacement;
+    Task<Result<Buffer>> run_get(std::string key, std::optional<ByteRange> range) {
+        const Status access = guard_.check_access();
+        Result<Buffer> object = co_await target_.get_object(key, range);
+        if (absl::IsNotFound(object.status())) {
+            CO_RETURN_IF_ERROR(access);
+            CO_RETURN_IF_ERROR(co_await check_route(key));
+        }
         co_return object;
+    }
+
+    Task<Status> run_delete(std::string key) {
+        CO_RETURN_IF_ERROR(co_await check_route(key));
+        co_return co_await target_.delete_object(std::move(key));
+    }
+
+    Task<Result<ObjectListing>> run_list(std::string prefix, std::string start_after) {
+        CO_RETURN_IF_ERROR(guard_.check_access());
+        Result<ObjectListing> listing = co_await target_.list_objects(prefix, std::move(start_after));
+        if (listing.ok()) CO_RETURN_IF_ERROR(co_await check_route(prefix));
+        co_return listing;
+    }
+
+    Task<Status> check_route(std::string_view key) {
+        CO_RETURN_IF_ERROR(guard_.check_access());
+        std::optional<RouteCheck> check = route_check_.find_check(key);
+        if (!check) co_return Status();
+        Future<Status> result = queued_checks_.emplace_back().get_future();
+        if (queued_checks_.size() == 1) requests_.spawn(run_queued_checks(*std::move(check)));
+        co_return co_await result;
+    }
+
+    // Simultaneous requests, such as a batch of deletions, share one GET.
+    Task<> run_queued_checks(RouteCheck check) {
+        co_await sleep_for(0ns);
+        const std::vector<Promise<Status>> results = std::exchange(queued_checks_, {});
+        const Status status = check.check_object(co_await target_.get_object(check.key, std::nullopt));
+        for (const Promise<Status>& result : results) result.set_value(status);
     }
 
     ObjectStore& target_;
     const BucketGuard& guard_;
-    TaskScope reads_;
+    const SharedRouteCheck& route_check_;
+    std::vector<Promise<Status>> queued_checks_;
+    TaskScope requests_;
 };
 
 }  // namespace
 
 Runtime BucketGuard::protect_runtime(const Runtime& runtime) {
-    ObjectStore& object_store = *object_stores_.emplace_back(std::make_unique<GuardedObjectStore>(runtime, *this));
-    return runtime.replace_object_store(object_store);
+    runtime.object_store.set_route_check(route_check_);
+    return runtime.replace_object_store(
+        *object_stores_.emplace_back(std::make_unique<GuardedObjectStore>(runtime, *this, *route_check_)));
+}
+
+void BucketGuard::set_expected_token(const SetExpectedToken& expected) {
+    const uint64_t serial_number = expected.serial_number;
+    if (std::exchange(expected_serial_numbers_[expected.controller], serial_number) == serial_number) return;
+    if (!is_rule_enabled(Rule::kVerifyBucketBeforeChange)) return;
+    route_check_->set_check(
+        {get_token_key(expected.array_id, expected.controller), [serial_number](const Buffer& object) {
+             return decode<BucketToken>(object).value_or(BucketToken()).serial_number >= serial_number;
+         }});
 }
 
 void BucketGuard::set_identity(BucketIdentity identity) {

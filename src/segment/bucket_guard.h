@@ -2,10 +2,12 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <mutex>
 
 #include "format/live_set_messages.h"
 #include "format/log_messages.h"
+#include "io/route_check.h"
 #include "io/runtime.h"
 #include "io/task.h"
 
@@ -15,7 +17,9 @@ namespace vdarray {
 class BucketGuard {
 public:
     // Returns `runtime` with an object store that lives as long as this object. Unless the identity is kVerified, it
-    // answers with kUnavailable in place of a PUT, a DELETE, a listing, or a GET's kNotFound.
+    // answers with kUnavailable in place of a PUT, a DELETE, a listing, or a GET's kNotFound. It does the same unless
+    // it reads the expected token before a PUT or DELETE, and after a PUT, a listing or kNotFound, as a route can
+    // change at any time.
     Runtime protect_runtime(const Runtime& runtime);
 
     BucketIdentity get_identity() const { return identity_; }
@@ -26,11 +30,15 @@ public:
     // The result of the node's last request for a token, which explains why it is unverified.
     void set_token_error(Status error);
     Status check_access() const;
+    // Requests are checked against the token that changed last. Called by one thread.
+    void set_expected_token(const SetExpectedToken& expected);
 
 private:
     std::atomic<BucketIdentity> identity_ = BucketIdentity::kUnverified;
     mutable std::mutex token_error_mutex_;
     Status token_error_;
+    std::map<ControllerIndex, uint64_t> expected_serial_numbers_;
+    const std::shared_ptr<SharedRouteCheck> route_check_ = std::make_shared<SharedRouteCheck>();
     std::vector<std::unique_ptr<ObjectStore>> object_stores_;
 };
 

@@ -236,7 +236,6 @@ def test_expiration_rule_is_reported_and_refused(proxy, settings, cluster, make_
     new_cluster.allow_exit(*new_cluster.get_nodes())
 
 
-@pytest.mark.xfail(strict=False, reason="only the next token shows that a node's route leads to another bucket")
 def test_no_strip_is_uploaded_after_the_route_changes_to_another_bucket(proxy, cluster, tmp_path):
     restart_with_credentials(cluster, [DRIVES[0], DRIVES[7]], "rerouted")
     with run_bucket_proxy(EXAMPLE_CONFIG, tmp_path / "other") as other:

@@ -50,17 +50,17 @@ std::vector<FuzzInput> make_seed_inputs() {
                                  .shard_count = 1,
                                  .changes = {{key.segment, 112}},
                                  .segment_floor = SegmentId{kSecondEpoch}};
-    return {
-        {encode_request(DriveHeartbeat{0, ControllerPresence{}}), encode_request(Append{}, fragments),
-         encode_request(Fence{{0, kSecondEpoch}}), encode_request(Append{kSecondEpoch}, fragments),
-         encode_request(ReadHeaders{{0, kSecondEpoch}, records}),
-         encode_request(ReadFragments{{0, kSecondEpoch}, records}), store_root,
-         encode_request(RootCommitted{0, kSecondEpoch, 1}), encode_request(ConfirmEpochs{{{0, kFirstEpoch}}}),
-         encode_request(QueryShard{0})},
-        {store_root, encode_request(WriteStrip{key}, strip, kBulkPortFlag), encode_request(ReadStrip{key, {{0, 8}}}),
-         encode_request(ReportStrip{key}), encode_request(live_set, {}, kBulkPortFlag),
-         encode_request(ReadBucketToken{kTestArrayId}), encode_request(SetBucketVerdict{true}),
-         encode_request(VerifyStrips{1}), encode_request(DeleteStrips{{key}}, {}, kBulkPortFlag)}};
+    return {{encode_request(DriveHeartbeat{0, ControllerPresence{}}), encode_request(Append{}, fragments),
+             encode_request(Fence{{0, kSecondEpoch}}), encode_request(Append{kSecondEpoch}, fragments),
+             encode_request(ReadHeaders{{0, kSecondEpoch}, records}),
+             encode_request(ReadFragments{{0, kSecondEpoch}, records}), store_root,
+             encode_request(RootCommitted{0, kSecondEpoch, 1}), encode_request(ConfirmEpochs{{{0, kFirstEpoch}}}),
+             encode_request(QueryShard{0})},
+            {store_root, encode_request(WriteStrip{key}, strip, kBulkPortFlag),
+             encode_request(ReadStrip{key, {{0, 8}}}), encode_request(ReportStrip{key}),
+             encode_request(live_set, {}, kBulkPortFlag), encode_request(ReadBucketToken{kTestArrayId}),
+             encode_request(SetBucketVerdict{true}), encode_request(SetExpectedToken{kTestArrayId, 0, 1}),
+             encode_request(VerifyStrips{1}), encode_request(DeleteStrips{{key}}, {}, kBulkPortFlag)}};
 }
 
 void run_fuzz_input(const FuzzInput& chunks) {

@@ -86,5 +86,38 @@ TEST(BucketDamageTest, UploadsThatWentToAnotherBucketAreRepeated) {
     }
 }
 
+TEST(BucketDamageTest, ReroutedNodesChangeNoBackupAndFlushNothingIntoIt) {
+    for (const std::vector<std::string>& hosts : std::vector<std::vector<std::string>>{
+             {"drive-00", "drive-01", "drive-02"}, {"controller-0"}, {"controller-0", "drive-00"}}) {
+        SCOPED_TRACE(fmt::format("hosts={}", fmt::join(hosts, ",")));
+        expect_no_violation([&](Script& script) {
+            SimulatedBucket& bucket = script.context.simulation.get_bucket();
+            RecordedConnection* connection = script.connect(0);
+            script.write(connection);
+            script.wait_for(5s);
+            const auto backup = std::make_shared<SimulatedBucket::Objects>(bucket.objects);
+            const auto list_data_keys = [&] {
+                std::vector<std::string> keys;
+                for (const auto& [key, data] : *backup) {
+                    if (parse_object_key(key) || parse_root_copy_key(key)) keys.push_back(key);
+                }
+                return keys;
+            };
+            const std::vector<std::string> expected_keys = list_data_keys();
+            script.wait_for(3s);
+            for (const std::string& host : hosts) bucket.other_buckets[host] = backup;
+            for (int count = 0; count < 20; ++count) {
+                script.write(connection);
+                script.wait_for(300ms);
+                const auto names =
+                    script.context.try_run_task(script.scenario.live_data_monitor.list_missing_copies(), 1s);
+                for (const std::string& name : names.value()) EXPECT_FALSE(parse_object_key(name)) << name;
+            }
+            bucket.other_buckets.clear();
+            EXPECT_EQ(list_data_keys(), expected_keys);
+        });
+    }
+}
+
 }  // namespace
 }  // namespace vdarray

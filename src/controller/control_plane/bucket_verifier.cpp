@@ -70,6 +70,7 @@ Task<bool> BucketVerifier::run_round(ArrayId array_id) {
     const Survey survey = co_await take_survey({array_id, index_});
     if (!survey.has_quorum) co_return false;
     const bool is_current = survey.array_view && survey.array_view == written_token_;
+    if (survey.array_view) announce_token(array_id, *survey.array_view);
     const bool are_drives_verified = send_verdicts(survey, is_current);
     if (!survey.own_reply) co_return false;
 
@@ -213,6 +214,15 @@ Task<> BucketVerifier::update_known_locations(ArrayId array_id) {
     if (catalog.ok()) known_locations_ = catalog->bucket_locations;
 }
 
+void BucketVerifier::announce_token(ArrayId array_id, const BucketToken& token) {
+    const SetExpectedToken message{array_id, index_, token.serial_number};
+    guard_.set_expected_token(message);
+    for (const auto& [drive, connection] : get_connections()) {
+        if (Channel* channel = drives_.get_group(drive / kGroupSize).get_channel(drive % kGroupSize))
+            channel->send(message);
+    }
+}
+
 bool BucketVerifier::send_verdicts(const Survey& survey, bool is_current) {
     Connections connections = get_connections();
     size_t verified_count = 0;
@@ -264,7 +274,8 @@ Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
         token.history_id = runtime_.random.generate_id();
         if (!co_await put_object(get_marker_key(array_id), Buffer())) co_return;
     }
-    ++token.serial_number;
+    // The time keeps it above that of any earlier copy, also after the bucket has lost its tokens.
+    token.serial_number = std::max(token.serial_number + 1, runtime_.executor.get_unix_time_ms());
     token.nonce = runtime_.random.generate_id();
     attempted_token_ = token;
     Connections connections = get_connections();
@@ -275,6 +286,7 @@ Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
                       key);
     }
     written_token_ = token;
+    announce_token(array_id, token);
     connections_before_write_ = std::move(connections);
     needs_new_history_ = false;
 }

@@ -40,6 +40,7 @@ private:
     void elect_view(Survey& survey) const;
     bool is_location_known() const;
     Task<> update_known_locations(ArrayId array_id);
+    void announce_token(ArrayId array_id, const BucketToken& token);
     bool send_verdicts(const Survey& survey, bool is_current);
     Task<Result<bool>> can_be_array_bucket(ArrayId array_id, bool has_token);
     Task<> write_next_token(ArrayId array_id, View previous);

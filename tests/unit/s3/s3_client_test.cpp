@@ -8,6 +8,7 @@
 #include "io/object_store_pool.h"
 #include "io/object_store_proxy.h"
 #include "io/reactor_thread.h"
+#include "io/route_check.h"
 #include "local/certificate.h"
 #include "local/object_server.h"
 #include "s3/http_client.h"
@@ -88,6 +89,24 @@ TEST_P(S3ClientTest, ObjectsOfAnySizeSurviveARestart) {
     for (const size_t size : sizes) expect_object(fmt::format("a/{}", size), make_random_buffer(size, size));
     restart_server();
     for (const size_t size : sizes) expect_object(fmt::format("a/{}", size), make_random_buffer(size, size));
+}
+
+TEST_P(S3ClientTest, NewConnectionChangesNothingUnlessItPassesTheRouteCheck) {
+    const auto route_check = std::make_shared<SharedRouteCheck>();
+    client->set_route_check(route_check);
+    route_check->set_check({"array/tokens/0", [](const Buffer& token) { return !token.empty(); }});
+    put_object("array/tokens/0", data);
+    put_object("array/strips/old", data);
+    put_object("array/tokens/0", {});
+    restart_server();
+    EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->put_object("array/strips/new", data))));
+    EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->delete_object("array/strips/old"))));
+    std::ignore = client->delete_object("array/strips/batched");
+    EXPECT_TRUE(absl::IsUnavailable(wait_for_result(client->delete_object("array/strips/old"))));
+    expect_object("array/strips/old", data);
+    EXPECT_TRUE(absl::IsNotFound(get_object("array/strips/new").status()));
+    put_object("array/tokens/0", data);
+    put_object("array/strips/new", data);
 }
 
 TEST_P(S3ClientTest, RangeIsReturnedExactlyOrNotAtAll) {

@@ -1,0 +1,29 @@
+# Requests followed a changed route into another bucket
+
+**Found in** the project's own documents, which listed it as a limit.
+
+**Symptom.** For up to 4 s after DNS or a proxy sent a running node to a backup copy, the node deleted the copy's strips
+and root copies. Its uploads there counted, so logs were trimmed while the array's bucket lacked the strips.
+
+**Cause.** A node stayed verified from one round of the tokens to the next.
+
+**Fix.** Controllers announce the serial number of each token. A node reads the token before each PUT and DELETE, and after
+each PUT, listing and 404, and fails the request if it is older. A change of DNS affects only new connections, so the read
+could use an old connection and the change a new one. Each connection therefore also reads the token before its first change.
+Serial numbers follow the clock, so that a copy from before the bucket was emptied does not have a higher one.
+
+**Cost.** Two GETs and their latency per upload, and one per batch of deletions or page of a listing. Flush stops while GET is
+denied to every node, and for up to 2 s after the bucket has lost its tokens.
+
+**Tests.** `ReroutedNodesChangeNoBackupAndFlushNothingIntoIt`, `NewConnectionChangesNothingUnlessItPassesTheRouteCheck`,
+`test_no_strip_is_uploaded_after_the_route_changes_to_another_bucket`.
+
+## What cannot be told apart
+
+| Run 1 | Run 2 | Why it matters |
+|---|---|---|
+| The bucket is rolled back to last night's copy. | Every node is rerouted to that copy. | Every response is the same. Run 1 must be repaired online and its orphans deleted, so run 2 changes the copy. Only credentials that cannot write to the copy prevent that. |
+| A proxy forwards a GET of the token and then a DELETE. | It switches to a copy between the two. | The node has seen the same responses when it sends the DELETE. S3 has no request that is conditional on another key. |
+
+A replica that has received the current token passes too, until the next round. To exclude it, each request would need a token of its own,
+written by one node and read by another. That was not tried.
