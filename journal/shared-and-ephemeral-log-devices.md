@@ -8,14 +8,23 @@ Found by the project's own documents. Both are fixed in part.
 
 A drive on a block device now rewrites its superblock every second, with an id of its kernel's boot and the device. A drive
 that finds another id watches the superblock for 3 s, and exits without a write if it changes. A running drive exits when it
-reads a superblock that it did not write. This costs 3 s at the first start after a boot.
+reads a superblock that it did not write.
 
-A first machine that is paused for those 3 s leaves the same bytes as one that has lost power, and the second must start
-after a power loss. When the first resumes, both can write until one reads the other's superblock. Only a reservation in the
-device could prevent that. Two machines that start at the same moment are also noticed only afterwards.
+That first fix left two cases, in which both machines wrote for up to a second:
 
-Tests: `LogRecoveryTest.RefusesABlockDeviceThatAnotherMachineUses` and `StopsWhenAnotherProcessWritesTheSuperblock`, on a
-simulated device. No real shared device was tried.
+| Case | Fix |
+|---|---|
+| Both start together | Each stores its id, waits 1 s and reads it back, before recovery writes anything. The winner renews its id during recovery too. |
+| The first is paused | Its bytes are those of a machine that has lost power, so the second must start. But a write now waits unless the drive has read its own id in the last 3 s, so the first exits without one. |
+
+This costs 4 s at the first start after a boot.
+
+**Not fixable without a reservation in the device.** A VM whose clock stops with it, or that is paused between the check and the
+write, executes the same instructions with the same inputs as one that was never paused. It can write for up to a second. The
+result is one damaged or old log device, which the failure budget covers.
+
+Tests: `LogRecoveryTest.RefusesABlockDeviceThatAnotherMachineUses`, `StopsWhenAnotherProcessWritesTheSuperblock` and those that start
+with `Machine`, on a simulated device. `MachineWithAFrozenClockWritesToABlockDeviceThatAnotherHasOpened` expects the remaining failure.
 
 ## Ephemeral cloud disks
 

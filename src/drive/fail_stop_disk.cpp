@@ -1,7 +1,6 @@
 #include "drive/fail_stop_disk.h"
 
 #include "common/mutation.h"
-#include "io/async.h"
 
 namespace vdarray {
 
@@ -18,6 +17,7 @@ Task<> FailStopDisk::write_and_sync(uint64_t offset, Buffer data) {
     if (!has_pending_writes()) progress_time_ = scope_.get_executor().get_time();
     size_t& pending_count = pending_write_counts_[current_period_];
     ++pending_count;
+    while (scope_.get_executor().get_time() > write_deadline_) co_await write_deadline_changed_.wait();
     if (!has_failed()) check_result(co_await disk_.write_and_sync(offset, std::move(data)), "write", offset);
     --pending_count;
     progress_time_ = scope_.get_executor().get_time();
@@ -39,6 +39,11 @@ void FailStopDisk::check_result(const Status& status, const char* operation, uin
 
 void FailStopDisk::report_failure(Status error) {
     if (!has_failed()) std::exchange(on_failure_, nullptr)(std::move(error));
+}
+
+void FailStopDisk::set_write_deadline(Instant deadline) {
+    write_deadline_ = deadline;
+    write_deadline_changed_.notify_all();
 }
 
 // A period is counted in several sleeps, so that a pause of the process uses up only one of them.

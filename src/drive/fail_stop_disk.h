@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "io/async.h"
 #include "io/disk.h"
 
 namespace vdarray {
@@ -24,6 +25,8 @@ public:
     Task<> write_and_sync(uint64_t offset, Buffer data);
     Task<Buffer> read(uint64_t offset, size_t length);
     void report_failure(Status error);
+    // A write that is requested after `deadline` waits for a later one.
+    void set_write_deadline(Instant deadline);
 
 private:
     bool has_failed() const { return !on_failure_; }
@@ -37,6 +40,8 @@ private:
     std::array<size_t, 2> pending_write_counts_{};
     size_t current_period_ = 0;
     Instant progress_time_;  // Of the last completion, or of the write that ended an idle period.
+    Instant write_deadline_ = Instant::max();
+    Condition write_deadline_changed_;
     TaskScope scope_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "drive/foreign_data.h"
 #include "drive/log_recovery.h"
+#include "drive/superblock_rebuild.h"
 
 namespace vdarray {
 namespace {
@@ -12,8 +13,6 @@ namespace {
 constexpr Duration kPositionStoreInterval = 1s;
 // Bounds the memory of fragments that wait for a slow device.
 constexpr uint64_t kMaxUnwrittenBytes = 64 * kMiB;
-// A process that uses a block device rewrites its superblock every kPositionStoreInterval.
-constexpr Duration kOtherWriterDetectionDelay = 3 * kPositionStoreInterval;
 constexpr uint64_t kMaxReserveDivisor = 4;
 constexpr uint64_t kFlushThresholdDivisor = 4;
 
@@ -24,6 +23,7 @@ LogDevice::LogDevice(Executor& executor, FailStopDisk& disk, LogMetrics& metrics
       disk_(disk),
       metrics_(metrics),
       stored_superblock_(executor, disk, kSuperblockRegion),
+      lease_(executor, disk, stored_superblock_),
       ring_(disk, superblock_),
       scope_(executor) {}
 
@@ -37,16 +37,12 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
                              "the log device has {} bytes and needs at least {}; raise log.device_size",
                              disk_.get_size(), kLogRingOffset + kMinLogRingSize);
     }
-    const Status recovery = co_await recover(drive_index, random);
+    const Status recovery = co_await load_superblock(drive_index, random);
     if (absl::IsFailedPrecondition(recovery)) co_return recovery;
-    if (absl::IsDataLoss(recovery)) {
-        spdlog::error("the log device is corrupt and is reformatted as a blank one: {}", get_message(recovery));
-        metrics_.corruptions.Increment();
-        metrics_.reformats.Increment();
-    }
-    if (!recovery.ok()) format(drive_index, random);
+    if (!recovery.ok()) format(recovery, drive_index, random);
+    CO_RETURN_IF_ERROR(co_await lease_.acquire(superblock_));
+    if (recovery.ok()) CO_RETURN_IF_ERROR(co_await recover(random));
     ++superblock_.boot_number;
-    superblock_.lock_id = disk_.get_properties().lock_id;
     superblock_.durable_position = superblock_.boot_position;
     co_await stored_superblock_.wait_until_durable(store_superblock());
     durable_tail_position_ = superblock_.tail_position;
@@ -56,16 +52,24 @@ Task<Status> LogDevice::open(uint32_t drive_index, Random& random) {
 }
 
 // Errors: kNotFound (blank), kDataLoss (corrupt) and kFailedPrecondition (refused, and left unchanged).
-Task<Status> LogDevice::recover(uint32_t drive_index, Random& random) {
+Task<Status> LogDevice::load_superblock(uint32_t drive_index, Random& random) {
     Result<Superblock> superblock = co_await stored_superblock_.load_value<Superblock>();
-    if (!superblock.ok()) CO_RETURN_IF_ERROR(co_await check_no_foreign_data(disk_));
-    CO_RETURN_IF_ERROR(superblock.status());
-    superblock_ = *std::move(superblock);
-    CO_RETURN_IF_ERROR(validate_superblock(drive_index));
-    if (const uint64_t lock_id = disk_.get_properties().lock_id; lock_id != 0 && lock_id != superblock_.lock_id) {
-        co_await sleep_for(kOtherWriterDetectionDelay);
-        CO_RETURN_IF_ERROR(co_await check_no_other_writer());
+    if (superblock.ok()) {
+        superblock_ = *std::move(superblock);
+        co_return validate_superblock(drive_index);
     }
+    CO_RETURN_IF_ERROR(co_await check_no_foreign_data(disk_));
+    if (!absl::IsDataLoss(superblock.status())) co_return superblock.status();
+    std::optional<Superblock> rebuilt_superblock = co_await rebuild_superblock(disk_);
+    if (!rebuilt_superblock) co_return superblock.status();
+    superblock_ = *std::move(rebuilt_superblock);
+    // Without the durable position, damage to the last writes would pass for unfinished writes.
+    replace_log_id(superblock.status(), random);
+    std::erase(superblock_.former_log_ids, 0);
+    co_return validate_superblock(drive_index);
+}
+
+Task<Status> LogDevice::recover(Random& random) {
     Status metadata_damage;
     for (const ShardId shard : std::exchange(superblock_.shards, {})) {
         const Status status = co_await load_shard(shard);
@@ -73,8 +77,10 @@ Task<Status> LogDevice::recover(uint32_t drive_index, Random& random) {
         if (status.ok()) superblock_.shards.push_back(shard);
         metadata_damage.Update(status);
     }
-    // Without a root, the fragments belong to no known array.
-    if (array_id_ == 0) CO_RETURN_IF_ERROR(metadata_damage);
+    if (get_array_id() == 0 && !metadata_damage.ok()) {  // The fragments belong to no known array.
+        format(metadata_damage, superblock_.drive_index, random);
+        co_return Status();
+    }
     co_await repair_metadata(0ns);
 
     const RecoveredRing ring =
@@ -102,12 +108,6 @@ void LogDevice::replace_log_id(const Status& damage, Random& random) {
     std::vector<uint64_t>& former_ids = superblock_.former_log_ids;
     if (former_ids.size() >= kMaxFormerLogIdCount) former_ids.erase(former_ids.begin());
     former_ids.push_back(std::exchange(superblock_.log_id, random.generate_id()));
-}
-
-Task<Status> LogDevice::check_no_other_writer() {
-    if (!co_await stored_superblock_.has_foreign_image()) co_return Status();
-    co_return absl::FailedPreconditionError(
-        "another process has written to the log device; attach the device to one machine only");
 }
 
 Status LogDevice::validate_superblock(uint32_t drive_index) const {
@@ -146,18 +146,23 @@ Task<Status> LogDevice::load_shard(ShardId id) {
     }
     shard.metadata = *std::move(metadata);
     shard.listing_generation = stored_superblock_.get_generation();
-    if (shard.metadata.root) array_id_ = shard.metadata.root->array_id;
+    if (shard.metadata.root) superblock_.array_id = shard.metadata.root->array_id;
     co_return Status();
 }
 
 // The new ring key and the empty shard list invalidate all earlier contents, so only the superblock is written.
-void LogDevice::format(uint32_t drive_index, Random& random) {
+void LogDevice::format(const Status& cause, uint32_t drive_index, Random& random) {
+    if (absl::IsDataLoss(cause)) {
+        spdlog::error("the log device is corrupt and is reformatted as a blank one: {}", get_message(cause));
+        metrics_.corruptions.Increment();
+        metrics_.reformats.Increment();
+    }
     shards_.clear();
-    array_id_ = 0;
     superblock_ = {.log_id = random.generate_id(),
                    .drive_index = drive_index,
                    .ring_size = (disk_.get_size() - kLogRingOffset) / kBlockSize * kBlockSize,
-                   .ring_key = random.generate_id()};
+                   .ring_key = random.generate_id(),
+                   .lock_id = disk_.get_properties().lock_id};
 }
 
 void LogDevice::update_metadata(const ShardPromise& promise, std::optional<Root> root) {
@@ -168,9 +173,10 @@ void LogDevice::update_metadata(const ShardPromise& promise, std::optional<Root>
     metadata.promise.epoch = std::max(metadata.promise.epoch, promise.epoch);
     metadata.promise.view = std::max(metadata.promise.view, promise.view);
     if (is_newer_root) {
-        array_id_ = root->array_id;
+        superblock_.array_id = root->array_id;
         metadata.root = std::move(root);
     }
+    metadata.log = {superblock_.log_id, superblock_.drive_index, superblock_.ring_size, superblock_.ring_key};
     shard.stored_metadata.store_value(encode(metadata));
 }
 
@@ -271,12 +277,9 @@ Task<> LogDevice::store_positions() {
 
 Task<> LogDevice::store_positions_periodically() {
     for (;;) {
-        const MirroredValue::Generation generation = stored_superblock_.get_generation();
         co_await sleep_for(kPositionStoreInterval);
-        if (const Status status = co_await check_no_other_writer(); !status.ok())
-            co_return disk_.report_failure(status);
+        if (co_await stored_superblock_.has_foreign_image()) co_return disk_.report_failure(make_other_writer_error());
         co_await store_positions();
-        if (superblock_.lock_id != 0 && generation == stored_superblock_.get_generation()) store_superblock();
     }
 }
 

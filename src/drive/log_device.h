@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "drive/device_lease.h"
 #include "drive/fragment_index.h"
 #include "drive/log_writer.h"
 #include "drive/mirrored_value.h"
@@ -22,7 +23,7 @@ public:
 
     uint64_t get_log_id() const { return superblock_.log_id; }
     const std::vector<uint64_t>& get_former_log_ids() const { return superblock_.former_log_ids; }
-    ArrayId get_array_id() const { return array_id_; }  // That of the stored roots.
+    ArrayId get_array_id() const { return superblock_.array_id; }  // That of the stored roots.
 
     const ShardMetadata& get_metadata(ShardId shard) { return get_shard(shard).metadata; }
     // Raises the shard's promise to `promise`, and keeps `root` if its version is higher than the stored one.
@@ -78,12 +79,12 @@ private:
     };
 
     Shard& get_shard(ShardId shard);
-    Task<Status> recover(uint32_t drive_index, Random& random);
+    Task<Status> load_superblock(uint32_t drive_index, Random& random);
+    Task<Status> recover(Random& random);
     Status validate_superblock(uint32_t drive_index) const;
-    Task<Status> check_no_other_writer();
     Task<Status> load_shard(ShardId id);
     void replace_log_id(const Status& damage, Random& random);
-    void format(uint32_t drive_index, Random& random);
+    void format(const Status& cause, uint32_t drive_index, Random& random);
     MirroredValue::Generation store_superblock();
     Task<> run_trim(ShardId id);
     Task<> store_positions();
@@ -94,10 +95,10 @@ private:
     LogMetrics& metrics_;
     Superblock superblock_;
     MirroredValue stored_superblock_;
+    DeviceLease lease_;
     LogRing ring_;
     std::optional<LogWriter> writer_;
     std::map<ShardId, Shard> shards_;
-    ArrayId array_id_ = 0;
     LogPosition durable_tail_position_ = 0;  // Recovery starts here or later, so only earlier space is reused.
     LogPosition flush_position_ = 0;         // Shards with fragments below this are asked to flush.
     LogPosition reported_damage_end_ = 0;

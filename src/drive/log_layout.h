@@ -52,18 +52,30 @@ struct Superblock {
     LogPosition damage_end_position = 0;
     uint32_t intact_fragment_count = 0;    // From the tail to that position. The tail passes all of them at once.
     std::vector<uint64_t> former_log_ids;  // See Fence::Reply.
+    ArrayId array_id = 0;                  // For a device that has lost every root.
 
     VDARRAY_FIELDS(log_id, drive_index, ring_size, ring_key, boot_number, boot_position, tail_position,
                    durable_position, shards, kSinceVersion3, lock_id, log_progress, damage_end_position,
-                   intact_fragment_count, former_log_ids)
+                   intact_fragment_count, former_log_ids, array_id)
+};
+
+// The members of the superblock that cannot be derived from the ring.
+struct LogIdentity {
+    uint64_t log_id = 0;
+    uint32_t drive_index = 0;
+    uint64_t ring_size = 0;
+    uint64_t ring_key = 0;
+
+    VDARRAY_FIELDS(log_id, drive_index, ring_size, ring_key)
 };
 
 // The contents of a shard's region.
 struct ShardMetadata {
     ShardPromise promise;
     std::optional<Root> root;
+    LogIdentity log;
 
-    VDARRAY_FIELDS(promise, root)
+    VDARRAY_FIELDS(promise, root, kSinceVersion3, log)
 };
 
 }  // namespace vdarray

@@ -115,6 +115,10 @@ MirroredValue::Generation MirroredValue::store_value(ByteSpan value) {
     return generation_;
 }
 
+void MirroredValue::rewrite_value() {
+    if (generation_ == durable_generation_) store_value(get_value(durable_image_));
+}
+
 Task<> MirroredValue::write_pending_images() {
     while (!pending_image_.empty()) {
         const Buffer image = std::exchange(pending_image_, {});

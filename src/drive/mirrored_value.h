@@ -33,6 +33,8 @@ public:
 
     // Starts to write `value`. Values that are replaced before their write starts are skipped.
     Generation store_value(ByteSpan value);
+    // Starts to write the stored value again, with the next generation, unless a write is in progress.
+    void rewrite_value();
     Generation get_generation() const { return generation_; }
     Task<> wait_until_durable(Generation generation);
 

@@ -17,6 +17,9 @@ protected:
     void append_separately(Sequence first, Sequence last) {
         for (Sequence sequence = first; sequence <= last; ++sequence) append_records(sequence, sequence);
     }
+    void damage_both_copies(const MirroredRegion& region) {
+        for (const uint64_t offset : {region.offset, region.offset + region.copy_size}) device.flip_bit(offset + 40);
+    }
     void expect_new_log_id_at_restart(const std::vector<Sequence>& expected_sequences) {
         const uint64_t former_log_id = send_heartbeat().member.log_id;
         for (int count = 0; count < 2; ++count) {
@@ -30,6 +33,24 @@ protected:
             }
             simulation.run_for(15s);
         }
+    }
+    // Another machine opens the block device while this one is paused with requests in its socket.
+    uint64_t count_writes_after_displacement(ClockMode clock_mode) {
+        device.lock_id = 1;
+        EXPECT_TRUE(restart_drive());
+        get_process().pause(clock_mode);
+        get_channel().send(Append{}, 0, make_fragments(0, kFirstEpoch, 1, 1));
+        get_channel().send(Fence{{1, kFirstEpoch}});
+        DriveHarness second_machine(kRingSize);
+        second_machine.device.contents = device.contents;
+        second_machine.device.lock_id = 2;
+        EXPECT_TRUE(second_machine.start_drive());
+        simulation.run_for(4s);
+        device.contents = second_machine.device.contents;
+        const uint64_t write_count = device.get_write_count();
+        get_process().resume();
+        simulation.run_for(2s);
+        return device.get_write_count() - write_count;
     }
     void expect_reformat_at_restart() {
         const uint64_t log_id = send_heartbeat().member.log_id;
@@ -126,8 +147,7 @@ TEST_F(LogRecoveryTest, LossOfOneShardsMetadataKeepsTheFragmentsButNoFormerLogId
     for (const ShardId shard : {0, 1}) commit_root(make_root(shard, kFirstEpoch, 1));
     append_separately(1, 2);
     const uint64_t log_id = send_heartbeat().member.log_id;
-    const MirroredRegion region = get_shard_region(1);
-    for (const uint64_t offset : {region.offset, region.offset + region.copy_size}) device.flip_bit(offset + 40);
+    damage_both_copies(get_shard_region(1));
     ASSERT_TRUE(restart_drive());
     EXPECT_NE(send_heartbeat().member.log_id, log_id);
     EXPECT_THAT(send_fence(kFirstEpoch).former_log_ids, IsEmpty());
@@ -143,11 +163,27 @@ TEST(SuperblockTest, LargestValueFitsInOneBlock) {
     EXPECT_LE(kImageHeaderSize + encode(superblock).size(), kSuperblockRegion.copy_size);
 }
 
-TEST_F(LogRecoveryTest, LossOfBothRootCopiesMakesTheDeviceBlank) {
+TEST_F(LogRecoveryTest, LossOfEveryRootKeepsTheArrayIdAndTheFragmentsButNoFormerLogId) {
     commit_root(make_root(0, kFirstEpoch, 1));
+    append_separately(1, 2);
+    const DriveHeartbeat::Reply before = send_heartbeat();
     const MirroredRegion region = get_shard_region(0);
     device.contents.erase(region.offset / kBlockSize);
     device.contents.erase((region.offset + region.copy_size) / kBlockSize);
+    for (int count = 0; count < 2; ++count) {
+        ASSERT_TRUE(restart_drive());
+        EXPECT_NE(send_heartbeat().member.log_id, before.member.log_id);
+        EXPECT_EQ(send_heartbeat().array_id, before.array_id);
+        EXPECT_FALSE(call(QueryShard{0}).body.root);
+        EXPECT_THAT(send_fence(kFirstEpoch).former_log_ids, IsEmpty());
+        EXPECT_THAT(get_held_sequences(), ElementsAre(1, 2));
+    }
+}
+
+TEST_F(LogRecoveryTest, LossOfTheSuperblocksAndEveryRootMakesTheDeviceBlank) {
+    commit_root(make_root(0, kFirstEpoch, 1));
+    append_separately(1, 2);
+    for (const MirroredRegion& region : {kSuperblockRegion, get_shard_region(0)}) damage_both_copies(region);
     expect_reformat_at_restart();
 }
 
@@ -232,29 +268,75 @@ TEST_F(LogRecoveryTest, RefusesABlockDeviceThatAnotherMachineUses) {
     EXPECT_TRUE(restart_drive());
 }
 
-// An expected failure: a paused machine writes no superblock, so the device looks unused.
-TEST_F(LogRecoveryTest, BlockDeviceOfAPausedMachineIsNotRefused) {
+TEST_F(LogRecoveryTest, MachineThatResumesWritesNothingToABlockDeviceThatAnotherHasOpened) {
+    EXPECT_EQ(count_writes_after_displacement(ClockMode::kRunning), 0);
+    EXPECT_THAT(std::string(fatal_error.message()), HasSubstr("another process has written"));
+}
+
+// An expected failure: the machine cannot tell that it was paused.
+TEST_F(LogRecoveryTest, MachineWithAFrozenClockWritesToABlockDeviceThatAnotherHasOpened) {
+    EXPECT_GT(count_writes_after_displacement(ClockMode::kFrozen), 0);
+}
+
+TEST_F(LogRecoveryTest, MachineThatResumesKeepsABlockDeviceThatNoOtherHasOpened) {
     device.lock_id = 1;
     ASSERT_TRUE(restart_drive());
-    const uint64_t log_id = send_heartbeat().member.log_id;
-    // The first machine's simulation does not advance while the second one runs.
+    get_process().pause(ClockMode::kRunning);
+    simulation.run_for(100s);
+    get_process().resume();
+    append_separately(1, 2);
+    ASSERT_TRUE(restart_drive());
+    EXPECT_THAT(get_held_sequences(), ElementsAre(1, 2));
+}
+
+TEST_F(LogRecoveryTest, MachineServesNothingIfAnotherOpensItsBlockDeviceAtTheSameTime) {
+    crash_drive();
     DriveHarness second_machine(kRingSize);
     second_machine.device.contents = device.contents;
     second_machine.device.lock_id = 2;
     ASSERT_TRUE(second_machine.start_drive());
-    EXPECT_EQ(second_machine.send_heartbeat().member.log_id, log_id);
+    device.lock_id = 1;
+    EXPECT_FALSE(start_drive(0, 3900ms));
     device.contents = second_machine.device.contents;
-    simulation.run_for(2s);
+    simulation.run_until([&] { return is_connected(); }, 10s);
+    EXPECT_FALSE(is_connected());
     EXPECT_THAT(std::string(fatal_error.message()), HasSubstr("another process has written"));
 }
 
-// An expected failure: the intact root and fragments are discarded.
-TEST_F(LogRecoveryTest, LossOfBothSuperblocksMakesTheDeviceBlank) {
-    commit_root(make_root(0, kFirstEpoch, 1));
+TEST_F(LogRecoveryTest, LossOfBothSuperblocksChangesTheLogIdAndKeepsRootsAndFragments) {
+    commit_root(make_root(0, kFirstEpoch, 7));
     append_separately(1, 3);
-    for (const uint64_t offset : {kSuperblockRegion.offset, kSuperblockRegion.offset + kSuperblockRegion.copy_size})
-        device.flip_bit(offset + 40);
-    expect_reformat_at_restart();
+    damage_both_copies(kSuperblockRegion);
+    expect_new_log_id_at_restart({1, 2, 3});
+    EXPECT_EQ(call(QueryShard{0}).body.root.value().revision, 7);
+}
+
+TEST_F(LogRecoveryTest, RebuiltSuperblockCoversAWrappedRingUntilTheNextTrim) {
+    constexpr Sequence kLastFlushedSequence = 3 * (kRingSize / kBlockSize);
+    for (Sequence sequence = 3; sequence <= kLastFlushedSequence; sequence += 3) {
+        append_records(sequence - 2, sequence);
+        commit_root(make_root(0, kFirstEpoch, sequence, sequence));
+    }
+    constexpr Sequence kSequence = kLastFlushedSequence + 1;
+    append_records(kSequence, kSequence);
+    damage_both_copies(kSuperblockRegion);
+    ASSERT_TRUE(restart_drive());
+    EXPECT_TRUE(
+        std::ranges::equal(read_fragments(kSequence, kSequence), make_test_fragment(0, kFirstEpoch, kSequence)));
+    commit_root(make_root(0, kFirstEpoch, kSequence, kSequence));
+    EXPECT_EQ(send_heartbeat().log_used_bytes, 0);
+    append_records(kSequence + 1, kSequence + 1);
+    ASSERT_TRUE(restart_drive());
+    EXPECT_THAT(get_held_sequences(), ElementsAre(kSequence + 1));
+}
+
+TEST_F(LogRecoveryTest, RefusesTheDeviceOfAnotherSlotWithoutItsSuperblocks) {
+    commit_root(make_root(0, kFirstEpoch, 1));
+    crash_drive();
+    damage_both_copies(kSuperblockRegion);
+    const uint64_t write_count = device.get_write_count();
+    EXPECT_FALSE(start_drive(3));
+    EXPECT_EQ(device.get_write_count(), write_count);
 }
 
 TEST_F(LogRecoveryTest, RefusesTheDeviceOfAnotherSlot) {

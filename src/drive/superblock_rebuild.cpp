@@ -1,0 +1,65 @@
+#include "drive/superblock_rebuild.h"
+
+#include "common/bytes.h"
+#include "drive/log_ring.h"
+#include "drive/mirrored_value.h"
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kRingScanSize = 4 * kMiB;
+
+// A damaged region is listed too, so that recovery notices the loss of its promise.
+Task<std::optional<Superblock>> read_shard_regions(FailStopDisk& disk) {
+    std::optional<Superblock> superblock;
+    std::vector<ShardId> shards;
+    for (size_t index = 0; index <= kMaxShardCount; ++index) {
+        const ShardId shard = index == kMaxShardCount ? kCatalogShard : index;
+        MirroredValue region(co_await GetExecutor{}, disk, get_shard_region(shard));
+        const Result<ShardMetadata> metadata = co_await region.load_value<ShardMetadata>();
+        if (absl::IsNotFound(metadata.status()) || (metadata.ok() && metadata->log.ring_key == 0)) continue;
+        shards.push_back(shard);
+        if (!metadata.ok()) continue;
+        const auto& [log_id, drive_index, ring_size, ring_key] = metadata->log;
+        if (!superblock) superblock = Superblock{log_id, drive_index, ring_size, ring_key};
+        if (superblock->ring_key != ring_key) co_return std::nullopt;
+        if (superblock->log_id != log_id) superblock->log_id = 0;
+    }
+    if (superblock) superblock->shards = std::move(shards);
+    co_return superblock;
+}
+
+Task<> find_ring_positions(FailStopDisk& disk, Superblock& superblock) {
+    superblock.boot_position = UINT64_MAX;  // Accepts the headers of every boot.
+    LogRing ring(disk, superblock);
+    LogPosition head_position = 0;
+    for (uint64_t chunk_offset = 0; chunk_offset < ring.get_size(); chunk_offset += kRingScanSize) {
+        const Buffer chunk = co_await ring.read(chunk_offset, std::min(kRingScanSize, ring.get_size() - chunk_offset));
+        for (size_t offset = 0; offset < chunk.size(); offset += kBlockSize) {
+            const ByteSpan bytes = chunk.get_span().subspan(offset, sizeof(LogWriteHeader));
+            const LogPosition position = load_object<LogWriteHeader>(bytes).position;
+            const std::optional<LogWriteHeader> header = ring.parse_header(position, bytes);
+            if (!header || position % ring.get_size() != chunk_offset + offset) continue;
+            head_position = std::max(head_position, position + header->size);
+            superblock.boot_number = std::max(superblock.boot_number, header->boot_number);
+        }
+    }
+    superblock.tail_position = head_position - std::min(head_position, ring.get_size());
+    superblock.boot_position = superblock.durable_position = head_position;
+}
+
+}  // namespace
+
+Task<std::optional<Superblock>> rebuild_superblock(FailStopDisk& disk) {
+    // After a crash during the format of a wiped device, the second copy is still zero, and the regions are obsolete.
+    const Buffer second_copy = co_await disk.read(kSuperblockRegion.offset + kSuperblockRegion.copy_size, kBlockSize);
+    if (std::ranges::all_of(second_copy, std::logical_not())) co_return std::nullopt;
+    std::optional<Superblock> superblock = co_await read_shard_regions(disk);
+    // The caller rejects any other size.
+    if (superblock && superblock->ring_size % kBlockSize == 0 &&
+        superblock->ring_size <= disk.get_size() - kLogRingOffset)
+        co_await find_ring_positions(disk, *superblock);
+    co_return superblock;
+}
+
+}  // namespace vdarray
