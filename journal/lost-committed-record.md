@@ -1,16 +1,16 @@
-# One lost record keeps its drive group offline
+# One lost record kept its drive group offline
 
 **Found by** an independent model tester of takeover. After a power cut, every fragment of one committed, unflushed record
-was damaged. `status` advised `force-takeover` for the group's other shards, and the command was refused.
+was damaged. Every shard of the drive group stayed offline until a restore, which loses all unflushed writes of the array.
 
-**Cause.** `plan_recovery` refuses a log that lacks a committed record, even when forced, and `force-takeover` needs every
-shard of the group to be recoverable. The advice for damaged logs did not check that.
+**Cause.** `plan_recovery` refused a log that lacks a committed record, even when forced, and `force-takeover` needs every
+shard of the group to be recoverable.
 
-**Fix, partial.** `status` advises the command only if it is accepted, and the manual states the limit. The group still stays
-offline until a restore from the bucket. Serving it needs a root with a lower commit sequence, and the checks for old log
-devices would have to accept that. This was not attempted.
+**Fix.** If all 7 drives have answered, damaged devices stand for members, and the operator forces the takeover, the log ends
+before the lost record. The shard's volumes keep a prefix of their writes. The check for old log devices, which misses the same
+records, takes that takeover as the acceptance of their loss, so one command suffices.
 
-**Cost.** None: only the advice changed.
+**Cost.** The shard's later records are dropped although they are intact. Applying them would give a state that the volume never had.
 
-**Tests.** `DamagedLogsGetTheAdviceToForceATakeoverOnlyIfItIsAccepted`, and the expected failure
+**Tests.** `RecoveryPlanTest.DropsALostCommittedRecordOnlyIfForcedAndEverySlotHasReplied`,
 `tests/reproductions/takeover/one_lost_record_keeps_drive_group_offline.py`.

@@ -159,10 +159,16 @@ Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced) 
     RecoveryPlan plan{*root};
     RETURN_IF_ERROR(find_fence_quorum(reports, is_forced, plan));
     find_record_holders(reports, plan);
-    if (plan.holders.get_last_sequence() < plan.commit_sequence) {
+    const Sequence last_sequence = plan.holders.get_last_sequence();
+    if (is_forced && plan.relies_on_all_slots && plan.damaged_members != 0) {
+        plan.accepts_damage = last_sequence < plan.commit_sequence || may_have_lost_next_record(plan, *root);
+        plan.commit_sequence = std::min(plan.commit_sequence, last_sequence);
+        plan.root.lagging_members.last_sequence = std::min(plan.root.lagging_members.last_sequence, last_sequence);
+    }
+    if (last_sequence < plan.commit_sequence) {
         return make_error(StatusCode::kDataLoss,
                           "committed record {} has fewer than {} fragments on the drives that answered",
-                          plan.holders.get_last_sequence() + 1, kDataFragmentCount);
+                          last_sequence + 1, kDataFragmentCount);
     }
     if (!is_forced && may_have_lost_next_record(plan, *root)) {
         return make_error(StatusCode::kDataLoss,

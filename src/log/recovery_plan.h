@@ -28,6 +28,7 @@ struct RecoveryPlan {
     bool may_have_missed_fence = false;  // The members that still run need not include one of a fence quorum.
     bool relies_on_all_slots = false;    // Restarted drives stand for members because every slot has replied.
     bool may_have_missed_root = false;   // The members that still run need not include one of a write quorum.
+    bool accepts_damage = false;         // The operator has accepted that damaged devices end the log early.
 };
 
 // Null if no report has a root.
@@ -37,7 +38,7 @@ Sequence find_last_restorable_sequence(const FenceReports& reports, const Root& 
 
 // Fails, with the reason, if `reports` are not enough to block the old owner and to find every committed record.
 // With `is_forced`, restarted drives stand for members although some slots have not replied, and the log can end
-// at a record that damaged devices may have lost.
+// at a record that damaged devices may have lost. If every slot has replied, even at a committed one.
 Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced);
 
 // The slots whose drive in `reports` can replace the member of `root` without a flush, because every committed record

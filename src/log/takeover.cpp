@@ -94,6 +94,10 @@ private:
                      promise_.shard, promise_.epoch.get_counter(), plan.holders.slots.size(),
                      (fence_time - start_time) / 1us, (repair_time - fence_time) / 1us,
                      (executor_.get_time() - repair_time) / 1us);
+        if (plan.accepts_damage) {
+            spdlog::error("shard {}: the forced takeover has dropped any write after record {}", promise_.shard,
+                          plan.holders.get_last_sequence());
+        }
         co_return RecoveredShard{writer.get_root(), std::move(plan.holders), plan.may_have_missed_fence};
     }
 
@@ -104,6 +108,7 @@ private:
         if (promise_.shard != kCatalogShard && !is_rule_enabled(Rule::kConfirmViewWithRestartedMembers)) co_return;
         step_timer_.cancel();
         RestartQuery query{array_id_, drives_.get_index(), promise_.shard};
+        query.accepts_damage = plan.accepts_damage;
         for (size_t slot = 0; slot < kGroupSize; ++slot) {
             if (reports_[slot]) query.drives[slot] = fenced_drives_[slot];
         }

@@ -95,6 +95,8 @@ Task<RestartVerdict> RestartVerifier::check_restart(RestartQuery query) {
         restart_listing(check);
         check.comparison_task.spawn(run_comparisons(check));
     }
+    if (query.accepts_damage && !std::exchange(checks_.at(query.drive_group).is_loss_accepted, true))
+        input_changed_.notify_all();
     const Instant deadline = executor.get_time() + options_.config.array.failure_timeout;
     while (is_checked()) {
         Check& check = checks_.at(query.drive_group);

@@ -7,7 +7,6 @@ Expected (docs/operations.md): the command "serves each log up to its first reco
 every volume is readable, and the volumes of the other shards have all their data.
 --control leaves 2 fragments of the record intact.
 """
-# expected-failure: strict
 import os
 import time
 

@@ -60,6 +60,20 @@ TEST_F(RecoveryPlanTest, CompleteLogLacksARecoveredRecordOnlyIfFourDevicesOfMemb
     EXPECT_EQ(find_complete_logs(reports, root, committed, 1), 0b0011110);
 }
 
+TEST_F(RecoveryPlanTest, DropsALostCommittedRecordOnlyIfForcedAndEverySlotHasReplied) {
+    add_replies({0, 1, 2, 3, 4, 5});
+    damage_logs({0, 1, 2, 3, 4});
+    add_record(1, {0, 1, 2, 3, 4});
+    add_record(2, {5}, 1);
+    add_record(3, {0, 1, 2, 3, 4}, 2);
+    EXPECT_FALSE(plan_recovery(reports, true).ok());
+    add_replies({6});
+    EXPECT_FALSE(plan_recovery(reports, false).ok());
+    const RecoveryPlan plan = plan_recovery(reports, true).value();
+    EXPECT_EQ(plan.holders.get_last_sequence(), 1);
+    EXPECT_EQ(plan.commit_sequence, 1);
+}
+
 TEST_F(RecoveryPlanTest, CountsAVacantSlotAsAMemberButStillNeedsFiveDrives) {
     root.members[6] = {};
     add_replies({0, 1, 2, 3});
