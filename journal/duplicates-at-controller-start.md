@@ -8,13 +8,14 @@ stalled.
 **Cause:** A starting leader adopted whatever answered at its file's addresses. It also took a drive to which it had not
 connected yet for one that had exited.
 
-**Fix:** It adopts only formatted drives of the catalog's drive group, through which it has read the catalog. Any other
-process must announce itself, and no new address is accepted during the first 2 failure timeouts. A duplicate of one of
-those 7 drives that has a copy of the log device, at the file's address, is still adopted.
+**Fix:** It adopts only the members of the catalog's root. Any other process must announce itself, and no new address is
+accepted during the first 2 failure timeouts. If 3 or more of those 7 drives have restarted too, a duplicate with a copy of
+the log device, at the file's address, can stand for its member and is adopted.
 
 **Cost:** After addresses or names change on a stopped array, the start takes about 2 s longer.
 
 **Test:** `tests/reproductions/upgrade/duplicates_displace_running_drives.py`.
 `tests/reproductions/upgrade/duplicate_wins_race_at_controller_start.py`.
+`tests/reproductions/upgrade/replaced_drive_displaces_successor.py`.
 
-**Failed attempts:** None.
+**Failed attempts:** The first fix adopted every formatted drive of that drive group, which included a replaced drive's old VM.

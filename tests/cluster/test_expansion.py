@@ -3,6 +3,7 @@
 import collections
 import os
 import shutil
+from pathlib import Path
 
 from checked_load import run_checked_load
 from harness import CONTROLLERS, MIB, OBJECT_STORE, run_vdarray
@@ -62,6 +63,24 @@ def test_a_wrong_expansion_changes_nothing(make_cluster):
     assert "drive-17" in get_error(drives)
     assert len(cluster.wait_until_healthy()["drives"]) == 14
     expand_array(cluster, 21)
+
+
+def test_expansion_refuses_used_drives_of_the_same_array(make_cluster):
+    cluster = make_cluster(port_block_count=2).start()
+    cluster.stop()
+    snapshot = shutil.copytree(cluster.directory, cluster.directory.with_name("snapshot"))
+    expand_array(cluster, 21)
+    cluster.stop()
+    log_path = Path(cluster.get_node("drive-14")["log_path"])
+    used_log_path = log_path.rename(cluster.directory.with_name("used-log"))
+    shutil.rmtree(cluster.directory)
+    snapshot.rename(cluster.directory)
+    cluster.start(drive_count=21)
+    cluster.kill_nodes("drive-14")
+    used_log_path.replace(log_path)
+    cluster.start_node("drive-14")
+    assert "drive-14 is not blank" in cluster.run_cli("array", "expand", check=False).stderr
+    assert len(cluster.get_status()["drives"]) == 14
 
 
 def test_an_expanded_array_restarts_and_restores(make_cluster):

@@ -31,11 +31,11 @@ DriveRegistry::DriveRegistry(const Runtime& runtime, const Config& config, Drive
 void DriveRegistry::apply_catalog(const Catalog& catalog) {
     std::vector<DriveNodeConfig> drives = catalog.topology.drives;
     if (!std::exchange(has_applied_catalog_, true)) {
-        // All addresses may have changed while the array was stopped, so the drives that supplied the catalog keep the
-        // file's. Any other process there can be a duplicate, and must announce itself.
+        // All addresses may have changed while the array was stopped, so the members that supplied the catalog keep the
+        // file's. Any other process there can be a duplicate or a replaced drive, and must announce itself.
+        const SlotMask members = catalog_.get_log() != nullptr ? catalog_.get_log()->get_live_members() : 0;
         for (size_t index = 0; index < kGroupSize; ++index) {
-            const NodeIdentity* process = drives_.find_process(index);
-            if (process != nullptr && process->array_id != 0) moved_drives_.emplace(index, config_.drives[index]);
+            if (has_slot(members, index)) moved_drives_.emplace(index, config_.drives[index]);
         }
         watch_start_time_ = runtime_.executor.get_time();
         if (config_.drives.size() != drives.size()) {
@@ -138,7 +138,13 @@ Task<Result<size_t>> DriveRegistry::expand_array(std::vector<DriveNodeConfig> dr
     CO_RETURN_IF_ERROR(check_expansion(topology, drives));
     Config expanded_config = config_;
     expanded_config.drives = drives;
-    CO_RETURN_IF_ERROR(co_await probe_new_drives(std::move(expanded_config), topology.get_drive_group_count()));
+    const Status probe = co_await probe_new_drives(std::move(expanded_config), topology.get_drive_group_count());
+    if (!probe.ok()) {
+        // A concurrent request can have added the drives, which are then no longer blank.
+        const Result<CatalogSnapshot> latest = co_await catalog_.read();
+        CO_RETURN_IF_ERROR(latest.status());
+        if ((*latest)->topology.drives.size() < drives.size()) co_return probe;
+    }
     const CatalogUpdate append_drives = [drives](Catalog& catalog) {
         RETURN_IF_ERROR(check_expansion(catalog.topology, drives));
         std::vector<DriveNodeConfig>& stored = catalog.topology.drives;
@@ -163,7 +169,14 @@ Task<Status> DriveRegistry::probe_new_drives(Config config, size_t first_drive_g
         for (const TrafficClass traffic_class : {TrafficClass::kLowLatency, TrafficClass::kBulk}) {
             const ChannelOptions options = make_drive_channel_options(runtime, config, index, traffic_class);
             while (true) {
-                const Status status = (co_await connect_channel(runtime, options)).status();
+                const auto client = co_await connect_channel(runtime, options);
+                const Status& status = client.status();
+                // A root from a clone of this array could outrank that of a log that moves there.
+                if (status.ok() && (*client)->get_channel()->get_peer().array_id != 0) {
+                    co_return make_error(StatusCode::kFailedPrecondition,
+                                         "no drive was added, because {} is not blank; wipe its log device",
+                                         options.server_name);
+                }
                 if (status.ok()) break;
                 if (is_handshake_refusal(status) || runtime.executor.get_time() > deadline) {
                     co_return make_error(

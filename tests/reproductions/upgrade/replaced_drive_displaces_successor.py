@@ -6,7 +6,6 @@ refused as duplicates. Both controllers restart, with files that still have the 
 Expected: the running successors stay members.
 --control gives the controllers a file with the new addresses.
 """
-# expected-failure: strict
 import os
 import time
 
