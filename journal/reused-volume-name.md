@@ -5,11 +5,16 @@ into the new volume.
 
 **Cause.** The deletion closed the connection. QEMU then reconnects by name for as long as it runs.
 
-**Fix.** Partial. The connection stays open and each request gets `EIO`, so QEMU has no reason to reconnect.
+**Fix.** Partial. The array sends a reply that matches no request, and ends its direction of the stream. QEMU 7.2 treats that
+reply as a protocol error, after which it never reconnects. It reads only after it has sent a request, and a failed send makes it
+reconnect, so the array discards input until the client closes.
 
-**Cost.** A client of a deleted volume sees errors in place of a disconnection, and keeps its connection until it closes it.
+**Earlier attempt.** Keeping the connection open and answering `EIO` also stopped QEMU, but broke the promise that a deletion ends
+the connection.
 
-**Tests.** `NbdTransmissionTest.DeletionFailsEveryRequestAndKeepsTheConnection`, and `tests/cluster/test_nbd_limits.py`.
+**Cost.** The socket remains until the client closes it. A client that reconnects even after a protocol error is not stopped.
+
+**Tests.** `NbdTransmissionTest.DeletionSendsAFinalReplyAndDiscardsLaterRequests`, and `tests/cluster/test_nbd_limits.py`.
 
 **What remains.** If the connection ends for another reason, such as a revocation or a controller failure, the old QEMU sends the
 same bytes from the same address as a QEMU that was started for the new volume. The first must be refused and the second

@@ -43,6 +43,7 @@ struct IoRequest {
     // `volume` is visible to `host` in this version of the catalog. An owner with a later version checks again.
     HostKey host;
     uint64_t catalog_version = 0;
+    std::optional<Instant> arrival_time;  // At this machine, for the reported latency. Default: at the router.
 
     VDARRAY_FIELDS(operation, shard, volume, offset, length, writer, host, catalog_version)
 };

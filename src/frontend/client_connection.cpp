@@ -11,6 +11,8 @@ namespace {
 
 // Requests that are answered at once, such as invalid ones, never exhaust the memory budget.
 constexpr size_t kMaxInputsPerIteration = 1024;
+// Shorter waits in the socket are ignored, so that a busy connection makes no system call to measure them.
+constexpr Duration kMinSocketWait = 20ms;
 constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kCatalogRetryInterval = 100ms;
 
@@ -25,6 +27,7 @@ ClientConnection::ClientConnection(ConnectionContext context)
       id_(context.id),
       stream_(std::move(context.stream)),
       peer_address_(stream_->get_peer_address()),
+      input_time_(pool_.get_executor().get_time()),
       timeout_timer_(pool_.get_executor()),
       yield_timer_(pool_.get_executor()),
       scope_(pool_.get_executor()) {}
@@ -91,14 +94,34 @@ void ClientConnection::pause_input() {
 void ClientConnection::resume_input() {
     is_input_paused_ = false;
     if (is_consuming_input_) return;
+    if (is_open_) check_receive_state();
     const size_t unread_size = consume_input(unread_input_.get_span()).size();
     unread_input_ =
         unread_size == 0 ? Buffer() : unread_input_.get_slice(unread_input_.size() - unread_size, unread_size);
 }
 
+void ClientConnection::yield_input() {
+    input_count_ = 0;
+    yield_timer_.start(0ns, [this] {
+        if (!is_input_paused_) resume_input();
+    });
+    if (!is_consuming_input_) update_stream_pause();
+}
+
+Instant ClientConnection::check_receive_state() {
+    const Instant now = pool_.get_executor().get_time();
+    if (now < std::exchange(next_receive_check_time_, now + kMinSocketWait)) return now;
+    const ReceiveState state = stream_->get_receive_state();
+    has_peer_closed_ = state.has_peer_closed;
+    if (state.idle_time < kMinSocketWait) return now;
+    next_receive_check_time_ = now;
+    return now - state.idle_time;
+}
+
 void ClientConnection::on_receive(ByteSpan bytes) {
     has_progressed_ = true;
     if (!is_open_) return;
+    input_time_ = check_receive_state();
     const ByteSpan unread = consume_input(bytes);
     if (stream_ && !unread.empty()) unread_input_ = Buffer::copy_from(unread);
 }
@@ -107,11 +130,7 @@ ByteSpan ClientConnection::consume_input(ByteSpan bytes) {
     is_consuming_input_ = true;
     while (is_open_ && !should_hold_input() && fill_target(bytes)) {
         on_input();
-        if (++input_count_ < kMaxInputsPerIteration || bytes.empty()) continue;
-        input_count_ = 0;
-        yield_timer_.start(0ns, [this] {
-            if (!is_input_paused_) resume_input();
-        });
+        if (++input_count_ >= kMaxInputsPerIteration && !bytes.empty()) yield_input();
     }
     is_consuming_input_ = false;
     if (is_open_ && keeps_requests_after_close_ != has_disconnect_request(bytes)) {

@@ -44,6 +44,8 @@ protected:
     virtual void on_budget_available() = 0;
     virtual void on_topology_change() {}
     virtual void on_closed() {}
+    // See Frontend::reset_clients. A connection that remains must hold no reservation, and submit nothing.
+    virtual void on_reset() { close(); }
     // While this is true the connection outlasts its stream. Otherwise the end of the stream cancels the submitted
     // requests, as a client that reconnects sends them again. Called whenever input has been consumed.
     virtual bool has_disconnect_request(ByteSpan /*unread_input*/) const { return false; }
@@ -60,12 +62,20 @@ protected:
     void skip_input(size_t size);
     void pause_input();
     void resume_input();
+    // Lets the other connections run before the next on_input.
+    void yield_input();
+    // An upper bound of the time at which the current input reached this machine.
+    Instant get_input_time() const { return input_time_; }
+    // True if the client is known to have closed the stream after the current input.
+    bool has_peer_closed() const { return has_peer_closed_; }
 
     void send_bytes(ByteSpan bytes);
     void send_object(const auto& object) { send_bytes(get_object_bytes(object)); }
     void send_buffer(Buffer buffer);
     // Stops input and further output, and closes once the queued output is sent.
     void close_after_send();
+    // See Connection::shut_down_output.
+    void shut_down_output() { stream_->shut_down_output(); }
     // Closes the connection after `timeout`, unless this is called again. A `timeout` of zero only cancels.
     void set_timeout(Duration timeout, std::string_view reason);
 
@@ -96,6 +106,8 @@ private:
     void on_drain() final;
 
     void start(Buffer unread_input);
+    // Updates has_peer_closed_, and returns the time at which the last input arrived.
+    Instant check_receive_state();
     // Returns the part of `bytes` that is left when input pauses.
     ByteSpan consume_input(ByteSpan bytes);
     bool fill_target(ByteSpan& bytes);
@@ -123,6 +135,9 @@ private:
     bool is_input_paused_ = false;
     bool is_stream_paused_ = false;
     bool is_consuming_input_ = false;
+    bool has_peer_closed_ = false;
+    Instant input_time_;
+    Instant next_receive_check_time_;
 
     ChargeTable charges_;                                         // Of reservations.
     std::list<std::pair<BudgetAccount, size_t>> output_charges_;  // Of the queued output, oldest first.

@@ -73,7 +73,8 @@ void ConnectionPool::reset() {
     for (const auto& [id, connection] : connections_) connection->request_indexes_.clear();
     requests_.clear();
     free_request_indexes_.clear();
-    for_each_connection(&ClientConnection::close);
+    for_each_connection(&ClientConnection::on_reset);
+    for (const auto& [id, connection] : connections_) connection->release_output_charge(connection->output_charge_);
     charges_ = {};
 }
 

@@ -34,6 +34,11 @@ public:
     virtual ~DetachedConnection() = default;
 };
 
+struct ReceiveState {
+    Duration idle_time{};  // Since the last byte reached this machine. Its resolution is a few milliseconds.
+    bool has_peer_closed = false;
+};
+
 // Destruction closes the stream and discards queued output.
 class Connection {
 public:
@@ -52,6 +57,8 @@ public:
     virtual size_t get_queued_bytes() const = 0;
     // The bytes that the peer has acknowledged plus those received, or 0 if unknown. May make a system call.
     virtual uint64_t count_transferred_bytes() const { return 0; }
+    // Includes what has not been delivered yet. May make a system call.
+    virtual ReceiveState get_receive_state() const { return {}; }
     // No on_receive call is made while paused. The peer is eventually blocked by flow control.
     virtual void set_receive_paused(bool is_paused) = 0;
     // Subjects this connection's output to Network::set_output_gate. Destroying it without close_after_send then also
@@ -61,6 +68,8 @@ public:
     virtual void set_half_close_allowed(bool /*is_allowed*/) {}
     // Sends the queued output, ends the stream, then calls on_close.
     virtual void close_after_send() = 0;
+    // Sends the queued output and ends this direction of the stream. Input continues until the peer closes.
+    virtual void shut_down_output() {}
     // Stops all handler calls. Queued output and undelivered input move with the result, which is null if the
     // connection failed. This object must exist until the result is ready.
     virtual Future<std::unique_ptr<DetachedConnection>> detach() = 0;

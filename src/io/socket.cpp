@@ -26,6 +26,14 @@ Result<FileDescriptor> create_socket(const SocketAddress& address) {
     return socket;
 }
 
+// All zeros if `socket` is not a TCP socket.
+tcp_info query_tcp_info(int socket) {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info;
+}
+
 Address query_socket_address(int socket, int (*query)(int, sockaddr*, socklen_t*)) {
     SocketAddress address;
     return query(socket, address.get_pointer(), &address.size) == 0 ? address.format_numeric_address() : Address{};
@@ -85,10 +93,17 @@ void set_tcp_options(int socket) {
 }
 
 uint64_t count_transferred_socket_bytes(int socket) {
-    tcp_info info{};
-    socklen_t size = sizeof(info);
-    if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return 0;
+    const tcp_info info = query_tcp_info(socket);
     return info.tcpi_bytes_acked + info.tcpi_bytes_received;
+}
+
+ReceiveState get_socket_receive_state(int socket) {
+    // TCP_CLOSE and TCP_CLOSE_WAIT of <netinet/tcp.h>, which conflicts with <linux/tcp.h>.
+    constexpr uint8_t kResetState = 7;
+    constexpr uint8_t kCloseWaitState = 8;
+    const tcp_info info = query_tcp_info(socket);
+    return {std::chrono::milliseconds(info.tcpi_last_data_recv),
+            info.tcpi_state == kResetState || info.tcpi_state == kCloseWaitState};
 }
 
 Result<FileDescriptor> open_listening_socket(const Address& address) {

@@ -5,6 +5,7 @@
 
 #include "common/config.h"
 #include "io/file_descriptor.h"
+#include "io/network.h"
 
 namespace vdarray {
 
@@ -37,6 +38,7 @@ Status get_connect_status(int socket);
 
 // The bytes that the peer has acknowledged plus those received from it. 0 if `socket` is not a TCP socket.
 uint64_t count_transferred_socket_bytes(int socket);
+ReceiveState get_socket_receive_state(int socket);
 
 // These return an empty address if the socket is not connected.
 Address get_local_socket_address(int socket);

@@ -106,6 +106,8 @@ void TcpConnection::send_pages(std::span<const Buffer> buffers) {
 
 uint64_t TcpConnection::count_transferred_bytes() const { return count_transferred_socket_bytes(stream_.socket.get()); }
 
+ReceiveState TcpConnection::get_receive_state() const { return get_socket_receive_state(stream_.socket.get()); }
+
 // The receive is cancelled only if input arrives during the pause, so a short pause costs nothing.
 void TcpConnection::set_receive_paused(bool is_paused) {
     if (std::exchange(is_paused_, is_paused) && !is_paused) defer_state_change();
@@ -121,6 +123,11 @@ void TcpConnection::set_half_close_allowed(bool is_allowed) {
 
 void TcpConnection::close_after_send() {
     is_closing_ = true;
+    defer_state_change();
+}
+
+void TcpConnection::shut_down_output() {
+    should_shut_down_output_ = true;
     defer_state_change();
 }
 
@@ -228,7 +235,7 @@ void TcpConnection::complete_send(int result) {
         // A handler that pauses until its output drains would never resume.
         if (is_paused_) stream_.undelivered_input.clear();
     }
-    if (!close_reason_.ok() || is_closing_ || detachment_) return defer_state_change();
+    if (!close_reason_.ok() || is_closing_ || should_shut_down_output_ || detachment_) return defer_state_change();
     if (get_queued_bytes() > 0) return schedule();
     if (std::exchange(is_drain_awaited_, false) && handler_ != nullptr && !is_closed_) handler_->on_drain();
 }
@@ -263,6 +270,8 @@ void TcpConnection::defer_state_change() {
 void TcpConnection::handle_state_change() {
     if (is_closed_) return;
     if (detachment_) return finish_detachment();
+    if (get_queued_bytes() == 0 && std::exchange(should_shut_down_output_, false))
+        ::shutdown(stream_.socket.get(), SHUT_WR);
     if (is_closing_ && get_queued_bytes() == 0) {
         ::shutdown(stream_.socket.get(), SHUT_WR);
         close_reason_.Update(absl::CancelledError("the connection was closed locally"));

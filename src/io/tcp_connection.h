@@ -36,10 +36,12 @@ public:
     void send_pages(std::span<const Buffer> buffers) override;
     size_t get_queued_bytes() const override { return stream_.output.get_size(); }
     uint64_t count_transferred_bytes() const override;
+    ReceiveState get_receive_state() const override;
     void set_receive_paused(bool is_paused) override;
     void enable_output_gate() override { is_gated_ = true; }
     void set_half_close_allowed(bool is_allowed) override;
     void close_after_send() override;
+    void shut_down_output() override;
     Future<std::unique_ptr<DetachedConnection>> detach() override;
     Address get_local_address() const override { return stream_.local_address; }
     Address get_peer_address() const override { return stream_.peer_address; }
@@ -94,6 +96,7 @@ private:
     bool has_input_ended_ = false;
     bool is_drain_awaited_ = false;
     bool is_receive_cancelled_ = false;
+    bool should_shut_down_output_ = false;
     bool is_closing_ = false;  // close_after_send was called.
     bool is_closed_ = false;   // on_close was called, or the stream was detached.
 };

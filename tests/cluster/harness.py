@@ -65,6 +65,15 @@ def is_process_running(pid):
         return False
 
 
+def wait_until_stopped(pid):
+    """Waits until SIGSTOP has reached every thread."""
+    def is_stopped():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has just ended.
+            return all(") T " in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat"))
+
+    wait_until(is_stopped, f"process {pid} has stopped")
+
+
 needs_network_namespace = pytest.mark.skipif(
     run_command("unshare", "--net", "true", check=False).returncode != 0, reason="a network namespace needs root"
 )

@@ -1,5 +1,6 @@
 """NBD connections without a generation: abandoned writes, reused names, and requests that share one stream."""
 
+import errno
 import os
 import select
 import socket
@@ -9,9 +10,9 @@ import subprocess
 import nbd
 import pytest
 
-from harness import CONTROLLERS, KIB, MIB, wait_until
+from harness import CONTROLLERS, KIB, MIB, wait_until, wait_until_stopped
 
-NBD_REQUEST_MAGIC, NBD_WRITE = 0x25609513, 1
+NBD_REQUEST_MAGIC, NBD_WRITE, NBD_DISCONNECT = 0x25609513, 1, 2
 OLD_DATA, NEW_DATA = b"o" * 4096, b"n" * 4096
 
 
@@ -50,30 +51,60 @@ def test_a_write_that_the_network_delayed_does_not_overwrite_newer_data(cluster)
     assert cluster.read_volume("data", 4 * KIB) == NEW_DATA
 
 
-def run_qemu_write(qemu):
+@pytest.mark.parametrize("has_disconnect_request", [False, True])
+def test_a_write_that_arrives_with_the_close_applies_only_before_a_disconnect(make_cluster, has_disconnect_request):
+    cluster = make_cluster().start({"array.failure_timeout": "10s"})
+    cluster.create_volumes("data")
+    with open_socket(cluster, "data") as connection:
+        send_write(connection, NEW_DATA)
+        connection.recv(16)
+        cluster.pause_nodes(CONTROLLERS[0])
+        wait_until_stopped(cluster.get_node(0)["pid"])
+        send_write(connection, OLD_DATA)
+        if has_disconnect_request:
+            connection.sendall(struct.pack(">IHH20x", NBD_REQUEST_MAGIC, 0, NBD_DISCONNECT))
+    cluster.resume_nodes(CONTROLLERS[0])
+    wait_until(lambda: not cluster.list_volumes()["data"]["is_attached"], "the connection to close")
+    cluster.write_volume("data", NEW_DATA, MIB)  # Commits after every earlier write.
+    assert cluster.read_volume("data", 4 * KIB) == (OLD_DATA if has_disconnect_request else NEW_DATA)
+
+
+def test_deletion_ends_the_connection(cluster):
+    cluster.create_volumes("data")
+    with open_socket(cluster, "data") as connection, connection.makefile("rb") as stream:
+        cluster.run_cli("volume", "delete", "data", "--force")
+        assert struct.unpack(">4xI8x", stream.read()) == (errno.ESHUTDOWN,)
+
+
+def run_qemu_write(qemu, size):
     """Returns the line that reports the result."""
-    print("write -P 1 0 4k", file=qemu.stdin, flush=True)
+    print(f"write -P 1 0 {size}", file=qemu.stdin, flush=True)
     return next(line for line in qemu.stdout if "wrote" in line or "write failed" in line)
 
 
 REUSED_NAME_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/reused-volume-name.md")
 
 
-@pytest.mark.parametrize("should_restart", [False, pytest.param(True, marks=REUSED_NAME_BUG)])
-def test_qemu_does_not_write_into_a_new_volume_of_the_same_name(cluster, should_restart):
+@pytest.mark.parametrize("steps, size", [
+    ("delete", "16M"), ("delete restart", "4k"), pytest.param("restart delete", "4k", marks=REUSED_NAME_BUG),
+])
+def test_qemu_does_not_write_into_a_new_volume_of_the_same_name(cluster, steps, size):
     cluster.create_volumes("data")
     server = f"server.type=inet,server.host=127.0.0.1,server.port={cluster.get_node(0)['nbd_port']}"
     command = ["qemu-io", "--image-opts", f"driver=nbd,{server},export=data,reconnect-delay=60"]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
     with subprocess.Popen(command, text=True, **pipes) as qemu:
-        assert "wrote" in run_qemu_write(qemu)
-        cluster.run_cli("volume", "delete", "data", "--force")
-        cluster.create_volumes("data")
-        if should_restart:
-            cluster.kill_nodes(CONTROLLERS[0])
-            cluster.start_node(CONTROLLERS[0])
-            cluster.wait_until_healthy()
-        assert "write failed" in run_qemu_write(qemu)
+        assert "wrote" in run_qemu_write(qemu, size)
+        for step in steps.split():
+            if step == "delete":
+                cluster.run_cli("volume", "delete", "data", "--force")
+                cluster.create_volumes("data")
+            else:
+                cluster.kill_nodes(CONTROLLERS[0])
+                cluster.start_node(CONTROLLERS[0])
+                cluster.wait_until_healthy()
+        for _ in range(3):
+            assert "write failed" in run_qemu_write(qemu, size)
     assert cluster.read_volume("data", 4 * KIB) == bytes(4 * KIB)
 
 

@@ -151,8 +151,9 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
     IoRequest& request = piece.request;
     if (const auto [offset, length] = parent.get_piece_range(open_piece.index); length != request.length) {
         if (lane.is_mutation) request.data = request.data.get_slice(offset - request.offset, length);
-        // A slice keeps its whole buffer in memory, and the write buffer counts only the pieces that it gets.
-        if (is_anonymous_mutation(request) && owner_epoch_.get_controller() == controller_)
+        // A slice keeps its whole buffer in memory, and the write buffer counts only the pieces that it gets, after
+        // compression.
+        if (lane.is_mutation && owner_epoch_.get_controller() == controller_)
             request.data = Buffer::copy_from(request.data);
         request.offset = offset;
         request.length = length;
@@ -230,7 +231,8 @@ void ShardRouter::complete_request(RoutedRequest& request) {
     if (request.result.status == IoStatus::kNeedsProof) {
         suspend_partial_write(request);
     } else if (request.result.status != IoStatus::kCancelled) {
-        listener_->on_request_complete(request.io, executor_->get_time() - request.arrival_time);
+        listener_->on_request_complete(request.io,
+                                       executor_->get_time() - request.io.arrival_time.value_or(request.arrival_time));
     }
     request.on_complete(std::move(request.result));
 }

@@ -126,7 +126,7 @@ struct Request {
 } __attribute__((packed));
 static_assert(sizeof(Request) == 28);
 
-enum class Error : uint32_t { kNone = 0, kIo = 5, kInvalid = 22, kNoSpace = 28 };
+enum class Error : uint32_t { kNone = 0, kIo = 5, kInvalid = 22, kNoSpace = 28, kShutdown = 108 };
 
 // For a successful kRead, the data follows.
 struct SimpleReply {

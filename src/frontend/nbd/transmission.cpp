@@ -34,6 +34,23 @@ std::optional<CommandRules> find_command_rules(Command command) {
     }
 }
 
+// Ends the connection of a deleted volume without making its client reconnect, to the next volume of that name. QEMU
+// reconnects after the end of the stream or a failed send, and never after a reply that matches no request. It reads
+// only after it has sent a request, so input is discarded until it closes.
+class DeletedExport final : public ClientConnection {
+public:
+    using ClientConnection::ClientConnection;
+
+private:
+    void on_start() override {
+        send_object(SimpleReply{.error = Error::kShutdown, .cookie = UINT64_MAX});
+        shut_down_output();
+        on_input();
+    }
+    void on_input() override { skip_input(SIZE_MAX); }
+    void on_budget_available() override {}
+};
+
 class Transmission final : public ClientConnection {
 public:
     // `header` is a request that another worker has received but not started.
@@ -64,11 +81,12 @@ private:
         close_if_invalid(catalog);
     }
 
-    // The connection of a deleted volume stays open, because its client would reconnect to the next volume of that
-    // name.
     void close_if_invalid(const Catalog& catalog) {
-        is_volume_deleted_ |= catalog.find_volume(export_.volume) == nullptr;
-        if (is_volume_deleted_) return;
+        if (catalog.find_volume(export_.volume) == nullptr) {
+            return move_to(get_pool(), [](ConnectionContext context) {
+                return std::make_unique<DeletedExport>(std::move(context));
+            });
+        }
         const Status status = check_export(catalog, export_);
         if (!status.ok()) close_with_reason(get_message(status));
     }
@@ -98,14 +116,18 @@ private:
         if (input_ == Input::kPayload) return execute_request();
         if (header_.magic != kRequestMagic) return close_with_reason("wrong request magic");
         if (header_.command == Command::kDisconnect || &get_home_pool() != &get_pool()) {
+            submit_held_requests();
             pause_input();
             is_leaving_ = true;
             return leave_if_finished();
         }
+        header_time_ = get_input_time();
         rules_ = find_command_rules(header_.command);
         error_ = validate_request();
         is_header_waiting_ = !try_start_request();
-        if (is_header_waiting_) pause_input();
+        if (!is_header_waiting_) return;
+        submit_held_requests();  // Their memory can be what this request waits for.
+        pause_input();
     }
 
     void on_budget_available() override {
@@ -119,7 +141,6 @@ private:
     }
 
     Error validate_request() const {
-        if (is_volume_deleted_) return Error::kIo;
         if (!rules_) return header_.command == Command::kFlush ? Error::kNone : Error::kInvalid;
         const uint64_t offset = header_.offset;
         const uint32_t length = header_.length;
@@ -166,7 +187,12 @@ private:
             send_status(header_.cookie, error_, returns_data);
             return finish_request(reservation_);
         }
+        if (has_peer_closed()) return held_requests_.push_back(take_request());
         submit(take_request());
+    }
+
+    void submit_held_requests() {
+        for (ClientRequest& request : std::exchange(held_requests_, {})) submit(std::move(request));
     }
 
     ClientRequest take_request() {
@@ -178,7 +204,8 @@ private:
                        .writer = writer_,
                        .data = std::move(payload_),
                        .host = host_key_,
-                       .catalog_version = export_.catalog_version},
+                       .catalog_version = export_.catalog_version,
+                       .arrival_time = header_time_},
                 .tag = header_.cookie,
                 .detail = header_.flags};
     }
@@ -252,15 +279,17 @@ private:
     const HostKey host_key_ = make_host_key(export_.host);
     const WriterIdentity writer_;
     Attachment attachment_;
-    bool is_volume_deleted_ = false;
     size_t request_count_ = 0;                // Started and not yet answered.
     bool is_leaving_ = false;                 // The connection closes or moves once the started requests are answered.
     std::list<ClientRequest> waiting_reads_;  // For memory. They count as started.
+    // Received after the client closed the stream. Unless a disconnect request follows, it has abandoned them.
+    std::vector<ClientRequest> held_requests_;
 
     // The request being received.
     bool is_header_waiting_ = false;  // For memory, with the input paused.
     Input input_;
     Request header_;
+    Instant header_time_;
     std::optional<CommandRules> rules_;
     Error error_ = Error::kNone;
     Reservation reservation_;

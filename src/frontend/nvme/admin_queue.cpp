@@ -72,6 +72,7 @@ void AdminQueue::restart_keep_alive_timer() {
 }
 
 void AdminQueue::execute_command(CommandIndex index) {
+    yield_input();  // A page that lists thousands of namespaces costs as much as a full batch of I/O commands.
     const uint8_t opcode = get_command(index).opcode;
     if (opcode == kFabricsOpcode) return execute_fabrics_command(index);
     if ((configuration_ & kConfigurationEnable) == 0) return complete_command(index, CommandStatus::kSequenceError);

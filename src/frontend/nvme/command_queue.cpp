@@ -54,7 +54,8 @@ MutableByteSpan CommandQueue::on_command_header(const Command& command, uint32_t
     is_receiving_capsule_ = true;
 
     ActiveCommand& active = commands_[receiving_index_];
-    active = {.command = command, .transfer_status = validate_transfer(command, data_size)};
+    active = {
+        .command = command, .arrival_time = get_input_time(), .transfer_status = validate_transfer(command, data_size)};
     if (active.transfer_status == CommandStatus::kSuccess && get_direction(command) != Direction::kNone) {
         active.transfer_size = command.data.length;
     }

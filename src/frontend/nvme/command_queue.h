@@ -29,6 +29,7 @@ protected:
     virtual void execute_command(CommandIndex index) = 0;
 
     const Command& get_command(CommandIndex index) const { return commands_[index].command; }
+    Instant get_arrival_time(CommandIndex index) const { return commands_[index].arrival_time; }
     // Its size is the length in the command's SGL, and it is a whole allocation.
     const Buffer& get_command_data(CommandIndex index) const { return commands_[index].data; }
     void complete_command(CommandIndex index, CommandStatus status, uint64_t result = 0);
@@ -42,6 +43,7 @@ protected:
 private:
     struct ActiveCommand {
         Command command;
+        Instant arrival_time;
         Buffer data;
         uint32_t transfer_size = 0;  // In either direction.
         uint32_t missing_size = 0;   // Requested from the host and not yet received.

@@ -17,6 +17,14 @@ public:
 private:
     void on_start() override { set_timeout(kHandshakeTimeout, "no queue was connected within the handshake timeout"); }
 
+    void on_reset() override { waiting_connect_ ? refuse_waiting_connect() : close(); }
+
+    // Linux ignores a reset while it connects, and waits 60 s for the completion.
+    void refuse_waiting_connect() {
+        complete_command(*std::exchange(waiting_connect_, std::nullopt), CommandStatus::kConnectControllerBusy);
+        close_after_send();
+    }
+
     void execute_command(CommandIndex index) override {
         const CommandStatus status = connect_queue(index);
         if (status != CommandStatus::kSuccess) complete_command(index, status);
@@ -46,20 +54,19 @@ private:
         if (settings.queue_id != 0) return connect_io_queue(settings, data.controller_id, host);
         if (data.controller_id != kDynamicControllerId) return CommandStatus::kConnectInvalidParameters;
         pause_input();
-        spawn(connect_admin_queue(index, {settings, host, is_discovery, std::chrono::milliseconds(command.dword12)}));
+        waiting_connect_ = index;
+        spawn(connect_admin_queue({settings, host, is_discovery, std::chrono::milliseconds(command.dword12)}));
         return CommandStatus::kSuccess;
     }
 
     // A host removes the namespaces that a stale catalog omits, so the association starts from a confirmed one.
-    Task<> connect_admin_queue(CommandIndex index, AdminQueueOptions options) {
+    Task<> connect_admin_queue(AdminQueueOptions options) {
         set_timeout(0s, {});
         const std::optional<CatalogSnapshot> catalog =
             co_await await_with_timeout(wait_for_catalog(), deadline_ - get_pool().get_executor().get_time());
-        if (!catalog) {
-            // Linux ignores a reset while it connects, and waits 60 s for the completion.
-            complete_command(index, CommandStatus::kConnectControllerBusy);
-            co_return close_after_send();
-        }
+        if (!waiting_connect_) co_return;
+        if (!catalog) co_return refuse_waiting_connect();
+        waiting_connect_.reset();
         options.catalog = *catalog;
         move_to(get_pool(), [&subsystem = subsystem_, options](ConnectionContext context) {
             return std::make_unique<AdminQueue>(std::move(context), subsystem, options);
@@ -81,6 +88,7 @@ private:
     }
 
     Subsystem& subsystem_;
+    std::optional<CommandIndex> waiting_connect_;  // For the catalog.
     const Instant deadline_ = get_pool().get_executor().get_time() + kHandshakeTimeout;
 };
 

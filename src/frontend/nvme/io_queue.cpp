@@ -127,17 +127,19 @@ private:
         for (; has_effect(command) && range_index < get_range_count(command); ++range_index) {
             const DatasetRange range = get_range(command, data, range_index);
             if (range.lba_count == 0) continue;
-            return submit({.io = {.operation = operation,
-                                  .shard = volume->shard,
-                                  .volume = volume->id,
-                                  .offset = range.first_lba * kLbaSize,
-                                  .length = uint64_t{range.lba_count} * kLbaSize,
-                                  .writer = writer_,
-                                  .data = operation == IoOperation::kWrite ? data : Buffer(),
-                                  .host = host_key_,
-                                  .catalog_version = catalog_->version},
-                           .tag = index,
-                           .detail = static_cast<uint16_t>(range_index)});
+            return submit(
+                {.io = {.operation = operation,
+                        .shard = volume->shard,
+                        .volume = volume->id,
+                        .offset = range.first_lba * kLbaSize,
+                        .length = uint64_t{range.lba_count} * kLbaSize,
+                        .writer = writer_,
+                        .data = operation == IoOperation::kWrite ? data : Buffer(),
+                        .host = host_key_,
+                        .catalog_version = catalog_->version,
+                        .arrival_time = range_index == 0 ? std::optional(get_arrival_time(index)) : std::nullopt},
+                 .tag = index,
+                 .detail = static_cast<uint16_t>(range_index)});
         }
         complete_command(index, CommandStatus::kSuccess);
     }

@@ -41,7 +41,15 @@ TEST_F(ShardRouterTest, SplitsALargeWriteAtAlignedOffsets) {
     ASSERT_EQ(pieces.size(), 3);
     EXPECT_EQ(pieces[1].request.offset, 64 * kKiB);
     EXPECT_EQ(pieces[2].request.length, 4 * kKiB);
-    EXPECT_EQ(pieces[2].request.data.data(), write.data.data() + 68 * kKiB);
+    EXPECT_TRUE(std::ranges::equal(pieces[2].request.data, write.data.get_slice(68 * kKiB, 4 * kKiB)));
+}
+
+TEST_F(ShardRouterTest, APieceDoesNotRetainTheBufferOfItsRequest) {
+    router.set_owner(Epoch{1});
+    IoRequest write = make_write(1, 0, 2 * kMaxRecordPayload);
+    write.writer.host = 1;
+    submit(write);
+    EXPECT_NE(pieces.at(0).request.data.data(), write.data.data());
 }
 
 TEST_F(ShardRouterTest, ReadsAgainAsOnePieceWhenAWriteCrossedTheBoundaryBetweenTwo) {

@@ -111,14 +111,31 @@ TEST_F(NbdTransmissionTest, WrongMagicClosesOnlyItsConnection) {
     EXPECT_EQ(array.attachment_counts[volume], 1);
 }
 
-TEST_F(NbdTransmissionTest, DeletionFailsEveryRequestAndKeepsTheConnection) {
+TEST_F(NbdTransmissionTest, DeletionSendsAFinalReplyAndDiscardsLaterRequests) {
     TestClient& client = open_client();
     publish_catalog_edit([&](Catalog& catalog) { catalog.volumes[volume].is_deleting = true; });
-    EXPECT_EQ(client.write_data(0, block), Error::kIo);
-    EXPECT_EQ(client.execute_request(Command::kRead, 0, kBlockSize), Error::kIo);
-    EXPECT_EQ(client.execute_request(Command::kFlush, 0, 0), Error::kIo);
+    EXPECT_EQ(client.receive_error(), Error::kShutdown);
+    client.send_request(Command::kWrite, 0, kBlockSize, block);
+    client.send_request(Command::kRead, 0, kBlockSize);
+    client.send_request(Command::kFlush, 0, 0);
+    EXPECT_FALSE(client.stream.wait_for_input());
     EXPECT_THAT(array.request_counts, testing::Each(0));
-    EXPECT_FALSE(client.stream.wait_for_close());
+    EXPECT_EQ(array.attachment_counts[volume], 0);
+}
+
+TEST_F(NbdTransmissionTest, ArrivalTimePrecedesTheWaitForMemory) {
+    TestClient& client = open_client();
+    array.is_pausing_requests = true;
+    client.send_request(Command::kRead, 0, kMaxTransferSize);
+    client.send_request(Command::kRead, 0, kMiB);
+    simulation.run_for(1s);
+    ASSERT_EQ(array.paused_submissions.size(), 1);
+    FakeArray::Submission& first = array.paused_submissions.front();
+    process.get_runtime(first.worker_index).executor.post([&first] {
+        first.on_complete({.status = IoStatus::kDataLoss});
+    });
+    ASSERT_TRUE(simulation.run_until([&] { return array.paused_submissions.size() == 2; }));
+    EXPECT_LT(array.paused_submissions.back().request.arrival_time, first.request.arrival_time.value() + 100ms);
 }
 
 TEST_F(NbdTransmissionTest, RevocationClosesTheConnection) {

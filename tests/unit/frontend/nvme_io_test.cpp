@@ -195,23 +195,27 @@ TEST_F(NvmeIoTest, FlushNeedsAVisibleNamespace) {
     EXPECT_THAT(array.request_counts, testing::Each(0));
 }
 
-// An expected failure: Linux ignores the reset, and waits 60 s for the completion.
-TEST_F(NvmeIoTest, StandbyResetsAPendingConnectWithoutACompletion) {
-    array.is_catalog_available = false;
-    TestQueue& admin = add_queue();
-    simulation.get_scheduler().schedule(100ms, [this] {
-        array.post_to_workers([](Frontend& frontend, size_t index) { frontend.reset_clients(index); });
-    });
-    EXPECT_THAT([&] { admin.connect_queue(nqn, kHostNqn, 0, kDynamicControllerId); },
-                testing::ThrowsMessage<std::runtime_error>(testing::StartsWith("received 0 of")));
-    EXPECT_TRUE(admin.stream.wait_for_close());
-}
-
 TEST_F(NvmeIoTest, ConnectWithoutACatalogGetsARetryableCompletion) {
     array.is_catalog_available = false;
     TestQueue& admin = add_queue();
     EXPECT_EQ(admin.connect_queue(nqn, kHostNqn, 0, kDynamicControllerId).status, kConnectControllerBusy);
     EXPECT_TRUE(admin.stream.wait_for_close());
+}
+
+TEST_F(NvmeIoTest, ResetCompletesAWaitingConnectAndCreatesNoAssociation) {
+    array.is_catalog_available = false;
+    TestQueue& admin = add_queue();
+    Timer reset_timer(simulation.get_runtime().executor);
+    reset_timer.start(1s, [this] {
+        array.post_to_workers([this](Frontend& frontend, size_t index) {
+            frontend.reset_clients(index);
+            if (index == 0) array.is_catalog_available = true;
+        });
+    });
+    EXPECT_EQ(admin.connect_queue(nqn, kHostNqn, 0, kDynamicControllerId).status, kConnectControllerBusy);
+    EXPECT_TRUE(admin.stream.wait_for_close());
+    simulation.run_for(20s);
+    EXPECT_EQ(array.attachment_counts[volume], 0);
 }
 
 TEST_F(NvmeIoTest, WriteDoesNotPassAnOverlappingOneThatAwaitsItsProof) {
