@@ -15,11 +15,12 @@ struct FlowKey {
     VolumeId volume = 0;
     uint16_t stream = 0;  // 0 for the requests that continue no stream.
     bool is_mutation = false;
+    ShardId shard = 0;  // A flow has one router, and IoOperation::kEnforceCatalog has no volume.
 
     bool operator==(const FlowKey&) const = default;
     template <typename State>
     friend State AbslHashValue(State state, const FlowKey& key) {  // NOLINT(readability-identifier-naming)
-        return State::combine(std::move(state), key.client, key.volume, key.stream, key.is_mutation);
+        return State::combine(std::move(state), key.client, key.volume, key.stream, key.is_mutation, key.shard);
     }
 };
 

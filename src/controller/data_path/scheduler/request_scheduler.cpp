@@ -50,7 +50,7 @@ void RequestScheduler::add_request(ShardRouter& router, std::shared_ptr<RoutedRe
     if (stream.id == 0 && request->piece_count > 1) stream.id = kLargeRequestStream;
     // An NVMe host chooses a queue by CPU, so one checkpoint can use all queues of its association.
     const FlowKey key{io.writer.is_multipath ? io.writer.association : io.connection, io.volume, stream.id,
-                      is_mutation(io.operation)};
+                      is_mutation(io.operation), io.shard};
     Flow& flow = flows_[key];
     flow.key = key;
     flow.router = &router;
