@@ -19,6 +19,10 @@ BlockImage assemble_block(const FlushInput& input, BlockKey key) {
     return image;
 }
 
+bool is_all_zeros(const BlockImage& image) {
+    return image.missing_sectors == 0 && std::ranges::all_of(image.data, [](uint8_t byte) { return byte == 0; });
+}
+
 struct CompressionTotals {
     uint64_t input_bytes = 0;
     uint64_t output_bytes = 0;
@@ -42,9 +46,10 @@ void write_entries(const FlushInput& input, std::span<MapEntry> entries, std::sp
     for (size_t index = 0; index < entries.size(); ++index) {
         MapEntry& entry = entries[index];
         if (const OptionalView& next = views[index + 1]) prefetch_bytes(next->data);
+        const OptionalView& view = views[index];
+        const BlockImage image = view || entry.is_tombstone() ? BlockImage() : assemble_block(input, entry.keys.begin);
+        if (is_all_zeros(image)) entry.location = {};  // As at the ends of an unaligned discard.
         if (!entry.is_tombstone()) {
-            const OptionalView& view = views[index];
-            const BlockImage image = view ? BlockImage() : assemble_block(input, entry.keys.begin);
             const EncodedBlock block = view ? encoder.encode_block(*view) : encoder.encode_block(image);
             entry.location = writer.write_block(entry.keys.begin, block.bytes, block.checksum);
             totals.input_bytes += kBlockSize;

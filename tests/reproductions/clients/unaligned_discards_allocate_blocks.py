@@ -4,7 +4,6 @@ Trigger: a client discards 5,000 adjacent ranges of 64 KiB from offset 512, as i
 
 Expected: allocated_bytes stays 0, and `base:allocation` reports only holes. With --control the ranges start at 0.
 """
-# expected-failure: strict
 import time
 
 from clients_support import IS_CONTROL, harness, run_cluster, run_main
