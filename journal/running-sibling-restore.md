@@ -7,6 +7,9 @@ identifiers.
 
 **Fix.** A restore also records each array that its search finds with those identifiers.
 
-**Cost.** With `--array-id` there is no search, so only ancestors are watched.
+It searches with `--array-id` too, and then skips what the credentials cannot read.
 
-**Test.** `tests/reproductions/restore/no_warning_for_sibling_restore.py`.
+**Cost.** One more search of the bucket. A sibling that the credentials hide cannot be told from an absent one.
+
+**Test.** `tests/reproductions/restore/no_warning_for_sibling_restore.py`,
+`test_a_restore_by_array_id_warns_of_a_running_sibling_restore`.

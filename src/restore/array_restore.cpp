@@ -158,6 +158,9 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
                              describe_arrays(*arrays));
     }
     const ArraySummary& source = *std::ranges::max_element(*arrays, {}, count_held_roots);
+    std::vector<ArrayId> conflicting_ids = source.conflicting_ids;
+    if (options.source.array_id && !options.is_drill)
+        conflicting_ids = co_await search_conflicting_arrays(runtime, source);
     options.source.array_id = source.array_id;
     CO_RETURN_IF_ERROR(select_started_source(*started_root, options.source));
     // This can take seconds, so it precedes the inspection, whose result a running source outdates.
@@ -188,8 +191,8 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     CO_RETURN_IF_ERROR(lineage.status());
 
     Catalog catalog = make_catalog(config, *point, is_drill);
-    for (const ArrayId id : source.conflicting_ids) {
-        if (!is_drill && std::ranges::count(catalog.restore.conflicting_ids, id) == 0)
+    for (const ArrayId id : conflicting_ids) {
+        if (!is_drill && id != started_root->array_id && std::ranges::count(catalog.restore.conflicting_ids, id) == 0)
             catalog.restore.conflicting_ids.push_back(id);
     }
     if (is_rule_enabled(Rule::kRestoreUnderNewId)) {

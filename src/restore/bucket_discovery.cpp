@@ -245,6 +245,20 @@ Task<Result<std::vector<ArraySummary>>> select_arrays(Runtime runtime, ArraySele
                          describe_arrays(*arrays));
 }
 
+Task<std::vector<ArrayId>> search_conflicting_arrays(Runtime runtime, ArraySummary array) {
+    std::vector<ArraySummary> arrays{std::move(array)};
+    for (ObjectStore* object_store : get_object_stores(runtime)) {
+        const Runtime bucket = runtime.replace_object_store(*object_store);
+        for (const ArrayId id : (co_await list_array_prefixes(bucket)).value_or(std::vector<ArrayId>())) {
+            if (id == arrays.front().array_id) continue;
+            if (auto other = (co_await summarize_array(bucket, id, "")).value_or(std::nullopt))
+                arrays.push_back(*std::move(other));
+        }
+    }
+    find_conflicting_arrays(arrays);
+    co_return arrays.front().conflicting_ids;
+}
+
 std::string describe_arrays(std::span<const ArraySummary> arrays) {
     std::vector<std::string> lines;
     for (const ArraySummary& array : arrays) {

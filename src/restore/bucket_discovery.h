@@ -39,6 +39,8 @@ struct ArraySelection {
 // never served, and a drill that has flushed nothing later than its source has. An array appears twice if both
 // buckets should have the selected restore point.
 Task<Result<std::vector<ArraySummary>>> select_arrays(Runtime runtime, ArraySelection selection);
+// Searches for the conflicting arrays of one that was selected by its id. Skips what the credentials cannot read.
+Task<std::vector<ArrayId>> search_conflicting_arrays(Runtime runtime, ArraySummary array);
 // One line for each array, with its lineage, times and holds.
 std::string describe_arrays(std::span<const ArraySummary> arrays);
 

@@ -61,9 +61,7 @@ public:
     Task<Result<InspectedShard>> inspect_shard() {
         CO_RETURN_IF_ERROR(co_await add_other_locations());
         CO_RETURN_IF_ERROR(co_await load_newest_root());
-        CO_RETURN_IF_ERROR(co_await segments_.add_location({&context_.bucket.object_store, address_.array_id}));
-        CO_RETURN_IF_ERROR(co_await count_missing_strips());
-        if (!missing_strip_counts_.empty()) CO_RETURN_IF_ERROR(co_await load_newest_root());
+        CO_RETURN_IF_ERROR(co_await check_segments());
         CO_RETURN_IF_ERROR(co_await assess_segments());
         add_volumes_below(result_.root.lineage.lost_map_volume_limit, result_.unreadable_volumes);
         co_return std::move(result_);
@@ -151,8 +149,26 @@ private:
         result_.root = std::move(root);
     }
 
+    // A later root can omit the segments that lack strips, and add others.
+    Task<Status> check_segments() {
+        for (int change_count = 0; change_count < kMaxRootChangeCount; ++change_count) {
+            const RunMerger merger(reader_, runs_);
+            const auto is_checked = [this](const SegmentUsage& segment) {
+                return checked_segments_.contains(segment.id);
+            };
+            if (std::ranges::all_of(merger.get_segments(), is_checked)) co_return Status();
+            const size_t incomplete_count = missing_strip_counts_.size();
+            CO_RETURN_IF_ERROR(co_await segments_.add_location({&context_.bucket.object_store, address_.array_id}));
+            CO_RETURN_IF_ERROR(co_await count_missing_strips());
+            if (missing_strip_counts_.size() == incomplete_count) co_return Status();
+            CO_RETURN_IF_ERROR(co_await load_newest_root());
+        }
+        co_return make_changed_map_error();
+    }
+
     Task<Status> count_missing_strips() {
         for (const RunMerger merger(reader_, runs_); const SegmentUsage& segment : merger.get_segments()) {
+            if (!checked_segments_.insert(segment.id).second) continue;
             const Result<std::vector<ArrayId>> array_ids = co_await segments_.find_strips(
                 segment.id, segment.stored_bytes / kDataStripCount, context_.options.reads_data);
             CO_RETURN_IF_ERROR(array_ids.status());
@@ -201,6 +217,7 @@ private:
     BucketSegments segments_;
     ChunkReader reader_;
     std::map<Bytes, RunPointer> loaded_runs_;  // By encoded reference. Null if the footer is lost.
+    std::set<SegmentId> checked_segments_;
     std::map<SegmentId, size_t> missing_strip_counts_;
     RunList runs_;
     InspectedShard result_;

@@ -174,7 +174,6 @@ def test_a_drill_of_a_stopped_source_gets_new_identifiers_without_the_option(mak
     assert run_restore(drill)["is_drill"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="with --array-id, no other array is listed")
 def test_a_restore_by_array_id_warns_of_a_running_sibling_restore(make_cluster):
     sibling, source_id, _ = start_filled_cluster(make_cluster)
     sibling.run_cli("array", "hold", "nightly")
@@ -182,12 +181,8 @@ def test_a_restore_by_array_id_warns_of_a_running_sibling_restore(make_cluster):
     sibling.start().wait_until_healthy()
     cluster = start_blank_cluster(make_cluster, {"object_store": get_endpoint_setting(sibling)})
     assert not run_restore(cluster, "--hold", "nightly", "--array-id", source_id)["is_drill"]
-    cluster.start()
-    deadline = time.monotonic() + 12  # Longer than one probe of the sibling's tokens.
-    while f"Array {sibling_id}" not in str(cluster.get_status()["problems"]):
-        if time.monotonic() > deadline:
-            pytest.fail(f"status does not report that array {sibling_id} runs with the same NVMe identifiers")
-        time.sleep(0.5)
+    cluster.start().wait_for_status(lambda status: f"Array {sibling_id}" in str(status["problems"]),
+                                    "the running sibling is reported", 30)
 
 
 def test_the_source_is_needed_while_a_root_copy_refers_to_it(make_cluster):

@@ -9,6 +9,7 @@ import pytest
 from bucket_proxy import HANG, Request, Response, make_error_response, run_bucket_proxy
 from checked_load import LOAD_RATE, MAX_LATENCY_SECONDS, run_checked_load, wait_until_balanced, wait_until_sole_owner
 from harness import CONTROLLERS, DRIVES, KIB, MIB, REPOSITORY, make_credentials_environment, run_vdarray, wait_until
+from recovery import verify_bucket
 
 EXAMPLE_CONFIG = REPOSITORY / "packaging/vdarray.example.toml"
 BUCKET = tomllib.loads(EXAMPLE_CONFIG.read_text())["object_store"]["bucket"]
@@ -244,3 +245,29 @@ def test_no_strip_is_uploaded_after_the_route_changes_to_another_bucket(proxy, c
         cluster.wait_until_flushed()
         proxy.set_fault(None)
     assert list((tmp_path / "other").glob("*+strips+*")) == []
+
+
+def test_bucket_verification_checks_the_segments_of_a_root_that_arrives_meanwhile(proxy, cluster, tmp_path):
+    write_new_volume(cluster)
+    shard = f"{cluster.list_volumes()['volume']['shard']:04x}"
+    roots = []
+    for _ in range(2):
+        with cluster.open_volume("volume") as handle:
+            handle.pwrite(os.urandom(4 * KIB), (1 + len(roots)) * MIB)
+        wait_for_restore_point(cluster)
+        path = max((tmp_path / "objects").glob(f"*+roots+{shard}+*"))
+        roots.append(Request("PUT", f"/{BUCKET}/{path.name.replace('+', '/')}", body=path.read_bytes()))
+        proxy.set_fault(lambda request: request.operation == "DELETE" and Response(204))
+    cluster.stop()
+    for pattern in ["*+strips+0000+*", "*+strips+0007+*", f"*+roots+{shard}+*"]:
+        for path in list((tmp_path / "objects").glob(pattern)):
+            proxy.forward_request(Request("DELETE", f"/{BUCKET}/{path.name.replace('+', '/')}"))
+    proxy.forward_request(roots[0])
+
+    def upload_later_root(request):
+        if request.parameters.get("prefix", "").endswith(f"/strips/0000/{shard}/"):
+            proxy.forward_request(roots[1])
+
+    proxy.set_fault(upload_later_root)
+    report = verify_bucket(cluster, "--quick")
+    assert report["missing_strip_count"] == report["segment_count"] > 1
