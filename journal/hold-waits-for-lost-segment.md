@@ -13,3 +13,10 @@ hold, and the advised `volume delete` was refused.
 
 Activating the hold without those segments was rejected: a loss can be temporary, and the hold would then lack data that
 the array has.
+
+## One lost segment blocked the backups of all volumes
+
+That refusal left every other volume without a backup, so it was replaced. An owner now skips only the segments that the drives report
+as lost, or a lost footer, and records that in its root. The hold becomes `partial`, never `active`, and the command exits with 1, so
+nothing claims that it is whole. **Cost:** a hold of a shard with a lost footer keeps every segment of that epoch in the bucket.
+**Tests:** `test_a_partial_hold_restores_the_volumes_without_a_lost_segment`, `test_a_hold_with_a_lost_footer_is_partial`.

@@ -17,3 +17,9 @@ footer that is lost for good, that never ends.
 
 **Tests.** `UnreadableRun.*`, the store's property test with hidden segments, and
 `test_volume_without_any_strip_stalls_no_other_and_stays_reported`.
+
+## Strips above a lost footer were not repaired
+
+Without live sets, drives did not refill, scrub or upload again what the shard flushed later, so further faults could lose it. The
+owner now sends a partial set of the loaded runs. It adds to what a drive knows, moves no floor, and does not count as the shard's
+set, so it cannot make a strip dead or release the source of a restore. **Test:** `test_strips_above_a_lost_footer_are_refilled_and_uploaded_again`.

@@ -108,9 +108,9 @@ Task<> PayloadFreeStorage::delete_segments(ShardAddress shard, std::vector<Segme
 }
 
 // Benchmarks have no crashes, and so no orphans.
-Task<Result<std::vector<SegmentId>>> PayloadFreeStorage::list_segments(ShardAddress /*shard*/,
-                                                                       size_t /*min_strip_count*/) {
-    co_return std::vector<SegmentId>();
+Task<Result<std::vector<ListedSegment>>> PayloadFreeStorage::list_segments(ShardAddress /*shard*/,
+                                                                           size_t /*min_strip_count*/) {
+    co_return std::vector<ListedSegment>();
 }
 
 }  // namespace vdarray

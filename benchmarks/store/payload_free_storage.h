@@ -21,7 +21,7 @@ public:
     Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) override;
     Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> ids) override;
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return {}; }
-    Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard, size_t min_strip_count) override;
+    Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, size_t min_strip_count) override;
 
     const Buffer& get_block() const { return block_; }
     uint64_t get_stored_bytes() const { return stored_bytes_; }  // Includes segments that are being written.

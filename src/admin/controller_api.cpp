@@ -158,14 +158,6 @@ public:
     Result<Json> add_hold(const ApiRequest& request) {
         RETURN_IF_ERROR(check_field_names(request.body, {"name"}));
         const std::string name = request.body.at("name");
-        const ArrayStatus status = controller_.get_view().status;
-        if (const RedundancySummary summary = summarize_redundancy(*status.config, status);
-            summary.lost_strip_count > 0 && !summary.unreadable_volumes.empty()) {
-            return make_error(StatusCode::kFailedPrecondition,
-                              "a hold could not restore these volumes: {}; put their objects back, overwrite the "
-                              "unreadable ranges, or delete them",
-                              fmt::join(summary.unreadable_volumes, ", "));
-        }
         // The time is read with the catalog, so that every deletion that the hold lacks precedes it.
         const auto update = [name](Catalog& catalog) {
             return vdarray::add_hold(catalog, name, std::chrono::system_clock::now().time_since_epoch() / 1ms);

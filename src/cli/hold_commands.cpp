@@ -55,6 +55,12 @@ Result<Json> create_hold(const AdminClient& client, const std::string& name, Dur
     }
     Result<Json> hold = wait_for_state_change(client, added.at("qualified_name"), "pending", timeout);
     if (!hold.ok() || (!hold->is_null() && hold->at("state") == "active")) return hold;
+    if (!hold->is_null() && hold->at("state") == "partial") {
+        return make_error(StatusCode::kDataLoss,
+                          "hold {} is partial, because the array has lost data of the volumes that `vdarray status` "
+                          "names. It keeps all other data until `vdarray array release {}`",
+                          format_cell(hold->at("qualified_name")), name);
+    }
     return make_error(StatusCode::kAborted, "hold {} was released before it became active", name);
 }
 

@@ -27,8 +27,9 @@ struct ShardLoad {
 struct ShardHoldStatus {
     std::vector<HoldId> taken_ids;    // A committed root records these holds.
     std::vector<HoldId> damaged_ids;  // The bucket has lost a root or a strip of these holds.
+    std::vector<HoldId> partial_ids;  // See HeldRoot.
 
-    VDARRAY_FIELDS(taken_ids, damaged_ids)
+    VDARRAY_FIELDS(taken_ids, damaged_ids, partial_ids)
 };
 
 // What the requests of an open shard wait for.

@@ -74,7 +74,10 @@ struct HostAccess {
 };
 
 // The leader makes a pending hold active once every shard has taken it, and removes a releasing one.
-enum class HoldState : uint8_t { kPending, kActive, kReleasing };
+// kPartial replaces kActive if the array had already lost some data of the restore point.
+enum class HoldState : uint8_t { kPending, kActive, kReleasing, kPartial };
+
+constexpr bool is_hold_taken(HoldState state) { return state == HoldState::kActive || state == HoldState::kPartial; }
 
 struct Hold {
     std::string name;

@@ -26,25 +26,32 @@ Result<LiveSets::Difference> LiveSets::apply_update(const UpdateLiveSet& update)
     set.pending_changes.insert(set.pending_changes.end(), update.changes.begin(), update.changes.end());
     shard_count_ = update.shard_count;
     lineage_ = update.lineage;
-    return update.segment_floor ? apply_pending_changes(set, *update.segment_floor) : Difference();
+    return update.segment_floor ? apply_pending_changes(set, *update.segment_floor, update.is_partial) : Difference();
 }
 
-LiveSets::Difference LiveSets::apply_pending_changes(ShardSet& set, SegmentId floor) {
-    Difference difference{.old_floor = set.floor.value_or(SegmentId()), .new_floor = floor};
-    if (!std::exchange(set.floor, floor)) ++received_count_;
+LiveSets::Difference LiveSets::apply_pending_changes(ShardSet& set, SegmentId floor, bool is_partial) {
+    Difference difference;
     if (std::exchange(set.is_replacement_pending, false)) {
         std::ranges::sort(set.pending_changes, {}, &LiveSetChange::segment);
         for (const auto& [segment, strip] : set.strips) {
             if (std::ranges::binary_search(set.pending_changes, segment, {}, &LiveSetChange::segment)) continue;
-            difference.segments.push_back(segment);
+            set.omitted_segments.insert(segment);
         }
-        for (const SegmentId& segment : difference.segments) set.strips.erase(segment);
     }
     for (const auto& [segment, size] : std::exchange(set.pending_changes, {})) {
         const bool is_changed = size == 0 ? set.strips.erase(segment) > 0
                                           : set.strips.try_emplace(segment, LiveStrip{size, generation_}).second;
         if (is_changed) difference.segments.push_back(segment);
+        set.omitted_segments.erase(segment);
     }
+    if (is_partial) return difference;
+    for (const SegmentId& segment : std::exchange(set.omitted_segments, {})) {
+        set.strips.erase(segment);
+        difference.segments.push_back(segment);
+    }
+    difference.old_floor = set.floor.value_or(SegmentId());
+    difference.new_floor = floor;
+    if (!std::exchange(set.floor, floor)) ++received_count_;
     return difference;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <map>
 
@@ -49,9 +50,10 @@ private:
         bool is_replacement_pending = false;  // `pending_changes` start from an empty set.
         std::optional<SegmentId> floor;       // Absent until a whole set has arrived.
         absl::btree_map<SegmentId, LiveStrip> strips;
+        absl::btree_set<SegmentId> omitted_segments;  // Those of `strips` that only an earlier stream has named.
     };
 
-    Difference apply_pending_changes(ShardSet& set, SegmentId floor);
+    Difference apply_pending_changes(ShardSet& set, SegmentId floor, bool is_partial);
 
     std::map<ShardId, ShardSet> shards_;
     size_t shard_count_ = 0;

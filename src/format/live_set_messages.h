@@ -40,8 +40,11 @@ struct UpdateLiveSet {
     std::vector<LiveSetChange> changes;
     // Present if the changes so far give the set of a committed manifest. Only then do they take effect.
     std::optional<SegmentId> segment_floor;
+    // The set lacks the segments below an unreadable footer, so it changes neither the floor nor a strip that it omits.
+    bool is_partial = false;
 
-    VDARRAY_FIELDS(array_id, lineage, shard_count, shard, epoch, stream_id, message_index, changes, segment_floor)
+    VDARRAY_FIELDS(array_id, lineage, shard_count, shard, epoch, stream_id, message_index, changes, segment_floor,
+                   is_partial)
 };
 
 // The contents of the object at get_token_key().

@@ -69,8 +69,9 @@ struct HeldRoot {
     HoldId hold_id = kNoHold;
     Epoch epoch;
     uint64_t revision = 0;
+    bool is_partial = false;  // The shard had already lost some of that root's data.
 
-    VDARRAY_FIELDS(hold_id, epoch, revision)
+    VDARRAY_FIELDS(hold_id, epoch, revision, kSinceVersion3, is_partial)
 };
 
 // A takeover from so many restarted drives that all of its sources can be old copies. See log/stale_log_check.h.

@@ -9,7 +9,8 @@ constexpr Duration kReplyTimeout = 2s;
 
 }  // namespace
 
-void LiveSetSender::update_set(std::span<const LiveSetChange> changes, SegmentId segment_floor) {
+void LiveSetSender::update_set(std::span<const LiveSetChange> changes, SegmentId segment_floor, bool is_partial) {
+    is_partial_ = is_partial;
     for (const auto& [segment, strip_size] : changes) {
         if (strip_size == 0) {
             segments_.erase(segment);
@@ -77,7 +78,8 @@ Task<std::optional<UpdateLiveSet::Reply>> LiveSetSender::send_changes(size_t dri
                           .shard_count = options_.shard_count,
                           .shard = options_.shard.shard,
                           .epoch = options_.epoch,
-                          .stream_id = stream.id};
+                          .stream_id = stream.id,
+                          .is_partial = is_partial_};
     for (std::span remaining(changes);;) {
         const std::span page = remaining.first(std::min(remaining.size(), UpdateLiveSet::kMaxChangeCount));
         remaining = remaining.subspan(page.size());
@@ -120,10 +122,10 @@ LiveSetReport LiveSetSender::get_report() const {
             if (segments_.contains(segment)) ++lost_counts[segment];
         }
     }
-    report.incomplete_segment_count = lost_counts.size();
     // A lost strip shows that the segment's objects do not suffice, so the strips of silent drives count as
     // unavailable.
     for (const auto& [segment, lost_count] : lost_counts) {
+        report.incomplete_segments.push_back(segment);
         const size_t unavailable_count = lost_count + silent_counts[options_.shard.get_drive_group(segment)];
         if (unavailable_count > kGroupSize - kDataStripCount) report.unreadable_segments.insert(segment);
     }

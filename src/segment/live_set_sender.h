@@ -14,9 +14,9 @@ struct LiveSetReport {
     std::vector<uint16_t> unsynchronized_drives;  // They have not confirmed the set, and the other members omit them.
     bool has_missing_copies = false;
     uint64_t lost_strip_count = 0;
-    uint64_t incomplete_segment_count = 0;
-    bool is_truncated = false;                // A drive has more lost strips than a reply holds.
-    std::set<SegmentId> unreadable_segments;  // Fewer than kDataStripCount strips are available.
+    std::vector<SegmentId> incomplete_segments;  // Ascending: those with a lost strip.
+    bool is_truncated = false;                   // A drive has more lost strips than a reply holds.
+    std::set<SegmentId> unreadable_segments;     // Fewer than kDataStripCount strips are available.
 };
 
 // Keeps every drive's copy of one shard's live set current. A drive gets its whole part once, and then increments.
@@ -32,8 +32,9 @@ public:
 
     explicit LiveSetSender(const Options& options) : options_(options), tasks_(options.executor) {}
 
-    // With `changes` applied in order, the set must be that of a committed manifest with `segment_floor`.
-    void update_set(std::span<const LiveSetChange> changes, SegmentId segment_floor);
+    // With `changes` applied in order, the set must be that of a committed manifest with `segment_floor`. See
+    // UpdateLiveSet for `is_partial`.
+    void update_set(std::span<const LiveSetChange> changes, SegmentId segment_floor, bool is_partial = false);
     // Requires a call of update_set.
     LiveSetReport get_report() const;
     // Rises when the bucket can have gained orphans: a drive that was bypassed can complete an upload after the
@@ -61,6 +62,7 @@ private:
     const Options options_;
     SegmentSizes segments_;
     SegmentId segment_floor_;
+    bool is_partial_ = false;
     std::deque<Stream> streams_;  // By drive.
     uint64_t disturbance_count_ = 0;
     Condition changed_;

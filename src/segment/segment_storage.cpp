@@ -59,7 +59,7 @@ public:
         co_await await_all(std::move(deletions));
     }
 
-    Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard, size_t min_strip_count) override {
+    Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, size_t min_strip_count) override {
         StripCounts strip_counts;
         std::vector<Task<Status>> listings;
         listings.reserve(links_.size());
@@ -67,9 +67,9 @@ public:
             listings.push_back(add_listed_segments(shard, drive, strip_counts));
         }
         for (const Status& status : co_await await_all(std::move(listings))) CO_RETURN_IF_ERROR(status);
-        std::vector<SegmentId> segments;
-        for (const auto& [segment, strip_count] : strip_counts) {
-            if (strip_count >= min_strip_count) segments.push_back(segment);
+        std::vector<ListedSegment> segments;
+        for (const auto& [segment, strips] : strip_counts) {
+            if (strips.count >= min_strip_count) segments.push_back({segment, strips.min_size});
         }
         co_return segments;
     }
@@ -77,7 +77,11 @@ public:
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return get_writer().get_links(); }
 
 private:
-    using StripCounts = absl::btree_map<SegmentId, size_t>;
+    struct ListedStrips {
+        size_t count = 0;
+        uint64_t min_size = UINT64_MAX;
+    };
+    using StripCounts = absl::btree_map<SegmentId, ListedStrips>;
 
     void add_links(size_t drive_count) {
         for (size_t drive = links_.size(); drive < drive_count; ++drive) {
@@ -123,7 +127,9 @@ private:
             CO_RETURN_IF_ERROR(page.status());
             for (const FileEntry& object : *page) {
                 const std::optional<StripKey> key = parse_object_key(object.name);
-                if (key && shard.get_drive_group(key->segment) == drive / kGroupSize) ++strip_counts[key->segment];
+                if (!key || shard.get_drive_group(key->segment) != drive / kGroupSize) continue;
+                ListedStrips& strips = strip_counts[key->segment];
+                strips = {strips.count + 1, std::min(strips.min_size, object.size)};
             }
         }
         co_return Status();

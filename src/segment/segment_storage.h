@@ -35,6 +35,11 @@ struct StripRead {
     bool has_retry_limit = false;
 };
 
+struct ListedSegment {
+    SegmentId id;
+    uint64_t min_strip_size = 0;  // Of its objects, with the trailer.
+};
+
 // One thread's access to the segments of all shards.
 class SegmentStorage {
 public:
@@ -51,7 +56,7 @@ public:
     // Removes 1 to kDeletionBatchSize segments from the drives and the object store. Retries until done.
     virtual Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> segments) = 0;
     // Returns every segment with at least `min_strip_count` strips in the object store, or an error if a page failed.
-    virtual Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard, size_t min_strip_count) = 0;
+    virtual Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, size_t min_strip_count) = 0;
     // The links that carry writes and deletions, by drive. Needs traffic_class=kBulk.
     virtual std::span<const std::unique_ptr<DriveLink>> get_write_links() = 0;
 };

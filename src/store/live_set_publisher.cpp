@@ -70,15 +70,20 @@ private:
         const std::shared_ptr<const RunList> old_runs = std::exchange(runs_, shared_.runs);
         const SegmentId segment_floor = shared_.segment_floor;
         lock.unlock();
-        sender_.update_set(compute_changes(*old_runs, *runs_), segment_floor);
+        sender_.update_set(compute_changes(*old_runs, *runs_), segment_floor, is_partial());
     }
 
+    bool is_partial() const { return !runs_->empty() && runs_->back()->is_placeholder(); }
+
     ShardRedundancy assess_redundancy(LiveSetReport report) {
+        if (is_partial()) return {.is_pending = true};
         ShardRedundancy redundancy{.unsynchronized_drives = std::move(report.unsynchronized_drives),
                                    .has_missing_copies = report.has_missing_copies,
                                    .lost_strip_count = report.lost_strip_count,
-                                   .incomplete_segment_count = report.incomplete_segment_count,
+                                   .incomplete_segment_count = report.incomplete_segments.size(),
                                    .unreadable_segment_count = report.unreadable_segments.size()};
+        redundancy.incomplete_segments =
+            std::make_shared<std::vector<SegmentId>>(std::move(report.incomplete_segments));
         may_have_lost_sectors_ = may_have_lost_sectors_ && may_have_lost_sectors(*runs_);
         if (report.unreadable_segments.empty() && !may_have_lost_sectors_) return redundancy;
         redundancy.is_scanning_map = !has_scanned_ || report.unreadable_segments != scanned_segments_;
@@ -145,7 +150,7 @@ Task<> LiveSetPublisher::request_sweeps(SegmentDeleter& deleter) {
 Task<> LiveSetPublisher::follow_commits(uint32_t shard_count) {
     // The takeover has committed a root of this epoch, so no later one adds a segment of an earlier epoch.
     const SegmentId epoch_floor = jobs_.get_next_segment_id();
-    co_await manifest_.wait_until_loaded();
+    co_await manifest_.wait_until_open();
     for (bool is_first = true;; is_first = false) {
         {
             const std::scoped_lock lock(shared_->mutex);

@@ -66,6 +66,7 @@ Task<> Manifest::open_runs(Bytes encoded_state) {
             references = references.subspan(runs.size());
             runs.push_back(make_placeholder(runs));
             set_runs(runs);
+            committed_runs_ = runs_;
         }
         if (absl::IsDeadlineExceeded(status)) {
             timeout = std::min(2 * timeout, kMaxLoadTimeout);
@@ -77,11 +78,12 @@ Task<> Manifest::open_runs(Bytes encoded_state) {
     if (is_open()) runs.insert(runs.begin(), runs_->begin(), runs_->end() - 1);
     ++merge_count_;
     set_runs(std::move(runs));
-    // The committed runs must not end with the placeholder, because drives drop the segments that they omit.
+    // The live sets are partial while the committed runs end with the placeholder.
     if (requested_commit_number_ > 0) {
         co_await commit_changes();
     } else {
         committed_runs_ = runs_;
+        committed_.notify_all();
     }
     is_loaded_ = true;
     changed_.notify_all();

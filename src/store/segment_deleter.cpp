@@ -27,7 +27,7 @@ Task<Result<std::vector<SegmentUsage>>> find_orphans(const JobContext& context, 
     }
     std::ranges::sort(held);
     std::vector<SegmentUsage> orphans;
-    for (const SegmentId& id : *listed) {
+    for (const auto& [id, strip_size] : *listed) {
         const bool is_below_floor = id < floor || !is_rule_enabled(Rule::kDeleteOnlyBelowSegmentFloor);
         if (is_below_floor && !std::ranges::binary_search(held, id)) orphans.push_back({.id = id});
     }

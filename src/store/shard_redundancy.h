@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "common/types.h"
@@ -22,6 +23,8 @@ struct ShardRedundancy {
     std::vector<uint64_t> checked_verification_ids;  // See ShardLog::list_checked_verifications.
     uint64_t root_revision = 0;
     uint64_t copied_root_revision = 0;  // Of the same epoch.
+    // Ascending: the segments with a lost strip. Null without a comparison, and in messages.
+    std::shared_ptr<const std::vector<SegmentId>> incomplete_segments;
 
     VDARRAY_FIELDS(is_pending, unsynchronized_drives, has_missing_copies, lost_strip_count, incomplete_segment_count,
                    unreadable_segment_count, is_scanning_map, may_affect_all_volumes, unreadable_volumes,

@@ -1,6 +1,5 @@
 """Which restore point a restore or a verification selects, and what it claims about it."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.request import Request
 

@@ -1,12 +1,16 @@
 """`array hold` and `array release`, and restores of held restore points while the source is under load."""
 
 import os
+import shutil
+
+import pytest
 
 from checked_load import run_checked_load
-from harness import CONTROLLERS, OBJECT_STORE, make_credentials_environment, wait_until
+from harness import CONTROLLERS, DRIVES, OBJECT_STORE, make_credentials_environment, wait_until
 from recovery import (
-    VOLUMES, copy_bucket, get_endpoint_setting, get_problem_text, get_restore_error, list_objects, run_restore,
-    select_volumes, start_blank_cluster, start_filled_cluster, verify_bucket, verify_volumes, write_volumes,
+    VOLUMES, copy_bucket, get_endpoint_setting, get_problem_text, get_restore_error, list_objects, replace_nodes,
+    run_restore, select_volumes, start_blank_cluster, start_filled_cluster, verify_bucket, verify_volumes,
+    write_volumes,
 )
 from slot_file import list_local_strips
 
@@ -91,6 +95,62 @@ def test_status_names_the_volumes_of_a_hold_that_has_lost_a_strip(make_cluster):
     assert status["health"] == "degraded"
     cluster.run_cli("array", "release", "nightly")
     cluster.wait_until_healthy()
+
+
+def truncate_object(data):
+    return data[:len(data) // 2]
+
+
+def zero_object(data):
+    return bytes(len(data))
+
+
+UNREAD_OBJECTS = pytest.mark.xfail(strict=False, reason="see journal/hold-with-damaged-objects.md")
+
+
+@pytest.mark.parametrize("damage_object", [truncate_object, pytest.param(zero_object, marks=UNREAD_OBJECTS)])
+def test_a_hold_waits_for_the_repair_of_damaged_objects(make_cluster, damage_object):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.stop()
+    for path in list_objects(cluster, f"{array_id}/strips/"):
+        path.write_bytes(damage_object(path.read_bytes()))
+    cluster.start_node(OBJECT_STORE)
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/strips/0"}])
+    assert "still pending" in cluster.start().get_cli_error("array", "hold", "nightly", "--timeout", "4s")
+    cluster.set_bucket_denials([])
+    wait_until(lambda: cluster.run_json("array", "holds")[0]["state"] == "active", "the hold is active")
+    assert verify_bucket(cluster, "--hold", "nightly")["is_whole"]
+
+
+def test_repetitions_during_an_outage_do_not_use_up_the_holds(cluster):
+    array_id = cluster.get_status()["array_id"]
+    cluster.set_bucket_denials([{"prefix": f"{array_id}/holds/"}])
+    for _ in range(20):
+        assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "10ms")
+    cluster.set_bucket_denials([])
+    wait_until(lambda: [hold["state"] for hold in cluster.run_json("array", "holds")] == ["active"],
+               "one active hold remains")
+    assert verify_bucket(cluster, "--hold", "nightly")["is_whole"]
+
+
+def test_a_partial_hold_restores_the_volumes_without_a_lost_segment(make_cluster):
+    cluster, array_id, contents = start_filled_cluster(make_cluster, {"store.strip_size": "64KiB"})
+    shard = cluster.list_volumes()[VOLUMES[0]]["shard"]
+    cluster.stop()
+    paths = list_objects(cluster, f"{array_id}/strips/*/{shard:04x}/")
+    for path in sorted(paths, key=lambda path: path.name.rpartition("+")[2])[:7]:
+        path.unlink()
+    for name in DRIVES:
+        shutil.rmtree(cluster.directory / name / "data")
+    assert "is partial" in cluster.start().get_cli_error("array", "hold", "nightly", "--timeout", "30s")
+    assert [hold["state"] for hold in cluster.run_json("array", "holds")] == ["partial"]
+    held_strips = {name for name in list_strip_names(cluster, array_id) if int(name.split("-")[3], 16) != shard}
+    discard_volumes(cluster)
+    cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
+    wait_until_collected(cluster, held_strips)
+    assert select_volumes(verify_bucket(cluster, "--hold", "nightly"), "missing") == VOLUMES[:1]
+    run_restore(replace_nodes(cluster), "--hold", "nightly", "--accept-data-loss")
+    verify_volumes(cluster.start(), {volume: contents[volume] for volume in VOLUMES[1:]})
 
 
 def test_a_drill_needs_only_read_access_to_a_loaded_source(make_cluster):

@@ -5,7 +5,8 @@ import shutil
 
 import pytest
 
-from harness import DRIVES, MIB, OBJECT_STORE
+from harness import DRIVES, MIB, OBJECT_STORE, wait_until
+from slot_file import list_local_strips
 
 
 @pytest.fixture
@@ -31,6 +32,26 @@ def test_deleting_the_volumes_of_a_lost_footer_frees_their_space(damaged_array):
     cluster = damaged_array[0].start()
     cluster.run_cli("volume", "delete", "ledger")
     cluster.wait_for_status(lambda status: status["capacity"]["used_bytes"] < MIB, "the space is free", timeout=15)
+
+
+def test_strips_above_a_lost_footer_are_refilled_and_uploaded_again(damaged_array):
+    cluster = damaged_array[0].start()
+    cluster.write_volume("ledger", os.urandom(64 * 1024))
+    cluster.wait_until_flushed()
+    cluster.stop()
+    paths = list((cluster.directory / OBJECT_STORE).glob("*+strips+*"))
+    expected_names = {path.name.replace("+", "-") for path in paths}
+    paths[0].unlink()
+    for name in DRIVES:
+        shutil.rmtree(cluster.directory / name / "data")
+    cluster.start()
+    wait_until(lambda: paths[0].exists() and expected_names <= set(list_local_strips(cluster)),
+               "each new strip has both copies", 30)
+
+
+def test_a_hold_with_a_lost_footer_is_partial(damaged_array):
+    cluster = damaged_array[0].start()
+    assert "is partial" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "30s")
 
 
 def test_volume_without_any_strip_stalls_no_other_and_stays_reported(damaged_array):

@@ -30,7 +30,7 @@ public:
         return fake.delete_segments(shard, std::move(ids));
     }
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return {}; }
-    Task<Result<std::vector<SegmentId>>> list_segments(ShardAddress shard, size_t min_strip_count) override {
+    Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, size_t min_strip_count) override {
         return fake.list_segments(shard, min_strip_count);
     }
 

@@ -70,13 +70,13 @@ Task<> FakeSegmentStorage::delete_segments(ShardAddress /*shard*/, std::vector<S
     co_await wait_for_object_store();
 }
 
-Task<Result<std::vector<SegmentId>>> FakeSegmentStorage::list_segments(ShardAddress /*shard*/,
-                                                                       size_t /*min_strip_count*/) {
+Task<Result<std::vector<ListedSegment>>> FakeSegmentStorage::list_segments(ShardAddress /*shard*/,
+                                                                           size_t /*min_strip_count*/) {
     co_await wait_for_object_store();
     if (is_listing_failing) co_return make_error(StatusCode::kUnavailable, "injected listing failure");
-    std::vector<SegmentId> ids;
+    std::vector<ListedSegment> ids;
     ids.reserve(segments.size());
-    for (const auto& [id, strips] : segments) ids.push_back(id);
+    for (const auto& [id, strips] : segments) ids.push_back({id});
     co_await wait_for_object_store();
     co_return ids;
 }

@@ -279,7 +279,7 @@ components:
         properties:
           name: {$ref: "#/components/schemas/Name"}
           qualified_name: {type: string, description: NAME@CREATION_TIME selects this hold in a copy of the bucket.}
-          state: {enum: [pending, active, releasing]}
+          state: {enum: [pending, active, partial, releasing]}
           creation_time: {type: string, format: date-time}
     Host:
       type: object

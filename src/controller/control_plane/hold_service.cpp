@@ -9,14 +9,15 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 
-Task<Status> activate_hold(Runtime runtime, CatalogService& catalog, HoldId id) {
+Task<Status> activate_hold(Runtime runtime, CatalogService& catalog, HoldId id, HoldState state) {
     // Only a pending hold keeps volumes from being deleted.
-    if (catalog.get_snapshot()->holds.at(id).state != HoldState::kPending) co_return Status();
+    const CatalogSnapshot snapshot = catalog.get_snapshot();
+    if (!snapshot->holds.contains(id) || snapshot->holds.at(id).state != HoldState::kPending) co_return Status();
     CO_RETURN_IF_ERROR(co_await write_root_copy(runtime, catalog.get_log()->get_root(), id));
-    const CatalogUpdate update = [id](Catalog& updated) {
+    const CatalogUpdate update = [id, state](Catalog& updated) {
         const auto hold = updated.holds.find(id);
         if (hold != updated.holds.end() && hold->second.state == HoldState::kPending) {
-            hold->second.state = HoldState::kActive;
+            hold->second.state = state;
         }
         return Status();
     };
@@ -46,21 +47,27 @@ Task<Status> remove_hold(Runtime runtime, CatalogService& catalog, HoldId id) {
 
 // A step that fails is repeated in the next iteration.
 Task<> run_hold_service(Runtime runtime, CatalogService& catalog, std::function<Task<ArrayStatus>()> get_status) {
-    const auto is_active = [](const auto& entry) { return entry.second.state == HoldState::kActive; };
+    const auto is_active = [](const auto& entry) { return is_hold_taken(entry.second.state); };
     while (true) {
         while (std::ranges::all_of(catalog.get_snapshot()->holds, is_active)) co_await catalog.get_changed().wait();
         const ArrayStatus status = co_await get_status();
         const CatalogSnapshot snapshot = catalog.get_snapshot();
         for (const auto& [id, hold] : snapshot->holds) {
-            const auto has_taken_hold = [id](const ShardStatus& shard) {
-                return (std::ranges::count(shard.holds.taken_ids, id) > 0 &&
+            const auto is_partial = [id](const ShardStatus& shard) {
+                return std::ranges::count(shard.holds.partial_ids, id) > 0;
+            };
+            const auto has_taken_hold = [&](const ShardStatus& shard) {
+                return is_partial(shard) ||
+                       (std::ranges::count(shard.holds.taken_ids, id) > 0 &&
                         std::ranges::count(shard.holds.damaged_ids, id) == 0) ||
                        !is_rule_enabled(Rule::kHoldNeedsEveryShard);
             };
             if (hold.state == HoldState::kReleasing) {
                 (co_await remove_hold(runtime, catalog, id)).IgnoreError();
             } else if (hold.state == HoldState::kPending && std::ranges::all_of(status.shards, has_taken_hold)) {
-                (co_await activate_hold(runtime, catalog, id)).IgnoreError();
+                const HoldState state =
+                    std::ranges::any_of(status.shards, is_partial) ? HoldState::kPartial : HoldState::kActive;
+                (co_await activate_hold(runtime, catalog, id, state)).IgnoreError();
             }
         }
         co_await sleep_for(kPollInterval);

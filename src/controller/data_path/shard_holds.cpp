@@ -15,15 +15,20 @@ constexpr int kAuditsPerIntervalAfterFailure = 10;
 
 bool is_damage(const Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
 
-Task<Result<std::vector<SegmentId>>> list_manifest_segments(ChunkReader reader, Bytes encoded_state) {
+Task<Result<std::vector<ListedSegment>>> list_manifest_segments(ChunkReader reader, Bytes encoded_state) {
     const Result<RunList> runs = co_await load_runs(reader, decode_manifest_state(encoded_state));
     CO_RETURN_IF_ERROR(runs.status());
-    std::vector<SegmentId> segments;
+    std::vector<ListedSegment> segments;
     for (const RunMerger merger(reader, *runs); const SegmentUsage& segment : merger.get_segments()) {
-        segments.push_back(segment.id);
+        segments.push_back({segment.id, segment.stored_bytes / kDataStripCount + kStripTrailerSize});
     }
-    std::ranges::sort(segments);
+    std::ranges::sort(segments, {}, &ListedSegment::id);
     co_return segments;
+}
+
+bool contains_segment(std::span<const ListedSegment> listed, const ListedSegment& expected) {
+    const auto segment = std::ranges::lower_bound(listed, expected.id, {}, &ListedSegment::id);
+    return segment != listed.end() && segment->id == expected.id && segment->min_strip_size == expected.min_strip_size;
 }
 
 }  // namespace
@@ -57,14 +62,17 @@ void ShardHolds::apply_catalog(const Catalog& catalog) {
 bool ShardHolds::is_segment_held(const SegmentId& segment) const {
     return is_rule_enabled(Rule::kKeepHeldSegments) && std::ranges::any_of(entries_, [&](const auto& item) {
                const Entry& entry = item.second;
-               return entry.segments ? std::ranges::binary_search(*entry.segments, segment)
+               return entry.segments ? std::ranges::binary_search(*entry.segments, segment, {}, &ListedSegment::id)
                                      : segment.epoch <= entry.epoch;
            });
 }
 
 ShardHoldStatus ShardHolds::get_status() const {
     ShardHoldStatus status;
-    for (const HeldRoot& held_root : options_.log.get_root().held_roots) status.taken_ids.push_back(held_root.hold_id);
+    for (const HeldRoot& held_root : options_.log.get_root().held_roots) {
+        status.taken_ids.push_back(held_root.hold_id);
+        if (held_root.is_partial) status.partial_ids.push_back(held_root.hold_id);
+    }
     for (const auto& [id, entry] : entries_) {
         if (entry.is_damaged) status.damaged_ids.push_back(id);
     }
@@ -77,31 +85,45 @@ Task<> ShardHolds::take_hold(HoldId id, Entry& entry) {
     co_await options_.log.flush();
     // The drives upload only live strips, so each attempt chooses the current root.
     Root root;
+    Result<bool> is_partial;
     for (Backoff backoff(options_.runtime.random);; co_await backoff.wait()) {
         root = options_.log.get_root();
         root.checkpoint.restore_point_ms = std::max(root.checkpoint.restore_point_ms, start_time_ms);
         entry.epoch = root.epoch;
-        if ((co_await upload_root_if_whole(root, id)).ok()) break;
+        is_partial = co_await check_strips(root);
+        if (is_partial.ok() && (co_await write_root_copy(options_.runtime, root, id)).ok()) break;
         entry.epoch.reset();
         options_.store.request_orphan_sweep();
     }
-    const HeldRoot held_root{id, root.epoch, root.revision};
+    const HeldRoot held_root{id, root.epoch, root.revision, *is_partial};
     co_await options_.log.add_held_root(held_root);
     co_await load_hold(held_root, entry);
 }
 
-Task<Status> ShardHolds::upload_root_if_whole(Root root, HoldId id) const {
-    const Result<std::vector<SegmentId>> segments = co_await read_segments(root.checkpoint.state);
+Task<Result<bool>> ShardHolds::check_strips(Root root) const {
+    const ShardRedundancy redundancy = options_.store.get_status().redundancy;
+    // Collection soon releases a lost segment that no volume uses.
+    const bool has_lost_data =
+        !redundancy.is_scanning_map && (redundancy.may_affect_all_volumes || !redundancy.unreadable_volumes.empty());
+    const Result<std::vector<ListedSegment>> segments = co_await read_segments(root.checkpoint.state);
+    if (has_lost_data && is_damage(segments.status())) co_return true;
     CO_RETURN_IF_ERROR(segments.status());
-    const Result<std::vector<SegmentId>> whole_segments = co_await list_whole_segments();
+    const Result<std::vector<ListedSegment>> whole_segments = co_await list_whole_segments();
     CO_RETURN_IF_ERROR(whole_segments.status());
-    if (!std::ranges::includes(*whole_segments, *segments)) co_return absl::NotFoundError("the bucket lacks a strip");
-    co_return co_await write_root_copy(options_.runtime, std::move(root), id);
+    bool is_partial = false;
+    for (const ListedSegment& segment : *segments) {
+        const bool is_lost =
+            redundancy.incomplete_segments && std::ranges::binary_search(*redundancy.incomplete_segments, segment.id);
+        if (is_lost ? !has_lost_data : !contains_segment(*whole_segments, segment))
+            co_return absl::NotFoundError("the bucket lacks a strip");
+        is_partial |= is_lost;
+    }
+    co_return is_partial;
 }
 
 Task<> ShardHolds::load_hold(HeldRoot held_root, Entry& entry) {
     for (Backoff backoff(options_.runtime.random);; co_await backoff.wait()) {
-        Result<std::vector<SegmentId>> segments = co_await read_held_segments(held_root);
+        Result<std::vector<ListedSegment>> segments = co_await read_held_segments(held_root);
         entry.is_damaged = is_damage(segments.status());
         if (!segments.ok()) continue;
         entry.segments = *std::move(segments);
@@ -137,14 +159,16 @@ Task<Status> ShardHolds::audit_holds() {
     for (const auto& [id, entry] : entries_) {
         if (entry.segments) held_roots.push_back(entry.held_root);
     }
-    const Result<std::vector<SegmentId>> whole_segments = co_await list_whole_segments();
+    const Result<std::vector<ListedSegment>> whole_segments = co_await list_whole_segments();
     CO_RETURN_IF_ERROR(whole_segments.status());
     for (const HeldRoot& held_root : held_roots) {
         const Status status = co_await check_held_roots(held_root);
         if (!status.ok() && !is_damage(status)) co_return status;
         const auto entry = entries_.find(held_root.hold_id);
         if (entry == entries_.end()) continue;
-        const bool lacks_strips = !std::ranges::includes(*whole_segments, *entry->second.segments);
+        const bool lacks_strips = !std::ranges::all_of(*entry->second.segments, [&](const ListedSegment& segment) {
+            return contains_segment(*whole_segments, segment);
+        });
         entry->second.is_damaged = !status.ok() || (lacks_strips && is_rule_enabled(Rule::kAuditHeldSegments));
     }
     co_return Status();
@@ -167,19 +191,19 @@ Task<Result<Root>> ShardHolds::read_held_root(const HeldRoot& held_root) const {
                           {address.array_id, held_root.hold_id, address.shard, held_root.epoch, held_root.revision});
 }
 
-Task<Result<std::vector<SegmentId>>> ShardHolds::read_held_segments(HeldRoot held_root) const {
+Task<Result<std::vector<ListedSegment>>> ShardHolds::read_held_segments(HeldRoot held_root) const {
     const Result<Root> root = co_await read_held_root(held_root);
     CO_RETURN_IF_ERROR(root.status());
     co_return co_await read_segments(root->checkpoint.state);
 }
 
-Task<Result<std::vector<SegmentId>>> ShardHolds::read_segments(Bytes manifest_state) const {
+Task<Result<std::vector<ListedSegment>>> ShardHolds::read_segments(Bytes manifest_state) const {
     const ChunkReader reader{*options_.background_thread.storage, options_.address};
     co_return co_await run_task_on(*options_.background_thread.tasks,
                                    [reader, manifest_state] { return list_manifest_segments(reader, manifest_state); });
 }
 
-Task<Result<std::vector<SegmentId>>> ShardHolds::list_whole_segments() const {
+Task<Result<std::vector<ListedSegment>>> ShardHolds::list_whole_segments() const {
     co_return co_await run_task_on(*options_.background_thread.tasks,
                                    [storage = options_.background_thread.storage, address = options_.address] {
                                        return storage->list_segments(address, /*min_strip_count=*/kGroupSize);

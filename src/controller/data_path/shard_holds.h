@@ -35,7 +35,7 @@ private:
 
         std::optional<Epoch> epoch;  // Of the held root. Absent until it is chosen.
         // Ascending. While it is absent, every segment up to `epoch` is protected.
-        std::optional<std::vector<SegmentId>> segments;
+        std::optional<std::vector<ListedSegment>> segments;
         HeldRoot held_root;  // Set with `segments`.
         bool is_active = false;
         bool is_damaged = false;
@@ -43,15 +43,16 @@ private:
     };
 
     Task<> take_hold(HoldId id, Entry& entry);
-    Task<Status> upload_root_if_whole(Root root, HoldId id) const;
+    // Fails while the bucket lacks a strip of `root` that is not lost. Otherwise gives HeldRoot::is_partial.
+    Task<Result<bool>> check_strips(Root root) const;
     Task<> load_hold(HeldRoot held_root, Entry& entry);
     Task<> run_audits();
     Task<Status> audit_holds();
     Task<Status> check_held_roots(HeldRoot held_root) const;
     Task<Result<Root>> read_held_root(const HeldRoot& held_root) const;
-    Task<Result<std::vector<SegmentId>>> read_held_segments(HeldRoot held_root) const;
-    Task<Result<std::vector<SegmentId>>> read_segments(Bytes manifest_state) const;
-    Task<Result<std::vector<SegmentId>>> list_whole_segments() const;
+    Task<Result<std::vector<ListedSegment>>> read_held_segments(HeldRoot held_root) const;
+    Task<Result<std::vector<ListedSegment>>> read_segments(Bytes manifest_state) const;
+    Task<Result<std::vector<ListedSegment>>> list_whole_segments() const;
 
     Options options_;
     std::map<HoldId, Entry> entries_;

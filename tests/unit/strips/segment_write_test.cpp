@@ -10,7 +10,7 @@ public:
         write_segments(number, 1);
         return simulation.get_elapsed_time() - start_time;
     }
-    Result<std::vector<SegmentId>> list_segments() {
+    Result<std::vector<ListedSegment>> list_segments() {
         return simulation.run_task(get_executor(), bulk_storage->list_segments(kShard, /*min_strip_count=*/1));
     }
 };
@@ -241,7 +241,7 @@ TEST_F(SegmentWrite, ListingIncludesPartialSegmentsAndIsNeverIncomplete) {
     bucket.faults.error_probability = 0.4;
     int error_count = 0;
     for (int round = 0; round < 30; ++round) {
-        const Result<std::vector<SegmentId>> segments = list_segments();
+        const Result<std::vector<ListedSegment>> segments = list_segments();
         error_count += !segments.ok();
         EXPECT_TRUE(!segments.ok() || segments->size() == 10);
     }

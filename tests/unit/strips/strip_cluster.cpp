@@ -125,9 +125,12 @@ void StripCluster::delete_segments(uint64_t first_number, uint64_t count) {
 }
 
 void StripCluster::delete_orphans() {
-    std::vector<SegmentId> segments =
+    const std::vector<ListedSegment> listed =
         simulation.run_task(get_executor(), bulk_storage->list_segments(kShard, /*min_strip_count=*/1)).value();
-    std::erase_if(segments, [&](const SegmentId& segment) { return manifest_[segment] != 0; });
+    std::vector<SegmentId> segments;
+    for (const ListedSegment& segment : listed) {
+        if (manifest_[segment.id] == 0) segments.push_back(segment.id);
+    }
     simulation.run_task(get_executor(), delete_in_batches(segments));
 }
 

@@ -1,0 +1,11 @@
+# Repeating a hold during an outage used up all 16
+
+**Found by** a model reviewer, by reading the code. The 17th `array hold nightly` was refused.
+
+**Cause.** Each repetition releases the pending hold, and a release ends only when the bucket has deleted its root copies.
+
+**Fix.** At the limit, a new hold replaces the newest one that is being released. The next release to end deletes that one's root copies.
+
+**Cost.** None.
+
+**Test.** `test_repetitions_during_an_outage_do_not_use_up_the_holds`.
