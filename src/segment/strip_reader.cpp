@@ -52,6 +52,8 @@ public:
         }
         if (!result_) co_await read_other_drives(drive_timeout);
         if (!result_) co_await read_objects();
+        // With the objects, a drive that is slower than the bucket can have the last missing strip.
+        if (!result_ && can_drives_succeed()) co_await wait_for_sources(drive_timeout);
         if (!result_ && !absl::IsUnavailable(get_error())) co_await check_object_store();
         if (result_) co_return *std::move(result_);
         co_return get_error();

@@ -173,6 +173,18 @@ TEST_F(StripReadTest, WaitsForFailingLocalDisksIfTheObjectsAreAbsent) {
     EXPECT_EQ(read_block(0, 0), Status());
 }
 
+TEST_F(StripReadTest, CombinesAnObjectWithADriveThatAnswersAfterTheBucket) {
+    for (size_t index = 0; index < kGroupSize; ++index) {
+        if (index != 1) bucket.objects.erase(format_object_key(keys[index]));
+        if (index < 3) directories[keys[index].drive]->error = absl::InternalError("injected read error");
+    }
+    set_drive_delay(keys[6].drive, 80ms);
+    bucket.faults.is_full = true;
+    EXPECT_EQ(
+        simulation.try_run_task(get_executor(), start_read(0, 0), 2s).value_or(absl::UnknownError("timeout")).status(),
+        Status());
+}
+
 // An expected failure: the read fails instead of waiting for the objects, which the bucket only hides.
 TEST_F(StripReadTest, FailsWhileEverySourceFalselyDeniesAStrip) {
     auto hidden_objects = std::exchange(bucket.objects, {});
