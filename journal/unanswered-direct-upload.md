@@ -8,6 +8,7 @@
 
 **Fix:** The controller repeats an upload after 1 s, with at most 2 repetitions per thread at a time. The drives' rule
 does not suit it: that earns one repetition per 33 requests, and a controller rarely uploads.
+The rule now covers [all of a controller's requests](hung-controller-request.md).
 
 **Cost:** An upload that arrives after its segment's deletion is an orphan until the next sweep.
 

@@ -13,9 +13,6 @@ constexpr int kFailureCountForOutage = 3;  // Single failures are normal for an 
 // In an outage, the other uploads wait in order. If all were retried, they would share the link when it ends, and no
 // segment would be complete until nearly all are.
 constexpr size_t kMaxOutageUploadCount = 2 * kGroupSize;
-constexpr Duration kRepeatDelay = 1s;
-// In an overload every upload is late, and repeating them all would make it worse.
-constexpr size_t kMaxRepeatedUploadCount = 2;
 
 }  // namespace
 
@@ -88,25 +85,6 @@ Task<bool> SegmentWriter::delegate_request(size_t drive, Request request, Buffer
     co_return is_successful;
 }
 
-// Flushes commit in order, so one unanswered request would otherwise stop a shard for object_store.request_timeout.
-Task<Status> SegmentWriter::upload_strip(std::string name, Buffer strip) {
-    const Promise<Status> outcome;
-    TaskScope requests(runtime_.executor);
-    requests.spawn(forward_result(runtime_.object_store.put_object(name, strip),
-                                  [outcome](const Status& status) { outcome.set_value(status); }));
-    requests.spawn(repeat_upload(name, strip, outcome));
-    co_return co_await outcome.get_future();
-}
-
-Task<> SegmentWriter::repeat_upload(std::string name, Buffer strip, Promise<Status> outcome) {
-    do {
-        co_await sleep_for(kRepeatDelay);
-    } while (repeated_upload_count_ == kMaxRepeatedUploadCount);
-    ++repeated_upload_count_;
-    const absl::Cleanup finish_request = [this] { --repeated_upload_count_; };
-    if ((co_await runtime_.object_store.put_object(name, strip)).ok()) outcome.set_value(Status());
-}
-
 Task<> SegmentWriter::change_object(StripKey key, Buffer strip) {
     const std::string name = format_object_key(key);
     ObjectStore& object_store = runtime_.object_store;
@@ -125,7 +103,7 @@ Task<> SegmentWriter::change_object(StripKey key, Buffer strip) {
             is_outage_upload = true;
         }
         const Status status =
-            strip.empty() ? co_await object_store.delete_object(name) : co_await upload_strip(name, strip);
+            strip.empty() ? co_await object_store.delete_object(name) : co_await object_store.put_object(name, strip);
         if (status.ok()) co_return;
         retry_count_.Increment();
         if (++failure_count >= kFailureCountForOutage && warning_throttle_.try_acquire(runtime_.executor.get_time())) {

@@ -29,14 +29,11 @@ private:
     Task<bool> delegate_request(size_t drive, Request request, Buffer attachment, GroupDeadline& deadline);
     // Uploads `strip`, or deletes the object if `strip` is empty. Retries until it succeeds.
     Task<> change_object(StripKey key, Buffer strip);
-    Task<Status> upload_strip(std::string name, Buffer strip);
-    Task<> repeat_upload(std::string name, Buffer strip, Promise<Status> outcome);
 
     Runtime runtime_;
     DriveLinks links_;
     PeakLatencies peak_latencies_;
     size_t outage_upload_count_ = 0;
-    size_t repeated_upload_count_ = 0;
     Condition outage_upload_finished_;
     Throttle warning_throttle_;
     prometheus::Counter& written_bytes_;

@@ -1,5 +1,6 @@
 #include "controller/control_plane/controller_node.h"
 
+#include "bucket/repeating_object_store.h"
 #include "controller/control_plane/catalog_enforcement.h"
 #include "controller/control_plane/coordinator.h"
 
@@ -31,7 +32,7 @@ public:
         }
         context_.control_plane =
             &coordinator_.emplace(wrap_runtime(options.control), context_, bucket_access_, bucket_guard_,
-                                  options.control.object_store, options.on_fatal_error);
+                                  repeat_late_requests(options.control).object_store, options.on_fatal_error);
     }
 
     // These tasks refer to the members that are destroyed before their scopes.
@@ -69,12 +70,16 @@ private:
     };
 
     Runtime wrap_runtime(const Runtime& runtime) {
-        return bucket_access_.observe_requests(bucket_guard_.protect_runtime(runtime));
+        return repeat_late_requests(bucket_access_.observe_requests(bucket_guard_.protect_runtime(runtime)));
+    }
+    Runtime repeat_late_requests(const Runtime& runtime) {
+        return runtime.replace_object_store(repeating_stores_.emplace_back(runtime));
     }
 
     std::shared_ptr<NodeDirectory> directory_;
     BucketGuard bucket_guard_;
     AccessMonitor bucket_access_;
+    std::deque<RepeatingObjectStore> repeating_stores_;
     TaskScope control_tasks_;
     WorkerContext context_;
     std::deque<Background> background_threads_;
