@@ -312,6 +312,7 @@ Task<RestartVerdict> Takeover::request_verdict(RestartQuery query) {
 }
 
 Task<Result<RecoveredShard>> Takeover::try_to_acquire(DriveGroup& drives, ArrayId array_id, std::optional<Epoch> view) {
+    if (std::exchange(last_view_, view) != view) unaccepted_restart_.reset();
     // Another fence of the same drives would only write another promise.
     if (unaccepted_restart_ && unaccepted_restart_->drives == make_restart_query(drives, array_id, shard_).drives) {
         const RestartVerdict verdict = co_await request_verdict(*unaccepted_restart_);
@@ -323,6 +324,8 @@ Task<Result<RecoveredShard>> Takeover::try_to_acquire(DriveGroup& drives, ArrayI
 }
 
 void Takeover::record_promise(const ShardPromise& promise) {
+    // The other controller may have accepted the drives, after which a takeover needs no verdict.
+    if (promise.epoch.get_counter() > highest_counter_) unaccepted_restart_.reset();
     highest_counter_ = std::max(highest_counter_, promise.epoch.get_counter());
     highest_view_ = std::max(highest_view_, promise.view);
 }

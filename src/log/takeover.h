@@ -52,6 +52,7 @@ private:
     ShardId shard_;
     RestartCheck check_restart_;
     std::optional<RestartQuery> unaccepted_restart_;  // It ended the last attempt.
+    std::optional<Epoch> last_view_;                  // Of the last attempt.
     uint32_t highest_counter_ = 0;
     Epoch highest_view_;
     Epoch highest_peer_epoch_;

@@ -358,8 +358,11 @@ Task<> Coordinator::run_health_checks() {
         // Such a controller can confirm no reply, and may not learn of a new view.
         const bool is_isolated =
             count_slots(drives_.get_catalog_group().get_responding_slots()) < kWriteQuorum && !peer_state_;
-        const bool should_stand_by =
-            view_ != Epoch{} && (is_isolated || should_yield_to_peer() || is_catalog_stalled_by_partition());
+        // A hand-over needs the catalog, which only the peer can acquire.
+        const bool is_waiting_for_bucket = state_.is_handing_over && !catalog_problem_.empty() &&
+                                           catalog_outage_.cause == OutageCause::kUnverifiedLogs;
+        const bool should_stand_by = view_ != Epoch{} && (is_isolated || is_waiting_for_bucket ||
+                                                          should_yield_to_peer() || is_catalog_stalled_by_partition());
         standby_timer.count_interval();
         if (!should_stand_by) standby_timer.restart();
         if (!standby_timer.has_expired()) continue;
