@@ -83,6 +83,9 @@ void Leadership::resolve_stalls(const std::array<ControllerReport, kControllerCo
             if (shard.shard >= placements_.size() || !shard.is_stalled(failure_timeout_)) continue;
             StallResolver::Observation& observation = observations[topology.get_log_drive_group(shard.shard)][index];
             observation.is_stalled = true;
+            observation.needs_other_drives |= !shard.problem.empty() &&
+                                              shard.outage.cause == OutageCause::kSilentDrives &&
+                                              (shard.outage.silent_slots & observation.reachable_slots) == 0;
             observation.is_cause_unknown |= shard.problem.empty() && shard.wait.cause == WaitCause::kLogWrites;
         }
     }

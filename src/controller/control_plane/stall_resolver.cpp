@@ -12,6 +12,13 @@ void StallResolver::add_observations(const Observations& observations, Duration 
     stall_time_ = is_stalled ? stall_time_ + interval : 0s;
     recovery_time_ = has_recovered ? recovery_time_ + interval : 0s;
     if (recovery_time_ > failback_delay_) owner_.reset();
+    for (size_t index = 0; index < kControllerCount; ++index) {
+        if (observations[index].needs_other_drives) {
+            insufficient_slots_[index] = observations[index].reachable_slots;
+        } else if (!is_stalled && owner_ != 1 - index) {
+            insufficient_slots_[index] = 0;
+        }
+    }
     if (recovery_time_ > kBackoffDecayFactor * failback_delay_) failback_delay_ = {};
 
     // The controllers notice a failure or a return of the same drives at different times.
@@ -23,11 +30,16 @@ void StallResolver::add_observations(const Observations& observations, Duration 
     failback_delay_ = double_failback_delay(failback_delay_);
 }
 
-// Once chosen, an owner gives way only to one that reaches more drives, so a shared fault moves the shards at most
-// once.
+// Once chosen, an owner gives way only to one that reaches more drives, or drives that have not proved insufficient, so
+// a shared fault moves the shards at most twice.
 std::optional<ControllerIndex> StallResolver::choose_owner(const Observations& observations) const {
     const auto count_drives = [&](size_t index) { return count_slots(observations[index].reachable_slots); };
     if (std::max(count_drives(0), count_drives(1)) < kFenceQuorum) return owner_;
+    const auto is_sufficient = [&](size_t index) {
+        const auto has_other_slot = [&](SlotMask slots) { return (observations[index].reachable_slots & ~slots) != 0; };
+        return count_drives(index) >= kFenceQuorum && std::ranges::all_of(insufficient_slots_, has_other_slot);
+    };
+    if (is_sufficient(0) != is_sufficient(1)) return is_sufficient(0) ? 0 : 1;
     if (count_drives(0) != count_drives(1)) return count_drives(0) > count_drives(1) ? 0 : 1;
     if (owner_) return owner_;
     const ControllerIndex target = observations[1].is_stalled ? 0 : 1;

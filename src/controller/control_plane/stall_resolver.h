@@ -19,7 +19,8 @@ public:
     struct Observation {
         SlotMask reachable_slots = 0;
         bool is_stalled = false;
-        bool is_cause_unknown = false;  // Neither failed drives nor a lack of space explain the stall.
+        bool is_cause_unknown = false;    // Neither failed drives nor a lack of space explain the stall.
+        bool needs_other_drives = false;  // A shard waits for drives that this controller does not reach.
     };
     using Observations = std::array<Observation, kControllerCount>;
 
@@ -34,6 +35,8 @@ private:
 
     Duration failure_timeout_;
     std::optional<ControllerIndex> owner_;
+    // By controller, the last `reachable_slots` that were not enough, as some of those drives are not members.
+    std::array<SlotMask, kControllerCount> insufficient_slots_{};
     Duration stall_time_{};
     Duration choice_time_{};     // For which choose_owner() has differed from `owner_`.
     Duration recovery_time_{};   // Without a stall, and without a drive that only `owner_` reaches.
