@@ -20,4 +20,4 @@ The first version of the fix left out the connections with which background thre
 **Cost.** 10 KiB in each direction per new connection. The presence and status messages have changed.
 
 **Tests.** In `tests/reproductions`: `busy_controller_keeps_stalled_shards.py`, `mtu_black_hole_after_failback.py`,
-`owner_that_cannot_read_inherited_log_keeps_shards.py` and `controller_without_new_connections_keeps_shards.py`. The simulator's network has no packets.
+`owner_that_cannot_read_inherited_log_keeps_shards.py` and `controller_without_new_connections_keeps_shards.py`. The simulator's random schedules drop large packets too.

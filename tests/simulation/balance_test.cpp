@@ -18,6 +18,7 @@ void configure_balancing(Tunables& tunables) {
     tunables.fault_scope = FaultScope::kWithinBudget;
     tunables.has_volume_churn = false;
     tunables.workload.think_time = 5ms;
+    tunables.workload.uses_nvme = false;
 }
 
 void configure_multipath_balancing(Tunables& tunables) {

@@ -38,10 +38,8 @@ void BucketDamage::keep_segments_readable(bool excludes_failed_drives) {
         excludes_failed_drives ? scenario_.budget.list_failed_drives() : std::vector<size_t>();
     const auto is_available = [&](const StripKey& key) {
         if (bucket_.objects.contains(format_object_key(key))) return true;
-        const SimulatedDirectory& directory = scenario_.array.drives[key.drive].directory;
-        const auto file = directory.files.find(format_file_name(key));
-        return std::ranges::count(excluded_drives, key.drive) == 0 && directory.error.ok() &&
-               file != directory.files.end() && is_valid_strip(file->second, key);
+        return std::ranges::count(excluded_drives, key.drive) == 0 &&
+               scenario_.array.drives[key.drive].has_valid_strip(key);
     };
     for (const auto& [name, data] : lost_objects_) {
         const std::optional<StripKey> key = parse_object_key(name);
@@ -55,7 +53,7 @@ void BucketDamage::keep_segments_readable(bool excludes_failed_drives) {
 FaultInjector::FaultId BucketDamage::redirect_host(const std::string& host, Objects objects, Callback<> after_healing) {
     const auto other_bucket = std::make_shared<Objects>(std::move(objects));
     bucket_.other_buckets[host] = other_bucket;
-    return scenario_.injector.add_transient_fault(
+    return scenario_.injector.add_tolerated_fault(
         fmt::format("{}: another bucket, with {} objects", host, other_bucket->size()),
         [&context = scenario_.context, host, other_bucket, original_keys = list_data_keys(*other_bucket),
          after_healing = std::move(after_healing)]() mutable {

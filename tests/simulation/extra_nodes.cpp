@@ -18,7 +18,7 @@ Node& add_node(Scenario& scenario, std::deque<Node>& nodes, std::vector<NodeSett
 
 ExtraNode start_node(Scenario& scenario, SimulatedNode& node) {
     node.start();
-    return {scenario.injector.add_transient_fault(node.get_host() + " runs", [&node] { node.crash(CrashMode::kKill); }),
+    return {scenario.injector.add_tolerated_fault(node.get_host() + " runs", [&node] { node.crash(CrashMode::kKill); }),
             node};
 }
 
@@ -35,7 +35,7 @@ FaultInjector::FaultId start_disagreeing_drive(Scenario& scenario, size_t index)
     SimulationRandom& random = scenario.context.random;
     const ExtraNode extra = start_extra_drive(scenario, index, false,
                                               random.generate_bool(0.3) ? swap_names : choose_wrong_setting(random));
-    return scenario.injector.add_transient_fault(extra.node.get_host() + " disagrees", [&scenario, extra] {
+    return scenario.injector.add_tolerated_fault(extra.node.get_host() + " disagrees", [&scenario, extra] {
         scenario.injector.heal(extra.fault);
         const std::vector<DriveNodeConfig>& drives = scenario.array.get_catalog()->topology.drives;
         if (std::ranges::count(drives, extra.node.get_host(), &NodeConfig::host) > 0) {
@@ -51,7 +51,7 @@ FaultInjector::FaultId start_duplicate_drive(Scenario& scenario, size_t index) {
     scenario.budget.record_drive_restart(index);
     scenario.budget.record_log_loss(index, LogLoss::kUndetectable);
     scenario.stall_monitor.begin_duplicate_drive(index);
-    return scenario.injector.add_transient_fault(extra.node.get_host() + " is a duplicate", [&scenario, extra, index] {
+    return scenario.injector.add_tolerated_fault(extra.node.get_host() + " is a duplicate", [&scenario, extra, index] {
         scenario.injector.heal(extra.fault);
         scenario.budget.end_drive_fault(index);
         scenario.stall_monitor.end_duplicate_drive(index);

@@ -65,6 +65,13 @@ bool FailureBudget::is_progress_required() const {
     return true;
 }
 
+bool FailureBudget::has_excess_drive_failures() const {
+    for (size_t group = 0; group < context_.config.get_group_count(); ++group) {
+        if (std::ranges::count(get_group(group), true, &DriveState::is_failed) > kMaxFailedDriveCount) return true;
+    }
+    return false;
+}
+
 bool FailureBudget::is_data_loss_possible() const {
     for (size_t group = 0; group < context_.config.get_group_count(); ++group) {
         if (std::ranges::count_if(get_group(group), has_lost_log) > kMaxFailedDriveCount) return true;

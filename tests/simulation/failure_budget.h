@@ -33,6 +33,8 @@ public:
     }
 
     bool is_progress_required() const;
+    // True if some group has more than two failed drives. Their admission needs the bucket.
+    bool has_excess_drive_failures() const;
     // True if some group has lost so many logs that it may stay offline.
     bool is_data_loss_possible() const;
     std::vector<size_t> list_failed_drives() const;

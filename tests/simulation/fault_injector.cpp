@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "drive/log_metrics.h"
+
 namespace vdarray {
 namespace {
 
@@ -72,6 +74,15 @@ FaultInjector::FaultId FaultInjector::partition_controller(ControllerIndex index
     return last_id_;
 }
 
+FaultInjector::FaultId FaultInjector::drop_large_controller_packets(ControllerIndex index,
+                                                                    const std::vector<std::string>& hosts,
+                                                                    LinkDirection direction) {
+    Fault& fault = add_controller_fault(index, "large packet " + describe_partition(hosts, direction));
+    drop_large_packets(fault, array_.controllers[index].get_host(), hosts, direction);
+    record_controller_pause(fault);
+    return last_id_;
+}
+
 FaultInjector::FaultId FaultInjector::impair_controller_links(ControllerIndex index, SimulatedInterface faults) {
     Fault& fault = add_controller_fault(
         index, fmt::format("loss_probability={} bandwidth={}", faults.loss_probability, faults.bandwidth));
@@ -107,6 +118,14 @@ FaultInjector::FaultId FaultInjector::partition_drive(size_t index, std::vector<
                                                       LinkDirection direction) {
     Fault& fault = add_drive_fault(index, describe_partition(hosts, direction));
     block_links(fault, array_.drives[index].get_host(), hosts, direction);
+    return last_id_;
+}
+
+FaultInjector::FaultId FaultInjector::drop_large_drive_packets(size_t index, const std::vector<std::string>& hosts,
+                                                               LinkDirection direction) {
+    Fault& fault = add_drive_fault(index, "large packet " + describe_partition(hosts, direction));
+    drop_large_packets(fault, array_.drives[index].get_host(), hosts, direction);
+    fault.undo_steps.emplace_back([this, index] { stall_monitor_.restart_detection(index); });
     return last_id_;
 }
 
@@ -157,14 +176,19 @@ FaultInjector::FaultId FaultInjector::add_tolerated_fault(std::string descriptio
 }
 
 FaultInjector::FaultId FaultInjector::add_transient_fault(std::string description, Callback<> undo) {
-    faults_.at(add_tolerated_fault(std::move(description), std::move(undo))).is_transient = true;
+    faults_.at(add_tolerated_fault(std::move(description), std::move(undo))).kind = Kind::kTransient;
+    return last_id_;
+}
+
+FaultInjector::FaultId FaultInjector::add_bucket_outage(std::string description, Callback<> undo) {
+    faults_.at(add_tolerated_fault(std::move(description), std::move(undo))).kind = Kind::kBucketOutage;
     return last_id_;
 }
 
 FaultInjector::FaultId FaultInjector::partition_clients(ControllerIndex index, LinkDirection direction) {
     const std::vector<std::string> hosts = {array_.controllers[index].get_host()};
     Fault& fault = add_fault("clients: " + describe_partition(hosts, direction));
-    fault.is_transient = true;
+    fault.kind = Kind::kTransient;
     block_links(fault, kClientHost, hosts, direction);
     return last_id_;
 }
@@ -190,14 +214,24 @@ void FaultInjector::heal_after(FaultId id, Duration delay) {
     context_.simulation.get_scheduler().schedule(delay, [this, id] { heal(id); });
 }
 
-void FaultInjector::heal_transient_faults() {
+void FaultInjector::heal_faults(Kind kind) {
     for (const FaultId id : list_faults()) {
-        if (faults_.contains(id) && faults_.at(id).is_transient) heal(id);
+        if (faults_.contains(id) && faults_.at(id).kind == kind) heal(id);
     }
 }
 
 void FaultInjector::heal_all() {
     for (const FaultId id : list_faults()) heal(id);
+}
+
+bool FaultInjector::has_bucket_outage() const {
+    return std::ranges::any_of(faults_, [](const auto& entry) { return entry.second.kind == Kind::kBucketOutage; });
+}
+
+std::string FaultInjector::describe_faults() const {
+    std::string description;
+    for (const auto& [id, fault] : faults_) description += fmt::format("[fault {}: {}]", id, fault.description);
+    return description;
 }
 
 std::vector<FaultInjector::FaultId> FaultInjector::list_faults() const {
@@ -239,7 +273,8 @@ void FaultInjector::record_controller_pause(Fault& fault) {
 }
 
 void FaultInjector::record_drive_outage(Fault& fault, size_t index) {
-    stall_monitor_.begin_drive_outage(index);
+    const LogMetrics metrics(array_.drives[index].get_process().get_metrics());
+    stall_monitor_.begin_drive_outage(index, /*had_full_log=*/metrics.full_refusals.Value() > 0);
     fault.undo_steps.emplace_back([this, index] { stall_monitor_.end_drive_outage(index); });
 }
 
@@ -285,6 +320,18 @@ void FaultInjector::block_links(Fault& fault, const std::string& host, const std
             if (direction != LinkDirection::kInbound) network.unblock_link(host, other);
             if (direction != LinkDirection::kOutbound) network.unblock_link(other, host);
         });
+    }
+}
+
+void FaultInjector::drop_large_packets(Fault& fault, const std::string& host, const std::vector<std::string>& others,
+                                       LinkDirection direction) {
+    const auto limit_link = [&](const std::string& source, const std::string& destination) {
+        context_.network.block_large_packets(source, destination);
+        fault.undo_steps.emplace_back([=, this] { context_.network.unblock_large_packets(source, destination); });
+    };
+    for (const std::string& other : others) {
+        if (direction != LinkDirection::kInbound) limit_link(host, other);
+        if (direction != LinkDirection::kOutbound) limit_link(other, host);
     }
 }
 

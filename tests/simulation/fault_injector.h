@@ -25,6 +25,9 @@ public:
     FaultId pause_controller_thread(ControllerIndex index, size_t thread);
     // Healing a partition delivers the held data, or resets the connections.
     FaultId partition_controller(ControllerIndex index, std::vector<std::string> hosts, LinkDirection direction);
+    // An MTU black hole: each connection with `hosts` stalls at its first large packet.
+    FaultId drop_large_controller_packets(ControllerIndex index, const std::vector<std::string>& hosts,
+                                          LinkDirection direction);
     // Loss or a bandwidth limit on all its links. The controller counts as failed.
     FaultId impair_controller_links(ControllerIndex index, SimulatedInterface faults);
 
@@ -33,6 +36,7 @@ public:
     FaultId pause_drive(size_t index, ClockMode clock_mode);
     FaultId pause_drive_thread(size_t index, size_t thread);
     FaultId partition_drive(size_t index, std::vector<std::string> hosts, LinkDirection direction);
+    FaultId drop_large_drive_packets(size_t index, const std::vector<std::string>& hosts, LinkDirection direction);
     // These two act on a running drive, and healing restarts it.
     FaultId fail_log_writes(size_t index);
     FaultId corrupt_log_device(size_t index);
@@ -46,25 +50,32 @@ public:
     FaultId add_tolerated_fault(std::string description, Callback<> undo);
     // The same, but it can stop I/O while it lasts.
     FaultId add_transient_fault(std::string description, Callback<> undo);
+    // The same, but it can stop only the I/O that needs the bucket.
+    FaultId add_bucket_outage(std::string description, Callback<> undo);
     FaultId partition_clients(ControllerIndex index, LinkDirection direction);
     FaultId drain_controller(ControllerIndex index);
 
     // Ignores a fault that has been healed.
     void heal(FaultId id);
     void heal_after(FaultId id, Duration delay);
-    void heal_transient_faults();
+    void heal_transient_faults() { heal_faults(Kind::kTransient); }
+    void heal_bucket_outages() { heal_faults(Kind::kBucketOutage); }
     void heal_all();
+    bool has_bucket_outage() const;
+    std::string describe_faults() const;
     std::vector<FaultId> list_faults() const;
     // When a fault was last injected or healed.
     Duration get_last_change_time() const { return last_change_time_; }
 
 private:
+    enum class Kind { kTolerated, kTransient, kBucketOutage };
     struct Fault {
         std::string description;
-        bool is_transient = false;
+        Kind kind = Kind::kTolerated;
         std::vector<Callback<>> undo_steps;
     };
 
+    void heal_faults(Kind kind);
     Fault& add_fault(std::string description);
     Fault& add_controller_fault(ControllerIndex index, std::string_view description);
     Fault& add_drive_fault(size_t index, std::string_view description);
@@ -77,6 +88,8 @@ private:
     void restart(SimulatedNode& node);
     void block_links(Fault& fault, const std::string& host, const std::vector<std::string>& others,
                      LinkDirection direction);
+    void drop_large_packets(Fault& fault, const std::string& host, const std::vector<std::string>& others,
+                            LinkDirection direction);
     void add_denial(Fault& fault, const SimulatedBucket::Denial& denial);
     void damage_log(size_t index, LogDamage damage);
 

@@ -58,6 +58,13 @@ void LiveDataMonitor::record_object_change(const std::string& key, const Buffer*
     if (!strip) return;
     if (data == nullptr) return record_removal(*strip, "object " + key);
     archive_[{strip->shard, strip->segment}][get_strip_index(*strip)] = *data;
+    uploaded_strips_.push_back(*strip);
+}
+
+std::vector<StripKey> LiveDataMonitor::list_undeleted_strips() const {
+    std::vector<StripKey> keys = uploaded_strips_;
+    std::erase_if(keys, [this](const StripKey& key) { return !may_be_live(key); });
+    return keys;
 }
 
 void LiveDataMonitor::record_file_removal(size_t drive, const std::string& name, const Buffer& data) {

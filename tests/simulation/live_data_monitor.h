@@ -23,6 +23,8 @@ public:
     bool may_be_live(const StripKey& key) const {
         return !first_removals_.contains({key.array_id, key.shard, key.segment});
     }
+    // The uploaded strips that may be live.
+    std::vector<StripKey> list_undeleted_strips() const;
     // Returns the names of the absent objects and files of live strips, and of the shards without a root copy.
     Task<std::set<std::string>> list_missing_copies();
 
@@ -42,6 +44,7 @@ private:
     DriveObserver& observer_;
     std::map<std::pair<ShardId, SegmentId>, std::array<Buffer, kGroupSize>> archive_;
     std::map<SegmentName, std::pair<Duration, std::string>> first_removals_;  // The time and a description.
+    std::vector<StripKey> uploaded_strips_;
     std::set<ShardId> unchecked_shards_;
     std::set<ArrayId> protected_arrays_;
     TaskScope tasks_;

@@ -4,6 +4,7 @@
 
 #include "simulation/campaign.h"
 #include "simulation/rule_schedules.h"
+#include "simulation/setting_limits.h"
 
 int main(int argument_count, char** arguments) {
     using namespace vdarray;
@@ -24,6 +25,12 @@ int main(int argument_count, char** arguments) {
            "--schedule", [&](const std::string& name) { options = schedules.at(name).options; },
            "Use the schedule of this rule's mutation test")
         ->check(CLI::IsMember(schedules));
+    std::map<std::string, SettingLimit> limits;
+    for (const SettingLimit& limit : list_setting_limits()) limits.emplace(limit.name, limit);
+    app.add_option_function<std::string>(
+           "--limit", [&](const std::string& name) { options = make_limit_options(limits.at(name)); },
+           "Set a configuration key to this end of its range")
+        ->check(CLI::IsMember(limits));
 #ifdef VDARRAY_RULE_MUTATIONS
     app.add_option_function<std::string>(
            "--disable-rule", [&](const std::string& name) { disabled_rule = schedules.at(name).rule; },

@@ -26,11 +26,11 @@ Task<RecordedConnection*> MultipathHost::acquire_connection() {
     co_return current_connection_;
 }
 
-Task<BlockResult> MultipathHost::execute(BlockRequest request) {
+Task<BlockResult> MultipathHost::execute(BlockRequest request, std::optional<Duration> request_timeout) {
     while (true) {
         RecordedConnection& connection = *co_await acquire_connection();
-        std::optional<BlockResult> result =
-            co_await await_with_timeout(connection.submit(request), record_.context.tunables.workload.request_timeout);
+        std::optional<BlockResult> result = co_await await_with_timeout(
+            connection.submit(request), request_timeout.value_or(record_.context.tunables.workload.request_timeout));
         if (result && !absl::IsUnavailable(result->status())) {
             if (result->ok() && request.operation != BlockOperation::kRead) fence_older_generations(connection);
             co_return *std::move(result);
@@ -92,7 +92,8 @@ void MultipathHost::switch_controller() {
     if (current_connection_ == nullptr) return;
     if (abandoned_connection_ != nullptr) abandoned_connection_->disconnect();
     abandoned_connection_ = std::exchange(current_connection_, nullptr);
-    if (record_.context.random.generate_bool(0.3)) abandoned_connection_->disconnect();
+    const bool must_disconnect = has_generations_ && record_.context.tunables.workload.uses_nvme;
+    if (must_disconnect || record_.context.random.generate_bool(0.3)) abandoned_connection_->disconnect();
     controller_ = 1 - controller_;
 }
 

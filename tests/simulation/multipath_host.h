@@ -8,13 +8,14 @@ namespace vdarray {
 // some abandoned connections open, so that their late replies and late effects are checked.
 class MultipathHost {
 public:
-    // With `has_generations`, each NBD connection has a higher generation than the one before.
+    // With `has_generations`, each NBD connection has a higher generation than the one before, and an NVMe host
+    // ends each association that it abandons. Either way, no abandoned write may follow a later acknowledged one.
     MultipathHost(VolumeRecord& record, ControllerIndex controller, std::string name, bool has_generations);
 
     // Returns the current connection, which it opens if there is none.
     Task<RecordedConnection*> acquire_connection();
     // Returns the first reply of a controller.
-    Task<BlockResult> execute(BlockRequest request);
+    Task<BlockResult> execute(BlockRequest request, std::optional<Duration> request_timeout = {});
     // Sends `request` on the previous connection, if that is still open, and does not wait for the reply.
     void submit_on_abandoned_connection(BlockRequest request);
     // Abandons the current connection, with any requests in flight.

@@ -16,29 +16,34 @@ RandomFaults::RandomFaults(Scenario& scenario)
       budget_(scenario.budget),
       injector_(scenario.injector),
       bucket_damage_(scenario) {
-    const std::initializer_list<std::pair<Generator, size_t>> weights = {{&RandomFaults::crash_controller, 4},
-                                                                         {&RandomFaults::pause_controller, 4},
-                                                                         {&RandomFaults::partition_controller, 4},
-                                                                         {&RandomFaults::drain_controller, 1},
-                                                                         {&RandomFaults::crash_drive, 5},
-                                                                         {&RandomFaults::pause_drive, 2},
-                                                                         {&RandomFaults::partition_drive, 2},
-                                                                         {&RandomFaults::break_log_device, 1},
-                                                                         {&RandomFaults::fail_many_drives, 2},
-                                                                         {&RandomFaults::cut_power, 2},
-                                                                         {&RandomFaults::reset_connections, 2},
-                                                                         {&RandomFaults::delay_link, 2},
-                                                                         {&RandomFaults::partition_clients, 1},
-                                                                         {&RandomFaults::slow_down_thread, 1},
-                                                                         {&RandomFaults::break_local_disk, 1},
-                                                                         {&RandomFaults::break_object_store, 2},
-                                                                         {&RandomFaults::slow_down_log_devices, 2},
-                                                                         {&RandomFaults::deny_bucket_access, 3},
-                                                                         {&RandomFaults::damage_bucket, 2},
-                                                                         {&RandomFaults::misdirect_node, 2},
-                                                                         {&RandomFaults::start_extra_node, 2},
-                                                                         {&RandomFaults::delay_controller, 2},
-                                                                         {&RandomFaults::impair_controller_links, 2}};
+    const std::initializer_list<std::pair<Generator, size_t>> weights = {
+        {&RandomFaults::crash_controller, 4},
+        {&RandomFaults::pause_controller, 4},
+        {&RandomFaults::partition_controller, 4},
+        {&RandomFaults::drain_controller, 1},
+        {&RandomFaults::crash_drive, 5},
+        {&RandomFaults::pause_drive, 2},
+        {&RandomFaults::partition_drive, 2},
+        {&RandomFaults::break_log_device, 1},
+        {&RandomFaults::fail_many_drives, 2},
+        {&RandomFaults::cut_power, 2},
+        {&RandomFaults::reset_connections, 2},
+        {&RandomFaults::delay_link, 2},
+        {&RandomFaults::partition_clients, 1},
+        {&RandomFaults::slow_down_thread, 1},
+        {&RandomFaults::break_local_disk, 1},
+        {&RandomFaults::break_object_store, 2},
+        {&RandomFaults::slow_down_log_devices, 2},
+        {&RandomFaults::deny_bucket_access, 3},
+        {&RandomFaults::damage_bucket, 2},
+        {&RandomFaults::misdirect_node, 2},
+        {&RandomFaults::start_extra_node, 2},
+        {&RandomFaults::delay_controller, 2},
+        {&RandomFaults::impair_controller_links, 2},
+        {&RandomFaults::partition_both_controllers, 3},
+        {&RandomFaults::drop_large_packets, 3},
+        {&RandomFaults::stall_connections, 3},
+        {&RandomFaults::fail_single_bucket_requests, 3}};
     while (generators_.empty()) {
         for (const auto& [generator, weight] : weights) {
             if (random_.generate_bool(0.5)) generators_.insert(generators_.end(), weight, generator);
@@ -55,6 +60,16 @@ void RandomFaults::inject_fault(Duration max_duration, bool must_heal) {
     const Duration duration = random_.generate_bool(0.5) ? random_.generate_log_duration(100us, max_duration)
                                                          : random_.generate_duration(0ns, max_duration / 2);
     for (const FaultId id : ids) injector_.heal_after(id, random_.generate_duration(duration / 2, duration));
+}
+
+void RandomFaults::inject_connectivity_fault(Duration max_duration) {
+    const Generator generator = random_.choose_from(
+        {&RandomFaults::pause_controller, &RandomFaults::partition_controller, &RandomFaults::pause_drive,
+         &RandomFaults::partition_drive, &RandomFaults::partition_both_controllers, &RandomFaults::reset_connections,
+         &RandomFaults::break_object_store, &RandomFaults::deny_bucket_access,
+         &RandomFaults::fail_single_bucket_requests});
+    for (const FaultId id : (this->*generator)())
+        injector_.heal_after(id, random_.generate_duration(0ns, max_duration));
 }
 
 RandomFaults::FaultIds RandomFaults::crash_controller() {
@@ -74,13 +89,39 @@ RandomFaults::FaultIds RandomFaults::pause_controller() {
 RandomFaults::FaultIds RandomFaults::partition_controller() {
     const auto index = choose_controller();
     if (!index) return {};
+    return {injector_.partition_controller(*index, choose_remote_hosts(*index), choose_direction())};
+}
+
+// One controller counts as failed, and so does each drive that the other one does not reach.
+RandomFaults::FaultIds RandomFaults::partition_both_controllers() {
+    const auto index = choose_controller();
+    if (!index) return {};
+    const std::string& peer_host = array_.controllers[1 - *index].get_host();
+    const bool splits_racks = random_.generate_bool(0.4);
+    const LinkDirection direction = splits_racks ? LinkDirection::kBoth : choose_direction();
+    FaultIds ids;
     std::vector<std::string> hosts;
-    const double drive_probability = random_.choose_from({0.0, 0.0, 0.3, 0.6, 1.0});
-    for (const SimulatedDrive& drive : array_.drives) {
-        if (random_.generate_bool(drive_probability)) hosts.push_back(drive.get_host());
+    for (size_t drive = 0; drive < array_.drives.size(); ++drive) {
+        if (random_.generate_bool(0.3) && budget_.can_fail_drive(drive)) {
+            ids.push_back(injector_.partition_drive(drive, {peer_host}, direction));
+        } else if (splits_racks || random_.generate_bool(0.4)) {
+            hosts.push_back(array_.drives[drive].get_host());
+        }
     }
-    if (hosts.empty() || random_.generate_bool(0.5)) hosts.push_back(array_.controllers[1 - *index].get_host());
-    return {injector_.partition_controller(*index, hosts, choose_direction())};
+    if (splits_racks) hosts.push_back(peer_host);
+    ids.push_back(injector_.partition_controller(*index, hosts, direction));
+    return ids;
+}
+
+RandomFaults::FaultIds RandomFaults::drop_large_packets() {
+    if (random_.generate_bool(0.6)) {
+        const auto index = choose_controller();
+        if (!index) return {};
+        return {injector_.drop_large_controller_packets(*index, choose_remote_hosts(*index), choose_direction())};
+    }
+    const auto index = choose_drive();
+    if (!index) return {};
+    return {injector_.drop_large_drive_packets(*index, choose_controller_hosts(), choose_direction())};
 }
 
 RandomFaults::FaultIds RandomFaults::drain_controller() {
@@ -119,9 +160,7 @@ RandomFaults::FaultIds RandomFaults::pause_drive() {
 RandomFaults::FaultIds RandomFaults::partition_drive() {
     const auto index = choose_drive();
     if (!index) return {};
-    std::vector<std::string> hosts = {array_.controllers[0].get_host(), array_.controllers[1].get_host()};
-    if (random_.generate_bool(0.5)) hosts.erase(hosts.begin() + random_.choose_from({0, 1}));
-    return {injector_.partition_drive(*index, hosts, choose_direction())};
+    return {injector_.partition_drive(*index, choose_controller_hosts(), choose_direction())};
 }
 
 RandomFaults::FaultIds RandomFaults::break_log_device() {
@@ -192,6 +231,17 @@ RandomFaults::FaultIds RandomFaults::delay_link() {
     return ids;
 }
 
+// Single connections stall while others overtake them. That also delays the proofs of NVMe hosts.
+RandomFaults::FaultIds RandomFaults::stall_connections() {
+    auto link = choose_link();
+    if (random_.generate_bool(0.5)) link.second = kClientHost;
+    if (random_.generate_bool(0.7)) std::swap(link.first, link.second);
+    context_.network.set_stall_probability(link.first, link.second, random_.choose_from({0.02, 0.1}));
+    return {injector_.add_transient_fault(
+        fmt::format("connections from {} to {} stall", link.first, link.second),
+        [&network = context_.network, link] { network.set_stall_probability(link.first, link.second, 0); })};
+}
+
 RandomFaults::FaultIds RandomFaults::partition_clients() {
     return {injector_.partition_clients(random_.generate_below(kControllerCount), choose_direction())};
 }
@@ -230,17 +280,23 @@ RandomFaults::FaultIds RandomFaults::misdirect_node() {
     if (bucket.other_buckets.contains(host)) return {};
     const FaultId crash = controller ? injector_.crash_controller(*controller, CrashMode::kKill)
                                      : injector_.crash_drive(*drive, CrashMode::kKill, choose_log_damage(*drive));
+    // The node counts as failed for as long as it is misdirected.
     Callback<> correct_endpoint;
-    if (controller) {
+    if (!controller) {
+        budget_.begin_drive_fault(*drive);
+        correct_endpoint = [&budget = budget_, index = *drive] { budget.end_drive_fault(index); };
+    } else {
+        budget_.begin_controller_fault(*controller);
         // A controller compares its endpoint with the catalog, and reads it only when it starts.
         std::optional<Config>& config = array_.controllers[*controller].own_config;
         if (!config) config = context_.config;
         config->object_store.endpoint = "another endpoint";
-        correct_endpoint = [&injector = injector_, &node = array_.controllers[*controller], index = *controller,
-                            endpoint = context_.config.object_store.endpoint] {
+        correct_endpoint = [&injector = injector_, &budget = budget_, &node = array_.controllers[*controller],
+                            index = *controller, endpoint = context_.config.object_store.endpoint] {
             const FaultId restart = injector.crash_controller(index, CrashMode::kKill);
             node.own_config->object_store.endpoint = endpoint;
             injector.heal(restart);
+            budget.end_controller_fault(index);
         };
     }
     const FaultId redirection = bucket_damage_.redirect_host(
@@ -283,7 +339,7 @@ RandomFaults::FaultIds RandomFaults::break_object_store() {
     const std::string description = fmt::format(
         "object store: errors {}, lost replies {}, late effects {}, unreachable {}", faults.error_probability,
         faults.lost_reply_probability, faults.late_effect_probability, faults.is_unreachable);
-    return {injector_.add_transient_fault(description, [&faults] { faults = {.denials = faults.denials}; })};
+    return {injector_.add_bucket_outage(description, [&faults] { faults = {.denials = faults.denials}; })};
 }
 
 RandomFaults::FaultIds RandomFaults::deny_bucket_access() {
@@ -293,8 +349,8 @@ RandomFaults::FaultIds RandomFaults::deny_bucket_access() {
     if (random_.generate_bool(0.2)) {
         auto& denials = context_.simulation.get_bucket().faults.denials;
         denials.push_back(denial);
-        return {injector_.add_transient_fault(
-            "every node: no bucket access", [&denials, denial] { denials.erase(std::ranges::find(denials, denial)); })};
+        return {injector_.add_bucket_outage("every node: no bucket access",
+                                            [&denials, denial] { denials.erase(std::ranges::find(denials, denial)); })};
     }
     if (random_.generate_bool(0.6)) {
         const auto index = choose_controller();
@@ -308,10 +364,26 @@ RandomFaults::FaultIds RandomFaults::deny_bucket_access() {
     return ids;
 }
 
-// A client whose request_timeout is below the latency of a request makes no progress, whatever the array does.
+RandomFaults::FaultIds RandomFaults::fail_single_bucket_requests() {
+    using enum SimulatedBucket::RequestFault::Kind;
+    auto& faults = context_.simulation.get_bucket().request_faults;
+    for (int count = random_.choose_from({1, 1, 3}); count > 0; --count) {
+        SimulatedBucket::RequestFault fault{
+            .kind = random_.choose_from({kHang, kHang, kHangAfterEffect, kNotFound, kShortObject, kWrongBytes}),
+            .key_substring = random_.choose_from({"/strips/", "/strips/", "/roots/", "/roots/", "/tokens/", ""})};
+        if (fault.kind == kHang || fault.kind == kHangAfterEffect)
+            fault.operation = kObjectOperations[random_.generate_below(kObjectOperations.size())];
+        faults.push_back(fault);
+    }
+    return {injector_.add_tolerated_fault("single bucket requests fail", [&faults] { faults.clear(); })};
+}
+
+// A client whose request_timeout is below the latency of a request makes no progress, whatever the array does. The
+// same holds for the 8 round trips that an NVMe host needs within its connection timeout.
 RandomFaults::FaultId RandomFaults::add_latency_fault(std::string description, Callback<> undo) {
     constexpr Duration kMaxRequestLatency = 7 * kMaxExtraDelay;  // Three round trips and a log write.
-    return context_.tunables.workload.request_timeout > kMaxRequestLatency
+    const WorkloadOptions& workload = context_.tunables.workload;
+    return workload.request_timeout > kMaxRequestLatency && !workload.uses_nvme
                ? injector_.add_tolerated_fault(std::move(description), std::move(undo))
                : injector_.add_transient_fault(std::move(description), std::move(undo));
 }
@@ -324,6 +396,22 @@ std::optional<ControllerIndex> RandomFaults::choose_controller() {
 std::optional<size_t> RandomFaults::choose_drive() {
     const size_t index = random_.generate_below(array_.drives.size());
     return budget_.can_fail_drive(index) ? std::optional(index) : std::nullopt;
+}
+
+std::vector<std::string> RandomFaults::choose_remote_hosts(ControllerIndex index) {
+    std::vector<std::string> hosts;
+    const double drive_probability = random_.choose_from({0.0, 0.0, 0.3, 0.6, 1.0});
+    for (const SimulatedDrive& drive : array_.drives) {
+        if (random_.generate_bool(drive_probability)) hosts.push_back(drive.get_host());
+    }
+    if (hosts.empty() || random_.generate_bool(0.5)) hosts.push_back(array_.controllers[1 - index].get_host());
+    return hosts;
+}
+
+std::vector<std::string> RandomFaults::choose_controller_hosts() {
+    std::vector<std::string> hosts = {array_.controllers[0].get_host(), array_.controllers[1].get_host()};
+    if (random_.generate_bool(0.5)) hosts.erase(hosts.begin() + random_.choose_from({0, 1}));
+    return hosts;
 }
 
 LogDamage RandomFaults::choose_log_damage(size_t drive) {

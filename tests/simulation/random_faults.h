@@ -12,6 +12,8 @@ public:
 
     // The fault may heal by itself within `max_duration`, and does so if `must_heal`.
     void inject_fault(Duration max_duration, bool must_heal);
+    // A brief fault that changes no stored data.
+    void inject_connectivity_fault(Duration max_duration);
     BucketDamage& get_bucket_damage() { return bucket_damage_; }
 
 private:
@@ -22,6 +24,8 @@ private:
     FaultIds crash_controller();
     FaultIds pause_controller();
     FaultIds partition_controller();
+    FaultIds partition_both_controllers();
+    FaultIds drop_large_packets();
     FaultIds drain_controller();
     FaultIds delay_controller();
     FaultIds impair_controller_links();
@@ -34,6 +38,7 @@ private:
     FaultIds cut_power();
     FaultIds reset_connections();
     FaultIds delay_link();
+    FaultIds stall_connections();
     FaultIds partition_clients();
     FaultIds slow_down_thread();
     FaultIds damage_bucket();
@@ -42,10 +47,14 @@ private:
     FaultIds start_extra_node();
     FaultIds break_object_store();
     FaultIds deny_bucket_access();
+    FaultIds fail_single_bucket_requests();
 
     FaultId add_latency_fault(std::string description, Callback<> undo);
     std::optional<ControllerIndex> choose_controller();
     std::optional<size_t> choose_drive();
+    // Some drives, or the peer, or both.
+    std::vector<std::string> choose_remote_hosts(ControllerIndex index);
+    std::vector<std::string> choose_controller_hosts();
     LogDamage choose_log_damage(size_t drive);
     // Returns a controller, and any other host.
     std::pair<std::string, std::string> choose_link();

@@ -1,6 +1,8 @@
 #include "simulation/random_schedule.h"
 
 #include "admin/health.h"
+#include "simulation/bucket_outage_check.h"
+#include "simulation/drive_group_reversion.h"
 #include "simulation/random_faults.h"
 #include "simulation/recovery_drill.h"
 #include "simulation/restore_checks.h"
@@ -76,7 +78,7 @@ void start_bucket_outage(Scenario& scenario) {
     auto& denials = context.simulation.get_bucket().faults.denials;
     const SimulatedBucket::Denial denial =
         denials.emplace_back(SimulatedBucket::Denial{.operation = ObjectOperation::kPut});
-    const FaultInjector::FaultId outage = scenario.injector.add_transient_fault(
+    const FaultInjector::FaultId outage = scenario.injector.add_bucket_outage(
         "every node: no uploads", [&denials, denial] { denials.erase(std::ranges::find(denials, denial)); });
     for (uint64_t count = context.random.generate_between(3, 8); count > 0; --count) {
         scenario.start_burst();
@@ -92,6 +94,11 @@ void run_round(Scenario& scenario, RandomFaults& faults) {
     (random.generate_bool(0.5) ? inject_slow_faults : inject_rapid_faults)(scenario, faults);
     wait_for_fault_time(scenario);
     scenario.injector.heal_transient_faults();
+    if (scenario.injector.has_bucket_outage() && scenario.budget.is_progress_required() &&
+        !scenario.budget.has_excess_drive_failures()) {
+        expect_progress_without_bucket(scenario);
+    }
+    scenario.injector.heal_bucket_outages();
     if (scenario.budget.is_progress_required()) {
         faults.get_bucket_damage().keep_segments_readable(/*excludes_failed_drives=*/true);
         scenario.expect_progress(scenario.injector.get_last_change_time());
@@ -110,8 +117,11 @@ void run_round(Scenario& scenario, RandomFaults& faults) {
 void run_final_checks(Scenario& scenario, RandomFaults& faults) {
     RunContext& context = scenario.context;
     scenario.expect_progress();
+    context.wait_for(std::max(0ns, context.simulation.get_bucket().last_hang_end_time - context.get_time()));
     faults.get_bucket_damage().expect_repair();
     scenario.expect_recovery();
+    if (context.config.store.flush_age <= 10s && context.random.generate_bool(0.08))
+        revert_drive_group(scenario, faults);
     if (context.random.generate_bool(0.1)) {
         wait_for_fault_time(scenario);
         scenario.stop_load();

@@ -11,6 +11,7 @@ constexpr uint64_t kMaxEventCount = 30'000'000;
 Tunables make_tunables(uint64_t seed, SimulationRandom& random, const RunContext::TunablesEditor& edit_tunables) {
     Tunables tunables = generate_tunables(random);
     tunables.workload.is_compressible = seed % 4 == 0;
+    tunables.workload.uses_nvme = seed % 7 < 2;
     if (seed % 5 == 0) add_bucket_outages(tunables);
     if (edit_tunables) edit_tunables(tunables);
     return tunables;
@@ -26,6 +27,7 @@ RunContext::RunContext(uint64_t seed, const TunablesEditor& edit_tunables)
 }
 
 void RunContext::report_violation(std::string_view check, std::string_view detail) {
+    if (std::ranges::count(inapplicable_checks, check) > 0) return;
     if (violation_) return;
     violation_ = fmt::format("{}: {} (at {} ms)", check, detail, get_time() / 1ms);
     spdlog::error("violation of {}", *violation_);

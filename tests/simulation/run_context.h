@@ -51,6 +51,7 @@ public:
     const Config& config = tunables.config;
     Runtime& client = simulation.add_process(kClientHost).get_runtime();
     std::function<CatalogSnapshot()> get_catalog = [] { return nullptr; };  // Set by Scenario.
+    std::vector<std::string> inapplicable_checks;                           // See RunOptions.
 
 private:
     std::optional<std::string> violation_;

@@ -29,6 +29,7 @@ private:
 
 RunResult run_seed(uint64_t seed, const RunOptions& options) {
     RunContext context(seed, options.edit_tunables);
+    context.inapplicable_checks = options.inapplicable_checks;
     const absl::Cleanup restore_logger = [logger = spdlog::default_logger()] { spdlog::set_default_logger(logger); };
     const auto sink = std::make_shared<SimulatedTimeSink>(context.simulation.get_scheduler());
     spdlog::set_default_logger(std::make_shared<spdlog::logger>("simulation", sink));

@@ -9,6 +9,8 @@ namespace vdarray {
 struct RunOptions {
     std::function<void(Scenario&)> schedule = run_random_schedule;
     RunContext::TunablesEditor edit_tunables;
+    // A failure of one of these checks ends the run, but is no violation.
+    std::vector<std::string> inapplicable_checks;
     // Messages of the nodes and the simulator go to standard output, tagged with simulated time and thread.
     spdlog::level::level_enum log_level = spdlog::level::off;
 };

@@ -13,7 +13,6 @@
 namespace vdarray {
 namespace {
 
-constexpr Duration kProgressTimeout = 10s;
 constexpr Duration kRecoveryTimeout = 30s;
 constexpr Duration kPollInterval = 200ms;
 
@@ -105,9 +104,9 @@ void Scenario::expect_progress(Duration fault_time) {
     for (VolumeWorkload* workload : permanent_workloads_) {
         const Duration timeout = fault_time + kProgressTimeout - context.get_time();
         if (context.wait_until([&] { return workload->has_progress_since(start_time); }, timeout)) continue;
-        context.abort_run(
-            "progress", fmt::format("shard {} has not served both a read and a write since {} ms; {}",
-                                    workload->get_record().volume.shard, start_time / 1ms, describe_health_problem()));
+        context.abort_run("progress", fmt::format("shard {} has not served both a read and a write since {} ms; {} {}",
+                                                  workload->get_record().volume.shard, start_time / 1ms,
+                                                  describe_health_problem(), injector.describe_faults()));
     }
     spdlog::info("every volume made progress within {} ms", (context.get_time() - start_time) / 1ms);
 }
@@ -129,6 +128,8 @@ void Scenario::expect_stable_ownership() {
     };
     // Data and resets that a healed partition held are still being retransmitted.
     context.wait_for(context.config.array.failure_timeout / 2);
+    // A controller that was slow can yield until its measurements have expired.
+    context.wait_for(std::max(0ns, injector.get_last_change_time() + 2s - context.get_time()));
     // With this threshold, the load that has just ended moves shards until its measurements have expired.
     if (context.config.controller.balance_threshold == 1) {
         context.wait_for(3 * LoadMeter::kWindowHeartbeatCount * context.config.array.heartbeat_interval +

@@ -6,6 +6,8 @@
 
 namespace vdarray {
 
+constexpr Duration kProgressTimeout = 10s;
+
 // An array under checked load. A fault schedule drives it from outside the simulation, with RunContext::wait_until.
 // Every method that waits throws ViolationReported once a check has failed.
 class Scenario {
@@ -36,6 +38,8 @@ public:
     void check_histories();
 
     std::optional<ArrayStatus> get_status(ControllerIndex controller);
+    // Returns an empty string if both controllers report `healthy`.
+    std::string describe_health_problem();
     // Polls `describe_obstacle` until it returns an empty string, and otherwise reports its last result.
     void expect_within(std::string_view check, Duration timeout, absl::FunctionRef<std::string()> describe_obstacle);
     // The volumes that start() created.
@@ -57,7 +61,6 @@ private:
     Task<> run_volume_churn();
     Task<> run_expansion();
     void check_object_change(const std::string& key, const Buffer* data);
-    std::string describe_health_problem();
 
     std::vector<VolumeWorkload*> permanent_workloads_;
     std::map<std::string, uint32_t> strip_checksums_;

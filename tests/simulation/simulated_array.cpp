@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "drive/log_layout.h"
+#include "format/strip.h"
 #include "frontend/nbd/nbd_frontend.h"
 #include "frontend/nvme/nvme_frontend.h"
 
@@ -63,6 +64,11 @@ SimulatedDrive::SimulatedDrive(RunContext& context, const Config& config, size_t
       directory(context.simulation.add_directory()),
       index_(index) {
     device.latency = directory.latency = context.tunables.disk_latency;
+}
+
+bool SimulatedDrive::has_valid_strip(const StripKey& key) const {
+    const auto file = directory.files.find(format_file_name(key));
+    return directory.error.ok() && file != directory.files.end() && is_valid_strip(file->second, key);
 }
 
 void SimulatedDrive::create_objects() {

@@ -74,6 +74,8 @@ class SimulatedDrive final : public SimulatedNode {
 public:
     SimulatedDrive(RunContext& context, const Config& config, size_t index);
 
+    bool has_valid_strip(const StripKey& key) const;
+
     SimulatedDevice& device;
     SimulatedDirectory& directory;
 

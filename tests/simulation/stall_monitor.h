@@ -13,7 +13,8 @@ public:
     // Meanwhile the drive's outages do not count, because the duplicate may have its slot.
     void begin_duplicate_drive(size_t drive) { ++outages_[drive].duplicate_count; }
     void end_duplicate_drive(size_t drive);
-    void begin_drive_outage(size_t drive);
+    // A drive that has refused an append for lack of space counts as working until its silence is detected.
+    void begin_drive_outage(size_t drive, bool had_full_log);
     void end_drive_outage(size_t drive) { --outages_[drive].count; }
     // A paused controller cannot detect an outage. Nor can one whose messages have unbounded delays.
     void begin_controller_pause() { ++controller_pause_count_; }
@@ -27,6 +28,7 @@ private:
     struct Outage {
         int duplicate_count = 0;
         int count = 0;
+        bool had_full_log = false;
         Duration start_time{};
         Duration detection_start_time{};
     };

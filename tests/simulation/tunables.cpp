@@ -103,12 +103,12 @@ void add_bucket_outages(Tunables& tunables) {
 std::string describe_tunables(const Tunables& tunables) {
     const Config& config = tunables.config;
     return fmt::format(
-        "fault_scope={} drives={} shards={} workers={} write_buffer={}KiB log={}KiB capacity={}KiB strip={}KiB "
+        "fault_scope={} nvme={} drives={} shards={} workers={} write_buffer={}KiB log={}KiB capacity={}KiB strip={}KiB "
         "flush_age={}ms active_size={}KiB request_timeout={}ms network={}us disk={}us bucket={}ms",
-        static_cast<int>(tunables.fault_scope), config.drives.size(), config.array.shard_count,
-        config.controller.worker_count, config.controller.write_buffer_size / kKiB, config.log.device_size / kKiB,
-        config.drive.data_capacity / kKiB, config.store.strip_size / kKiB, config.store.flush_age / 1ms,
-        tunables.workload.active_size / kKiB, tunables.workload.request_timeout / 1ms,
+        static_cast<int>(tunables.fault_scope), tunables.workload.uses_nvme, config.drives.size(),
+        config.array.shard_count, config.controller.worker_count, config.controller.write_buffer_size / kKiB,
+        config.log.device_size / kKiB, config.drive.data_capacity / kKiB, config.store.strip_size / kKiB,
+        config.store.flush_age / 1ms, tunables.workload.active_size / kKiB, tunables.workload.request_timeout / 1ms,
         tunables.network.latency.maximum / 1us, tunables.disk_latency.maximum / 1us,
         tunables.bucket_latency.maximum / 1ms);
 }

@@ -1,6 +1,7 @@
 #include "simulation/volume_workload.h"
 
 #include "controller/data_path/split_read.h"
+#include "frontend/nvme/protocol.h"
 
 namespace vdarray {
 namespace {
@@ -28,8 +29,7 @@ VolumeWorkload::VolumeWorkload(RunContext& context, StallMonitor& stall_monitor,
       tasks_(context.client.executor) {}
 
 MultipathHost& VolumeWorkload::add_host(ControllerIndex controller, bool has_client_id) {
-    return hosts_.emplace_back(record_, controller, fmt::format("host{}", hosts_.size()),
-                               has_client_id && !options_.uses_nvme);
+    return hosts_.emplace_back(record_, controller, fmt::format("host{}", hosts_.size()), has_client_id);
 }
 
 void VolumeWorkload::start() {
@@ -76,7 +76,9 @@ BlockRequest VolumeWorkload::generate_request() {
     }
     const uint32_t unit = random_.generate_bool(0.7) ? kBlockSize : kSectorSize;
     const uint64_t active_size = record_.volume.size_bytes - active_offset_;
-    const uint64_t large_length = request.operation == BlockOperation::kRead ? active_size : kMaxWriteSize;
+    const uint64_t max_read_length =
+        options_.uses_nvme ? std::min<uint64_t>(active_size, nvme::kMaxDataSize) : active_size;
+    const uint64_t large_length = request.operation == BlockOperation::kRead ? max_read_length : kMaxWriteSize;
     const uint64_t max_length =
         random_.generate_bool(options_.large_probability) ? large_length : random_.choose_from({1, 1, 3}) * kBlockSize;
     const bool is_hot = random_.generate_bool(0.5);

@@ -50,6 +50,13 @@ void NetworkFabric::unblock_link(const std::string& source, const std::string& d
     }
 }
 
+void NetworkFabric::unblock_large_packets(const std::string& source, const std::string& destination) {
+    if (--get_link(source, destination).large_packet_block_count > 0) return;
+    for (const auto& socket : get_sockets()) {
+        if (socket->get_host() == destination && socket->get_peer_host() == source) socket->unblock_large_packets();
+    }
+}
+
 void NetworkFabric::partition_hosts(const std::string& first, const std::string& second) {
     block_link(first, second);
     block_link(second, first);

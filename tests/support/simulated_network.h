@@ -19,6 +19,14 @@ public:
     // Blocks or unblocks both directions.
     void partition_hosts(const std::string& first, const std::string& second);
     void reconnect_hosts(const std::string& first, const std::string& second);
+    // An MTU black hole. A stream stalls at its first send that exceeds a small packet. Calls nest.
+    void block_large_packets(const std::string& source, const std::string& destination) {
+        ++get_link(source, destination).large_packet_block_count;
+    }
+    void unblock_large_packets(const std::string& source, const std::string& destination);
+    void set_stall_probability(const std::string& source, const std::string& destination, double probability) {
+        get_link(source, destination).stall_probability = probability;
+    }
     void set_extra_delay(const std::string& source, const std::string& destination, Duration delay);
     // Applies `faults` to each direction.
     void set_interface_faults(const std::string& host, const SimulatedInterface& faults) {

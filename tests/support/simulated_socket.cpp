@@ -7,6 +7,7 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kMaxRetransmissionDelay = 200ms;
+constexpr size_t kMaxSmallPacketSize = 1400;
 
 void discard_consumed_prefix(Bytes& bytes, size_t& offset) {
     if (offset * 2 < bytes.size()) return;
@@ -153,8 +154,10 @@ void SimulatedSocket::receive_packet(size_t size) {
     Duration arrival_time = now + link_.generate_latency();
     for (SimulatedInterface* interface : {&link_.source, &link_.destination})
         arrival_time += interface->reserve_transfer(link_.random, now, size);
+    if (link_.stall_probability > 0 && link_.random.generate_bool(link_.stall_probability))
+        arrival_time += link_.random.generate_log_duration(10ms, SimulatedLink::kMaxStallDuration);
     if (!packets_.empty()) arrival_time = std::max(arrival_time, packets_.back().arrival_time);
-    packets_.push_back({arrival_time, size});
+    packets_.push_back({arrival_time, size, link_.large_packet_block_count > 0 && size > kMaxSmallPacketSize});
     schedule_delivery(arrival_time - now);
     if (has_lost_power_) retransmit();
 }
@@ -169,7 +172,8 @@ void SimulatedSocket::receive_reset() {
     if (is_closed_ || !end_reason_.ok()) return;
     collect_arrived_packets();
     const size_t in_flight_size = get_unread_size() - arrived_size_;
-    const size_t kept_size = link_.block_count > 0 ? 0 : link_.random.generate_between(0, in_flight_size);
+    const bool is_blocked = link_.block_count > 0 || std::ranges::any_of(packets_, &Packet::is_blocked);
+    const size_t kept_size = is_blocked ? 0 : link_.random.generate_between(0, in_flight_size);
     input_.resize(input_.size() - (in_flight_size - kept_size));
     packets_.clear();
     if (kept_size > 0) receive_packet(kept_size);
@@ -208,6 +212,11 @@ void SimulatedSocket::retransmit() {
     }
 }
 
+void SimulatedSocket::unblock_large_packets() {
+    for (Packet& packet : packets_) packet.is_blocked = false;
+    retransmit();
+}
+
 void SimulatedSocket::schedule_delivery(Duration delay) {
     if (is_closed_) return;
     network_->get_executor().schedule(delay, [self = shared_from_this(), network = network_] {
@@ -218,7 +227,8 @@ void SimulatedSocket::schedule_delivery(Duration delay) {
 
 void SimulatedSocket::collect_arrived_packets() {
     const Duration limit = link_.block_count > 0 ? link_.blocked_since : scheduler_.get_elapsed_time();
-    for (; !packets_.empty() && packets_.front().arrival_time <= limit; packets_.pop_front()) {
+    for (; !packets_.empty() && packets_.front().arrival_time <= limit && !packets_.front().is_blocked;
+         packets_.pop_front()) {
         arrived_size_ += packets_.front().size;
         has_end_arrived_ |= packets_.front().size == 0;
     }

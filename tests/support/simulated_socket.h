@@ -30,6 +30,8 @@ struct SimulatedInterface {
 
 // One direction between two hosts.
 struct SimulatedLink {
+    static constexpr Duration kMaxStallDuration = 2s;
+
     const NetworkOptions& options;
     SimulationRandom& random;
     SimulatedInterface& source;
@@ -37,6 +39,8 @@ struct SimulatedLink {
     Duration extra_delay{};
     int block_count = 0;
     Duration blocked_since{};
+    int large_packet_block_count = 0;
+    double stall_probability = 0;  // That a send, and so the rest of its stream, is delayed by up to seconds.
     bool is_destination_powered = true;
     uint64_t packet_count = 0;
 
@@ -79,6 +83,7 @@ public:
     void lose_power();
     // Resumes after a partition or a power loss, as a retransmission does.
     void retransmit();
+    void unblock_large_packets();
 
 private:
     class Handle;
@@ -86,6 +91,7 @@ private:
     struct Packet {
         Duration arrival_time;
         size_t size;  // 0 marks the end of the stream.
+        bool is_blocked = false;
     };
 
     void queue_output(ByteSpan bytes);

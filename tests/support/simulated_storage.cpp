@@ -1,5 +1,7 @@
 #include "support/simulated_storage.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -263,6 +265,38 @@ private:
         return {std::shared_ptr<void>(), &bucket_.objects};
     }
 
+    std::optional<RequestFault::Kind> take_request_fault(std::string_view method, const std::string& key) {
+        const auto fault = std::ranges::find_if(bucket_.request_faults, [&](const RequestFault& candidate) {
+            return get_name(candidate.operation) == method && key.find(candidate.key_substring) != std::string::npos;
+        });
+        if (fault == bucket_.request_faults.end()) return std::nullopt;
+        const RequestFault::Kind kind = fault->kind;
+        bucket_.request_faults.erase(fault);
+        constexpr std::array kNames = {"hang", "hang after effect", "not found", "short object", "wrong bytes"};
+        spdlog::warn("injecting into {} {}: {}", method, key, kNames.at(static_cast<size_t>(kind)));
+        return kind;
+    }
+
+    template <typename Value, typename Operation>
+    Future<Value> run_faulty_request(RequestFault::Kind kind, Duration latency, Operation operation) {
+        using enum RequestFault::Kind;
+        if (kind == kHangAfterEffect) bucket_.scheduler_.schedule(latency, [operation] { std::ignore = operation(); });
+        if (kind == kHang || kind == kHangAfterEffect) {
+            latency = bucket_.hang_duration;
+            bucket_.last_hang_end_time = bucket_.scheduler_.get_elapsed_time() + latency;
+        }
+        return executor_.run_operation(latency, [kind, operation = std::move(operation)]() -> Value {
+            if (kind == kNotFound) return make_error(StatusCode::kNotFound, "injected NoSuchKey");
+            if (kind == kShortObject) return make_error(StatusCode::kOutOfRange, "injected InvalidRange");
+            if (kind != kWrongBytes) return make_error(StatusCode::kUnavailable, "injected request timeout");
+            Value result = operation();
+            if constexpr (std::is_same_v<Value, Result<Buffer>>) {
+                if (result.ok()) return Buffer::copy_from(std::vector<uint8_t>(result->size(), '<'));
+            }
+            return result;
+        });
+    }
+
     template <typename Value, typename Operation>
     Future<Value> run_request(std::string_view method, const std::string& key, Operation operation) {
         executor_.check_thread();
@@ -282,6 +316,9 @@ private:
             return fail(latency, make_error(StatusCode::kPermissionDenied, "{} {}: injected denial", method, key));
         }
         if (!faults.error.ok()) return fail(latency, faults.error);
+        if (const std::optional<RequestFault::Kind> kind = take_request_fault(method, key)) {
+            return run_faulty_request<Value>(*kind, latency, std::move(operation));
+        }
         if (random.generate_bool(faults.error_probability)) return fail(latency, unavailable);
         const bool is_late = random.generate_bool(faults.late_effect_probability);
         if (is_late || random.generate_bool(faults.lost_reply_probability)) {

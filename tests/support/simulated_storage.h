@@ -86,6 +86,14 @@ public:
 
         bool operator==(const Denial&) const = default;
     };
+    // Affects only the first request that matches.
+    struct RequestFault {
+        enum class Kind { kHang, kHangAfterEffect, kNotFound, kShortObject, kWrongBytes };  // The last 3 need a GET.
+
+        Kind kind = Kind::kHang;
+        ObjectOperation operation = ObjectOperation::kGet;
+        std::string key_substring;
+    };
     struct Faults {
         double error_probability = 0;        // The call fails without effect.
         double lost_reply_probability = 0;   // The call takes effect, then fails after `timeout`.
@@ -111,6 +119,9 @@ public:
     Duration max_effect_delay = 5s;
     size_t page_size = 3;
     Faults faults;
+    std::vector<RequestFault> request_faults;
+    Duration hang_duration = 15s;
+    Duration last_hang_end_time{};
     // Called before a change takes effect. `data` is null for a deletion.
     Callback<const std::string& /*key*/, const Buffer* /*data*/> on_change;
     // Called when a request is sent. `method` is PUT, GET, DELETE or LIST, whose `key` is the prefix.

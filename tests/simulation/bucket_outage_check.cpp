@@ -1,0 +1,84 @@
+#include "simulation/bucket_outage_check.h"
+
+namespace vdarray {
+namespace {
+
+constexpr double kThrottledLogFill = 0.8;
+constexpr Duration kRequestTimeout = 3s;
+
+bool has_unavailable_segment(Scenario& scenario, ShardId shard) {
+    const std::vector<size_t> failed_drives = scenario.budget.list_failed_drives();
+    const auto is_available = [&](const StripKey& key) {
+        return std::ranges::count(failed_drives, key.drive) == 0 &&
+               scenario.array.drives[key.drive].has_valid_strip(key);
+    };
+    return std::ranges::any_of(scenario.live_data_monitor.list_undeleted_strips(), [&](const StripKey& key) {
+        return key.array_id == scenario.array_id && key.shard == shard &&
+               std::cmp_less(std::ranges::count_if(get_segment_keys(key), is_available), kDataStripCount);
+    });
+}
+
+bool has_full_log(Scenario& scenario, ShardId shard) {
+    const size_t first_drive = scenario.context.get_group(shard) * kGroupSize;
+    for (size_t drive = first_drive; drive < first_drive + kGroupSize; ++drive) {
+        Metrics& metrics = scenario.array.drives[drive].get_process().get_metrics();
+        if (metrics.get_gauge("drive_log_used_bytes", "").Value() >
+            kThrottledLogFill * metrics.get_gauge("drive_log_capacity_bytes", "").Value())
+            return true;
+    }
+    return false;
+}
+
+// The segments that the outage has caught in flight can exceed a pool of a few segments.
+bool is_pool_overfull(Scenario& scenario) {
+    for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
+        const ArrayStatus status = scenario.get_status(controller).value_or(ArrayStatus{});
+        uint64_t stored_bytes = 0;
+        for (const ShardStatus& shard : status.shards) stored_bytes += shard.usage.stored_bytes;
+        if (stored_bytes >
+            status.drives.size() / kGroupSize * kDataStripCount * scenario.context.config.drive.data_capacity)
+            return true;
+    }
+    return false;
+}
+
+}  // namespace
+
+// The requests have their own hosts, because a stalled write blocks a host of the workload.
+void expect_progress_without_bucket(Scenario& scenario) {
+    RunContext& context = scenario.context;
+    struct Probe {
+        ShardId shard;
+        BlockOperation operation;
+        MultipathHost& host;
+        bool is_answered = false;
+    };
+    std::deque<Probe> probes;
+    TaskScope requests(context.client.executor);
+    for (VolumeWorkload* workload : scenario.get_permanent_workloads()) {
+        for (const BlockOperation operation : {BlockOperation::kRead, BlockOperation::kWrite}) {
+            MultipathHost& host =
+                workload->add_host(context.random.generate_below(kControllerCount), /*has_client_id=*/false);
+            Probe& probe = probes.emplace_back(workload->get_record().volume.shard, operation, host);
+            requests.spawn(
+                forward_result(host.execute({operation, workload->get_active_offset(), kBlockSize}, kRequestTimeout),
+                               [&probe](const BlockResult& /*result*/) { probe.is_answered = true; }));
+        }
+    }
+    const Duration start_time = context.get_time();
+    context.wait_until([&] { return requests.get_task_count() == 0; },
+                       scenario.injector.get_last_change_time() + kProgressTimeout - start_time);
+    requests.cancel_all();
+    for (const Probe& probe : probes) probe.host.disconnect();
+    for (const Probe& probe : probes) {
+        const bool is_read = probe.operation == BlockOperation::kRead;
+        if (probe.is_answered || (is_read ? has_unavailable_segment : has_full_log)(scenario, probe.shard)) continue;
+        if (!is_read && is_pool_overfull(scenario)) continue;
+        context.abort_run(
+            "progress without bucket",
+            fmt::format("shard {} has not served a {} since {} ms; {} {}", probe.shard, is_read ? "read" : "write",
+                        start_time / 1ms, scenario.describe_health_problem(), scenario.injector.describe_faults()));
+    }
+}
+
+}  // namespace vdarray

@@ -1,0 +1,93 @@
+// Takeover and flush while single bucket requests hang, or one controller has no access.
+#include <gmock/gmock.h>
+
+#include "simulation/script.h"
+
+namespace vdarray {
+namespace {
+
+using enum ObjectOperation;
+
+void expect_no_violation(const DirectedSchedule& schedule) {
+    for (uint64_t seed = 1; seed <= 3; ++seed)
+        EXPECT_EQ(run_seed(seed, make_run_options(schedule)).violation, std::nullopt) << "seed " << seed;
+}
+
+// Waits until a new write is flushed, and the root that covers it is in the bucket.
+void expect_current_restore_point(Script& script) {
+    script.write(script.connect(0));
+    script.wait_for(300ms);
+    script.scenario.expect_within("restore point", 8s, [&] {
+        const ShardStatus shard = script.scenario.get_status(0).value().shards.at(0);
+        return shard.owner && shard.restore_point_age == 0s ? "" : "the write is not restorable";
+    });
+}
+
+TEST(BucketWaitTest, ServiceResumesAfterAPowerCutAlthoughTwoListingsOfRootsHang) {
+    const auto steps = [](Script& script) {
+        auto& faults = script.context.simulation.get_bucket().request_faults;
+        script.cut_power();
+        faults.assign(2, {.operation = kList, .key_substring = "/roots/"});
+        script.injector.heal_all();
+        script.scenario.start_load();
+        script.scenario.expect_progress();
+        EXPECT_TRUE(faults.empty());
+    };
+    expect_no_violation({.steps = steps, .has_hosts = true});
+}
+
+TEST(BucketWaitTest, RestartedControllerFlushesAlthoughOneUploadHangs) {
+    for (const char* key_substring : {"/tokens/0", "/roots/0000/", "/strips/0003/"}) {
+        SCOPED_TRACE(key_substring);
+        const auto steps = [&](Script& script) {
+            auto& faults = script.context.simulation.get_bucket().request_faults;
+            script.crash_controller(1);
+            script.injector.crash_drive(3, CrashMode::kKill);
+            script.injector.heal(script.injector.crash_controller(0, CrashMode::kKill));
+            faults.push_back({.operation = kPut, .key_substring = key_substring});
+            expect_current_restore_point(script);
+            EXPECT_TRUE(faults.empty());
+        };
+        expect_no_violation({.steps = steps, .flush_age = 100ms});
+    }
+}
+
+// Controller 1 asks for the verdict on the restart first, but only controller 0 obtains it.
+TEST(BucketWaitTest, TakeoverNeedsNoBucketOnceThePeerHasAcceptedTheRestartedDrives) {
+    const auto steps = [](Script& script) {
+        std::vector<Script::FaultId> faults = script.cut_power();
+        const Script::FaultId first_controller_crash = faults.at(kGroupSize);
+        std::erase(faults, first_controller_crash);
+        script.injector.deny_controller_access(1, {});
+        for (const Script::FaultId fault : faults) script.injector.heal(fault);
+        script.wait_for(4s);
+        script.injector.heal(first_controller_crash);
+        script.scenario.start_load();
+        script.scenario.expect_progress();
+        script.wait_for(2s);
+        script.crash_controller(0);
+        script.scenario.expect_progress();
+    };
+    expect_no_violation({.steps = steps, .has_hosts = true});
+}
+
+// The peer is in standby, so it does not compete with a controller that has clients.
+TEST(BucketWaitTest, LeaderWithoutBucketAccessYieldsWhenADriveGroupRestarts) {
+    for (const size_t first_drive : {size_t{0}, kGroupSize}) {
+        SCOPED_TRACE(first_drive);
+        const auto steps = [&](Script& script) {
+            const Script::FaultId crash = script.injector.crash_controller(1, CrashMode::kKill);
+            script.wait_for(2s);
+            script.injector.deny_controller_access(0, {});
+            for (size_t slot = 0; slot < kGroupSize; ++slot) script.restart_drives({first_drive + slot});
+            script.wait_for(2s);
+            script.injector.heal(crash);
+            script.scenario.start_load();
+            script.scenario.expect_progress();
+        };
+        expect_no_violation({.steps = steps, .shard_count = 4, .group_count = 2, .has_hosts = true});
+    }
+}
+
+}  // namespace
+}  // namespace vdarray
