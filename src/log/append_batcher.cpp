@@ -1,6 +1,7 @@
 #include "log/append_batcher.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "log/fair_share.h"
 #include "log/record_queue.h"
@@ -40,7 +41,8 @@ AppendBatcher::AppendBatcher(Executor& executor, DriveGroup& drives, Duration ba
       drives_(drives),
       batch_interval_(batch_interval),
       batch_timer_(executor),
-      resend_timer_(executor) {
+      resend_timer_(executor),
+      check_timer_(executor) {
     drives_.set_observer(this);
 }
 
@@ -48,6 +50,16 @@ AppendBatcher::~AppendBatcher() { drives_.set_observer(nullptr); }
 
 void AppendBatcher::schedule_batch() {
     if (!batch_timer_.is_pending()) start_batch_timer(batch_time_ + batch_interval_);
+}
+
+void AppendBatcher::schedule_batch_at(Instant time) {
+    if (!check_timer_.is_pending()) check_timer_.start(time, [this] { schedule_batch(); });
+}
+
+bool AppendBatcher::can_share_appends() const {
+    return std::ranges::any_of(queues_, [](const RecordQueue* queue) { return queue->get_unsent_size() > 0; }) &&
+           std::ranges::all_of(ranking_ | std::views::take(kSendCount),
+                               [this](size_t slot) { return targets_[slot].min_latency < kMaxSharedReplyLatency; });
 }
 
 void AppendBatcher::start_batch_timer(Instant earliest_time) {
@@ -99,6 +111,11 @@ std::optional<size_t> AppendBatcher::find_size_limit() const {
     return compute_fair_share(sizes, kMaxBatchSize);
 }
 
+Duration AppendBatcher::get_silence(const Target& target) const {
+    return std::max(target.unanswered_count > 0 ? batch_time_ - target.progress_time : 0ns,
+                    target.unanswered_size > 0 ? batch_time_ - target.append_progress_time : 0ns);
+}
+
 // Drives of about equal latency take turns, which spreads the load and the log space. Slow drives come last.
 void AppendBatcher::rank_slots() {
     std::array<Duration, kGroupSize> latencies;
@@ -111,8 +128,7 @@ void AppendBatcher::rank_slots() {
             target.requests.size() > kMaxTrackedRequestCount) {
             continue;
         }
-        const Duration silence = target.unanswered_count > 0 ? batch_time_ - target.progress_time : 0ns;
-        latencies[slot] = std::max(target.mean_latency, silence);
+        latencies[slot] = std::max(target.mean_latency, get_silence(target));
         ranking_.push_back(slot);
     }
     std::array<Duration, kGroupSize> sorted = latencies;
@@ -124,10 +140,16 @@ void AppendBatcher::rank_slots() {
     for (const size_t slot : ranking_) {
         if (latencies[slot] / 2 > lag_threshold) lagging_slots_ |= get_slot_bit(slot);
     }
+    silent_slots_ = 0;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if ((get_silence(targets_[slot]) - kLatencySlack) / 2 >= sorted[kWriteQuorum - 1])
+            silent_slots_ |= get_slot_bit(slot);
+    }
     // A record waits for the slowest drive that it is sent to.
     const Duration slow_threshold = typical_latency + typical_latency / 8 + kLatencySlack;
     std::ranges::sort(ranking_, {}, [&](size_t slot) {
-        return std::pair(std::max(latencies[slot], slow_threshold), (slot + kGroupSize - rotation_) % kGroupSize);
+        return std::tuple(has_slot(silent_slots_, slot), std::max(latencies[slot], slow_threshold),
+                          (slot + kGroupSize - rotation_) % kGroupSize);
     });
 }
 
@@ -213,6 +235,7 @@ void AppendBatcher::send_requests(size_t slot, Buffer fragments) {
 uint64_t AppendBatcher::track_request(Target& target, Request& request) {
     request.send_time = batch_time_;
     if (target.unanswered_count++ == 0) target.progress_time = batch_time_;
+    if (target.unanswered_size == 0 && request.size > 0) target.append_progress_time = batch_time_;
     target.unanswered_size += request.size;
     target.requests.push_back(std::exchange(request, {}));
     return target.first_request_id + target.requests.size() - 1;
@@ -235,6 +258,7 @@ void AppendBatcher::on_reply(size_t slot, Channel& channel, const Message& messa
         const auto reply = channel.parse_body<Append::Reply>(message);
         if (!reply) return;
         if (reply->is_log_full) full_slots_ |= get_slot_bit(slot);
+        target.append_progress_time = target.progress_time;
         const Duration latency = target.progress_time - request.send_time;
         target.mean_latency += (latency - target.mean_latency) / 16;
         // A refusal says nothing about the device.
@@ -269,7 +293,7 @@ void AppendBatcher::on_report(size_t slot) {
     const DriveHeartbeat::Reply& report = drives_.get_report(slot);
     if (report.log_used_bytes < kResumeLogFill * report.log_capacity_bytes) full_slots_ &= ~get_slot_bit(slot);
     // A drive that is skipped for being slow gets no new samples, so let it be tried again.
-    if (executor_.get_time() - targets_[slot].progress_time > kMaxResendCheckInterval) {
+    if (executor_.get_time() - targets_[slot].append_progress_time > kMaxResendCheckInterval) {
         targets_[slot].mean_latency -= targets_[slot].mean_latency / 4;
     }
     for (RecordQueue* queue : queues_) queue->update_voters();

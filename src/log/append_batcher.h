@@ -37,6 +37,11 @@ public:
     SlotMask get_full_slots() const { return full_slots_; }
     // These drives are too far behind a quorum to help an overdue record. On saturated logs, every record is overdue.
     SlotMask get_lagging_slots() const { return lagging_slots_; }
+    // These drives have stopped answering while a quorum goes on. What they were sent counts as lost.
+    SlotMask get_silent_slots() const { return silent_slots_; }
+    // True if an epoch check in this batch would share the messages and replies of its appends.
+    bool can_share_appends() const;
+    void schedule_batch_at(Instant time);
     // Limits the rate of resends, so that they cannot feed an overload.
     bool take_resend_budget(size_t size);
     // `record` must stay valid until plan_batch has returned for every queue.
@@ -64,7 +69,8 @@ private:
         uint64_t first_request_id = 1;
         size_t unanswered_count = 0;
         size_t unanswered_size = 0;
-        Instant progress_time;  // Of the last reply, or of the send that ended an idle period.
+        Instant progress_time;         // Of the last reply, or of the send that ended an idle period.
+        Instant append_progress_time;  // The same for appends. Epoch checks are answered without the log device.
         Duration mean_latency{};
         Duration min_latency = 1s;  // Of recent appends, so that of the log device without queueing.
     };
@@ -80,6 +86,7 @@ private:
     void start_batch_timer(Instant earliest_time);
     void send_batch();
     std::optional<size_t> find_size_limit() const;
+    Duration get_silence(const Target& target) const;
     void rank_slots();
     std::array<Buffer, kGroupSize> encode_planned_records();
     void send_requests(size_t slot, Buffer fragments);
@@ -95,6 +102,7 @@ private:
     std::array<Target, kGroupSize> targets_;
     SlotMask full_slots_ = 0;
     SlotMask lagging_slots_ = 0;
+    SlotMask silent_slots_ = 0;
 
     Instant batch_time_;
     absl::InlinedVector<uint8_t, kGroupSize> ranking_;
@@ -108,6 +116,7 @@ private:
     bool was_last_batch_late_ = false;
     Timer batch_timer_;
     Timer resend_timer_;
+    Timer check_timer_;
 };
 
 }  // namespace vdarray

@@ -75,11 +75,16 @@ void RecordQueue::plan_resends(SlotMask candidates) {
 
         const SlotMask unused_slots = candidates & ~pending.sent_slots;
         const size_t sent_count = count_slots(pending.sent_slots);
+        const SlotMask silent_slots = batcher_.get_silent_slots() & ~pending.holding_slots;
+        const size_t expected_count = count_slots(pending.sent_slots & ~silent_slots);
         SlotMask slots = 0;
         if (count_slots(pending.sent_slots | candidates) < kWriteQuorum) {
             slots = batcher_.choose_slots(voters_ & ~pending.sent_slots, AppendBatcher::kSendCount - sent_count);
         } else if (sent_count < AppendBatcher::kSendCount) {
             slots = batcher_.choose_slots(unused_slots, AppendBatcher::kSendCount - sent_count);
+        } else if (expected_count < AppendBatcher::kSendCount) {
+            // This needs no budget, because silent drives are the last to get new records.
+            slots = batcher_.choose_slots(unused_slots, AppendBatcher::kSendCount - expected_count);
         } else if (is_overdue) {
             slots = batcher_.choose_slots(unused_slots & ~batcher_.get_lagging_slots(), kGroupSize);
             const size_t size = count_slots(slots) * get_fragment_size(pending.record.header);
@@ -113,8 +118,11 @@ void RecordQueue::plan_epoch_check() {
          ++waiter) {
         waiter->send_time = now;
     }
-    const bool is_overdue = now - get_epoch_check_time() >= batcher_.get_resend_delay();
+    const bool is_overdue = now - get_epoch_check_time() >= batcher_.get_resend_delay() + 2 * check_interval_;
     if (!has_new_waiter && !is_overdue) return;
+    if (now < check_time_ + check_interval_ && !batcher_.can_share_appends())
+        return batcher_.schedule_batch_at(check_time_ + check_interval_);
+    check_time_ = now;
     if (is_overdue) repeat_time_ = now;
     const SlotMask slots = batcher_.choose_slots(voters_, is_overdue ? kGroupSize : AppendBatcher::kSendCount);
     batcher_.add_epoch_check(owner_, ++sent_round_, slots, is_overdue);

@@ -35,6 +35,8 @@ public:
     Future<> confirm_epoch();
     // Calls of confirm_epoch() share a message while this number stays the same.
     uint64_t get_next_round() const { return sent_round_ + 1; }
+    // The minimum time between epoch checks that need messages of their own.
+    void set_check_interval(Duration interval) { check_interval_ = interval; }
     // Requires that nothing was ever appended. Open checks are repeated with `epoch` once they are overdue.
     void set_epoch(Epoch epoch) { owner_.epoch = epoch; }
 
@@ -95,6 +97,8 @@ private:
 
     std::deque<EpochWaiter> epoch_waiters_;
     uint64_t sent_round_ = 0;
+    Duration check_interval_{};
+    Instant check_time_;   // Of the last round for the waiters.
     Instant repeat_time_;  // Of the last overdue round.
     std::array<uint64_t, kGroupSize> confirmed_rounds_{};
 };

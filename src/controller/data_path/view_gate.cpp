@@ -3,6 +3,12 @@
 #include "common/mutation.h"
 
 namespace vdarray {
+namespace {
+
+constexpr Duration kMaxCheckInterval = 1ms;
+constexpr Duration kCheckIntervalGrowth = 1us;  // Per request.
+
+}  // namespace
 
 ViewGate::ViewGate(Executor& executor, const Config::Array& timing, AppendBatcher& batcher,
                    absl::AnyInvocable<Task<bool>()> confirm_view)
@@ -22,11 +28,20 @@ Callback<IoResult> ViewGate::guard_reply(Callback<IoResult> on_complete) {
     return [this, round = request_round(), arrival_time = executor_.get_time(),
             on_complete = std::move(on_complete)](IoResult result) mutable {
         if (result.status != IoStatus::kOk) return on_complete(std::move(result));
+        const Duration latency = executor_.get_time() - arrival_time;
+        update_check_interval(latency);
         // The view can have ended while the request waited, or while this process was paused.
-        if (executor_.get_time() - arrival_time > timing_.heartbeat_interval / 10) round = request_round();
+        if (latency > timing_.heartbeat_interval / 10) round = request_round();
         if (round <= confirmed_round_) return on_complete(std::move(result));
         held_replies_[round].emplace_back(std::move(on_complete), std::move(result));
     };
+}
+
+// Checks are as far apart as the fastest recent request took. More of them would release few replies sooner, and one
+// per batch doubles the messages of a worker whose logs are on another drive group.
+void ViewGate::update_check_interval(Duration request_latency) {
+    check_interval_ = std::min({request_latency, check_interval_ + kCheckIntervalGrowth, kMaxCheckInterval});
+    queue_.set_check_interval(check_interval_);
 }
 
 uint64_t ViewGate::request_round() {

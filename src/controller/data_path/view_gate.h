@@ -27,6 +27,7 @@ private:
     // The higher view can be this controller's own. The coordinator either sets it, or resets the clients.
     void on_rejection(const ShardPromise& /*promise*/) override {}
 
+    void update_check_interval(Duration request_latency);
     uint64_t request_round();
     void release_replies(uint64_t round);
     Task<> run_drive_admission();
@@ -37,6 +38,7 @@ private:
     DriveGroup& drives_;
     absl::AnyInvocable<Task<bool>()> confirm_view_;
     RecordQueue queue_;  // Of the catalog shard, and used only for epoch checks.
+    Duration check_interval_{};
     uint64_t requested_round_ = 0;
     uint64_t confirmed_round_ = 0;
     std::map<uint64_t, std::vector<std::pair<Callback<IoResult>, IoResult>>> held_replies_;  // By round.

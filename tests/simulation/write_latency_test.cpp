@@ -1,0 +1,123 @@
+// One worker under its share of the reference load, with latencies in virtual time.
+#include <gtest/gtest.h>
+
+#include "simulation/script.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint32_t kShardCount = 8;
+constexpr Duration kWriteInterval = 16us;  // 62,500 writes/s, a quarter of the reference load.
+constexpr uint64_t kActiveSize = 64 * kMiB;
+constexpr LatencyModel kLogLatency{.minimum = 200us, .maximum = 260us};
+
+// Open-loop writes to the shards whose logs are on one drive group. Controller 0 owns every shard.
+class WriteLoad {
+public:
+    WriteLoad(Script& script, size_t drive_group) : context_(script.context), tasks_(context_.client.executor) {
+        script.crash_controller(1);
+        script.wait_for(3s);
+        for (ShardId shard = 0; shard < kShardCount; ++shard) {
+            RecordedConnection* connection = script.connect(0, shard);
+            if (context_.get_group(connection->get_volume().shard) == drive_group) connections_.push_back(connection);
+        }
+        tasks_.spawn(run_arrivals());
+        script.wait_for(20ms);
+    }
+
+    // Returns the latencies of the writes that were answered since the previous call, in ascending order.
+    std::vector<Duration> take_latencies() {
+        std::ranges::sort(latencies_);
+        return std::exchange(latencies_, {});
+    }
+
+private:
+    Task<> run_arrivals() {
+        for (uint64_t index = 0;; ++index) {
+            tasks_.spawn(write_block(*connections_[index % connections_.size()], index / connections_.size()));
+            co_await sleep_for(kWriteInterval);
+        }
+    }
+
+    Task<> write_block(RecordedConnection& connection, uint64_t block_index) {
+        const uint64_t offset = connection.get_volume().size_bytes - kActiveSize + block_index * kBlockSize;
+        const Duration start_time = context_.get_time();
+        EXPECT_EQ((co_await connection.submit({BlockOperation::kWrite, offset, kBlockSize})).status(), Status());
+        latencies_.push_back(context_.get_time() - start_time);
+    }
+
+    RunContext& context_;
+    std::vector<RecordedConnection*> connections_;
+    std::vector<Duration> latencies_;
+    TaskScope tasks_;
+};
+
+void run_steps(const std::function<void(Script&)>& steps) {
+    RunOptions options = make_run_options({.shard_count = kShardCount, .group_count = 2, .log_size = 256 * kMiB});
+    options.schedule = [&](Scenario& scenario) {
+        Script script(scenario);
+        steps(script);
+    };
+    options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
+        configure(tunables);
+        tunables.disk_latency = kLogLatency;
+        tunables.workload.active_size = kActiveSize;
+        tunables.config.controller.write_buffer_size = kGiB;
+        tunables.config.store.strip_size = kMiB;
+    };
+    EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
+}
+
+// Both directions between controller 0 and the drives of `drive_group`.
+uint64_t count_packets(RunContext& context, size_t drive_group) {
+    uint64_t packet_count = 0;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        const std::string& drive = context.config.drives[drive_group * kGroupSize + slot].host;
+        packet_count += context.network.count_packets("controller-0", drive);
+        packet_count += context.network.count_packets(drive, "controller-0");
+    }
+    return packet_count;
+}
+
+void pause_drive(Script& script, size_t drive, Duration duration) {
+    const Script::FaultId pause = script.injector.pause_drive(drive, ClockMode::kRunning);
+    script.wait_for(duration);
+    script.injector.heal(pause);
+}
+
+// The short pauses are those of a busy hypervisor.
+TEST(WriteLatencyTest, PausedDriveDelaysNoWriteAfterShortPausesOfTheOthers) {
+    run_steps([](Script& script) {
+        WriteLoad load(script, 0);
+        for (size_t index = 0; index < 70; ++index) pause_drive(script, index % kGroupSize, 2ms);
+        pause_drive(script, 0, 200ms);
+        script.wait_for(20ms);
+        EXPECT_LE(load.take_latencies().back() / 1us, 3000);
+    });
+}
+
+TEST(WriteLatencyTest, HungLogDeviceOfADriveThatAnswersEpochChecksDelaysNoWrite) {
+    run_steps([](Script& script) {
+        script.set_log_latency(500us);  // Epoch checks then get replies of their own.
+        WriteLoad load(script, 0);
+        script.scenario.array.drives[0].device.latency = {.minimum = 200ms, .maximum = 200ms};
+        script.wait_for(220ms);
+        const std::vector<Duration> latencies = load.take_latencies();
+        EXPECT_LE(latencies.at(latencies.size() * 99 / 100) / 1us, 1000);
+        EXPECT_LE(latencies.back() / 1us, 3000);
+    });
+}
+
+TEST(WriteLatencyTest, ViewChecksAddFewPacketsToWritesOnAnotherDriveGroup) {
+    run_steps([](Script& script) {
+        RunContext& context = script.context;
+        context.network.options.latency = {.minimum = 40us, .maximum = 150us};
+        const WriteLoad load(script, 1);
+        const std::array initial_counts{count_packets(context, 0), count_packets(context, 1)};
+        script.wait_for(100ms);
+        EXPECT_LE(count_packets(context, 0) - initial_counts[0], (count_packets(context, 1) - initial_counts[1]) / 3);
+    });
+}
+
+}  // namespace
+}  // namespace vdarray
