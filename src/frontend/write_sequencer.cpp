@@ -22,19 +22,19 @@ bool WriteSequencer::try_start_request(ClientRequest& request) {
         writes.record_submission(request);
         return true;
     }
-    const bool is_submitted = writes.unsubmitted_count == 0 && writes.try_submit_conditionally(request);
-    if (!is_submitted) ++writes.unsubmitted_count;
-    deferred.push_back(request);
-    return is_submitted;
+    const auto write = deferred.insert(deferred.end(), request);
+    if (++writes.unsubmitted_count > 1 || !writes.try_submit_conditionally(write)) return false;
+    request = *write;
+    return true;
 }
 
 bool WriteSequencer::handle_refusal(ClientRequest& write) {
     VolumeWrites& writes = volumes_[write.io.volume];
     writes.set_refusal_version(0);
-    const auto deferred = writes.find_deferred_write(write);
+    const auto entry = writes.submitted_deferred_writes.extract(write.submission_number);
     write.io.writer.expected_refusal_version = 0;
-    if (deferred == writes.deferred_writes.end()) return true;
-    deferred->io.writer.expected_refusal_version = deferred->submission_number = 0;
+    if (entry.empty()) return true;
+    entry.mapped()->io.writer.expected_refusal_version = entry.mapped()->submission_number = 0;
     --writes.submitted_count;
     --writes.outdated_count;
     ++writes.unsubmitted_count;
@@ -44,15 +44,20 @@ bool WriteSequencer::handle_refusal(ClientRequest& write) {
 std::vector<ClientRequest> WriteSequencer::finish_request(const ClientRequest& request, uint64_t refusal_version) {
     if (!may_need_proof(request.io)) return {};
     VolumeWrites& writes = volumes_[request.io.volume];
-    if (const auto deferred = writes.find_deferred_write(request); deferred != writes.deferred_writes.end()) {
-        writes.deferred_writes.erase(deferred);
+    const bool was_condition_known = writes.is_condition_known();
+    if (const auto entry = writes.submitted_deferred_writes.extract(request.submission_number)) {
+        writes.deferred_writes.erase(entry.mapped());
     } else {
         writes.start_offsets.erase(get_end_offset(request.io));
     }
     --writes.submitted_count;
     if (request.submission_number <= writes.last_outdated_number) --writes.outdated_count;
     if (refusal_version != 0 && refusal_version != writes.refusal_version) writes.set_refusal_version(refusal_version);
-    return writes.start_deferred_writes();
+    std::vector<ClientRequest> started_writes = writes.open_deferred_writes();
+    // With the same condition and the same first unsubmitted write, that write is still too large.
+    if (writes.is_condition_known() && (!was_condition_known || !started_writes.empty()))
+        writes.submit_deferred_writes(started_writes);
+    return started_writes;
 }
 
 void WriteSequencer::VolumeWrites::set_refusal_version(uint64_t version) {
@@ -67,10 +72,12 @@ void WriteSequencer::VolumeWrites::record_submission(ClientRequest& write) {
 }
 
 // A write of several pieces could be refused in part, and only a proof resumes that.
-bool WriteSequencer::VolumeWrites::try_submit_conditionally(ClientRequest& write) {
-    if (refusal_version == 0 || outdated_count > 0 || get_data_size(write.io) > kMaxRecordPayload) return false;
-    write.io.writer.expected_refusal_version = refusal_version;
-    record_submission(write);
+bool WriteSequencer::VolumeWrites::try_submit_conditionally(RequestList::iterator write) {
+    if (!is_condition_known() || get_data_size(write->io) > kMaxRecordPayload) return false;
+    write->io.writer.expected_refusal_version = refusal_version;
+    record_submission(*write);
+    submitted_deferred_writes[write->submission_number] = write;
+    --unsubmitted_count;
     return true;
 }
 
@@ -85,16 +92,13 @@ bool WriteSequencer::VolumeWrites::try_open_range(const IoRequest& write, Reques
     return true;
 }
 
-WriteSequencer::RequestList::iterator WriteSequencer::VolumeWrites::find_deferred_write(const ClientRequest& write) {
-    if (write.io.writer.expected_refusal_version == 0) return deferred_writes.end();
-    return std::ranges::find(deferred_writes, write.submission_number, &ClientRequest::submission_number);
-}
-
-std::vector<ClientRequest> WriteSequencer::VolumeWrites::start_deferred_writes() {
+// This runs for each finished write, so it passes blocked writes only if that can start one.
+std::vector<ClientRequest> WriteSequencer::VolumeWrites::open_deferred_writes() {
     std::vector<ClientRequest> started_writes;
     size_t passed_count = 0;
     for (auto write = deferred_writes.begin(); write != deferred_writes.end() && passed_count < kMaxPassedWriteCount;) {
         if (!try_open_range(write->io, write)) {
+            if (unsubmitted_count == 0) break;
             ++write;
             ++passed_count;
             continue;
@@ -103,16 +107,20 @@ std::vector<ClientRequest> WriteSequencer::VolumeWrites::start_deferred_writes()
             record_submission(*write);
             started_writes.push_back(std::move(*write));
             --unsubmitted_count;
+        } else {
+            submitted_deferred_writes.erase(write->submission_number);
         }
         write = deferred_writes.erase(write);
     }
+    return started_writes;
+}
+
+void WriteSequencer::VolumeWrites::submit_deferred_writes(std::vector<ClientRequest>& started_writes) {
     for (auto write = deferred_writes.begin(); unsubmitted_count > 0; ++write) {
         if (write->submission_number != 0) continue;
-        if (!try_submit_conditionally(*write)) break;
+        if (!try_submit_conditionally(write)) break;
         started_writes.push_back(*write);
-        --unsubmitted_count;
     }
-    return started_writes;
 }
 
 }  // namespace vdarray

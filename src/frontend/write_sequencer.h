@@ -6,6 +6,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <list>
 #include <map>
@@ -38,16 +39,18 @@ private:
     struct VolumeWrites {
         void set_refusal_version(uint64_t version);
         void record_submission(ClientRequest& write);
-        bool try_submit_conditionally(ClientRequest& write);
+        bool is_condition_known() const { return refusal_version != 0 && outdated_count == 0; }
+        bool try_submit_conditionally(RequestList::iterator write);
         // The deferred writes before `position` arrived before `write`.
         bool try_open_range(const IoRequest& write, RequestList::iterator position);
-        RequestList::iterator find_deferred_write(const ClientRequest& write);
-        std::vector<ClientRequest> start_deferred_writes();
+        std::vector<ClientRequest> open_deferred_writes();
+        void submit_deferred_writes(std::vector<ClientRequest>& started_writes);
 
         absl::btree_map<uint64_t, uint64_t> start_offsets;  // Of the open writes, by end offset.
         RequestList deferred_writes;
-        size_t unsubmitted_count = 0;  // All of these are deferred.
-        size_t submitted_count = 0;    // Includes the writes that await a proof.
+        absl::flat_hash_map<uint64_t, RequestList::iterator> submitted_deferred_writes;  // By submission number.
+        size_t unsubmitted_count = 0;                                                    // All of these are deferred.
+        size_t submitted_count = 0;  // Includes the writes that await a proof.
         uint64_t last_submission_number = 0;
         uint64_t refusal_version = 0;  // 0: unknown.
         // The submitted writes up to this number predate `refusal_version`.

@@ -2,9 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
 #include <deque>
 
 #include "controller/data_path/writer_table.h"
+#include "controller/piece.h"
 
 namespace vdarray {
 namespace {
@@ -95,6 +97,31 @@ TEST_F(WriteSequencerTest, OverlappingWritesKeepTheirOrderThroughRefusalsAndEpoc
     }
     finish_writes();
     EXPECT_GT(sent_count, 10000);
+}
+
+// Returns the CPU time of random writes, of which about a tenth overlap one of the `queue_depth` unfinished ones.
+double measure_cpu_time(size_t queue_depth, bool has_large_writes) {
+    SeededRandom random{1};
+    WriteSequencer sequencer;
+    std::deque<ClientRequest> submitted_writes;
+    const std::clock_t start_time = std::clock();
+    for (size_t index = 0; index < 200000; ++index) {
+        const uint32_t length = has_large_writes && index % 20000 == 19999 ? 2 * kMaxRecordPayload : kBlockSize;
+        const uint64_t offset = random.generate_below(10 * queue_depth) * kBlockSize;
+        ClientRequest write{{IoOperation::kWrite, 0, 1, offset, length, {1, 1}}};
+        if (sequencer.try_start_request(write)) submitted_writes.push_back(write);
+        if (index < queue_depth) continue;
+        std::ranges::copy(sequencer.finish_request(submitted_writes.at(0), /*refusal_version=*/1),
+                          std::back_inserter(submitted_writes));
+        submitted_writes.pop_front();
+    }
+    return static_cast<double>(std::clock() - start_time);
+}
+
+TEST(WriteSequencerCostTest, BacklogDoesNotMultiplyTheCpuTimePerWrite) {
+    for (const bool has_large_writes : {false, true}) {
+        EXPECT_LT(measure_cpu_time(16384, has_large_writes), 60 * measure_cpu_time(64, has_large_writes));
+    }
 }
 
 }  // namespace
