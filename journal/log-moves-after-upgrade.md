@@ -12,4 +12,6 @@
 
 **Test:** `tests/reproductions/upgrade/upgrade_of_28_drives_moves_logs.py`.
 
-**Failed attempts:** None.
+**Failed attempts:** The first fix left `status` with its own copy of the rule, so such an array stayed `degraded`, and the rolling
+restart could not run. Another independent model tester of upgrades found that. `status` now counts the leader's targets, and the test
+fails on the report alone.

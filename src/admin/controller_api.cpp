@@ -211,9 +211,7 @@ public:
                               "some drives reach the array's bucket, so no other bucket can be adopted");
         }
         // The former bucket will never answer the restarted drive groups, and the catalog waits for it.
-        if (!status.catalog_shard.owner && std::ranges::all_of(status.drives, &DriveStatus::is_responding)) {
-            RETURN_IF_ERROR(start_without_bucket(status.catalog_shard));
-        }
+        if (!status.catalog_shard.owner) RETURN_IF_ERROR(start_without_bucket(status));
         const std::string location = get_bucket_location(config_);
         const auto update = [location](Catalog& catalog) {
             catalog.bucket_locations.fill(location);
@@ -291,9 +289,16 @@ private:
                           config_.controllers[index_].name);
     }
 
-    Status start_without_bucket(const ShardStatus& catalog_shard) {
-        if (catalog_shard.outage.cause == OutageCause::kOutdatedLogs)
-            return absl::FailedPreconditionError(catalog_shard.problem);
+    Status start_without_bucket(const ArrayStatus& array) {
+        if (array.catalog_shard.outage.cause == OutageCause::kOutdatedLogs)
+            return absl::FailedPreconditionError(array.catalog_shard.problem);
+        // A forced takeover without some drive can lose writes.
+        for (size_t index = 0; index < array.drives.size(); ++index) {
+            if (array.drives[index].is_responding) continue;
+            return make_error(StatusCode::kFailedPrecondition,
+                              "{} does not respond; start it, or a blank drive in its place, and repeat this command",
+                              array.config->drives[index].name);
+        }
         controller_.force_takeover();
         // Each read waits for a few failure timeouts.
         constexpr int kAttemptCount = 3;

@@ -43,8 +43,8 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status);
 
 // Names the first few.
 std::string format_host_list(std::span<const std::string> labels);
+size_t count_logs_to_move(const ArrayStatus& status);
 // True if the controller accepts client requests.
-size_t count_logs_to_move(const Config& config, const ArrayStatus& status);
 bool is_serving(ControllerState state);
 std::string_view get_name(Health health);
 std::string_view get_name(ControllerState state);

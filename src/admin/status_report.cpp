@@ -200,7 +200,7 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         {"redundancy", describe_redundancy(config, status)},
         {"traffic", describe_traffic(traffic, catalog)},
         {"controllers", {describe_controller(config, status, 0), describe_controller(config, status, 1)}},
-        {"logs_to_move", count_logs_to_move(config, status)},
+        {"logs_to_move", count_logs_to_move(status)},
         {"connect_commands", make_connect_commands(config, "")},
         {"restore", describe_restore(catalog.restore)},
         {"holds", describe_holds(catalog)},

@@ -64,6 +64,7 @@ struct ShardStatus {
     uint32_t worker = 0;              // Of the owner.
     std::optional<ShardLoad> load;    // Absent until the owner has measured it.
     uint32_t log_drive_group = 0;     // From the catalog. Not sent to the peer.
+    bool must_move_log = false;       // Likewise.
     ShardOutage outage;               // Meaningful while `problem` is not empty.
     ShardHoldStatus holds;
     VolumeId lost_map_volume_limit = 0;  // See Lineage.

@@ -55,7 +55,7 @@ void check_bucket_identity(HealthAssessment& assessment, const RedundancySummary
             summary.has_verified_drive
                 ? "Correct object_store.endpoint and object_store.bucket on these nodes, and restart them."
                 : "Correct object_store.endpoint and object_store.bucket, and restart the nodes. To fill "
-                  "this bucket from the local disks instead, run `vdarray array adopt-bucket`.");
+                  "this bucket from the local disks instead, start every drive and run `vdarray array adopt-bucket`.");
     }
     if (!summary.unverified_bucket_nodes.empty()) {
         assessment.add_problem(Health::kDegraded,

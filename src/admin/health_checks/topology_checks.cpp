@@ -29,7 +29,7 @@ void check_refusals(HealthAssessment& assessment) {
 }
 
 void check_log_moves(HealthAssessment& assessment) {
-    const size_t count = count_logs_to_move(assessment.config, assessment.status);
+    const size_t count = count_logs_to_move(assessment.status);
     if (count == 0) return;
     assessment.add_problem(Health::kDegraded,
                            fmt::format("the array is expanding: the logs of {} of {} shards have yet to move", count,
@@ -39,10 +39,8 @@ void check_log_moves(HealthAssessment& assessment) {
 
 }  // namespace
 
-size_t count_logs_to_move(const Config& config, const ArrayStatus& status) {
-    return std::ranges::count_if(status.shards, [&](const ShardStatus& shard) {
-        return shard.log_drive_group != choose_log_drive_group(shard.shard, config.get_group_count());
-    });
+size_t count_logs_to_move(const ArrayStatus& status) {
+    return std::ranges::count_if(status.shards, &ShardStatus::must_move_log);
 }
 
 void check_topology(HealthAssessment& assessment) {

@@ -190,7 +190,9 @@ Task<ArrayStatus> Coordinator::get_status() {
         }
     }
     for (ShardStatus& shard : status.shards) {
-        shard.log_drive_group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
+        const Topology& topology = catalog_.get_snapshot()->topology;
+        shard.log_drive_group = topology.get_log_drive_group(shard.shard);
+        shard.must_move_log = shard.log_drive_group != topology.get_target_drive_group(shard.shard);
         if (!shard.owner) shard.restore_point_age = collector_.estimate_restore_point_age(shard.shard);
     }
     const std::optional<ControllerPresence> presence = drives_.get_last_survey().peer;

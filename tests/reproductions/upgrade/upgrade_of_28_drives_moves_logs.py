@@ -43,7 +43,7 @@ def detect_bug():
     failure_count = sum(array.read_log(name).count("the move of its log is postponed") for name in CONTROLLERS)
     log_message(description)
     log_message(f"failed moves: {failure_count}; longest request of each 8 s, in s: {latencies}")
-    return "have yet to move" in description and min(latencies) >= 0.4
+    return "have yet to move" in description or failure_count > 0
 
 
 run_main(detect_bug)
