@@ -36,12 +36,11 @@ Status select_started_source(const Root& started_root, ArraySelection& selection
 
 // Tokens show nothing in a copy of the bucket, or if the source cannot upload. Its drives need no secret to answer.
 Task<bool> is_served_by_drives(Runtime runtime, const ArraySummary& source) {
-    if (!source.catalog.ok()) co_return false;
     bool is_served = false;
     ChannelHandler handler;
     std::set<std::string> answered_names;
     std::vector<std::unique_ptr<ChannelClient>> clients;
-    for (const DriveNodeConfig& drive : source.catalog->topology.drives) {
+    for (const DriveNodeConfig& drive : source.drives) {
         const auto record_answer = [&](ArrayId array_id) {
             is_served |= array_id == source.array_id;
             answered_names.insert(drive.name);

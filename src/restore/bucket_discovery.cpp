@@ -35,6 +35,7 @@ Task<Result<std::vector<ArrayId>>> list_array_prefixes(Runtime runtime) {
 Task<Status> find_holds(Runtime runtime, ArraySummary& array) {
     const Result<std::vector<RootCopyKey>> keys = co_await list_root_copies(runtime, get_holds_prefix(array.array_id));
     CO_RETURN_IF_ERROR(keys.status());
+    uint64_t held_catalog_version = 0;
     for (const RootCopyKey& key : *keys) {
         HoldSummary& summary = array.holds[key.hold_id];
         ++summary.root_count;
@@ -46,8 +47,11 @@ Task<Status> find_holds(Runtime runtime, ArraySummary& array) {
         CO_RETURN_IF_ERROR(catalog.status());
         summary.hold = catalog->holds[key.hold_id];
         summary.has_catalog = true;
+        array.drives = catalog->topology.drives;
+        held_catalog_version = catalog->version;
     }
     if (!array.catalog.ok()) co_return Status();
+    if (array.catalog->version >= held_catalog_version) array.drives = array.catalog->topology.drives;
     for (const auto& [id, hold] : array.catalog->holds) array.holds[id].hold = hold;
     co_return Status();
 }
@@ -120,8 +124,13 @@ bool is_drill(const ArraySummary& array) { return array.catalog.ok() && array.ca
 bool is_disposable(const ArraySummary& array, std::span<const ArraySummary> arrays) {
     if (!array.catalog.ok()) return false;
     const auto source = std::ranges::find(arrays, array.catalog->restore.source_id, &ArraySummary::array_id);
+    const auto is_successor = [&](const ArraySummary& other) {
+        return other.has_served && other.catalog.ok() &&
+               other.catalog->creation_time_ms > array.catalog->creation_time_ms;
+    };
+    if (!array.has_served && array.catalog->restore.source_id != 0)
+        return source != arrays.end() || std::ranges::any_of(arrays, is_successor);
     if (source == arrays.end()) return false;
-    if (!array.has_served) return true;
     return is_drill(array) && array.last_flush_ms <= std::max(array.catalog->creation_time_ms, source->last_flush_ms);
 }
 

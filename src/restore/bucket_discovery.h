@@ -23,6 +23,7 @@ struct ArraySummary {
     uint64_t last_flush_ms = 0;  // The latest restore point of any shard. 0: unknown.
     std::map<ShardId, std::tuple<Epoch, uint64_t>> root_versions;
     std::map<HoldId, HoldSummary> holds;
+    std::vector<DriveNodeConfig> drives;   // From the newest catalog, which can be that of a hold.
     std::vector<ArrayId> conflicting_ids;  // The other arrays found that have served with its host-visible identifiers.
     HoldId selected_hold_id = kNoHold;     // Otherwise a key of `holds`.
 

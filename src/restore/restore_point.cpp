@@ -38,10 +38,31 @@ Task<Status> check_strip_placement(Runtime runtime, ArrayId array_id, size_t dri
     }
 }
 
+// Returns the newest hold that `catalog_root` lists or precedes. Any other is released, or belongs to a clone.
+HoldId find_recent_hold(const ArraySummary& array, const Root& catalog_root) {
+    HoldId recent_id = kNoHold;
+    for (const auto& [id, summary] : array.holds) {
+        const bool is_listed = array.catalog.ok() && array.catalog->holds.contains(id);
+        if (summary.has_catalog &&
+            (is_listed || summary.hold.creation_time_ms > catalog_root.checkpoint.restore_point_ms))
+            recent_id = id;
+    }
+    return recent_id;
+}
+
+// Root copies vanish while a bucket is copied, so those of the copy can be older than the roots of its hold.
+Task<Result<Root>> select_later_root(Runtime bucket, Result<Root> root, HoldId hold_id) {
+    if (!root.ok() || hold_id == kNoHold) co_return root;
+    Result<Root> held_root = co_await read_newest_root_copy(bucket, root->array_id, hold_id, root->shard);
+    if (absl::IsNotFound(held_root.status()) || absl::IsDataLoss(held_root.status())) co_return root;
+    co_return held_root.ok() && held_root->get_version() <= root->get_version() ? root : held_root;
+}
+
 struct InspectionContext {
     Runtime runtime;
     Runtime bucket;  // Has the object store that holds the roots.
     HoldId hold_id = kNoHold;
+    HoldId recent_hold_id = kNoHold;  // Set only without `hold_id`.
     const InspectionOptions& options;
     const RestorePoint& point;
 };
@@ -89,6 +110,7 @@ private:
     Task<Result<Root>> read_root() const {
         Result<Root> root =
             co_await read_newest_root_copy(context_.bucket, address_.array_id, context_.hold_id, address_.shard);
+        root = co_await select_later_root(context_.bucket, std::move(root), context_.recent_hold_id);
         const bool is_lost = root.ok() ? root->lineage.first_epoch != address_.lineage.first_epoch
                                        : absl::IsNotFound(root.status()) || absl::IsDataLoss(root.status());
         if (!is_lost) co_return root;
@@ -293,6 +315,9 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
             array.bucket, array.holds.at(hold_id).hold.get_qualified_name(), describe_arrays({&array, 1}));
     }
     Result<Root> catalog_root = co_await read_newest_root_copy(bucket, array.array_id, hold_id, kCatalogShard);
+    const HoldId recent_hold_id =
+        hold_id == kNoHold && catalog_root.ok() ? find_recent_hold(array, *catalog_root) : kNoHold;
+    catalog_root = co_await select_later_root(bucket, std::move(catalog_root), recent_hold_id);
     if (!catalog_root.ok()) {
         co_return make_error(catalog_root.status().code(), "cannot read the catalog: {}\n{}",
                              get_message(catalog_root.status()), describe_arrays({&array, 1}));
@@ -308,7 +333,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     if (config.drives.size() > catalog->topology.drives.size()) catalog->topology.drives = config.drives;
     RestorePoint point{*std::move(catalog), *std::move(catalog_root), {}, array.bucket};
     if (hold_id != kNoHold) point.hold = array.holds.at(hold_id).hold;
-    const InspectionContext context{runtime, bucket, hold_id, options, point};
+    const InspectionContext context{runtime, bucket, hold_id, recent_hold_id, options, point};
     for (size_t shard = 0; shard < point.catalog.shard_count;) {
         std::vector<Task<Result<InspectedShard>>> inspections;
         for (; shard < point.catalog.shard_count && inspections.size() < kConcurrentShardCount; ++shard) {
