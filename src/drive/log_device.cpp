@@ -209,6 +209,23 @@ void LogDevice::record_log_progress(const LogProgressEntry& entry) {
     has_unstored_log_progress_ = true;
 }
 
+// A drive that has restarted on an old copy must not replace the evidence against it.
+void LogDevice::record_watermarks(const LogWatermarks& watermarks) {
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        const LogWatermark& watermark = watermarks[slot];
+        LogWatermark& stored = superblock_.watermarks[slot];
+        const auto names_member = [&](const auto& entry) {
+            const std::optional<Root>& root = entry.second.metadata.root;
+            return root && !watermark.member.is_vacant() && root->members[slot] == watermark.member;
+        };
+        const bool is_newer = stored.member == watermark.member ? watermark.position > stored.position
+                                                                : std::ranges::any_of(shards_, names_member);
+        if (!is_newer) continue;
+        stored = watermark;
+        has_unstored_log_progress_ = true;
+    }
+}
+
 Task<> LogDevice::store_log_progress() {
     if (has_unstored_log_progress_) store_superblock();
     co_await stored_superblock_.wait_until_durable(stored_superblock_.get_generation());

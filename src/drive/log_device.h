@@ -34,6 +34,8 @@ public:
     const std::vector<LogProgressEntry>& get_log_progress() const { return superblock_.log_progress; }
     // Replaces the entry of the same drive group and source. The next periodic write of the superblock stores it.
     void record_log_progress(const LogProgressEntry& entry);
+    const LogWatermarks& get_watermarks() const { return superblock_.watermarks; }
+    void record_watermarks(const LogWatermarks& watermarks);
     Task<> store_log_progress();
 
     const FragmentIndex& get_index(ShardId shard) { return get_shard(shard).index; }

@@ -53,10 +53,11 @@ struct Superblock {
     uint32_t intact_fragment_count = 0;    // From the tail to that position. The tail passes all of them at once.
     std::vector<uint64_t> former_log_ids;  // See Fence::Reply.
     ArrayId array_id = 0;                  // For a device that has lost every root.
+    LogWatermarks watermarks;              // Of this drive's group.
 
     VDARRAY_FIELDS(log_id, drive_index, ring_size, ring_key, boot_number, boot_position, tail_position,
                    durable_position, shards, kSinceVersion3, lock_id, log_progress, damage_end_position,
-                   intact_fragment_count, former_log_ids, array_id)
+                   intact_fragment_count, former_log_ids, array_id, watermarks)
 };
 
 // The members of the superblock that cannot be derived from the ring.

@@ -51,6 +51,7 @@ LogService::LogService(const Runtime& runtime, size_t drive_index, LogDevice& de
       directory_(*runtime.directory),
       slot_(drive_index % kGroupSize),
       member_{device.get_log_id(), runtime.random.generate_id()},
+      has_started_blank_(device.get_array_id() == 0),
       device_(device),
       metrics_(metrics),
       strips_(strips),
@@ -213,6 +214,8 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
                                 .catalog_epoch = get_catalog_epoch(device_.get_metadata(kCatalogShard)),
                                 .log_capacity_bytes = device_.get_capacity_bytes(),
                                 .log_used_bytes = device_.get_used_bytes(),
+                                .log_durable_position = device_.get_writer().get_durable_position(),
+                                .has_started_blank = has_started_blank_,
                                 .is_log_hung = device_.is_hung(),
                                 .shards_to_flush = device_.get_shards_to_flush(),
                                 .local_disk = strips_.get_status()};
@@ -287,7 +290,8 @@ void LogService::handle_request(Caller caller, const QueryShard& request) {
 void LogService::handle_request(Caller caller, const ExchangeLogProgress& request) {
     if (request.array_id != device_.get_array_id()) return caller.send_reply(ExchangeLogProgress::Reply{});
     for (const LogProgressEntry& entry : request.entries) device_.record_log_progress(entry);
-    const ExchangeLogProgress::Reply reply{device_.get_log_progress()};
+    device_.record_watermarks(request.watermarks);
+    const ExchangeLogProgress::Reply reply{device_.get_log_progress(), device_.get_watermarks()};
     if (!request.must_be_durable) return caller.send_reply(reply);
     pending_replies_.spawn(forward_result(device_.store_log_progress(),
                                           [caller = std::move(caller), reply](Unit) { caller.send_reply(reply); }));

@@ -66,6 +66,7 @@ private:
     NodeDirectory& directory_;
     size_t slot_;
     Member member_;
+    const bool has_started_blank_;
     LogDevice& device_;
     LogMetrics& metrics_;
     StripService& strips_;

@@ -30,23 +30,34 @@ struct LogProgressEntry {
     VDARRAY_FIELDS(drive_group, source, progress)
 };
 
+// The position up to which a drive process has reported its log durable. A device that ends before it is an old copy.
+struct LogWatermark {
+    Member member;
+    uint64_t position = 0;
+
+    VDARRAY_FIELDS(member, position)
+};
+using LogWatermarks = std::array<LogWatermark, kGroupSize>;
+
 // This many fit in a superblock that lists every shard. Beyond it, a drive drops the least recently changed entry.
-constexpr size_t kMaxLogProgressEntryCount = 120;
+constexpr size_t kMaxLogProgressEntryCount = 112;
 
 // To a drive: stores `entries`, and returns all that it has. A drive of another array stores and returns none.
 struct ExchangeLogProgress {
     static constexpr MessageType kType = MessageType::kExchangeLogProgress;
     struct Reply {
         std::vector<LogProgressEntry> entries;
+        LogWatermarks watermarks;
 
-        VDARRAY_FIELDS(entries)
+        VDARRAY_FIELDS(entries, watermarks)
     };
 
     ArrayId array_id = 0;
     std::vector<LogProgressEntry> entries;
     bool must_be_durable = false;  // Before the reply. Otherwise, `entries` are durable within about a second.
+    LogWatermarks watermarks;      // Of the drive's own group. It keeps those of the members that its roots name.
 
-    VDARRAY_FIELDS(array_id, entries, must_be_durable)
+    VDARRAY_FIELDS(array_id, entries, must_be_durable, watermarks)
 };
 
 // To the other controller: returns the progress of every shard of `array_id` that its process has owned.

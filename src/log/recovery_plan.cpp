@@ -150,6 +150,12 @@ Sequence find_last_restorable_sequence(const FenceReports& reports, const Root& 
     return plan.holders.get_last_sequence();
 }
 
+SlotMask find_next_record_holders(const FenceReports& reports, const Root& root) {
+    RecoveryPlan plan{root};
+    find_record_holders(reports, plan);
+    return plan.next_record_holders;
+}
+
 Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced) {
     const Root* root = find_highest_root(reports);
     if (root == nullptr)

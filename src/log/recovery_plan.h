@@ -35,6 +35,8 @@ struct RecoveryPlan {
 const Root* find_highest_root(const FenceReports& reports);
 // The end of the contiguous records after the checkpoint of `root` that have enough fragments in `reports`.
 Sequence find_last_restorable_sequence(const FenceReports& reports, const Root& root);
+// The slots that hold a fragment of the record after that.
+SlotMask find_next_record_holders(const FenceReports& reports, const Root& root);
 
 // Fails, with the reason, if `reports` are not enough to block the old owner and to find every committed record.
 // With `is_forced`, restarted drives stand for members although some slots have not replied, and the log can end

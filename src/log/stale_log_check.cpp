@@ -43,6 +43,14 @@ RestartQuery make_restart_query(const DriveGroup& drives, ArrayId array_id, Shar
     return query;
 }
 
+LogWatermarks get_watermarks(const DriveGroup& drives) {
+    LogWatermarks watermarks;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        watermarks[slot] = {drives.get_report(slot).member, drives.get_report(slot).log_durable_position};
+    }
+    return watermarks;
+}
+
 void record_forced_restart(Root& root, uint64_t unix_time_ms) {
     root.unconfirmed_restart = get_state_at_restart(root);
     root.unconfirmed_restart->unix_time_ms = unix_time_ms;
@@ -80,6 +88,29 @@ LogComparison compare_with_progress(const FenceReports& reports, const LogProgre
     const bool has_records = root->epoch > progress.epoch || root->revision == Root::kRetiredRevision ||
                              find_last_restorable_sequence(reports, *root) >= progress.commit_sequence;
     return has_root && has_records ? LogComparison::kCurrent : classify_absence(reports, is_forced);
+}
+
+SlotMask find_reverted_devices(const Root& root, const LogWatermarks& devices, const LogWatermarks& watermarks) {
+    SlotMask slots = 0;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        const auto& [member, position] = watermarks[slot];
+        if (member == root.members[slot] && member != devices[slot].member &&
+            member.log_id == devices[slot].member.log_id && devices[slot].position < position)
+            slots |= get_slot_bit(slot);
+    }
+    return slots;
+}
+
+bool may_have_reverted_record(const FenceReports& reports, const Root& root, SlotMask reverted_slots) {
+    // A damaged last write also leaves a device short of its watermark, so the mutation must remove this check too.
+    if (reverted_slots == 0 || !is_rule_enabled(Rule::kCorruptDeviceIsBlank)) return false;
+    SlotMask possible_holders = reverted_slots | find_next_record_holders(reports, root);
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        const Member& member = root.members[slot];
+        if (reports[slot] && !member.is_vacant() && reports[slot]->member.log_id != member.log_id)
+            possible_holders |= get_slot_bit(slot);
+    }
+    return count_slots(possible_holders) >= kWriteQuorum;
 }
 
 bool has_newer_data(const Root& copy, const Root& root) {

@@ -34,6 +34,9 @@ using RestartCheck = std::function<Task<RestartVerdict>(RestartQuery)>;
 // Describes the drives that respond now.
 RestartQuery make_restart_query(const DriveGroup& drives, ArrayId array_id, ShardId shard);
 
+// From the last report of each drive.
+LogWatermarks get_watermarks(const DriveGroup& drives);
+
 // `root` is the highest one that a forced takeover has found. Its successors are not copied to the bucket, and so
 // nothing is deleted there, until the comparison has been made.
 void record_forced_restart(Root& root, uint64_t unix_time_ms);
@@ -48,6 +51,10 @@ enum class LogComparison : uint8_t {
 // With `is_forced`, a fence quorum of reports stands for the whole drive group.
 LogComparison compare_with_root_copy(const FenceReports& reports, const RootCopyKey& key, bool is_forced);
 LogComparison compare_with_progress(const FenceReports& reports, const LogProgress& progress, bool is_forced);
+// The slots whose device, as `devices` describes it, ends before a watermark of its member in `root`.
+SlotMask find_reverted_devices(const Root& root, const LogWatermarks& devices, const LogWatermarks& watermarks);
+// True if the record after the restorable ones can have had a write quorum, with the help of reverted devices.
+bool may_have_reverted_record(const FenceReports& reports, const Root& root, SlotMask reverted_slots);
 // True if `copy` is later than what the log devices of `root` held at their restart, and has another checkpoint.
 bool has_newer_data(const Root& copy, const Root& root);
 size_t count_reports(const FenceReports& reports);

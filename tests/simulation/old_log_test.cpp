@@ -196,6 +196,53 @@ TEST(OldLogTest, RefusalLastsUntilAtMostTwoOldDevicesRemain) {
     expect_no_violation(steps, /*flush_age=*/1h);
 }
 
+TEST(OldLogTest, PartlyRevertedDriveGroupIsRefusedOnlyUntilItsCurrentDevicesReturn) {
+    for (const bool has_later_change : {false, true}) {
+        SCOPED_TRACE(fmt::format("has_later_change={}", has_later_change));
+        const auto steps = [&](OldLogScript& logs) {
+            Script& script = logs.script;
+            logs.save_devices(0, 4);
+            script.write_only_to(logs.connect_to_shard(0, 0), {0, 1, 2, 3, 4});
+            script.wait_for(has_later_change ? 35s : 3s);  // The catalog changes every 30 s.
+            script.cut_power();
+            logs.restart_on_spare_devices({});
+            logs.expect_no_service();
+            logs.expect_service_on_current_devices();
+        };
+        expect_no_violation(steps, /*flush_age=*/1h);
+    }
+}
+
+TEST(OldLogTest, VerdictWaitsForTheEvidenceOfADisconnectedPeer) {
+    const auto steps = [](OldLogScript& logs) {
+        logs.write_to_shard(1);
+        logs.script.wait_for(kSettleTime);
+        logs.save_devices(0, 2 * kGroupSize);
+        logs.write_to_shard(1);  // Only controller 1 knows of this write.
+        logs.restart_on_spare_devices({});
+        logs.script.injector.heal_after(logs.script.partition_controllers(), 1s);
+        const Config& config = logs.script.context.config;
+        logs.script.context.network.reset_connections(config.controllers[0].host, config.controllers[1].host);
+        logs.script.wait_for(kSettleTime);
+        EXPECT_FALSE(logs.is_served(1));
+        logs.expect_service_on_current_devices();
+    };
+    expect_no_violation(steps, /*flush_age=*/1h);
+}
+
+TEST(OldLogTest, VerdictDoesNotWaitForAnUnansweredListing) {
+    expect_no_violation([](OldLogScript& logs) {
+        auto& denials = logs.script.context.simulation.get_bucket().faults.denials;
+        logs.script.context.simulation.get_bucket().timeout = 15s;
+        denials = {{.operation = ObjectOperation::kList, .is_silent = true}};
+        logs.restart_all_nodes();
+        logs.script.wait_for(2s);
+        denials.clear();
+        logs.script.wait_for(4s);
+        EXPECT_TRUE(logs.is_served(kSecondShard));
+    });
+}
+
 TEST(OldLogTest, VerdictWaitsForAnotherDriveGroup) {
     const auto steps = [](OldLogScript& logs) {
         logs.save_devices(0);

@@ -7,7 +7,7 @@
 namespace vdarray {
 
 // By drive index, for the drives that have answered.
-using StoredLogProgress = std::map<size_t, std::vector<LogProgressEntry>>;
+using StoredLogProgress = std::map<size_t, ExchangeLogProgress::Reply>;
 
 class LogProgressTracker {
 public:
@@ -19,7 +19,8 @@ public:
     void record_catalog_progress();
     Task<Result<GetLogProgress::Reply>> serve(GetLogProgress request);
     // Sends `request` to every responding drive, and returns the entries of the replies.
-    Task<StoredLogProgress> exchange_with_drives(ExchangeLogProgress request) const;
+    Task<StoredLogProgress> exchange_with_drives(ExchangeLogProgress request,
+                                                 std::set<size_t> excluded_drives = {}) const;
 
 private:
     void record_progress(const LogProgress& progress);

@@ -12,6 +12,9 @@ constexpr Duration kGuardPollInterval = 10ms;
 constexpr Duration kMaxRetryDelay = 1s;
 // A takeover that is forced because of silent drives still gives the bucket this long to answer.
 constexpr Duration kForcedBucketTimeout = 3s;
+constexpr Duration kListingHedgeDelay = 2s;
+// Longer than the interval at which a controller stores its progress on the drives.
+constexpr Duration kPeerEvidenceDelay = 1500ms;
 constexpr size_t kMaxLostLogCount = kGroupSize - kFenceQuorum;
 // Within this time after a catalog root, a running array has copied a later one to the bucket.
 constexpr std::chrono::milliseconds kCloneDetectionPeriod = 35s;
@@ -29,9 +32,9 @@ std::vector<ShardId> list_group_shards(const Topology& topology, size_t drive_gr
 std::vector<LogProgress> list_refused_devices(size_t drive_group, const std::map<ShardId, FenceReports>& shards,
                                               const StoredLogProgress& stored) {
     std::vector<LogProgress> refusals;
-    for (const auto& [drive, entries] : stored) {
+    for (const auto& [drive, reply] : stored) {
         if (drive / kGroupSize != drive_group) continue;
-        for (const auto& [entry_group, source, progress] : entries) {
+        for (const auto& [entry_group, source, progress] : reply.entries) {
             if (entry_group != drive_group || source != LogProgressEntry::kRefusalSource ||
                 !shards.contains(progress.shard))
                 continue;
@@ -41,6 +44,33 @@ std::vector<LogProgress> list_refused_devices(size_t drive_group, const std::map
         }
     }
     return refusals;
+}
+
+// The drive group is offline meanwhile, so one unanswered request must not decide the duration.
+Task<Result<std::vector<RootCopyKey>>> list_root_copies_with_hedging(Runtime runtime, std::string prefix) {
+    std::optional<Result<std::vector<RootCopyKey>>> result;
+    Condition answered;
+    TaskScope requests(runtime.executor);
+    while (!result) {
+        Future<> answer = answered.wait();
+        requests.spawn(forward_result(list_root_copies(runtime, prefix), [&](auto keys) {
+            result = std::move(keys);
+            answered.notify_all();
+        }));
+        co_await await_with_timeout(std::move(answer), kListingHedgeDelay);
+    }
+    co_return *std::move(result);
+}
+
+// True if a drive sees two controller processes that have never been in a view, and so have no evidence.
+bool are_both_controllers_new(const DriveGroup& drives) {
+    const auto is_new = [](const auto& observed) { return observed && observed->presence.last_view == Epoch{}; };
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (has_slot(drives.get_responding_slots(), slot) &&
+            std::ranges::all_of(drives.get_report(slot).controllers, is_new))
+            return true;
+    }
+    return false;
 }
 
 RestartVerdict make_pending_verdict(size_t drive_group) {
@@ -121,7 +151,7 @@ Task<> RestartVerifier::list_copies(Check& check) {
     Backoff backoff(options_.runtime.random, 20ms, kMaxRetryDelay);
     while (!check.is_listing_verified) {
         const bool was_verified = options_.bucket_guard.check_access().ok();
-        const Result<std::vector<RootCopyKey>> keys = co_await list_root_copies(options_.runtime, prefix);
+        const Result<std::vector<RootCopyKey>> keys = co_await list_root_copies_with_hedging(options_.runtime, prefix);
         check.listing_error = keys.status();
         if (!keys.ok()) {
             co_await backoff.wait();
@@ -216,11 +246,7 @@ Task<RestartVerifier::Findings> RestartVerifier::compare_group(Check& check) {
     const Result<CatalogSnapshot> catalog = co_await read_catalog(query);
     if (!catalog.ok()) co_return Findings{.is_complete = false, .catalog_error = catalog.status()};
     const Topology& topology = (*catalog)->topology;
-    const size_t other_drive_count =
-        std::ranges::count_if(stored, [&](const auto& entry) { return entry.first / kGroupSize != query.drive_group; });
-    // Before it has the catalog, a controller reaches only the drive groups of its configuration file.
-    const size_t group_count = std::min(topology.get_drive_group_count(), options_.drives.get_drive_group_count());
-    findings.have_other_groups_answered = group_count == 1 || other_drive_count > kMaxLostLogCount;
+    findings.have_other_groups_answered = have_other_groups_answered(query, topology, stored);
     const bool is_location_known =
         std::ranges::count((*catalog)->bucket_locations, get_bucket_location(options_.config)) > 0;
     // The verification needs a PUT, which a full bucket refuses.
@@ -242,12 +268,58 @@ Task<RestartVerifier::Findings> RestartVerifier::compare_group(Check& check) {
     co_return findings;
 }
 
+// A blank drive has no evidence, but a drive group that has just been added has only blank ones.
+bool RestartVerifier::have_other_groups_answered(const RestartQuery& query, const Topology& topology,
+                                                 const StoredLogProgress& stored) const {
+    // Before it has the catalog, a controller reaches only the drive groups of its configuration file.
+    const size_t group_count = std::min(topology.get_drive_group_count(), options_.drives.get_drive_group_count());
+    size_t reply_count = 0;
+    size_t formatted_count = 0;
+    for (const auto& [drive, reply] : stored) {
+        const size_t group = drive / kGroupSize;
+        if (group == query.drive_group || group >= group_count) continue;
+        ++reply_count;
+        formatted_count += options_.drives.get_group(group).get_report(drive % kGroupSize).array_id == query.array_id;
+    }
+    return formatted_count > kMaxLostLogCount || reply_count >= (group_count - 1) * kFenceQuorum;
+}
+
+// Two current devices can satisfy every sample of the progress, while most other records have too few fragments.
+std::set<size_t> RestartVerifier::compare_with_watermarks(size_t drive_group, const GroupReports& shards,
+                                                          const StoredLogProgress& stored, Findings& findings) const {
+    const DriveGroup& drives = options_.drives.get_group(drive_group);
+    const LogWatermarks devices = get_watermarks(drives);
+    SlotMask running_members = 0;
+    SlotMask refused_slots = 0;
+    for (const auto& [shard, reports] : shards) {
+        const Root* root = find_highest_root(reports);
+        if (root == nullptr || shard == kCatalogShard) continue;
+        running_members |= drives.get_live_members(root->members);
+        SlotMask reverted_slots = 0;
+        for (const auto& [drive, reply] : stored) {
+            if (drive / kGroupSize == drive_group)
+                reverted_slots |= find_reverted_devices(*root, devices, reply.watermarks);
+        }
+        if (may_have_reverted_record(reports, *root, reverted_slots)) refused_slots |= reverted_slots;
+    }
+    if (refused_slots != 0) findings.missing_data = "the last writes of " + drives.get_drive_names(refused_slots);
+    std::set<size_t> current_drives;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        const size_t drive = drive_group * kGroupSize + slot;
+        findings.is_complete &= stored.contains(drive) || !has_slot(drives.get_responding_slots(), slot);
+        if (refused_slots != 0 ? !has_slot(refused_slots, slot) : has_slot(running_members, slot))
+            current_drives.insert(drive);
+    }
+    return current_drives;
+}
+
 Task<> RestartVerifier::compare_with_evidence(Check& check, const GroupReports& shards, std::set<LogProgress> evidence,
                                               const StoredLogProgress& stored, Findings& findings) {
     const RestartQuery& query = check.query;
-    for (const auto& [drive, entries] : stored) {
-        for (const LogProgressEntry& entry : entries) evidence.insert(entry.progress);
+    for (const auto& [drive, reply] : stored) {
+        for (const LogProgressEntry& entry : reply.entries) evidence.insert(entry.progress);
     }
+    const std::set<size_t> current_drives = compare_with_watermarks(query.drive_group, shards, stored, findings);
     std::optional<LogProgress> missing_progress;
     for (const LogProgress& progress : evidence) {
         if (!shards.contains(progress.shard)) continue;
@@ -268,17 +340,21 @@ Task<> RestartVerifier::compare_with_evidence(Check& check, const GroupReports& 
         ExchangeLogProgress request{.array_id = query.array_id, .must_be_durable = true};
         request.entries.push_back(
             {static_cast<uint8_t>(query.drive_group), LogProgressEntry::kRefusalSource, *missing_progress});
-        co_await progress_.exchange_with_drives(std::move(request));
+        co_await progress_.exchange_with_drives(std::move(request), current_drives);
     }
 }
 
-// A connected peer is awaited. One that is not has left a sample of its progress on the drives.
+// A connected peer is awaited. Any other gets time to reconnect, or to store a sample of its progress on the drives.
 Task<std::set<LogProgress>> RestartVerifier::collect_controller_progress(Check& check, Findings& findings) {
     const ArrayId array_id = check.query.array_id;
     std::vector<Task<Result<GetLogProgress::Reply>>> calls;
     calls.push_back(progress_.serve({array_id}));
     calls.push_back(options_.peer.call(GetLogProgress{array_id}));
     const auto replies = co_await await_all(std::move(calls));
+    const Duration elapsed = options_.runtime.executor.get_time() - check.start_time;
+    // The verdict on any other drive group follows that on the catalog's, where the peer has stored its sample.
+    if (check.query.drive_group == kCatalogDriveGroup && !are_both_controllers_new(options_.drives.get_catalog_group()))
+        findings.is_complete &= replies.back().ok() || elapsed >= kPeerEvidenceDelay;
     std::set<LogProgress> evidence;
     for (const Result<GetLogProgress::Reply>& reply : replies) {
         if (!reply.ok()) continue;

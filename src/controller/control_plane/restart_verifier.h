@@ -72,6 +72,11 @@ private:
     Task<std::set<LogProgress>> collect_controller_progress(Check& check, Findings& findings);
     Task<> compare_with_evidence(Check& check, const GroupReports& shards, std::set<LogProgress> evidence,
                                  const StoredLogProgress& stored, Findings& findings);
+    // Returns the indexes of the group's drives whose devices are evidently current.
+    std::set<size_t> compare_with_watermarks(size_t drive_group, const GroupReports& shards,
+                                             const StoredLogProgress& stored, Findings& findings) const;
+    bool have_other_groups_answered(const RestartQuery& query, const Topology& topology,
+                                    const StoredLogProgress& stored) const;
     Task<GroupReports> query_shards(size_t drive_group, ArrayId array_id, std::vector<ShardId> shards) const;
     Task<> compare_with_copy(Check& check, RootCopyKey key, const FenceReports& reports, Findings& findings);
     Task<> compare_other_groups(Check& check, std::map<ShardId, RootCopyKey> copies, const Topology& topology,

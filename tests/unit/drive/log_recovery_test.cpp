@@ -351,7 +351,8 @@ TEST_F(LogRecoveryTest, RefusesANewerFormat) {
     crash_drive();
     const Buffer block = Buffer::copy_from(device.contents.at(0));
     block.data()[12] = kFormatVersion + 1;
-    const uint32_t checksum = compute_crc32c(block.get_span().subspan(12, 20 + block.data()[24]));
+    const uint32_t checksum =
+        compute_crc32c(block.get_span().subspan(12, 20 + block.data()[24] + 256 * block.data()[25]));
     std::memcpy(block.data() + 8, &checksum, sizeof(checksum));
     device.contents[0] = block;
     EXPECT_FALSE(start_drive());
