@@ -1,5 +1,6 @@
 #include "segment/strip_reader.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <bitset>
@@ -19,7 +20,10 @@ constexpr int kMedianStepDivisor = 16;
 constexpr int kDataLossAttemptCount = 4;
 constexpr int kLimitedAttemptCount = 8;
 constexpr Duration kDriveRetryInterval = 200ms;  // While a read waits for the object store.
-constexpr int kFailureCountForWarning = 3;       // Single failures are normal for an object store.
+constexpr Duration kObjectHedgeDelay = 1s;
+// If the object store is slow or down, every read is late or fails, and each would add 6 requests.
+constexpr size_t kMaxObjectHedgeCount = 16;
+constexpr int kFailureCountForWarning = 3;  // Single failures are normal for an object store.
 
 }  // namespace
 
@@ -120,8 +124,14 @@ private:
     Task<> read_objects() {
         reader_.object_read_count_.Increment();
         start_object_read(read_.strip_index);
-        co_await wait_for_objects();
-        if (result_ || absl::IsUnavailable(object_error_)) co_return;
+        const auto can_hedge = [this] { return reader_.object_hedge_count_ < kMaxObjectHedgeCount; };
+        do {
+            co_await await_with_timeout(wait_for_objects(), kObjectHedgeDelay);
+        } while (!result_ && object_reads_.get_task_count() > 0 && !can_hedge());
+        const bool is_hedge = object_reads_.get_task_count() > 0 || absl::IsUnavailable(object_error_);
+        if (result_ || (is_hedge && !can_hedge())) co_return;
+        reader_.object_hedge_count_ += is_hedge;
+        const absl::Cleanup finish_hedge = [&reader = reader_, is_hedge] { reader.object_hedge_count_ -= is_hedge; };
         for (size_t index = 0; index < kGroupSize; ++index) {
             if (index != read_.strip_index) start_object_read(index);
         }

@@ -25,6 +25,7 @@ private:
     const DriveLinks& links_;
     const Duration min_hedge_delay_;
     // A running estimate over all drives. Unlike a mean, it ignores a few slow drives, and follows general overload.
+    size_t object_hedge_count_ = 0;  // Attempts that read the other objects although their own may be valid.
     Duration median_latency_;
     Throttle warning_throttle_;
     prometheus::Counter& hedge_count_;

@@ -142,6 +142,16 @@ TEST_F(StripReadTest, ThreeSilentDrivesFallBackToTheObjectStore) {
     EXPECT_EQ(get_object_read_count(), 2);
 }
 
+TEST_F(StripReadTest, ObjectThatHangsOrFailsIsRebuiltFromTheOthers) {
+    for (size_t drive = 0; drive < kGroupSize; ++drive) crash_drive(drive);
+    bucket.faults.denials = {{.prefix = format_object_key(keys[0]), .is_silent = true}};
+    for (const Duration timeout : {Duration(15s), Duration(1ms)}) {
+        bucket.timeout = timeout;
+        const auto result = simulation.try_run_task(get_executor(), start_read(0, 0), 2s);
+        EXPECT_TRUE(result && result->ok()) << timeout / 1ms;
+    }
+}
+
 TEST_F(StripReadTest, WaitsForAnySourceToReturn) {
     for (size_t index = 0; index < 3; ++index) crash_drive(keys[index].drive);
     bucket.faults.is_unreachable = true;
