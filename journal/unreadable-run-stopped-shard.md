@@ -23,3 +23,10 @@ footer that is lost for good, that never ends.
 Without live sets, drives did not refill, scrub or upload again what the shard flushed later, so further faults could lose it. The
 owner now sends a partial set of the loaded runs. It adds to what a drive knows, moves no floor, and does not count as the shard's
 set, so it cannot make a strip dead or release the source of a restore. **Test:** `test_strips_above_a_lost_footer_are_refilled_and_uploaded_again`.
+
+## Runs below a lost footer were never released
+
+Only the lost footer knew their volumes. The checkpoint now names the oldest run of each volume, and the owner releases the unreadable runs
+once newer ones drop all of those volumes. The catalog was rejected as evidence, because a worker's copy can lack a new volume.
+**Cost:** 6 bytes per volume in each root. A shard with over 256 volumes, or a run of format 1, has no such index.
+**Tests:** `RunsBelowAnUnreadableFooterAreReleasedOnlyWithTheirLastVolume`, `test_deleting_the_volumes_of_a_lost_footer_frees_their_space`.

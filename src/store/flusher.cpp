@@ -75,6 +75,8 @@ Task<> Flusher::start_flushes() {
 
 Instant Flusher::get_flush_deadline(const Memtable& memtable) const {
     if (memtable.get_first_sequence() <= requested_sequence_) return memtable.get_creation_time();
+    // Other shards can push this one's limit below the size at which a memtable is full.
+    if (flushes_.empty() && buffer_.is_near_limit()) return memtable.get_creation_time();
     const bool can_free_space =
         (is_pool_full_ && memtable.get_discarded_block_count() > 0) ||
         is_discard_significant(memtable.get_discarded_block_count(), manifest_.get_usage().stored_bytes);

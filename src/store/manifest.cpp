@@ -1,5 +1,6 @@
 #include "store/manifest.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include "common/mutation.h"
@@ -11,6 +12,40 @@ namespace {
 constexpr Duration kOpenRetryDelay = 2s;
 constexpr Duration kFirstLoadTimeout = 10s;  // Flush then starts without the remaining footers.
 constexpr Duration kMaxLoadTimeout = 1h;
+constexpr size_t kMaxIndexedVolumeCount = 256;  // Fits in StoreLog::kMaxCheckpointStateSize beside the runs.
+
+VolumeIndex make_volume_index(const RunList& runs) {
+    std::vector<OldestVolumeRun> index;
+    absl::flat_hash_set<VolumeId> indexed_volumes;
+    uint16_t older_run_count = 0;
+    for (auto position = runs.rbegin(); position != runs.rend(); ++position) {
+        const Run& run = **position;
+        if (run.is_placeholder()) {
+            if (!run.unloaded_volumes) return std::nullopt;
+            index = *run.unloaded_volumes;
+            for (const OldestVolumeRun& entry : index) indexed_volumes.insert(entry.volume);
+            older_run_count = run.unloaded_references.size();
+            continue;
+        }
+        if (run.reference.format_version == 1) return std::nullopt;  // Its footer lists no volumes.
+        for (const VolumeUsage& usage : run.footer.volumes) {
+            if (indexed_volumes.insert(usage.volume).second) index.push_back({usage.volume, older_run_count});
+            if (index.size() > kMaxIndexedVolumeCount) return std::nullopt;
+        }
+        ++older_run_count;
+    }
+    return index;
+}
+
+// True if the loaded runs drop every volume of the placeholder at the end of `runs`.
+bool is_placeholder_shadowed(const RunList& runs) {
+    const VolumeIndex& volumes = runs.back()->unloaded_volumes;
+    return volumes && !volumes->empty() && std::ranges::all_of(*volumes, [&](const OldestVolumeRun& entry) {
+               return std::ranges::any_of(runs, [&](const RunPointer& run) {
+                   return !run->is_partial() && find_volume_usage(run->footer.volumes, entry.volume).is_dropped();
+               });
+           });
+}
 
 }  // namespace
 
@@ -68,6 +103,11 @@ Task<> Manifest::open_runs(Bytes encoded_state) {
             set_runs(runs);
             committed_runs_ = runs_;
         }
+        if (is_placeholder_shadowed(*runs_)) {
+            spdlog::info("shard {}: releasing the unreadable runs, whose volumes have all been deleted", shard_);
+            runs.clear();
+            break;
+        }
         if (absl::IsDeadlineExceeded(status)) {
             timeout = std::min(2 * timeout, kMaxLoadTimeout);
         } else {
@@ -117,6 +157,12 @@ RunPointer Manifest::make_placeholder(const RunList& loaded_runs) const {
     const auto placeholder = std::make_shared<Run>(jobs_.get_address(), RunReference(), RunFooter{.tier = kBottomTier},
                                                    std::span<const ChunkAddress>());
     placeholder->unloaded_references.assign(state_.runs.begin() + loaded_runs.size(), state_.runs.end());
+    placeholder->unloaded_volumes = state_.volumes;
+    if (placeholder->unloaded_volumes) {
+        std::erase_if(*placeholder->unloaded_volumes, [&](const OldestVolumeRun& entry) {
+            return entry.older_run_count >= placeholder->unloaded_references.size();
+        });
+    }
     RunUsage& usage = placeholder->usage = get_usage();
     std::vector<uint64_t>& sizes = placeholder->drive_group_bytes.sizes = state_.drive_group_bytes.sizes;
     // A restore that drops runs stores totals of 0.
@@ -149,7 +195,7 @@ SpaceUsage Manifest::get_usage_with_jobs() const {
 
 void Manifest::set_runs(RunList runs) {
     std::erase(runs, nullptr);
-    state_ = {};
+    state_ = {.volumes = make_volume_index(runs)};
     unmerged_bytes_ = 0;
     for (const RunPointer& run : runs) {
         if (!run->is_placeholder()) state_.runs.push_back(run->reference);

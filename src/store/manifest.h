@@ -15,8 +15,9 @@ struct ManifestState {
     uint64_t live_bytes = 0;
     std::vector<RunReference> runs;  // From newest to oldest.
     DriveGroupBytes drive_group_bytes;
+    VolumeIndex volumes;  // Shows when the runs below an unreadable footer are no longer needed.
 
-    VDARRAY_FIELDS(version, stored_bytes, live_bytes, runs, kSinceVersion2, drive_group_bytes)
+    VDARRAY_FIELDS(version, stored_bytes, live_bytes, runs, kSinceVersion2, drive_group_bytes, kSinceVersion3, volumes)
 };
 
 Result<ManifestState> decode_manifest_state(ByteSpan bytes);

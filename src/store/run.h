@@ -120,6 +120,17 @@ struct RunReference {
     VDARRAY_FIELDS(address, depth, kSinceVersion2, format_version)
 };
 
+// The oldest run with an entry of a volume.
+struct OldestVolumeRun {
+    VolumeId volume = 0;
+    uint16_t older_run_count = 0;
+
+    VDARRAY_FIELDS(volume, older_run_count)
+};
+
+// Absent if the volumes are unknown or too many.
+using VolumeIndex = std::optional<std::vector<OldestVolumeRun>>;
+
 struct RunUsage {
     uint64_t stored_bytes = 0;
     uint64_t live_bytes = 0;
@@ -147,6 +158,7 @@ struct Run {
     std::vector<uint32_t> segment_sizes;  // Ascending: the stored bytes of each segment that has live blocks.
     size_t resident_bytes = 0;
     std::vector<RunReference> unloaded_references;
+    VolumeIndex unloaded_volumes;
     // Parallel to footer.partitions. In a resident run, every partition and page is present and never changes, so any
     // thread may use them. In other runs, they belong to the BlockMap on the shard's worker.
     mutable std::vector<std::shared_ptr<Partition>> cached_partitions;

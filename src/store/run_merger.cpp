@@ -47,8 +47,7 @@ RunMerger::RunMerger(const ChunkReader& reader, const RunList& runs) : reader_(r
         }
         for (const VolumeUsage& usage : run->footer.volumes) {
             if (!dropped_volumes.contains(usage.volume)) cursor.remaining_volumes.push_back(usage.volume);
-            if (usage.tombstone_block_count == kMaxAddressableVolumeSize / kBlockSize)
-                dropped_volumes.insert(usage.volume);
+            if (usage.is_dropped()) dropped_volumes.insert(usage.volume);
         }
     }
     if (!cursors_.empty()) cursors_.back().max_read_count = kMaxOldestRunReadCount;

@@ -30,7 +30,8 @@ public:
     virtual Task<std::vector<Record>> load_records(RecordRun run) = 0;
     // Returns once a root with `checkpoint` is committed. One call at a time, and only after the last header was read.
     virtual Task<> commit_checkpoint(Checkpoint checkpoint) = 0;
-    // Returns once the last committed checkpoint, or a later one, has been copied to the bucket.
+    // Returns once the last committed checkpoint, or a later one, has been copied to the bucket, and
+    // is_segment_held covers every hold there.
     virtual Task<> wait_until_checkpoint_is_copied() = 0;
     // Returns once the drives have confirmed the epoch in reply to a message sent after this call.
     virtual Task<> confirm_epoch() = 0;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/types.h"
+#include "store/block.h"
 
 namespace vdarray {
 
@@ -13,6 +13,7 @@ struct VolumeUsage {
     uint64_t stored_bytes = 0;           // Of those blocks, after compression and without parity.
     uint64_t tombstone_block_count = 0;  // Only in a run.
 
+    bool is_dropped() const { return tombstone_block_count == kMaxAddressableVolumeSize / kBlockSize; }
     VDARRAY_FIELDS(volume, block_count, stored_bytes, tombstone_block_count)
 };
 

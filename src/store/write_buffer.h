@@ -51,6 +51,7 @@ public:
     uint64_t get_size() const { return size_; }  // Evicted or not.
     uint64_t get_unloaded_recovered_bytes() const { return unloaded_recovered_bytes_; }
     uint64_t get_outage_bytes() const { return throttle_.get_outage_bytes(); }
+    bool is_near_limit() const { return throttle_.get_backpressure() > 0; }
     double get_backpressure() const { return std::max(throttle_.get_backpressure(), cache_.get_backpressure()); }
 
     // The rest is for WriteCache. A time is a Memtable::get_log_time(). Sizes are as in Memtable::get_size().

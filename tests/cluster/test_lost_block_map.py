@@ -27,11 +27,11 @@ def damaged_array(make_cluster):
     return cluster, expected, objects
 
 
-@pytest.mark.xfail(strict=True, reason="the runs below a lost footer are never released")
 def test_deleting_the_volumes_of_a_lost_footer_frees_their_space(damaged_array):
     cluster = damaged_array[0].start()
     cluster.run_cli("volume", "delete", "ledger")
     cluster.wait_for_status(lambda status: status["capacity"]["used_bytes"] < MIB, "the space is free", timeout=15)
+    cluster.wait_until_healthy()
 
 
 def test_strips_above_a_lost_footer_are_refilled_and_uploaded_again(damaged_array):

@@ -27,6 +27,16 @@ TEST_F(Flush, FillsSegmentsWithoutSpilling) {
     }
 }
 
+TEST_F(Flush, StartsWhenALowLimitThrottlesAMemtableThatIsNotFull) {
+    start_store({.strip_size = kMiB, .write_buffer_size = 4 * kMiB});
+    harness->pool_space = PoolSpace::make({{kGiB}}, {});
+    harness->pool_space->write_buffer_scale = 0.25;
+    simulation.run_for(1s);
+    write_blocks(0, 280);
+    ASSERT_EQ(get_store().get_backpressure(), 1);
+    EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 0; }, 3s));
+}
+
 TEST_F(Flush, FillsSegmentsWithCompressibleData) {
     start_store({.strip_size = 256 * kKiB, .write_buffer_size = kGiB});
     for (size_t index = 0; index < 20 * segment_block_count; ++index) {

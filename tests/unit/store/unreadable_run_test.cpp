@@ -59,6 +59,24 @@ TEST_P(UnreadableRun, DroppingTheVolumeOfUnreadablePagesFreesItsSpace) {
     EXPECT_TRUE(simulation.run_until([this] { return storage.segments.empty(); }, 5min));
 }
 
+TEST_P(UnreadableRun, RunsBelowAnUnreadableFooterAreReleasedOnlyWithTheirLastVolume) {
+    harness->crash_owners();
+    harness->apply_record(Operation::kDropVolume, kVolume + 1, 0, 0);
+    discard_blocks(0, kBlockCount - 1);
+    harness->flush_records();
+    simulation.run_for(1min);
+    storage.segments.insert(std::move(map_segment));
+    simulation.run_for(1min);
+    expect_blocks(0, kBlockCount);
+
+    storage.segments.erase(std::prev(storage.segments.end()));
+    harness->crash_owners();
+    harness->apply_record(Operation::kDropVolume, kVolume, 0, 0);
+    EXPECT_TRUE(
+        simulation.run_until([this] { return storage.segments.empty() && get_usage().stored_bytes == 0; }, 5min));
+    EXPECT_FALSE(get_store().get_status().redundancy.may_affect_all_volumes);
+}
+
 INSTANTIATE_TEST_SUITE_P(StepSizes, UnreadableRun, testing::Values(50 * kBlockSize, kGiB));
 
 }  // namespace
