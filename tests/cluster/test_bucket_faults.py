@@ -195,6 +195,16 @@ def test_time_until_stall_predicts_when_writes_fall_behind(proxy, settings, make
     assert predicted_seconds >= 4 and actual_seconds == pytest.approx(predicted_seconds, rel=0.25, abs=3)
 
 
+def test_time_until_stall_counts_discards(cluster):
+    cluster.create_volumes("volume")
+    with cluster.open_volume("volume") as handle:
+        def has_estimate(status):
+            handle.trim(4 * KIB, 0)
+            return status["object_store"]["seconds_until_stall"] is not None
+
+        cluster.wait_for_status(has_estimate, "discards have a time until the stall", 15)
+
+
 def test_restore_point_age_counts_uncopied_roots_across_restarts(proxy, cluster):
     cluster.create_volumes("volume")
     wait_for_restore_point(cluster)

@@ -21,7 +21,7 @@ public:
         current_.total += cost;
         if (piece.request.writer.is_multipath) current_.multipath += cost;
         if (!piece.id.is_mutation) return;
-        current_.write_bytes += get_data_size(piece.request);
+        current_.write_bytes += std::max<uint64_t>(get_data_size(piece.request), kMinRecordSize);
         written_volume_mask_ |= uint64_t{1} << (piece.request.volume % kVolumeHashModulus);
     }
 
@@ -31,6 +31,7 @@ public:
 private:
     // Transferring this many bytes takes about as long as handling a request.
     static constexpr uint64_t kBytesPerRequest = 16 * kKiB;
+    static constexpr uint64_t kMinRecordSize = 64;      // A discard has no data, but its header fills the log.
     static constexpr uint32_t kVolumeHashModulus = 61;  // A prime, because the ids of a shard's volumes have a stride.
 
     void start_window() {
