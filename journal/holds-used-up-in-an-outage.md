@@ -4,7 +4,7 @@
 
 **Cause.** Each repetition releases the pending hold, and a release ends only when the bucket has deleted its root copies.
 
-**Fix.** At the limit, a new hold replaces the newest one that is being released. The next release to end deletes that one's root copies.
+**Fix.** At the limit, a pending hold that is replaced or released is erased at once. The next release to end deletes its root copies.
 
 **Cost.** None.
 

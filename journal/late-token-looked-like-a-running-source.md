@@ -14,3 +14,7 @@ Two late PUTs in ascending order still cause a refusal, which a repetition of th
 **Cost.** After a token has gone back, a restore polls for 10 s instead of 5 s.
 
 **Test.** `LateTokenUploadDoesNotMakeAStoppedSourceLookRunning`. With only this change, both seeds pass on `e7df621`.
+
+**Two late PUTs cannot be told apart.** In one run the source died, and the network delivers its last two tokens during the polling. In
+the other it runs, writes those two, and is then cut off from the bucket and from the restore. The restore reads the same bytes at the
+same times. A higher count only moves the pair, and takes more running sources for stopped, which is the worse error.

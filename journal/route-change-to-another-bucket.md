@@ -22,7 +22,7 @@ denied to every node, and for up to 2 s after the bucket has lost its tokens.
 
 | Run 1 | Run 2 | Why it matters |
 |---|---|---|
-| The bucket is rolled back to last night's copy. | Every node is rerouted to that copy. | Every response is the same. Run 1 must be repaired online and its orphans deleted, so run 2 changes the copy. Only credentials that cannot write to the copy prevent that. |
+| The bucket is rolled back to last night's copy. | Every node is rerouted to that copy. | Every response is the same. Run 1 must be repaired online and its orphans deleted, so run 2 changes the copy, [except for its holds](holds-unknown-to-the-owner.md). Only credentials that cannot write to the copy prevent that. |
 | A proxy forwards a GET of the token and then a DELETE. | It switches to a copy between the two. | The node has seen the same responses when it sends the DELETE. S3 has no request that is conditional on another key. |
 
 A replica that has received the current token passes too, until the next round. To exclude it, each request would need a token of its own,

@@ -15,3 +15,11 @@ The seeds do not replay on the changed code, so the second fix is not confirmed 
 
 **Tests.** `StripReadTest.WaitsForFailingLocalDisksIfTheObjectsAreAbsent` and
 `tests/reproductions/store/starting_drives_cause_read_errors.py`.
+
+## Every source denies the strip
+
+A node that was rerouted to another bucket no longer takes its 404 for an absence, [as it reads the token afterwards](route-change-to-another-bucket.md).
+
+What remains cannot be told apart. In one run the strips are destroyed. In the other, the bucket hides them but serves the current token
+and listings, while 3 or more drives report an intact disk without them. Every response is the same until the objects return, which in the
+first run is never. The first must give EIO, because a read that waits forever also hangs its host, so the second does too. It stores nothing.

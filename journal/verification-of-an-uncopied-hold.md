@@ -16,3 +16,7 @@ received nothing, still selects the earlier hold, whose qualified name is printe
 `test_a_copy_without_the_last_hold_fails_and_keeps_the_earlier_one`.
 
 Refusing to reuse a name was rejected, because every existing nightly script would stop making backups.
+
+**Two runs on another host.** In one, the last hold was taken yesterday and copied. In the other, one more was taken today and nothing was
+copied. The command, its configuration and every object are the same, and `--bucket-only` must work without any node. The first run must
+pass, as it is the check before a disaster restore. A file in a shared directory would cover other users, but not other hosts.

@@ -4,16 +4,34 @@
 #include "common/unix_time.h"
 
 namespace vdarray {
-Status add_hold(Catalog& catalog, const std::string& name, uint64_t creation_time_ms) {
-    RETURN_IF_ERROR(validate_name(name, "hold name"));
+namespace {
+
+// A release cannot end during an outage of the bucket, so a pending hold in the last free slot is erased at once. The
+// next release to end deletes its root copies too.
+bool start_release(Catalog& catalog, const std::string& name) {
+    const bool is_full = catalog.holds.size() == kMaxHoldCount;
+    bool is_found = std::erase_if(catalog.holds, [&](const auto& entry) {
+                        return is_full && entry.second.name == name && entry.second.state == HoldState::kPending;
+                    }) > 0;
     for (auto& [id, hold] : catalog.holds) {
         if (hold.name != name) continue;
-        if (is_hold_taken(hold.state)) {
+        hold.state = HoldState::kReleasing;
+        is_found = true;
+    }
+    return is_found;
+}
+
+}  // namespace
+
+Status add_hold(Catalog& catalog, const std::string& name, uint64_t creation_time_ms) {
+    RETURN_IF_ERROR(validate_name(name, "hold name"));
+    for (const auto& [id, hold] : catalog.holds) {
+        if (hold.name == name && is_hold_taken(hold.state)) {
             return make_error(StatusCode::kAlreadyExists, "hold {} exists since {}; release it or use another name",
                               name, format_unix_time(hold.creation_time_ms));
         }
-        hold.state = HoldState::kReleasing;
     }
+    start_release(catalog, name);
     // Drives copy only live strips from the source, so the hold would depend on the source for ever.
     if (!catalog.restore.needed_source_ids.empty()) {
         return make_error(StatusCode::kFailedPrecondition,
@@ -21,28 +39,15 @@ Status add_hold(Catalog& catalog, const std::string& name, uint64_t creation_tim
                           "longer says so");
     }
     if (catalog.holds.size() == kMaxHoldCount) {
-        // A release cannot end during an outage of the bucket. The next one to end deletes this hold's root copies too.
-        const auto released = std::find_if(catalog.holds.rbegin(), catalog.holds.rend(), [](const auto& entry) {
-            return entry.second.state == HoldState::kReleasing;
-        });
-        if (released == catalog.holds.rend()) {
-            return make_error(StatusCode::kResourceExhausted, "the array has {} holds, which is the limit; release one",
-                              kMaxHoldCount);
-        }
-        catalog.holds.erase(std::next(released).base());
+        return make_error(StatusCode::kResourceExhausted, "the array has {} holds, which is the limit; release one",
+                          kMaxHoldCount);
     }
     catalog.holds[catalog.next_hold_id++] = {name, creation_time_ms};
     return {};
 }
 
 Status release_hold(Catalog& catalog, const std::string& name) {
-    bool is_found = false;
-    for (auto& [id, hold] : catalog.holds) {
-        if (hold.name != name) continue;
-        hold.state = HoldState::kReleasing;
-        is_found = true;
-    }
-    if (is_found) return {};
+    if (start_release(catalog, name)) return {};
     return make_error(StatusCode::kNotFound, "hold {:?} does not exist; see `vdarray array holds`", name);
 }
 

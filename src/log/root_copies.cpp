@@ -66,4 +66,14 @@ Task<Result<std::map<ShardId, Root>>> read_newest_root_copies(Runtime runtime, A
     co_return roots;
 }
 
+std::vector<HoldId> list_complete_holds(std::span<const RootCopyKey> keys, uint32_t shard_count) {
+    std::map<HoldId, std::set<ShardId>> shards_by_hold;
+    for (const RootCopyKey& key : keys) shards_by_hold[key.hold_id].insert(key.shard);
+    std::vector<HoldId> ids;
+    for (const auto& [id, shards] : shards_by_hold) {
+        if (shards.size() > shard_count) ids.push_back(id);
+    }
+    return ids;
+}
+
 }  // namespace vdarray

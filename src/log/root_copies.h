@@ -18,5 +18,7 @@ Task<Result<std::vector<RootCopyKey>>> list_root_copies(Runtime runtime, std::st
 Task<Result<std::map<ShardId, Root>>> read_newest_root_copies(Runtime runtime, ArrayId array_id, HoldId hold_id);
 // Gives kNotFound if the shard has no copy.
 Task<Result<Root>> read_newest_root_copy(Runtime runtime, ArrayId array_id, HoldId hold_id, ShardId shard);
+// Returns the holds, ascending, for which `keys` has a root copy of the catalog and of every shard.
+std::vector<HoldId> list_complete_holds(std::span<const RootCopyKey> keys, uint32_t shard_count);
 
 }  // namespace vdarray

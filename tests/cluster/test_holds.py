@@ -153,6 +153,29 @@ def test_a_partial_hold_restores_the_volumes_without_a_lost_segment(make_cluster
     verify_volumes(cluster.start(), {volume: contents[volume] for volume in VOLUMES[1:]})
 
 
+def test_a_released_hold_that_returns_is_kept_until_its_prefix_is_deleted(make_cluster):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.run_cli("array", "hold", "nightly")
+    held_strips = list_strip_names(cluster, array_id)
+    roots = {path: path.read_bytes() for path in list_objects(cluster, f"{array_id}/holds/")}
+    cluster.run_cli("array", "release", "nightly")
+    cluster.stop()
+    for path, data in roots.items():
+        path.write_bytes(data)
+    discard_volumes(cluster.start())
+    wait_until_collected(cluster, held_strips)
+    cluster.run_cli("array", "hold", "other")
+    cluster.run_cli("array", "release", "other")
+    cluster.wait_for_status(lambda status: "1 released hold" in get_problem_text(status), "the hold is reported")
+    assert verify_bucket(cluster, "--hold", "nightly")["is_whole"]
+
+    cluster.kill_nodes(OBJECT_STORE)
+    for path in roots:
+        path.unlink()
+    cluster.start_node(OBJECT_STORE)
+    wait_until(lambda: not held_strips & list_strip_names(cluster, array_id), "the hold's strips are deleted")
+
+
 def test_a_drill_needs_only_read_access_to_a_loaded_source(make_cluster):
     source, source_id, contents = start_filled_cluster(make_cluster)
     held_strips = list_strip_names(source, source_id)

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <set>
+
 #include "admin/health_checks/assessment.h"
 
 namespace vdarray {
@@ -83,6 +85,21 @@ void check_holds(HealthAssessment& assessment, const Catalog& catalog) {
     }
 }
 
+void check_unlisted_holds(HealthAssessment& assessment, const Catalog& catalog) {
+    std::set<std::string> prefixes;
+    for (const ShardStatus& shard : assessment.status.shards) {
+        for (const HoldId id : shard.holds.unlisted_ids) {
+            if (!catalog.holds.contains(id)) prefixes.insert(get_roots_prefix(catalog.array_id, id));
+        }
+    }
+    if (prefixes.empty()) return;
+    assessment.add_problem(
+        Health::kHealthy,
+        fmt::format("the bucket still has {} released hold(s), as a backup copy does, and keeps their data",
+                    prefixes.size()),
+        fmt::format("To free the space of one, delete the objects under its prefix: {}", fmt::join(prefixes, ", ")));
+}
+
 }  // namespace
 
 void check_restore(HealthAssessment& assessment) {
@@ -92,6 +109,7 @@ void check_restore(HealthAssessment& assessment) {
     check_lost_maps(assessment, catalog);
     check_foreign_root_copies(assessment, catalog);
     check_holds(assessment, catalog);
+    check_unlisted_holds(assessment, catalog);
 }
 
 }  // namespace vdarray

@@ -24,14 +24,17 @@ Task<Status> activate_hold(Runtime runtime, CatalogService& catalog, HoldId id, 
     co_return (co_await catalog.update(update)).status();
 }
 
-// Also deletes the root copies of earlier holds whose upload ended after their release.
+// Also deletes the root copies of earlier holds whose upload ended after their release. See UnlistedHolds for the
+// complete ones.
 Task<Status> remove_hold(Runtime runtime, CatalogService& catalog, HoldId id) {
     const CatalogSnapshot snapshot = catalog.get_snapshot();
     Result<std::vector<RootCopyKey>> keys = co_await list_root_copies(runtime, get_holds_prefix(snapshot->array_id));
     CO_RETURN_IF_ERROR(keys.status());
+    const std::vector<HoldId> complete_ids = list_complete_holds(*keys, snapshot->shard_count);
     std::ranges::reverse(*keys);  // The catalog of a hold is deleted first.
     for (const RootCopyKey& key : *keys) {
-        if (key.hold_id != id && (key.hold_id >= snapshot->next_hold_id || snapshot->holds.contains(key.hold_id)))
+        if (key.hold_id != id && (key.hold_id >= snapshot->next_hold_id || snapshot->holds.contains(key.hold_id) ||
+                                  std::ranges::binary_search(complete_ids, key.hold_id)))
             continue;
         CO_RETURN_IF_ERROR(co_await retry_request(
             runtime.random, [&] { return runtime.object_store.delete_object(format_root_copy_key(key)); }));

@@ -33,7 +33,17 @@ bool contains_segment(std::span<const ListedSegment> listed, const ListedSegment
 
 }  // namespace
 
-ShardHolds::ShardHolds(const Options& options) : options_(options), audits_(options.runtime.executor) {
+ShardHolds::ShardHolds(const Options& options)
+    : options_(options),
+      unlisted_holds_(
+          {.runtime = options.runtime,
+           .address = options.address,
+           .shard_count = options.shard_count,
+           .is_listed =
+               [this](HoldId id) { return entries_.contains(id) || !is_rule_enabled(Rule::kSuccessorKeepsHolds); },
+           .read_segments = std::bind_front(&ShardHolds::read_held_segments, this),
+           .on_segments_released = [this] { options_.store.request_orphan_sweep(); }}),
+      audits_(options.runtime.executor) {
     if (!is_rule_enabled(Rule::kSuccessorKeepsHolds)) return;
     for (const HeldRoot& held_root : options_.log.get_root().held_roots) {
         Entry& entry = entries_.try_emplace(held_root.hold_id, options_.runtime.executor).first->second;
@@ -52,14 +62,18 @@ void ShardHolds::apply_catalog(const Catalog& catalog) {
     }
     if (std::erase_if(entries_, is_released) > 0) options_.store.request_orphan_sweep();
     for (const auto& [id, hold] : catalog.holds) {
-        if (entries_.contains(id)) entries_.at(id).is_active = hold.state == HoldState::kActive;
-        if (hold.state != HoldState::kPending) continue;
-        const auto [position, is_new] = entries_.try_emplace(id, options_.runtime.executor);
-        if (is_new) position->second.tasks.spawn(take_hold(id, position->second));
+        const bool is_pending = hold.state == HoldState::kPending;
+        if (!entries_.contains(id) && (is_pending || is_rule_enabled(Rule::kSuccessorKeepsHolds))) {
+            Entry& entry = entries_.try_emplace(id, options_.runtime.executor).first->second;
+            if (is_pending) entry.tasks.spawn(take_hold(id, entry));
+            if (is_hold_taken(hold.state)) entry.tasks.spawn(recover_hold(id, entry));
+        }
+        if (entries_.contains(id)) entries_.at(id).is_active = is_hold_taken(hold.state);
     }
 }
 
 bool ShardHolds::is_segment_held(const SegmentId& segment) const {
+    if (unlisted_holds_.is_segment_held(segment)) return true;
     return is_rule_enabled(Rule::kKeepHeldSegments) && std::ranges::any_of(entries_, [&](const auto& item) {
                const Entry& entry = item.second;
                return entry.segments ? std::ranges::binary_search(*entry.segments, segment, {}, &ListedSegment::id)
@@ -68,7 +82,7 @@ bool ShardHolds::is_segment_held(const SegmentId& segment) const {
 }
 
 ShardHoldStatus ShardHolds::get_status() const {
-    ShardHoldStatus status;
+    ShardHoldStatus status{.unlisted_ids = unlisted_holds_.get_ids()};
     for (const HeldRoot& held_root : options_.log.get_root().held_roots) {
         status.taken_ids.push_back(held_root.hold_id);
         if (held_root.is_partial) status.partial_ids.push_back(held_root.hold_id);
@@ -119,6 +133,20 @@ Task<Result<bool>> ShardHolds::check_strips(Root root) const {
         is_partial |= is_lost;
     }
     co_return is_partial;
+}
+
+// A forced takeover on old log devices can start from a root that precedes the hold.
+Task<> ShardHolds::recover_hold(HoldId id, Entry& entry) {
+    entry.epoch = Epoch{UINT64_MAX};
+    Result<Root> root;
+    for (Backoff backoff(options_.runtime.random);; co_await backoff.wait()) {
+        root = co_await read_newest_root_copy(options_.runtime, options_.address.array_id, id, options_.address.shard);
+        entry.is_damaged = is_damage(root.status());
+        if (root.ok()) break;
+    }
+    const HeldRoot held_root{id, root->epoch, root->revision};
+    co_await options_.log.add_held_root(held_root);
+    co_await load_hold(held_root, entry);
 }
 
 Task<> ShardHolds::load_hold(HeldRoot held_root, Entry& entry) {

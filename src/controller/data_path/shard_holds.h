@@ -6,6 +6,7 @@
 #pragma once
 
 #include "controller/array_status.h"
+#include "controller/data_path/unlisted_holds.h"
 #include "controller/volume_service.h"
 #include "log/shard_log.h"
 
@@ -20,12 +21,15 @@ public:
         Store& store;
         ShardAddress address;
         BackgroundThread background_thread;
+        uint32_t shard_count = 0;
     };
 
     explicit ShardHolds(const Options& options);
 
     // Takes the pending holds of `catalog`, and drops those that it has released.
     void apply_catalog(const Catalog& catalog);
+    // Precedes each deletion of segments.
+    Task<> find_unlisted_holds() { return unlisted_holds_.find_holds(); }
     bool is_segment_held(const SegmentId& segment) const;
     ShardHoldStatus get_status() const;
 
@@ -45,6 +49,7 @@ private:
     Task<> take_hold(HoldId id, Entry& entry);
     // Fails while the bucket lacks a strip of `root` that is not lost. Otherwise gives HeldRoot::is_partial.
     Task<Result<bool>> check_strips(Root root) const;
+    Task<> recover_hold(HoldId id, Entry& entry);
     Task<> load_hold(HeldRoot held_root, Entry& entry);
     Task<> run_audits();
     Task<Status> audit_holds();
@@ -56,6 +61,7 @@ private:
 
     Options options_;
     std::map<HoldId, Entry> entries_;
+    UnlistedHolds unlisted_holds_;
     TaskScope audits_;
 };
 

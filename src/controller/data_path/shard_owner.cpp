@@ -103,9 +103,17 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
          .write_buffer_size = limits.write_buffer_size / divide_rounding_up(catalog_->shard_count, kControllerCount),
          .map_cache_size = limits.map_cache_size / catalog_->shard_count});
     holds_.emplace(ShardHolds::Options{options.runtime, log_, *store_, address,
-                                       options.background_threads[root.shard % options.background_threads.size()]});
+                                       options.background_threads[root.shard % options.background_threads.size()],
+                                       catalog_->shard_count});
     apply_catalog();
     tasks_.spawn(deliver_early_results());
+}
+
+Task<> ShardOwner::wait_until_checkpoint_is_copied() {
+    TaskScope scope(executor_);
+    Future<Unit> search = start_task(scope, holds_->find_unlisted_holds());
+    co_await log_.get_backup().wait_until_copied();
+    co_await search;
 }
 
 void ShardOwner::apply_catalog() {

@@ -62,7 +62,7 @@ private:
     Task<std::vector<Record>> read_records(std::vector<Sequence> sequences) override;
     Task<std::vector<Record>> load_records(RecordRun run) override;
     Task<> commit_checkpoint(Checkpoint checkpoint) override;
-    Task<> wait_until_checkpoint_is_copied() override { return log_.get_backup().wait_until_copied(); }
+    Task<> wait_until_checkpoint_is_copied() override;
     Task<> confirm_epoch() override;
     bool is_nearly_full() const override { return log_.get_backpressure() > 0; }
     bool is_segment_held(const SegmentId& segment) const override { return holds_->is_segment_held(segment); }
