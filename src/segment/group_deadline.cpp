@@ -10,7 +10,8 @@ constexpr size_t kMaxFaultyDriveCount = kGroupSize - kDataStripCount;
 constexpr size_t kMajorityCount = kGroupSize / 2 + 1;
 constexpr Duration kPeakLifetime = 4s;
 constexpr Duration kMaxPeak = 1s;  // Otherwise three paused drives would extend their own deadline without limit.
-constexpr int kLatencyFactor = 2;
+// The latency of the majority can include an outage of the object store.
+constexpr Duration kMaxWaitAfterMajority = 3s;
 constexpr Duration kSlack = 100ms;
 // A slow majority means a slow object store, which more uploads would not help. Silent drives fail their calls much
 // sooner, because the heartbeats of DriveBacklog close their links.
@@ -49,7 +50,8 @@ void GroupDeadline::record_completion() {
 // The peak is read again when the timer fires, because an overload may have begun meanwhile.
 void GroupDeadline::check_deadline() {
     const Duration peak = std::min(peaks_.get_group_peak(group_), kMaxPeak);
-    const Duration timeout = kLatencyFactor * std::max(majority_latency_, peak) + kSlack;
+    const Duration latency = std::max(majority_latency_, peak);
+    const Duration timeout = latency + std::min(latency, kMaxWaitAfterMajority) + kSlack;
     if (get_elapsed_time() >= timeout) return fail_outcomes();
     timer_.start(start_time_ + timeout, [this] { check_deadline(); });
 }

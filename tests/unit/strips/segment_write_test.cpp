@@ -1,3 +1,4 @@
+#include "segment/group_deadline.h"
 #include "strip_cluster.h"
 
 namespace vdarray {
@@ -92,6 +93,17 @@ TEST_F(SegmentWrite, SlowObjectStoreDoesNotMakeDrivesLookSlow) {
     bucket.latency = {.minimum = 6s, .maximum = 10s};
     write_segments(10, 3);
     EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), 0);
+}
+
+TEST_F(SegmentWrite, HungDriveDoesNotDoubleThePauseOfTheObjectStore) {
+    const PeakLatencies peaks(get_executor(), kGroupSize);
+    GroupDeadline deadline(get_executor(), peaks, 0);
+    const Promise<bool> hung_request;
+    const Future<bool> outcome = hung_request.get_future();
+    deadline.add_outcome(hung_request);
+    simulation.run_for(20s);
+    for (size_t count = 1; count < kGroupSize; ++count) deadline.record_completion();
+    EXPECT_TRUE(simulation.run_until([&] { return outcome.is_ready(); }, 4s));
 }
 
 TEST_F(SegmentWrite, DelaysThatAllDrivesSufferInTurnStopCausingDirectUploads) {
