@@ -247,13 +247,10 @@ RandomFaults::FaultIds RandomFaults::partition_clients() {
 }
 
 RandomFaults::FaultIds RandomFaults::slow_down_thread() {
-    SimulatedProcess& process = array_.controllers[random_.generate_below(kControllerCount)].get_process();
-    const size_t thread =
-        random_.generate_between(1 + context_.config.controller.worker_count, process.get_thread_count() - 1);
-    SimulatedExecutor& executor = process.get_thread(thread).executor;
-    executor.pause();
-    return {injector_.add_transient_fault("pause of background thread " + executor.get_name(),
-                                          [&executor] { executor.resume(); })};
+    const ControllerIndex index = random_.generate_below(kControllerCount);
+    const size_t thread_count = array_.controllers[index].get_process().get_thread_count();
+    const size_t thread = random_.generate_between(1 + context_.config.controller.worker_count, thread_count - 1);
+    return {injector_.pause_controller_thread(index, thread)};
 }
 
 RandomFaults::FaultIds RandomFaults::damage_bucket() {

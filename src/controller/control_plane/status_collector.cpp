@@ -13,6 +13,7 @@ StatusCollector::StatusCollector(const Runtime& runtime, const Config& config, P
       peer_(peer),
       workers_(workers),
       drives_(drives),
+      missed_background_report_counts_(workers.get_background_threads().size()),
       traffic_start_time_(runtime.executor.get_time()),
       refreshes_(runtime.executor),
       tasks_(runtime.executor) {
@@ -30,13 +31,26 @@ Task<> StatusCollector::run_log_reader_collection(size_t thread_index) {
         std::vector<SlotMask> slots = co_await run_on(thread.tasks->get_executor(),
                                                       [thread] { return thread.log_reader->get_unreachable_slots(); });
         log_reader_unreachable_slots_[thread_index] = std::move(slots);
+        missed_background_report_counts_[thread_index] = 0;
     }
+}
+
+bool StatusCollector::are_workers_running() const {
+    // A step of a background thread can process a whole segment.
+    constexpr Duration kExtraBackgroundTimeout = 4s;
+    const Config::Array& array = config_.array;
+    const auto is_background_thread_running = [&](int missed_count) {
+        return missed_count * array.heartbeat_interval < array.failure_timeout + kExtraBackgroundTimeout;
+    };
+    return missed_report_count_ * array.heartbeat_interval < array.failure_timeout &&
+           std::ranges::all_of(missed_background_report_counts_, is_background_thread_running);
 }
 
 Task<> StatusCollector::run_local_collection() {
     while (true) {
         co_await sleep_for(config_.array.heartbeat_interval);
         ++missed_report_count_;
+        for (int& count : missed_background_report_counts_) ++count;
         if (refreshes_.get_task_count() == 0) {
             refreshes_.spawn(refresh_pool_space());
         } else {

@@ -19,10 +19,8 @@ public:
     // closes the connection at once.
     bool is_peer_silent() const { return is_peer_silent_; }
 
-    // False once a worker has not answered for array.failure_timeout.
-    bool are_workers_running() const {
-        return missed_report_count_ * config_.array.heartbeat_interval < config_.array.failure_timeout;
-    }
+    // False once a worker has not answered for array.failure_timeout, or a background thread for 4 s more.
+    bool are_workers_running() const;
     // See ControllerStatus::reachable_slots.
     std::vector<SlotMask> get_reachable_slots() const;
     const std::vector<ShardStatus>& get_local_shards() const { return local_report_.shards; }
@@ -56,6 +54,7 @@ private:
     std::map<ShardId, Instant> oldest_uncopied_change_times_;
     bool is_peer_silent_ = false;
     int missed_report_count_ = 0;
+    std::vector<int> missed_background_report_counts_;  // By thread.
     bool are_workers_linked_to_peer_ = false;
     TrafficMeter traffic_;
     Instant traffic_start_time_;
