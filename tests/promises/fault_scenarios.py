@@ -106,6 +106,21 @@ def restart_drained_controller(array, random):
     array.inject_faults({controller: "kill"})
 
 
+def hang_single_bucket_requests(array, random):
+    """The requests of a short interval are never answered. That excuses no stall."""
+    array.set_bucket_denials([{"operations": [random.choice(["GET", "PUT", "PUT", "LIST"])], "effect": "hang"}])
+    array.inject_faults({random.choice(CONTROLLERS): "kill", **choose_drive_faults(random, DRIVE_FAULT_KINDS, 1)})
+    time.sleep(random.uniform(0.1, 0.5))
+    array.set_bucket_denials([])
+    time.sleep(random.choice([1, 12]))
+
+
+def revert_drive_group(array, random):
+    array.inject_faults(dict.fromkeys(DRIVE_GROUPS[0], "kill"))
+    array.run_on_old_logs(DRIVE_GROUPS[0], random.uniform(3, 6))
+    array.inject_faults(dict.fromkeys(CONTROLLERS, "kill"))
+
+
 # A run starts with these in order, so that a short one covers P1, P3 and P4.
 SCENARIOS = [
     lose_controller_and_drives,
@@ -121,4 +136,6 @@ SCENARIOS = [
     fail_two_drives_per_group,
     kill_controller,
     restart_drained_controller,
+    hang_single_bucket_requests,
+    revert_drive_group,
 ]

@@ -8,6 +8,8 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
+import urllib.request
 from pathlib import Path
 
 from records import CONTROLLERS, DEPOSED_KIND, Fault, get_time
@@ -88,6 +90,27 @@ class FaultyArray:
                 os.kill(node["pid"], signal.SIGCONT)
             else:
                 self.run_cli("cluster", "start-node", name, *(["--wipe"] if fault.kind == "wipe" else []))
+
+    def set_bucket_denials(self, rules):
+        endpoint = tomllib.loads((self.directory / "vdarray.toml").read_text())["object_store"]["endpoint"]
+        request = urllib.request.Request(f"{endpoint}/?denials", json.dumps(rules).encode(), method="PUT")
+        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=10).close()
+
+    def run_on_old_logs(self, names, duration):
+        """Runs killed drives on their snapshots for a while. They count as out until recover_nodes."""
+        nodes = self._get_nodes()
+        for name in names:
+            os.rename(nodes[name]["log_path"], nodes[name]["log_path"] + ".current")
+            self._damage_storage(nodes[name], "old_log")
+            self.run_cli("cluster", "start-node", name)
+        time.sleep(duration)
+        for name, node in self._get_nodes().items():
+            if name in names:
+                self._check_running(name, node["pid"])
+                os.kill(node["pid"], signal.SIGKILL)
+                while get_thread_states(node["pid"]):
+                    time.sleep(0.001)
+                os.rename(node["log_path"] + ".current", node["log_path"])
 
     def _count_peer_views(self, controller):
         peer = CONTROLLERS[1 - CONTROLLERS.index(controller)]

@@ -1,5 +1,6 @@
 """An NBD client: fixed newstyle negotiation with NBD_OPT_GO, and simple replies."""
 
+import random
 import struct
 
 from connection import Connection, RequestError
@@ -14,6 +15,7 @@ FLAG_FIXED_NEWSTYLE = 1
 OPTION_GO = 7
 REPLY_ACK, REPLY_ERROR_BIT = 1, 1 << 31
 COMMANDS = {"read": 0, "write": 1, "zero": 6}
+TRIM_COMMAND = 4  # The array promises zeroes after a discard too.
 ESHUTDOWN = 108
 
 
@@ -43,7 +45,8 @@ class NbdConnection(Connection):
     def submit(self, kind, offset, length, data):
         tag, reply = self._add_request()
         self._read_lengths[tag] = length if kind == "read" else 0
-        self._send(self._writer, REQUEST.pack(REQUEST_MAGIC, 0, COMMANDS[kind], tag, offset, length) + data)
+        command = TRIM_COMMAND if kind == "zero" and random.random() < 0.5 else COMMANDS[kind]
+        self._send(self._writer, REQUEST.pack(REQUEST_MAGIC, 0, command, tag, offset, length) + data)
         return reply
 
     async def _receive_replies(self, reader):

@@ -18,6 +18,7 @@ SGL_IN_CAPSULE, SGL_TRANSPORT = 0x01, 0x5A
 GET_LOG_PAGE, IDENTIFY, SET_FEATURES, EVENT_REQUEST, KEEP_ALIVE, FABRICS = 0x02, 0x06, 0x09, 0x0C, 0x18, 0x7F
 PROPERTY_SET, CONNECT = 0, 1
 IO_OPCODES = {"write": 0x01, "read": 0x02, "zero": 0x08}
+DATASET_MANAGEMENT, DEALLOCATE_ATTRIBUTE = 0x09, 1 << 2
 CONFIGURATION_PROPERTY, CONFIGURATION_ENABLED = 0x14, 0x00460001
 QUEUE_COUNT_FEATURE, EVENT_FEATURE, ANA_CHANGE_NOTICES = 0x07, 0x0B, 1 << 11
 IDENTIFY_NAMESPACE, IDENTIFY_ACTIVE_NAMESPACES, IDENTIFY_SIZE = 0, 2, 4096
@@ -61,6 +62,10 @@ class NvmeConnection(Connection):
 
     def submit(self, kind, offset, length, data):
         block_index = offset // self._block_size
+        if kind == "zero" and random.random() < 0.5:
+            block_range = struct.pack("<IIQ", 0, length // self._block_size, block_index)
+            return self._send_command(random.choice(self._queues[1:]), DATASET_MANAGEMENT, self._namespace_id,
+                                      [0, DEALLOCATE_ATTRIBUTE], block_range)
         dwords = [block_index & 0xFFFFFFFF, block_index >> 32, length // self._block_size - 1]
         return self._send_command(random.choice(self._queues[1:]), IO_OPCODES[kind], self._namespace_id, dwords, data,
                                   length if kind == "read" else 0)
