@@ -58,6 +58,16 @@ FaultInjector::FaultId start_duplicate_drive(Scenario& scenario, size_t index) {
     });
 }
 
+// The duplicate can replace the controller, and the hosts have no path to it.
+FaultInjector::FaultId start_duplicate_controller(Scenario& scenario, ControllerIndex index) {
+    const ExtraNode extra = start_extra_controller(scenario, index, nullptr);
+    scenario.budget.begin_controller_fault(index);
+    return scenario.injector.add_tolerated_fault(extra.node.get_host() + " is a duplicate", [&scenario, extra, index] {
+        scenario.injector.heal(extra.fault);
+        scenario.budget.end_controller_fault(index);
+    });
+}
+
 }  // namespace
 
 ExtraNode start_extra_controller(Scenario& scenario, ControllerIndex index, const ConfigEdit& edit) {
@@ -87,8 +97,8 @@ std::optional<FaultInjector::FaultId> start_random_extra_node(Scenario& scenario
     const bool has_wrong_setting = random.generate_bool(0.4);
     if (random.generate_bool(0.5)) {
         const ControllerIndex index = random.generate_below(kControllerCount);
-        return start_extra_controller(scenario, index, has_wrong_setting ? choose_wrong_setting(random) : nullptr)
-            .fault;
+        if (!has_wrong_setting) return start_duplicate_controller(scenario, index);
+        return start_extra_controller(scenario, index, choose_wrong_setting(random)).fault;
     }
     const size_t index = random.generate_below(scenario.array.drives.size());
     if (has_wrong_setting) return start_disagreeing_drive(scenario, index);

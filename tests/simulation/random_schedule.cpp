@@ -52,7 +52,7 @@ void expect_reported_denials(Scenario& scenario) {
     RunContext& context = scenario.context;
     const auto& denials = context.simulation.get_bucket().faults.denials;
     if (denials.empty()) return;
-    const size_t drive_count = scenario.get_status(0).value_or(ArrayStatus{}).drives.size();
+    const size_t drive_count = scenario.array.get_catalog()->topology.drives.size();
     const auto drives_to_add = std::span(context.config.drives).subspan(drive_count);
     const auto has_denial = [&] {
         return std::ranges::any_of(denials, [&](const auto& denial) {
@@ -94,8 +94,9 @@ void run_round(Scenario& scenario, RandomFaults& faults) {
     (random.generate_bool(0.5) ? inject_slow_faults : inject_rapid_faults)(scenario, faults);
     wait_for_fault_time(scenario);
     scenario.injector.heal_transient_faults();
-    if (scenario.injector.has_bucket_outage() && scenario.budget.is_progress_required() &&
-        !scenario.budget.has_excess_drive_failures()) {
+    // Hosts with a shorter timeout make no progress behind the backlog of a long outage; see overload_test.cpp.
+    if (scenario.injector.has_bucket_outage() && context.tunables.workload.request_timeout > 1s &&
+        scenario.budget.is_progress_required() && !scenario.budget.has_excess_drive_failures()) {
         expect_progress_without_bucket(scenario);
     }
     scenario.injector.heal_bucket_outages();

@@ -43,7 +43,7 @@ bool RunContext::wait_until(absl::FunctionRef<bool()> predicate, Duration timeou
     const auto is_livelocked = [&] { return scheduler.get_event_count() > kMaxEventCount; };
     const bool is_satisfied =
         simulation.run_until([&] { return violation_ || is_livelocked() || predicate(); }, timeout);
-    if (is_livelocked()) report_violation("livelock", fmt::format("event_count exceeds {}", kMaxEventCount));
+    if (is_livelocked()) abort_run("livelock", fmt::format("event_count exceeds {}", kMaxEventCount));
     if (violation_) throw ViolationReported{};
     return is_satisfied;
 }

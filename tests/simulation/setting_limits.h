@@ -10,6 +10,7 @@ struct SettingLimit {
     void (*edit_config)(Config&);
     // The checks whose fixed timeouts are shorter than this value implies.
     std::vector<std::string> inapplicable_checks;
+    bool is_slow = false;  // A seed takes tens of seconds.
 };
 
 std::vector<SettingLimit> list_setting_limits();

@@ -50,7 +50,9 @@ Task<Result<Buffer>> FakeSegmentStorage::read_strip(ShardAddress /*shard*/, Stri
         if (read.has_retry_limit) co_return absl::UnavailableError("the segment is unreachable");
     }
     const auto segment = segments.find(read.segment);
-    if (segment == segments.end() || hidden_segments.contains(read.segment))
+    const bool is_falsely_absent = false_absence_count > 0;
+    if (is_falsely_absent) --false_absence_count;
+    if (is_falsely_absent || segment == segments.end() || hidden_segments.contains(read.segment))
         co_return make_error(StatusCode::kNotFound, "no segment {}", read.segment.number);
     const Bytes& strip = segment->second.at(read.strip_index);
     Bytes bytes;

@@ -33,6 +33,7 @@ public:
     bool are_new_writes_held = false;     // Adds each write to `held_writes`, where it waits until it is erased.
     std::set<SegmentId> held_writes;
     std::set<SegmentId> unreachable_segments;  // Reads of them behave as if their drives were silent.
+    size_t false_absence_count = 0;            // This many further reads give kNotFound.
     std::set<SegmentId> hidden_segments;       // Reads of them give kNotFound.
     bool are_deletions_paused = false;
     bool are_reads_paused = false;

@@ -85,6 +85,22 @@ TEST_F(IncompleteBlocks, AreFlushedWhileTheirOlderContentsAreUnreachable) {
     expect_contents();
 }
 
+// One attempt can miss a strip that moves between a local disk and the bucket.
+TEST_F(IncompleteBlocks, TwoFalseAbsencesFailNoRead) {
+    fill_volume();
+    storage.false_absence_count = 2;
+    EXPECT_EQ(harness->read(kVolume, 0, kBlockSize).status(), Status());
+    EXPECT_EQ(storage.false_absence_count, 0U);
+}
+
+TEST_F(IncompleteBlocks, TwoFalseAbsencesDuringATakeoverFailNoRead) {
+    fill_volume();
+    harness->crash_owners();
+    storage.false_absence_count = 2;
+    expect_contents();
+    EXPECT_EQ(storage.false_absence_count, 0U);
+}
+
 TEST_F(IncompleteBlocks, StopFillingThePoolOnceTheyAreReadable) {
     fill_volume();
     storage.hidden_segments = data_segments;
