@@ -89,7 +89,7 @@ Runtime BucketGuard::protect_runtime(const Runtime& runtime) {
 void BucketGuard::set_expected_token(const SetExpectedToken& expected) {
     const uint64_t serial_number = expected.serial_number;
     if (std::exchange(expected_serial_numbers_[expected.controller], serial_number) == serial_number) return;
-    if (!is_rule_enabled(Rule::kVerifyBucketBeforeChange)) return;
+    if (!is_rule_enabled(Rule::kVerifyBucketBeforeChange) || !is_rule_enabled(Rule::kVerifyWithFreshToken)) return;
     route_check_->set_check(
         {get_token_key(expected.array_id, expected.controller), [serial_number](const Buffer& object) {
              return decode<BucketToken>(object).value_or(BucketToken()).serial_number >= serial_number;
