@@ -8,6 +8,8 @@
   acknowledged an inherited record, so the drive must hold it, or the devices of 4 members must. The test is on contents, so a
   blank or old device that lacks a record still waits for the flush. The two member sets comprise 8 processes, so 4 of one meet 5
   of the other. The Spin model has the step, with the second criterion, and fails without the criterion.
+- **Second cause.** Two restarted drives each waited for a flush of their own. Those that have returned when a flush starts now share
+  it (`OneFlushAdmitsTwoRestartedDrives`).
 - **Cost.** One fence per second, shard and drive while writes are stalled in this way.
 - **Limits.** If all three devices lack records, writes wait for the flush. With 5 or more members a restarted drive waits too,
   so the array serves but is not `healthy` until then (seed 90885, `BacklogShrinksUnderLoadUntilARestartedDriveIsAdmitted`).

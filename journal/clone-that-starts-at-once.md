@@ -7,9 +7,17 @@
   the first drive group have new addresses and the bucket is the same, the verdict waits until 35 s after the catalog's last
   change. By then a running original has changed it again.
 - **Cost.** An array that is moved to new addresses starts up to 35 s after it stopped.
+- **Deletions.** Before each round of deletions, an owner lists its shard's root copies. It deletes nothing while one is of another
+  epoch and later than the root that it inherited. The original thus notices the clone before its next deletion. The clone notices
+  the original at its next root copy. In the first attempt an idle shard made none, so an owner that sees a foreign copy now uploads one.
+  Both are `degraded` and reclaim no space until the operator stops one. This costs one listing per round.
+- **Not fixable.** Until the original writes, its clone sees the bucket of a stopped array, which must collect garbage. So it can delete
+  objects of a paused original, which uploads them again when it resumes.
 - **Not fixable.** A clone of a stopped array has the same devices and sees the same bucket as that array after a move, which
   must start. The original is then the one that is refused.
 - **Open.** A clone with the same addresses, on another network, that starts before the next change; or one whose clock is
-  over 5 s ahead. Waiting after every restart would close this, and add up to 35 s to every power cut.
-- **Tests.** `OldLogTest.CloneIsRefusedHoweverSoonItStarts`. A paused original looks stopped: `CloneOfAPausedArrayIsNotRefused`
+  over 5 s ahead. Waiting after every restart would close this, and add up to 35 s to every power cut. After a
+  takeover within the clone, the original's copies look like a predecessor's, and the clone deletes again.
+- **Tests.** `OldLogTest.ResumedArrayAndItsCloneDeleteNoStripOfEachOther`,
+  `OldLogTest.CloneIsRefusedHoweverSoonItStarts`. A paused original looks stopped: `CloneOfAPausedArrayIsNotRefused`
   expects that failure.

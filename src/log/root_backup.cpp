@@ -23,11 +23,13 @@ Bytes encode_content(Root root) {
 
 }  // namespace
 
-RootBackup::RootBackup(const Runtime& runtime, RootWriter& roots, RestorePointTracker& restore_point, Duration delay)
+RootBackup::RootBackup(const Runtime& runtime, RootWriter& roots, RestorePointTracker& restore_point, Duration delay,
+                       RootVersion inherited_version)
     : runtime_(runtime),
       roots_(roots),
       restore_point_(restore_point),
       delay_(delay),
+      inherited_version_(std::move(inherited_version)),
       check_deadline_(runtime.executor.get_time() + kCheckTimeout),
       repair_count_(runtime.metrics.get_counter("root_copy_repairs_total",
                                                 "Damaged or absent root copies that were uploaded again")),
@@ -41,6 +43,12 @@ Task<> RootBackup::wait_until_copied() {
     const uint64_t revision = awaited_revision_ = roots_.get_root().revision;
     awaited_.notify_all();
     while (copied_revision_ < revision) co_await copied_.wait();
+    // The author of a foreign copy can need objects that this owner takes for garbage.
+    for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
+        const auto keys = co_await await_with_timeout(list_copies(), kCheckTimeout);
+        if (keys && keys->ok() && !is_copy_superseded_) co_return;
+        while (is_copy_superseded_) co_await listed_.wait();
+    }
 }
 
 void RootBackup::request_verification() {
@@ -85,10 +93,27 @@ Task<> RootBackup::run_copies() {
 Task<Result<std::vector<RootCopyKey>>> RootBackup::list_copies() {
     const Root& root = roots_.get_root();
     auto keys = co_await list_root_copies(runtime_, get_shard_roots_prefix(root.array_id, kNoHold, root.shard));
-    if (keys.ok())
-        is_copy_superseded_ =
-            !keys->empty() && keys->back().epoch > root.epoch && is_rule_enabled(Rule::kReportForeignRootCopy);
+    CO_RETURN_IF_ERROR(keys.status());
+    // A forced takeover can have started from an older root than the bucket's.
+    if (!std::exchange(has_listed_, true)) {
+        for (const RootCopyKey& key : *keys) {
+            if (key.epoch < root.epoch) inherited_version_ = std::max(inherited_version_, {key.epoch, key.revision});
+        }
+    }
+    const bool has_foreign_copy = std::ranges::any_of(*keys, std::bind_front(&RootBackup::is_foreign_copy, this));
+    if (!std::exchange(is_copy_superseded_, has_foreign_copy) && has_foreign_copy) {
+        // A new copy shows a clone that this owner runs, even if the shard is idle. A deposed owner cannot commit it.
+        copied_content_.clear();
+        std::ignore = roots_.update([](Root& /*root*/) {});
+    }
+    listed_.notify_all();
     co_return keys;
+}
+
+// No predecessor has committed a root after the inherited one.
+bool RootBackup::is_foreign_copy(const RootCopyKey& key) const {
+    return key.epoch != roots_.get_root().epoch && RootVersion(key.epoch, key.revision) > inherited_version_ &&
+           is_rule_enabled(Rule::kReportForeignRootCopy);
 }
 
 // Listing also finds the copies of earlier owners, and those whose PUT was applied without a reply.
@@ -109,7 +134,8 @@ Task<> RootBackup::run_deletions() {
         std::vector<Future<Status>> deletions;
         for (const RootCopyKey& key : *keys) {
             const std::string name = format_root_copy_key(key);
-            if (name < newest_key) deletions.push_back(runtime_.object_store.delete_object(name));
+            if (name < newest_key && !is_foreign_copy(key))
+                deletions.push_back(runtime_.object_store.delete_object(name));
         }
         if (std::ranges::all_of(co_await await_all(std::move(deletions)), &Status::ok)) cleaned_key = newest_key;
     }

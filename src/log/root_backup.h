@@ -9,10 +9,15 @@ namespace vdarray {
 // Keeps the copy of one shard's root current and valid, and deletes older copies.
 class RootBackup {
 public:
-    // A root is copied within `delay` of its commit, or at once if a task waits for it.
-    RootBackup(const Runtime& runtime, RootWriter& roots, RestorePointTracker& restore_point, Duration delay);
+    using RootVersion = std::tuple<Epoch, uint64_t>;
 
-    // Returns once the root that is committed now, or a later one, is in the bucket.
+    // `inherited_version` is that of the root from which this epoch started.
+    // A root is copied within `delay` of its commit, or at once if a task waits for it.
+    RootBackup(const Runtime& runtime, RootWriter& roots, RestorePointTracker& restore_point, Duration delay,
+               RootVersion inherited_version);
+
+    // Returns once the root that is committed now, or a later one, is in the bucket, and a listing has found no foreign
+    // copy.
     Task<> wait_until_copied();
     // True before the first copy, and while the last one is known or suspected to be absent or damaged.
     bool is_copy_absent() const {
@@ -20,7 +25,7 @@ public:
     }
     // True while is_copy_absent() awaits the first upload or a verification, unless that has timed out.
     bool is_check_running() const { return is_check_pending() && runtime_.executor.get_time() < check_deadline_; }
-    // True if the last listing had a copy of a later epoch: that of a successor, or of a clone of the drives.
+    // True if the last listing had a foreign copy: that of a successor, or of another set of drives with this array id.
     bool is_copy_superseded() const { return is_copy_superseded_; }
     uint64_t get_copied_revision() const { return copied_revision_; }
     // Call it on any sign that the bucket has lost objects.
@@ -30,6 +35,7 @@ public:
 private:
     bool is_verification_pending() const { return completed_request_count_ != request_count_; }
     bool is_check_pending() const { return copied_key_.empty() || is_verification_pending(); }
+    bool is_foreign_copy(const RootCopyKey& key) const;
     Task<> run_copies();
     Task<Result<std::vector<RootCopyKey>>> list_copies();
     Task<> run_deletions();
@@ -40,6 +46,8 @@ private:
     RootWriter& roots_;
     RestorePointTracker& restore_point_;
     Duration delay_;
+    RootVersion inherited_version_;
+    bool has_listed_ = false;
     Instant check_deadline_;
     uint64_t copied_revision_ = 0;
     uint64_t awaited_revision_ = 0;
@@ -53,6 +61,7 @@ private:
     prometheus::Counter& repair_count_;
     Condition awaited_;
     Condition copied_;
+    Condition listed_;
     Condition verification_requested_;
     TaskScope tasks_;
 };

@@ -28,7 +28,7 @@ ShardLog::ShardLog(const Options& options, RecoveredShard shard, Listener& liste
       reader_(drives_, {{shard.root.shard, shard.root.epoch}, shard.root.ranges, std::move(shard.holders)},
               [this](const ShardPromise& promise) { on_rejection(promise); }),
       restore_point_(runtime_.executor, roots_),
-      backup_(runtime_, roots_, restore_point_, options.backup_delay),
+      backup_(runtime_, roots_, restore_point_, options.backup_delay, shard.inherited_version),
       tasks_(runtime_.executor) {
     if (get_root().unconfirmed_restart) tasks_.spawn(confirm_restart());
     tasks_.spawn(run_drive_monitor());
@@ -233,30 +233,39 @@ Task<> ShardLog::run_member_replacement() {
     co_await sleep_for(0ns);  // The listener may still be under construction.
     while (true) {
         while (const SlotMask candidates = get_candidate_slots()) {
-            const SlotMask vacant_candidates = candidates & get_vacant_slots();
-            const size_t slot = std::countr_zero(vacant_candidates != 0 ? vacant_candidates : candidates);
-            if (vacant_candidates != 0) {
+            if (const SlotMask vacant_candidates = candidates & get_vacant_slots()) {
+                const size_t slot = std::countr_zero(vacant_candidates);
                 co_await commit_member(slot, drives_.get_report(slot).member);
-                continue;
+            } else {
+                co_await replace_members(candidates);
             }
-            const Member former_member = get_root().members[slot];
-            queue_.set_member(slot, {});
-            if (is_rule_enabled(Rule::kFlushBeforeReplacingMember)) co_await flush_or_readmit(slot);
-            if (get_root().members[slot] == former_member) co_await commit_member(slot, {});
         }
         co_await drives_.get_changed().wait();
     }
 }
 
-// Returns once every committed record is flushed, or `slot` has a new member. The flush can take arbitrarily long, so
-// writes that lack a fifth member do not wait for it.
-Task<> ShardLog::flush_or_readmit(size_t slot) {
-    const Member former_member = get_root().members[slot];
+// One flush serves all of `slots`.
+Task<> ShardLog::replace_members(SlotMask slots) {
+    retired_slots_ = slots;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (has_slot(slots, slot)) queue_.set_member(slot, {});
+    }
+    if (is_rule_enabled(Rule::kFlushBeforeReplacingMember)) co_await flush_or_readmit();
+    while (retired_slots_ != 0) {
+        const size_t slot = std::countr_zero(retired_slots_);
+        co_await commit_member(slot, {});
+        if (has_slot(get_candidate_slots(), slot)) co_await commit_member(slot, drives_.get_report(slot).member);
+    }
+}
+
+// Returns once every committed record is flushed, or every retired slot has a new member. The flush can take
+// arbitrarily long, so writes that lack a fifth member do not wait for it.
+Task<> ShardLog::flush_or_readmit() {
     const Sequence sequence = request_flush();
     while (get_root().checkpoint.flushed_sequence < sequence) {
         Future<> drive_change = drives_.get_changed().wait();
         if (count_slots(queue_.get_voters()) == kWriteQuorum) co_await readmit_complete_logs();
-        if (get_root().members[slot] != former_member) co_return;
+        if (retired_slots_ == 0) co_return;
         co_await await_with_timeout(await_either(wait_until_flushed(sequence), std::move(drive_change)),
                                     kReadmissionTimeout);
     }
@@ -298,6 +307,7 @@ Task<FenceReports> ShardLog::repeat_fence() {
 
 Task<> ShardLog::commit_member(size_t slot, Member member) {
     co_await roots_.update([slot, member](Root& root) { root.members[slot] = member; });
+    retired_slots_ &= ~get_slot_bit(slot);
     queue_.set_member(slot, member);
     if (member.is_vacant()) co_return;
     spdlog::info("shard {}: admitted {}", get_root().shard, drives_.get_drive_names(get_slot_bit(slot)));

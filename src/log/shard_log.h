@@ -101,7 +101,8 @@ private:
     // The slots whose drive responds but is not the member.
     SlotMask get_candidate_slots() const;
     Task<> run_member_replacement();
-    Task<> flush_or_readmit(size_t slot);
+    Task<> replace_members(SlotMask slots);
+    Task<> flush_or_readmit();
     Task<> readmit_complete_logs();
     Task<FenceReports> repeat_fence();
     Task<> commit_member(size_t slot, Member member);
@@ -113,6 +114,7 @@ private:
     const Sequence last_recovered_sequence_;
     Promise<> lost_;
     double backpressure_ = 0;
+    SlotMask retired_slots_ = 0;  // The root still names their members, which get no more records.
     // Each process, its last audit number and its last verification id.
     std::array<std::tuple<Member, uint64_t, uint64_t>, kGroupSize> drive_audits_;
     RootWriter roots_;

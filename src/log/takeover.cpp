@@ -98,7 +98,8 @@ private:
             spdlog::error("shard {}: the forced takeover has dropped any write after record {}", promise_.shard,
                           plan.holders.get_last_sequence());
         }
-        co_return RecoveredShard{writer.get_root(), std::move(plan.holders), plan.may_have_missed_fence};
+        co_return RecoveredShard{writer.get_root(), std::move(plan.holders), plan.may_have_missed_fence,
+                                 plan.root.get_version()};
     }
 
     // Ends the attempt unless the drive group is accepted.

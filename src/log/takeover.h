@@ -16,7 +16,8 @@ struct RecoveredShard {
     // Records beyond root.commit_sequence could not be repaired, because the logs are full. The root then opens no
     // range for its epoch, and the owner must flush those records instead of appending or revealing them.
     RecordHolders holders;
-    bool may_have_missed_fence = false;  // See RecoveryPlan.
+    bool may_have_missed_fence = false;             // See RecoveryPlan.
+    std::tuple<Epoch, uint64_t> inherited_version;  // Of the highest root that the fence found.
 };
 
 // One instance per shard must last for the life of the process, so that no epoch is used twice.

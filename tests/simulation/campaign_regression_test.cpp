@@ -133,6 +133,20 @@ TEST_P(CampaignRegressionTest, BacklogShrinksUnderLoadUntilARestartedDriveIsAdmi
     EXPECT_EQ(find_violation_with_backlog(steps), std::nullopt);
 }
 
+TEST_P(CampaignRegressionTest, OneFlushAdmitsTwoRestartedDrives) {
+    const auto steps = [](Script& script) {
+        const auto get_members = [&] { return script.scenario.get_status(1).value().shards.at(0).live_member_mask; };
+        script.restart_drives({1, 2});
+        script.wait_for(1s);
+        script.crash_controller(0);
+        script.wait_for(3s);
+        for (int count = 0; count < 1200 && get_members() == 0b1111001; ++count) script.wait_for(100ms);
+        script.wait_for(200ms);
+        EXPECT_EQ(get_members(), 0b1111111);
+    };
+    EXPECT_EQ(find_violation_with_backlog(steps), std::nullopt);
+}
+
 TEST_P(CampaignRegressionTest, WritesResumeWhenThreeRestartedDrivesReturnToABacklog) {
     const auto steps = [](Script& script) {
         script.restart_drives({0, 3, 5});

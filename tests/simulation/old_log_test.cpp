@@ -289,6 +289,12 @@ TEST(OldLogTest, CloneOfAPausedArrayIsNotRefused) {
                 testing::Optional(testing::StartsWith("live copies")));
 }
 
+TEST(OldLogTest, ResumedArrayAndItsCloneDeleteNoStripOfEachOther) {
+    const RunOptions options = make_run_options({.steps = resume_a_paused_array_beside_its_clone, .flush_age = 100ms});
+    for (uint64_t seed = 1; seed <= 3; ++seed)
+        EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
+}
+
 TEST(OldLogTest, ForcedTakeoverAcceptsDevicesThatLackNoFlushedData) {
     expect_no_violation([](OldLogScript& logs) {
         logs.save_devices(kGroupSize);

@@ -142,6 +142,38 @@ void start_a_clone_after(Script& script, const std::function<void()>& steps) {
     expect_restore(script.scenario, /*is_flushed=*/true);
 }
 
+void resume_a_paused_array_beside_its_clone(Script& script) {
+    Scenario& scenario = script.scenario;
+    std::map<std::string, Buffer>& objects = script.context.simulation.get_bucket().objects;
+    const Config config = make_drill_config(script.context.config);
+    SimulatedArray clone(script.context, config);
+    write_and_collect(script);
+    copy_log_devices(scenario.array, clone);
+    for (ControllerIndex index = 0; index < kControllerCount; ++index) {
+        script.injector.heal_after(script.injector.pause_controller(index, ClockMode::kFrozen), 45s);
+    }
+    scenario.live_data_monitor.stop_checks();  // The clone collects garbage while the original looks stopped.
+    start_clone(script, clone);
+    script.wait_for(80s);  // The original lists its root copies every 30 s.
+
+    std::set<std::string> strip_keys;
+    const auto is_strip_deleted = [&] {
+        for (const auto& [key, data] : objects) {
+            if (parse_object_key(key)) strip_keys.insert(key);
+        }
+        return !std::ranges::all_of(strip_keys, [&](const std::string& key) { return objects.contains(key); });
+    };
+    script.submit_write(script.connect(0));
+    if (script.context.wait_until(is_strip_deleted, kTimeout))
+        script.context.abort_run("live copies", "a strip was deleted while the clone ran");
+    if (is_healthy(scenario)) script.context.abort_run("truthful status", "the clone is not reported");
+    clone.crash_all(CrashMode::kKill);
+    std::erase_if(objects, [&](const auto& object) { return parse_root_copy_key(object.first).has_value(); });
+    scenario.expect_recovery();
+    if (!script.context.wait_until(is_strip_deleted, kTimeout))
+        script.context.abort_run("clean storage", "no strip was deleted after the clone had stopped");
+}
+
 void start_a_clone_of_an_idle_array(Script& script) {
     write_and_collect(script);
     const Config config = make_drill_config(script.context.config);
