@@ -12,7 +12,7 @@ bucket. An expired MinIO token did the same.
 **Cost:** A node whose endpoint is another web server starts, and `status` names it. `array create` still refuses that
 endpoint.
 
-**Test:** `tests/reproductions/admin/proxy_404_stops_starting_nodes.py`. No test covers the MinIO token, whose shortest
-lifetime is 15 minutes.
+**Test:** `tests/reproductions/admin/proxy_404_stops_starting_nodes.py`. `StartUpCheckToleratesAnUnknownAccessKeyOnlyWithASessionToken`
+imitates MinIO's response, because a real token lasts at least 15 minutes.
 
 **Failed attempts:** None.

@@ -7,7 +7,8 @@ namespace {
 
 // Bounds what a stalled owner holds per lane and FlowClass. The rest can still be cancelled.
 constexpr uint64_t kMaxLaneCost = 1 * kMiB;
-constexpr Duration kMaxMutationAge = 50ms;  // A lane with an older open mutation is full too.
+// A lane whose open mutations have had no result for this long is full too.
+constexpr Duration kMaxMutationAge = 50ms;
 // A sparse flow with less than this open ignores those bounds, so that it never waits behind a bulk transfer.
 constexpr uint64_t kGuaranteedFlowCost = 16 * kKiB;
 // Bounds the bitmap that a root keeps for retries.
@@ -120,7 +121,8 @@ bool ShardRouter::can_start_piece(const Flow& flow) const {
         return true;
     const PieceCharge& oldest = lane.pieces.front().charge;
     return lane.charged_costs[static_cast<size_t>(flow.flow_class)] < kMaxLaneCost &&
-           !(is_mutation && oldest.flow != nullptr && executor_->get_time() - oldest.start_time > kMaxMutationAge);
+           !(is_mutation && oldest.flow != nullptr &&
+             executor_->get_time() - std::max(oldest.start_time, lane.last_result_time) > kMaxMutationAge);
 }
 
 void ShardRouter::start_piece(const std::shared_ptr<RoutedRequest>& request, PieceCharge charge) {
@@ -183,6 +185,7 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     if (result.status == IoStatus::kDeferred) return release_charge(lane, lane.pieces[position], false);
     OpenPiece piece = std::exchange(lane.pieces[position], {});
     if (!piece.parent) return;
+    lane.last_result_time = executor_->get_time();
     if (id.is_mutation) backpressure_ = result.backpressure;
     const bool is_limited = piece.charge.flow != nullptr && scheduler_->has_limited_backlog(*piece.charge.flow);
     release_charge(lane, piece, result.status == IoStatus::kOk);

@@ -61,6 +61,7 @@ private:
         std::deque<OpenPiece> pieces;  // From `first_number` upward.
         uint64_t first_number = 0;
         std::array<uint64_t, 2> charged_costs{};  // By FlowClass.
+        Instant last_result_time;
     };
     // A write that needs a proof after some of its pieces were applied. Those must not be applied again.
     struct PartialWrite {

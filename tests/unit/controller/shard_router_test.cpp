@@ -203,5 +203,21 @@ TEST_F(ShardRouterTest, StopsTheStartedAnonymousWriteOfAClosedConnection) {
     EXPECT_EQ(results.at(0).status, IoStatus::kCancelled);
 }
 
+TEST_F(ShardRouterTest, SlowSmallWritesDoNotStarveALargeWrite) {
+    router.set_owner(Epoch{1});
+    submit(make_write(1, 0, kBlockSize));
+    simulation.run_for(100ms);
+    submit(make_write(2, 0, kMiB));
+    for (size_t round = 1, answered_count = 0; round <= 20; ++round) {
+        const size_t sent_count = pieces.size();
+        submit(make_write(1, round * kMiB, kBlockSize));
+        simulation.run_for(100ms);
+        while (answered_count < sent_count) router.complete_piece(PieceId(pieces[answered_count++].id), {});
+        simulation.run_for(100ms);
+    }
+    EXPECT_EQ(std::ranges::count(pieces, 2, [](const Piece& piece) { return piece.request.volume; }),
+              kMiB / kMaxRecordPayload);
+}
+
 }  // namespace
 }  // namespace vdarray

@@ -1,5 +1,7 @@
 #include "io/name_resolver.h"
 
+#include <pthread.h>
+
 #include "io/tcp_network.h"
 #include "support/system_test.h"
 
@@ -57,6 +59,22 @@ TEST_F(NameResolverTest, ConnectionSkipsAnAddressThatRefusesIt) {
     const std::vector addresses{*resolve_address(find_unused_address(), NameLookup::kNumericOnly),
                                 *resolve_address(address, NameLookup::kNumericOnly)};
     EXPECT_EQ(get_peer_socket_address(wait_for_result(connect_to_any(*reactor, addresses)).value().get()), address);
+}
+
+TEST_F(NameResolverTest, ALookupWithoutAThreadFailsAndTheNextOneSucceeds) {
+    NameResolver resolver([](const Address&) { return resolve_addresses({"127.0.0.1", 0}, NameLookup::kNumericOnly); });
+    pthread_attr_t attributes;
+    ASSERT_EQ(pthread_getattr_default_np(&attributes), 0);
+    size_t original_size = 0;
+    pthread_attr_getstacksize(&attributes, &original_size);
+    const auto resolve_with_stack_size = [&](size_t size) {
+        pthread_attr_setstacksize(&attributes, size);
+        pthread_setattr_default_np(&attributes);
+        return wait_for_result(resolver.resolve({"drive-00", 7500})).status();
+    };
+    EXPECT_TRUE(absl::IsUnavailable(resolve_with_stack_size(size_t{1} << 60)));  // Exceeds the address space.
+    EXPECT_EQ(resolve_with_stack_size(original_size), Status());
+    pthread_attr_destroy(&attributes);
 }
 
 }  // namespace

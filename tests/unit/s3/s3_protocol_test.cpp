@@ -56,6 +56,11 @@ protected:
         set_response(status_code, error_code.empty() ? "<html>" : "<Error><Code>" + error_code + "</Code></Error>");
         return wait_for_result(client->get_object("a", {})).status().code();
     }
+    Status run_start_up_check() {
+        std::future<Status> check = std::async(std::launch::async, check_bucket_access, config);
+        while (check.wait_for(0s) != std::future_status::ready) wait_for_result(sleep_for(1ms));
+        return check.get();
+    }
 
     const TemporaryDirectory directory;
     const Address address = find_unused_address();
@@ -201,10 +206,17 @@ TEST_F(S3ProtocolTest, SkewedRequestIsSignedAgainWithTheTimeOfTheServer) {
 
 TEST_F(S3ProtocolTest, StartUpCheckAttributesASkewedRequestTimeToTheClock) {
     set_response(403, "<Error><Code>RequestTimeTooSkewed</Code></Error>");
-    std::future<Status> check = std::async(std::launch::async, check_bucket_access, config);
-    while (check.wait_for(0s) != std::future_status::ready) wait_for_result(sleep_for(1ms));
-    const Status status = check.get();
-    EXPECT_THAT(get_message(status), AllOf(HasSubstr("clock"), Not(HasSubstr("credentials"))));
+    EXPECT_THAT(get_message(run_start_up_check()), AllOf(HasSubstr("clock"), Not(HasSubstr("credentials"))));
+}
+
+// MinIO gives this error for an expired token.
+TEST_F(S3ProtocolTest, StartUpCheckToleratesAnUnknownAccessKeyOnlyWithASessionToken) {
+    set_response(403, "<Error><Code>InvalidAccessKeyId</Code></Error>");
+    EXPECT_EQ(run_start_up_check(), Status());
+    ASSERT_EQ(
+        write_whole_file(config.credentials_file, "[default]\naws_access_key_id=id\naws_secret_access_key=secret\n"),
+        Status());
+    EXPECT_THAT(get_message(run_start_up_check()), HasSubstr("rejected the credentials"));
 }
 
 TEST_F(S3ProtocolTest, ChunkedBodyIsAcceptedOnlyWhenComplete) {
