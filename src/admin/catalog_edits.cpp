@@ -106,6 +106,19 @@ absl::flat_hash_map<std::string_view, const Volume*> index_volumes_by_name(const
     return volumes;
 }
 
+void record_new_grants(Catalog& catalog, const std::string& host_name, const std::set<VolumeId>& ids) {
+    constexpr size_t kMaxRecentGrantsSize = kMaxVolumeCount * sizeof(VolumeId) + 8 * kKiB;
+    RecentGrant grant{catalog.version + 1, host_name};
+    std::ranges::set_difference(ids, catalog.hosts.at(host_name).granted_volumes, std::back_inserter(grant.volumes));
+    if (grant.volumes.empty()) return;
+    std::vector<RecentGrant>& grants = catalog.recent_grants;
+    grants.push_back(std::move(grant));
+    auto first_kept = grants.begin();
+    for (size_t size = encode(grants).size(); size > kMaxRecentGrantsSize; ++first_kept)
+        size -= encode(*first_kept).size();
+    grants.erase(grants.begin(), first_kept);
+}
+
 }  // namespace
 
 Result<const Volume*> get_volume(const Catalog& catalog, const std::string& name) {
@@ -224,6 +237,7 @@ Status set_grants(Catalog& catalog, const std::string& host_name, const std::vec
         if (entry == volumes_by_name.end()) return get_volume(catalog, name).status();
         ids.insert(entry->second->id);
     }
+    if (is_granted) record_new_grants(catalog, host_name, ids);
     std::erase_if(grants, [&ids](VolumeId id) { return ids.contains(id); });
     if (is_granted) grants.insert(grants.end(), ids.begin(), ids.end());
     std::ranges::sort(grants);

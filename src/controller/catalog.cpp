@@ -24,7 +24,7 @@ struct CatalogHeader {
 HostAccess find_host_access(const Catalog& catalog, const HostKey& key, const auto& is_matching_name) {
     for (const auto& [name, host] : catalog.hosts) {
         if (key.has_nqn ? is_matching_name(host.nqn) : std::ranges::any_of(host.addresses, is_matching_name))
-            return {host.granted_volumes, key.is_loopback && !key.has_nqn};
+            return {host.granted_volumes, key.is_loopback && !key.has_nqn, name, catalog.recent_grants};
     }
     return {.is_unrestricted = key.is_loopback};
 }
@@ -72,6 +72,15 @@ std::vector<ArrayId> Catalog::list_conflicting_arrays() const {
 
 bool HostAccess::is_volume_visible(VolumeId id) const {
     return is_unrestricted || std::ranges::binary_search(granted_volumes, id);
+}
+
+bool HostAccess::is_volume_visible_since(VolumeId id, uint64_t catalog_version) const {
+    const auto is_new_grant = [&](const RecentGrant& grant) {
+        return grant.host_name == host_name && std::ranges::binary_search(grant.volumes, id);
+    };
+    const auto first_later =
+        std::ranges::upper_bound(recent_grants, catalog_version, {}, &RecentGrant::catalog_version);
+    return is_unrestricted || (is_volume_visible(id) && std::none_of(first_later, recent_grants.end(), is_new_grant));
 }
 
 const Volume* Catalog::find_volume(VolumeId id) const {

@@ -45,6 +45,15 @@ struct Host {
     VDARRAY_FIELDS(nqn, addresses, granted_volumes)
 };
 
+// One update's new grants to a host.
+struct RecentGrant {
+    uint64_t catalog_version = 0;
+    std::string host_name;
+    std::vector<VolumeId> volumes;  // Sorted.
+
+    VDARRAY_FIELDS(catalog_version, host_name, volumes)
+};
+
 // Who is connecting. `nqn` is empty for NBD.
 struct HostIdentity {
     std::string address;
@@ -69,8 +78,13 @@ HostKey make_host_key(const HostIdentity& identity);
 struct HostAccess {
     std::span<const VolumeId> granted_volumes;
     bool is_unrestricted = false;
+    std::string_view host_name;
+    std::span<const RecentGrant> recent_grants;  // Of all hosts.
 
     bool is_volume_visible(VolumeId id) const;
+    // For a volume that was visible in `catalog_version`: false if it has been revoked since, even if it is granted
+    // again.
+    bool is_volume_visible_since(VolumeId id, uint64_t catalog_version) const;
 };
 
 // The leader makes a pending hold active once every shard has taken it, and removes a releasing one.
@@ -118,6 +132,7 @@ struct Catalog {
     std::map<HoldId, Hold> holds;
     // By the hash of a volume, host or hold name: the lowest catalog version on which a change of it may be based.
     std::array<uint64_t, 64> min_base_versions{};
+    std::vector<RecentGrant> recent_grants;  // Oldest first.
 
     // The NVMe serial number, and the first half of each namespace's NGUID.
     ArrayId get_host_visible_id() const {
@@ -138,7 +153,7 @@ struct Catalog {
 
     VDARRAY_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts, recent_deletions,
                    must_repeat_deletions, kSinceVersion2, inherited_host_visible_id, topology, bucket_locations,
-                   creation_time_ms, restore, next_hold_id, holds, kSinceVersion3, min_base_versions)
+                   creation_time_ms, restore, next_hold_id, holds, kSinceVersion3, min_base_versions, recent_grants)
 };
 
 // The endpoint and bucket, as Catalog::bucket_locations stores them.

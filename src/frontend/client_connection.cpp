@@ -62,7 +62,14 @@ void ClientConnection::close_after_send() {
     if (has_stream_ended_) return close();
     if (!std::exchange(is_open_, false)) return;
     stream_->close_after_send();
-    set_timeout(kCloseTimeout, "the client did not read the last reply");
+    start_close_timer();
+}
+
+void ClientConnection::start_close_timer() {
+    timeout_timer_.start(kCloseTimeout, [this, transferred_size = stream_->count_transferred_bytes()] {
+        if (stream_->count_transferred_bytes() != transferred_size) return start_close_timer();
+        close_with_reason("the client did not read the last reply");
+    });
 }
 
 void ClientConnection::set_timeout(Duration timeout, std::string_view reason) {
@@ -261,6 +268,12 @@ void ClientConnection::start_next_proof() {
 void ClientConnection::complete_proof() {
     for (ClientRequest& request : std::exchange(writes_in_proof_, {})) submit_to_pool(std::move(request));
     start_next_proof();
+}
+
+void ClientConnection::fail_proof() {
+    std::vector<ClientRequest> writes = std::exchange(writes_in_proof_, {});
+    std::ranges::move(std::exchange(writes_awaiting_proof_, {}), std::back_inserter(writes));
+    for (ClientRequest& write : writes) handle_result(std::move(write), {.status = IoStatus::kCancelled});
 }
 
 void ClientConnection::move_to(ConnectionPool& target, ConnectionFactory factory) {

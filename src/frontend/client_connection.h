@@ -35,6 +35,8 @@ public:
     void close_with_reason(std::string_view reason);
     // Resubmits the writes that were held when start_proof was called.
     void complete_proof();
+    // Ends every write that waits for a proof with IoStatus::kCancelled.
+    void fail_proof();
 
 protected:
     virtual void on_start() = 0;
@@ -51,7 +53,8 @@ protected:
     virtual bool has_disconnect_request(ByteSpan /*unread_input*/) const { return false; }
     // Never called with IoStatus::kNeedsProof.
     virtual void on_result(const ClientRequest& /*request*/, IoResult /*result*/) {}
-    // Must lead to complete_proof() or close(). One proof runs at a time, for all writes that were held when it began.
+    // Must lead to complete_proof(), fail_proof() or close(). One proof runs at a time, for all writes that were held
+    // when it began.
     virtual void start_proof() {}
 
     void expect_input(MutableByteSpan target);
@@ -120,6 +123,7 @@ private:
     void handle_result(ClientRequest request, IoResult result);
     void start_next_proof();
     void close_if_stalled();
+    void start_close_timer();
     Task<> transfer_stream(ConnectionPool& target, ConnectionFactory factory);
 
     ConnectionPool& pool_;

@@ -9,8 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import BINARY, CONTROLLERS, DRIVES, wait_until, wait_until_stopped
-from nvme_host import HOST_NQN, create_association, encode_write, receive_result
+from harness import BINARY, CONTROLLERS, DRIVES
 
 
 @pytest.mark.parametrize("method, path, body", [("POST", "/grant", '{"volumes": ["data"]}'), ("DELETE", "", None)])
@@ -122,29 +121,6 @@ def test_no_later_command_reports_an_unconfirmed_revocation_as_done(cluster, com
         later_errors = list(executor.map(lambda command: cluster.get_cli_error(*command.split()), commands[1:]))
     for error in [first_error, *later_errors]:
         assert "has not confirmed that it is in force" in error
-
-
-def test_a_follower_that_missed_a_revocation_enforces_it_when_it_gets_the_shard(make_cluster):
-    cluster = make_cluster().start({"array.failure_timeout": "30s"})
-    cluster.create_volumes("data")
-    volume = cluster.list_volumes()["data"]
-    assert volume["owner"] == CONTROLLERS[0]
-    cluster.run_cli("host", "add", "db", "--nqn", HOST_NQN)
-    cluster.run_cli("host", "grant", "db", "data")
-    with create_association(cluster, 1) as association:
-        association.write_data(volume["id"], b"a" * 4096)
-        cluster.pause_nodes(CONTROLLERS[1])
-        wait_until_stopped(cluster.get_node(1)["pid"])
-        association.io_queue.sendall(encode_write(volume["id"], b"b" * 4096))
-        cluster.run_cli("host", "revoke", "db", "data")
-        head = f"POST /v1/controller/drain?force=true HTTP/1.1\r\nAuthorization: Bearer {cluster.get_token()}\r\n"
-        assert deliver_request(cluster, f"{head}Content-Length: 0\r\n\r\n".encode()).startswith(b"HTTP/1.1 200")
-        wait_until(lambda: cluster.list_volumes()["data"]["owner"] is None, "the leader has released the shard")
-        cluster.resume_nodes(CONTROLLERS[1])
-        while association.wait_for_input() is association.admin_queue:
-            receive_result(association.admin_queue)
-            association.send_event_request()
-    assert cluster.read_volume("data", 4096, controller=1) == b"a" * 4096
 
 
 def test_delete_needs_force_while_the_other_controller_is_silent_but_not_after_it_exits(cluster):

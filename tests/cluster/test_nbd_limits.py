@@ -6,13 +6,14 @@ import select
 import socket
 import struct
 import subprocess
+import time
 
 import nbd
 import pytest
 
 from harness import CONTROLLERS, KIB, MIB, wait_until, wait_until_stopped
 
-NBD_REQUEST_MAGIC, NBD_WRITE, NBD_DISCONNECT = 0x25609513, 1, 2
+NBD_REQUEST_MAGIC, NBD_READ, NBD_WRITE, NBD_DISCONNECT = 0x25609513, 0, 1, 2
 OLD_DATA, NEW_DATA = b"o" * 4096, b"n" * 4096
 
 
@@ -67,6 +68,19 @@ def test_a_write_that_arrives_with_the_close_applies_only_before_a_disconnect(ma
     wait_until(lambda: not cluster.list_volumes()["data"]["is_attached"], "the connection to close")
     cluster.write_volume("data", NEW_DATA, MIB)  # Commits after every earlier write.
     assert cluster.read_volume("data", 4 * KIB) == (OLD_DATA if has_disconnect_request else NEW_DATA)
+
+
+def test_a_slow_client_gets_the_whole_reply_that_precedes_its_disconnect(cluster):
+    cluster.create_volumes("data")
+    with open_socket(cluster, "data") as connection, connection.makefile("rb") as stream:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 128 * KIB)
+        for command, length in [(NBD_READ, 32 * MIB), (NBD_DISCONNECT, 0)]:
+            connection.sendall(struct.pack(">IHH16xI", NBD_REQUEST_MAGIC, 0, command, length))
+        received_size = 0
+        while chunk := stream.read(256 * KIB):
+            received_size += len(chunk)
+            time.sleep(0.25 if received_size < 7 * MIB else 0)  # 7 s in all. The close timeout is 5 s.
+    assert received_size == 28 + 32 * MIB  # With the header of a structured reply.
 
 
 def test_deletion_ends_the_connection(cluster):

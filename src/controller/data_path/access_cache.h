@@ -24,7 +24,7 @@ public:
         if (host.name_hash == 0 || request.catalog_version >= catalog.version) return true;
         const auto [entry, is_new] = host_accesses_.try_emplace({host.name_hash, host.has_nqn, host.is_loopback});
         if (is_new) entry->second = catalog.resolve_host_key(host);
-        return entry->second.is_volume_visible(request.volume);
+        return entry->second.is_volume_visible_since(request.volume, request.catalog_version);
     }
 
 private:

@@ -18,6 +18,12 @@ constexpr size_t kMaxPartialWriteCount = 4096;
 // Removing cancelled requests scans all flows, so with many flows several closed connections share one scan.
 constexpr size_t kMaxScannedFlowsPerConnection = 4;
 constexpr Duration kMaxRemovalDelay = 50ms;
+// After 30 s without a completion, Linux resets the path, which its other volumes share.
+constexpr Duration kMaxRateLimitWait = 20s;
+
+Instant get_client_arrival_time(const RoutedRequest& request) {
+    return request.io.arrival_time.value_or(request.arrival_time);
+}
 
 // No proof keeps it from landing after its client's retry, so it stops as soon as its connection closes.
 bool is_anonymous_mutation(const IoRequest& request) {
@@ -71,6 +77,18 @@ void ShardRouter::remove_cancelled_requests() {
     const auto connections = std::exchange(closed_connections_, {});
     fail_waiting_pieces({.status = IoStatus::kCancelled},
                         [&connections](const RoutedRequest& request) { return should_cancel(request, connections); });
+}
+
+void ShardRouter::cancel_overdue_requests(const Lane& lane, const RoutedRequest& limited_request) {
+    const auto is_overdue = [&lane](const RoutedRequest& request) {
+        return request.io.writer.is_multipath &&
+               lane.last_result_time - std::max(get_client_arrival_time(request), lane.resumption_time) >
+                   kMaxRateLimitWait;
+    };
+    if (!is_overdue(limited_request)) return;
+    fail_waiting_pieces({.status = IoStatus::kCancelled}, [&](const RoutedRequest& request) {
+        return request.io.volume == limited_request.io.volume && request.next_piece_index == 0 && is_overdue(request);
+    });
 }
 
 void ShardRouter::fail_waiting_pieces(const IoResult& result,
@@ -185,23 +203,27 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     if (result.status == IoStatus::kDeferred) return release_charge(lane, lane.pieces[position], false);
     OpenPiece piece = std::exchange(lane.pieces[position], {});
     if (!piece.parent) return;
-    lane.last_result_time = executor_->get_time();
+    const Instant now = executor_->get_time();
+    if (now - std::exchange(lane.last_result_time, now) > kMaxRateLimitWait / 2) lane.resumption_time = now;
     if (id.is_mutation) backpressure_ = result.backpressure;
-    const bool is_limited = piece.charge.flow != nullptr && scheduler_->has_limited_backlog(*piece.charge.flow);
+    const bool has_backlog = piece.charge.flow != nullptr && !piece.charge.flow->entries.empty();
+    const bool is_limited = has_backlog && scheduler_->has_limited_backlog(*piece.charge.flow);
     release_charge(lane, piece, result.status == IoStatus::kOk);
     for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
 
-    // The owner would refuse the association's whole backlog at the limited rate, and the proven writes queue behind
-    // it.
-    // The refusal of a conditional write says nothing about the others.
-    if (result.status == IoStatus::kNeedsProof && is_limited && piece.parent->io.writer.expected_refusal_version == 0) {
+    // The owner would refuse the association's whole backlog at the scheduler's rate, and the proven writes queue
+    // behind it. The refusal of a conditional write says nothing about the others.
+    if (result.status == IoStatus::kNeedsProof && has_backlog &&
+        piece.parent->io.writer.expected_refusal_version == 0) {
         const IoRequest& refused = piece.parent->io;
-        fail_waiting_pieces(result, [&refused](const RoutedRequest& request) {
+        fail_waiting_pieces(result, [&](const RoutedRequest& request) {
             return is_mutation(request.io.operation) && request.io.volume == refused.volume &&
                    request.io.writer.host == refused.writer.host &&
-                   request.io.writer.association == refused.writer.association;
+                   request.io.writer.association == refused.writer.association &&
+                   request.io.writer.proof_token != result.proof_token;
         });
     }
+    if (is_limited) cancel_overdue_requests(lane, *piece.parent);
     merge_result(*piece.parent, piece.index, std::move(result));
     const bool is_complete =
         ++piece.parent->completed_count == piece.parent->piece_count && !try_queue_next_read_round(piece.parent);
@@ -234,8 +256,7 @@ void ShardRouter::complete_request(RoutedRequest& request) {
     if (request.result.status == IoStatus::kNeedsProof) {
         suspend_partial_write(request);
     } else if (request.result.status != IoStatus::kCancelled) {
-        listener_->on_request_complete(request.io,
-                                       executor_->get_time() - request.io.arrival_time.value_or(request.arrival_time));
+        listener_->on_request_complete(request.io, executor_->get_time() - get_client_arrival_time(request));
     }
     request.on_complete(std::move(request.result));
 }

@@ -49,7 +49,8 @@ Result<ExportName> parse_export_name(std::string_view text) {
 
 Status check_export(const Catalog& catalog, const Export& target) {
     const Volume* volume = catalog.find_volume(target.volume);
-    if (volume == nullptr || !catalog.is_volume_visible(*volume, target.host)) {
+    if (volume == nullptr ||
+        !catalog.resolve_host_access(target.host).is_volume_visible_since(target.volume, target.catalog_version)) {
         return make_error(StatusCode::kNotFound, "volume {} was deleted, or its grant was revoked", target.volume);
     }
     if (!target.client) return {};

@@ -77,8 +77,8 @@ private:
     void on_topology_change() override {
         const Catalog& catalog = *get_service().get_cached_catalog();
         if (catalog.version <= export_.catalog_version) return;
-        export_.catalog_version = catalog.version;
         close_if_invalid(catalog);
+        export_.catalog_version = catalog.version;
     }
 
     void close_if_invalid(const Catalog& catalog) {

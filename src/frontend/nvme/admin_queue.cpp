@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kDiscoveryIdleTimeout = 2min;
 // Safety does not depend on the keep-alive timer, so a host that is merely late keeps its path.
 constexpr Duration kKeepAliveMargin = 5s;
+constexpr Duration kProofCheckInterval = 500ms;
 // MQES, contiguous queues, a ready timeout of 7.5 s, and the NVM command set.
 constexpr uint64_t kCapabilities = (kMaxQueueSize - 1) | 1ULL << 16 | 15ULL << 24 | 1ULL << 37;
 constexpr uint64_t kAbortNotPerformed = 1;
@@ -66,6 +67,7 @@ std::optional<HostPath> AdminQueue::get_host_path() const {
 }
 
 void AdminQueue::restart_keep_alive_timer() {
+    keep_alive_time_ = get_pool().get_executor().get_time();
     const Duration default_timeout = is_discovery_ ? kDiscoveryIdleTimeout : 0s;
     set_timeout(keep_alive_timeout_ > 0s ? keep_alive_timeout_ + kKeepAliveMargin : default_timeout,
                 "the keep-alive timeout expired");
@@ -263,15 +265,26 @@ CommandStatus AdminQueue::set_io_queue_limit(uint32_t requested_counts) {
     return CommandStatus::kSuccess;
 }
 
-void AdminQueue::request_proof(Callback<> on_proof) {
+void AdminQueue::request_proof(Callback<bool> on_proof) {
+    if (proofs_awaiting_notice_.empty() && proofs_awaiting_response_.empty()) start_proof_timer();
     proofs_awaiting_notice_.push_back(std::move(on_proof));
     send_pending_notice();
+}
+
+void AdminQueue::start_proof_timer() {
+    proof_timer_.start(kProofCheckInterval, [this] {
+        if (keep_alive_timeout_ == 0s || (proofs_awaiting_notice_.empty() && proofs_awaiting_response_.empty())) return;
+        if (get_pool().get_executor().get_time() <= keep_alive_time_ + keep_alive_timeout_) return start_proof_timer();
+        for (auto* proofs : {&proofs_awaiting_response_, &proofs_awaiting_notice_}) {
+            for (Callback<bool>& on_proof : std::exchange(*proofs, {})) on_proof(false);
+        }
+    });
 }
 
 void AdminQueue::execute_event_request(CommandIndex index) {
     if (event_request_) return complete_command(index, CommandStatus::kAsyncEventLimitExceeded);
     event_request_ = index;
-    for (Callback<>& on_proof : std::exchange(proofs_awaiting_response_, {})) on_proof();
+    for (Callback<bool>& on_proof : std::exchange(proofs_awaiting_response_, {})) on_proof(true);
     send_pending_notice();
 }
 

@@ -32,7 +32,10 @@ public:
     // The challenge is a notice, and the response is the host's next event request. A host has only one outstanding,
     // so it cannot have sent that request before it saw the notice. A read of the ANA log proves nothing, because it
     // can have been in flight.
-    void request_proof(Callback<> on_proof);
+    //
+    // The argument is false if the host has also stopped its keep-alives. Linux does so while it deletes a path, and
+    // waits for that path's writes.
+    void request_proof(Callback<bool> on_proof);
 
 private:
     struct IoQueueLocation {
@@ -59,6 +62,7 @@ private:
     void execute_feature_command(CommandIndex index, bool is_setting);
     CommandStatus set_io_queue_limit(uint32_t requested_counts);
 
+    void start_proof_timer();
     void execute_event_request(CommandIndex index);
     void send_pending_notice();
     void update_namespaces(CatalogSnapshot catalog);
@@ -86,8 +90,10 @@ private:
     uint32_t enabled_notices_ = 0;
     uint32_t pending_notices_ = 0;
     std::optional<CommandIndex> event_request_;
-    std::vector<Callback<>> proofs_awaiting_notice_;
-    std::vector<Callback<>> proofs_awaiting_response_;
+    std::vector<Callback<bool>> proofs_awaiting_notice_;
+    std::vector<Callback<bool>> proofs_awaiting_response_;
+    Instant keep_alive_time_;
+    Timer proof_timer_{get_pool().get_executor()};
 };
 
 }  // namespace vdarray::nvme

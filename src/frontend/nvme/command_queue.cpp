@@ -31,7 +31,7 @@ CommandStatus validate_transfer(const Command& command, uint32_t in_capsule_size
 // Linux deletes a path for good if its reconnection fails with kDoNotRetry.
 bool is_retryable(CommandStatus status) {
     return status == CommandStatus::kSuccess || status == CommandStatus::kTransientTransportError ||
-           status == CommandStatus::kConnectControllerBusy;
+           status == CommandStatus::kConnectControllerBusy || status == CommandStatus::kInternalPathError;
 }
 
 }  // namespace
@@ -54,8 +54,8 @@ MutableByteSpan CommandQueue::on_command_header(const Command& command, uint32_t
     is_receiving_capsule_ = true;
 
     ActiveCommand& active = commands_[receiving_index_];
-    active = {
-        .command = command, .arrival_time = get_input_time(), .transfer_status = validate_transfer(command, data_size)};
+    active = {.command = command, .transfer_status = validate_transfer(command, data_size)};
+    on_command_arrival(receiving_index_);
     if (active.transfer_status == CommandStatus::kSuccess && get_direction(command) != Direction::kNone) {
         active.transfer_size = command.data.length;
     }

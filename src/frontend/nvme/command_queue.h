@@ -25,11 +25,12 @@ public:
 protected:
     using CommandIndex = uint16_t;  // Also the transfer tag. Valid until the command completes.
 
+    // Only the command itself has arrived. It may now wait for memory and for its data.
+    virtual void on_command_arrival(CommandIndex /*index*/) {}
     // All data of the command has arrived. Must lead to complete_command, complete_with_data or close.
     virtual void execute_command(CommandIndex index) = 0;
 
     const Command& get_command(CommandIndex index) const { return commands_[index].command; }
-    Instant get_arrival_time(CommandIndex index) const { return commands_[index].arrival_time; }
     // Its size is the length in the command's SGL, and it is a whole allocation.
     const Buffer& get_command_data(CommandIndex index) const { return commands_[index].data; }
     void complete_command(CommandIndex index, CommandStatus status, uint64_t result = 0);
@@ -43,7 +44,6 @@ protected:
 private:
     struct ActiveCommand {
         Command command;
-        Instant arrival_time;
         Buffer data;
         uint32_t transfer_size = 0;  // In either direction.
         uint32_t missing_size = 0;   // Requested from the host and not yet received.

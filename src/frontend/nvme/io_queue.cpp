@@ -50,8 +50,10 @@ IoOperation get_operation(const Command& command) {
     return opcode == IoOpcode::kWrite ? IoOperation::kWrite : IoOperation::kZeroRange;
 }
 
-// Requests wait through failover, so each of these errors is permanent.
+// Requests wait through failover, so only a cancellation is not permanent. A multipath host then sends the command
+// again.
 CommandStatus get_error_status(IoStatus status) {
+    if (status == IoStatus::kCancelled) return CommandStatus::kInternalPathError;
     if (status == IoStatus::kNoSpace) return CommandStatus::kCapacityExceeded;
     return status == IoStatus::kNoVolume ? CommandStatus::kInvalidNamespace : CommandStatus::kUnrecoveredReadError;
 }
@@ -67,6 +69,24 @@ public:
           catalog_(get_service().get_cached_catalog()) {}
 
 private:
+    struct Arrival {
+        Instant time;
+        std::optional<uint64_t> catalog_version;  // Absent if the volume was not visible in it.
+    };
+
+    void on_command_arrival(CommandIndex index) override {
+        if (index >= arrivals_.size()) arrivals_.resize(index + 1);
+        arrivals_[index] = {get_input_time()};
+        if (find_visible_volume(get_command(index).namespace_id) != nullptr)
+            arrivals_[index].catalog_version = catalog_->version;
+    }
+
+    bool was_revoked_since_arrival(CommandIndex index) const {
+        const uint64_t version = arrivals_[index].catalog_version.value_or(catalog_->version);
+        return version < catalog_->version &&
+               !catalog_->resolve_host_access(host_).is_volume_visible_since(get_command(index).namespace_id, version);
+    }
+
     void on_start() override { complete_connect(CommandStatus::kSuccess, key_.controller_id); }
 
     void on_topology_change() override { update_catalog(get_service().get_cached_catalog()); }
@@ -121,7 +141,8 @@ private:
     void submit_range(CommandIndex index, size_t range_index) {
         const Command& command = get_command(index);
         const Volume* volume = find_visible_volume(command.namespace_id);
-        if (volume == nullptr) return complete_command(index, CommandStatus::kInvalidNamespace);
+        if (volume == nullptr || was_revoked_since_arrival(index))
+            return complete_command(index, CommandStatus::kInvalidNamespace);
         const Buffer& data = get_command_data(index);
         const IoOperation operation = get_operation(command);
         for (; has_effect(command) && range_index < get_range_count(command); ++range_index) {
@@ -137,7 +158,7 @@ private:
                         .data = operation == IoOperation::kWrite ? data : Buffer(),
                         .host = host_key_,
                         .catalog_version = catalog_->version,
-                        .arrival_time = range_index == 0 ? std::optional(get_arrival_time(index)) : std::nullopt},
+                        .arrival_time = range_index == 0 ? std::optional(arrivals_[index].time) : std::nullopt},
                  .tag = index,
                  .detail = static_cast<uint16_t>(range_index)});
         }
@@ -154,9 +175,10 @@ private:
 
     // If the association has ended, there is no answer, and the message that closes this queue is on its way.
     void start_proof() override {
-        Callback<> on_proof = [&pool = get_pool(), id = get_id()] {
-            pool.get_executor().post([&pool, id] {
-                if (ClientConnection* queue = pool.find_connection(id)) queue->complete_proof();
+        Callback<bool> on_proof = [&pool = get_pool(), id = get_id()](bool is_proven) {
+            pool.get_executor().post([&pool, id, is_proven] {
+                if (ClientConnection* queue = pool.find_connection(id))
+                    is_proven ? queue->complete_proof() : queue->fail_proof();
             });
         };
         Executor& admin_executor = subsystem_.get_pool(Subsystem::kListeningWorker).get_executor();
@@ -174,6 +196,7 @@ private:
     const AssociationKey key_;
     const WriterIdentity writer_;
     CatalogSnapshot catalog_;
+    std::vector<Arrival> arrivals_;                                 // By CommandIndex.
     absl::flat_hash_map<VolumeId, const Volume*> visible_volumes_;  // Filled on demand from catalog_.
 };
 

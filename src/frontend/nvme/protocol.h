@@ -153,6 +153,7 @@ enum class CommandStatus : uint16_t {
     kConnectInvalidParameters = 0x182,
     kConnectInvalidHost = 0x184,
     kUnrecoveredReadError = 0x281,
+    kInternalPathError = 0x300,
 };
 constexpr uint16_t kDoNotRetry = 1 << 15;
 

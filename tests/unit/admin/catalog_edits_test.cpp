@@ -92,5 +92,29 @@ TEST_F(CatalogEditsTest, FullCatalogRefusesOnlyGrowth) {
     EXPECT_EQ(set_grants(catalog, "large", {"a"}, false), Status());
 }
 
+TEST_F(CatalogEditsTest, OnlyAnInterruptedGrantInvalidatesEarlierRequests) {
+    create({"data", "other"});
+    ASSERT_EQ(add_host(catalog, "db", kNqn, {}), Status());
+    ASSERT_EQ(add_host(catalog, "backup", "", {"192.0.2.6"}), Status());
+    const auto change_grant = [&](const std::string& host, const std::string& volume, bool is_granted) {
+        ASSERT_EQ(set_grants(catalog, host, {volume}, is_granted), Status());
+        ++catalog.version;
+    };
+    const auto is_visible_since = [&](uint64_t version) {
+        return catalog.resolve_host_access({"192.0.2.5", kNqn}).is_volume_visible_since(get("data").id, version);
+    };
+    change_grant("db", "data", true);
+    change_grant("db", "data", true);
+    change_grant("db", "other", true);
+    change_grant("backup", "data", true);
+    EXPECT_TRUE(is_visible_since(1));
+    change_grant("db", "data", false);
+    change_grant("db", "data", true);
+    EXPECT_FALSE(is_visible_since(1));
+    EXPECT_TRUE(is_visible_since(catalog.version));
+    for (int index = 0; index < 5000; ++index) change_grant("backup", "data", index % 2 == 1);
+    EXPECT_LT(encode_catalog(catalog).size(), 42 * kKiB);
+}
+
 }  // namespace
 }  // namespace vdarray

@@ -245,5 +245,16 @@ TEST_F(RequestSchedulerTest, CancellingAMutationReleasesThoseThatOverlapIt) {
     EXPECT_THAT(started_connections, testing::ElementsAre(1, 3));
 }
 
+TEST_F(RequestSchedulerTest, RequestsWithoutAVolumeStartInTheRouterOfTheirShard) {
+    constexpr size_t kRequestCount = 64;
+    for (size_t index = 0; index < kRequestCount; ++index) {
+        const ShardId shard = index % routers.size();
+        routers.at(shard).submit({IoOperation::kEnforceCatalog, shard},
+                                 [this](IoResult result) { statuses.push_back(result.status); });
+    }
+    simulation.run_for(1s);
+    EXPECT_EQ(statuses.size(), kRequestCount);
+}
+
 }  // namespace
 }  // namespace vdarray

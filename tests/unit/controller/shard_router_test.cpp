@@ -186,6 +186,21 @@ TEST_F(ShardRouterTest, OneRefusalReturnsTheBacklogOfALimitedAssociation) {
     for (const IoResult& result : results) EXPECT_EQ(result.proof_token, 7);
 }
 
+TEST_F(ShardRouterTest, OneRefusalReturnsAnUnlimitedBacklogExceptItsProvenWrites) {
+    router.set_owner(Epoch{1});
+    uint64_t offset = 0;
+    for (const uint64_t token : {0, 0, 0, 7}) {
+        IoRequest write = make_write(1, offset += 4 * kMiB, 2 * kMiB);
+        write.writer = {.host = 1, .association = 10, .proof_token = token};
+        submit(write);
+    }
+    for (size_t index = 0, count = pieces.size(); index < count; ++index)
+        router.complete_piece(PieceId(pieces[index].id), {.status = IoStatus::kNeedsProof, .proof_token = 7});
+    EXPECT_EQ(results.size(), 3);
+    simulation.run_for(10ms);
+    EXPECT_EQ(pieces.back().request.writer.proof_token, 7);
+}
+
 TEST_F(ShardRouterTest, StopsTheStartedAnonymousWriteOfAClosedConnection) {
     router.set_owner(Epoch{1});
     IoRequest write = make_write(1, 0, 8 * kMiB);
@@ -217,6 +232,32 @@ TEST_F(ShardRouterTest, SlowSmallWritesDoNotStarveALargeWrite) {
     }
     EXPECT_EQ(std::ranges::count(pieces, 2, [](const Piece& piece) { return piece.request.volume; }),
               kMiB / kMaxRecordPayload);
+}
+
+TEST_F(ShardRouterTest, ARateLimitHoldsOnlyAMultipathRequestForLessThanTheHostsTimeout) {
+    constexpr size_t kWriteCount = 100;
+    scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .iops_limit = 2}}}});
+    router.set_owner(Epoch{1});
+    for (size_t index = 0; index < 2 * kWriteCount; ++index) {
+        IoRequest write = make_write(1, index * kMiB, kBlockSize);
+        write.writer = {.host = 1, .association = 1, .is_multipath = index < kWriteCount};
+        submit(write);
+    }
+    size_t answered_count = 0;
+    const auto answer_pieces_for = [&](Duration duration) {
+        for (; duration > 0s; duration -= 100ms) {
+            while (answered_count < pieces.size()) router.complete_piece(PieceId(pieces[answered_count++].id), {});
+            simulation.run_for(100ms);
+        }
+    };
+    simulation.run_for(60s);  // An outage does not count.
+    answer_pieces_for(15s);
+    EXPECT_EQ(std::ranges::count(results, IoStatus::kCancelled, &IoResult::status), 0);
+    answer_pieces_for(10s);
+    const size_t started_count =
+        std::ranges::count_if(pieces, [](const Piece& piece) { return piece.request.writer.is_multipath; });
+    EXPECT_LT(started_count, kWriteCount);
+    EXPECT_EQ(std::ranges::count(results, IoStatus::kCancelled, &IoResult::status), kWriteCount - started_count);
 }
 
 }  // namespace

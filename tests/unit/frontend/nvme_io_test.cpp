@@ -218,6 +218,21 @@ TEST_F(NvmeIoTest, ResetCompletesAWaitingConnectAndCreatesNoAssociation) {
     EXPECT_EQ(array.attachment_counts[volume], 0);
 }
 
+TEST_F(NvmeIoTest, UnprovenWritesGetAPathErrorOnceKeepAlivesStop) {
+    array.is_requiring_proofs = true;
+    Association path = create_association(/*keep_alive_ms=*/1000);
+    TestQueue& queue = add_io_queue(path);
+    for (const uint64_t offset : {0, 0, 1}) queue.send_command(make_write_command(offset * kMiB), block);
+    for (int count = 0; count < 20; ++count) {
+        ASSERT_EQ(path.admin.execute_command(make_admin_command(AdminOpcode::kKeepAlive)).status, kSuccess);
+        ASSERT_FALSE(queue.stream.wait_for_input(500ms));
+    }
+    for (int count = 0; count < 3; ++count) EXPECT_EQ(queue.receive_result().status, kInternalPathError);
+    path.admin.send_event_request();
+    simulation.run_for(1s);
+    EXPECT_EQ(read_volume(0, kBlockSize), Bytes(kBlockSize));
+}
+
 TEST_F(NvmeIoTest, WriteDoesNotPassAnOverlappingOneThatAwaitsItsProof) {
     array.is_requiring_proofs = true;
     TestQueue& queue = add_io_queue(association);
