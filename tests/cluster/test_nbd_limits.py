@@ -64,6 +64,7 @@ def test_a_write_that_arrives_with_the_close_applies_only_before_a_disconnect(ma
         send_write(connection, OLD_DATA)
         if has_disconnect_request:
             connection.sendall(struct.pack(">IHH20x", NBD_REQUEST_MAGIC, 0, NBD_DISCONNECT))
+    time.sleep(0.5)  # The array looks for the close only after 20 ms without input.
     cluster.resume_nodes(CONTROLLERS[0])
     wait_until(lambda: not cluster.list_volumes()["data"]["is_attached"], "the connection to close")
     cluster.write_volume("data", NEW_DATA, MIB)  # Commits after every earlier write.
