@@ -289,6 +289,19 @@ private:
                           config_.controllers[index_].name);
     }
 
+    // A bucket that only fails to answer can be the array's, and can show that the log devices are old.
+    Status wait_for_other_bucket() {
+        constexpr int kPollCount = 30;
+        for (int poll_index = 0; poll_index < kPollCount; ++poll_index) {
+            const ArrayStatus status = controller_.get_view().status;
+            const RedundancySummary summary = summarize_redundancy(*status.config, status);
+            if (!summary.wrong_bucket_nodes.empty() && !summary.has_verified_drive) return {};
+            std::this_thread::sleep_for(100ms);
+        }
+        return make_error(StatusCode::kFailedPrecondition,
+                          "no node has reached a bucket other than the array's; `vdarray status` shows their errors");
+    }
+
     Status start_without_bucket(const ArrayStatus& array) {
         if (array.catalog_shard.outage.cause == OutageCause::kOutdatedLogs)
             return absl::FailedPreconditionError(array.catalog_shard.problem);
@@ -299,6 +312,7 @@ private:
                               "{} does not respond; start it, or a blank drive in its place, and repeat this command",
                               array.config->drives[index].name);
         }
+        RETURN_IF_ERROR(wait_for_other_bucket());
         controller_.force_takeover();
         // Each read waits for a few failure timeouts.
         constexpr int kAttemptCount = 3;

@@ -1,6 +1,7 @@
 """The object store misbehaves, or nodes lose their access to it."""
 
 import os
+import re
 import time
 import tomllib
 from urllib.parse import quote
@@ -193,6 +194,26 @@ def test_time_until_stall_predicts_when_writes_fall_behind(proxy, settings, make
         print(f"predicted {predicted_seconds} s, actual {actual_seconds} s")
         proxy.set_fault(None)
     assert predicted_seconds >= 4 and actual_seconds == pytest.approx(predicted_seconds, rel=0.25, abs=3)
+
+
+def test_adopt_bucket_forces_no_takeover_while_the_bucket_is_only_unreachable(proxy, cluster):
+    cluster.stop()
+    proxy.set_fault(lambda request: make_error_response(503, "SlowDown"))
+    for name in DRIVES + CONTROLLERS:
+        cluster.start_node(name)
+    cluster.wait_for_status(lambda status: status["can_force_takeover"], "the array waits for the bucket")
+    wait_until(lambda: "no node has reached" in cluster.get_cli_error("array", "adopt-bucket"), "it is refused")
+    assert not cluster.get_status()["is_serving"]
+
+
+def test_a_hold_repairs_an_absent_strip_before_its_drive_lists_it(proxy, cluster, tmp_path):
+    proxy.set_fault(lambda request: re.search(r"/strips/\w+/$", request.parameters.get("prefix", "")) and HANG)
+    write_new_volume(cluster)
+    cluster.wait_until_flushed()
+    path = min((tmp_path / "objects").glob("*+strips+*"))
+    proxy.forward_request(Request("DELETE", f"/{BUCKET}/{path.name.replace('+', '/')}"))
+    cluster.run_cli("array", "hold", "nightly", "--timeout", "20s")
+    assert path.exists()
 
 
 def test_time_until_stall_counts_discards(cluster):

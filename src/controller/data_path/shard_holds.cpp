@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kAuditCheckInterval = 100ms;
 constexpr Duration kMinAuditInterval = 30s;
 constexpr Duration kAuditIntervalPerSegment = 40ms;  // 80 minutes for a shard of 5 TB, like a drive's listing.
+constexpr size_t kMaxReportedSegmentCount = 4;       // A drive that finds an object absent lists its whole prefix.
 constexpr int kAuditsPerIntervalAfterFailure = 10;
 
 bool is_damage(const Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
@@ -125,14 +126,30 @@ Task<Result<bool>> ShardHolds::check_strips(Root root) const {
     const Result<std::vector<ListedSegment>> whole_segments = co_await list_whole_segments();
     CO_RETURN_IF_ERROR(whole_segments.status());
     bool is_partial = false;
+    std::vector<SegmentId> awaited_segments;
     for (const ListedSegment& segment : *segments) {
         const bool is_lost =
             redundancy.incomplete_segments && std::ranges::binary_search(*redundancy.incomplete_segments, segment.id);
         if (is_lost ? !has_lost_data : !contains_segment(*whole_segments, segment))
-            co_return absl::NotFoundError("the bucket lacks a strip");
+            awaited_segments.push_back(segment.id);
         is_partial |= is_lost;
     }
-    co_return is_partial;
+    if (awaited_segments.empty()) co_return is_partial;
+    report_segments(std::move(awaited_segments));
+    co_return absl::NotFoundError("the bucket lacks a strip");
+}
+
+void ShardHolds::report_segments(std::vector<SegmentId> segments) const {
+    segments.resize(std::min(segments.size(), kMaxReportedSegmentCount));
+    const BackgroundThread& thread = options_.background_thread;
+    thread.tasks->get_executor().post([storage = thread.storage, address = options_.address, segments] {
+        const auto links = storage->get_write_links();
+        for (const SegmentId& segment : segments) {
+            for (const StripKey& key : address.get_strip_keys(segment)) {
+                if (key.drive < links.size()) links[key.drive]->report_strip(key);
+            }
+        }
+    });
 }
 
 // A forced takeover on old log devices can start from a root that precedes the hold.

@@ -49,6 +49,8 @@ private:
     Task<> take_hold(HoldId id, Entry& entry);
     // Fails while the bucket lacks a strip of `root` that is not lost. Otherwise gives HeldRoot::is_partial.
     Task<Result<bool>> check_strips(Root root) const;
+    // Makes the drives verify and repair these segments now.
+    void report_segments(std::vector<SegmentId> segments) const;
     Task<> recover_hold(HoldId id, Entry& entry);
     Task<> load_hold(HeldRoot held_root, Entry& entry);
     Task<> run_audits();
