@@ -59,9 +59,10 @@ struct Checkpoint {
     uint64_t catalog_version = 0;
     // The shard's last deletions in that catalog. An older catalog can list these volumes, whose data may be gone.
     std::vector<VolumeId> deleted_volumes;
+    bool may_be_outdated = false;  // A forced takeover has accepted it, although a later one may have existed.
 
     VDARRAY_FIELDS(flushed_sequence, segment_floor, state, kSinceVersion2, restore_point_ms, kSinceVersion3,
-                   catalog_version, deleted_volumes)
+                   catalog_version, deleted_volumes, may_be_outdated)
 };
 
 // Names the earlier root of the shard that a hold keeps in the bucket.

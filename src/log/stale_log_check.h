@@ -23,7 +23,8 @@ struct RestartQuery {
 struct RestartVerdict {
     Status status;  // Why the drive group must not be used yet.
     ShardOutage outage;
-    bool is_forced = false;  // The operator has accepted the drive group, and the bucket has not answered yet.
+    bool is_forced = false;         // The operator has accepted the drive group, and the bucket has not answered yet.
+    bool may_lack_changes = false;  // The operator has waived some evidence, or accepted a loss.
     // The highest epoch of the queried shard in any evidence. A lower one would seem old after the next restart.
     Epoch highest_epoch;
 };

@@ -115,6 +115,7 @@ private:
         }
         RestartVerdict verdict{.is_forced = true};
         if (is_rule_enabled(Rule::kStaleLogsServeNoHost)) verdict = co_await takeover_.request_verdict(query);
+        plan.root.checkpoint.may_be_outdated |= verdict.may_lack_changes;
         if (verdict.is_forced) record_forced_restart(plan.root, executor_.get_unix_time_ms());
         if (!verdict.status.ok()) {
             outcome_.set_value(verdict.status);

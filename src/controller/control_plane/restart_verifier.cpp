@@ -218,13 +218,14 @@ RestartVerdict RestartVerifier::make_verdict(const Check& check, const Findings&
                            drive_group, kMaxLostLogCount + 1),
                 {.cause = OutageCause::kSilentDriveGroups, .can_force_takeover = can_force}};
     }
-    if (findings.has_bucket_answered && is_acceptable) return {};
+    if (findings.has_bucket_answered && is_acceptable)
+        return {.may_lack_changes = check.is_loss_accepted || is_forced(check)};
     if (findings.has_bucket_answered) {
         return {make_error(StatusCode::kDataLoss, "the log devices of drive group {} are old copies, which lack {}",
                            drive_group, findings.missing_data),
                 {.cause = OutageCause::kOutdatedLogs, .can_force_takeover = true}};
     }
-    if (can_force && is_acceptable && is_forced(check)) return {.is_forced = true};
+    if (can_force && is_acceptable && is_forced(check)) return {.is_forced = true, .may_lack_changes = true};
     const Status error = check.listing_error.ok() ? options_.bucket_guard.check_access() : check.listing_error;
     std::string message = fmt::format(
         "drive group {} has restarted, and waits for the bucket to show that its log devices are current", drive_group);
