@@ -15,7 +15,7 @@ because it can have forgotten a fence. A worker that gets no answer in 40 ms als
 **Rejected.** A lease would make the promise depend on clocks. A leader that waits until it has fenced every drive group could not
 open the catalog, and so not replace a drive, while one drive group and its peer are down.
 
-**Cost.** Up to 5 small messages and their replies per batch of each worker. At 2,000 writes/s on 4 CPUs of an overloaded machine,
+**Cost.** Up to 5 small messages and their replies per batch of each worker, which [was too much](survivor-fell-behind.md). At 2,000 writes/s on 4 CPUs of an overloaded machine,
 p50 was 1.2 to 1.8 ms against 0.9 to 1.1 ms for release 0.2, in three runs each that also include other fixes. All
 volumes now stall while 4 or more drives of drive group 0 are down, and while the catalog changes its owner.
 

@@ -10,13 +10,13 @@
 **Fix.** A record commits only once a fifth member has stored it too, so no timeout is involved. Recovery still needs only 4 holders.
 A drive also reports a log device that has completed no write for 2 s, and `status` counts it against the failure budget.
 
-**Not fixed.** A member whose log is full stands in for the fifth holder, because 3 full logs must not stop the writes. Its failure shows only after
-`array.failure_timeout`. Such a write is on 4 members, like every write of earlier versions, and survives the loss of any 2 of them.
+A member whose log is full stands in for the fifth holder, because 3 full logs must not stop the writes. It must answer an epoch check that
+was sent after the write arrived. A failure of its log device alone shows only when that is next written. Such a write is on 4 members, like every write of earlier versions, and survives the loss of any 2 of them.
 
 **Cost.** The fifth fragment no longer hides a slow drive. A write waits for the slowest of 5, or for a resend after twice the usual latency.
 A slightly slow drive then raised p99 by 28% in `SlowDriveTest`, so a drive now comes last at 1.125 times the usual latency instead of twice.
 With 2 drives down, it waits for all the others. At 2,000 writes/s on 4 CPUs of an overloaded machine, p50 was 1.2 to 1.8 ms both with and without the
-change, in three runs each. The effect on the reference benchmark is not measured.
+change, in three runs each. At the reference load, the first version let [a paused drive delay writes](paused-drive-delayed-writes.md).
 
 **Tests.** `FailureBudgetTest` in `tests/simulation/takeover_test.cpp`, the mutation `CommitOnFenceQuorum`, and
 `tests/reproductions/store/hung_log_devices_count_as_members.py`. `FullLogTest` reads back writes that had only 4 holders.

@@ -24,7 +24,8 @@ void RecordQueue::append(Record record) {
     record.header.sequence = commit_sequence_ + record.header.commit_distance;
     uncommitted_size_ += get_fragment_size(record.header);
     unsent_size_ += get_fragment_size(record.header);
-    records_.push_back({std::move(record)});
+    records_.push_back({std::move(record), get_next_round()});
+    checked_full_slots_ = 0;
     batcher_.schedule_batch();
 }
 
@@ -59,9 +60,11 @@ void RecordQueue::update_voters() {
 std::optional<Instant> RecordQueue::plan_batch(size_t size_limit) {
     if (records_.empty() && epoch_waiters_.empty()) return std::nullopt;
     const SlotMask candidates = voters_ & ~batcher_.get_full_slots();
+    if (has_lost_sends_) checked_full_slots_ = 0;
     plan_resends(candidates);
     plan_new_records(candidates, size_limit);
     plan_epoch_check();
+    plan_full_log_check();
     return records_.empty() ? get_epoch_check_time() : records_.front().send_time;
 }
 
@@ -128,6 +131,15 @@ void RecordQueue::plan_epoch_check() {
     batcher_.add_epoch_check(owner_, ++sent_round_, slots, is_overdue);
 }
 
+// A drive with a full log gets no records, so it shows with this check that it works.
+void RecordQueue::plan_full_log_check() {
+    const SlotMask unchecked_slots = voters_ & batcher_.get_full_slots() & ~checked_full_slots_;
+    if (records_.empty() || unchecked_slots == 0) return;
+    const SlotMask slots = batcher_.choose_slots(unchecked_slots, kGroupSize);
+    checked_full_slots_ |= slots;
+    batcher_.add_epoch_check(owner_, ++sent_round_, slots, /*is_urgent=*/false);
+}
+
 // Returns when the oldest waiter's check was last sent.
 Instant RecordQueue::get_epoch_check_time() const { return std::max(epoch_waiters_.front().send_time, repeat_time_); }
 
@@ -147,7 +159,12 @@ void RecordQueue::on_append_result(size_t slot, Sequence first_sequence, size_t 
 
 // The fifth answer shows that at most two drives had failed, which their heartbeats would show only after a timeout.
 bool RecordQueue::is_durable(const PendingRecord& pending) const {
-    const SlotMask working_slots = pending.holding_slots | (voters_ & batcher_.get_full_slots());
+    SlotMask working_slots = pending.holding_slots;
+    for (SlotMask slots = voters_ & batcher_.get_full_slots(); slots != 0; slots &= slots - 1) {
+        const size_t slot = std::countr_zero(slots);
+        if (confirmed_rounds_[slot] >= pending.round && !batcher_.get_drives().get_report(slot).is_log_hung)
+            working_slots |= get_slot_bit(slot);
+    }
     return count_slots(pending.holding_slots) >= (is_rule_enabled(Rule::kDurableOnWriteQuorum) ? kWriteQuorum : 2) &&
            (count_slots(working_slots) >= kFenceQuorum || !is_rule_enabled(Rule::kCommitOnFenceQuorum));
 }
@@ -173,10 +190,11 @@ void RecordQueue::on_epoch_confirmed(size_t slot, uint64_t round) {
         const EpochWaiter& waiter = epoch_waiters_.front();
         const size_t vote_count =
             std::ranges::count_if(confirmed_rounds_, [&](uint64_t confirmed) { return confirmed >= waiter.round; });
-        if (vote_count < kWriteQuorum) return;
+        if (vote_count < kWriteQuorum) break;
         waiter.promise.set_value();
         epoch_waiters_.pop_front();
     }
+    if (has_slot(batcher_.get_full_slots(), slot)) commit_durable_records();
 }
 
 }  // namespace vdarray

@@ -1,8 +1,8 @@
 // The uncommitted records and the open epoch checks of one shard under one epoch.
 //
 // Invariant: a record commits only after every earlier record, when kWriteQuorum members hold it, kFenceQuorum
-// members hold it or have full logs, and while that many respond. Only a drive that is the root's member for its slot
-// is sent a record or a check.
+// members hold it or have full logs and have answered a later message, and while that many respond. Only a drive that
+// is the root's member for its slot is sent a record or a check.
 #pragma once
 
 #include <deque>
@@ -64,6 +64,7 @@ public:
 private:
     struct PendingRecord {
         Record record;
+        uint64_t round = 0;  // Of the first epoch check after its append.
         Instant send_time;
         SlotMask sent_slots = 0;  // Those that hold it, or have yet to answer.
         SlotMask holding_slots = 0;
@@ -77,6 +78,7 @@ private:
     void plan_resends(SlotMask candidates);
     void plan_new_records(SlotMask candidates, size_t size_limit);
     void plan_epoch_check();
+    void plan_full_log_check();
     Instant get_epoch_check_time() const;
     bool is_durable(const PendingRecord& pending) const;
     void commit_durable_records();
@@ -101,6 +103,7 @@ private:
     Instant check_time_;   // Of the last round for the waiters.
     Instant repeat_time_;  // Of the last overdue round.
     std::array<uint64_t, kGroupSize> confirmed_rounds_{};
+    SlotMask checked_full_slots_ = 0;  // Those that were sent an epoch check after the last append.
 };
 
 }  // namespace vdarray
