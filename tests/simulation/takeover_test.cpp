@@ -18,10 +18,7 @@ void expect_success(const DirectedSchedule& schedule) {
     }
 }
 
-// Leaves the rings of drives 4 to 6 without any free space, and a record for range 0 on drives 1 to 3 only.
-void exhaust_log_reserve(Script& script) {
-    RecordedConnection* connection = script.connect(0);
-    script.set_bucket_reachable(false);
+void fill_last_three_logs(Script& script, RecordedConnection* connection) {
     const auto get_log_fill = [&] {
         script.wait_for(50ms);
         const DriveHeartbeat::Reply report = script.scenario.get_status(0).value().drives[6].report;
@@ -37,6 +34,13 @@ void exhaust_log_reserve(Script& script) {
         script.injector.heal(fault);
         script.wait_for(1500ms);
     }
+}
+
+// Leaves the rings of drives 4 to 6 without any free space, and a record for range 0 on drives 1 to 3 only.
+void exhaust_log_reserve(Script& script) {
+    RecordedConnection* connection = script.connect(0);
+    script.set_bucket_reachable(false);
+    ASSERT_NO_FATAL_FAILURE(fill_last_three_logs(script, connection));
     for (int count = 0; count < 70; ++count) {
         const Script::FaultId fault = script.partition(0, {0});
         script.start_write(connection);
@@ -136,8 +140,24 @@ TEST(FailureBudgetTest, NoWriteIsAcknowledgedBeforeAThirdFailureIsDetected) {
     expect_success({write_with_three_hung_log_devices});
 }
 
+TEST(FailureBudgetTest, FailedDriveWithAFullLogDoesNotCountAsWorking) {
+    const auto steps = [](Script& script) {
+        RecordedConnection* connection = script.connect(0);
+        script.set_bucket_reachable(false);
+        fill_last_three_logs(script, connection);
+        for (int count = 0; count < 30; ++count) script.write(connection);
+        ASSERT_TRUE(is_last_request_complete(script, 0));
+        for (const size_t drive : {4, 5, 6}) {
+            script.injector.pause_drive(drive, ClockMode::kRunning);
+            script.start_write(connection);
+            EXPECT_EQ(is_last_request_complete(script, 0), drive != 6) << "drive " << drive;
+        }
+    };
+    expect_success({.steps = steps, .log_size = 8 * kMiB});
+}
+
 // Controller 1 learns of the commit after 40 ms, and gets the answers to its last check of the view after 60 ms.
-void expect_reply_after_short_pause(Duration pause_start, bool is_reply_expected) {
+void expect_reply_after_short_pause(Duration pause_start, Duration pause_duration, bool is_reply_expected) {
     const auto steps = [=](Script& script) {
         RecordedConnection* connection = script.connect(1, 1);
         script.write(connection);
@@ -150,10 +170,11 @@ void expect_reply_after_short_pause(Duration pause_start, bool is_reply_expected
         set_delays(20ms);
         script.submit_write(connection);
         script.wait_for(pause_start);
-        script.injector.heal_after(script.injector.pause_controller(1, ClockMode::kRunning), 90ms);
+        script.injector.heal_after(script.injector.pause_controller(1, ClockMode::kRunning), pause_duration);
+        if (is_reply_expected) script.set_log_latency(50us);  // The takeover must fit in the pause.
         script.context.network.reset_connections("controller-0", "controller-1");
         // The worker resumes before the control thread.
-        script.wait_for(80ms);
+        script.wait_for(pause_duration - 10ms);
         script.scenario.array.controllers[1].get_process().get_thread(1).executor.resume();
         script.wait_for(1s);
         EXPECT_EQ(is_last_request_complete(script, 1), is_reply_expected);
@@ -162,11 +183,17 @@ void expect_reply_after_short_pause(Duration pause_start, bool is_reply_expected
     expect_success({.steps = steps, .shard_count = 2});
 }
 
-TEST(DepositionTest, ShortPauseBeforeTheCommitAcknowledgesNothing) { expect_reply_after_short_pause(30ms, false); }
+TEST(DepositionTest, ShortPauseBeforeTheCommitAcknowledgesNothing) {
+    expect_reply_after_short_pause(30ms, 90ms, false);
+}
+
+TEST(DepositionTest, ShortPauseDuringTheLastCheckAcknowledgesNothing) {
+    expect_reply_after_short_pause(50ms, 90ms, false);
+}
 
 // Expected failure: see journal/acknowledgment-after-a-short-pause.md.
-TEST(DepositionTest, ExpectedFailureShortPauseAfterTheLastCheckAcknowledgesNothing) {
-    expect_reply_after_short_pause(50ms, true);
+TEST(DepositionTest, ExpectedFailurePauseWithinOneRoundTripAcknowledgesNothing) {
+    expect_reply_after_short_pause(45ms, 28ms, true);
 }
 
 TEST(DepositionTest, ControllerThatHadNoFaultKeepsItsClients) {

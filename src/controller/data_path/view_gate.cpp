@@ -31,7 +31,7 @@ Callback<IoResult> ViewGate::guard_reply(Callback<IoResult> on_complete) {
         const Duration latency = executor_.get_time() - arrival_time;
         update_check_interval(latency);
         // The view can have ended while the request waited, or while this process was paused.
-        if (latency > timing_.heartbeat_interval / 10) round = request_round();
+        if (latency > get_max_unchecked_delay()) round = request_round();
         if (round <= confirmed_round_) return on_complete(std::move(result));
         held_replies_[round].emplace_back(std::move(on_complete), std::move(result));
     };
@@ -47,13 +47,22 @@ void ViewGate::update_check_interval(Duration request_latency) {
 uint64_t ViewGate::request_round() {
     const uint64_t round = queue_.get_next_round();
     if (std::exchange(requested_round_, round) != round) {
-        rounds_.spawn(forward_result(queue_.confirm_epoch(), [this, round](Unit) { release_replies(round); }));
+        rounds_.spawn(forward_result(queue_.confirm_epoch(), [this, round, start_time = executor_.get_time()](Unit) {
+            release_replies(round, start_time);
+        }));
         round_requested_.notify_all();
     }
     return round;
 }
 
-void ViewGate::release_replies(uint64_t round) {
+// An unusually late confirmation is repeated, because this process can have been paused while it was on its way.
+void ViewGate::release_replies(uint64_t round, Instant start_time) {
+    if (round < min_round_) return;
+    const Duration previous_duration = std::exchange(last_round_duration_, executor_.get_time() - start_time);
+    if (last_round_duration_ > std::max(get_max_unchecked_delay(), 2 * previous_duration)) {
+        min_round_ = request_round();
+        return;
+    }
     confirmed_round_ = std::max(confirmed_round_, round);
     while (!held_replies_.empty() && held_replies_.begin()->first <= round) {
         auto entry = held_replies_.extract(held_replies_.begin());
@@ -68,10 +77,11 @@ Task<> ViewGate::run_indirect_confirmations() {
         const uint64_t awaited_round = requested_round_;
         co_await sleep_for(get_lateness_threshold(timing_));
         const uint64_t sent_round = queue_.get_next_round() - 1;
+        const Instant start_time = executor_.get_time();
         if (awaited_round <= confirmed_round_ || !co_await confirm_view_()) continue;
         rounds_.cancel_all();
         if (std::exchange(requested_round_, sent_round) > sent_round) request_round();
-        release_replies(sent_round);
+        release_replies(sent_round, start_time);
     }
 }
 

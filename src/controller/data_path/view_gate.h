@@ -29,7 +29,8 @@ private:
 
     void update_check_interval(Duration request_latency);
     uint64_t request_round();
-    void release_replies(uint64_t round);
+    Duration get_max_unchecked_delay() const { return timing_.heartbeat_interval / 10; }
+    void release_replies(uint64_t round, Instant start_time);
     Task<> run_drive_admission();
     Task<> run_indirect_confirmations();
 
@@ -41,6 +42,8 @@ private:
     Duration check_interval_{};
     uint64_t requested_round_ = 0;
     uint64_t confirmed_round_ = 0;
+    uint64_t min_round_ = 0;  // Earlier ones can precede a pause.
+    Duration last_round_duration_{};
     std::map<uint64_t, std::vector<std::pair<Callback<IoResult>, IoResult>>> held_replies_;  // By round.
     Condition round_requested_;
     TaskScope rounds_;
