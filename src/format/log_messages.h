@@ -21,15 +21,17 @@ struct ShardPromise {
 // What a controller says about itself, for its peer to read through the drives.
 struct ControllerPresence {
     Fitness fitness = Fitness::kUnavailable;
-    bool is_handing_over = false;          // Its peer has better access to the bucket.
-    bool is_active = false;                // It serves clients, or is acquiring the catalog in order to.
-    std::vector<uint8_t> reachable_slots;  // See ControllerStatus.
-    Epoch last_view;                       // See NodeIdentity.
+    Fitness partial_fitness = Fitness::kUnavailable;  // Ignores all drive groups but the catalog's.
+    bool is_handing_over = false;                     // Its peer has better access to the bucket.
+    bool is_active = false;                           // It serves clients, or is acquiring the catalog in order to.
+    std::vector<uint8_t> reachable_slots;             // See ControllerStatus.
+    Epoch last_view;                                  // See NodeIdentity.
     ControllerNodeConfig node;
     Lateness lateness;
     bool has_recent_fault = false;  // It is active, and has just been paused or cut off from the catalog's drives.
 
-    VDARRAY_FIELDS(fitness, lateness, is_handing_over, is_active, has_recent_fault, reachable_slots, last_view, node)
+    VDARRAY_FIELDS(fitness, partial_fitness, lateness, is_handing_over, is_active, has_recent_fault, reachable_slots,
+                   last_view, node)
 };
 
 struct ObservedPresence {

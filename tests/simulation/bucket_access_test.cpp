@@ -57,6 +57,61 @@ TEST(HandOverTest, DrainedOrPartitionedPeerTakesOver) {
     }
 }
 
+// With 4 drives left, drive group 1 still serves reads, but could not be taken over.
+TEST(HandOverTest, ShardsOfAWorkingDriveGroupMoveWhileAnotherOneIsDown) {
+    for (const size_t failed_count : {3, 7}) {
+        const auto steps = [failed_count](Script& script) {
+            for (size_t slot = 0; slot < failed_count; ++slot)
+                script.injector.crash_drive(kGroupSize + slot, CrashMode::kPowerLoss);
+            script.wait_for(3s);
+            for (const ControllerIndex controller : {0, 1}) {
+                const Script::FaultId denial = script.injector.deny_controller_access(controller, {.is_silent = true});
+                script.wait_for(8s);
+                const ArrayStatus status = script.scenario.get_status(0).value();
+                for (const ShardStatus& shard : status.shards) {
+                    const bool can_move = script.context.get_group(shard.shard) == 0;
+                    EXPECT_EQ(shard.owner, can_move ? 1 - controller : shard.shard % 2) << "shard " << shard.shard;
+                }
+                script.injector.heal(denial);
+            }
+        };
+        EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 4, .group_count = 2})).violation,
+                  std::nullopt);
+    }
+}
+
+// Segments go to both drive groups, and the log of shard 0 is on drive group 0.
+void expect_timely_flushes(const std::function<void(Script&)>& inject_faults) {
+    const auto steps = [&](Script& script) {
+        script.context.simulation.get_bucket().timeout = script.context.config.object_store.request_timeout;
+        RecordedConnection* connection = script.connect(0);
+        script.write(connection);
+        script.wait_for(5s);
+        inject_faults(script);
+        for (int count = 0; count < 8; ++count) {
+            script.write(connection);
+            script.wait_for(60ms);
+        }
+        script.wait_for(8s);
+        EXPECT_EQ(script.scenario.get_status(0).value().shards[0].usage.unflushed_bytes, 0);
+    };
+    const DirectedSchedule schedule{.steps = steps, .shard_count = 4, .group_count = 2, .flush_age = 50ms};
+    EXPECT_EQ(run_seed(1, make_run_options(schedule)).violation, std::nullopt);
+}
+
+TEST(FlushBypassTest, SilentDriveGroupIsBypassed) {
+    expect_timely_flushes([](Script& script) { script.partition(0, {7, 8, 9, 10, 11, 12, 13}); });
+}
+
+TEST(FlushBypassTest, DrivesWithoutAccessAreBypassedWhileAnotherDriveGroupIsDown) {
+    expect_timely_flushes([](Script& script) {
+        for (const size_t drive : {7, 8, 9}) script.injector.crash_drive(drive, CrashMode::kPowerLoss);
+        script.wait_for(5s);
+        for (size_t drive = 0; drive < kGroupSize; ++drive)
+            script.injector.deny_drive_access(drive, {.is_silent = true});
+    });
+}
+
 // Probes succeed, so only the requests of the owner reveal the fault.
 TEST(HandOverTest, DenialOfAPrefixMovesTheShardsOnce) {
     for (const char* host : {"controller-0", ""}) {

@@ -389,16 +389,21 @@ void Coordinator::assess_fitness(bool may_serve) {
     const std::vector<SlotMask> reachable_slots = collector_.get_reachable_slots();
     drives_.set_reachable_slots(reachable_slots);
     const auto has_fence_quorum = [](SlotMask slots) { return count_slots(slots) >= kFenceQuorum; };
-    fitness_.add_observation({.is_available = may_serve && std::ranges::all_of(reachable_slots, has_fence_quorum) &&
-                                              collector_.are_workers_running() && !is_stalled_by_partition(),
-                              .bucket_access = bucket_access_.get_status().access,
-                              .peer_fitness = get_peer_fitness(),
-                              .lateness = speed_.get_lateness(),
-                              .peer_lateness = drives_.get_last_survey().peer.value_or(ControllerPresence{}).lateness,
-                              .has_passed_load_test = speed_.has_passed_load_test()});
+    const bool is_partly_available = may_serve && has_fence_quorum(reachable_slots[kCatalogDriveGroup]) &&
+                                     collector_.are_workers_running() && !is_stalled_by_partition();
+    const ControllerPresence peer = drives_.get_last_survey().peer.value_or(ControllerPresence{});
+    fitness_.add_observation(
+        {.is_available = is_partly_available && std::ranges::all_of(reachable_slots, has_fence_quorum),
+         .bucket_access = bucket_access_.get_status().access,
+         .peer_fitness = get_peer_fitness(),
+         .lateness = speed_.get_lateness(),
+         .peer_lateness = peer.lateness,
+         .has_passed_load_test = speed_.has_passed_load_test(),
+         .is_partly_available = is_partly_available,
+         .peer_partial_fitness = peer.partial_fitness});
+    drives_.set_partial_fitness(fitness_.get_partial_fitness());
     drives_.set_lateness(speed_.get_lateness());
-    if (is_eligible(get_peer_fitness()))
-        speed_.record_peer_lateness(drives_.get_last_survey().peer.value_or(ControllerPresence{}).lateness);
+    if (is_eligible(get_peer_fitness())) speed_.record_peer_lateness(peer.lateness);
     speed_.set_load_test_enabled(fitness_.get_fitness() == Fitness::kSlow &&
                                  is_rule_enabled(Rule::kTestSpeedBeforeFailback));
     change_state([this](PeerState& state) {
@@ -471,6 +476,7 @@ void Coordinator::change_state(const std::function<void(PeerState&)>& edit) {
     if (state_.fitness != previous.fitness || state_.is_active() != previous.is_active() ||
         state_.is_handing_over != previous.is_handing_over) {
         drives_.set_presence({.fitness = state_.fitness,
+                              .partial_fitness = fitness_.get_partial_fitness(),
                               .is_handing_over = state_.is_handing_over,
                               .is_active = state_.is_active(),
                               .reachable_slots = collector_.get_reachable_slots(),

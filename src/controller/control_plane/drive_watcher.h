@@ -32,6 +32,7 @@ public:
     void record_refusal_to_start(size_t drive, std::string cause);
     void set_presence(ControllerPresence presence);
     // These two replace that member of the presence, from the next heartbeat on.
+    void set_partial_fitness(Fitness fitness) { presence_.partial_fitness = fitness; }
     void set_lateness(Lateness lateness) { presence_.lateness = lateness; }
     void set_reachable_slots(std::vector<SlotMask> slots) { presence_.reachable_slots = std::move(slots); }
     // See ControllerPresence.

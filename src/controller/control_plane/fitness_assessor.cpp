@@ -30,7 +30,11 @@ bool has_better_access(Fitness peer, BucketAccess own_access) {
 }  // namespace
 
 void FitnessAssessor::add_observation(const Observation& observation) {
-    const bool is_worse = has_better_access(observation.peer_fitness, observation.bucket_access);
+    // A drive group that is down makes both controllers unavailable, and the others' shards still need the bucket.
+    const Fitness peer_fitness = observation.is_available
+                                     ? observation.peer_fitness
+                                     : std::max(observation.peer_fitness, observation.peer_partial_fitness);
+    const bool is_worse = has_better_access(peer_fitness, observation.bucket_access);
     disadvantage_time_ = is_worse ? disadvantage_time_ + interval_ : 0s;
     const bool should_hand_over =
         is_worse && is_rule_enabled(Rule::kHandOverWithoutBucket) &&
@@ -42,7 +46,8 @@ void FitnessAssessor::add_observation(const Observation& observation) {
     if (is_handing_over_) is_recovery_unproven_ = observation.bucket_access == BucketAccess::kRequestsFail;
     assess_speed(observation);
     count_down_failback_delay(observation);
-    fitness_ = classify(observation);
+    fitness_ = observation.is_available ? classify(observation) : Fitness::kUnavailable;
+    partial_fitness_ = observation.is_partly_available ? classify(observation) : fitness_;
 
     fit_time_ = fitness_ == Fitness::kFit ? fit_time_ + interval_ : 0s;
     if (fit_time_ > kBackoffDecayFactor * full_failback_delay_) {
@@ -95,7 +100,6 @@ bool FitnessAssessor::is_fault_present(const Observation& observation) const {
 }
 
 Fitness FitnessAssessor::classify(const Observation& observation) const {
-    if (!observation.is_available) return Fitness::kUnavailable;
     if (is_slow_) return Fitness::kSlow;
     if (observation.bucket_access == BucketAccess::kLost) return Fitness::kBucketLost;
     if (observation.bucket_access < BucketAccess::kUntested) return Fitness::kBucketErrors;

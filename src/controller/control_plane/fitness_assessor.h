@@ -18,6 +18,9 @@ public:
         Lateness lateness;
         Lateness peer_lateness;
         bool has_passed_load_test = false;  // See SpeedMonitor.
+        // See ControllerPresence::partial_fitness.
+        bool is_partly_available = false;
+        Fitness peer_partial_fitness = Fitness::kUnavailable;
     };
 
     explicit FitnessAssessor(const Config::Array& timing)
@@ -27,6 +30,7 @@ public:
     void add_observation(const Observation& observation);
 
     Fitness get_fitness() const { return fitness_; }
+    Fitness get_partial_fitness() const { return partial_fitness_; }
     // True while the peer has had better access to the bucket for long enough to rule out a fault of the bucket.
     bool is_handing_over() const { return is_handing_over_; }
     // The time without a fault that must still pass before this controller gets shards again.
@@ -45,6 +49,7 @@ private:
     bool is_slow_ = false;                       // Until the failback delay has passed.
     int slow_observation_count_ = 0;
     Fitness fitness_ = Fitness::kUnavailable;
+    Fitness partial_fitness_ = Fitness::kUnavailable;
     Duration disadvantage_time_{};  // For which the peer has had better access.
     Duration peer_disadvantage_time_{};
     bool is_handing_over_ = false;

@@ -57,8 +57,11 @@ ControllerIndex Leadership::choose_owner(ShardId shard) const {
     const ControllerIndex other = 1 - placement.owner;
     const PeerState& source = get_state(placement.owner);
     const PeerState& target = get_state(other);
-    if (!is_eligible(target.fitness) || target.is_handing_over) return placement.owner;
-    if (source.is_handing_over) return other;  // Even to a drained controller, because the shard would stall here.
+    if (target.is_handing_over) return placement.owner;
+    // Even to a drained controller, or to one that lacks another drive group, because the shard would stall here.
+    const size_t group = catalog_.get_snapshot()->topology.get_log_drive_group(shard);
+    if (source.is_handing_over && (is_eligible(target.fitness) || reachable_drive_groups_[other][group])) return other;
+    if (!is_eligible(target.fitness)) return placement.owner;
     if (source.is_draining && target.is_draining) return controller_;
     if (source.is_draining || target.is_draining) return source.is_draining ? other : placement.owner;
     const bool can_move = target.fitness == Fitness::kFit && source.fitness >= Fitness::kUntested;
@@ -78,6 +81,9 @@ void Leadership::resolve_stalls(const std::array<ControllerReport, kControllerCo
         const std::vector<SlotMask>& reachable_slots = reports[index].controller.reachable_slots;
         for (size_t group = 0; group < std::min(reachable_slots.size(), observations.size()); ++group) {
             observations[group][index].reachable_slots = reachable_slots[group];
+            const bool is_reachable = count_slots(reachable_slots[group]) >= kFenceQuorum;
+            if (reachable_drive_groups_[index][group] != is_reachable) states_changed_.notify_all();
+            reachable_drive_groups_[index][group] = is_reachable;
         }
         for (const ShardStatus& shard : reports[index].shards) {
             if (shard.shard >= placements_.size() || !shard.is_stalled(failure_timeout_)) continue;

@@ -1,0 +1,20 @@
+# A failed drive group hid which nodes reach the bucket
+
+**Found by** an independent model tester of the core. The second symptom was found by looking for the same mistake.
+
+**Symptoms.** While one drive group lacked 5 drives:
+
+- A controller without the bucket kept the shards of the other drive groups, whose reads hung.
+- Drives without the bucket did not refuse uploads. If 4 of a drive group lacked it, flush waited for `object_store.request_timeout`.
+
+**Cause.** Both controllers reported `Fitness::kUnavailable`, which says nothing about the bucket.
+
+**Fix.** A controller's presence also has its fitness without regard to any drive group but the catalog's. Drives and an unavailable peer use that.
+A hand-over moves only the shards whose drive group the target reaches, because an owner with 4 members still serves reads.
+
+**Rejected, by reasoning.** Counting both controllers as available would let failback release shards that nobody can acquire.
+
+**Not fixed.** Without a connection between the controllers, the hand-over needs an election, which still treats both as unavailable.
+
+**Tests.** `HandOverTest.ShardsOfAWorkingDriveGroupMoveWhileAnotherOneIsDown`, `FlushBypassTest`, and
+`tests/reproductions/takeover/failed_group_disables_bucket_hand_over.py`.
