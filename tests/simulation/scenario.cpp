@@ -102,8 +102,10 @@ void Scenario::wait_for_events(uint64_t event_count) {
 void Scenario::expect_progress(Duration fault_time) {
     const Duration start_time = context.get_time();
     for (VolumeWorkload* workload : permanent_workloads_) {
-        const Duration timeout = fault_time + kProgressTimeout - context.get_time();
-        if (context.wait_until([&] { return workload->has_progress_since(start_time); }, timeout)) continue;
+        const auto has_progress = [&] { return workload->has_progress_since(start_time); };
+        if (context.wait_until(has_progress, fault_time + kProgressTimeout / 2 - context.get_time())) continue;
+        for (VolumeWorkload* other : permanent_workloads_) other->ensure_read_since(start_time);
+        if (context.wait_until(has_progress, fault_time + kProgressTimeout - context.get_time())) continue;
         context.abort_run("progress", fmt::format("shard {} has not served both a read and a write since {} ms; {} {}",
                                                   workload->get_record().volume.shard, start_time / 1ms,
                                                   describe_health_problem(), injector.describe_faults()));
