@@ -14,6 +14,8 @@ struct PieceId {
     bool is_mutation = false;  // Mutations and reads are numbered separately.
     uint64_t number = 0;
 
+    bool operator==(const PieceId&) const = default;
+
     VDARRAY_FIELDS(controller, session, shard, epoch, is_mutation, number)
 };
 
@@ -22,10 +24,11 @@ struct Piece {
     uint16_t open_piece_span = 0;  // Every piece below `id.number - open_piece_span` has been answered.
     bool is_retry = false;         // It was also sent to an earlier epoch, which may have applied it.
     bool is_cancelled = false;     // Its connection has closed, so this epoch must not apply it.
+    bool is_cancellation = false;  // Has no request, and cancels the piece `id` if that still waits for admission.
     uint32_t data_checksum = 0;    // CRC32C of request.data.
     IoRequest request;
 
-    VDARRAY_FIELDS(id, open_piece_span, is_retry, is_cancelled, data_checksum, request)
+    VDARRAY_FIELDS(id, open_piece_span, is_retry, is_cancelled, is_cancellation, data_checksum, request)
 };
 
 constexpr bool is_mutation(IoOperation operation) {

@@ -1,4 +1,4 @@
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
 #include "simulation/script.h"
 
@@ -29,9 +29,9 @@ std::optional<std::string> find_violation_under_overload(Duration request_timeou
 
 TEST(OverloadTest, ThrottledHostsMakeProgress) { EXPECT_EQ(find_violation_under_overload(30s), std::nullopt); }
 
-// The owner executes the writes that their hosts have abandoned, and the retries queue behind them.
-TEST(OverloadTest, ExpectedFailureHostsWithATimeoutBelowTheirLatencyMakeProgress) {
-    EXPECT_THAT(find_violation_under_overload(300ms), testing::Optional(testing::StartsWith("progress")));
+// The owner must drop the writes that their hosts have abandoned, or the retries time out behind them.
+TEST(OverloadTest, HostsWithATimeoutBelowTheirLatencyMakeProgress) {
+    EXPECT_EQ(find_violation_under_overload(300ms), std::nullopt);
 }
 
 TEST(OverloadTest, ControllerWithAHungBackgroundThreadYieldsItsShards) {

@@ -94,7 +94,7 @@ void run_round(Scenario& scenario, RandomFaults& faults) {
     (random.generate_bool(0.5) ? inject_slow_faults : inject_rapid_faults)(scenario, faults);
     wait_for_fault_time(scenario);
     scenario.injector.heal_transient_faults();
-    // Hosts with a shorter timeout make no progress behind the backlog of a long outage; see overload_test.cpp.
+    // After a long outage, the latency of a throttled write can exceed a shorter timeout.
     if (scenario.injector.has_bucket_outage() && context.tunables.workload.request_timeout > 1s &&
         scenario.budget.is_progress_required() && !scenario.budget.has_excess_drive_failures()) {
         expect_progress_without_bucket(scenario);

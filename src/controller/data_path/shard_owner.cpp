@@ -123,8 +123,9 @@ void ShardOwner::apply_catalog() {
 }
 
 void ShardOwner::submit(Piece piece) {
+    if (piece.is_cancellation) return cancel_waiting_piece(piece.id);
     load_.record_piece(piece);
-    if (!has_open_mutations()) mutation_progress_time_ = executor_.get_time();
+    if (!are_mutations_waiting()) record_mutation_progress();
     if (piece.request.operation == IoOperation::kEnforceCatalog) {
         tasks_.spawn(enforce_catalog(std::move(piece)));
     } else if (!piece.id.is_mutation) {
@@ -135,6 +136,25 @@ void ShardOwner::submit(Piece piece) {
         waiting_pieces_.push_back(std::move(piece));
         admit_waiting_pieces();
     }
+}
+
+void ShardOwner::cancel_waiting_piece(const PieceId& id) {
+    const auto piece = std::ranges::find(waiting_pieces_, id, &Piece::id);
+    if (piece == waiting_pieces_.end()) return;
+    waiting_pieces_.erase(piece);
+    has_cancellation_since_progress_ = true;
+    early_results_.emplace_back(id, IoResult{.status = IoStatus::kCancelled});
+    early_result_added_.notify_all();
+}
+
+// Hosts that time out and reconnect must not hide a stall.
+bool ShardOwner::are_mutations_waiting() const {
+    return has_open_mutations() || (has_cancellation_since_progress_ && get_backpressure() >= 1);
+}
+
+void ShardOwner::record_mutation_progress() {
+    mutation_progress_time_ = executor_.get_time();
+    has_cancellation_since_progress_ = false;
 }
 
 void ShardOwner::discard_waiting_pieces(ControllerIndex controller) {
@@ -150,7 +170,7 @@ void ShardOwner::admit_waiting_pieces() {
 }
 
 void ShardOwner::report_mutation_result(const PieceId& id, IoResult result) {
-    mutation_progress_time_ = executor_.get_time();
+    if (result.status != IoStatus::kCancelled) record_mutation_progress();
     result.refusal_version = writers_.get_refusal_version();
     result.backpressure = static_cast<uint8_t>(get_backpressure() * UINT8_MAX);
     listener_.on_piece_result(id, std::move(result));
@@ -332,7 +352,7 @@ bool ShardOwner::has_open_mutations() const {
 
 ShardWait ShardOwner::get_wait() const {
     const Instant now = executor_.get_time();
-    const Duration mutation_wait = has_open_mutations() ? now - mutation_progress_time_ : 0s;
+    const Duration mutation_wait = are_mutations_waiting() ? now - mutation_progress_time_ : 0s;
     const Duration read_wait = read_arrival_times_.empty() ? 0s : now - read_arrival_times_.front();
     if (read_wait > mutation_wait) return {read_wait, is_replaying_headers_ ? WaitCause::kReplay : WaitCause::kReads};
     const RecordQueue& queue = log_.get_queue();

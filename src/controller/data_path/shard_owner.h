@@ -71,6 +71,9 @@ private:
     double get_backpressure() const;
     // Returns false, and leaves `piece` unchanged, if it has to wait.
     bool try_to_admit(Piece& piece);
+    void cancel_waiting_piece(const PieceId& id);
+    bool are_mutations_waiting() const;
+    void record_mutation_progress();
     void admit_waiting_pieces();
     void report_mutation_result(const PieceId& id, IoResult result);
     const BackgroundThread& select_background_thread();
@@ -108,6 +111,7 @@ private:
     Timer admission_timer_;
     std::vector<std::pair<PieceId, IoResult>> early_results_;  // Of pieces that need no record.
     Condition early_result_added_;
+    bool has_cancellation_since_progress_ = false;
     Instant mutation_progress_time_;         // Of the last result, or of the arrival that ended an idle period.
     std::list<Instant> read_arrival_times_;  // Of the open reads, ascending.
 

@@ -60,11 +60,22 @@ void ShardRouter::cancel_requests(const absl::flat_hash_set<ConnectionId>& conne
     } else {
         start_removal_timer();
     }
-    for (const OpenPiece& piece : mutations_.pieces) {
-        if (piece.parent && connections.contains(piece.parent->io.connection) &&
-            is_anonymous_mutation(piece.parent->io))
-            piece.parent->is_cancelled = true;
+    for (size_t position = 0; position < mutations_.pieces.size(); ++position) {
+        const OpenPiece& piece = mutations_.pieces[position];
+        if (!piece.parent || !connections.contains(piece.parent->io.connection)) continue;
+        // A throttled owner would spend its capacity on such pieces, while their retries time out behind them.
+        const bool is_delayed = executor_->get_time() - piece.parent->arrival_time > kMaxMutationAge;
+        if (is_delayed || is_anonymous_mutation(piece.parent->io)) piece.parent->is_cancelled = true;
+        if (is_delayed && piece.was_sent)
+            listener_->send_piece({.id = get_piece_id(mutations_, position),
+                                   .is_cancellation = true,
+                                   .request = {.operation = IoOperation::kZeroRange}});
     }
+}
+
+PieceId ShardRouter::get_piece_id(const Lane& lane, size_t position) const {
+    return {controller_,  session_,         lane.pieces[position].parent->io.shard,
+            owner_epoch_, lane.is_mutation, lane.first_number + position};
 }
 
 void ShardRouter::start_removal_timer() {
@@ -162,12 +173,11 @@ void ShardRouter::release_charge(Lane& lane, OpenPiece& piece, bool should_recor
 void ShardRouter::send_piece(Lane& lane, size_t position) {
     OpenPiece& open_piece = lane.pieces[position];
     const RoutedRequest& parent = *open_piece.parent;
-    Piece piece{
-        .id = {controller_, session_, parent.io.shard, owner_epoch_, lane.is_mutation, lane.first_number + position},
-        .open_piece_span = static_cast<uint16_t>(lane.is_mutation ? position : 0),
-        .is_retry = std::exchange(open_piece.was_sent, true),
-        .is_cancelled = parent.is_cancelled,
-        .request = parent.io};
+    Piece piece{.id = get_piece_id(lane, position),
+                .open_piece_span = static_cast<uint16_t>(lane.is_mutation ? position : 0),
+                .is_retry = std::exchange(open_piece.was_sent, true),
+                .is_cancelled = parent.is_cancelled,
+                .request = parent.io};
     IoRequest& request = piece.request;
     if (const auto [offset, length] = parent.get_piece_range(open_piece.index); length != request.length) {
         if (lane.is_mutation) request.data = request.data.get_slice(offset - request.offset, length);

@@ -76,6 +76,7 @@ private:
     // Completes the pieces of the selected requests that have not started.
     void fail_waiting_pieces(const IoResult& result, absl::FunctionRef<bool(const RoutedRequest&)> is_selected);
     void release_charge(Lane& lane, OpenPiece& piece, bool should_record_latency);
+    PieceId get_piece_id(const Lane& lane, size_t position) const;
     void send_piece(Lane& lane, size_t position);
     static void merge_result(RoutedRequest& parent, uint32_t index, IoResult result);
     bool try_queue_next_read_round(const std::shared_ptr<RoutedRequest>& parent);
