@@ -18,5 +18,6 @@ the array has.
 
 That refusal left every other volume without a backup, so it was replaced. An owner now skips only the segments that the drives report
 as lost, or a lost footer, and records that in its root. The hold becomes `partial`, never `active`, and the command exits with 1, so
-nothing claims that it is whole. **Cost:** a hold of a shard with a lost footer keeps every segment of that epoch in the bucket.
+nothing claims that it is whole. **Cost:** a hold of a shard with a lost footer keeps every segment up to its newest footer. The first version kept the whole
+epoch, and an independent model tester showed that the bucket then grew without limit (`partial_hold_keeps_later_segments.py`).
 **Tests:** `test_a_partial_hold_restores_the_volumes_without_a_lost_segment`, `test_a_hold_with_a_lost_footer_is_partial`.

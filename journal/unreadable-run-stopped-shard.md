@@ -30,3 +30,5 @@ Only the lost footer knew their volumes. The checkpoint now names the oldest run
 once newer ones drop all of those volumes. The catalog was rejected as evidence, because a worker's copy can lack a new volume.
 **Cost:** 6 bytes per volume in each root. A shard with over 256 volumes, or a run of format 1, has no such index.
 **Tests:** `RunsBelowAnUnreadableFooterAreReleasedOnlyWithTheirLastVolume`, `test_deleting_the_volumes_of_a_lost_footer_frees_their_space`.
+The first version also indexed volumes that a lost run itself had dropped, and waited for their deletion forever, as an independent model
+tester found (`earlier_deletion_keeps_lost_runs.py`).

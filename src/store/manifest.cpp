@@ -29,7 +29,12 @@ VolumeIndex make_volume_index(const RunList& runs) {
         }
         if (run.reference.format_version == 1) return std::nullopt;  // Its footer lists no volumes.
         for (const VolumeUsage& usage : run.footer.volumes) {
-            if (indexed_volumes.insert(usage.volume).second) index.push_back({usage.volume, older_run_count});
+            if (usage.is_dropped() && !run.is_partial()) {
+                indexed_volumes.erase(usage.volume);
+                std::erase_if(index, [&](const OldestVolumeRun& entry) { return entry.volume == usage.volume; });
+            } else if (!run.is_partial() && indexed_volumes.insert(usage.volume).second) {
+                index.push_back({usage.volume, older_run_count});
+            }
             if (index.size() > kMaxIndexedVolumeCount) return std::nullopt;
         }
         ++older_run_count;
@@ -40,7 +45,7 @@ VolumeIndex make_volume_index(const RunList& runs) {
 // True if the loaded runs drop every volume of the placeholder at the end of `runs`.
 bool is_placeholder_shadowed(const RunList& runs) {
     const VolumeIndex& volumes = runs.back()->unloaded_volumes;
-    return volumes && !volumes->empty() && std::ranges::all_of(*volumes, [&](const OldestVolumeRun& entry) {
+    return volumes && std::ranges::all_of(*volumes, [&](const OldestVolumeRun& entry) {
                return std::ranges::any_of(runs, [&](const RunPointer& run) {
                    return !run->is_partial() && find_volume_usage(run->footer.volumes, entry.volume).is_dropped();
                });

@@ -120,7 +120,7 @@ struct RunReference {
     VDARRAY_FIELDS(address, depth, kSinceVersion2, format_version)
 };
 
-// The oldest run with an entry of a volume.
+// The oldest run with an entry of a volume that no newer run drops.
 struct OldestVolumeRun {
     VolumeId volume = 0;
     uint16_t older_run_count = 0;

@@ -48,7 +48,7 @@ ShardHolds::ShardHolds(const Options& options)
     if (!is_rule_enabled(Rule::kSuccessorKeepsHolds)) return;
     for (const HeldRoot& held_root : options_.log.get_root().held_roots) {
         Entry& entry = entries_.try_emplace(held_root.hold_id, options_.runtime.executor).first->second;
-        entry.epoch = held_root.epoch;
+        entry.max_id = {held_root.epoch, UINT64_MAX};
         entry.tasks.spawn(load_hold(held_root, entry));
     }
 }
@@ -78,7 +78,7 @@ bool ShardHolds::is_segment_held(const SegmentId& segment) const {
     return is_rule_enabled(Rule::kKeepHeldSegments) && std::ranges::any_of(entries_, [&](const auto& item) {
                const Entry& entry = item.second;
                return entry.segments ? std::ranges::binary_search(*entry.segments, segment, {}, &ListedSegment::id)
-                                     : segment.epoch <= entry.epoch;
+                                     : segment <= entry.max_id;
            });
 }
 
@@ -104,10 +104,10 @@ Task<> ShardHolds::take_hold(HoldId id, Entry& entry) {
     for (Backoff backoff(options_.runtime.random);; co_await backoff.wait()) {
         root = options_.log.get_root();
         root.checkpoint.restore_point_ms = std::max(root.checkpoint.restore_point_ms, start_time_ms);
-        entry.epoch = root.epoch;
+        entry.max_id = {root.epoch, UINT64_MAX};
         is_partial = co_await check_strips(root);
         if (is_partial.ok() && (co_await write_root_copy(options_.runtime, root, id)).ok()) break;
-        entry.epoch.reset();
+        entry.max_id.reset();
         options_.store.request_orphan_sweep();
     }
     const HeldRoot held_root{id, root.epoch, root.revision, *is_partial};
@@ -154,7 +154,7 @@ void ShardHolds::report_segments(std::vector<SegmentId> segments) const {
 
 // A forced takeover on old log devices can start from a root that precedes the hold.
 Task<> ShardHolds::recover_hold(HoldId id, Entry& entry) {
-    entry.epoch = Epoch{UINT64_MAX};
+    entry.max_id = {Epoch{UINT64_MAX}, UINT64_MAX};
     Result<Root> root;
     for (Backoff backoff(options_.runtime.random);; co_await backoff.wait()) {
         root = co_await read_newest_root_copy(options_.runtime, options_.address.array_id, id, options_.address.shard);
@@ -168,7 +168,11 @@ Task<> ShardHolds::recover_hold(HoldId id, Entry& entry) {
 
 Task<> ShardHolds::load_hold(HeldRoot held_root, Entry& entry) {
     for (Backoff backoff(options_.runtime.random);; co_await backoff.wait()) {
-        Result<std::vector<ListedSegment>> segments = co_await read_held_segments(held_root);
+        auto [max_id, segments] = co_await read_held_segments(held_root);
+        if (max_id < entry.max_id) {
+            entry.max_id = max_id;
+            options_.store.request_orphan_sweep();
+        }
         entry.is_damaged = is_damage(segments.status());
         if (!segments.ok()) continue;
         entry.segments = *std::move(segments);
@@ -236,10 +240,14 @@ Task<Result<Root>> ShardHolds::read_held_root(const HeldRoot& held_root) const {
                           {address.array_id, held_root.hold_id, address.shard, held_root.epoch, held_root.revision});
 }
 
-Task<Result<std::vector<ListedSegment>>> ShardHolds::read_held_segments(HeldRoot held_root) const {
+Task<HeldSegments> ShardHolds::read_held_segments(HeldRoot held_root) const {
     const Result<Root> root = co_await read_held_root(held_root);
-    CO_RETURN_IF_ERROR(root.status());
-    co_return co_await read_segments(root->checkpoint.state);
+    const Result<ManifestState> state = root.ok() ? decode_manifest_state(root->checkpoint.state) : root.status();
+    if (!state.ok()) co_return HeldSegments{{held_root.epoch, UINT64_MAX}, state.status()};
+    // A run's footer is written after all of its segments.
+    SegmentId max_id;
+    for (const RunReference& run : state->runs) max_id = std::max(max_id, run.address.segment);
+    co_return HeldSegments{max_id, co_await read_segments(root->checkpoint.state)};
 }
 
 Task<Result<std::vector<ListedSegment>>> ShardHolds::read_segments(Bytes manifest_state) const {

@@ -37,8 +37,8 @@ private:
     struct Entry {
         explicit Entry(Executor& executor) : tasks(executor) {}
 
-        std::optional<Epoch> epoch;  // Of the held root. Absent until it is chosen.
-        // Ascending. While it is absent, every segment up to `epoch` is protected.
+        std::optional<SegmentId> max_id;  // See HeldSegments. Absent until the root is chosen.
+        // Ascending. While it is absent, every segment up to `max_id` is protected.
         std::optional<std::vector<ListedSegment>> segments;
         HeldRoot held_root;  // Set with `segments`.
         bool is_active = false;
@@ -57,7 +57,7 @@ private:
     Task<Status> audit_holds();
     Task<Status> check_held_roots(HeldRoot held_root) const;
     Task<Result<Root>> read_held_root(const HeldRoot& held_root) const;
-    Task<Result<std::vector<ListedSegment>>> read_held_segments(HeldRoot held_root) const;
+    Task<HeldSegments> read_held_segments(HeldRoot held_root) const;
     Task<Result<std::vector<ListedSegment>>> read_segments(Bytes manifest_state) const;
     Task<Result<std::vector<ListedSegment>>> list_whole_segments() const;
 

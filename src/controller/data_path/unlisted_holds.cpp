@@ -25,7 +25,7 @@ Task<> UnlistedHolds::find_holds() {
     unloaded_roots_.clear();
     for (const RootCopyKey& key : *keys) {
         if (key.shard == options_.address.shard && std::ranges::binary_search(ids_, key.hold_id))
-            unloaded_roots_.push_back({key.hold_id, key.epoch, key.revision});
+            unloaded_roots_.push_back({{key.hold_id, key.epoch, key.revision}, {key.epoch, UINT64_MAX}});
     }
     loads_.spawn(load_segments());
     if (tasks_.get_task_count() == 0) tasks_.spawn(watch_for_removals());
@@ -33,14 +33,15 @@ Task<> UnlistedHolds::find_holds() {
 
 bool UnlistedHolds::is_segment_held(const SegmentId& segment) const {
     return segments_.contains(segment) ||
-           std::ranges::any_of(unloaded_roots_, [&](const HeldRoot& root) { return segment.epoch <= root.epoch; });
+           std::ranges::any_of(unloaded_roots_, [&](const auto& root) { return segment <= root.second; });
 }
 
 // One root at a time, because a copy can have hundreds of holds.
 Task<> UnlistedHolds::load_segments() {
     for (Backoff backoff(options_.runtime.random, kCheckInterval, 1h);; co_await backoff.wait()) {
         for (size_t index = unloaded_roots_.size(); index-- > 0;) {
-            const auto segments = co_await options_.read_segments(unloaded_roots_[index]);
+            const auto [max_id, segments] = co_await options_.read_segments(unloaded_roots_[index].first);
+            unloaded_roots_[index].second = std::min(unloaded_roots_[index].second, max_id);
             if (!segments.ok()) continue;
             for (const ListedSegment& segment : *segments) segments_.insert(segment.id);
             unloaded_roots_.erase(unloaded_roots_.begin() + index);

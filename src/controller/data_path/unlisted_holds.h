@@ -10,6 +10,12 @@
 
 namespace vdarray {
 
+// What is known of the segments of a held root.
+struct HeldSegments {
+    SegmentId max_id;                             // No segment of the root is above it.
+    Result<std::vector<ListedSegment>> segments;  // Ascending.
+};
+
 class UnlistedHolds {
 public:
     struct Options {
@@ -17,7 +23,7 @@ public:
         ShardAddress address;
         uint32_t shard_count = 0;
         std::function<bool(HoldId)> is_listed;
-        std::function<Task<Result<std::vector<ListedSegment>>>(HeldRoot)> read_segments;
+        std::function<Task<HeldSegments>(HeldRoot)> read_segments;
         std::function<void()> on_segments_released;
     };
 
@@ -35,8 +41,8 @@ private:
 
     Options options_;
     std::vector<HoldId> ids_;
-    std::vector<HeldRoot> unloaded_roots_;  // Each protects every segment up to its epoch.
-    absl::btree_set<SegmentId> segments_;   // Of the other roots.
+    std::vector<std::pair<HeldRoot, SegmentId>> unloaded_roots_;  // Each protects every segment up to that id.
+    absl::btree_set<SegmentId> segments_;                         // Of the other roots.
     TaskScope tasks_;
     TaskScope loads_;
 };
