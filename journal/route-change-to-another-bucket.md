@@ -18,6 +18,10 @@ denied to every node, and for up to 2 s after the bucket has lost its tokens.
 **Tests.** `ReroutedNodesChangeNoBackupAndFlushNothingIntoIt`, `NewConnectionChangesNothingUnlessItPassesTheRouteCheck`,
 `test_no_strip_is_uploaded_after_the_route_changes_to_another_bucket`.
 
+**Failed attempt.** The first version announced a token when its PUT succeeded. An independent model tester rerouted a controller just
+before that PUT: the copy then passed the check, and the array's bucket failed it. The drives now read each token before it is announced,
+which costs 15 more GETs per second (`TokenThatWentToABackupIsNotAnnounced`). The controller's own requests pass until they have.
+
 ## What cannot be told apart
 
 | Run 1 | Run 2 | Why it matters |

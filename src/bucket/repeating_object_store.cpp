@@ -50,6 +50,7 @@ Future<Value> RepeatingObjectStore::start_request(Function send_request) {
 }
 
 Future<Status> RepeatingObjectStore::put_object(std::string key, Buffer data) {
+    if (!can_repeat_put_()) return target_.put_object(std::move(key), std::move(data));
     return start_request([=, this] { return target_.put_object(key, data); });
 }
 

@@ -3,6 +3,8 @@
 // object_store.request_timeout.
 #pragma once
 
+#include <functional>
+
 #include "io/async.h"
 #include "io/runtime.h"
 
@@ -10,8 +12,10 @@ namespace vdarray {
 
 class RepeatingObjectStore final : public ObjectStore {
 public:
-    explicit RepeatingObjectStore(const Runtime& runtime)
-        : target_(runtime.object_store), requests_(runtime.executor) {}
+    // The original of a repeated PUT can take effect later, and so put back an old value of a key that changes.
+    explicit RepeatingObjectStore(
+        const Runtime& runtime, std::function<bool()> can_repeat_put = [] { return true; })
+        : target_(runtime.object_store), can_repeat_put_(std::move(can_repeat_put)), requests_(runtime.executor) {}
 
     Future<Status> put_object(std::string key, Buffer data) override;
     Future<Result<Buffer>> get_object(std::string key, std::optional<ByteRange> range) override;
@@ -27,6 +31,7 @@ private:
     Task<> repeat_request(const Function& send_request, Promise<Value> outcome);
 
     ObjectStore& target_;
+    const std::function<bool()> can_repeat_put_;
     Duration last_latency_{};  // Of an original request that was answered.
     size_t repetition_count_ = 0;
     TaskScope requests_;

@@ -2,6 +2,7 @@
 
 import os
 import re
+import threading
 import time
 import tomllib
 from urllib.parse import quote
@@ -214,6 +215,24 @@ def test_a_hold_repairs_an_absent_strip_before_its_drive_lists_it(proxy, cluster
     proxy.forward_request(Request("DELETE", f"/{BUCKET}/{path.name.replace('+', '/')}"))
     cluster.run_cli("array", "hold", "nightly", "--timeout", "20s")
     assert path.exists()
+
+
+def test_one_slow_token_upload_is_not_reported_as_a_rollback(proxy, cluster):
+    tokens, next_token_stored = set(), threading.Event()
+
+    def delay_first_token(request):
+        if request.method != "PUT" or not request.target.endswith("/tokens/0") or request.body in tokens:
+            return None
+        tokens.add(request.body)
+        if len(tokens) == 1:
+            next_token_stored.wait(5)
+        response = proxy.forward_request(request)
+        next_token_stored.set()
+        return response
+
+    proxy.set_fault(delay_first_token)
+    wait_until(lambda: len(tokens) >= 4, "controller-0 has written 4 tokens")
+    assert "had lost the last change" not in cluster.read_log(CONTROLLERS[0])
 
 
 def test_time_until_stall_counts_discards(cluster):

@@ -86,7 +86,21 @@ TEST(BucketDamageTest, UploadsThatWentToAnotherBucketAreRepeated) {
     }
 }
 
-TEST(BucketDamageTest, ReroutedNodesChangeNoBackupAndFlushNothingIntoIt) {
+// Returns when controller 0 has sent the first read of a round.
+void wait_for_token_round(Script& script) {
+    SimulatedBucket& bucket = script.context.simulation.get_bucket();
+    Duration last_time = script.context.get_time();
+    bool has_started = false;
+    auto previous_observer = std::exchange(bucket.on_request, [&](std::string_view /*method*/, const std::string& key) {
+        if (key != get_token_key(script.scenario.array_id, 0)) return;
+        const Duration now = script.context.get_time();
+        has_started |= now - std::exchange(last_time, now) > 1s;
+    });
+    EXPECT_TRUE(script.context.wait_until([&] { return has_started; }, 10s));
+    bucket.on_request = std::move(previous_observer);
+}
+
+void expect_unchanged_backup(bool precedes_token_upload) {
     for (const std::vector<std::string>& hosts : std::vector<std::vector<std::string>>{
              {"drive-00", "drive-01", "drive-02"}, {"controller-0"}, {"controller-0", "drive-00"}}) {
         SCOPED_TRACE(fmt::format("hosts={}", fmt::join(hosts, ",")));
@@ -105,6 +119,7 @@ TEST(BucketDamageTest, ReroutedNodesChangeNoBackupAndFlushNothingIntoIt) {
             };
             const std::vector<std::string> expected_keys = list_data_keys();
             script.wait_for(3s);
+            if (precedes_token_upload) wait_for_token_round(script);
             for (const std::string& host : hosts) bucket.other_buckets[host] = backup;
             for (int count = 0; count < 20; ++count) {
                 script.write(connection);
@@ -117,6 +132,14 @@ TEST(BucketDamageTest, ReroutedNodesChangeNoBackupAndFlushNothingIntoIt) {
             EXPECT_EQ(list_data_keys(), expected_keys);
         });
     }
+}
+
+TEST(BucketDamageTest, ReroutedNodesChangeNoBackupAndFlushNothingIntoIt) {
+    expect_unchanged_backup(/*precedes_token_upload=*/false);
+}
+
+TEST(BucketDamageTest, TokenThatWentToABackupIsNotAnnounced) {
+    expect_unchanged_backup(/*precedes_token_upload=*/true);
 }
 
 }  // namespace

@@ -26,6 +26,7 @@ BucketVerifier::BucketVerifier(const Runtime& runtime, const Config& config, Con
       drives_(drives),
       catalog_(catalog),
       catalog_updates_(runtime.executor),
+      confirmations_(runtime.executor),
       tasks_(runtime.executor) {
     tasks_.spawn(run_rounds());
 }
@@ -66,6 +67,7 @@ Task<> BucketVerifier::run_rounds() {
 }
 
 Task<bool> BucketVerifier::run_round(ArrayId array_id) {
+    confirmations_.cancel_all();
     co_await update_known_locations(array_id);
     const Survey survey = co_await take_survey({array_id, index_});
     if (!survey.has_quorum) co_return false;
@@ -80,9 +82,7 @@ Task<bool> BucketVerifier::run_round(ArrayId array_id) {
     }
     if (!is_acceptable.ok()) co_return false;
     if (!*is_acceptable) {
-        // What this controller uploaded since the last round can be in the other bucket.
-        needs_new_history_ |= survey.own_reply->is_verified && is_rule_enabled(Rule::kRepeatMisroutedUploads);
-        guard_.set_verdict(false);
+        reject_own_view(survey);
         co_return false;
     }
     // The drives start their audits when they read a new history. Until they report that, the array must not be
@@ -214,6 +214,20 @@ Task<> BucketVerifier::update_known_locations(ArrayId array_id) {
     if (catalog.ok()) known_locations_ = catalog->bucket_locations;
 }
 
+// The token can have followed a changed route, so no node may expect it before the drives have read it.
+Task<> BucketVerifier::confirm_token(ArrayId array_id) {
+    const Survey survey = co_await take_survey({array_id, index_});
+    if (!survey.has_quorum) co_return;
+    if (survey.array_view == written_token_) announce_token(array_id, *written_token_);
+    if (survey.own_reply && survey.own_reply->token != survey.array_view) reject_own_view(survey);
+}
+
+void BucketVerifier::reject_own_view(const Survey& survey) {
+    // What this controller uploaded since the last round can be in the other bucket.
+    needs_new_history_ |= survey.own_reply->is_verified && is_rule_enabled(Rule::kRepeatMisroutedUploads);
+    guard_.set_verdict(false);
+}
+
 void BucketVerifier::announce_token(ArrayId array_id, const BucketToken& token) {
     const SetExpectedToken message{array_id, index_, token.serial_number};
     guard_.set_expected_token(message);
@@ -286,7 +300,7 @@ Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
                       key);
     }
     written_token_ = token;
-    announce_token(array_id, token);
+    if (guard_.get_identity() == BucketIdentity::kVerified) confirmations_.spawn(confirm_token(array_id));
     connections_before_write_ = std::move(connections);
     needs_new_history_ = false;
 }

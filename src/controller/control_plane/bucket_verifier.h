@@ -17,7 +17,10 @@ public:
     BucketVerifier(const Runtime& runtime, const Config& config, ControllerIndex index, BucketGuard& guard,
                    DriveWatcher& drives, CatalogService& catalog);
 
-    void stop_rounds() { tasks_.cancel_all(); }
+    void stop_rounds() {
+        tasks_.cancel_all();
+        confirmations_.cancel_all();
+    }
 
 private:
     using View = std::optional<BucketToken>;
@@ -40,6 +43,8 @@ private:
     void elect_view(Survey& survey) const;
     bool is_location_known() const;
     Task<> update_known_locations(ArrayId array_id);
+    Task<> confirm_token(ArrayId array_id);
+    void reject_own_view(const Survey& survey);
     void announce_token(ArrayId array_id, const BucketToken& token);
     bool send_verdicts(const Survey& survey, bool is_current);
     Task<Result<bool>> can_be_array_bucket(ArrayId array_id, bool has_token);
@@ -61,6 +66,7 @@ private:
     Connections connections_before_write_;
     bool needs_new_history_ = false;
     TaskScope catalog_updates_;
+    TaskScope confirmations_;
     TaskScope tasks_;
 };
 

@@ -32,7 +32,7 @@ public:
         }
         context_.control_plane =
             &coordinator_.emplace(wrap_runtime(options.control), context_, bucket_access_, bucket_guard_,
-                                  repeat_late_requests(options.control).object_store, options.on_fatal_error);
+                                  make_token_store(options.control), options.on_fatal_error);
     }
 
     // These tasks refer to the members that are destroyed before their scopes.
@@ -70,10 +70,13 @@ private:
     };
 
     Runtime wrap_runtime(const Runtime& runtime) {
-        return repeat_late_requests(bucket_access_.observe_requests(bucket_guard_.protect_runtime(runtime)));
+        return runtime.replace_object_store(
+            repeating_stores_.emplace_back(bucket_access_.observe_requests(bucket_guard_.protect_runtime(runtime))));
     }
-    Runtime repeat_late_requests(const Runtime& runtime) {
-        return runtime.replace_object_store(repeating_stores_.emplace_back(runtime));
+    // A late token looks like a rollback, and only an unverified controller's flush waits for one.
+    ObjectStore& make_token_store(const Runtime& runtime) {
+        return repeating_stores_.emplace_back(
+            runtime, [this] { return bucket_guard_.get_identity() != BucketIdentity::kVerified; });
     }
 
     std::shared_ptr<NodeDirectory> directory_;
