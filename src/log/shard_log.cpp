@@ -165,7 +165,7 @@ Task<> ShardLog::run_drive_monitor() {
         follow_drive_audits();
         backpressure_ = compute_backpressure();
         co_await drives_.get_updated().wait();
-        const SlotMask former_members = get_candidate_slots() | get_vacant_slots();
+        const SlotMask former_members = get_candidate_slots() | get_vacant_slots() | retired_slots_;
         bool is_flush_requested = false;
         for (size_t slot = 0; slot < kGroupSize; ++slot) {
             is_flush_requested |= has_slot(drives_.get_responding_slots(), slot) &&
@@ -264,10 +264,20 @@ Task<> ShardLog::flush_or_readmit() {
     const Sequence sequence = request_flush();
     while (get_root().checkpoint.flushed_sequence < sequence) {
         Future<> drive_change = drives_.get_changed().wait();
+        reinstate_returned_members();
         if (count_slots(queue_.get_voters()) == kWriteQuorum) co_await readmit_complete_logs();
         if (retired_slots_ == 0) co_return;
         co_await await_with_timeout(await_either(wait_until_flushed(sequence), std::move(drive_change)),
                                     kReadmissionTimeout);
+    }
+}
+
+// A duplicate can have answered for a member that was only silent.
+void ShardLog::reinstate_returned_members() {
+    const SlotMask returned_slots = retired_slots_ & drives_.get_live_members(get_root().members);
+    retired_slots_ &= ~returned_slots;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (has_slot(returned_slots, slot)) queue_.set_member(slot, get_root().members[slot]);
     }
 }
 
@@ -281,6 +291,7 @@ Task<> ShardLog::readmit_complete_logs() {
             continue;
         if (!has_slot(find_complete_logs(reports, get_root(), reader_.get_holders(), last_recovered_sequence_), slot))
             continue;
+        retired_slots_ |= get_slot_bit(slot);
         queue_.set_member(slot, {});
         co_await commit_member(slot, reports[slot]->member);
     }

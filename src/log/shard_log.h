@@ -103,6 +103,7 @@ private:
     Task<> run_member_replacement();
     Task<> replace_members(SlotMask slots);
     Task<> flush_or_readmit();
+    void reinstate_returned_members();
     Task<> readmit_complete_logs();
     Task<FenceReports> repeat_fence();
     Task<> commit_member(size_t slot, Member member);

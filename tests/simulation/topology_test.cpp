@@ -49,6 +49,24 @@ TEST(TopologyTest, DuplicatesOutwaitARestartAndReplaceALostNode) {
     }});
 }
 
+TEST(TopologyTest, MemberThatReturnsDuringItsReplacementVotesAgain) {
+    expect_no_violation({[](Script& script) {
+        script.set_bucket_reachable(false);
+        script.write_only_to({0, 1, 2, 3, 4});
+        const Script::FaultId pause = script.injector.pause_drive(0, ClockMode::kRunning);
+        const ExtraNode duplicate = start_extra_drive(script.scenario, 0, false);
+        expect_host(script.scenario, get_first_drive_host, duplicate.node.get_host());
+        script.wait_for(1s);
+        script.injector.heal(duplicate.fault);
+        script.injector.heal(pause);
+        expect_host(script.scenario, get_first_drive_host, "drive-00");
+        script.wait_for(1s);
+        script.restart_drives({4, 5, 6});
+        script.wait_for(3s);
+        EXPECT_EQ(script.scenario.get_status(0).value().shards.at(0).problem, "");
+    }});
+}
+
 TEST(TopologyTest, OneOfTwoControllersThatStartTogetherJoins) {
     const auto steps = [](Script& script) {
         const Script::FaultId crash = script.injector.crash_controller(1, CrashMode::kKill);
