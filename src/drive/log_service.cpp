@@ -127,6 +127,12 @@ std::optional<ShardPromise> LogService::check_epoch(ShardId shard, Epoch epoch) 
     return std::nullopt;
 }
 
+// The retired root of a data shard reports a committed move, which a late fence of the source does not undo.
+std::optional<ShardPromise> LogService::check_root_epoch(ShardId shard, Epoch epoch, uint64_t revision) {
+    if (shard != kCatalogShard && revision == Root::kRetiredRevision) return std::nullopt;
+    return check_epoch(shard, epoch);
+}
+
 std::vector<ShardPromise> LogService::check_epochs(std::span<const ShardEpoch> owners) {
     std::vector<ShardPromise> rejections;
     for (const auto& [shard, epoch] : owners) {
@@ -250,7 +256,7 @@ void LogService::handle_request(Caller caller, const Fence& request) {
 void LogService::handle_request(Caller caller, StoreRoot request) {
     const ShardPromise promise{request.root.shard, request.root.epoch, request.root.view};
     if (const Status status = validate_root(request.root); !status.ok()) return caller.send_error(status);
-    if (const auto rejection = check_epoch(promise.shard, promise.epoch)) {
+    if (const auto rejection = check_root_epoch(promise.shard, promise.epoch, request.root.revision)) {
         return caller.send_reply(StoreRoot::Reply{rejection});
     }
     if (device_.get_array_id() == 0) strips_.set_array_id(request.root.array_id);
@@ -276,7 +282,7 @@ Status LogService::validate_root(const Root& root) const {
 
 void LogService::handle_request(Caller /*caller*/, const RootCommitted& request) {
     const std::optional<Root>& root = device_.get_metadata(request.shard).root;
-    if (request.shard == kCatalogShard || check_epoch(request.shard, request.epoch)) return;
+    if (request.shard == kCatalogShard || check_root_epoch(request.shard, request.epoch, request.revision)) return;
     if (root && root->get_version() == std::tuple(request.epoch, request.revision)) device_.trim_shard(request.shard);
 }
 

@@ -54,6 +54,7 @@ private:
 
     // Returns the shard's promise if `epoch` is below it.
     std::optional<ShardPromise> check_epoch(ShardId shard, Epoch epoch);
+    std::optional<ShardPromise> check_root_epoch(ShardId shard, Epoch epoch, uint64_t revision);
     std::vector<ShardPromise> check_epochs(std::span<const ShardEpoch> owners);
     Status validate_root(const Root& root) const;
     template <typename Reply>

@@ -218,5 +218,16 @@ TEST_F(LogServiceTest, APauseDuringAWriteDoesNotEndService) {
     EXPECT_THAT(get_held_sequences(), ElementsAre(1));
 }
 
+TEST_F(LogServiceTest, RetiredRootFreesTheRecordsDespiteAHigherPromise) {
+    commit_root(make_root(0, kFirstEpoch, 1));
+    append_records(1, 3);
+    send_fence(Epoch{3});
+    const Root root{.array_id = kTestArrayId, .epoch = kSecondEpoch, .revision = Root::kRetiredRevision};
+    call(StoreRoot{root});
+    get_channel().send(RootCommitted{0, root.epoch, root.revision});
+    simulation.run_for(2s);
+    EXPECT_EQ(send_heartbeat().log_used_bytes, 0);
+}
+
 }  // namespace
 }  // namespace vdarray
