@@ -5,6 +5,9 @@
 
 namespace vdarray {
 
+// About 10 s of writes of 8 MiB strips, at the default of drive.refill_max_rate.
+constexpr size_t kMaxRecentStripCount = 2048;
+
 // Reads the strips of a local disk from one thread.
 class LocalDiskReader {
 public:
@@ -26,6 +29,8 @@ public:
     virtual Future<Status> remove_strip(StripKey key) = 0;
     // Also has one entry for each file of another array or drive, with that array id and drive in its key.
     virtual Future<Result<std::vector<StripEntry>>> list_strips() = 0;
+    // After a listing: the last kMaxRecentStripCount strips that were written before the disk was opened.
+    virtual std::vector<StripKey> list_recent_strips() const = 0;
 };
 
 }  // namespace vdarray

@@ -22,6 +22,7 @@ public:
     Task<Result<Buffer>> read_verified_strip(StripKey key);
     // These two need no lock. The list includes the files of other arrays and drives.
     Future<Result<std::vector<StripEntry>>> list_strips() { return disk_.list_strips(); }
+    std::vector<StripKey> list_recent_strips() const { return disk_.list_recent_strips(); }
     Task<bool> is_readable(StripKey key);
     Task<> remove_strip(StripKey key);
     // Stops at the first removal that fails again. Takes the locks itself, and must not run concurrently with itself.

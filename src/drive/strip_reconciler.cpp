@@ -22,6 +22,10 @@ Task<> StripReconciler::start(ArrayId array_id, uint16_t drive) {
     drive_ = drive;
     co_await scan_local_disk();
     index_.add_newest_suspects(kRestartVerificationsPerShard);
+    // Refill and repair also write old segments.
+    for (const StripKey& key : local_strips_.list_recent_strips()) {
+        if (index_.get_stored_size(key)) index_.add_suspect(key, StripIndex::Verification::kLocalCopy);
+    }
     tasks_.spawn(run_scans());
     tasks_.spawn(remove_dead_strips());
     tasks_.spawn(run_periodic_checks());

@@ -149,7 +149,7 @@ public:
 
     void set_owner(ArrayId /*array_id*/, uint16_t /*drive*/) override {}
     Future<Status> write_strip(StripKey key, Buffer data) override {
-        return run_operation<Status>([name = format_file_name(key), data](SimulatedDirectory& directory) {
+        return run_operation<Status>([key, name = format_file_name(key), data](SimulatedDirectory& directory) {
             uint64_t used_size = data.size();
             if (directory.capacity != UINT64_MAX) {
                 for (const auto& [other_name, file] : directory.files)
@@ -157,6 +157,8 @@ public:
             }
             if (used_size > directory.capacity) return make_error(StatusCode::kResourceExhausted, "the disk is full");
             directory.files[name] = data;
+            directory.recent_strips_.push_back(key);
+            if (directory.recent_strips_.size() > kMaxRecentStripCount) directory.recent_strips_.pop_front();
             return Status();
         });
     }
@@ -171,6 +173,9 @@ public:
             if (file && directory.on_removal) directory.on_removal(name, file.mapped());
             return Status();
         });
+    }
+    std::vector<StripKey> list_recent_strips() const override {
+        return {directory_.recent_strips_.begin(), directory_.recent_strips_.end()};
     }
     Future<Result<std::vector<StripEntry>>> list_strips() override {
         return run_operation<Result<std::vector<StripEntry>>>([](SimulatedDirectory& directory) {

@@ -73,6 +73,7 @@ private:
     class Handle;
 
     Scheduler& scheduler_;
+    std::deque<StripKey> recent_strips_;
 };
 
 class SimulatedBucket {

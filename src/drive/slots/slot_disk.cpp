@@ -44,6 +44,9 @@ public:
     }
     Future<Status> remove_strip(StripKey key) override { return start_task(tasks_, change_strip(key, std::nullopt)); }
     Future<Result<std::vector<StripEntry>>> list_strips() override { return start_task(tasks_, collect_strips()); }
+    std::vector<StripKey> list_recent_strips() const override {
+        return file_.ok() ? (*file_)->get_recent_strips() : std::vector<StripKey>();
+    }
 
 private:
     class Reader final : public LocalDiskReader {

@@ -24,6 +24,7 @@ public:
     Task<Status> remove_strip(StripKey key);
     Task<std::vector<StripEntry>> list_strips();
 
+    const std::vector<StripKey>& get_recent_strips() const { return table_.get_recent_strips(); }
     bool has_strip(const StripKey& key) const { return !table_.find_slots(key).empty(); }
     // Makes the completed writes durable.
     Task<Status> sync_writes();

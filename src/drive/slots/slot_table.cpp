@@ -1,6 +1,7 @@
 #include "drive/slots/slot_table.h"
 
 #include "common/bytes.h"
+#include "drive/local_disk.h"
 
 namespace vdarray {
 
@@ -39,6 +40,7 @@ void SlotTable::recover_strips(ExtentSet& free_space) {
         if (position + 1 < order.size() && std::get<0>(order[position + 1]) == age) continue;
         if (find_indexes(entries_[index].get_key()).empty() && claim_slots(indexes, free_space)) {
             publish_entries(indexes);
+            if (recent_strips_.size() < kMaxRecentStripCount) recent_strips_.push_back(entries_[index].get_key());
         } else {
             free_entries(indexes);
         }

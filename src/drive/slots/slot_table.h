@@ -26,6 +26,8 @@ public:
     // Publishes the loaded strips, newest first, and removes their slots from `free_space`. Frees the entries of a
     // strip that is incomplete, has a newer copy, or is not within `free_space`.
     void recover_strips(ExtentSet& free_space);
+    // See LocalDisk::list_recent_strips.
+    const std::vector<StripKey>& get_recent_strips() const { return recent_strips_; }
 
     Indexes add_entries(const StripEntry& strip, std::span<const Extent> extents);
     void publish_entries(const Indexes& indexes) { published_.insert(indexes.begin(), indexes.end()); }
@@ -60,6 +62,7 @@ private:
     std::deque<SlotEntry> entries_;  // Whole blocks.
     absl::btree_set<uint32_t, EntryOrder> published_{EntryOrder{&entries_}};
     absl::btree_set<uint32_t> free_indexes_;
+    std::vector<StripKey> recent_strips_;
     uint64_t last_sequence_ = 0;
 };
 

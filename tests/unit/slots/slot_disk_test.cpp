@@ -110,6 +110,13 @@ protected:
     std::map<uint64_t, Buffer> strips;  // The expected contents, by segment number.
 };
 
+TEST_P(SlotDiskTest, ListsTheLastWrittenStripsAfterARestart) {
+    open_disk();
+    for (const uint64_t number : {5, 9, 1}) write_strip(number, kBlockSize);
+    open_disk();
+    EXPECT_THAT(disk->list_recent_strips(), ElementsAre(make_key(1), make_key(9), make_key(5)));
+}
+
 TEST_P(SlotDiskTest, ReportsMissingAndShortStrips) {
     open_disk();
     write_strip(1, 5000);

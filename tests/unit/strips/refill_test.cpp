@@ -190,6 +190,19 @@ TEST_F(Refill, RestartReplacesFilesThatACrashDamaged) {
     EXPECT_TRUE(wait_until_in_sync());
 }
 
+TEST_F(Refill, RestartVerifiesOldStripsThatWereRefilledLast) {
+    write_segments(0, 100);
+    std::map<std::string, Buffer>& files = directories[2]->files;
+    const auto [name, strip] = *files.begin();
+    files.erase(name);
+    ASSERT_TRUE(wait_until_in_sync());
+    crash_drive(2, CrashMode::kPowerLoss);
+    files.at(name) = Buffer::allocate_zeroed(strip.size());
+    start_drive(2);
+    simulation.run_for(10s);
+    EXPECT_TRUE(std::ranges::equal(files.at(name), strip));
+}
+
 TEST_F(Refill, OldDiskDropsDeletedStripsAndKeepsForeignFiles) {
     write_segments(0, 10);
     std::map<std::string, Buffer> old_files = directories[0]->files;
