@@ -77,12 +77,16 @@ Status force_takeover(const AdminClient& client) {
     return result;
 }
 
-// Follows a drive from the moment when it no longer has the log device `old_log_id` until it is full again.
+// Follows a drive from the moment when it has started on a blank log device until it is full again. The log id
+// alone also changes with corruption, and is unknown to a controller that has never seen the drive.
 void follow_replacement(const AdminClient& client, const std::string& name, const Json& old_log_id) {
     ProgressBar progress;
+    Json new_log_id;
     for (;; std::this_thread::sleep_for(4 * kPollInterval)) {
         const Result<Json> drive = get_node_status(client, "drive", name);
-        if (!drive.ok() || drive->at("state") != "up" || drive->at("log_id") == old_log_id) {
+        if (drive.ok() && drive->at("log_id") != old_log_id && drive->value("has_started_blank", true))
+            new_log_id = drive->at("log_id");
+        if (!drive.ok() || drive->at("state") != "up" || drive->at("log_id") != new_log_id) {
             progress.show_progress(0, drive.ok() ? "waiting for the replacement" : "waiting for a controller");
             continue;
         }

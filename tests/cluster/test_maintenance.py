@@ -5,6 +5,9 @@ import os
 import re
 import shlex
 import shutil
+import subprocess
+
+import pytest
 
 from checked_load import run_checked_load, wait_until_balanced
 from harness import BINARY, CONTROLLERS, DRIVES, MIB, OBJECT_STORE, run_command, run_vdarray, wait_until
@@ -88,6 +91,30 @@ def test_replace_refills_a_drive_within_the_failure_budget_only(make_cluster):
         assert list_local_strips(cluster, [name])
     cluster.wait_until_healthy()
     verify_volumes(cluster, contents)
+
+
+def test_return_of_the_old_drive_is_no_replacement(cluster):
+    cluster.kill_nodes("drive-01", *CONTROLLERS)
+    for name in CONTROLLERS:
+        cluster.start_node(name)
+    cluster.wait_for_status(
+        lambda status: status["tolerable_failures"] == {"controllers": 1, "drives": 1}
+        and not status["drives"][1]["replacement_obstacle"]
+        and [node["shard_count"] for node in status["controllers"]] == [4, 4], "drive-01 can be replaced")
+    target = ["--endpoint", cluster.get_admin_url(0), "--token-file", cluster.directory / "admin.token"]
+    process = subprocess.Popen([BINARY, "drive", "replace", "drive-01", *target], stderr=subprocess.PIPE, text=True)
+    try:
+        assert "can be replaced" in process.stderr.readline()
+        cluster.start_node("drive-01")
+        cluster.wait_until_healthy()
+        with pytest.raises(subprocess.TimeoutExpired):
+            process.communicate(timeout=2)
+        cluster.kill_nodes("drive-01")
+        cluster.start_node("drive-01", wipe=True)
+        process.communicate(timeout=60)
+        assert process.returncode == 0
+    finally:
+        process.kill()
 
 
 def test_status_counts_down_the_failure_budget(cluster):

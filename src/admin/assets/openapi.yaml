@@ -432,6 +432,7 @@ components:
         can_stop: {type: boolean, description: Whether its group stays within the failure budget without it.}
         replacement_obstacle: {type: string, description: Why `drive replace` refuses it. Empty if it does not.}
         log_id: {type: string, description: Changes when the log device is blank.}
+        has_started_blank: {type: boolean, description: Whether its process started on a blank log device.}
         log_used_bytes: {type: integer}
         log_capacity_bytes: {type: integer}
         disk_used_bytes: {type: integer}
