@@ -34,6 +34,13 @@ void warn_if_file_system_is_small(const std::string& directory, uint64_t data_ca
                  directory, format_approximate_size(size), format_size(data_capacity));
 }
 
+// A full or broken local disk must not take the log out of service. EIO and file system corruption give kUnknown.
+void check_local_disk_setup(const Status& status) {
+    if (status.ok()) return;
+    if (!absl::IsUnknown(status) && !absl::IsResourceExhausted(status)) exit_with_error(status);
+    spdlog::error("starting although the local disk is full or broken: {}", get_message(status));
+}
+
 [[noreturn]] void run_controller(Config config, const std::filesystem::path& config_path, ControllerIndex index) {
     apply_controller_defaults(config, index, detect_node_resources());
     NodeProcess process(config, config_path, config.controllers[index], *config.preallocation.controller_memory);
@@ -78,11 +85,10 @@ void warn_if_file_system_is_small(const std::string& directory, uint64_t data_ca
     const std::unique_ptr<Disk> log_device =
         inject_disk_latency(get_value_or_refuse(open_file_disk(log_reactor, drive.log_path, log_size)), log_reactor,
                             foreground.runtime.random, config.injection, drive.name);
-    const FileDescriptor directory_lock = get_value_or_exit(lock_data_directory(drive.data_directory));
-    if (const Status status = create_blank_slot_file(drive.data_directory, config.preallocation.local_disk);
-        !status.ok()) {
-        exit_with_error(status);
-    }
+    const Result<FileDescriptor> directory_lock = lock_data_directory(drive.data_directory);
+    check_local_disk_setup(directory_lock.ok()
+                               ? create_blank_slot_file(drive.data_directory, config.preallocation.local_disk)
+                               : directory_lock.status());
     const std::unique_ptr<SlotDisk> local_disk =
         make_slot_disk(background.thread->get_reactor(), drive.data_directory, config.preallocation.local_disk);
     const std::unique_ptr<LocalDiskReader> foreground_reader = local_disk->make_reader(log_reactor);

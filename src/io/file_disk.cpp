@@ -58,9 +58,11 @@ private:
         const Instant now = reads_.get_executor().get_time();
         if (!S_ISREG(file_status_.st_mode) || now < next_path_check_time_) return {};
         struct stat current{};
-        if (::stat(path_.c_str(), &current) != 0) return make_system_error(errno, "cannot find log_path={}", path_);
-        if (current.st_dev != file_status_.st_dev || current.st_ino != file_status_.st_ino ||
-            std::cmp_less(current.st_size, size_)) {
+        if (::stat(path_.c_str(), &current) != 0) {
+            // Any other error says nothing about the file.
+            if (errno == ENOENT || errno == ENOTDIR) return make_system_error(errno, "cannot find log_path={}", path_);
+        } else if (current.st_dev != file_status_.st_dev || current.st_ino != file_status_.st_ino ||
+                   std::cmp_less(current.st_size, size_)) {
             return make_error(StatusCode::kDataLoss, "log_path={} was replaced or truncated", path_);
         }
         next_path_check_time_ = now + kPathCheckInterval;

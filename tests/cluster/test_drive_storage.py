@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import BINARY, MIB, REPOSITORY, run_vdarray, wait_until
+from harness import BINARY, MIB, REPOSITORY, run_command, run_vdarray, wait_until
+from node_config import read_config, write_config
 
 
 def get_start_error(config_path, name):
@@ -23,6 +24,25 @@ def test_storage_of_another_drive_is_refused(cluster, key):
     own_path.rename(cluster.scratch_directory / "original")
     own_path.symlink_to(cluster.get_node("drive-00")[key])
     assert f"{own_path.name} is in use by another process" in get_start_error(cluster.config_path, "drive-01")
+
+
+@pytest.mark.skipif(run_command("unshare", "--mount", "true", check=False).returncode != 0, reason="a mount needs root")
+def test_drive_with_a_broken_local_disk_starts_and_serves_its_log(cluster):
+    cluster.kill_nodes("drive-01")
+    cluster.wait_for_status(lambda status: status["drives"][1]["state"] == "down", "drive-01 is down")
+    mount_path, config_path = cluster.scratch_directory / "disk", cluster.directory / "broken-disk.toml"
+    mount_path.mkdir()
+    config = read_config(cluster)
+    config["drives"][1]["data_directory"] = str(mount_path / "data")
+    write_config(config_path, config)
+    script = 'mount -t tmpfs -o nr_inodes=1 none "$0" && exec "$1" drive --config "$2" --name drive-01'
+    process = subprocess.Popen(["unshare", "--mount", "sh", "-c", script, mount_path, BINARY, config_path])
+    try:
+        cluster.wait_for_status(lambda status: process.poll() or status["drives"][1]["is_member"], "drive-01 joins")
+        assert process.poll() is None
+    finally:
+        process.kill()
+        process.wait()
 
 
 def test_log_device_that_has_shrunk_is_refused(cluster):

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/fsuid.h>
 
 #include <fstream>
 
@@ -52,6 +53,18 @@ TEST_P(StorageTest, DiskAcceptsMoreWritesThanTheRingHolds) {
 TEST_P(StorageTest, DiskIsExclusive) {
     const auto disk = open_file_disk(*reactor, path, kMiB).value();
     EXPECT_THAT(get_message(open_file_disk(*reactor, path, kMiB).status()), HasSubstr("in use by another process"));
+}
+
+TEST_P(StorageTest, DiskWorksWhileItsPathCannotBeExamined) {
+    constexpr uid_t kUnprivilegedUser = 65534;
+    fs::create_directory(path);
+    const auto disk = open_file_disk(*reactor, path + "/log", kMiB).value();
+    fs::permissions(path, fs::perms::none);
+    const int user = ::setfsuid(kUnprivilegedUser);  // Root ignores the permissions.
+    Future<Status> write = disk->write_and_sync(0, data);
+    ::setfsuid(user);
+    fs::permissions(path, fs::perms::owner_all);
+    EXPECT_EQ(wait_for_result(std::move(write)), Status());
 }
 
 TEST_P(StorageTest, DiskFailsOnceItsFileIsDeletedOrReplaced) {
