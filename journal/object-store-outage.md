@@ -30,7 +30,7 @@ logs full, and every volume of the group waited.
 | With that, 4 threads in the stand-in | The slowest probe took 0.2 to 2.7 s in 150 s, and the median stall was 0.6 to 2.2 s, against 1.4 to 1.9 s before either change. The threads wait for each other's locks. | With the next |
 | With both, uploads to a disk use `write`, not a mapping (`9b22108`) | The slowest probe took 0.4 to 2.2 s, and the median stall was 0.8 to 2.2 s. | Yes |
 | The same with 1 thread | In 400 s on each of 3 VMs, the median stall was 0.8 to 2.1 s, against 0.4 to 1.7 s with 4 threads (`8c3c067`). | No |
-| With the first, a partial memtable waits while 2 flushes run (`8d95708`) | A unit test's outage gave at most 3 segments instead of 21. The median stall was 1.0 to 2.0 s instead of 1.8 to 2.2 s, but 2 of 60,000 simulator seeds (17540 and 55610) failed their progress check. Both have minimal capacity. They were not traced, and all 60,000 pass without it. | No |
+| With the first, a partial memtable waits while 2 flushes run (`8d95708`) | A unit test's outage gave at most 3 segments instead of 21. The median stall was 1.0 to 2.0 s instead of 1.8 to 2.2 s, but 2 of 60,000 simulator seeds (17540 and 55610) failed their progress check. Both have minimal capacity. They were not traced (both pass when replayed on `8d95708` itself), and all 60,000 pass without it. | No |
 
 Low-latency listeners still accept one connection per iteration, because their iterations are short and must stay so.
 

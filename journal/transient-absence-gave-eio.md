@@ -9,7 +9,7 @@ showed the first cause on real processes, with drives that were still reading th
 | 46171, 57011 | One attempt saw 4 strips. Its controller was paused or cut off while copies moved between local disks and the bucket, so the answers were probably of different times. | Reads and the opening of a manifest need 3 such attempts in a row. |
 | 60537 | Two local copies were damaged, and a blank duplicate answered for a third drive. | None. To the reader that is a third wiped disk. The error stores nothing, and ends with the duplicate. |
 
-The seeds do not replay on the changed code, so the second fix is not confirmed by them.
+The seeds do not replay on the changed code. `IncompleteBlocks.TwoFalseAbsences*` fail without the second fix.
 
 **Cost.** With absent objects and 3 broken local disks, a read waits for their repair or replacement instead of failing.
 
