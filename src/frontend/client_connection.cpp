@@ -228,7 +228,7 @@ void ClientConnection::close_if_stalled() {
         return is_budget_exhausted(pool_.charges_, entry.first, kMaxTransferSize);
     };
     const auto is_needed_by_others = [&](const auto& entry) {
-        return entry.second > kGuaranteedCharge && is_exhausted(entry);
+        return charges_.get_direction_charge(entry.first) > kGuaranteedCharge && is_exhausted(entry);
     };
     if (std::ranges::any_of(charges_.get_charges(), is_needed_by_others) ||
         std::ranges::any_of(output_charges_, is_exhausted)) {

@@ -24,6 +24,9 @@ public:
     // May return the destination of the next bytes. A bulk connection then receives into it, so that the next
     // on_receive points at its start and needs no copy.
     virtual Buffer get_receive_buffer() { return {}; }
+    // The peer has closed a paused stream, and `bytes` is the rest of its input. If this returns false, that is
+    // discarded and on_close follows without waiting for the end of the pause.
+    virtual bool is_final_input_needed(ByteSpan /*bytes*/) const { return true; }
 
     static constexpr size_t kDrainThreshold = 256 * kKiB;
 };

@@ -154,21 +154,27 @@ void TcpConnection::start_operations(std::optional<Instant> gate_deadline) {
     if (!close_reason_.ok() && stream_.undelivered_input.empty()) return;
     if (is_ready_to_send())
         is_gated_ && !gate_deadline ? schedule() : start_send(is_gated_ ? gate_deadline : std::nullopt);
-    if (is_delivering() && !receive_id_ && !has_input_ended_ && stream_.undelivered_input.empty()) start_receive();
+    const bool should_receive = (is_delivering() && stream_.undelivered_input.empty()) ||
+                                (has_peer_closed_ && is_active() && close_reason_.ok());
+    if (should_receive && !receive_id_ && !has_input_ended_) start_receive();
     if (is_gated_ && is_active() && is_paused_ && !stream_.undelivered_input.empty()) start_failure_poll();
 }
 
-// Without a receive in flight, only the next send would notice a reset.
+// Without a receive in flight, nothing would notice a close, and only the next send a reset.
 void TcpConnection::start_failure_poll() {
     if (std::exchange(has_failure_poll_started_, true)) return;
     io_uring_sqe* entry = ring_.prepare([shared = shared_](const Ring::Completion& completion) {
         TcpConnection* connection = shared->connection;
-        if (connection == nullptr || completion.result < 0 || (completion.result & (POLLERR | POLLHUP)) == 0) return;
+        if (connection == nullptr || completion.result < 0) return;
+        if ((completion.result & (POLLERR | POLLHUP)) == 0) {
+            connection->has_peer_closed_ = (completion.result & POLLRDHUP) != 0;
+            return connection->schedule();
+        }
         connection->close_reason_.Update(make_stream_error(-ECONNRESET));
         if (connection->is_paused_) shared->stream.undelivered_input.clear();
         connection->defer_state_change();
     });
-    io_uring_prep_poll_add(entry, stream_.socket.get(), POLLERR | POLLHUP);
+    io_uring_prep_poll_add(entry, stream_.socket.get(), POLLERR | POLLHUP | POLLRDHUP);
 }
 
 void TcpConnection::start_send(std::optional<Instant> deadline) {
@@ -257,7 +263,7 @@ void TcpConnection::complete_receive(const Ring::Completion& completion) {
     std::vector<uint8_t>& undelivered = stream_.undelivered_input;
     if (is_delivering() && undelivered.empty()) return handler_->on_receive(bytes);
     undelivered.insert(undelivered.end(), bytes.begin(), bytes.end());
-    cancel_receive();
+    if (!has_peer_closed_) cancel_receive();
 }
 
 void TcpConnection::defer_state_change() {
@@ -266,7 +272,7 @@ void TcpConnection::defer_state_change() {
     });
 }
 
-// Makes at most one handler call, as its last action, because the handler can destroy the connection.
+// Makes at most one non-const handler call, as its last action, because the handler can destroy the connection.
 void TcpConnection::handle_state_change() {
     if (is_closed_) return;
     if (detachment_) return finish_detachment();
@@ -279,6 +285,8 @@ void TcpConnection::handle_state_change() {
     }
     if (handler_ == nullptr) return;
     schedule();
+    if (is_paused_ && !close_reason_.ok() && !handler_->is_final_input_needed(stream_.undelivered_input))
+        stream_.undelivered_input.clear();
     if (!stream_.undelivered_input.empty()) {
         if (is_paused_) return;
         defer_state_change();

@@ -93,6 +93,7 @@ private:
     bool is_gated_ = false;
     bool is_half_close_allowed_ = false;
     bool has_failure_poll_started_ = false;
+    bool has_peer_closed_ = false;  // The rest of the input is in the socket, so it is received even during a pause.
     bool has_input_ended_ = false;
     bool is_drain_awaited_ = false;
     bool is_receive_cancelled_ = false;

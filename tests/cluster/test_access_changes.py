@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import BINARY, CONTROLLERS, DRIVES
+from harness import BINARY, CONTROLLERS, DRIVES, wait_until, wait_until_stopped
+from nvme_host import HOST_NQN, create_association, encode_write, receive_result
 
 
 @pytest.mark.parametrize("method, path, body", [("POST", "/grant", '{"volumes": ["data"]}'), ("DELETE", "", None)])
@@ -35,9 +36,9 @@ def read_request(connection):
         return head + b"\r\n" + stream.read(int(length[1]) if length else 0)
 
 
-def deliver_request(cluster, request):
+def deliver_request(cluster, request, controller=0):
     """Returns the response. The connection stays open until then, as that of a proxy does."""
-    with socket.create_connection(("127.0.0.1", cluster.get_node(0)["admin_port"]), timeout=30) as connection:
+    with socket.create_connection(("127.0.0.1", cluster.get_node(controller)["admin_port"]), timeout=30) as connection:
         connection.sendall(request)
         with connection.makefile("rb") as stream:
             return stream.read()
@@ -121,6 +122,30 @@ def test_no_later_command_reports_an_unconfirmed_revocation_as_done(cluster, com
         later_errors = list(executor.map(lambda command: cluster.get_cli_error(*command.split()), commands[1:]))
     for error in [first_error, *later_errors]:
         assert "has not confirmed that it is in force" in error
+
+
+def test_a_follower_that_missed_a_revocation_enforces_it_when_it_gets_the_shard(make_cluster):
+    cluster = make_cluster().start({"array.failure_timeout": "30s"})
+    cluster.create_volumes("first", "second")
+    leader, follower = CONTROLLERS[::1 if cluster.get_status()["controllers"][0]["is_leader"] else -1]
+    (name, volume), = [entry for entry in cluster.list_volumes().items() if entry[1]["owner"] == leader]
+    cluster.run_cli("host", "add", "db", "--nqn", HOST_NQN)
+    cluster.run_cli("host", "grant", "db", name)
+    with create_association(cluster, follower) as association:
+        association.write_data(volume["id"], b"a" * 4096)
+        cluster.pause_nodes(follower)
+        wait_until_stopped(cluster.get_node(follower)["pid"])
+        association.io_queue.sendall(encode_write(volume["id"], b"b" * 4096))
+        cluster.run_cli("host", "revoke", "db", name)
+        head = f"POST /v1/controller/drain?force=true HTTP/1.1\r\nAuthorization: Bearer {cluster.get_token()}\r\n"
+        response = deliver_request(cluster, f"{head}Content-Length: 0\r\n\r\n".encode(), leader)
+        assert response.startswith(b"HTTP/1.1 200")
+        wait_until(lambda: cluster.list_volumes()[name]["owner"] is None, "the leader has released the shard")
+        cluster.resume_nodes(follower)
+        while association.wait_for_input() is association.admin_queue:
+            receive_result(association.admin_queue)
+            association.send_event_request()
+    assert cluster.read_volume(name, 4096, controller=follower) == b"a" * 4096
 
 
 def test_delete_needs_force_while_the_other_controller_is_silent_but_not_after_it_exits(cluster):

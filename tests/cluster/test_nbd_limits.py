@@ -29,6 +29,10 @@ def send_write(connection, data):
     connection.sendall(struct.pack(">IHHQQI", NBD_REQUEST_MAGIC, 0, NBD_WRITE, 1, 0, len(data)) + data)
 
 
+def send_disconnect(connection):
+    connection.sendall(struct.pack(">IHH20x", NBD_REQUEST_MAGIC, 0, NBD_DISCONNECT))
+
+
 def test_a_started_write_stops_when_its_connection_closes(cluster):
     cluster.create_volumes("data")
     cluster.run_cli("volume", "limit", "data", "--bandwidth", "128KiB")
@@ -40,6 +44,24 @@ def test_a_started_write_stops_when_its_connection_closes(cluster):
     cluster.run_cli("volume", "limit", "data", "--bandwidth", "0")
     cluster.write_volume("data", NEW_DATA, 0)  # Waits for the overlapping write, if that still runs.
     assert cluster.read_volume("data", 4 * KIB, 7 * MIB) == NEW_DATA
+
+
+@pytest.mark.parametrize("has_disconnect_request", [False, True])
+def test_a_close_behind_a_write_that_waits_for_memory_is_noticed(cluster, has_disconnect_request):
+    cluster.create_volumes("data")
+    cluster.run_cli("volume", "limit", "data", "--bandwidth", "128KiB")
+    with open_socket(cluster, "data") as connection:
+        send_write(connection, OLD_DATA * (32 * MIB // len(OLD_DATA)))
+        wait_until(lambda: cluster.read_volume("data", 4 * KIB, controller=1) == OLD_DATA, "the write to start")
+        for _ in range(4):  # Separate segments, so that some arrive during the pause.
+            send_write(connection, NEW_DATA)
+            time.sleep(0.1)
+        if has_disconnect_request:
+            send_disconnect(connection)
+    if has_disconnect_request:
+        cluster.run_cli("volume", "limit", "data", "--bandwidth", "0")
+    wait_until(lambda: not cluster.list_volumes()["data"]["is_attached"], "the connection to close", timeout=30)
+    assert cluster.read_volume("data", 4 * KIB) == (NEW_DATA if has_disconnect_request else OLD_DATA)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/abandoned-plain-nbd-write.md")
@@ -63,7 +85,7 @@ def test_a_write_that_arrives_with_the_close_applies_only_before_a_disconnect(ma
         wait_until_stopped(cluster.get_node(0)["pid"])
         send_write(connection, OLD_DATA)
         if has_disconnect_request:
-            connection.sendall(struct.pack(">IHH20x", NBD_REQUEST_MAGIC, 0, NBD_DISCONNECT))
+            send_disconnect(connection)
     time.sleep(0.5)  # The array looks for the close only after 20 ms without input.
     cluster.resume_nodes(CONTROLLERS[0])
     wait_until(lambda: not cluster.list_volumes()["data"]["is_attached"], "the connection to close")

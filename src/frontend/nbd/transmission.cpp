@@ -99,6 +99,10 @@ private:
         return last.magic == kRequestMagic && last.command == Command::kDisconnect;
     }
 
+    bool is_final_input_needed(ByteSpan bytes) const override {
+        return bytes.size() < sizeof(Request) || has_disconnect_request(bytes);
+    }
+
     void start_proof() override { spawn(confirm_generation()); }
 
     Task<> confirm_generation() {

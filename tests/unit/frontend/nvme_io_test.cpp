@@ -233,6 +233,17 @@ TEST_F(NvmeIoTest, UnprovenWritesGetAPathErrorOnceKeepAlivesStop) {
     EXPECT_EQ(read_volume(0, kBlockSize), Bytes(kBlockSize));
 }
 
+TEST_F(NvmeIoTest, IdleQueuesThatSpreadTheirMemoryOverVolumesAreDisconnected) {
+    std::vector<TestQueue*> idle_queues;
+    for (int queue_index = 0; queue_index < 64; ++queue_index) {
+        Association path = create_association();
+        TestQueue& queue = *idle_queues.emplace_back(&add_io_queue(path));
+        for (VolumeId id = 1; id <= 100; ++id) queue.send_command(make_io_command(IoOpcode::kWrite, id, 0, 124 * kKiB));
+    }
+    simulation.run_for(11s);
+    EXPECT_TRUE(std::ranges::any_of(idle_queues, [](TestQueue* queue) { return queue->stream.wait_for_close(1ms); }));
+}
+
 TEST_F(NvmeIoTest, WriteDoesNotPassAnOverlappingOneThatAwaitsItsProof) {
     array.is_requiring_proofs = true;
     TestQueue& queue = add_io_queue(association);
