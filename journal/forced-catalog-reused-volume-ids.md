@@ -13,4 +13,5 @@ lacked. If the current devices then returned, its writes had overwritten that vo
 
 **Test:** `forced_old_catalog_reuses_volume_id.py` and `forced_old_catalog_overwrites_volume.py` in `tests/reproductions/upgrade`.
 
-**Failed attempts:** None.
+**Failed attempts:** The first fix left `next_hold_id` alone. Another independent model tester showed that a new hold then restored an
+earlier hold's data (`forced_old_catalog_reuses_hold_id.py`).

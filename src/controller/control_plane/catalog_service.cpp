@@ -10,8 +10,8 @@ namespace {
 constexpr size_t kMaxCatalogSize = kMaxCatalogRootSize - 4 * kKiB;
 constexpr size_t kMaxBatchSize = 4096;  // Heartbeats share this thread.
 constexpr Duration kVersionAdvanceInterval = 30s;
-// Other drive groups can hold data of the volumes of a lost catalog. The gap is random, as a loss can be repeated.
-constexpr VolumeId kMinVolumeIdGap = 1U << 17;
+// Other drive groups can have the volumes and holds of a lost catalog. The gap is random, as a loss can be repeated.
+constexpr uint32_t kMinIdGap = 1U << 17;
 
 Status make_role_error() { return make_error(StatusCode::kUnavailable, "the catalog is changing owner; try again"); }
 
@@ -36,8 +36,11 @@ CatalogService::CatalogService(const Runtime& runtime, const Config& config, Dri
       leader_tasks_(runtime.executor) {}
 
 void CatalogService::start_leading(RecoveredShard shard, Catalog catalog) {
-    if (shard.root.checkpoint.may_be_outdated)
-        catalog.next_volume_id += kMinVolumeIdGap + runtime_.random.generate_below(kMinVolumeIdGap);
+    if (shard.root.checkpoint.may_be_outdated) {
+        const uint32_t id_gap = kMinIdGap + runtime_.random.generate_below(kMinIdGap);
+        catalog.next_volume_id += id_gap;
+        catalog.next_hold_id += id_gap;
+    }
     const bool is_stored = shard.root.checkpoint.state == encode_catalog(catalog);
     view_ = shard.root.epoch;
     log_ = std::make_unique<ShardLog>(ShardLog::Options{runtime_, batcher_, takeover_}, std::move(shard),

@@ -1,0 +1,67 @@
+"""After the advised forced takeover of an old catalog, a new hold restores the data of an earlier, lost hold.
+
+Trigger: the log devices of drive group 0 are copied, and hold `monday` is created while uploads of root copies fail.
+After a power cut, drive group 0 starts on the copies, and `status` advises `force-takeover`. All volumes are then
+overwritten, and hold `tuesday` is created, verified and restored.
+
+Expected: the restore has every write that was acknowledged before `array hold tuesday`.
+--control does not create `monday`, and creates a host instead.
+"""
+import json
+import os
+import shutil
+import signal
+import time
+import urllib.request
+
+from upgrade_support import (CONTROLLERS, IS_CONTROL, MIB, Array, find_node, find_read_failures, get_drive_names,
+                             log_message, run_main, wait_until)
+
+
+def set_bucket_denials(array, rules):
+    url = array.read_config()["object_store"]["endpoint"] + "/?denials"
+    request = urllib.request.Request(url, json.dumps(rules).encode(), method="PUT")
+    urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=10).close()
+
+
+def detect_bug():
+    array = Array()
+    os.environ["XDG_STATE_HOME"] = str(array.work_directory)
+    array.start_cluster("log.device_size=32MiB", "store.flush_age=200ms")
+    volumes = array.create_volumes(8, MIB)
+    for volume in volumes:
+        volume.fill_range()
+    assert wait_until(lambda: array.get_status()["object_store"]["lag_seconds"] == 0, 20)
+    log_paths = [array.directory / find_node(array.read_config(), name)["log_path"] for name in get_drive_names(7)]
+    for path in log_paths:
+        shutil.copy(path, f"{path}.old")
+    names = CONTROLLERS + get_drive_names(14)
+    set_bucket_denials(array, [{"operations": ["PUT"], "prefix": array.get_status()["array_id"] + "/roots/"}])
+    array.run_cli(*(["host", "add", "db", "--address", "192.0.2.5"] if IS_CONTROL else ["array", "hold", "monday"]))
+    time.sleep(3)  # The drives store each drive group's latest change within about 2 s.
+    for name in names:
+        array.signal_node(name, signal.SIGKILL)
+    array.stop_nodes(*names)
+    set_bucket_denials(array, [])
+    for path in log_paths:
+        os.rename(f"{path}.old", path)
+    array.start_nodes(*reversed(names))
+    assert wait_until(lambda: "are old copies" in array.describe_status() and array.get_status()["can_force_takeover"],
+                      20), array.describe_status()
+    log_message(array.describe_status(1))
+    array.run_cli("controller", "force-takeover", "--accept-data-loss")
+    assert array.wait_until_healthy(), array.describe_status()
+    for volume in volumes:
+        volume.fill_range()
+    log_message(array.run_cli("array", "hold", "tuesday").stdout)
+    log_message(array.run_cli("array", "verify", "--bucket-only", "--hold", "tuesday").stdout, array.describe_status())
+    array.stop_nodes(*names)
+    array.start_nodes(*get_drive_names(14), options=["--wipe"])
+    log_message(array.run_binary("array", "restore", "--config", array.config_path, "--hold", "tuesday").stdout)
+    array.start_nodes(*CONTROLLERS)
+    failures = find_read_failures(volumes)
+    log_message(f"volumes that lack acknowledged writes: {failures}")
+    return any("wrong data" in failure for failure in failures.values())
+
+
+run_main(detect_bug)
