@@ -12,7 +12,7 @@ each PUT, listing and 404, and fails the request if it is older. A change of DNS
 could use an old connection and the change a new one. Each connection therefore also reads the token before its first change.
 Serial numbers follow the clock, so that a copy from before the bucket was emptied does not have a higher one.
 
-**Cost.** Two GETs and their latency per upload, and one per batch of deletions or page of a listing. Flush stops while GET is
+**Cost.** One GET and its latency per strip under load, two per other upload, and one per batch of deletions or page of a listing. Flush stops while GET is
 denied to every node, and for up to 2 s after the bucket has lost its tokens.
 
 **Tests.** `ReroutedNodesChangeNoBackupAndFlushNothingIntoIt`, `NewConnectionChangesNothingUnlessItPassesTheRouteCheck`,
@@ -21,6 +21,19 @@ denied to every node, and for up to 2 s after the bucket has lost its tokens.
 **Failed attempt.** The first version announced a token when its PUT succeeded. An independent model tester rerouted a controller just
 before that PUT: the copy then passed the check, and the array's bucket failed it. The drives now read each token before it is announced,
 which costs 15 more GETs per second (`TokenThatWentToABackupIsNotAnnounced`). The controller's own requests pass until they have.
+
+## Speed
+
+MiB written in 10 s by one client to a local array with a log of 64 MiB, on 3 CPUs of a loaded machine, in three alternated runs:
+
+| Bucket latency | No check | Two reads per strip | One read per strip (chosen) |
+|---|---|---|---|
+| 20 ms + 10 ms jitter, 100 MB/s, as in the reference benchmark | 2,116 to 2,255 | 2,020 to 2,129 | 1,975 to 2,082 |
+| 300 ms | 1,744 to 1,879 | 486 to 504 | 576 to 601 |
+
+The build without a check also lacks other fixes. It wrote 687 and 710 at 600 ms, so the remaining cost is about that of the added round trip.
+The reference benchmark was not run. Reading the token during the upload would remove it, and was rejected: a proxy that buffers the
+strip chooses its route after that read, and the log would be trimmed on it.
 
 ## What cannot be told apart
 

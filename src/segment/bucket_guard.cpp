@@ -8,6 +8,10 @@
 namespace vdarray {
 namespace {
 
+constexpr Duration kStripCheckLifetime = 1s;
+constexpr int kMaxCheckAttemptCount = 3;  // A failed check discards a whole upload.
+constexpr Duration kCheckRetryTimeout = 1s;
+
 class GuardedObjectStore final : public ObjectStore {
 public:
     GuardedObjectStore(const Runtime& runtime, const BucketGuard& guard, const SharedRouteCheck& route_check)
@@ -25,10 +29,17 @@ public:
     }
 
 private:
+    // A stray strip, unlike a root copy, changes no restore point of another bucket. The check after one strip
+    // therefore serves as the check before the next ones.
     Task<Status> run_put(std::string key, Buffer data) {
-        CO_RETURN_IF_ERROR(co_await check_route(key));
+        const Clock& clock = requests_.get_executor();
+        const bool is_strip = parse_object_key(key).has_value();
+        CO_RETURN_IF_ERROR(guard_.check_access());
+        if (!is_strip || clock.get_time() >= strip_check_expiry_time_) CO_RETURN_IF_ERROR(co_await check_route(key));
         CO_RETURN_IF_ERROR(co_await target_.put_object(key, std::move(data)));
-        co_return co_await check_route(key);
+        CO_RETURN_IF_ERROR(co_await check_route(key));
+        if (is_strip) strip_check_expiry_time_ = clock.get_time() + kStripCheckLifetime;
+        co_return Status();
     }
 
     // Strips are immutable and carry checksums, so an object of any bucket is usable. Its absence proves nothing.
@@ -67,7 +78,15 @@ private:
     Task<> run_queued_checks(RouteCheck check) {
         co_await sleep_for(0ns);
         const std::vector<Promise<Status>> results = std::exchange(queued_checks_, {});
-        const Status status = check.check_object(co_await target_.get_object(check.key, std::nullopt));
+        const Clock& clock = requests_.get_executor();
+        const Instant retry_deadline = clock.get_time() + kCheckRetryTimeout;
+        Result<Buffer> token;
+        for (int attempt_count = 0; attempt_count < kMaxCheckAttemptCount; ++attempt_count) {
+            token = co_await target_.get_object(check.key, std::nullopt);
+            if (!absl::IsUnavailable(token.status()) || clock.get_time() >= retry_deadline) break;
+        }
+        const Status status = check.check_object(token);
+        if (!status.ok()) strip_check_expiry_time_ = Instant::min();
         for (const Promise<Status>& result : results) result.set_value(status);
     }
 
@@ -75,6 +94,7 @@ private:
     const BucketGuard& guard_;
     const SharedRouteCheck& route_check_;
     std::vector<Promise<Status>> queued_checks_;
+    Instant strip_check_expiry_time_ = Instant::min();
     TaskScope requests_;
 };
 

@@ -53,7 +53,7 @@ Task<> UnlistedHolds::load_segments() {
 
 Task<> UnlistedHolds::watch_for_removals() {
     while (!ids_.empty()) {
-        co_await sleep_for(kCheckInterval);
+        co_await sleep_for(kCheckInterval * ids_.size());
         co_await find_holds();
     }
 }

@@ -1,0 +1,57 @@
+#include "segment/bucket_guard.h"
+
+#include <gtest/gtest.h>
+
+#include "support/simulation.h"
+
+namespace vdarray {
+namespace {
+
+constexpr ArrayId kArrayId = 1;
+
+class BucketGuardTest : public testing::Test {
+protected:
+    BucketGuardTest() {
+        bucket.latency = {.minimum = 100ms, .maximum = 100ms};
+        bucket.objects[get_token_key(kArrayId, 0)] = Buffer::copy_from(encode(BucketToken{.serial_number = 5}));
+        guard.set_verdict(true);
+        guard.set_expected_token({kArrayId, 0, 5});
+    }
+
+    static std::string get_strip_key(ShardId shard) { return format_object_key({kArrayId, 0, shard}); }
+    Status put_object(const std::string& key) {
+        return simulation.run_task(runtime.executor, runtime.object_store.put_object(key, {}));
+    }
+
+    Simulation simulation;
+    SimulatedBucket& bucket = simulation.get_bucket();
+    BucketGuard guard;
+    const Runtime runtime = guard.protect_runtime(simulation.get_runtime());
+};
+
+TEST_F(BucketGuardTest, ConsecutiveStripsWaitForOneReadOfTheToken) {
+    ASSERT_EQ(put_object(get_strip_key(0)), Status());
+    const Instant start_time = runtime.executor.get_time();
+    ASSERT_EQ(put_object(get_strip_key(1)), Status());
+    EXPECT_LT(runtime.executor.get_time() - start_time, 250ms);
+}
+
+TEST_F(BucketGuardTest, StripThatFollowsAChangedRouteFailsAndStopsTheNext) {
+    ASSERT_EQ(put_object(get_strip_key(0)), Status());
+    bucket.objects.clear();
+    EXPECT_TRUE(absl::IsUnavailable(put_object(get_strip_key(1))));
+    EXPECT_TRUE(absl::IsUnavailable(put_object(get_strip_key(2))));
+    EXPECT_FALSE(bucket.objects.contains(get_strip_key(2)));
+}
+
+TEST_F(BucketGuardTest, AnotherBucketDoesNotShowThatAnObjectIsAbsent) {
+    const auto get_strip = [this] {
+        return simulation.run_task(runtime.executor, runtime.object_store.get_object(get_strip_key(0), {})).status();
+    };
+    EXPECT_TRUE(absl::IsNotFound(get_strip()));
+    bucket.objects.clear();
+    EXPECT_TRUE(absl::IsUnavailable(get_strip()));
+}
+
+}  // namespace
+}  // namespace vdarray
