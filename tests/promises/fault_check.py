@@ -14,8 +14,6 @@ FULL_LOGS_KIND = "full_logs"  # The part of an object store outage during which 
 CATALOG_GROUP_INDEX = 0
 MAX_STALL = 10
 RECOVERY_TIME = 5  # The summary attributes a stall to a fault that ended at most this long before.
-# With 3 drives out, 4 still make a write durable. The owner stops once array.failure_timeout has revealed the third.
-DETECTION_TIME = 2
 MIN_DEPOSING_DURATION = 3  # Far above array.failure_timeout, and above the transit time of a reply.
 
 
@@ -73,14 +71,12 @@ def check_observed_depositions(writes, faults, result):
 
 def check_failure_budget(writes, faults, group_index, result):
     """P4: no write is both sent and acknowledged while 3 or more drives of its group are out."""
-    for min_count, detection_time in ((3, DETECTION_TIME), (4, 0)):
-        for start_time, end_time in find_outages(faults, DRIVE_GROUPS[group_index], min_count):
-            if min_count == 3:
-                result.counts["writes sent beyond the budget"] += len(select_writes(writes, start_time, end_time))
-            summary = f"at least {min_count} drives were out from {start_time:.3f} to {end_time:.3f}"
-            result.violations += [create_violation("acknowledgment beyond the budget", summary, write)
-                                  for write in select_writes(writes, start_time + detection_time, end_time)
-                                  if write.reply_time < end_time]
+    for start_time, end_time in find_outages(faults, DRIVE_GROUPS[group_index], 3):
+        selected_writes = select_writes(writes, start_time, end_time)
+        result.counts["writes sent beyond the budget"] += len(selected_writes)
+        summary = f"at least 3 drives were out from {start_time:.3f} to {end_time:.3f}"
+        result.violations += [create_violation("acknowledgment beyond the budget", summary, write)
+                              for write in selected_writes if write.reply_time < end_time]
 
 
 def find_restart_waits(faults, group):

@@ -37,7 +37,7 @@ def test_reply_of_a_paused_controller(latency, expected_kinds):
 @pytest.mark.parametrize("drives, send_time, expected_kinds", [
     (DRIVE_GROUPS[0][:3], 20, {"acknowledgment beyond the budget"}),
     (DRIVE_GROUPS[0][:4], 10, {"acknowledgment beyond the budget"}),
-    (DRIVE_GROUPS[0][:3], 10, set()),
+    (DRIVE_GROUPS[0][:3], 10, {"acknowledgment beyond the budget"}),
     (DRIVE_GROUPS[1][:3], 20, {"stall"}),
 ])
 def test_acknowledgment_during_a_drive_outage(drives, send_time, expected_kinds):

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "drive/log_metrics.h"
-
 namespace vdarray {
 namespace {
 
@@ -51,7 +49,6 @@ FaultInjector::FaultId FaultInjector::crash_controller(ControllerIndex index, Cr
 FaultInjector::FaultId FaultInjector::pause_controller(ControllerIndex index, ClockMode clock_mode) {
     Fault& fault = add_controller_fault(index, fmt::format("pause with a {}", get_name(clock_mode)));
     if (!pause_process(fault, array_.controllers[index], clock_mode)) return last_id_;
-    record_controller_pause(fault);
     watch_deposition(fault, index, clock_mode == ClockMode::kRunning);
     return last_id_;
 }
@@ -59,7 +56,6 @@ FaultInjector::FaultId FaultInjector::pause_controller(ControllerIndex index, Cl
 FaultInjector::FaultId FaultInjector::pause_controller_thread(ControllerIndex index, size_t thread) {
     Fault& fault = add_controller_fault(index, fmt::format("pause of thread {}", thread));
     fault.undo_steps.push_back(pause_thread(array_.controllers[index], thread));
-    record_controller_pause(fault);
     return last_id_;
 }
 
@@ -79,7 +75,6 @@ FaultInjector::FaultId FaultInjector::drop_large_controller_packets(ControllerIn
                                                                     LinkDirection direction) {
     Fault& fault = add_controller_fault(index, "large packet " + describe_partition(hosts, direction));
     drop_large_packets(fault, array_.controllers[index].get_host(), hosts, direction);
-    record_controller_pause(fault);
     return last_id_;
 }
 
@@ -89,7 +84,6 @@ FaultInjector::FaultId FaultInjector::impair_controller_links(ControllerIndex in
     const std::string& host = array_.controllers[index].get_host();
     context_.network.set_interface_faults(host, faults);
     fault.undo_steps.emplace_back([this, host] { context_.network.set_interface_faults(host, {}); });
-    record_controller_pause(fault);
     return last_id_;
 }
 
@@ -125,7 +119,6 @@ FaultInjector::FaultId FaultInjector::drop_large_drive_packets(size_t index, con
                                                                LinkDirection direction) {
     Fault& fault = add_drive_fault(index, "large packet " + describe_partition(hosts, direction));
     drop_large_packets(fault, array_.drives[index].get_host(), hosts, direction);
-    fault.undo_steps.emplace_back([this, index] { stall_monitor_.restart_detection(index); });
     return last_id_;
 }
 
@@ -267,14 +260,8 @@ void FaultInjector::watch_deposition(Fault& fault, ControllerIndex index, bool i
     fault.undo_steps.emplace_back([scope = std::move(scope)] { scope->cancel_all(); });
 }
 
-void FaultInjector::record_controller_pause(Fault& fault) {
-    stall_monitor_.begin_controller_pause();
-    fault.undo_steps.emplace_back([this] { stall_monitor_.end_controller_pause(); });
-}
-
 void FaultInjector::record_drive_outage(Fault& fault, size_t index) {
-    const LogMetrics metrics(array_.drives[index].get_process().get_metrics());
-    stall_monitor_.begin_drive_outage(index, /*had_full_log=*/metrics.full_refusals.Value() > 0);
+    stall_monitor_.begin_drive_outage(index);
     fault.undo_steps.emplace_back([this, index] { stall_monitor_.end_drive_outage(index); });
 }
 
@@ -307,11 +294,6 @@ void FaultInjector::block_links(Fault& fault, const std::string& host, const std
                                 LinkDirection direction) {
     NetworkFabric& network = context_.network;
     const bool resets_on_heal = context_.random.generate_bool(0.5);
-    for (size_t index = 0; index < array_.drives.size(); ++index) {
-        const std::string& drive = array_.drives[index].get_host();
-        if (drive == host || std::ranges::count(others, drive) > 0)
-            fault.undo_steps.emplace_back([this, index] { stall_monitor_.restart_detection(index); });
-    }
     for (const std::string& other : others) {
         if (direction != LinkDirection::kInbound) network.block_link(host, other);
         if (direction != LinkDirection::kOutbound) network.block_link(other, host);

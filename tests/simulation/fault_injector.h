@@ -80,7 +80,6 @@ private:
     Fault& add_controller_fault(ControllerIndex index, std::string_view description);
     Fault& add_drive_fault(size_t index, std::string_view description);
     void watch_deposition(Fault& fault, ControllerIndex index, bool is_suspended);
-    void record_controller_pause(Fault& fault);
     void record_drive_outage(Fault& fault, size_t index);
     void keep_down(Fault& fault, SimulatedNode& node, CrashMode mode);
     // Returns false if the node is down or already paused.

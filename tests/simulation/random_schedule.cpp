@@ -11,7 +11,7 @@
 namespace vdarray {
 namespace {
 
-// Longer than the time that StallMonitor allows for the detection of silent drives.
+// Longer than the detection of a silent drive.
 constexpr Duration kMaxOutageDuration = 3s;
 // Longer than for an outage, because a single operation without responses resembles a saturated link at first.
 constexpr Duration kDenialReportTimeout = 6s;
