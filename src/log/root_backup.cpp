@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kProbeInterval = 5s;
 constexpr Duration kCheckTimeout = 20s;
 constexpr uint64_t kProbesPerVerification = 6;
+// A running clone has listed the copies twice by then.
+constexpr uint64_t kProbesPerForeignCopy = 2 * kProbesPerVerification;
 
 // Roots with equal results need only one copy.
 Bytes encode_content(Root root) {
@@ -37,6 +39,15 @@ RootBackup::RootBackup(const Runtime& runtime, RootWriter& roots, RestorePointTr
     tasks_.spawn(run_copies());
     tasks_.spawn(run_deletions());
     tasks_.spawn(run_verifications());
+    tasks_.spawn(count_down_foreign_copy());
+}
+
+// Counts intervals, so that a pause of this process uses up only one.
+Task<> RootBackup::count_down_foreign_copy() {
+    while (true) {
+        co_await sleep_for(kProbeInterval);
+        if (probes_until_deletion_ > 0) --probes_until_deletion_;
+    }
 }
 
 Task<> RootBackup::wait_until_copied() {
@@ -44,11 +55,8 @@ Task<> RootBackup::wait_until_copied() {
     awaited_.notify_all();
     while (copied_revision_ < revision) co_await copied_.wait();
     // The author of a foreign copy can need objects that this owner takes for garbage.
-    for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
-        const auto keys = co_await await_with_timeout(list_copies(), kCheckTimeout);
-        if (keys && keys->ok() && !is_copy_superseded_) co_return;
-        while (is_copy_superseded_) co_await listed_.wait();
-    }
+    co_await await_with_timeout(list_copies(), kListingTimeoutBeforeDeletion);
+    while (is_copy_superseded_ && probes_until_deletion_ > 0) co_await sleep_for(kProbeInterval / 10);
 }
 
 void RootBackup::request_verification() {
@@ -92,7 +100,8 @@ Task<> RootBackup::run_copies() {
 
 Task<Result<std::vector<RootCopyKey>>> RootBackup::list_copies() {
     const Root& root = roots_.get_root();
-    auto keys = co_await list_root_copies(runtime_, get_shard_roots_prefix(root.array_id, kNoHold, root.shard));
+    auto keys =
+        co_await list_root_copies_with_hedging(runtime_, get_shard_roots_prefix(root.array_id, kNoHold, root.shard));
     CO_RETURN_IF_ERROR(keys.status());
     // A forced takeover can have started from an older root than the bucket's.
     if (!std::exchange(has_listed_, true)) {
@@ -100,13 +109,17 @@ Task<Result<std::vector<RootCopyKey>>> RootBackup::list_copies() {
             if (key.epoch < root.epoch) inherited_version_ = std::max(inherited_version_, {key.epoch, key.revision});
         }
     }
-    const bool has_foreign_copy = std::ranges::any_of(*keys, std::bind_front(&RootBackup::is_foreign_copy, this));
-    if (!std::exchange(is_copy_superseded_, has_foreign_copy) && has_foreign_copy) {
-        // A new copy shows a clone that this owner runs, even if the shard is idle. A deposed owner cannot commit it.
+    std::string foreign_key;
+    for (const RootCopyKey& key : *keys) {
+        if (is_foreign_copy(key)) foreign_key = format_root_copy_key(key);
+    }
+    is_copy_superseded_ = !foreign_key.empty();
+    if (std::exchange(last_foreign_key_, foreign_key) != foreign_key && is_copy_superseded_) {
+        probes_until_deletion_ = kProbesPerForeignCopy;
+        // Two running arrays answer each other's copies, even if the shard is idle. A deposed owner cannot commit one.
         copied_content_.clear();
         std::ignore = roots_.update([](Root& /*root*/) {});
     }
-    listed_.notify_all();
     co_return keys;
 }
 

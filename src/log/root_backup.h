@@ -16,8 +16,7 @@ public:
     RootBackup(const Runtime& runtime, RootWriter& roots, RestorePointTracker& restore_point, Duration delay,
                RootVersion inherited_version);
 
-    // Returns once the root that is committed now, or a later one, is in the bucket, and a listing has found no foreign
-    // copy.
+    // Returns once the root that is committed now, or a later one, is in the bucket, and no foreign copy is recent.
     Task<> wait_until_copied();
     // True before the first copy, and while the last one is known or suspected to be absent or damaged.
     bool is_copy_absent() const {
@@ -36,6 +35,7 @@ private:
     bool is_verification_pending() const { return completed_request_count_ != request_count_; }
     bool is_check_pending() const { return copied_key_.empty() || is_verification_pending(); }
     bool is_foreign_copy(const RootCopyKey& key) const;
+    Task<> count_down_foreign_copy();
     Task<> run_copies();
     Task<Result<std::vector<RootCopyKey>>> list_copies();
     Task<> run_deletions();
@@ -48,6 +48,8 @@ private:
     Duration delay_;
     RootVersion inherited_version_;
     bool has_listed_ = false;
+    std::string last_foreign_key_;
+    uint64_t probes_until_deletion_ = 0;
     Instant check_deadline_;
     uint64_t copied_revision_ = 0;
     uint64_t awaited_revision_ = 0;
@@ -61,7 +63,6 @@ private:
     prometheus::Counter& repair_count_;
     Condition awaited_;
     Condition copied_;
-    Condition listed_;
     Condition verification_requested_;
     TaskScope tasks_;
 };

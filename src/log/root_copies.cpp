@@ -3,6 +3,7 @@
 #include <set>
 
 #include "format/root_copy.h"
+#include "io/async.h"
 #include "io/object_listing.h"
 
 namespace vdarray {
@@ -46,6 +47,22 @@ Task<Result<Root>> read_newest_root_copy(Runtime runtime, ArrayId array_id, Hold
         if (!absl::IsNotFound(root.status())) co_return root;
     }
     co_return make_error(StatusCode::kNotFound, "the bucket holds no root copy under {}", prefix);
+}
+
+Task<Result<std::vector<RootCopyKey>>> list_root_copies_with_hedging(Runtime runtime, std::string prefix) {
+    constexpr Duration kListingHedgeDelay = 2s;
+    std::optional<Result<std::vector<RootCopyKey>>> result;
+    Condition answered;
+    TaskScope requests(runtime.executor);
+    while (!result) {
+        Future<> answer = answered.wait();
+        requests.spawn(forward_result(list_root_copies(runtime, prefix), [&](auto keys) {
+            result = std::move(keys);
+            answered.notify_all();
+        }));
+        co_await await_with_timeout(std::move(answer), kListingHedgeDelay);
+    }
+    co_return *std::move(result);
 }
 
 Task<Result<std::map<ShardId, Root>>> read_newest_root_copies(Runtime runtime, ArrayId array_id, HoldId hold_id) {

@@ -10,10 +10,15 @@
 
 namespace vdarray {
 
+// After this time a deletion relies on an earlier listing, because writes would otherwise stall for lack of space.
+constexpr Duration kListingTimeoutBeforeDeletion = 3s;
+
 Task<Status> write_root_copy(Runtime runtime, Root root, HoldId hold_id);
 Task<Result<Root>> read_root_copy(Runtime runtime, RootCopyKey key);
 // Returns the root copies under `prefix` in key order, without the objects that the array did not write.
 Task<Result<std::vector<RootCopyKey>>> list_root_copies(Runtime runtime, std::string prefix);
+// The same, but repeats an unanswered listing, and takes the first answer.
+Task<Result<std::vector<RootCopyKey>>> list_root_copies_with_hedging(Runtime runtime, std::string prefix);
 // Returns the newest copy of each shard. Omits a shard whose newest copy is corrupt.
 Task<Result<std::map<ShardId, Root>>> read_newest_root_copies(Runtime runtime, ArrayId array_id, HoldId hold_id);
 // Gives kNotFound if the shard has no copy.

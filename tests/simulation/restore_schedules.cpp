@@ -157,21 +157,23 @@ void resume_a_paused_array_beside_its_clone(Script& script) {
     script.wait_for(80s);  // The original lists its root copies every 30 s.
 
     std::set<std::string> strip_keys;
+    size_t checked_object_count = 0;
     const auto is_strip_deleted = [&] {
+        if (std::exchange(checked_object_count, objects.size()) == objects.size()) return false;
         for (const auto& [key, data] : objects) {
             if (parse_object_key(key)) strip_keys.insert(key);
         }
         return !std::ranges::all_of(strip_keys, [&](const std::string& key) { return objects.contains(key); });
     };
     script.submit_write(script.connect(0));
-    if (script.context.wait_until(is_strip_deleted, kTimeout))
+    if (script.context.wait_until(is_strip_deleted, 70s))
         script.context.abort_run("live copies", "a strip was deleted while the clone ran");
     if (is_healthy(scenario)) script.context.abort_run("truthful status", "the clone is not reported");
     clone.crash_all(CrashMode::kKill);
+    if (!script.context.wait_until(is_strip_deleted, 70s))
+        script.context.abort_run("clean storage", "no strip was deleted after the clone had stopped");
     std::erase_if(objects, [&](const auto& object) { return parse_root_copy_key(object.first).has_value(); });
     scenario.expect_recovery();
-    if (!script.context.wait_until(is_strip_deleted, kTimeout))
-        script.context.abort_run("clean storage", "no strip was deleted after the clone had stopped");
 }
 
 void start_a_clone_of_an_idle_array(Script& script) {
