@@ -7,8 +7,13 @@ was damaged. Every shard of the drive group stayed offline until a restore, whic
 shard of the group to be recoverable.
 
 **Fix.** If all 7 drives have answered, damaged devices stand for members, and the operator forces the takeover, the log ends
-before the lost record. The shard's volumes keep a prefix of their writes. The check for old log devices, which misses the same
-records, takes that takeover as the acceptance of their loss, so one command suffices.
+before the lost record. The shard's volumes keep a prefix of their writes.
+
+**Failed attempt.** The check for old log devices can miss the same records, and then needs a second command. The first fix let the first
+command cover both. A tester showed that devices that were both old and damaged then passed without a warning.
+
+**Open.** The command is refused if old devices, and not damage, have lost the record, or if the damaged drives have not restarted.
+`lost_record_cannot_be_forced.py` expects that failure.
 
 **Cost.** The shard's later records are dropped although they are intact. Applying them would give a state that the volume never had.
 

@@ -7,6 +7,8 @@
 - **Fix.** Each drive stores, for each member of its group, the highest log position that the member has reported durable. A device that
   ends before it is old. The group is refused if old and lost devices could complete a write quorum for any shard's next record. A
   watermark counts only while the shard's root names its member, so an old device that was admitted since is not suspected.
+- **Follow-up.** The catalog admits an old device at once, and its new watermark erased the evidence for the other shards. A lower position now
+  replaces none that a root still needs (`staged_reversion_erases_watermarks.py`).
 - **Rejected.** The progress of every shard does not fit in a superblock. In a sum over the shards, later records can hide lost ones.
 - **Limit.** A watermark is up to about 2 s behind.
 - **Tests.** `OldLogTest.PartlyRevertedDriveGroupIsRefusedOnlyUntilItsCurrentDevicesReturn`, `partly_reverted_group_loses_writes.py`.

@@ -8,4 +8,5 @@
   devices. It is now stored neither on members that still run, nor on the rest of a group whose [watermarks](partly-reverted-drive-group.md)
   identify the old devices.
 - **Cost.** If neither tells 3 or more current devices from the old ones, the operator must force the takeover.
+  `current_devices_store_refusal.py` expects that failure.
 - **Tests.** `current_log_devices_stay_refused.py`, `returning_current_logs_loses_writes.py`, `OldLogTest.RefusalLastsUntilAtMostTwoOldDevicesRemain`.

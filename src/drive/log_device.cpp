@@ -211,16 +211,18 @@ void LogDevice::record_log_progress(const LogProgressEntry& entry) {
 
 // A drive that has restarted on an old copy must not replace the evidence against it.
 void LogDevice::record_watermarks(const LogWatermarks& watermarks) {
+    const auto is_member = [this](size_t slot, const Member& member) {
+        return !member.is_vacant() && std::ranges::any_of(shards_, [&](const auto& entry) {
+            return entry.second.metadata.root && entry.second.metadata.root->members[slot] == member;
+        });
+    };
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         const LogWatermark& watermark = watermarks[slot];
         LogWatermark& stored = superblock_.watermarks[slot];
-        const auto names_member = [&](const auto& entry) {
-            const std::optional<Root>& root = entry.second.metadata.root;
-            return root && !watermark.member.is_vacant() && root->members[slot] == watermark.member;
-        };
-        const bool is_newer = stored.member == watermark.member ? watermark.position > stored.position
-                                                                : std::ranges::any_of(shards_, names_member);
-        if (!is_newer) continue;
+        if (watermark.member == stored.member && watermark.position <= stored.position) continue;
+        const bool is_reverted =
+            watermark.member.log_id == stored.member.log_id && watermark.position < stored.position;
+        if (!is_member(slot, watermark.member) || (is_reverted && is_member(slot, stored.member))) continue;
         stored = watermark;
         has_unstored_log_progress_ = true;
     }

@@ -14,6 +14,7 @@ RootWriter::RootWriter(Executor& executor, DriveGroup& drives, Root first_root,
     : drives_(drives),
       on_rejection_(std::move(on_rejection)),
       committed_(first_root),
+      commit_time_(executor.get_time()),
       latest_{std::move(first_root)},
       tasks_(executor) {
     for (size_t slot = 0; slot < kGroupSize; ++slot) tasks_.spawn(run_replica(slot));
@@ -35,6 +36,7 @@ Task<> RootWriter::run_updates() {
     while (true) {
         while (!has_quorum()) co_await progress_.wait();
         committed_ = latest_.root;
+        commit_time_ = tasks_.get_executor().get_time();
         committed_revision_ = committed_.revision;
         for (size_t slot = 0; slot < kGroupSize; ++slot) announce_commit(slot);
         committed_condition_.notify_all();

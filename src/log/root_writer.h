@@ -25,6 +25,7 @@ public:
 
     // The first root until a later one is committed.
     const Root& get_root() const { return committed_; }
+    Instant get_commit_time() const { return commit_time_; }
     // Notified by each commit.
     Condition& get_committed() { return committed_condition_; }
 
@@ -50,6 +51,7 @@ private:
     DriveGroup& drives_;
     Callback<const ShardPromise&> on_rejection_;
     Root committed_;
+    Instant commit_time_;
     StoreRoot latest_;
     uint64_t committed_revision_ = 0;
     std::deque<Update> updates_;

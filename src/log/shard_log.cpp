@@ -35,6 +35,13 @@ ShardLog::ShardLog(const Options& options, RecoveredShard shard, Listener& liste
     tasks_.spawn(has_unrepaired_tail() ? flush_unrepaired_tail() : run_member_replacement());
 }
 
+LogChange ShardLog::get_last_change() const {
+    const Root& root = get_root();
+    if (root.unconfirmed_restart) return {{root.shard}};
+    return {{root.shard, root.epoch, root.revision, queue_.get_commit_sequence()},
+            std::max(roots_.get_commit_time(), record_commit_time_)};
+}
+
 Future<> ShardLog::commit_checkpoint(Checkpoint checkpoint,
                                      std::array<AppliedPieces, kControllerCount> applied_pieces) {
     reader_.remove_records_through(get_root().checkpoint.flushed_sequence);

@@ -12,6 +12,11 @@ namespace vdarray {
 constexpr double kSlowdownLogFill = 0.80;
 constexpr double kStallLogFill = 0.97;
 
+struct LogChange {
+    LogProgress progress;
+    Instant time = Instant::min();  // Of the last commit of a root or record.
+};
+
 class ShardLog final : RecordQueue::Listener {
 public:
     class Listener {
@@ -39,10 +44,7 @@ public:
     RootBackup& get_backup() { return backup_; }
     const Root& get_root() const { return roots_.get_root(); }
     // Has the zero epoch after a forced restart, so that old devices cannot outdate the current ones.
-    LogProgress get_progress() const {
-        if (get_root().unconfirmed_restart) return {get_root().shard};
-        return {get_root().shard, get_root().epoch, get_root().revision, queue_.get_commit_sequence()};
-    }
+    LogChange get_last_change() const;
     Duration get_restore_point_age() const { return restore_point_.get_age(); }
     bool is_root_copy_absent() const { return backup_.is_copy_absent(); }
     // An owner that is cut off from its drives cannot tell its successor's copies from those of a clone.
@@ -81,6 +83,7 @@ public:
 private:
     void on_commit(Record record, SlotMask holders) override {
         reader_.add_record(holders);
+        record_commit_time_ = runtime_.executor.get_time();
         restore_point_.record_commit(record.header.sequence);
         listener_.on_commit(std::move(record));
     }
@@ -114,6 +117,7 @@ private:
     Listener& listener_;
     const Sequence last_recovered_sequence_;
     Promise<> lost_;
+    Instant record_commit_time_ = Instant::min();
     double backpressure_ = 0;
     SlotMask retired_slots_ = 0;  // The root still names their members, which get no more records.
     // Each process, its last audit number and its last verification id.

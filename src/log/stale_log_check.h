@@ -15,7 +15,6 @@ struct RestartQuery {
     size_t drive_group = 0;
     ShardId shard = 0;
     std::array<Member, kGroupSize> drives;  // Vacant for a drive that has not answered.
-    bool accepts_damage = false;            // See RecoveryPlan.
 
     bool includes_drives_of(const RestartQuery& other) const;
 };

@@ -109,7 +109,6 @@ private:
         if (promise_.shard != kCatalogShard && !is_rule_enabled(Rule::kConfirmViewWithRestartedMembers)) co_return;
         step_timer_.cancel();
         RestartQuery query{array_id_, drives_.get_index(), promise_.shard};
-        query.accepts_damage = plan.accepts_damage;
         for (size_t slot = 0; slot < kGroupSize; ++slot) {
             if (reports_[slot]) query.drives[slot] = fenced_drives_[slot];
         }

@@ -6,7 +6,7 @@ import shutil
 from pathlib import Path
 
 from checked_load import run_checked_load
-from harness import CONTROLLERS, MIB, OBJECT_STORE, run_vdarray
+from harness import CONTROLLERS, DRIVES, MIB, OBJECT_STORE, run_vdarray
 from node_config import read_config, write_config
 
 VOLUMES = [f"vol{index}" for index in range(8)]
@@ -81,6 +81,20 @@ def test_expansion_refuses_used_drives_of_the_same_array(make_cluster):
     cluster.start_node("drive-14")
     assert "drive-14 is not blank" in cluster.run_cli("array", "expand", check=False).stderr
     assert len(cluster.get_status()["drives"]) == 14
+
+
+def test_restart_waits_for_drive_groups_that_only_the_catalog_lists(make_cluster):
+    cluster = make_cluster(port_block_count=2).start(drive_count=7)
+    original_config = cluster.config_path.read_text()
+    expand_array(cluster, 14)
+    cluster.stop()
+    expanded_config = cluster.config_path.read_text()
+    cluster.config_path.write_text(original_config)
+    for name in [OBJECT_STORE, *DRIVES[:7], *CONTROLLERS]:
+        cluster.start_node(name)
+    cluster.wait_for_status(lambda status: "of other drive groups" in str(status["problems"]), "drive group 0 waits")
+    cluster.config_path.write_text(expanded_config)
+    cluster.start().wait_until_healthy()
 
 
 def test_an_expanded_array_restarts_and_restores(make_cluster):

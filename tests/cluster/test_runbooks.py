@@ -100,6 +100,8 @@ def test_third_drive_returns_while_the_object_store_is_down(filled_cluster):
     wait_for_stall(filled_cluster, DRIVES[7:10])
     filled_cluster.start_node("drive-07")
     filled_cluster.wait_for_status(lambda status: status["health"] != "stalled", "drive-07 is the fifth member")
+    for name in filled_cluster.list_volumes():
+        filled_cluster.write_volume(name, bytes(range(256)) * 16, offset=2**29)
     filled_cluster.start_node(OBJECT_STORE)
     replace_drives_as_advised(filled_cluster, DRIVES[8:10])
 

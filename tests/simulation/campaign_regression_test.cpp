@@ -171,7 +171,8 @@ TEST_P(CampaignRegressionTest, OnlyTheCompleteLogOfThreeRestartedDrivesIsReadmit
             script.wait_for(1s);
             const Script::FaultId crash = script.injector.crash_drive(2, CrashMode::kKill);
             script.wait_for(3s);
-            EXPECT_THAT(script.scenario.get_status(owner).value().shards.at(0).problem, HasSubstr("the admission of"));
+            EXPECT_THAT(script.scenario.get_status(owner).value().shards.at(0).problem,
+                        HasSubstr("the admission of drive-00, drive-01"));
             script.injector.heal(crash);
             script.wait_for(3s);
             const ShardStatus status = script.scenario.get_status(owner).value().shards.at(0);

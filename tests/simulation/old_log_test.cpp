@@ -243,6 +243,46 @@ TEST(OldLogTest, VerdictDoesNotWaitForAnUnansweredListing) {
     });
 }
 
+TEST(OldLogTest, StoredEvidenceIsTheLatestChangeOfAnyShard) {
+    const auto steps = [](OldLogScript& logs) {
+        Script& script = logs.script;
+        script.crash_controller(1);
+        script.wait_for(kSettleTime);
+        // The first write to a shard is followed by a root, which would be the latest change.
+        for (const ShardId shard : {kFirstShard, kSecondShard}) logs.write_to_shard(shard);
+        script.wait_for(kSettleTime);
+        logs.write_to_shard(kSecondShard);
+        logs.save_devices(kGroupSize);
+        logs.write_to_shard(kFirstShard);
+        script.wait_for(3s);
+        script.cut_power();
+        logs.restart_on_spare_devices({});
+        logs.expect_no_service();
+        logs.expect_service_on_current_devices();
+    };
+    expect_no_violation(steps, /*flush_age=*/1h);
+}
+
+TEST(OldLogTest, SuccessorConfirmsAForcedRestartWithoutTheOtherDriveGroup) {
+    expect_no_violation([](OldLogScript& logs) {
+        Script& script = logs.script;
+        logs.save_devices(0);  // Selects the root copies for list_data_objects().
+        script.set_bucket_reachable(false);
+        logs.restart_all_nodes();
+        for (size_t slot = 0; slot < kGroupSize; ++slot)
+            script.injector.crash_drive(kGroupSize + slot, CrashMode::kKill);
+        script.wait_for(kSettleTime);
+        logs.force_takeover();
+        script.wait_for(20s);
+        for (const ControllerIndex controller : {0, 1}) script.injector.heal(script.crash_controller(controller));
+        script.wait_for(kSettleTime);
+        const std::vector<std::string> keys = logs.list_data_objects();
+        script.set_bucket_reachable(true);
+        script.wait_for(kSettleTime);
+        EXPECT_NE(logs.list_data_objects(), keys);
+    });
+}
+
 TEST(OldLogTest, VerdictWaitsForAnotherDriveGroup) {
     const auto steps = [](OldLogScript& logs) {
         logs.save_devices(0);

@@ -78,22 +78,23 @@ TEST(RegressionTest, TwoVacantSlotsAndTwoLostLogsAreRecoverable) {
     }});
 }
 
+// The second fence and the verdict on the drive group each prevent the loss.
 TEST(RegressionTest, FenceReplyOfAReplacedDriveDoesNotCountTowardAllSlots) {
     expect_no_violation({[](Script& script) {
         RecordedConnection* connection = script.connect(0);
         script.wait_for(3s);
         // Controller 0 keeps serving the shard while its control thread is paused.
         script.injector.pause_controller_thread(0, 0);
-        const std::vector<Script::FaultId> faults = script.pause_next_takeover({1, 2, 3, 4, 5, 6});
-        script.restart_drives({0}, LogDamage::kBlank);
+        const std::vector<Script::FaultId> faults = script.pause_next_takeover({2, 3, 4, 5, 6});
+        script.restart_drives({0, 1}, LogDamage::kBlank);
         script.wait_for(1s);
 
-        for (const size_t drive : {1, 2}) script.injector.save_log_device(drive);
-        script.write_only_to(connection, {0, 1, 2, 3});
+        for (const size_t drive : {2, 3}) script.injector.save_log_device(drive);
+        script.write_only_to(connection, {0, 1, 2, 3, 4});
         // The record is committed, but the view has ended.
         EXPECT_FALSE(script.scenario.workloads.front().get_record().history.get_operations().back().is_completed);
         script.crash_controller(0);
-        script.restart_drives({1, 2}, LogDamage::kOld);
+        script.restart_drives({2, 3}, LogDamage::kOld);
         script.wait_for(1s);
         for (const Script::FaultId fault : faults) script.injector.heal(fault);
         script.read(script.connect(1));

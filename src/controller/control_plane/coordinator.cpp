@@ -57,7 +57,7 @@ Task<> Coordinator::run_roles() {
     Instant election_start_time = runtime_.executor.get_time();
     while (true) {
         if (std::exchange(pending_change_, RoleChange::kNone) == RoleChange::kStandBy) enter_standby();
-        if (!stale_log_problem_.empty()) co_return enter_standby();
+        if (!stale_log_problem_.empty()) co_return co_await stand_by_until_restore();
         const bool is_peer_leading = peer_state_ && peer_state_->is_leader() &&
                                      (peer_state_->array_id == runtime_.directory->get_identity().array_id ||
                                       !is_rule_enabled(Rule::kRefuseOtherArray));
@@ -77,6 +77,20 @@ Task<> Coordinator::run_roles() {
         co_await hold_role();
         election_start_time = runtime_.executor.get_time();
     }
+}
+
+// This process must never serve again, and would keep the restored array's controller out as a duplicate.
+Task<> Coordinator::stand_by_until_restore() {
+    enter_standby();
+    const DriveGroup& group = drives_.get_catalog_group();
+    const ArrayId array_id = restarts_.get_refused_array_id();
+    while (check_array_id().ok() &&
+           count_slots(group.get_responding_slots() & ~group.get_slots_of_array(array_id)) < kFenceQuorum) {
+        co_await sleep_for(config_.array.heartbeat_interval);
+    }
+    on_fatal_error_(make_error(
+        StatusCode::kFailedPrecondition,
+        "this process has refused array {:016x}, and its drives now belong to another array; restart it", array_id));
 }
 
 Task<> Coordinator::run_election_round(Instant start_time) {

@@ -66,6 +66,7 @@ private:
     Status check_shard_command(Epoch view, ShardId shard) const;
 
     Task<> run_roles();
+    Task<> stand_by_until_restore();
     Task<> run_election_round(Instant start_time);
     Status check_array_id() const;
     Task<> try_to_lead(const DriveSurvey& survey);

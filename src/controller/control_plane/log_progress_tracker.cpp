@@ -13,16 +13,18 @@ LogProgressTracker::LogProgressTracker(Executor& executor, const Config& config,
     tasks_.spawn(run_publications());
 }
 
-void LogProgressTracker::record_progress(const LogProgress& progress) {
+void LogProgressTracker::record_progress(const LogChange& change) {
+    const LogProgress& progress = change.progress;
     if (progress.epoch == Epoch{}) return;
     LogProgress& known = shards_[progress.shard];
     if (progress <= known) return;
     known = progress;
-    latest_changes_[catalog_.get_snapshot()->topology.get_log_drive_group(progress.shard)] = progress;
+    LogChange& latest = latest_changes_[catalog_.get_snapshot()->topology.get_log_drive_group(progress.shard)];
+    if (change.time >= latest.time) latest = change;
 }
 
 void LogProgressTracker::record_catalog_progress() {
-    if (const ShardLog* log = catalog_.get_log()) record_progress(log->get_progress());
+    if (const ShardLog* log = catalog_.get_log()) record_progress(log->get_last_change());
 }
 
 // A worker that does not run within array.failure_timeout has failed. Its last report still counts.
@@ -32,8 +34,8 @@ Task<> LogProgressTracker::collect_progress() {
         workers_.run_on_all([](Worker& worker) { return worker.get_shards().list_log_progress(); }),
         config_.array.failure_timeout);
     if (!reports) co_return;
-    for (const std::vector<LogProgress>& report : *reports) {
-        for (const LogProgress& progress : report) record_progress(progress);
+    for (const std::vector<LogChange>& report : *reports) {
+        for (const LogChange& change : report) record_progress(change);
     }
 }
 
@@ -70,8 +72,8 @@ Task<> LogProgressTracker::run_publications() {
         if (!catalog_.get_snapshot()) continue;
         co_await collect_progress();
         ExchangeLogProgress request{catalog_.get_snapshot()->array_id};
-        for (const auto& [drive_group, progress] : latest_changes_) {
-            request.entries.push_back({drive_group, progress.epoch.get_controller(), progress});
+        for (const auto& [drive_group, change] : latest_changes_) {
+            request.entries.push_back({drive_group, change.progress.epoch.get_controller(), change.progress});
         }
         co_await exchange_with_drives(std::move(request));
     }

@@ -23,7 +23,7 @@ public:
                                                  std::set<size_t> excluded_drives = {}) const;
 
 private:
-    void record_progress(const LogProgress& progress);
+    void record_progress(const LogChange& change);
     Task<> collect_progress();
     Task<> run_publications();
 
@@ -33,7 +33,7 @@ private:
     const CatalogService& catalog_;
     std::map<ShardId, LogProgress> shards_;
     // By drive group. The shard that advanced last outdates every earlier copy of the group's log devices.
-    std::map<uint8_t, LogProgress> latest_changes_;
+    std::map<uint8_t, LogChange> latest_changes_;
     TaskScope tasks_;
 };
 

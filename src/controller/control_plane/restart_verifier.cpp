@@ -12,7 +12,6 @@ constexpr Duration kGuardPollInterval = 10ms;
 constexpr Duration kMaxRetryDelay = 1s;
 // A takeover that is forced because of silent drives still gives the bucket this long to answer.
 constexpr Duration kForcedBucketTimeout = 3s;
-constexpr Duration kListingHedgeDelay = 2s;
 // Longer than the interval at which a controller stores its progress on the drives.
 constexpr Duration kPeerEvidenceDelay = 1500ms;
 constexpr size_t kMaxLostLogCount = kGroupSize - kFenceQuorum;
@@ -44,22 +43,6 @@ std::vector<LogProgress> list_refused_devices(size_t drive_group, const std::map
         }
     }
     return refusals;
-}
-
-// The drive group is offline meanwhile, so one unanswered request must not decide the duration.
-Task<Result<std::vector<RootCopyKey>>> list_root_copies_with_hedging(Runtime runtime, std::string prefix) {
-    std::optional<Result<std::vector<RootCopyKey>>> result;
-    Condition answered;
-    TaskScope requests(runtime.executor);
-    while (!result) {
-        Future<> answer = answered.wait();
-        requests.spawn(forward_result(list_root_copies(runtime, prefix), [&](auto keys) {
-            result = std::move(keys);
-            answered.notify_all();
-        }));
-        co_await await_with_timeout(std::move(answer), kListingHedgeDelay);
-    }
-    co_return *std::move(result);
 }
 
 // True if a drive sees two controller processes that have never been in a view, and so have no evidence.
@@ -125,8 +108,6 @@ Task<RestartVerdict> RestartVerifier::check_restart(RestartQuery query) {
         restart_listing(check);
         check.comparison_task.spawn(run_comparisons(check));
     }
-    if (query.accepts_damage && !std::exchange(checks_.at(query.drive_group).is_loss_accepted, true))
-        input_changed_.notify_all();
     const Instant deadline = executor.get_time() + options_.config.array.failure_timeout;
     while (is_checked()) {
         Check& check = checks_.at(query.drive_group);
@@ -247,6 +228,7 @@ Task<RestartVerifier::Findings> RestartVerifier::compare_group(Check& check) {
     const Result<CatalogSnapshot> catalog = co_await read_catalog(query);
     if (!catalog.ok()) co_return Findings{.is_complete = false, .catalog_error = catalog.status()};
     const Topology& topology = (*catalog)->topology;
+    connect_unlisted_drives(topology);
     findings.have_other_groups_answered = have_other_groups_answered(query, topology, stored);
     const bool is_location_known =
         std::ranges::count((*catalog)->bucket_locations, get_bucket_location(options_.config)) > 0;
@@ -261,6 +243,11 @@ Task<RestartVerifier::Findings> RestartVerifier::compare_group(Check& check) {
         }
         if (copies.contains(shard)) co_await compare_with_copy(check, copies.at(shard), reports, findings);
     }
+    // After a forced takeover, only the bucket's evidence counts.
+    findings.have_other_groups_answered |= std::ranges::all_of(shards, [](const auto& entry) {
+        const Root* root = find_highest_root(entry.second);
+        return root != nullptr && is_restart_forced(*root);
+    });
     co_await compare_with_evidence(check, shards, evidence, stored, findings);
     co_await compare_other_groups(check, copies, topology, findings);
     const Root* catalog_root = shards.contains(kCatalogShard) ? find_highest_root(shards.at(kCatalogShard)) : nullptr;
@@ -269,11 +256,19 @@ Task<RestartVerifier::Findings> RestartVerifier::compare_group(Check& check) {
     co_return findings;
 }
 
+// Before it has the catalog, a controller reaches only the drive groups of its configuration file.
+void RestartVerifier::connect_unlisted_drives(const Topology& topology) const {
+    std::vector<DriveNodeConfig> drives = options_.runtime.directory->get_config()->drives;
+    if (drives.size() >= topology.drives.size()) return;
+    drives.insert(drives.end(), topology.drives.begin() + std::ssize(drives), topology.drives.end());
+    options_.runtime.directory->set_drives(drives);
+    options_.drives.set_drive_group_count(topology.get_drive_group_count());
+}
+
 // A blank drive has no evidence, but a drive group that has just been added has only blank ones.
 bool RestartVerifier::have_other_groups_answered(const RestartQuery& query, const Topology& topology,
                                                  const StoredLogProgress& stored) const {
-    // Before it has the catalog, a controller reaches only the drive groups of its configuration file.
-    const size_t group_count = std::min(topology.get_drive_group_count(), options_.drives.get_drive_group_count());
+    const size_t group_count = topology.get_drive_group_count();
     size_t reply_count = 0;
     size_t formatted_count = 0;
     for (const auto& [drive, reply] : stored) {
@@ -425,6 +420,7 @@ Task<> RestartVerifier::compare_with_copy(Check& check, RootCopyKey key, const F
         restart_listing(check);
     } else if (!copy.ok() || root == nullptr || has_newer_data(*copy, *root)) {
         refusal_ = "the bucket holds newer data than the log devices, which lack " + description;
+        refused_array_id_ = key.array_id;
     } else if (!is_restart_forced(*root)) {
         findings.missing_data = description;
     }

@@ -34,6 +34,7 @@ public:
     Task<Result<GetLogProgress::Reply>> serve(GetLogProgress request);
     // Not empty once the bucket has been found to hold newer data than a drive group. The process must then not serve.
     const std::string& get_refusal() const { return refusal_; }
+    ArrayId get_refused_array_id() const { return refused_array_id_; }
 
 private:
     using GroupReports = std::map<ShardId, FenceReports>;
@@ -75,6 +76,7 @@ private:
     // Returns the indexes of the group's drives whose devices are evidently current.
     std::set<size_t> compare_with_watermarks(size_t drive_group, const GroupReports& shards,
                                              const StoredLogProgress& stored, Findings& findings) const;
+    void connect_unlisted_drives(const Topology& topology) const;
     bool have_other_groups_answered(const RestartQuery& query, const Topology& topology,
                                     const StoredLogProgress& stored) const;
     Task<GroupReports> query_shards(size_t drive_group, ArrayId array_id, std::vector<ShardId> shards) const;
@@ -90,6 +92,7 @@ private:
     LogProgressTracker progress_;
     Instant force_deadline_;
     std::string refusal_;
+    ArrayId refused_array_id_ = 0;
     Condition input_changed_;
     Condition verdict_changed_;
     std::map<size_t, Check> checks_;  // By drive group.

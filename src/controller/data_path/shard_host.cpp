@@ -147,8 +147,8 @@ void ShardHost::visit_owners(const std::function<void(ShardId, ShardOwner&)>& vi
     }
 }
 
-std::vector<LogProgress> ShardHost::list_log_progress() const {
-    std::vector<LogProgress> progress;
+std::vector<LogChange> ShardHost::list_log_progress() const {
+    std::vector<LogChange> progress;
     for (const auto& shard : shards_) {
         if (!shard || (!shard->owner && !shard->last_progress)) continue;
         progress.push_back(shard->owner ? shard->owner->get_log_progress() : *shard->last_progress);

@@ -55,7 +55,7 @@ public:
     void visit_owners(const std::function<void(ShardId, ShardOwner&)>& visitor) const;
     std::vector<ShardStatus> get_statuses() const;
     // For every shard that has been open here.
-    std::vector<LogProgress> list_log_progress() const;
+    std::vector<LogChange> list_log_progress() const;
     // See DriveGroup::collect_late_drives.
     std::set<size_t> take_late_drives();
     // By drive group.
@@ -76,7 +76,7 @@ private:
         Takeover takeover;
         Epoch view;
         std::string problem;
-        std::optional<LogProgress> last_progress;  // Of the last owner that has closed.
+        std::optional<LogChange> last_progress;  // Of the last owner that has closed.
         std::unique_ptr<ShardOwner> owner;
         TaskScope flushes;  // Tasks that use `owner`.
         Condition closed;

@@ -38,7 +38,7 @@ public:
 
     ShardOwner(const Options& options, RecoveredShard shard);
 
-    LogProgress get_log_progress() const { return log_.get_progress(); }
+    LogChange get_log_progress() const { return log_.get_last_change(); }
     Epoch get_epoch() const { return log_.get_root().epoch; }
     // `piece.id.epoch` must be this owner's.
     void submit(Piece piece);
