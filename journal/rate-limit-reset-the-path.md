@@ -9,6 +9,9 @@ queue cannot bound one volume's backlog.
 again, with a new timeout and without counting a retry. Time during an outage does not count.
 
 **Cost.** Its data is transferred again. A host without multipath counts each retry, as it does after a reset, whatever its I/O
-timeout. A limit under about 100 KB/s for each sequential stream can still hold a started command of 1 MiB for too long.
+timeout.
+
+**What remains.** A second tester showed that a started command can still exceed 30 s: a discard of 256 ranges, or one of 40 sequential
+reads that take turns by piece (`limited_command_exceeds_host_timeout.py`). Cancelling those would restart them for ever.
 
 **Test.** `ShardRouterTest.ARateLimitHoldsOnlyAMultipathRequestForLessThanTheHostsTimeout`.

@@ -23,3 +23,6 @@ grants. After a revocation or deletion that was stored but not confirmed, it suc
 deletion said that the name did not exist. `host remove` now waits for every shard that has a volume, and both repetitions wait
 before they answer. So `host remove` fails while any such shard is offline. The test is
 `test_no_later_command_reports_an_unconfirmed_revocation_as_done`.
+
+A shard cannot move to a follower with an older catalog, because the follower first fetches the version in the leader's request:
+`test_a_follower_that_missed_a_revocation_enforces_it_when_it_gets_the_shard`.

@@ -12,7 +12,8 @@ version without the grant, so cancelling requests at the revocation would not su
 and an NBD connection that predates it ends.
 
 **Cost.** Up to 40 KiB of the catalog, which holds the last 1,500 or so grant commands, or 10,000 granted volumes. A request that
-waits for longer than that is checked only against the current grants. A version in each grant would triple their size, which a
+waits for longer than that is checked only against the current grants (`later_grants_revive_revoked_write.py`).
+A version in each grant would triple their size, which a
 full catalog of an earlier release has no room for.
 
 **Tests.** `tests/reproductions/clients/revoked_write_applies_after_new_grant.py`, and

@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kDiscoveryIdleTimeout = 2min;
 // Safety does not depend on the keep-alive timer, so a host that is merely late keeps its path.
 constexpr Duration kKeepAliveMargin = 5s;
+// A host that disconnects closes its I/O queues first, and then needs the admin queue for the shutdown.
+constexpr Duration kShutdownTimeout = 4s;
 constexpr Duration kProofCheckInterval = 500ms;
 // MQES, contiguous queues, a ready timeout of 7.5 s, and the NVM command set.
 constexpr uint64_t kCapabilities = (kMaxQueueSize - 1) | 1ULL << 16 | 15ULL << 24 | 1ULL << 37;
@@ -41,6 +43,7 @@ void AdminQueue::on_closed() {
 // A queue that is still moving is closed too: here if it has not left, and otherwise by a message that follows it.
 void AdminQueue::end_association() {
     key_.association = 0;
+    shutdown_timer_.cancel();
     subsystem_.invalidate_host_paths();
     for (const auto& [queue_id, queue] : std::exchange(io_queues_, {})) {
         get_pool().close_connection(queue.connection);
@@ -59,6 +62,11 @@ CommandStatus AdminQueue::add_io_queue(uint16_t queue_id, const HostIdentity& ho
     const bool is_new = io_queues_.emplace(queue_id, IoQueueLocation{&pool, connection}).second;
     subsystem_.invalidate_host_paths();
     return is_new ? CommandStatus::kSuccess : CommandStatus::kSequenceError;
+}
+
+void AdminQueue::handle_lost_io_queue() {
+    if (shutdown_timer_.is_pending()) return;
+    shutdown_timer_.start(kShutdownTimeout, [this] { close_with_reason("one of its I/O queues has ended"); });
 }
 
 std::optional<HostPath> AdminQueue::get_host_path() const {

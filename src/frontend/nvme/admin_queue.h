@@ -36,6 +36,9 @@ public:
     // The argument is false if the host has also stopped its keep-alives. Linux does so while it deletes a path, and
     // waits for that path's writes.
     void request_proof(Callback<bool> on_proof);
+    // Ends the association soon, because its host may not have seen that connection end, and still wait for its
+    // commands.
+    void handle_lost_io_queue();
 
 private:
     struct IoQueueLocation {
@@ -94,6 +97,7 @@ private:
     std::vector<Callback<bool>> proofs_awaiting_response_;
     Instant keep_alive_time_;
     Timer proof_timer_{get_pool().get_executor()};
+    Timer shutdown_timer_{get_pool().get_executor()};
 };
 
 }  // namespace vdarray::nvme

@@ -181,12 +181,18 @@ private:
                     is_proven ? queue->complete_proof() : queue->fail_proof();
             });
         };
+        post_to_admin_queue(
+            [on_proof = std::move(on_proof)](AdminQueue& queue) mutable { queue.request_proof(std::move(on_proof)); });
+    }
+
+    void on_closed() override { post_to_admin_queue(&AdminQueue::handle_lost_io_queue); }
+
+    // Does nothing if the association has ended.
+    void post_to_admin_queue(Callback<AdminQueue&> callback) {
         Executor& admin_executor = subsystem_.get_pool(Subsystem::kListeningWorker).get_executor();
-        admin_executor.post([&subsystem = subsystem_, key = key_, on_proof = std::move(on_proof)]() mutable {
+        admin_executor.post([&subsystem = subsystem_, key = key_, callback = std::move(callback)]() mutable {
             AdminQueue* admin_queue = subsystem.find_admin_queue(key.controller_id);
-            if (admin_queue != nullptr && admin_queue->get_key().association == key.association) {
-                admin_queue->request_proof(std::move(on_proof));
-            }
+            if (admin_queue != nullptr && admin_queue->get_key().association == key.association) callback(*admin_queue);
         });
     }
 

@@ -106,6 +106,19 @@ TEST_F(NvmeAdminTest, KeepAliveTimeoutClosesEveryQueue) {
     EXPECT_EQ(array.attachment_counts[volume], 0);
 }
 
+TEST_F(NvmeAdminTest, ALostIoQueueEndsTheAssociationUnlessTheHostResetsIt) {
+    for (const bool should_reset : {false, true}) {
+        Association association = create_association();
+        TestQueue& other_queue = add_io_queue(association);
+        add_io_queue(association);
+        queues.pop_back();
+        EXPECT_FALSE(association.admin.stream.wait_for_close(2s));
+        if (should_reset) association.admin.set_configuration(0);
+        EXPECT_EQ(association.admin.stream.wait_for_close(3s), !should_reset);
+        EXPECT_TRUE(other_queue.stream.wait_for_close());
+    }
+}
+
 TEST_F(NvmeAdminTest, ControllerResetClosesTheIoQueuesAndRequiresANewProof) {
     array.is_requiring_proofs = true;
     Association association = create_association();
