@@ -14,10 +14,10 @@ A request could also wait in a paused controller's socket until its client had t
 whose client has closed the connection.
 
 A proxy can deliver the request long before the close. Commands therefore send the catalog version of the status that they
-have just read. The catalog has, for each of 64 name hashes, the version of the last admin change, including one that changed
+have just read. The catalog has, for the last 32 changed names, the version of the last admin change, including one that changed
 nothing, and an older request is refused. A command that is still running then repeats it. The leader's periodic advance expires
 every request after at most 30 s. One version for all names was rejected without a trial: a stream of unrelated changes would
-starve a command.
+starve a command. A first version had 64 hash buckets, and a model tester starved a command of 400 names that way.
 
 **Cost.** A catalog read, and so a client's handshake, waits for a commit in progress, and for up to twice
 `array.failure_timeout` if the follower stops during an update. The messages between controllers changed. Latency is not

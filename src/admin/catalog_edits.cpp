@@ -246,18 +246,25 @@ Status set_grants(Catalog& catalog, const std::string& host_name, const std::vec
 
 Status record_name_changes(Catalog& catalog, const std::vector<std::string>& names,
                            std::optional<uint64_t> base_version) {
-    const auto previous_versions = catalog.min_base_versions;
+    const auto previous_changes = catalog.name_changes;
+    uint64_t required_version = catalog.min_base_version;
     for (const std::string& name : names) {
-        const size_t index = hash_host_name(name) % previous_versions.size();
-        if (base_version && *base_version < previous_versions[index]) {
-            return make_error(StatusCode::kAborted,
-                              "the request is based on catalog version {}, and version {} may conflict with it; "
-                              "nothing was changed, so repeat it",
-                              *base_version, previous_versions[index]);
+        const uint64_t hash = hash_host_name(name);
+        if (const auto previous = std::ranges::find(previous_changes, hash, &NameChange::name_hash);
+            previous != previous_changes.end())
+            required_version = std::max(required_version, previous->catalog_version);
+        auto entry = std::ranges::find(catalog.name_changes, hash, &NameChange::name_hash);
+        if (entry == catalog.name_changes.end()) {
+            entry = std::ranges::min_element(catalog.name_changes, {}, &NameChange::catalog_version);
+            catalog.min_base_version = std::max(catalog.min_base_version, entry->catalog_version);
         }
-        catalog.min_base_versions[index] = catalog.version + 1;
+        *entry = {hash, catalog.version + 1};
     }
-    return {};
+    if (!base_version || *base_version >= required_version) return {};
+    return make_error(StatusCode::kAborted,
+                      "the request is based on catalog version {}, and version {} may conflict with it; "
+                      "nothing was changed, so repeat it",
+                      *base_version, required_version);
 }
 
 std::set<ShardId> list_volume_shards(const Catalog& catalog, const std::vector<std::string>& volume_names) {

@@ -54,6 +54,13 @@ struct RecentGrant {
     VDARRAY_FIELDS(catalog_version, host_name, volumes)
 };
 
+struct NameChange {
+    uint64_t name_hash = 0;
+    uint64_t catalog_version = 0;
+
+    VDARRAY_FIELDS(name_hash, catalog_version)
+};
+
 // Who is connecting. `nqn` is empty for NBD.
 struct HostIdentity {
     std::string address;
@@ -130,8 +137,9 @@ struct Catalog {
     RestoreRecord restore;
     HoldId next_hold_id = 1;
     std::map<HoldId, Hold> holds;
-    // By the hash of a volume, host or hold name: the lowest catalog version on which a change of it may be based.
-    std::array<uint64_t, 64> min_base_versions{};
+    // The last admin changes of volume, host and hold names. It has all that are later than `min_base_version`.
+    std::array<NameChange, 32> name_changes{};
+    uint64_t min_base_version = 0;
     std::vector<RecentGrant> recent_grants;  // Oldest first.
 
     // The NVMe serial number, and the first half of each namespace's NGUID.
@@ -153,7 +161,8 @@ struct Catalog {
 
     VDARRAY_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts, recent_deletions,
                    must_repeat_deletions, kSinceVersion2, inherited_host_visible_id, topology, bucket_locations,
-                   creation_time_ms, restore, next_hold_id, holds, kSinceVersion3, min_base_versions, recent_grants)
+                   creation_time_ms, restore, next_hold_id, holds, kSinceVersion3, name_changes, min_base_version,
+                   recent_grants)
 };
 
 // The endpoint and bucket, as Catalog::bucket_locations stores them.

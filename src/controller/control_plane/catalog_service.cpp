@@ -270,7 +270,7 @@ Task<> CatalogService::advance_version_periodically() {
         if (!lock_id.ok()) continue;
         ReplaceCatalog request{view_, *lock_id, *snapshot_};
         ++request.catalog->version;
-        request.catalog->min_base_versions.fill(request.catalog->version);  // Expires abandoned admin requests.
+        request.catalog->min_base_version = request.catalog->version;  // Expires abandoned admin requests.
         (co_await replace_as_leader(std::move(request))).IgnoreError();
     }
 }

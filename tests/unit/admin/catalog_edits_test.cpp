@@ -116,5 +116,22 @@ TEST_F(CatalogEditsTest, OnlyAnInterruptedGrantInvalidatesEarlierRequests) {
     EXPECT_LT(encode_catalog(catalog).size(), 42 * kKiB);
 }
 
+TEST_F(CatalogEditsTest, ARequestConflictsOnlyWithLaterChangesOfItsNamesOrOfForgottenNames) {
+    const auto change_names = [&](const std::vector<std::string>& names, std::optional<uint64_t> base_version) {
+        Catalog edited = catalog;
+        const Status status = record_name_changes(edited, names, base_version);
+        ++edited.version;
+        if (status.ok()) catalog = edited;
+        return status.code();
+    };
+    std::vector<std::string> names(400);
+    for (size_t index = 0; index < names.size(); ++index) names[index] = fmt::format("volume-{}", index);
+    for (int count = 0; count < 100; ++count) ASSERT_EQ(change_names({"busy"}, std::nullopt), StatusCode::kOk);
+    EXPECT_EQ(change_names({"other", "busy"}, 99), StatusCode::kAborted);
+    EXPECT_EQ(change_names(names, 0), StatusCode::kOk);
+    EXPECT_EQ(change_names({"busy"}, 99), StatusCode::kAborted);
+    EXPECT_EQ(change_names({"busy", "busy"}, catalog.version), StatusCode::kOk);
+}
+
 }  // namespace
 }  // namespace vdarray
