@@ -10,7 +10,7 @@
 - **Deletions.** Before each round of deletions, an owner lists its shard's root copies. It deletes nothing while one is of another
   epoch and later than the root that it inherited. The original thus notices the clone before its next deletion. The clone notices
   the original at its next root copy. In the first attempt an idle shard made none, so an owner that sees a foreign copy now uploads one.
-  Both are `degraded` and reclaim no space until the operator stops one. This costs one listing per round.
+  Both are `degraded` and reclaim no space while both run. This costs one listing per round.
   At first a failed listing also stopped deletions, and a tester showed that writes then stall (`failing_listings_stall_writes.py`). The last result now stands.
   The copies of a discarded clone did the same, so the two now answer each other's copies, and deletion resumes after 60 s without an answer.
 - **Not fixable.** Until the original writes, its clone sees the bucket of a stopped array, which must collect garbage. So it can delete

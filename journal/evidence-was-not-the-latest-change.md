@@ -5,4 +5,4 @@
 - **Cause.** Of the shards that changed within one second, the last in iteration order gave the sample, which could predate the copies.
 - **Fix.** Each log records the time of its last commit, and the latest one gives the sample.
 - **Cost.** One read of the clock per committed record. Not measured.
-- **Test.** `OldLogTest.StoredEvidenceIsTheLatestChangeOfAnyShard`.
+- **Test.** `OldLogTest.StoredEvidenceIsTheLatestChangeOfAnyShard`, `old_catalog_is_accepted_without_force.py`.

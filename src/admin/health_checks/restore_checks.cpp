@@ -53,7 +53,7 @@ void check_foreign_root_copies(HealthAssessment& assessment, const Catalog& cata
     if (!is_superseded(status.catalog_shard) && std::ranges::none_of(status.shards, is_superseded)) return;
     assessment.add_problem(
         Health::kDegraded,
-        "a clone of the drives has written to the bucket, so no space is reclaimed, and a restore can return its data" +
+        "a clone of the drives has written to the bucket, and a restore can return its data" +
             describe_affected_volumes(status, is_superseded),
         fmt::format("Stop the clone. Then delete every object under {}; this array uploads its own again.",
                     get_roots_prefix(catalog.array_id)));

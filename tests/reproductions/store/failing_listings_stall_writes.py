@@ -1,0 +1,50 @@
+"""While only LIST requests fail, no garbage is deleted, and overwrites stall for good on an almost empty array.
+
+Trigger: the bucket denies LIST, while GET, PUT and DELETE work. A client overwrites the same 16 MiB repeatedly.
+
+Expected: overwritten space is reclaimed, so 3 times the array's capacity can be written.
+--hang leaves the listings unanswered instead.
+--control has no fault.
+"""
+import json
+import os
+import sys
+import time
+
+import field
+import nbd
+
+DRIVE_CAPACITY = 16 * field.MIB
+TOTAL_MIB, LIVE_MIB = 480, 16
+LOAD_TIMEOUT = 25
+
+
+def count_deleted_segments():
+    return field.sum_metric("store_deleted_segments_total", ["controller-0", "controller-1"])
+
+
+def detect_fault():
+    field.start_array(f"drive.data_capacity={DRIVE_CAPACITY}", "store.strip_size=128KiB", "log.device_size=32MiB")
+    field.run_cli("volume", "create", "ledger", "--size", "1GiB")
+    handle = field.open_volume("ledger")
+    data = os.urandom(field.MIB)
+    for index in range(3 * LIVE_MIB):
+        field.write_data(handle, data, index % LIVE_MIB * field.MIB)
+    field.wait_until_flushed()
+    if "--control" not in sys.argv:
+        rule = {"operations": ["LIST"], "effect": "hang" if "--hang" in sys.argv else "deny"}
+        assert field.send_to_stand_in("PUT", "/?denials", json.dumps([rule]).encode())[0] < 300
+    initial_count = count_deleted_segments()
+    deadline, written_mib = time.monotonic() + LOAD_TIMEOUT, 0
+    try:
+        while written_mib < TOTAL_MIB:
+            field.write_data(handle, data, written_mib % LIVE_MIB * field.MIB, timeout=deadline - time.monotonic())
+            written_mib += 1
+    except (nbd.Error, TimeoutError) as error:
+        print(error)
+    deleted_count = count_deleted_segments() - initial_count
+    print(f"wrote {written_mib} of {TOTAL_MIB} MiB, deleted {deleted_count} segments; {field.describe_status()}")
+    return written_mib < TOTAL_MIB and deleted_count == 0
+
+
+field.run_main(detect_fault)
