@@ -25,6 +25,69 @@ TEST(PartialPartitionTest, ShardsLeaveTheControllerThatReachesTooFewMembers) {
         EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
 }
 
+TEST(PartialPartitionTest, LeaderThatReachesTooFewMembersYieldsWithoutThePeerLink) {
+    for (const bool is_first_leader_replaced : {false, true}) {
+        const auto steps = [&](Script& script) {
+            if (is_first_leader_replaced) {
+                script.injector.heal_after(script.crash_controller(0), 2s);
+                script.wait_for(3s);
+                script.scenario.expect_recovery();
+            }
+            script.scenario.start_load();
+            script.wait_for(500ms);
+            script.partition(1, {0, 1});
+            script.restart_drives({1});
+            script.wait_for(2s);
+            script.partition(0, {4, 5});
+            script.partition_controllers();
+            for (int count = 0; count < 10; ++count) {
+                script.wait_for(1s);
+                script.scenario.expect_progress();
+            }
+        };
+        const RunOptions options = make_run_options({.steps = steps, .shard_count = 2, .has_hosts = true});
+        for (uint64_t seed = 1; seed <= 3; ++seed)
+            EXPECT_EQ(run_seed(seed, options).violation, std::nullopt)
+                << "seed " << seed << ", is_first_leader_replaced=" << is_first_leader_replaced;
+    }
+}
+
+// The leader keeps its epoch with 3 members, which are too few to admit the restarted drives.
+TEST(PartialPartitionTest, LeaderWithThreeCatalogMembersYieldsToAPeerWithFive) {
+    const auto steps = [](Script& script) {
+        script.partition(1, {2, 5});
+        script.partition(0, {1, 3});
+        script.restart_drives({2, 5});
+        script.scenario.start_load();
+        script.scenario.expect_progress();
+    };
+    for (uint64_t seed = 1; seed <= 3; ++seed)
+        EXPECT_EQ(run_seed(seed, make_run_options({.steps = steps, .shard_count = 2, .has_hosts = true})).violation,
+                  std::nullopt)
+            << "seed " << seed;
+}
+
+// Neither controller can serve drive group 1, and the volumes of drive group 0 must not be interrupted again and again.
+TEST(PartialPartitionTest, LeadershipSettlesIfBothControllersReachTooFewMembers) {
+    const auto steps = [](Script& script) {
+        script.partition(0, {7});
+        script.partition(1, {8});
+        script.partition_controllers();
+        script.restart_drives({9, 10, 11, 12});
+        script.wait_for(30s);
+        const auto get_view = [&] {
+            return std::max(script.scenario.get_status(0).value().catalog_shard.epoch,
+                            script.scenario.get_status(1).value().catalog_shard.epoch);
+        };
+        const Epoch view = get_view();
+        EXPECT_NE(view, Epoch{});
+        script.wait_for(30s);
+        EXPECT_EQ(get_view(), view);
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 4, .group_count = 2})).violation,
+              std::nullopt);
+}
+
 // The hosts cancel their writes before array.failure_timeout has passed, which must not count as progress.
 TEST(PartialPartitionTest, ShardsMoveAlthoughTheHostsKeepReconnecting) {
     const auto steps = [](Script& script) {

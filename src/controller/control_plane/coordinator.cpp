@@ -377,11 +377,15 @@ Task<> Coordinator::run_health_checks() {
                                            catalog_outage_.cause == OutageCause::kUnverifiedLogs;
         const bool should_stand_by = view_ != Epoch{} && (is_isolated || is_waiting_for_bucket ||
                                                           should_yield_to_peer() || is_catalog_stalled_by_partition());
+        if (session_state_ == SessionState::kFollowerAdmitted) slots_at_last_yield_ = {};
         standby_timer.count_interval();
         if (!should_stand_by) standby_timer.restart();
         if (!standby_timer.has_expired()) continue;
         // Standing by hides the stall, so the peer needs time to take over before this controller competes again.
-        if (is_stalled_by_partition()) ineligible_until = now + 2 * config_.array.failure_timeout;
+        if (is_stalled_by_partition()) {
+            ineligible_until = now + 2 * config_.array.failure_timeout;
+            slots_at_last_yield_ = {collector_.get_reachable_slots(), get_peer_reachable_slots()};
+        }
         on_view_superseded(view_);
     }
 }
@@ -439,12 +443,21 @@ std::vector<SlotMask> Coordinator::get_peer_reachable_slots() const {
     return report ? report->controller.reachable_slots : std::vector<SlotMask>();
 }
 
+bool Coordinator::does_peer_reach_awaited_drives(size_t drive_group, const ShardOutage& outage) const {
+    const std::vector<SlotMask> peer_slots = get_peer_reachable_slots();
+    return outage.cause == OutageCause::kSilentDrives &&
+           count_reachable_drives(peer_slots, drive_group) >= kFenceQuorum &&
+           (peer_slots[drive_group] & outage.silent_slots & ~collector_.get_reachable_slots()[drive_group]) != 0;
+}
+
 // A fence quorum of responding drives is not enough if some of them are blank or have restarted.
 bool Coordinator::is_catalog_stalled_by_partition() const {
     const ShardLog* log = catalog_.get_log();
     if (log != nullptr ? log->describe_stall().empty() : catalog_problem_.empty()) return false;
     // The problem is then that of an earlier election.
     if (!state_.is_active() && drives_.get_last_survey().peer.value_or(ControllerPresence{}).is_active) return false;
+    if (does_peer_reach_awaited_drives(kCatalogDriveGroup, log != nullptr ? log->get_outage() : catalog_outage_))
+        return true;
     const size_t peer_count = count_reachable_drives(get_peer_reachable_slots(), kCatalogDriveGroup);
     return peer_count >= kFenceQuorum &&
            peer_count > count_reachable_drives(collector_.get_reachable_slots(), kCatalogDriveGroup);
@@ -472,7 +485,14 @@ bool Coordinator::is_stalled_by_partition() const {
         return !shard.problem.empty() && count_reachable_drives(peer_slots, group) == kGroupSize &&
                count_reachable_drives(own_slots, group) < kGroupSize;
     };
-    return peer_advantage > 0 || std::ranges::any_of(collector_.get_local_shards(), can_only_peer_acquire);
+    // The peer's drives can be insufficient too, so it gets one attempt per partition.
+    const auto may_peer_acquire = [&](const ShardStatus& shard) {
+        const size_t group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
+        return !shard.problem.empty() && does_peer_reach_awaited_drives(group, shard.outage) &&
+               slots_at_last_yield_ != std::pair(own_slots, peer_slots);
+    };
+    return peer_advantage > 0 || std::ranges::any_of(collector_.get_local_shards(), can_only_peer_acquire) ||
+           std::ranges::any_of(collector_.get_local_shards(), may_peer_acquire);
 }
 
 // Without a connection between the controllers only one of them can serve, so a hand-over needs an election.

@@ -92,6 +92,7 @@ private:
     std::vector<SlotMask> get_peer_reachable_slots() const;
     bool is_catalog_stalled_by_partition() const;
     bool is_stalled_by_partition() const;
+    bool does_peer_reach_awaited_drives(size_t drive_group, const ShardOutage& outage) const;
     bool should_yield_to_peer() const;
     void change_state(const std::function<void(PeerState&)>& edit);
     void update_leadership();
@@ -129,6 +130,8 @@ private:
     std::vector<ArrayId> running_source_ids_;
     std::string catalog_problem_;
     ShardOutage catalog_outage_;
+    // The reachable slots of this controller and of its peer when it last yielded for a stall, since the last session.
+    std::pair<std::vector<SlotMask>, std::vector<SlotMask>> slots_at_last_yield_;
     std::string stale_log_problem_;  // Once it is set, this process stays in standby.
     Condition changed_;
 
