@@ -17,7 +17,8 @@ A proxy can deliver the request long before the close. Commands therefore send t
 have just read. The catalog has, for the last 32 changed names, the version of the last admin change, including one that changed
 nothing, and an older request is refused. A command that is still running then repeats it. The leader's periodic advance expires
 every request after at most 30 s. One version for all names was rejected without a trial: a stream of unrelated changes would
-starve a command. A first version had 64 hash buckets, and a model tester starved a command of 400 names that way.
+starve a command. A first version had 64 hash buckets, and a model tester starved a command of 400 names that way. 52 of 400 concurrent
+grants to one host also failed, so a grant is now named by its host and volume together.
 
 **Cost.** A catalog read, and so a client's handshake, waits for a commit in progress, and for up to twice
 `array.failure_timeout` if the follower stops during an update. The messages between controllers changed. Latency is not

@@ -11,8 +11,9 @@ version without the grant, so cancelling requests at the revocation would not su
 **Fix.** The catalog lists its recent grants with their versions. Owners and NVMe queues refuse a request that predates its grant,
 and an NBD connection that predates it ends.
 
-**Cost.** Up to 40 KiB of the catalog, which holds the last 1,500 or so grant commands, or 10,000 granted volumes. A request that
-waits for longer than that is checked only against the current grants (`later_grants_revive_revoked_write.py`).
+**Cost.** Up to 40 KiB of the catalog, which holds the last 1,500 or so grant commands, or 10,000 granted volumes.
+A second tester exceeded that while a write waited for its proof, so NVMe queues also mark their commands at each catalog change
+(`later_grants_revive_revoked_write.py`). One that is already in a router, behind a limit or an outage, still depends on the list.
 A version in each grant would triple their size, which a
 full catalog of an earlier release has no room for.
 

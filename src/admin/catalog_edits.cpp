@@ -244,15 +244,32 @@ Status set_grants(Catalog& catalog, const std::string& host_name, const std::vec
     return is_granted ? check_catalog_size(catalog) : Status();
 }
 
-Status record_name_changes(Catalog& catalog, const std::vector<std::string>& names,
-                           std::optional<uint64_t> base_version) {
-    const auto previous_changes = catalog.name_changes;
+// NAME/ stands for any grant of that host or volume.
+ChangeScope make_resource_scope(const std::vector<std::string>& names) {
+    ChangeScope scope{names, names};
+    for (const std::string& name : names) scope.checked_names.push_back(name + '/');
+    return scope;
+}
+
+ChangeScope make_grant_scope(const std::string& host_name, const std::vector<std::string>& volume_names) {
+    ChangeScope scope{{host_name}, {host_name + '/'}};
+    for (const std::string& name : volume_names) {
+        const std::string grant_name = fmt::format("{}/{}", host_name, name);
+        scope.checked_names.insert(scope.checked_names.end(), {grant_name, name});
+        scope.changed_names.insert(scope.changed_names.end(), {grant_name, name + '/'});
+    }
+    return scope;
+}
+
+Status record_name_changes(Catalog& catalog, const ChangeScope& scope, std::optional<uint64_t> base_version) {
     uint64_t required_version = catalog.min_base_version;
-    for (const std::string& name : names) {
+    for (const std::string& name : scope.checked_names) {
+        const auto change = std::ranges::find(catalog.name_changes, hash_host_name(name), &NameChange::name_hash);
+        if (change != catalog.name_changes.end())
+            required_version = std::max(required_version, change->catalog_version);
+    }
+    for (const std::string& name : scope.changed_names) {
         const uint64_t hash = hash_host_name(name);
-        if (const auto previous = std::ranges::find(previous_changes, hash, &NameChange::name_hash);
-            previous != previous_changes.end())
-            required_version = std::max(required_version, previous->catalog_version);
         auto entry = std::ranges::find(catalog.name_changes, hash, &NameChange::name_hash);
         if (entry == catalog.name_changes.end()) {
             entry = std::ranges::min_element(catalog.name_changes, {}, &NameChange::catalog_version);

@@ -41,10 +41,19 @@ Status remove_host(Catalog& catalog, const std::string& name);
 Status set_grants(Catalog& catalog, const std::string& host_name, const std::vector<std::string>& volume_names,
                   bool is_granted);
 
-// Records a change of `names` in the next version of `catalog`. Gives kAborted if one of them may have changed since
+// A request conflicts with a later one that changes any of its `checked_names`.
+struct ChangeScope {
+    std::vector<std::string> checked_names;
+    std::vector<std::string> changed_names;
+};
+
+// For a change of these volumes, hosts or holds. It conflicts with their grants too.
+ChangeScope make_resource_scope(const std::vector<std::string>& names);
+// A grant or revocation does not conflict with the other grants of its host or its volumes.
+ChangeScope make_grant_scope(const std::string& host_name, const std::vector<std::string>& volume_names);
+// Records the change in the next version of `catalog`. Gives kAborted if a conflicting one may be later than
 // `base_version`, because the request's client may have abandoned it and made that change.
-Status record_name_changes(Catalog& catalog, const std::vector<std::string>& names,
-                           std::optional<uint64_t> base_version);
+Status record_name_changes(Catalog& catalog, const ChangeScope& scope, std::optional<uint64_t> base_version);
 
 // These include the volumes that are being deleted.
 std::set<ShardId> list_volume_shards(const Catalog& catalog, const std::vector<std::string>& volume_names);

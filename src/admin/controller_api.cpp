@@ -68,7 +68,8 @@ public:
         }
         const Result<CatalogSnapshot> catalog = update_catalog(
             request, fmt::format("created {} volumes, the first {}", names.size(), names.front()),
-            [=](Catalog& catalog) { return vdarray::create_volumes(catalog, names, *size_bytes, group); }, names);
+            [=](Catalog& catalog) { return vdarray::create_volumes(catalog, names, *size_bytes, group); },
+            make_resource_scope(names));
         const std::set<std::string> created_names(names.begin(), names.end());
         return describe_volumes(catalog, [&](const Volume& volume) { return created_names.contains(volume.name); });
     }
@@ -124,7 +125,8 @@ public:
         const std::string nqn = request.body.value("nqn", "");
         const auto addresses = request.body.value("addresses", std::vector<std::string>());
         const auto update = [=](Catalog& catalog) { return vdarray::add_host(catalog, name, nqn, addresses); };
-        return describe_one_host(update_catalog(request, "added host " + name, update, {name}), name);
+        return describe_one_host(update_catalog(request, "added host " + name, update, make_resource_scope({name})),
+                                 name);
     }
 
     Result<Json> remove_host(const ApiRequest& request) {
@@ -146,8 +148,8 @@ public:
         const auto update = [name = request.name, volumes](Catalog& catalog) {
             return vdarray::set_grants(catalog, name, volumes, IsGranted);
         };
-        const Result<CatalogSnapshot> catalog =
-            update_catalog(request, "changed the grants of host " + request.name, update, volumes);
+        const Result<CatalogSnapshot> catalog = update_catalog(request, "changed the grants of host " + request.name,
+                                                               update, make_grant_scope(request.name, volumes));
         if (!IsGranted && catalog.ok())
             RETURN_IF_ERROR(controller_.enforce_catalog(list_volume_shards(**catalog, volumes)));
         return describe_one_host(catalog, request.name);
@@ -162,7 +164,7 @@ public:
         const auto update = [name](Catalog& catalog) {
             return vdarray::add_hold(catalog, name, std::chrono::system_clock::now().time_since_epoch() / 1ms);
         };
-        return describe_all_holds(update_catalog(request, "added hold " + name, update, {name}));
+        return describe_all_holds(update_catalog(request, "added hold " + name, update, make_resource_scope({name})));
     }
 
     Result<Json> release_hold(const ApiRequest& request) {
@@ -218,7 +220,8 @@ public:
             return Status();
         };
         return make_empty_reply(
-            update_catalog(request, "adopted the bucket at " + location, update, {location}).status());
+            update_catalog(request, "adopted the bucket at " + location, update, make_resource_scope({location}))
+                .status());
     }
 
     Result<Json> force_takeover(const ApiRequest& request) {
@@ -243,15 +246,14 @@ private:
         return describe_holds(**catalog);
     }
 
-    // `description` is logged only after the update has validated the names in it. `names` are the volumes, hosts
-    // and holds that the update concerns, besides `request.name`.
+    // `description` is logged only after the update has validated the names in it. The default scope is `request.name`.
     Result<CatalogSnapshot> update_catalog(const ApiRequest& request, const std::string& description,
-                                           CatalogUpdate update, std::vector<std::string> names = {}) {
-        if (!request.name.empty()) names.push_back(request.name);
+                                           CatalogUpdate update, std::optional<ChangeScope> scope = std::nullopt) {
+        if (!scope) scope = make_resource_scope({request.name});
         Result<CatalogSnapshot> catalog =
-            controller_.update_catalog([update = std::move(update), names = std::move(names),
+            controller_.update_catalog([update = std::move(update), scope = *std::move(scope),
                                         base_version = request.base_version](Catalog& edited) {
-                RETURN_IF_ERROR(record_name_changes(edited, names, base_version));
+                RETURN_IF_ERROR(record_name_changes(edited, scope, base_version));
                 return update(edited);
             });
         if (catalog.ok()) spdlog::info("admin API: {}", description);

@@ -242,6 +242,7 @@ void ClientConnection::submit(ClientRequest request) {
 
 void ClientConnection::submit_to_pool(ClientRequest request) {
     if (!is_open_) return;
+    if (is_request_revoked(request)) return handle_result(std::move(request), {.status = IoStatus::kNoVolume});
     request.io.connection = id_;
     pool_.submit(*this, std::move(request));
 }

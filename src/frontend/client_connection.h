@@ -51,6 +51,8 @@ protected:
     // While this is true the connection outlasts its stream. Otherwise the end of the stream cancels the submitted
     // requests, as a client that reconnects sends them again. Called whenever input has been consumed.
     virtual bool has_disconnect_request(ByteSpan /*unread_input*/) const { return false; }
+    // If so, the request gets IoStatus::kNoVolume in place of its next submission.
+    virtual bool is_request_revoked(const ClientRequest& /*request*/) const { return false; }
     // Never called with IoStatus::kNeedsProof.
     virtual void on_result(const ClientRequest& /*request*/, IoResult /*result*/) {}
     // Must lead to complete_proof(), fail_proof() or close(). One proof runs at a time, for all writes that were held

@@ -98,6 +98,22 @@ def test_an_abandoned_grant_is_discarded_after_a_listing_or_without_a_base_versi
         pytest.fail(f"the abandoned grant was applied: hosts={hosts}")
 
 
+def test_a_grant_conflicts_with_its_host_and_volume_but_not_with_their_other_grants(cluster):
+    cluster.create_volumes("data", "other")
+    for index, name in enumerate(["db", "backup"]):
+        cluster.run_cli("host", "add", name, "--address", f"192.0.2.{index + 5}")
+    for _ in range(3):  # Every request expires when the leader advances the version, once in 30 s.
+        commands = ["host remove db", "volume delete data", "host grant db data"]
+        requests = [abandon_command(cluster, *command.split()) for command in commands]
+        cluster.run_cli("host", "grant", "db", "other")
+        cluster.run_cli("host", "grant", "backup", "data")
+        statuses = [int(deliver_request(cluster, request).split()[1]) for request in requests]
+        assert statuses[:2] == [412, 412]
+        if statuses[2] != 412:
+            break
+    assert statuses[2] == 200
+
+
 def test_concurrent_commands_on_one_host_all_succeed(cluster):
     names = [f"volume-{index}" for index in range(24)]
     cluster.create_volumes(*names)
@@ -107,21 +123,21 @@ def test_concurrent_commands_on_one_host_all_succeed(cluster):
     assert cluster.run_json("host", "list")[0]["volumes"] == names
 
 
-@pytest.mark.parametrize("commands", [
-    ["host revoke db data", "host revoke db data", "host remove db", "host remove db"],
-    ["volume delete data --force", "volume delete data --force", "host remove db"],
+@pytest.mark.parametrize("stages", [
+    [["host revoke db data", "host revoke db data"], ["host remove db", "host remove db"]],
+    [["volume delete data --force"], ["volume delete data --force", "host remove db"]],
 ], ids=["revocation", "deletion"])
-def test_no_later_command_reports_an_unconfirmed_revocation_as_done(cluster, commands):
+def test_no_later_command_reports_an_unconfirmed_revocation_as_done(cluster, stages):
+    """The commands of one stage can apply in any order, and run concurrently because each waits for 10 s."""
     cluster.create_volumes("unused", "data")
     assert cluster.get_status()["shards"][cluster.list_volumes()["data"]["shard"]]["log_drive_group"] == 1
     cluster.run_cli("host", "add", "db", "--address", "192.0.2.5")
     cluster.run_cli("host", "grant", "db", "data")
     cluster.kill_nodes(*DRIVES[7:11])  # The shard's owner can no longer confirm its epoch.
-    first_error = cluster.get_cli_error(*commands[0].split())
     with ThreadPoolExecutor() as executor:
-        later_errors = list(executor.map(lambda command: cluster.get_cli_error(*command.split()), commands[1:]))
-    for error in [first_error, *later_errors]:
-        assert "has not confirmed that it is in force" in error
+        for commands in stages:
+            for error in executor.map(lambda command: cluster.get_cli_error(*command.split()), commands):
+                assert "has not confirmed that it is in force" in error
 
 
 def test_a_follower_that_missed_a_revocation_enforces_it_when_it_gets_the_shard(make_cluster):

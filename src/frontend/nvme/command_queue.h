@@ -31,6 +31,7 @@ protected:
     virtual void execute_command(CommandIndex index) = 0;
 
     const Command& get_command(CommandIndex index) const { return commands_[index].command; }
+    bool has_active_commands() const { return free_indexes_.size() < commands_.size(); }
     // Its size is the length in the command's SGL, and it is a whole allocation.
     const Buffer& get_command_data(CommandIndex index) const { return commands_[index].data; }
     void complete_command(CommandIndex index, CommandStatus status, uint64_t result = 0);

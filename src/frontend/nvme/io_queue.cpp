@@ -71,21 +71,27 @@ public:
 private:
     struct Arrival {
         Instant time;
-        std::optional<uint64_t> catalog_version;  // Absent if the volume was not visible in it.
+        bool was_visible = false;  // Its volume, at that time.
+        bool is_revoked = false;
     };
 
     void on_command_arrival(CommandIndex index) override {
         if (index >= arrivals_.size()) arrivals_.resize(index + 1);
-        arrivals_[index] = {get_input_time()};
-        if (find_visible_volume(get_command(index).namespace_id) != nullptr)
-            arrivals_[index].catalog_version = catalog_->version;
+        arrivals_[index] = {get_input_time(), find_visible_volume(get_command(index).namespace_id) != nullptr};
     }
 
-    bool was_revoked_since_arrival(CommandIndex index) const {
-        const uint64_t version = arrivals_[index].catalog_version.value_or(catalog_->version);
-        return version < catalog_->version &&
-               !catalog_->resolve_host_access(host_).is_volume_visible_since(get_command(index).namespace_id, version);
+    // A command can wait here for longer than the catalog lists a new grant.
+    void mark_revoked_commands(const Catalog& next_catalog) {
+        if (!has_active_commands()) return;
+        const HostAccess access = next_catalog.resolve_host_access(host_);
+        for (size_t index = 0; index < arrivals_.size(); ++index) {
+            arrivals_[index].is_revoked |=
+                arrivals_[index].was_visible &&
+                !access.is_volume_visible_since(get_command(index).namespace_id, catalog_->version);
+        }
     }
+
+    bool is_request_revoked(const ClientRequest& request) const override { return arrivals_[request.tag].is_revoked; }
 
     void on_start() override { complete_connect(CommandStatus::kSuccess, key_.controller_id); }
 
@@ -93,6 +99,7 @@ private:
 
     void update_catalog(const CatalogSnapshot& catalog) {
         if (catalog->version <= catalog_->version) return;
+        mark_revoked_commands(*catalog);
         visible_volumes_.clear();
         catalog_ = catalog;
     }
@@ -141,8 +148,7 @@ private:
     void submit_range(CommandIndex index, size_t range_index) {
         const Command& command = get_command(index);
         const Volume* volume = find_visible_volume(command.namespace_id);
-        if (volume == nullptr || was_revoked_since_arrival(index))
-            return complete_command(index, CommandStatus::kInvalidNamespace);
+        if (volume == nullptr) return complete_command(index, CommandStatus::kInvalidNamespace);
         const Buffer& data = get_command_data(index);
         const IoOperation operation = get_operation(command);
         for (; has_effect(command) && range_index < get_range_count(command); ++range_index) {

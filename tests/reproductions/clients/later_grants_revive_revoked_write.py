@@ -5,7 +5,6 @@ writes one block, and moves it back. Then 3 other hosts each get 4,000 other vol
 
 Expected: no write that was waiting when the revocation succeeded is applied. With --control only 2 hosts get grants.
 """
-# expected-failure: strict
 import struct
 
 from clients_support import IS_CONTROL, run_cluster, run_main

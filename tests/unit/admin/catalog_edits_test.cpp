@@ -119,7 +119,7 @@ TEST_F(CatalogEditsTest, OnlyAnInterruptedGrantInvalidatesEarlierRequests) {
 TEST_F(CatalogEditsTest, ARequestConflictsOnlyWithLaterChangesOfItsNamesOrOfForgottenNames) {
     const auto change_names = [&](const std::vector<std::string>& names, std::optional<uint64_t> base_version) {
         Catalog edited = catalog;
-        const Status status = record_name_changes(edited, names, base_version);
+        const Status status = record_name_changes(edited, make_resource_scope(names), base_version);
         ++edited.version;
         if (status.ok()) catalog = edited;
         return status.code();
