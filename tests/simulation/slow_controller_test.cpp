@@ -31,6 +31,12 @@ INSTANTIATE_TEST_SUITE_P(Faults, SlowControllerTest,
                                          Slowdown{"StarvedWorker", {}, 190ms, /*is_only_worker_paused=*/true}),
                          testing::PrintToStringParamName());
 
+// About 1 in 70 runs has an outdated report of the peer with the lowest age.
+TEST(SlowLinkTest, OutdatedReportOfAnEquallyLossyPeerCausesNoTakeover) {
+    const RunOptions options = make_both_slow_options({"Loss30Percent", {.loss_probability = 0.3}});
+    for (uint64_t seed = 2; seed <= 60; ++seed) EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << seed;
+}
+
 TEST(SlowLinkTest, TwoSlowLinksPerDriveGroupOrAShortPauseCauseNoTakeover) {
     const auto steps = [](Script& script) {
         const auto set_delays = [&](Duration delay) {

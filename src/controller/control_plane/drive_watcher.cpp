@@ -111,9 +111,23 @@ DriveSurvey DriveWatcher::make_survey(const Reports& reports) const {
         peer_age = peer->age;
         survey.peer = peer->presence;
     }
+    if (survey.peer) survey.peer->lateness.late_percentage = find_highest_peer_lateness();
     survey.is_complete = reply_count == kGroupSize;
     survey.has_catalog_quorum = reply_count >= kFenceQuorum;
     return survey;
+}
+
+// On lossy links a presence with a low age can have been on its way for seconds, and predate the loss.
+uint8_t DriveWatcher::find_highest_peer_lateness() const {
+    uint8_t percentage = 0;
+    for (const auto& group : groups_) {
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            const std::optional<ObservedPresence>& peer = group->get_report(slot).controllers[1 - controller_];
+            if (has_slot(group->get_responding_slots(), slot) && peer && peer->age < config_.array.failure_timeout)
+                percentage = std::max(percentage, peer->presence.lateness.late_percentage);
+        }
+    }
+    return percentage;
 }
 
 std::vector<DriveStatus> DriveWatcher::get_statuses() const {

@@ -51,6 +51,7 @@ private:
     bool is_contact_overdue() const;
     Task<> run_contact_monitor();
     DriveHeartbeat make_heartbeat() const;
+    uint8_t find_highest_peer_lateness() const;
     DriveSurvey make_survey(const Reports& reports) const;
 
     struct RefusalToStart {
