@@ -12,6 +12,9 @@ and 958 ms. In the simulator, one log device that hung for 200 ms gave a p99 of 
 **Fix.** Appends have their own progress time. A drive that has been silent for twice the quorum's latency comes last, and each of its records
 goes to one other drive at once, outside the budget. The simulator's longest writes fell from 7.0 and 190 ms to 1.8 and 2.1 ms.
 
+The benchmark's p99 was then 2.5 to 5.3 ms on one VM. A later commit on another VM had 202, 4.0 and 4,588 ms. The first came from one of five
+pauses, and is unexplained. In the last, the array [had fallen behind](survivor-fell-behind.md) before any pause.
+
 **Rejected, by reasoning.** Sending 6 fragments hides one drive without a resend, but costs a fifth more log space and traffic.
 
 **Cost.** The writes that are in flight when a drive stops take about three times the usual latency.

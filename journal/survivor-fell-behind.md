@@ -11,6 +11,11 @@ and some undisturbed runs had a p99 of seconds.
 **Failed attempts.** Reverting the [overload throttle](overload-or-outage.md) did not help. A profile of plain NBD writes showed no new cost outside the kernel.
 With the first fix alone, `reference` had a p99 of 2.5 to 6.5 ms, but writes still waited for 9 s in two of three takeovers.
 
+**Still open.** With both fixes, on another VM, the survivor stayed behind in three of three takeovers, with writes of 5 to 10 s. One of three
+undisturbed runs fell to 204,000 writes/s, with 0.6 CPUs stolen, and stayed there. The cause is unknown. Not yet measured by themselves: the
+median's rise from 0.7 to 0.95 ms, which lowers what the scheduler's windows carry; the resends for a fifth holder; the second view check of each
+request that took over 10 ms; and the frontends' sampling of socket waits.
+
 **Cost.** A reply can wait for the next view check. [Performance](../docs/performance.md) has the figures.
 
 **Tests.** `WriteLatencyTest.ViewChecksAddFewPacketsToWritesOnAnotherDriveGroup` and `WriteSequencerCostTest`.
