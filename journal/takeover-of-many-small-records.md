@@ -9,7 +9,8 @@ Found by an independent model tester of the core. Only partly fixed.
 
 **Change.** One search of a B-tree. The stall was then 12.1 s, in one run on 4 CPUs of a busy machine.
 
-A limit on the record count would meet the bound, but would stop writes for the rest of an outage while the logs have room. It was
-not added. Fetching and indexing on several threads was not tried.
+**Reverted attempt.** Commit d94ca95 stopped a shard's writes at 3 million unflushed records, which also bounded the drives' fragment
+indexes. The stall was then 2.4 s, in one run. An independent model tester showed that it halted writes in a plain bucket outage, with the logs
+35% full. That takes one fault, and the read stall takes two. Indexing on several threads, or serving reads before the index is complete, was not tried.
 
 **Test.** `tests/reproductions/history/takeover_of_many_small_records_exceeds_limit.py`, an expected failure.

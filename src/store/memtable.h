@@ -25,7 +25,6 @@ public:
     struct Limits {
         size_t block_count = 0;
         uint64_t size = 0;
-        uint64_t record_count = UINT64_MAX;
     };
 
     // Chunks of equal capacity, so that no insertion moves the records and few allocate.
@@ -38,9 +37,7 @@ public:
     // These two return the increase of get_size(). A memtable takes all its records through the same one.
     uint64_t add_record(Record record);
     uint64_t index_record(const RecordHeader& header);
-    bool is_full() const {
-        return blocks_.size() >= limits_.block_count || size_ >= limits_.size || record_count_ >= limits_.record_count;
-    }
+    bool is_full() const { return blocks_.size() >= limits_.block_count || size_ >= limits_.size; }
 
     bool has_records() const { return !record_chunks_.empty(); }
     RecordChunks evict_records() { return std::exchange(record_chunks_, {}); }

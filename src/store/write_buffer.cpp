@@ -24,9 +24,6 @@ WriteBuffer::WriteBuffer(const StoreOptions& options, JobRunner& jobs)
                      options.config.store.strip_size),
       segment_block_capacity_(get_segment_block_capacity(options.config.store.strip_size)),
       last_recovered_sequence_(options.last_recovered_sequence),
-      record_share_(WriteCache::kMaxRecordsPerThread * options.background_threads.size() /
-                    divide_rounding_up(options.shard_count, kControllerCount)),
-      flushed_sequence_(options.checkpoint.flushed_sequence),
       is_recovering_(last_recovered_sequence_ > options.checkpoint.flushed_sequence),
       throttle_(capacity_, options.shard_count, size_),
       loads_(options.runtime.executor) {
@@ -44,7 +41,6 @@ void WriteBuffer::set_compression_ratio(double ratio) {
                           std::clamp<double>(kCompressionRatioMargin * ratio, 1, Memtable::kMaxCompressionRatio);
     // Overwrites add no blocks but still occupy memory and the log, so they too must lead to a flush.
     limits_.size = std::min(2 * limits_.block_count * kBlockSize, capacity_ / kMinMemtableCount);
-    limits_.record_count = WriteCache::kMaxRecordsPerThread / (2 * kMinMemtableCount);
 }
 
 void WriteBuffer::set_pool_space(const PoolSpace& pool) {
@@ -52,13 +48,7 @@ void WriteBuffer::set_pool_space(const PoolSpace& pool) {
     cache_.balance_memory();
 }
 
-double WriteBuffer::get_backpressure() const {
-    return std::max({throttle_.get_backpressure(), cache_.get_backpressure(),
-                     WriteCache::compute_record_backpressure(get_record_count(), WriteCache::kMaxRecordsPerThread)});
-}
-
 void WriteBuffer::add_record(Record record) {
-    ++last_sequence_;
     if (record.header.operation != Operation::kWrite) changed_.notify_all();
     record.payload = payloads_.store_payload(std::move(record.payload));
     if (active_ != nullptr && !active_->can_add_record(record.header)) freeze_active_memtable();
@@ -146,7 +136,6 @@ void WriteBuffer::finish_flush(const Memtable& memtable) {
 void WriteBuffer::remove_oldest_memtable() {
     const uint64_t flushed_size = memtables_.front()->get_size();
     size_ -= flushed_size;
-    flushed_sequence_ = memtables_.front()->get_last_sequence();
     throttle_.record_flushed_bytes(flushed_size);
     jobs_.dispose_value(std::move(memtables_.front()));
     memtables_.pop_front();

@@ -52,7 +52,7 @@ public:
     uint64_t get_unloaded_recovered_bytes() const { return unloaded_recovered_bytes_; }
     uint64_t get_outage_bytes() const { return throttle_.get_outage_bytes(); }
     bool is_near_limit() const { return throttle_.get_backpressure() > 0; }
-    double get_backpressure() const;
+    double get_backpressure() const { return std::max(throttle_.get_backpressure(), cache_.get_backpressure()); }
 
     // The rest is for WriteCache. A time is a Memtable::get_log_time(). Sizes are as in Memtable::get_size().
     uint64_t get_capacity() const { return capacity_; }
@@ -60,9 +60,6 @@ public:
     uint64_t get_memory_size() const { return size_ - evicted_size_ + evicted_index_size_; }
     uint64_t get_evicted_size() const { return evicted_size_; }  // Without the memtables that are being loaded.
     uint64_t get_evicted_index_size() const { return evicted_index_size_; }
-    uint64_t get_record_count() const { return last_sequence_ - flushed_sequence_; }
-    // Of the records that the background threads can index in a takeover from one controller.
-    uint64_t get_record_share() const { return record_share_; }
     uint64_t get_loading_size() const { return loading_size_; }
     bool has_frozen_memtables() const { return !memtables_.empty() && memtables_.front().get() != active_; }
     uint64_t get_flushing_size() const { return flushing_size_; }
@@ -92,9 +89,6 @@ private:
     const uint64_t pipeline_size_;
     const size_t segment_block_capacity_;
     const Sequence last_recovered_sequence_;
-    const uint64_t record_share_;
-    Sequence last_sequence_ = last_recovered_sequence_;
-    Sequence flushed_sequence_;
     Memtable::Limits limits_;
     PayloadArena payloads_;
 

@@ -14,8 +14,6 @@ constexpr uint64_t kRoundsPerMemoryLimit = 4;
 constexpr uint64_t kMaxRoundSize = 256 * kMiB;
 constexpr Duration kLoadSpacing = 100us;  // Starting a whole round in one step would delay requests.
 constexpr uint64_t kMinIndexLimit = 2 * kMiB;
-// One shard at its own limit throttles no other.
-constexpr uint64_t kMinRecordLimit = WriteCache::kMaxRecordsPerThread * 3 / 2;
 
 }  // namespace
 
@@ -42,10 +40,7 @@ void WriteCache::balance_memory() {
         }
     }
     const double index_size = sum_buffers(&WriteBuffer::get_evicted_index_size);
-    const uint64_t max_record_count = std::max(sum_buffers(&WriteBuffer::get_record_share), kMinRecordLimit);
-    backpressure_ =
-        std::max(std::clamp(2 * index_size / std::max(memory_limit, kMinIndexLimit) - 1, 0.0, 1.0),
-                 compute_record_backpressure(sum_buffers(&WriteBuffer::get_record_count), max_record_count));
+    backpressure_ = std::clamp(2 * index_size / std::max(memory_limit, kMinIndexLimit) - 1, 0.0, 1.0);
 }
 
 void WriteCache::evict_memtables(uint64_t memory_limit) {

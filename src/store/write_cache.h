@@ -17,15 +17,6 @@ public:
     // Flush first counts as stalled when none has finished for this long.
     static constexpr Duration kFlushStallTimeout = 500ms;
 
-    // A takeover serves a shard's reads once one background thread has indexed its unflushed records. This many take
-    // about 4 s.
-    static constexpr uint64_t kMaxRecordsPerThread = 3'000'000;
-
-    // Rises from 0 to 1 over the last fifth of `max_record_count`.
-    static double compute_record_backpressure(uint64_t record_count, uint64_t max_record_count) {
-        return std::clamp(5.0 * record_count / max_record_count - 4, 0.0, 1.0);
-    }
-
     explicit WriteCache(const Clock& clock) : clock_(clock) {}
 
     void add_buffer(WriteBuffer& buffer) { buffers_.push_back(&buffer); }
@@ -42,8 +33,7 @@ public:
     void record_flush_end();
     // Returns how long there have been frozen memtables without a flush finishing.
     Duration get_flush_delay() const;
-    // Rises from 0 to 1 as the indexes of evicted records grow from half of the memory to all of it, and as the
-    // unflushed records reach the buffers' share of what a takeover can index.
+    // Rises from 0 to 1 as the indexes of evicted records grow from half of the memory to all of it.
     double get_backpressure() const { return backpressure_; }
 
 private:

@@ -1,8 +1,7 @@
 """A takeover of a log of many small records stalls the reads of every volume in the shard for over 10 s.
 
-Trigger: during a bucket outage, a host sends scattered 4 KiB discards, as fstrim does on a fragmented file system,
-until the array stops taking them or has 9 million. The shard's owner is then killed.
-The write buffer has its default size.
+Trigger: during a bucket outage, a host sends 9 million scattered 4 KiB discards, as fstrim does on a fragmented file
+system. They take under 8 GB of log. The shard's owner is then killed. The write buffer has its default size.
 Expected (P5, and the brief's 8 GB takeover): another volume of that shard is read again within 10 s.
 --control sends the same discards with the bucket running. Takes 2 to 3 minutes, 6 GiB of memory, and 21 GiB of disk
 in $HISTORY_ARRAY_DIRECTORY (default /var/tmp). Needs root, for a network namespace.
@@ -25,7 +24,7 @@ REQUEST = struct.Struct(">IHHQQI")
 REQUEST_MAGIC, NBD_CMD_TRIM, REPLY_SIZE = 0x25609513, 4, 16
 
 
-def send_discards(volume, is_throttled):
+def send_discards(volume):
     handle = nbd.NBD()
     handle.set_request_structured_replies(False)
     handle.connect_uri(f"nbd://127.0.0.1:{BASE_PORT}/{volume}")
@@ -40,8 +39,6 @@ def send_discards(volume, is_throttled):
                 )
             if batch_index > 0:
                 assert len(replies.read(BATCH_SIZE * REPLY_SIZE)) == BATCH_SIZE * REPLY_SIZE, "the connection closed"
-            if batch_index % 100 == 0 and is_throttled():
-                return
 
 
 def detect_bug(is_control):
@@ -59,7 +56,7 @@ def detect_bug(is_control):
         if not is_control:
             array.pause_nodes(BUCKET)
         start_time = time.monotonic()
-        send_discards(volumes[0], lambda: array.get_status()["shards"][0]["backpressure"] > 0.8)
+        send_discards(volumes[0])
         status = array.get_status()
         log_bytes = sum(drive["log_used_bytes"] for drive in status["drives"])
         print(f"sent the discards in {time.monotonic() - start_time:.0f} s; all logs hold {log_bytes / 1e9:.1f} GB")

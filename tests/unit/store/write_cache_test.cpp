@@ -143,19 +143,5 @@ TEST_F(Eviction, StopsWritesWhenTheIndexesFillTheMemory) {
     EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 0; }, 10s));
 }
 
-// A takeover serves no read until it has indexed every unflushed record, at about 1.3 us each.
-TEST_F(Eviction, BoundsTheRecordsThatATakeoverMustIndex) {
-    start_store({.strip_size = kMiB, .write_buffer_size = 2 * kGiB});
-    storage.is_object_store_paused = true;
-    uint64_t count = 0;
-    for (; count < 4'000'000 && get_store().get_backpressure() < 1; ++count) {
-        harness->apply_record(Operation::kZeroRange, kVolume, 0, kBlockSize);
-    }
-    EXPECT_GT(count, 8'000'000'000 / kBlockSize);
-    EXPECT_LT(count, 3'300'000U);
-    storage.is_object_store_paused = false;
-    EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 0; }, 10s));
-}
-
 }  // namespace
 }  // namespace vdarray
