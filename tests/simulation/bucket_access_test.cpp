@@ -80,6 +80,22 @@ TEST(HandOverTest, ShardsOfAWorkingDriveGroupMoveWhileAnotherOneIsDown) {
     }
 }
 
+// Expected failure: see journal/failed-drive-group-hid-bucket-access.md.
+TEST(HandOverTest, ExpectedFailurePartitionedPeerTakesOverWhileADriveGroupIsDown) {
+    const auto steps = [](Script& script) {
+        script.partition_controllers();
+        expect_sole_owner(script, 0, 10s);
+        for (size_t slot = 0; slot < kGroupSize; ++slot)
+            script.injector.crash_drive(kGroupSize + slot, CrashMode::kPowerLoss);
+        script.wait_for(3s);
+        script.injector.deny_controller_access(0, {.is_silent = true});
+        script.wait_for(15s);
+        EXPECT_EQ(script.scenario.get_status(0).value().shards[0].owner, 0);
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 4, .group_count = 2})).violation,
+              std::nullopt);
+}
+
 // Segments go to both drive groups, and the log of shard 0 is on drive group 0.
 void expect_timely_flushes(const std::function<void(Script&)>& inject_faults) {
     const auto steps = [&](Script& script) {
