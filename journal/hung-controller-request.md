@@ -19,5 +19,9 @@ but after 1 to 4 s. It continues until some attempt is answered or the original 
 
 **Cost.** An abandoned attempt can take effect late, as one that timed out always could. A late token starts an audit of the bucket.
 
+A verified controller does not repeat its token, because a late original looks like a rollback. The simulator then found that flush
+waited for the request timeout if the bucket lost the token meanwhile. The controller now abandons the upload once the token is absent:
+`FlushResumesInAnEmptiedBucketWhileATokenUploadHangs`.
+
 **Tests.** `BucketWaitTest.ServiceResumesAfterAPowerCutAlthoughTwoListingsOfRootsHang` and
 `RestartedControllerFlushesAlthoughOneUploadHangs`.

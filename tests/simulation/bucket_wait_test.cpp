@@ -52,6 +52,20 @@ TEST(BucketWaitTest, RestartedControllerFlushesAlthoughOneUploadHangs) {
     }
 }
 
+// A verified controller does not repeat a token upload, and no upload counts while the token is absent.
+TEST(BucketWaitTest, FlushResumesInAnEmptiedBucketWhileATokenUploadHangs) {
+    const auto steps = [](Script& script) {
+        SimulatedBucket& bucket = script.context.simulation.get_bucket();
+        script.crash_controller(1);
+        script.wait_for(5s);
+        bucket.request_faults.push_back({.operation = kPut, .key_substring = "/tokens/0"});
+        ASSERT_TRUE(script.context.wait_until([&] { return bucket.request_faults.empty(); }, 5s));
+        bucket.objects.clear();
+        expect_current_restore_point(script);
+    };
+    expect_no_violation({.steps = steps, .flush_age = 100ms});
+}
+
 // Controller 1 asks for the verdict on the restart first, but only controller 0 obtains it.
 TEST(BucketWaitTest, TakeoverNeedsNoBucketOnceThePeerHasAcceptedTheRestartedDrives) {
     const auto steps = [](Script& script) {

@@ -294,7 +294,12 @@ Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
     attempted_token_ = token;
     Connections connections = get_connections();
     const std::string key = get_token_key(array_id, index_);
-    if (!co_await put_object(key, Buffer::copy_from(encode(token)))) co_return;
+    bool is_written = false;
+    Task<> upload =
+        forward_result(put_object(key, Buffer::copy_from(encode(token))), [&](bool is_ok) { is_written = is_ok; });
+    if (previous) upload = await_either(std::move(upload), wait_for_token_loss(array_id));
+    co_await std::move(upload);
+    if (!is_written) co_return;
     if (is_lost) {
         spdlog::error("the bucket had lost the last change of {}; the drives upload every live strip that it lacks",
                       key);
@@ -303,6 +308,15 @@ Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
     if (guard_.get_identity() == BucketIdentity::kVerified) confirmations_.spawn(confirm_token(array_id));
     connections_before_write_ = std::move(connections);
     needs_new_history_ = false;
+}
+
+// No upload counts while the token is absent, so its replacement must not wait for a request that hangs.
+Task<> BucketVerifier::wait_for_token_loss(ArrayId array_id) {
+    while (true) {
+        co_await sleep_for(kRoundInterval);
+        const Result<View> view = co_await read_bucket_token(runtime_, {array_id, index_});
+        if (view.ok() && !*view) co_return;
+    }
 }
 
 Task<bool> BucketVerifier::put_object(std::string key, Buffer data) {

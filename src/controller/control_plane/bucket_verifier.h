@@ -49,6 +49,7 @@ private:
     bool send_verdicts(const Survey& survey, bool is_current);
     Task<Result<bool>> can_be_array_bucket(ArrayId array_id, bool has_token);
     Task<> write_next_token(ArrayId array_id, View previous);
+    Task<> wait_for_token_loss(ArrayId array_id);
     Task<bool> put_object(std::string key, Buffer data);
     Task<> store_location();
     Connections get_connections() const;
