@@ -51,6 +51,13 @@ public:
             });
         // The server may have closed an idle connection just now. All requests are idempotent, so this one is resent.
         if (connection) {
+            // A firewall may have dropped its state. TCP's acknowledgment takes no longer than a new connection.
+            Timer acknowledgment_timer(executor);
+            acknowledgment_timer.start(kConnectTimeout, [&, byte_count = connection->count_transferred_bytes()] {
+                if (!connection->is_open() || connection->count_transferred_bytes() != byte_count) return;
+                record_server_failure(connection->get_server_host());
+                connection->reset_connection();
+            });
             Result<HttpResponse> response = co_await send_checked_request(*connection, request, check);
             if (has_timed_out || connection->has_response_started())
                 co_return finish_exchange(std::move(connection), std::move(response));

@@ -83,6 +83,11 @@ void HttpConnection::complete_response() {
     if (http_should_keep_alive(&parser_) == 0 || connection_->get_queued_bytes() > 0) connection_.reset();
 }
 
+void HttpConnection::reset_connection() {
+    connection_->enable_output_gate();
+    close(absl::UnavailableError("the connection was reset by the client"));
+}
+
 void HttpConnection::close(const Status& reason) {
     connection_.reset();
     if (!response_) return;

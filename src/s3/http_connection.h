@@ -24,6 +24,8 @@ public:
     std::string get_server_host() const { return is_open() ? connection_->get_peer_address().host : ""; }
     // Fails the request in flight.
     void close(const Status& reason);
+    // Also discards the kernel's output, so that the request cannot reach the server after a later one.
+    void reset_connection();
     // See ConnectionCheck.
     bool is_checked() const { return is_checked_; }
     void mark_checked() { is_checked_ = true; }

@@ -2,6 +2,7 @@
 #include "s3/s3_client.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 
 #include "common/bytes.h"
 #include "io/object_listing.h"
@@ -72,7 +73,17 @@ protected:
     std::unique_ptr<ObjectStore> client = make_s3_client(*reactor, config, metrics).value();
 };
 
-class PlainS3ClientTest : public S3ClientTest {};
+class PlainS3ClientTest : public S3ClientTest {
+protected:
+    FileDescriptor accept_connection(const FileDescriptor& listener, const Future<Status>& put) {
+        FileDescriptor socket;
+        while (!socket.is_valid() && !put.is_ready()) {
+            wait_for_result(sleep_for(1ms));
+            socket = FileDescriptor(::accept(listener.get(), nullptr, nullptr));
+        }
+        return socket;
+    }
+};
 class TlsS3ClientTest : public S3ClientTest {};
 
 TEST_P(S3ClientTest, StandInStallsRequests) {
@@ -215,11 +226,7 @@ TEST_P(PlainS3ClientTest, SlowTransferOutlastsTheTimeoutInBothDirections) {
     client = make_s3_client(*reactor, config, metrics).value();
     Future<Status> put = client->put_object("a", data);
 
-    FileDescriptor socket;
-    while (!socket.is_valid() && !put.is_ready()) {
-        wait_for_result(sleep_for(1ms));
-        socket = FileDescriptor(::accept(listener.get(), nullptr, nullptr));
-    }
+    const FileDescriptor socket = accept_connection(listener, put);
     std::string received;
     while (!received.ends_with(get_text(data)) && !put.is_ready()) {
         wait_for_result(sleep_for(25ms));
@@ -233,6 +240,26 @@ TEST_P(PlainS3ClientTest, SlowTransferOutlastsTheTimeoutInBothDirections) {
         wait_for_result(sleep_for(25ms));
     }
     EXPECT_EQ(wait_for_result(std::move(put)), Status());
+}
+
+TEST_P(PlainS3ClientTest, UnacknowledgedRequestIsResentBeforeItsTimeout) {
+    server.reset();
+    FileDescriptor listener = open_listening_socket(address).value();
+    Future<Status> put = client->put_object("a", {});
+    const FileDescriptor socket = accept_connection(listener, put);
+    for (char byte = 0; ::recv(socket.get(), &byte, 1, MSG_DONTWAIT) != 1 && !put.is_ready();)
+        wait_for_result(sleep_for(1ms));
+    const std::string_view response = "HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: 0\r\n\r\n";
+    ASSERT_EQ(::send(socket.get(), response.data(), response.size(), MSG_NOSIGNAL), std::ssize(response));
+    ASSERT_EQ(wait_for_result(std::move(put)), Status());
+
+    sock_filter drop_packet{.code = BPF_RET | BPF_K, .k = 0};
+    const sock_fprog filter{1, &drop_packet};
+    ASSERT_EQ(::setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+    listener = FileDescriptor();
+    restart_server();
+    put_object("a", data);
+    expect_object("a", data);
 }
 
 TEST_P(S3ClientTest, InjectedLatencyAndBandwidthAreLowerBounds) {
