@@ -171,14 +171,19 @@ private:
         result_.root = std::move(root);
     }
 
-    // A later root can omit the segments that lack strips, and add others.
+    // A later root can omit the segments that lack strips, and add others. A busy array replaces its segments faster
+    // than their data is read, so a third or later pass must have at most half as many as the pass before it.
     Task<Status> check_segments() {
+        size_t previous_count = 0;
         for (int change_count = 0; change_count < kMaxRootChangeCount; ++change_count) {
             const RunMerger merger(reader_, runs_);
-            const auto is_checked = [this](const SegmentUsage& segment) {
-                return checked_segments_.contains(segment.id);
+            const auto is_unchecked = [this](const SegmentUsage& segment) {
+                return !checked_segments_.contains(segment.id);
             };
-            if (std::ranges::all_of(merger.get_segments(), is_checked)) co_return Status();
+            const size_t unchecked_count = std::ranges::count_if(merger.get_segments(), is_unchecked);
+            if (unchecked_count == 0) co_return Status();
+            if (context_.options.reads_data && change_count >= 2 && unchecked_count > previous_count / 2) break;
+            previous_count = unchecked_count;
             const size_t incomplete_count = missing_strip_counts_.size();
             CO_RETURN_IF_ERROR(co_await segments_.add_location({&context_.bucket.object_store, address_.array_id}));
             CO_RETURN_IF_ERROR(co_await count_missing_strips());
