@@ -13,3 +13,6 @@
 **Test:** `tests/reproductions/upgrade/renamed_blank_drive_is_refused.py`.
 
 **Failed attempts:** None.
+
+**Second cause:** The same test failed once the controllers took longer to read the catalog. An earlier announcement matched the file and
+succeeded, so the drive made no further one after the catalog had restored its old name. An announcement now succeeds only against the catalog.

@@ -91,7 +91,10 @@ Status DriveRegistry::handle_announcement(const NodeIdentity& drive, const Annou
         if (!absl::IsUnavailable(status)) directory_.record_refusal(drive, status, now);
         return status;
     }
-    if (encode(announcement.node) == encode(config->drives[drive.index])) return {};
+    if (encode(announcement.node) == encode(config->drives[drive.index])) {
+        // Success ends the announcements, and the catalog can still replace the file's name or address.
+        return has_applied_catalog_ ? Status() : absl::UnavailableError("the controller has not read the catalog yet");
+    }
     if (is_following()) return absl::UnavailableError("the leader has not stored the address yet");
     if (now - watch_start_time_ < 2 * config_.array.failure_timeout)
         return absl::UnavailableError("the controller is still connecting to the drive's last address");

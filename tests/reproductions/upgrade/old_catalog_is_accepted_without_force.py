@@ -7,7 +7,6 @@ group 0 starts on the copies, while drive group 1 is current and the bucket answ
 Expected: drive group 0 is refused, because the controllers store its latest change on the drives of every group.
 --control omits the write before the copies.
 """
-# expected-failure: non-strict
 import os
 import shutil
 import time
