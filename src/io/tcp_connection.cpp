@@ -252,6 +252,12 @@ void TcpConnection::complete_receive(const Ring::Completion& completion) {
         receive_id_.reset();
         schedule();
     }
+    // The end of the input is received again after the handler has taken the input that precedes it.
+    if (completion.result == 0 && !stream_.undelivered_input.empty() && handler_ != nullptr &&
+        handler_->is_final_input_needed(stream_.undelivered_input)) {
+        has_peer_closed_ = false;
+        return defer_state_change();
+    }
     has_input_ended_ |= completion.result == 0;
     if (completion.result == 0 ? !is_half_close_allowed_ : completion.result < 0 && !is_retryable(completion.result)) {
         close_reason_.Update(make_stream_error(completion.result));
