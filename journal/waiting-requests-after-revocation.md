@@ -13,3 +13,5 @@ write where it enters the log, and a read after its data is fetched.
 
 **Tests.** `AccessCacheTest`, and `tests/reproductions/clients/revoked_host_overwrites_next_host.py`. A second tester's
 `revoked_nbd_host_overwrites_next_host.py` shows the NBD cases.
+`test_a_partitioned_controller_serves_no_request_after_access_ends` covers a controller that is cut off during the command. It
+found no fault.

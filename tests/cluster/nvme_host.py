@@ -55,8 +55,9 @@ def receive_result(connection):
 class Association:
     """An admin queue and its I/O queues. It sends no keep-alive commands."""
 
-    def __init__(self, port, subsystem_nqn, host_nqn, keep_alive_ms=0, requested_queue_count=1):
+    def __init__(self, port, subsystem_nqn, host_nqn, keep_alive_ms=0, requested_queue_count=1, host_address=None):
         self._port = port
+        self._source_address = (host_address, 0) if host_address else None
         self._nqns = (subsystem_nqn.encode(), host_nqn.encode())
         self.admin_queue, controller_id = self._connect_queue(0, 0xFFFF, keep_alive_ms)
         self.admin_queue.sendall(encode_command(FABRICS, PROPERTY_SET, (0, CONFIGURATION_PROPERTY, 1)))
@@ -120,7 +121,7 @@ class Association:
         return readable[0]
 
     def _connect_queue(self, queue_id, controller_id, keep_alive_ms=0):
-        connection = socket.create_connection(("127.0.0.1", self._port), TIMEOUT_SECONDS)
+        connection = socket.create_connection(("127.0.0.1", self._port), TIMEOUT_SECONDS, self._source_address)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         connection.sendall(struct.pack("<BBBBI120x", INITIALIZE_REQUEST, 0, 128, 0, 128))
         receive_exactly(connection, 128)

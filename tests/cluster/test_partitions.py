@@ -1,15 +1,20 @@
 """Packets between nodes are dropped under checked load. Each test has a network namespace of its own."""
 
+import contextlib
 import ctypes
 import os
 import shutil
+import socket
 import tomllib
 
+import nbd
 import pytest
 from checked_load import run_checked_load, wait_until_balanced, wait_until_sole_owner
-from harness import CONTROLLERS, DRIVES, run_command
+from harness import CONTROLLERS, DRIVES, run_command, wait_until
+from nvme_host import HOST_NQN, RESPONSE, create_association, encode_read, encode_write, receive_exactly
 
 CLONE_NEWNET = 0x40000000
+HOST_ADDRESS = "192.0.2.5"  # A loopback address needs no grant.
 # All nodes have one address, so each controller runs with its own group id, which marks the connections that it opens.
 GROUP_IDS = dict(zip(CONTROLLERS, (61000, 61001)))
 MARK_RULES = "\n".join(f"meta skgid {value} ct state new ct mark set {value}" for value in GROUP_IDS.values())
@@ -112,3 +117,71 @@ def test_partition_gives_stable_ownership_and_service(cluster, senders, receiver
     with run_checked_load(cluster):
         partitioner.heal_links()
         wait_until_balanced(cluster)
+
+
+def connect_nbd_host(cluster, volume_name, controller):
+    address = ("127.0.0.1", cluster.get_node(controller)["nbd_port"])
+    handle = nbd.NBD()
+    handle.set_export_name(volume_name)
+    handle.connect_socket(socket.create_connection(address, source_address=(HOST_ADDRESS, 0)).detach())
+    return handle
+
+
+def is_nbd_request_successful(handle, cookie):
+    with contextlib.suppress(nbd.Error):
+        while not handle.aio_command_completed(cookie):
+            handle.poll(-1)
+        return True
+    return False
+
+
+def is_nvme_command_successful(association):
+    with contextlib.suppress(ConnectionError):
+        while association.wait_for_input() is association.admin_queue:
+            receive_exactly(association.admin_queue, 24)
+            association.send_event_request()
+        header = receive_exactly(association.io_queue, 24)
+        return header[0] != RESPONSE or header[22:] == bytes(2)
+    return False
+
+
+@pytest.mark.parametrize("command", ["host revoke db first second", "host remove db", "volume delete --force"])
+@pytest.mark.parametrize("drives", [[], DRIVES], ids=["from_peer", "from_all"])
+@pytest.mark.parametrize("victim", CONTROLLERS)
+def test_a_partitioned_controller_serves_no_request_after_access_ends(cluster, victim, drives, command):
+    old_data, new_data = b"a" * 4096, b"b" * 4096
+    cluster.create_volumes("first", "second")
+    volumes = cluster.list_volumes()
+    cluster.run_cli("host", "add", "db", "--nqn", HOST_NQN, "--address", HOST_ADDRESS)
+    cluster.run_cli("host", "grant", "db", *volumes)
+    run_command("ip", "address", "add", HOST_ADDRESS, "dev", "lo")
+    with contextlib.ExitStack() as stack:
+        handles, commands = [], []
+        for name, volume in volumes.items():
+            for controller in CONTROLLERS:
+                handles.append(connect_nbd_host(cluster, name, controller))
+                handles[-1].pwrite(old_data, 0)
+                for pdu in encode_read(volume["id"], 4096), encode_write(volume["id"], new_data):
+                    association = create_association(cluster, controller, host_address=HOST_ADDRESS)
+                    commands.append((stack.enter_context(association), pdu))
+        partitioner = Partitioner(cluster)
+        partitioner.drop_packets([victim], [name for name in CONTROLLERS if name != victim] + drives)
+        for suffix in [[name] for name in volumes] if command.startswith("volume") else [[]]:
+            # A command that reaches a leader without drives fails.
+            wait_until(lambda: cluster.run_cli(*command.split(), *suffix, check=False).returncode == 0,
+                       f"`{command}` succeeds")
+        requests = []
+        for handle in handles:
+            with contextlib.suppress(nbd.Error):
+                requests.append((handle, handle.aio_pread(nbd.Buffer(4096), 0)))
+                requests.append((handle, handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(new_data)), 0)))
+        for association, pdu in commands:
+            with contextlib.suppress(ConnectionError):
+                association.io_queue.sendall(pdu)
+        cluster.wait_for_health("degraded")
+        partitioner.heal_links()
+        assert not any(is_nbd_request_successful(*request) for request in requests)
+        assert not any(is_nvme_command_successful(association) for association, _ in commands)
+        cluster.wait_until_healthy()
+    if command.startswith("host"):
+        assert [cluster.read_volume(name, 4096) for name in volumes] == [old_data] * len(volumes)
