@@ -12,9 +12,28 @@ and some undisturbed runs had a p99 of seconds.
 With the first fix alone, `reference` had a p99 of 2.5 to 6.5 ms, but writes still waited for 9 s in two of three takeovers.
 
 **Still open.** With both fixes, on another VM, the survivor stayed behind in three of three takeovers, with writes of 5 to 10 s. One of three
-undisturbed runs fell to 204,000 writes/s, with 0.6 CPUs stolen, and stayed there. The cause is unknown. Not yet measured by themselves: the
-median's rise from 0.7 to 0.95 ms, which lowers what the scheduler's windows carry; the resends for a fifth holder; the second view check of each
-request that took over 10 ms; and the frontends' sampling of socket waits.
+undisturbed runs fell to 204,000 writes/s, with 0.6 CPUs stolen, and stayed there. The cause is unknown.
+
+**Each fix by itself.** A temporary build switched the suspects off at run time, in random order, on three reference arrays. Each variant had
+1 s at 250,000 writes/s, and two bursts of 1.5 s at 400,000/s offered. Up to 1.9 CPUs were stolen. No shard had backpressure after a burst.
+
+| Variant | Thousand writes/s in a burst: median, range | p50 at 250,000/s, us |
+|---|---|---|
+| Release 0.2.0, 9 bursts | 335, 306 to 371 | 707, 743, 635 |
+| This version | 276, 248 to 309 | 987, 967, 911 |
+| a. No view checks | 282, 254 to 330 | 955, 911, 867 |
+| b. Commit on 4 drives | 262, 249 to 313 | 719, 827, 683 |
+| c. No resends for silent drives | 283, 248 to 311 | 835, 919, 915 |
+| d. No sampling of socket waits | 283, 255 to 327 | 783, 895, 759 |
+| e. The old threshold for a slow drive | 268, 215 to 296 | 1,047, 1,111, 819 |
+| a to e together | 296, 269 to 327 | 775, 919, 651 |
+| No second view check after 10 ms | 274, 241 to 319 | 1,735, 943, 1,011 |
+| No resends within the budget | 266, 253 to 308 | 943, 859, 831 |
+| Three times the scheduler's overload window | 248, 228 to 262 | 1,247, 875, 879 |
+
+The fifth drive accounts for most of the median latency, and the socket sampling possibly for some. No single switch restores the rate, and a
+larger window lowers it. The gap to 0.2.0 can be overstated: its arrays had only 3 bursts each, against 20, and so less garbage collection.
+The check of the route to the bucket and the frontends' other bookkeeping were not switched off, and no takeover was measured.
 
 **Cost.** A reply can wait for the next view check. [Performance](../docs/performance.md) has the figures.
 
