@@ -24,5 +24,7 @@ would repeat the checks of an ordinary busy worker.
 It sees the same in both runs, and must reply in A. In B the write had arrived and committed before the new view, so its client
 cannot tell B from a reply that the network delayed.
 
+**Cost.** A reply that is over 10 ms old waits for one more round trip. Not measured by itself.
+
 **Tests.** In `DepositionTest`, `ShortPauseBeforeTheCommitAcknowledgesNothing`, `ShortPauseDuringTheLastCheckAcknowledgesNothing` and
 `ExpectedFailurePauseWithinOneRoundTripAcknowledgesNothing`.

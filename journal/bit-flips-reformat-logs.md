@@ -12,5 +12,6 @@
   because client data can imitate a header. The rebuilt log looks full until its next flush.
 - **Limits.** With 4 or more damaged devices the operator must always force it. A device is reformatted if both superblocks and
   every shard region are damaged, or if it still has regions of an earlier format. Zeroed superblocks are the documented way to wipe one.
+- **Cost.** Two fields of format version 3. A damaged log keeps its space until the next flush.
 - **Tests.** `bit_flips_reformat_log_devices.py`, `RecoveryPlanTest.UsesTheFragmentsOfDamagedLogsButNotTheirLackOfARecord`, and
   the `LogRecoveryTest`s on damage, which used to expect a blank device.

@@ -9,5 +9,6 @@
   catalog's further drives before the verdict.
 - **The reverse.** After a forced takeover, a later controller waited for the other drive groups before it copied any root, although their
   evidence no longer counts. It now needs only the bucket.
+- **Cost.** After a power cut, a drive group waits for 3 used drives of the other groups.
 - **Tests.** `blank_drives_confirm_old_logs.py`, `test_restart_waits_for_drive_groups_that_only_the_catalog_lists`,
   `OldLogTest.SuccessorConfirmsAForcedRestartWithoutTheOtherDriveGroup`.

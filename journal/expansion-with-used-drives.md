@@ -5,4 +5,5 @@
   the root of a log that moves there.
 - **Cause.** It relied on the handshake, which accepts a blank drive and a drive of the array alike.
 - **Fix.** Every new drive must be blank.
+- **Cost.** The operator must wipe a used drive before an expansion.
 - **Test.** `test_expansion_refuses_used_drives_of_the_same_array`.

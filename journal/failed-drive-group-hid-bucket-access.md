@@ -16,5 +16,7 @@ A hand-over moves only the shards whose drive group the target reaches, because 
 
 **Not fixed.** Without a connection between the controllers, the hand-over needs an election, which still treats both as unavailable.
 
+**Cost.** One more field in a controller's presence, in protocol version 5.
+
 **Tests.** `HandOverTest.ShardsOfAWorkingDriveGroupMoveWhileAnotherOneIsDown`, `FlushBypassTest`, and
 `tests/reproductions/takeover/failed_group_disables_bucket_hand_over.py`.

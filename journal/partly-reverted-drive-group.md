@@ -11,4 +11,5 @@
   replaces none that a root still needs (`staged_reversion_erases_watermarks.py`).
 - **Rejected.** The progress of every shard does not fit in a superblock. In a sum over the shards, later records can hide lost ones.
 - **Limit.** A watermark is up to about 2 s behind.
+- **Cost.** The watermarks are part of format version 3. A refused drive group is offline until its current devices return or the operator forces it.
 - **Tests.** `OldLogTest.PartlyRevertedDriveGroupIsRefusedOnlyUntilItsCurrentDevicesReturn`, `partly_reverted_group_loses_writes.py`.

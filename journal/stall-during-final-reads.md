@@ -18,4 +18,6 @@ So the link's queue explains the handshake's time. The run on 18 VMs was not rep
 **Fix.** The final reads start once the pending requests of all volumes are answered. The check's limits are unchanged.
 With a path change every 0.5 s on the limited link, the longest stall was 26.9 s before, and 0.46 s after, in one run each.
 
+**Cost.** None to the product.
+
 **Test.** `tests/promises/test_workload.py`.

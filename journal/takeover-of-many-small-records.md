@@ -13,4 +13,6 @@ Found by an independent model tester of the core. Only partly fixed.
 indexes. The stall was then 2.4 s, in one run. An independent model tester showed that it halted writes in a plain bucket outage, with the logs
 35% full. That takes one fault, and the read stall takes two. Indexing on several threads, or serving reads before the index is complete, was not tried.
 
+**Cost.** The change that remains has no known cost.
+
 **Test.** `tests/reproductions/history/takeover_of_many_small_records_exceeds_limit.py`, an expected failure.
