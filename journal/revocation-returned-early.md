@@ -21,7 +21,7 @@ tester found the crash, and `CatalogOrderTest.StartingFollowerEnforcesItsFirstCa
 **After a failed command.** A model reviewer noticed that `host remove` waited only for the shards of the host's remaining
 grants. After a revocation or deletion that was stored but not confirmed, it succeeded at once, and a repeated removal or
 deletion said that the name did not exist. `host remove` now waits for every shard that has a volume, and both repetitions wait
-before they answer. So `host remove` fails while any such shard is offline. The test is
+before they answer. [A later fix](host-remove-waited-for-every-shard.md) narrowed that. The test is
 `test_no_later_command_reports_an_unconfirmed_revocation_as_done`.
 
 A shard cannot move to a follower with an older catalog, because the follower first fetches the version in the leader's request:

@@ -13,7 +13,7 @@ and an NBD connection that predates it ends.
 
 **Cost.** Up to 40 KiB of the catalog, which holds the last 1,500 or so grant commands, or 10,000 granted volumes.
 A second tester exceeded that while a write waited for its proof, so NVMe queues also mark their commands at each catalog change
-(`later_grants_revive_revoked_write.py`). One that is already in a router, behind a limit or an outage, still depends on the list.
+(`later_grants_revive_revoked_write.py`). One that is already in a router, behind a limit or an outage, needed [a later fix](forgotten-grant-revived-a-request.md).
 A version in each grant would triple their size, which a
 full catalog of an earlier release has no room for.
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 #include <arpa/inet.h>
 
 #include <regex>
@@ -106,17 +107,44 @@ absl::flat_hash_map<std::string_view, const Volume*> index_volumes_by_name(const
     return volumes;
 }
 
+static_assert(kMaxAddressableVolumeId < kRevokedVolumeFlag);
+
+void mark_revoked_volumes(Host& host, absl::FunctionRef<bool(VolumeId)> is_revoked) {
+    std::vector<VolumeId>& ids = host.granted_volumes;
+    if (std::ranges::none_of(ids, is_revoked)) return;
+    for (VolumeId& id : ids) {
+        if (is_revoked(id)) id |= kRevokedVolumeFlag;
+    }
+    std::ranges::sort(ids);
+}
+
+// Requests under an ended grant are refused without its entry, and the next grant adds a new one.
+void remove_ended_grants(Catalog& catalog) {
+    for (RecentGrant& grant : std::exchange(catalog.recent_grants, {})) {
+        const auto host = catalog.hosts.find(grant.host_name);
+        if (host == catalog.hosts.end()) {
+            if (!grant.host_name.empty()) continue;
+        } else if (!grant.volumes.empty()) {
+            std::erase_if(grant.volumes, [&ids = host->second.granted_volumes](VolumeId id) {
+                return !std::ranges::binary_search(ids, id) &&
+                       !std::ranges::binary_search(ids, id | kRevokedVolumeFlag);
+            });
+            if (grant.volumes.empty()) continue;
+        }
+        catalog.recent_grants.push_back(std::move(grant));
+    }
+}
+
+// The catalog's size bounds the volume ids in the list.
 void record_new_grants(Catalog& catalog, const std::string& host_name, const std::set<VolumeId>& ids) {
-    constexpr size_t kMaxRecentGrantsSize = kMaxVolumeCount * sizeof(VolumeId) + 8 * kKiB;
+    constexpr size_t kMaxRecentGrantCount = 2 * kMaxVolumeCount;
     RecentGrant grant{catalog.version + 1, host_name};
     std::ranges::set_difference(ids, catalog.hosts.at(host_name).granted_volumes, std::back_inserter(grant.volumes));
     if (grant.volumes.empty()) return;
-    std::vector<RecentGrant>& grants = catalog.recent_grants;
-    grants.push_back(std::move(grant));
-    auto first_kept = grants.begin();
-    for (size_t size = encode(grants).size(); size > kMaxRecentGrantsSize; ++first_kept)
-        size -= encode(*first_kept).size();
-    grants.erase(grants.begin(), first_kept);
+    remove_ended_grants(catalog);
+    catalog.recent_grants.push_back(std::move(grant));
+    if (catalog.recent_grants.size() > kMaxRecentGrantCount)
+        catalog.recent_grants = trim_recent_grants(catalog.recent_grants, SIZE_MAX, kMaxRecentGrantCount);
 }
 
 }  // namespace
@@ -189,7 +217,7 @@ Status delete_volume(Catalog& catalog, VolumeId id) {
                           hold.name);
     }
     if (const auto entry = catalog.volumes.find(id); entry != catalog.volumes.end()) entry->second.is_deleting = true;
-    for (auto& [name, host] : catalog.hosts) std::erase(host.granted_volumes, id);
+    for (auto& [name, host] : catalog.hosts) mark_revoked_volumes(host, [id](VolumeId other) { return other == id; });
     return {};
 }
 
@@ -220,16 +248,48 @@ Status add_host(Catalog& catalog, const std::string& name, const std::string& nq
     return check_catalog_size(catalog);
 }
 
-Status remove_host(Catalog& catalog, const std::string& name) {
+Status start_host_removal(Catalog& catalog, const std::string& name) {
     RETURN_IF_ERROR(get_host(catalog, name).status());
-    catalog.hosts.erase(name);
+    Host& host = catalog.hosts.at(name);
+    mark_revoked_volumes(host, [](VolumeId) { return true; });
+    if (host.granted_volumes.empty()) catalog.hosts.erase(name);
     return {};
+}
+
+Status finish_host_removal(Catalog& catalog, const std::string& name, const Host& expected_host) {
+    const auto entry = catalog.hosts.find(name);
+    if (entry == catalog.hosts.end()) return {};
+    const Host& host = entry->second;
+    if (!host.granted_volumes.empty() || host.nqn != expected_host.nqn || host.addresses != expected_host.addresses) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "the grants of host {} were revoked, but another command has changed it since; check "
+                          "`vdarray host list`, and repeat the removal",
+                          name);
+    }
+    catalog.hosts.erase(entry);
+    return {};
+}
+
+void erase_confirmed_revocations(Catalog& catalog, const Catalog& enforced_catalog, const std::set<ShardId>& shards) {
+    for (auto& [name, host] : catalog.hosts) {
+        const auto enforced_host = enforced_catalog.hosts.find(name);
+        if (enforced_host == enforced_catalog.hosts.end()) continue;
+        const HostAccess access{.host_name = name, .recent_grants = catalog.recent_grants};
+        std::erase_if(host.granted_volumes, [&](VolumeId marked_id) {
+            const VolumeId id = marked_id & ~kRevokedVolumeFlag;
+            if (id == marked_id || !std::ranges::binary_search(enforced_host->second.granted_volumes, marked_id))
+                return false;
+            const auto volume = catalog.volumes.find(id);
+            return volume == catalog.volumes.end() ||
+                   (shards.contains(volume->second.shard) && !access.has_later_grant(id, enforced_catalog.version));
+        });
+    }
 }
 
 Status set_grants(Catalog& catalog, const std::string& host_name, const std::vector<std::string>& volume_names,
                   bool is_granted) {
     RETURN_IF_ERROR(get_host(catalog, host_name).status());
-    std::vector<VolumeId>& grants = catalog.hosts.at(host_name).granted_volumes;
+    Host& host = catalog.hosts.at(host_name);
     const auto volumes_by_name = index_volumes_by_name(catalog);
     std::set<VolumeId> ids;
     for (const std::string& name : volume_names) {
@@ -237,11 +297,16 @@ Status set_grants(Catalog& catalog, const std::string& host_name, const std::vec
         if (entry == volumes_by_name.end()) return get_volume(catalog, name).status();
         ids.insert(entry->second->id);
     }
-    if (is_granted) record_new_grants(catalog, host_name, ids);
-    std::erase_if(grants, [&ids](VolumeId id) { return ids.contains(id); });
-    if (is_granted) grants.insert(grants.end(), ids.begin(), ids.end());
+    if (!is_granted) {
+        mark_revoked_volumes(host, [&ids](VolumeId id) { return ids.contains(id); });
+        return {};
+    }
+    record_new_grants(catalog, host_name, ids);
+    std::vector<VolumeId>& grants = host.granted_volumes;
+    std::erase_if(grants, [&ids](VolumeId id) { return ids.contains(id & ~kRevokedVolumeFlag); });
+    grants.insert(grants.end(), ids.begin(), ids.end());
     std::ranges::sort(grants);
-    return is_granted ? check_catalog_size(catalog) : Status();
+    return check_catalog_size(catalog);
 }
 
 // NAME/ stands for any grant of that host or volume.
@@ -293,9 +358,12 @@ std::set<ShardId> list_volume_shards(const Catalog& catalog, const std::vector<s
     return shards;
 }
 
-std::set<ShardId> list_used_shards(const Catalog& catalog) {
+std::set<ShardId> list_host_shards(const Catalog& catalog, const Host& host) {
     std::set<ShardId> shards;
-    for (const auto& [id, volume] : catalog.volumes) shards.insert(volume.shard);
+    for (const VolumeId id : host.granted_volumes) {
+        const auto volume = catalog.volumes.find(id & ~kRevokedVolumeFlag);
+        if (volume != catalog.volumes.end()) shards.insert(volume->second.shard);
+    }
     return shards;
 }
 

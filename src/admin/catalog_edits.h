@@ -36,7 +36,12 @@ Status delete_volume(Catalog& catalog, VolumeId id);
 
 Status add_host(Catalog& catalog, const std::string& name, const std::string& nqn,
                 const std::vector<std::string>& addresses);
-Status remove_host(Catalog& catalog, const std::string& name);
+// Revokes the host's grants. It stays in the catalog while it has an unconfirmed revocation.
+Status start_host_removal(Catalog& catalog, const std::string& name);
+// Follows erase_confirmed_revocations. `expected_host` is as start_host_removal left it.
+Status finish_host_removal(Catalog& catalog, const std::string& name, const Host& expected_host);
+// Call once `shards` enforce `enforced_catalog`, an earlier version of `catalog`.
+void erase_confirmed_revocations(Catalog& catalog, const Catalog& enforced_catalog, const std::set<ShardId>& shards);
 // Grants or revokes. Idempotent.
 Status set_grants(Catalog& catalog, const std::string& host_name, const std::vector<std::string>& volume_names,
                   bool is_granted);
@@ -57,6 +62,7 @@ Status record_name_changes(Catalog& catalog, const ChangeScope& scope, std::opti
 
 // These include the volumes that are being deleted.
 std::set<ShardId> list_volume_shards(const Catalog& catalog, const std::vector<std::string>& volume_names);
-std::set<ShardId> list_used_shards(const Catalog& catalog);
+// Of its grants and its unconfirmed revocations.
+std::set<ShardId> list_host_shards(const Catalog& catalog, const Host& host);
 
 }  // namespace vdarray

@@ -102,8 +102,9 @@ public:
         RETURN_IF_ERROR(volume.status());
         if (!request.is_forced) RETURN_IF_ERROR(check_is_detached(**volume));
         const auto update = [id = (*volume)->id](Catalog& catalog) { return vdarray::delete_volume(catalog, id); };
-        RETURN_IF_ERROR(update_catalog(request, "deleted volume " + request.name, update).status());
-        return make_empty_reply(controller_.enforce_catalog({(*volume)->shard}));
+        const Result<CatalogSnapshot> updated = update_catalog(request, "deleted volume " + request.name, update);
+        RETURN_IF_ERROR(updated.status());
+        return make_empty_reply(confirm_revocations(*updated, {(*volume)->shard}));
     }
 
     Result<Json> list_hosts(const ApiRequest& /*request*/) {
@@ -130,15 +131,22 @@ public:
     }
 
     Result<Json> remove_host(const ApiRequest& request) {
-        const auto update = [name = request.name](Catalog& catalog) { return vdarray::remove_host(catalog, name); };
-        Result<CatalogSnapshot> catalog = update_catalog(request, "removed host " + request.name, update);
-        const Status removal_status = catalog.status();
-        // An earlier revocation, deletion or removal can be stored and not in force, and it left no grant to select its
-        // shard by.
-        if (absl::IsNotFound(removal_status)) catalog = controller_.read_catalog();
+        const auto start = [name = request.name](Catalog& catalog) { return start_host_removal(catalog, name); };
+        const Result<CatalogSnapshot> catalog = update_catalog(request, "removing host " + request.name, start);
         RETURN_IF_ERROR(catalog.status());
-        RETURN_IF_ERROR(controller_.enforce_catalog(list_used_shards(**catalog)));
-        return make_empty_reply(removal_status);
+        const Result<const Host*> host = vdarray::get_host(**catalog, request.name);
+        if (!host.ok()) return Json::object();
+        const std::set<ShardId> shards = list_host_shards(**catalog, **host);
+        if (const Status status = controller_.enforce_catalog(shards); !status.ok()) {
+            return make_error(status.code(), "{}; host {} remains, without grants, until this command is repeated",
+                              get_message(status), request.name);
+        }
+        const auto finish = [name = request.name, enforced = *catalog, host = *host, shards](Catalog& edited) {
+            erase_confirmed_revocations(edited, *enforced, shards);
+            return finish_host_removal(edited, name, *host);
+        };
+        return make_empty_reply(
+            update_catalog({.name = request.name}, "removed host " + request.name, finish).status());
     }
 
     template <bool IsGranted>
@@ -151,7 +159,7 @@ public:
         const Result<CatalogSnapshot> catalog = update_catalog(request, "changed the grants of host " + request.name,
                                                                update, make_grant_scope(request.name, volumes));
         if (!IsGranted && catalog.ok())
-            RETURN_IF_ERROR(controller_.enforce_catalog(list_volume_shards(**catalog, volumes)));
+            RETURN_IF_ERROR(confirm_revocations(*catalog, list_volume_shards(**catalog, volumes)));
         return describe_one_host(catalog, request.name);
     }
 
@@ -262,6 +270,17 @@ private:
             StatusCode::kUnavailable,
             "{}; the change may have been applied, so check `vdarray status` and list before repeating it",
             get_message(catalog.status()));
+    }
+
+    // If the confirmation cannot be stored, a later `host remove` only waits for these shards again.
+    Status confirm_revocations(const CatalogSnapshot& catalog, const std::set<ShardId>& shards) {
+        RETURN_IF_ERROR(controller_.enforce_catalog(shards));
+        const auto update = [catalog, shards](Catalog& edited) {
+            erase_confirmed_revocations(edited, *catalog, shards);
+            return Status();
+        };
+        controller_.update_catalog(update).IgnoreError();
+        return {};
     }
 
     Result<Json> describe_volumes(const Result<CatalogSnapshot>& catalog,

@@ -3,12 +3,15 @@
 #include <isa-l/crc64.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/bytes.h"
 #include "common/unix_time.h"
 
 namespace vdarray {
 namespace {
+
+constexpr size_t kMaxStoredGrantsSize = kMaxVolumeCount * sizeof(VolumeId) + 8 * kKiB;
 
 // A catalog of version 1 has no header, and starts with its array id, which is never 0.
 struct CatalogHeader {
@@ -29,6 +32,10 @@ HostAccess find_host_access(const Catalog& catalog, const HostKey& key, const au
     return {.is_unrestricted = key.is_loopback};
 }
 
+auto find_first_later_grant(auto& grants, uint64_t catalog_version) {
+    return std::ranges::upper_bound(grants, catalog_version, {}, &RecentGrant::catalog_version);
+}
+
 }  // namespace
 
 uint64_t hash_host_name(std::string_view name) {
@@ -45,10 +52,36 @@ std::string get_bucket_location(const Config& config) {
     return fmt::format("{}/{}", config.object_store.endpoint, config.object_store.bucket);
 }
 
+std::vector<RecentGrant> trim_recent_grants(std::span<const RecentGrant> grants, size_t max_size, size_t max_count) {
+    const size_t empty_entry_size = encode(RecentGrant{}).size();
+    std::vector<RecentGrant> kept_grants;
+    size_t size = 0;
+    for (const RecentGrant& grant : std::views::reverse(grants)) {
+        RecentGrant& kept_grant = kept_grants.emplace_back(RecentGrant{grant.catalog_version});
+        size += empty_entry_size + grant.host_name.size();
+        if (size > max_size || kept_grants.size() > max_count) break;
+        kept_grant.host_name = grant.host_name;
+        const size_t volumes_size = grant.volumes.size() * sizeof(VolumeId);
+        if (size + volumes_size > max_size) continue;
+        size += volumes_size;
+        kept_grant.volumes = grant.volumes;
+    }
+    std::ranges::reverse(kept_grants);
+    return kept_grants;
+}
+
 Bytes encode_catalog(const Catalog& catalog) {
     Bytes bytes;
     Encoder encoder(bytes);
-    encoder(CatalogHeader{}, catalog);
+    const auto encode_field = [&encoder]<typename Field>(const Field& field) {
+        if constexpr (std::same_as<Field, std::vector<RecentGrant>>) {
+            encoder(trim_recent_grants(field, kMaxStoredGrantsSize, SIZE_MAX));
+        } else {
+            encoder(field);
+        }
+    };
+    encoder(CatalogHeader{});
+    catalog.visit_fields([&](const auto&... fields) { (encode_field(fields), ...); });
     return bytes;
 }
 
@@ -74,13 +107,21 @@ bool HostAccess::is_volume_visible(VolumeId id) const {
     return is_unrestricted || std::ranges::binary_search(granted_volumes, id);
 }
 
+bool HostAccess::has_later_grant(VolumeId id, uint64_t catalog_version) const {
+    return std::any_of(find_first_later_grant(recent_grants, catalog_version), recent_grants.end(),
+                       [&](const RecentGrant& grant) {
+                           return (grant.host_name.empty() || grant.host_name == host_name) &&
+                                  (grant.volumes.empty() || std::ranges::binary_search(grant.volumes, id));
+                       });
+}
+
 bool HostAccess::is_volume_visible_since(VolumeId id, uint64_t catalog_version) const {
-    const auto is_new_grant = [&](const RecentGrant& grant) {
-        return grant.host_name == host_name && std::ranges::binary_search(grant.volumes, id);
-    };
-    const auto first_later =
-        std::ranges::upper_bound(recent_grants, catalog_version, {}, &RecentGrant::catalog_version);
-    return is_unrestricted || (is_volume_visible(id) && std::none_of(first_later, recent_grants.end(), is_new_grant));
+    return is_unrestricted || (is_volume_visible(id) && !has_later_grant(id, catalog_version));
+}
+
+void Catalog::restore_recent_grants(const Catalog& previous) {
+    recent_grants.erase(recent_grants.begin(), find_first_later_grant(recent_grants, previous.version));
+    recent_grants.insert(recent_grants.begin(), previous.recent_grants.begin(), previous.recent_grants.end());
 }
 
 const Volume* Catalog::find_volume(VolumeId id) const {

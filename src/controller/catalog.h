@@ -37,6 +37,10 @@ struct DeletedVolume {
     VDARRAY_FIELDS(id, shard)
 };
 
+// A revoked volume stays in Host::granted_volumes, with this bit set in its id, until its shard has confirmed the
+// revocation. So a revocation never needs space in the catalog.
+constexpr VolumeId kRevokedVolumeFlag = VolumeId{1} << 31;
+
 struct Host {
     std::string nqn;                        // Identifies the host to NVMe/TCP.
     std::vector<std::string> addresses;     // IP addresses that identify the host to NBD.
@@ -45,7 +49,8 @@ struct Host {
     VDARRAY_FIELDS(nqn, addresses, granted_volumes)
 };
 
-// One update's new grants to a host.
+// One update's new grants to a host. After trim_recent_grants, an empty `volumes` stands for all volumes, and an empty
+// `host_name` for all hosts.
 struct RecentGrant {
     uint64_t catalog_version = 0;
     std::string host_name;
@@ -53,6 +58,10 @@ struct RecentGrant {
 
     VDARRAY_FIELDS(catalog_version, host_name, volumes)
 };
+
+// Reduces the encoded size of `grants` to about `max_size`. The result still covers every grant, at the same or a later
+// version.
+std::vector<RecentGrant> trim_recent_grants(std::span<const RecentGrant> grants, size_t max_size, size_t max_count);
 
 struct NameChange {
     uint64_t name_hash = 0;
@@ -89,6 +98,8 @@ struct HostAccess {
     std::span<const RecentGrant> recent_grants;  // Of all hosts.
 
     bool is_volume_visible(VolumeId id) const;
+    // True if a grant of the volume can have begun after `catalog_version`.
+    bool has_later_grant(VolumeId id, uint64_t catalog_version) const;
     // For a volume that was visible in `catalog_version`: false if it has been revoked since, even if it is granted
     // again.
     bool is_volume_visible_since(VolumeId id, uint64_t catalog_version) const;
@@ -140,7 +151,7 @@ struct Catalog {
     // The last admin changes of volume, host and hold names. It has all that are later than `min_base_version`.
     std::array<NameChange, 32> name_changes{};
     uint64_t min_base_version = 0;
-    std::vector<RecentGrant> recent_grants;  // Oldest first.
+    std::vector<RecentGrant> recent_grants;  // Oldest first. The stored form has fewer than the controllers exchange.
 
     // The NVMe serial number, and the first half of each namespace's NGUID.
     ArrayId get_host_visible_id() const {
@@ -150,6 +161,8 @@ struct Catalog {
 
     // The ancestors that have the same host-visible identifiers.
     std::vector<ArrayId> list_conflicting_arrays() const;
+    // Takes the recent grants that the stored form omits from `previous`, an earlier version.
+    void restore_recent_grants(const Catalog& previous);
     // These omit volumes that are being deleted.
     const Volume* find_volume(VolumeId id) const;
     const Volume* find_volume(std::string_view name) const;

@@ -67,9 +67,13 @@ TEST_F(CatalogEditsTest, ARecreatedVolumeHasANewIdAndNoGrants) {
     ASSERT_TRUE(add_host(catalog, "db", kNqn, {}).ok());
     ASSERT_TRUE(set_grants(catalog, "db", {"a", "a"}, true).ok());
     EXPECT_THAT(catalog.hosts["db"].granted_volumes, ElementsAre(old_id));
+    ++catalog.version;
     ASSERT_TRUE(delete_volume(catalog, old_id).ok());
     EXPECT_EQ(create({"a"}), StatusCode::kOk);
     EXPECT_GT(get("a").id, old_id);
+    for (const VolumeId id : {old_id, get("a").id})
+        EXPECT_FALSE(catalog.resolve_host_access({"192.0.2.5", kNqn}).is_volume_visible(id));
+    erase_confirmed_revocations(catalog, Catalog(catalog), {catalog.volumes[old_id].shard});
     EXPECT_THAT(catalog.hosts["db"].granted_volumes, ElementsAre());
 }
 
@@ -114,6 +118,56 @@ TEST_F(CatalogEditsTest, OnlyAnInterruptedGrantInvalidatesEarlierRequests) {
     EXPECT_TRUE(is_visible_since(catalog.version));
     for (int index = 0; index < 5000; ++index) change_grant("backup", "data", index % 2 == 1);
     EXPECT_LT(encode_catalog(catalog).size(), 42 * kKiB);
+}
+
+TEST_F(CatalogEditsTest, ManyLaterGrantsNeitherHideAnInterruptionNorInvalidateOtherRequests) {
+    std::vector<std::string> names(8000);
+    for (size_t index = 0; index < names.size(); ++index) names[index] = fmt::format("volume-{}", index);
+    create(names);
+    const auto change_grants = [&](const std::string& host, const std::vector<std::string>& volumes, bool is_granted) {
+        add_host(catalog, host, "nqn.2027-01.test:" + host, {}).IgnoreError();
+        ASSERT_EQ(set_grants(catalog, host, volumes, is_granted), Status());
+        ++catalog.version;
+    };
+    for (const char* host : {"interrupted", "extended", "idle"}) change_grants(host, {names[0]}, true);
+    const auto list_allowed_hosts = [&, version = catalog.version](const Catalog& current) {
+        std::vector<std::string> hosts;
+        for (const auto& [name, host] : current.hosts) {
+            if (current.resolve_host_access({"192.0.2.5", host.nqn}).is_volume_visible_since(get(names[0]).id, version))
+                hosts.push_back(name);
+        }
+        return hosts;
+    };
+    for (const bool is_granted : {false, true}) change_grants("interrupted", {names[0]}, is_granted);
+    for (const char* host : {"extended", "new-1", "new-2"}) change_grants(host, names, true);
+    EXPECT_THAT(list_allowed_hosts(catalog), ElementsAre("extended", "idle"));
+    EXPECT_THAT(list_allowed_hosts(*decode_catalog(encode_catalog(catalog))), ElementsAre("idle"));
+
+    for (size_t index = 0; index < 600; ++index) change_grants(std::string(63, 'a'), {names[index]}, true);
+    const Catalog previous = catalog;
+    change_grants("new-3", names, true);
+    Catalog stored = *decode_catalog(encode_catalog(catalog));
+    EXPECT_EQ(encode_catalog(stored), encode_catalog(catalog));
+    EXPECT_THAT(list_allowed_hosts(stored), ElementsAre());
+    stored.restore_recent_grants(previous);
+    EXPECT_THAT(list_allowed_hosts(stored), ElementsAre("extended", "idle"));
+}
+
+TEST_F(CatalogEditsTest, AConfirmationCoversOnlyItsShardsAndNoLaterRevocation) {
+    create({"confirmed", "repeated", "offline"});
+    ASSERT_EQ(add_host(catalog, "db", kNqn, {}), Status());
+    const auto grant_and_revoke = [&](const std::vector<std::string>& volumes) {
+        for (const bool is_granted : {true, false}) {
+            ASSERT_EQ(set_grants(catalog, "db", volumes, is_granted), Status());
+            ++catalog.version;
+        }
+    };
+    grant_and_revoke({"confirmed", "repeated", "offline"});
+    const Catalog enforced = catalog;
+    grant_and_revoke({"repeated"});
+    erase_confirmed_revocations(catalog, enforced, {get("confirmed").shard, get("repeated").shard});
+    EXPECT_EQ(list_host_shards(catalog, catalog.hosts["db"]), (std::set{get("repeated").shard, get("offline").shard}));
+    EXPECT_EQ(finish_host_removal(catalog, "db", enforced.hosts.at("db")).code(), StatusCode::kFailedPrecondition);
 }
 
 TEST_F(CatalogEditsTest, ARequestConflictsOnlyWithLaterChangesOfItsNamesOrOfForgottenNames) {
