@@ -42,5 +42,8 @@ strip chooses its route after that read, and the log would be trimmed on it.
 | The bucket is rolled back to last night's copy. | Every node is rerouted to that copy. | Every response is the same. Run 1 must be repaired online and its orphans deleted, so run 2 changes the copy, [except for its holds](holds-unknown-to-the-owner.md). Only credentials that cannot write to the copy prevent that. |
 | A proxy forwards a GET of the token and then a DELETE. | It switches to a copy between the two. | The node has seen the same responses when it sends the DELETE. S3 has no request that is conditional on another key. |
 
-A replica that has received the current token passes too, until the next round. To exclude it, each request would need a token of its own,
-written by one node and read by another. That was not tried.
+A replica that has received the current token passes too, until the next round. In one run a node reaches the bucket. In the other it reaches a
+replica that receives each new token before the node reads it. Every response is the same, however often the token is renewed, so a token per
+request would shorten the lag that passes, at one PUT per request, and not remove it.
+
+**Tests.** `BucketDamageTest.ExpectedFailure*` show both cases.

@@ -59,7 +59,10 @@ Future<Result<Buffer>> RepeatingObjectStore::get_object(std::string key, std::op
 }
 
 Future<Status> RepeatingObjectStore::delete_object(std::string key) {
-    return start_request([=, this] { return target_.delete_object(key); });
+    return start_request([=, this, generation = runtime_.get_bucket_generation()] {
+        if (runtime_.get_bucket_generation() == generation) return target_.delete_object(key);
+        return make_ready_future(absl::AbortedError("the bucket was rolled back or replaced during the deletion"));
+    });
 }
 
 Future<Result<ObjectListing>> RepeatingObjectStore::list_objects(std::string prefix, std::string start_after) {

@@ -1,4 +1,4 @@
-// Repeats a controller's request that has no response, and takes the first answer. Flush, the verification of the
+// Repeats a request that has no response, and takes the first answer. Flush, the verification of the
 // bucket and the takeover after a power cut each wait for single requests, which can hang for
 // object_store.request_timeout.
 #pragma once
@@ -15,7 +15,10 @@ public:
     // The original of a repeated PUT can take effect later, and so put back an old value of a key that changes.
     explicit RepeatingObjectStore(
         const Runtime& runtime, std::function<bool()> can_repeat_put = [] { return true; })
-        : target_(runtime.object_store), can_repeat_put_(std::move(can_repeat_put)), requests_(runtime.executor) {}
+        : runtime_(runtime),
+          target_(runtime.object_store),
+          can_repeat_put_(std::move(can_repeat_put)),
+          requests_(runtime.executor) {}
 
     Future<Status> put_object(std::string key, Buffer data) override;
     Future<Result<Buffer>> get_object(std::string key, std::optional<ByteRange> range) override;
@@ -30,6 +33,7 @@ private:
     template <typename Function, typename Value>
     Task<> repeat_request(const Function& send_request, Promise<Value> outcome);
 
+    const Runtime runtime_;
     ObjectStore& target_;
     const std::function<bool()> can_repeat_put_;
     Duration last_latency_{};  // Of an original request that was answered.

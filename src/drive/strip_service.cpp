@@ -43,7 +43,7 @@ public:
           repair_(runtime_, index_, local_strips_, reconciler_, auditor_, metrics_),
           scheduler_(runtime_, index_, local_strips_, repair_, pacer_, metrics_),
           hedged_store_(runtime_),
-          write_server_(hedged_store_, index_, local_strips_, metrics_),
+          write_server_(runtime_.replace_object_store(hedged_store_), index_, local_strips_, metrics_),
           foreground_reads_(options.foreground.executor, options.foreground_reader,
                             std::bind_front(&LocalDiskService::post_reports, this)),
           background_reads_(options.background.executor, options.local_disk,

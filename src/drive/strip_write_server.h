@@ -1,15 +1,20 @@
 #pragma once
 
+#include "bucket/repeating_object_store.h"
 #include "drive/local_strips.h"
 #include "rpc/channel.h"
 
 namespace vdarray {
 
-// Executes WriteStrip and DeleteStrips. It makes one attempt at each object: the controller retries.
+// Executes WriteStrip and DeleteStrips. It repeats an upload that hangs, and leaves any failure to the controller.
 class StripWriteServer {
 public:
-    StripWriteServer(ObjectStore& object_store, StripIndex& index, LocalStrips& local_strips, StripMetrics& metrics)
-        : object_store_(object_store), index_(index), local_strips_(local_strips), metrics_(metrics) {}
+    StripWriteServer(const Runtime& runtime, StripIndex& index, LocalStrips& local_strips, StripMetrics& metrics)
+        : object_store_(runtime.object_store),
+          upload_store_(runtime),
+          index_(index),
+          local_strips_(local_strips),
+          metrics_(metrics) {}
 
     Task<Status> write_strip(StripKey key, Buffer strip);
     Task<Status> delete_strips(std::vector<StripKey> keys);
@@ -19,6 +24,7 @@ private:
     Task<Status> delete_strip(StripKey key);
 
     ObjectStore& object_store_;
+    RepeatingObjectStore upload_store_;
     StripIndex& index_;
     LocalStrips& local_strips_;
     StripMetrics& metrics_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "common/metrics.h"
 #include "io/executor.h"
 #include "io/network.h"
@@ -23,9 +25,11 @@ struct Runtime {
     // The bucket of [restore_source], which is only read. Null if the configuration has none.
     ObjectStore* source_object_store = nullptr;
     NodeDirectory* directory = nullptr;  // Shared by the threads of a node, which sets it. Null in other processes.
+    const std::atomic<uint64_t>* bucket_generation = nullptr;  // See BucketGuard. Null without one.
 
+    uint64_t get_bucket_generation() const { return bucket_generation == nullptr ? 0 : bucket_generation->load(); }
     Runtime replace_object_store(ObjectStore& store) const {
-        return {executor, network, store, random, metrics, source_object_store, directory};
+        return {executor, network, store, random, metrics, source_object_store, directory, bucket_generation};
     }
 };
 

@@ -54,9 +54,20 @@ Task<> RootBackup::wait_until_copied() {
     const uint64_t revision = awaited_revision_ = roots_.get_root().revision;
     awaited_.notify_all();
     while (copied_revision_ < revision) co_await copied_.wait();
-    // The author of a foreign copy can need objects that this owner takes for garbage.
-    co_await await_with_timeout(list_copies(), kListingTimeoutBeforeDeletion);
+}
+
+Task<> RootBackup::wait_until_no_foreign_copy() {
+    for (Backoff backoff(runtime_.random); !(co_await list_copies()).ok();) co_await backoff.wait();
     while (is_copy_superseded_ && probes_until_deletion_ > 0) co_await sleep_for(kProbeInterval / 10);
+}
+
+Task<Result<Checkpoint>> RootBackup::read_copied_checkpoint() const {
+    const Root& root = roots_.get_root();
+    if (root.unconfirmed_restart) co_return absl::UnavailableError("the log devices can be old copies");
+    Result<Root> copy = co_await read_newest_root_copy(runtime_, root.array_id, kNoHold, root.shard);
+    CO_RETURN_IF_ERROR(copy.status());
+    if (copy->epoch > roots_.get_root().epoch) co_return absl::AbortedError("the newest root copy has a later epoch");
+    co_return std::move(copy->checkpoint);
 }
 
 void RootBackup::request_verification() {
@@ -100,8 +111,7 @@ Task<> RootBackup::run_copies() {
 
 Task<Result<std::vector<RootCopyKey>>> RootBackup::list_copies() {
     const Root& root = roots_.get_root();
-    auto keys =
-        co_await list_root_copies_with_hedging(runtime_, get_shard_roots_prefix(root.array_id, kNoHold, root.shard));
+    auto keys = co_await list_root_copies(runtime_, get_shard_roots_prefix(root.array_id, kNoHold, root.shard));
     CO_RETURN_IF_ERROR(keys.status());
     // A forced takeover can have started from an older root than the bucket's.
     if (!std::exchange(has_listed_, true)) {

@@ -16,8 +16,13 @@ public:
     RootBackup(const Runtime& runtime, RootWriter& roots, RestorePointTracker& restore_point, Duration delay,
                RootVersion inherited_version);
 
-    // Returns once the root that is committed now, or a later one, is in the bucket, and no foreign copy is recent.
+    // Returns once the root that is committed now, or a later one, is in the bucket.
     Task<> wait_until_copied();
+    // Returns once a new listing has succeeded and no foreign copy is recent. The author of such a copy can need
+    // objects that this owner takes for garbage.
+    Task<> wait_until_no_foreign_copy();
+    // Reads the newest copy in the bucket, which can be of an earlier owner.
+    Task<Result<Checkpoint>> read_copied_checkpoint() const;
     // True before the first copy, and while the last one is known or suspected to be absent or damaged.
     bool is_copy_absent() const {
         return copied_key_.empty() || absent_key_ == copied_key_ || is_verification_pending();

@@ -10,9 +10,6 @@
 
 namespace vdarray {
 
-// After this time a deletion relies on an earlier listing, because writes would otherwise stall for lack of space.
-constexpr Duration kListingTimeoutBeforeDeletion = 3s;
-
 Task<Status> write_root_copy(Runtime runtime, Root root, HoldId hold_id);
 Task<Result<Root>> read_root_copy(Runtime runtime, RootCopyKey key);
 // Returns the root copies under `prefix` in key order, without the objects that the array did not write.

@@ -102,8 +102,10 @@ private:
 
 Runtime BucketGuard::protect_runtime(const Runtime& runtime) {
     runtime.object_store.set_route_check(route_check_);
-    return runtime.replace_object_store(
+    Runtime protected_runtime = runtime.replace_object_store(
         *object_stores_.emplace_back(std::make_unique<GuardedObjectStore>(runtime, *this, *route_check_)));
+    protected_runtime.bucket_generation = &generation_;
+    return protected_runtime;
 }
 
 void BucketGuard::set_expected_token(const SetExpectedToken& expected) {

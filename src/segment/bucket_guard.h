@@ -32,9 +32,13 @@ public:
     Status check_access() const;
     // Requests are checked against the token that changed last. Called by one thread.
     void set_expected_token(const SetExpectedToken& expected);
+    // Precedes the acceptance of a bucket that has lost a token. It can be a copy with holds of its own, so a deletion
+    // is not retried in a later generation without a new search for holds.
+    void advance_generation() { ++generation_; }
 
 private:
     std::atomic<BucketIdentity> identity_ = BucketIdentity::kUnverified;
+    std::atomic<uint64_t> generation_ = 0;
     mutable std::mutex token_error_mutex_;
     Status token_error_;
     std::map<ControllerIndex, uint64_t> expected_serial_numbers_;

@@ -41,7 +41,7 @@ Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
 Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, GroupDeadline& deadline) {
     if (!co_await delegate_request(key.drive, WriteStrip{key}, strip, deadline)) {
         direct_upload_count_.Increment();
-        if (is_rule_enabled(Rule::kUploadAllStripsBeforeRoot)) co_await change_object(key, strip);
+        if (is_rule_enabled(Rule::kUploadAllStripsBeforeRoot)) co_await change_object(key, strip, std::nullopt);
     }
     deadline.record_completion();
 }
@@ -62,10 +62,11 @@ Task<> SegmentWriter::delete_segments(std::vector<SegmentKeys> segments) {
 
 Task<> SegmentWriter::delete_strips(DeleteStrips request, GroupDeadline& deadline) {
     const size_t drive = request.keys.front().drive;
+    const uint64_t bucket_generation = runtime_.get_bucket_generation();
     if (!co_await delegate_request(drive, request, {}, deadline)) {
         std::vector<Task<>> deletions;
         deletions.reserve(request.keys.size());
-        for (const StripKey& key : request.keys) deletions.push_back(change_object(key, {}));
+        for (const StripKey& key : request.keys) deletions.push_back(change_object(key, {}, bucket_generation));
         co_await await_all(std::move(deletions));
     }
     deadline.record_completion();
@@ -85,7 +86,7 @@ Task<bool> SegmentWriter::delegate_request(size_t drive, Request request, Buffer
     co_return is_successful;
 }
 
-Task<> SegmentWriter::change_object(StripKey key, Buffer strip) {
+Task<> SegmentWriter::change_object(StripKey key, Buffer strip, std::optional<uint64_t> bucket_generation) {
     const std::string name = format_object_key(key);
     ObjectStore& object_store = runtime_.object_store;
     int failure_count = 0;
@@ -96,6 +97,7 @@ Task<> SegmentWriter::change_object(StripKey key, Buffer strip) {
         outage_upload_finished_.notify_all();
     };
     for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
+        if (bucket_generation && bucket_generation != runtime_.get_bucket_generation()) co_return;
         // Deletions never wait for uploads, which in a full bucket wait for them.
         if (failure_count == kFailureCountForOutage && !strip.empty()) {
             while (outage_upload_count_ == kMaxOutageUploadCount) co_await outage_upload_finished_.wait();

@@ -27,8 +27,9 @@ private:
     Task<> delete_strips(DeleteStrips request, GroupDeadline& deadline);
     template <typename Request>
     Task<bool> delegate_request(size_t drive, Request request, Buffer attachment, GroupDeadline& deadline);
-    // Uploads `strip`, or deletes the object if `strip` is empty. Retries until it succeeds.
-    Task<> change_object(StripKey key, Buffer strip);
+    // Uploads `strip`, or deletes the object if `strip` is empty. Retries until it succeeds, or until
+    // `bucket_generation` has ended.
+    Task<> change_object(StripKey key, Buffer strip, std::optional<uint64_t> bucket_generation);
 
     Runtime runtime_;
     DriveLinks links_;

@@ -13,12 +13,14 @@ constexpr Duration kMinSweepInterval = 2s;
 constexpr Duration kMaxSweepInterval = 1h;
 // A batch then continues in the background, so that an undeletable object delays no other batch or sweep.
 constexpr Duration kBatchTimeout = 5s;
+// The segments then count as free, as the drives drop them by the live sets. Their objects stay until the search ends.
+constexpr Duration kHoldSearchTimeout = 3s;
+// A sweep then proceeds without the upload of a root, which a bucket at its quota refuses.
+constexpr Duration kCheckpointCopyTimeout = 3s;
 // Of the shard's stored bytes. The bucket holds this in the capacity above kFlushLimitStoredFraction.
 constexpr double kMaxEarlyReleaseFraction = 0.01;
 
-Task<Result<std::vector<SegmentUsage>>> find_orphans(const JobContext& context, const RunList& runs, SegmentId floor) {
-    const auto listed = co_await context.reader.storage.list_segments(context.reader.shard, /*min_strip_count=*/1);
-    CO_RETURN_IF_ERROR(listed.status());
+std::vector<SegmentUsage> select_orphans(std::vector<SegmentUsage> segments, const RunList& runs, SegmentId floor) {
     std::vector<SegmentId> held;
     for (const RunPointer& run : runs) {
         for (const SegmentUsage& segment : run->footer.segments) {
@@ -26,18 +28,34 @@ Task<Result<std::vector<SegmentUsage>>> find_orphans(const JobContext& context, 
         }
     }
     std::ranges::sort(held);
-    std::vector<SegmentUsage> orphans;
-    for (const auto& [id, strip_size] : *listed) {
-        const bool is_below_floor = id < floor || !is_rule_enabled(Rule::kDeleteOnlyBelowSegmentFloor);
-        if (is_below_floor && !std::ranges::binary_search(held, id)) orphans.push_back({.id = id});
-    }
-    co_return orphans;
+    std::erase_if(segments, [&](const SegmentUsage& segment) {
+        const bool is_below_floor = segment.id < floor || !is_rule_enabled(Rule::kDeleteOnlyBelowSegmentFloor);
+        return !is_below_floor || std::ranges::binary_search(held, segment.id);
+    });
+    return segments;
+}
+
+Task<Result<std::vector<SegmentUsage>>> find_orphans(const JobContext& context, const RunList& runs, SegmentId floor) {
+    const auto listed = co_await context.reader.storage.list_segments(context.reader.shard, /*min_strip_count=*/1);
+    CO_RETURN_IF_ERROR(listed.status());
+    std::vector<SegmentUsage> segments;
+    for (const ListedSegment& segment : *listed) segments.push_back({.id = segment.id});
+    co_return select_orphans(std::move(segments), runs, floor);
+}
+
+Task<Result<std::vector<SegmentUsage>>> select_checkpoint_orphans(const JobContext& context,
+                                                                  std::vector<SegmentUsage> segments,
+                                                                  const Checkpoint& checkpoint) {
+    const Result<RunList> runs = co_await load_runs(context.reader, decode_manifest_state(checkpoint.state));
+    CO_RETURN_IF_ERROR(runs.status());
+    co_return select_orphans(std::move(segments), *runs, checkpoint.segment_floor);
 }
 
 }  // namespace
 
 SegmentDeleter::SegmentDeleter(const StoreOptions& options, JobRunner& jobs, Manifest& manifest)
-    : log_(options.log),
+    : runtime_(options.runtime),
+      log_(options.log),
       jobs_(jobs),
       manifest_(manifest),
       shard_(options.address.shard),
@@ -51,50 +69,94 @@ Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunLi
     for (const SegmentUsage& segment : segments) {
         pending_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), segment.stored_bytes);
     }
-    co_await manifest_.commit_changes();
+    co_await commit_segment_floor(segments);
     if (!segments.empty()) {
-        const SegmentId highest_id = std::ranges::max(segments, {}, &SegmentUsage::id).id;
-        while (is_rule_enabled(Rule::kDeleteOnlyBelowSegmentFloor) &&
-               manifest_.get_committed_segment_floor() <= highest_id) {
-            co_await manifest_.wait_for_commit();
-        }
-        if (is_rule_enabled(Rule::kCopyRootBeforeDelete)) co_await log_.wait_until_checkpoint_is_copied();
+        co_await wait_until_checkpoint_is_copied();
+        co_await delete_objects(std::move(segments));
     }
+    jobs_.dispose_value(std::move(retired_runs));
+}
+
+Task<> SegmentDeleter::commit_segment_floor(std::span<const SegmentUsage> segments) {
+    co_await manifest_.commit_changes();
+    if (segments.empty() || !is_rule_enabled(Rule::kDeleteOnlyBelowSegmentFloor)) co_return;
+    const SegmentId highest_id = std::ranges::max(segments, {}, &SegmentUsage::id).id;
+    while (manifest_.get_committed_segment_floor() <= highest_id) co_await manifest_.wait_for_commit();
+}
+
+Task<> SegmentDeleter::wait_until_checkpoint_is_copied() {
+    if (is_rule_enabled(Rule::kCopyRootBeforeDelete)) co_await log_.wait_until_checkpoint_is_copied();
+}
+
+Task<> SegmentDeleter::delete_objects(std::vector<SegmentUsage> segments) {
+    if (overdue_search_count_ > 0) {
+        release_bytes(segments);
+        deferred_segments_.insert(deferred_segments_.end(), segments.begin(), segments.end());
+        co_return;
+    }
+    const uint64_t bucket_generation = runtime_.get_bucket_generation();
+    Timer search_timer(runtime_.executor);
+    search_timer.start(kHoldSearchTimeout, [&] {
+        ++overdue_search_count_;
+        release_bytes(segments);
+    });
+    co_await log_.find_holds();
+    if (!search_timer.is_pending() && --overdue_search_count_ == 0 && !deferred_segments_.empty())
+        scope_.spawn(delete_objects(std::exchange(deferred_segments_, {})));
+    search_timer.cancel();
     for (std::span remaining(segments); !remaining.empty();) {
         const std::span batch = remaining.first(std::min(remaining.size(), SegmentStorage::kDeletionBatchSize));
         remaining = remaining.subspan(batch.size());
-        co_await await_with_timeout(start_task(scope_, delete_batch({batch.begin(), batch.end()})), kBatchTimeout);
+        Task<> deletion = delete_batch({batch.begin(), batch.end()}, bucket_generation);
+        co_await await_with_timeout(start_task(scope_, std::move(deletion)), kBatchTimeout);
     }
     jobs_.get_metrics().deleted_segments.Increment(segments.size());
-    jobs_.dispose_value(std::move(retired_runs));
+}
+
+void SegmentDeleter::release_bytes(std::span<SegmentUsage> segments) {
+    for (SegmentUsage& segment : segments) {
+        pending_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id),
+                                 -int64_t{std::exchange(segment.stored_bytes, 0)});
+    }
 }
 
 // A drive frees its local copies at once, and answers only when the object store has deleted the objects too.
 // Up to kMaxEarlyReleaseFraction of the shard counts as free when the request is sent, and the rest on the response.
-Task<> SegmentDeleter::delete_batch(std::vector<SegmentUsage> segments) {
-    const auto release_bytes = [this](const SegmentUsage& segment) {
-        pending_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), -int64_t{segment.stored_bytes});
-    };
+Task<> SegmentDeleter::delete_batch(std::vector<SegmentUsage> segments, uint64_t bucket_generation) {
     const double max_early_release_bytes = kMaxEarlyReleaseFraction * manifest_.get_usage().stored_bytes;
     uint64_t batch_bytes = 0;
-    size_t released_count = 0;
     std::vector<SegmentId> ids;
-    for (const SegmentUsage& segment : segments) {
+    for (SegmentUsage& segment : segments) {
         batch_bytes += segment.stored_bytes;
-        if (batch_bytes <= max_early_release_bytes) {
-            release_bytes(segment);
-            ++released_count;
-        }
-        if (!log_.is_segment_held(segment.id)) ids.push_back(segment.id);
+        if (batch_bytes <= max_early_release_bytes) release_bytes({&segment, 1});
+        ids.push_back(segment.id);
     }
-    if (!ids.empty()) {
+    do {
+        while (bucket_generation != runtime_.get_bucket_generation()) {
+            bucket_generation = runtime_.get_bucket_generation();
+            co_await log_.find_holds();
+        }
+        std::erase_if(ids, [this](const SegmentId& id) { return log_.is_segment_held(id); });
+        if (ids.empty()) break;
         deleting_segments_.insert(ids.begin(), ids.end());
         co_await jobs_.run_job([ids](const JobContext& context) {
             return context.reader.storage.delete_segments(context.reader.shard, ids);
         });
         for (const SegmentId& id : ids) deleting_segments_.erase(id);
-    }
-    std::ranges::for_each(std::span(segments).subspan(released_count), release_bytes);
+    } while (bucket_generation != runtime_.get_bucket_generation());
+    release_bytes(segments);
+}
+
+Task<Status> SegmentDeleter::delete_orphans_without_upload(std::vector<SegmentUsage> orphans) {
+    const Result<Checkpoint> checkpoint = co_await log_.read_copied_checkpoint();
+    CO_RETURN_IF_ERROR(checkpoint.status());
+    Result<std::vector<SegmentUsage>> segments =
+        co_await jobs_.run_job([orphans = std::move(orphans), checkpoint](const JobContext& context) {
+            return select_checkpoint_orphans(context, orphans, *checkpoint);
+        });
+    CO_RETURN_IF_ERROR(segments.status());
+    if (!segments->empty()) co_await delete_objects(*std::move(segments));
+    co_return Status();
 }
 
 Task<Status> SegmentDeleter::delete_orphans() {
@@ -105,7 +167,15 @@ Task<Status> SegmentDeleter::delete_orphans() {
     std::erase_if(*orphans, [this](const SegmentUsage& segment) {
         return log_.is_segment_held(segment.id) || deleting_segments_.contains(segment.id);
     });
-    if (!orphans->empty()) co_await delete_segments(*std::move(orphans), {});
+    if (orphans->empty()) co_return Status();
+    co_await commit_segment_floor(*orphans);
+    if (co_await await_with_timeout(wait_until_checkpoint_is_copied(), kCheckpointCopyTimeout)) {
+        co_await delete_objects(*std::move(orphans));
+        co_return Status();
+    }
+    CO_RETURN_IF_ERROR(co_await delete_orphans_without_upload(*std::move(orphans)));
+    co_await await_either(wait_until_checkpoint_is_copied(), sweep_request_.get_future());
+    request_sweep();
     co_return Status();
 }
 

@@ -10,7 +10,8 @@ namespace vdarray {
 //
 // The object store is not fenced. A segment is therefore deleted only if a committed checkpoint that has been copied to
 // the bucket omits it and has a higher segment floor: no checkpoint of this or any later owner can then refer to it.
-// A held segment is skipped: drives drop it as it is not live, and its objects become orphans.
+// A held segment is skipped: drives drop it as it is not live, and its objects become orphans. The bucket can have
+// holds that the catalog lacks, so a search for them precedes each deletion.
 class SegmentDeleter {
 public:
     SegmentDeleter(const StoreOptions& options, JobRunner& jobs, Manifest& manifest);
@@ -25,15 +26,28 @@ public:
 
 private:
     Task<> delete_segments(std::vector<SegmentUsage> segments, RunList retired_runs);
-    Task<> delete_batch(std::vector<SegmentUsage> segments);
+    // Commits a checkpoint whose segment floor is above `segments`.
+    Task<> commit_segment_floor(std::span<const SegmentUsage> segments);
+    Task<> wait_until_checkpoint_is_copied();
+    // Requires that the checkpoint in the bucket omits `segments`.
+    Task<> delete_objects(std::vector<SegmentUsage> segments);
+    // `bucket_generation` is that of the last search for holds.
+    Task<> delete_batch(std::vector<SegmentUsage> segments, uint64_t bucket_generation);
+    // Stops counting `segments` as stored, and sets their sizes to 0.
+    void release_bytes(std::span<SegmentUsage> segments);
+    // Deletes those of `orphans` that the checkpoint in the bucket already omits.
+    Task<Status> delete_orphans_without_upload(std::vector<SegmentUsage> orphans);
     Task<Status> delete_orphans();
 
+    const Runtime runtime_;
     StoreLog& log_;
     JobRunner& jobs_;
     Manifest& manifest_;
     const ShardId shard_;
     DriveGroupBytes pending_bytes_;
     std::set<SegmentId> deleting_segments_;  // Those of the batches in flight.
+    size_t overdue_search_count_ = 0;
+    std::vector<SegmentUsage> deferred_segments_;  // They wait for the end of the overdue searches.
     Promise<> sweep_request_;
     TaskScope scope_;
 };

@@ -30,9 +30,12 @@ public:
     virtual Task<std::vector<Record>> load_records(RecordRun run) = 0;
     // Returns once a root with `checkpoint` is committed. One call at a time, and only after the last header was read.
     virtual Task<> commit_checkpoint(Checkpoint checkpoint) = 0;
-    // Returns once the last committed checkpoint, or a later one, has been copied to the bucket, and
-    // is_segment_held covers every hold there.
+    // Returns once the last committed checkpoint, or a later one, has been copied to the bucket.
     virtual Task<> wait_until_checkpoint_is_copied() = 0;
+    // Reads the newest checkpoint in the bucket. Unlike the other calls, it can fail.
+    virtual Task<Result<Checkpoint>> read_copied_checkpoint() = 0;
+    // Lists the bucket. Returns once is_segment_held covers every hold there, and no clone of the array is active.
+    virtual Task<> find_holds() = 0;
     // Returns once the drives have confirmed the epoch in reply to a message sent after this call.
     virtual Task<> confirm_epoch() = 0;
     // True while the log throttles writes until more is flushed.

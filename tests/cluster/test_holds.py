@@ -10,7 +10,7 @@ from harness import CONTROLLERS, DRIVES, OBJECT_STORE, make_credentials_environm
 from recovery import (
     VOLUMES, copy_bucket, get_endpoint_setting, get_problem_text, get_restore_error, list_objects, replace_nodes,
     run_restore, select_volumes, start_blank_cluster, start_filled_cluster, verify_bucket, verify_volumes,
-    write_volumes,
+    wait_until_restorable, write_volumes,
 )
 from slot_file import list_local_strips
 
@@ -56,6 +56,24 @@ def test_holds_survive_restarts_and_release_frees_only_their_objects(make_cluste
     cluster.run_cli("array", "release", "second")
     wait_until(lambda: not second_strips & list_strip_names(cluster, array_id), "the second hold's strips are deleted")
     assert cluster.run_json("array", "holds") == list_objects(cluster, f"{array_id}/holds/") == []
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_a_release_frees_space_in_a_bucket_at_its_quota(make_cluster, has_takeover):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.run_cli("array", "hold", "nightly")
+    held_strips = list_strip_names(cluster, array_id)
+    discard_volumes(cluster)
+    wait_until_collected(cluster, held_strips)
+    write_volumes(cluster)
+    wait_until_restorable(cluster)
+    cluster.set_bucket_denials([{"operations": ["PUT"]}])
+    if has_takeover:
+        cluster.kill_nodes(CONTROLLERS[1])
+    discard_volumes(cluster)
+    cluster.run_cli("array", "release", "nightly")
+    wait_until(lambda: not held_strips & list_strip_names(cluster, array_id), "the hold's strips are deleted", 30)
+    assert verify_bucket(cluster)["is_whole"]
 
 
 def test_hold_commands_report_errors(cluster):

@@ -69,6 +69,8 @@ public:
     Task<std::vector<Record>> load_records(RecordRun run) override;
     Task<> commit_checkpoint(Checkpoint checkpoint) override;
     Task<> wait_until_checkpoint_is_copied() override;
+    Task<Result<Checkpoint>> read_copied_checkpoint() override { co_return state_.copied_checkpoint; }
+    Task<> find_holds() override { co_return; }
     Task<> confirm_epoch() override;
     bool is_segment_held(const SegmentId& /*segment*/) const override { return false; }
     bool is_nearly_full() const override { return false; }

@@ -72,6 +72,7 @@ Task<bool> BucketVerifier::run_round(ArrayId array_id) {
     const Survey survey = co_await take_survey({array_id, index_});
     if (!survey.has_quorum) co_return false;
     const bool is_current = survey.array_view && survey.array_view == written_token_;
+    if (survey.array_view.value_or(BucketToken()).serial_number < announced_serial_number_) guard_.advance_generation();
     if (survey.array_view) announce_token(array_id, *survey.array_view);
     const bool are_drives_verified = send_verdicts(survey, is_current);
     if (!survey.own_reply) co_return false;
@@ -230,6 +231,7 @@ void BucketVerifier::reject_own_view(const Survey& survey) {
 
 void BucketVerifier::announce_token(ArrayId array_id, const BucketToken& token) {
     const SetExpectedToken message{array_id, index_, token.serial_number};
+    announced_serial_number_ = token.serial_number;
     guard_.set_expected_token(message);
     for (const auto& [drive, connection] : get_connections()) {
         if (Channel* channel = drives_.get_group(drive / kGroupSize).get_channel(drive % kGroupSize))

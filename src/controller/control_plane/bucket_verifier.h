@@ -62,6 +62,7 @@ private:
     DriveWatcher& drives_;
     CatalogService& catalog_;
     std::optional<std::array<std::string, kControllerCount>> known_locations_;
+    uint64_t announced_serial_number_ = 0;
     View written_token_;
     View attempted_token_;  // Its PUT failed, and can still have taken effect.
     Connections connections_before_write_;

@@ -70,8 +70,8 @@ private:
     };
 
     Runtime wrap_runtime(const Runtime& runtime) {
-        return runtime.replace_object_store(
-            repeating_stores_.emplace_back(bucket_access_.observe_requests(bucket_guard_.protect_runtime(runtime))));
+        const Runtime observed = bucket_access_.observe_requests(bucket_guard_.protect_runtime(runtime));
+        return observed.replace_object_store(repeating_stores_.emplace_back(observed));
     }
     // A late token looks like a rollback, and only an unverified controller's flush waits for one.
     ObjectStore& make_token_store(const Runtime& runtime) {

@@ -29,9 +29,7 @@ public:
     // Takes the pending holds of `catalog`, and drops those that it has released.
     void apply_catalog(const Catalog& catalog);
     // Precedes each deletion of segments.
-    Task<> find_unlisted_holds() {
-        return unlisted_holds_.find_holds(options_.log.get_backup().get_verification_request_count());
-    }
+    Task<> find_unlisted_holds() { return unlisted_holds_.find_holds(); }
     bool is_segment_held(const SegmentId& segment) const;
     ShardHoldStatus get_status() const;
 

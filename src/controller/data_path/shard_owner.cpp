@@ -109,10 +109,14 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
     tasks_.spawn(deliver_early_results());
 }
 
-Task<> ShardOwner::wait_until_checkpoint_is_copied() {
+Task<> ShardOwner::wait_until_checkpoint_is_copied() { return log_.get_backup().wait_until_copied(); }
+
+Task<Result<Checkpoint>> ShardOwner::read_copied_checkpoint() { return log_.get_backup().read_copied_checkpoint(); }
+
+Task<> ShardOwner::find_holds() {
     TaskScope scope(executor_);
     Future<Unit> search = start_task(scope, holds_->find_unlisted_holds());
-    co_await log_.get_backup().wait_until_copied();
+    co_await log_.get_backup().wait_until_no_foreign_copy();
     co_await search;
 }
 

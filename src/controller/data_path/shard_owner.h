@@ -63,6 +63,8 @@ private:
     Task<std::vector<Record>> load_records(RecordRun run) override;
     Task<> commit_checkpoint(Checkpoint checkpoint) override;
     Task<> wait_until_checkpoint_is_copied() override;
+    Task<Result<Checkpoint>> read_copied_checkpoint() override;
+    Task<> find_holds() override;
     Task<> confirm_epoch() override;
     bool is_nearly_full() const override { return log_.get_backpressure() > 0; }
     bool is_segment_held(const SegmentId& segment) const override { return holds_->is_segment_held(segment); }

@@ -10,20 +10,13 @@ constexpr Duration kCheckInterval = 5s;
 
 }  // namespace
 
-Task<> UnlistedHolds::find_holds(uint64_t bucket_change_count) {
+Task<> UnlistedHolds::find_holds() {
     Result<std::vector<RootCopyKey>> keys;
     for (Backoff backoff(options_.runtime.random);; co_await backoff.wait()) {
-        auto listing = list_root_copies_with_hedging(options_.runtime, get_holds_prefix(options_.address.array_id));
-        if (listed_change_count_ == bucket_change_count) {
-            auto result = co_await await_with_timeout(std::move(listing), kListingTimeoutBeforeDeletion);
-            if (!result || !result->ok()) co_return;
-            keys = *std::move(result);
-        } else {
-            keys = co_await std::move(listing);
-        }
-        if (keys.ok()) break;
+        const uint64_t generation = options_.runtime.get_bucket_generation();
+        keys = co_await list_root_copies(options_.runtime, get_holds_prefix(options_.address.array_id));
+        if (keys.ok() && options_.runtime.get_bucket_generation() == generation) break;
     }
-    listed_change_count_ = bucket_change_count;
     std::vector<HoldId> ids = list_complete_holds(*keys, options_.shard_count);
     std::erase_if(ids, options_.is_listed);
     if (ids == ids_) co_return;
@@ -62,7 +55,7 @@ Task<> UnlistedHolds::load_segments() {
 Task<> UnlistedHolds::watch_for_removals() {
     while (!ids_.empty()) {
         co_await sleep_for(kCheckInterval * ids_.size());
-        co_await find_holds(*listed_change_count_);
+        co_await find_holds();
     }
 }
 

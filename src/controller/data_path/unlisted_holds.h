@@ -31,8 +31,7 @@ public:
         : options_(options), tasks_(options.runtime.executor), loads_(options.runtime.executor) {}
 
     // Returns once is_segment_held covers the holds that the bucket had at this call.
-    // If that listing fails, an earlier one with the same `bucket_change_count` suffices.
-    Task<> find_holds(uint64_t bucket_change_count);
+    Task<> find_holds();
     bool is_segment_held(const SegmentId& segment) const;
     const std::vector<HoldId>& get_ids() const { return ids_; }
 
@@ -41,7 +40,6 @@ private:
     Task<> watch_for_removals();
 
     Options options_;
-    std::optional<uint64_t> listed_change_count_;
     std::vector<HoldId> ids_;
     std::vector<std::pair<HeldRoot, SegmentId>> unloaded_roots_;  // Each protects every segment up to that id.
     absl::btree_set<SegmentId> segments_;                         // Of the other roots.

@@ -4,7 +4,6 @@ Trigger: under a steady write load, the bucket never answers the PUT requests th
 
 Expected: flush catches up within 10 s. --control pauses the bucket for 1 s.
 """
-# expected-failure: non-strict
 import os
 import threading
 import time

@@ -3,11 +3,11 @@
 Trigger: LIST requests hang, while GET, PUT and DELETE work. One drive of each drive group restarts. A client then
 overwrites the same 16 MiB repeatedly.
 
-Expected: overwritten space is reclaimed, so 3 times the array's capacity can be written.
+Expected: overwritten space is reclaimed, so 3 times the array's capacity can be written. Once listings work, the
+bucket holds no more than that capacity.
 --takeover kills the volume's owner instead.
 --control restarts no node.
 """
-# expected-failure: non-strict
 # variants: --takeover
 import json
 import os
@@ -16,6 +16,7 @@ import time
 
 import field
 import nbd
+from store_support import is_bucket_reclaimed
 
 DRIVE_CAPACITY = 16 * field.MIB
 TOTAL_MIB, LIVE_MIB = 480, 16
@@ -52,7 +53,8 @@ def detect_fault():
         print(error)
     deleted_count = field.sum_metric("store_deleted_segments_total", controllers) - initial_count
     print(f"wrote {written_mib} of {TOTAL_MIB} MiB, deleted {deleted_count} segments; {field.describe_status()}")
-    return written_mib < TOTAL_MIB and deleted_count == 0
+    assert field.send_to_stand_in("PUT", "/?denials", b"[]")[0] < 300
+    return written_mib < TOTAL_MIB or not is_bucket_reclaimed(14 * DRIVE_CAPACITY)
 
 
 field.run_main(detect_fault)

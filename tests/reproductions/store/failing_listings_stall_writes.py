@@ -2,10 +2,12 @@
 
 Trigger: the bucket denies LIST, while GET, PUT and DELETE work. A client overwrites the same 16 MiB repeatedly.
 
-Expected: overwritten space is reclaimed, so 3 times the array's capacity can be written.
+Expected: overwritten space is reclaimed, so 3 times the array's capacity can be written. Once listings work, the
+bucket holds no more than that capacity.
 --hang leaves the listings unanswered instead.
 --control has no fault.
 """
+# variants: --hang
 import json
 import os
 import sys
@@ -13,6 +15,7 @@ import time
 
 import field
 import nbd
+from store_support import is_bucket_reclaimed
 
 DRIVE_CAPACITY = 16 * field.MIB
 TOTAL_MIB, LIVE_MIB = 480, 16
@@ -44,7 +47,8 @@ def detect_fault():
         print(error)
     deleted_count = count_deleted_segments() - initial_count
     print(f"wrote {written_mib} of {TOTAL_MIB} MiB, deleted {deleted_count} segments; {field.describe_status()}")
-    return written_mib < TOTAL_MIB and deleted_count == 0
+    assert field.send_to_stand_in("PUT", "/?denials", b"[]")[0] < 300
+    return written_mib < TOTAL_MIB or not is_bucket_reclaimed(14 * DRIVE_CAPACITY)
 
 
 field.run_main(detect_fault)

@@ -1,4 +1,5 @@
 """Helper functions for the storage engine scripts."""
+import contextlib
 import errno
 import os
 import time
@@ -48,6 +49,18 @@ def send_signal(node_names, signal_number):
 
 def list_strip_objects(drive_index):
     return sorted(field.BUCKET_DIRECTORY.glob(f"*+strips+{drive_index:04x}+*"))
+
+
+def is_bucket_reclaimed(max_size, timeout=60):
+    """Returns True once the strips in the bucket total at most `max_size` bytes."""
+    def get_total_size():
+        total_size = 0
+        for path in field.BUCKET_DIRECTORY.glob("*+strips+*"):
+            with contextlib.suppress(FileNotFoundError):
+                total_size += path.stat().st_size
+        return total_size
+
+    return wait_until(lambda: get_total_size() <= max_size, timeout)
 
 
 def try_write(handle, data, offset):

@@ -1,0 +1,13 @@
+# A deletion relied on an outdated listing of the holds
+
+**Found by** a model reviewer, by reading the code, and the second case by the developer who reproduced the first. Both destroyed a backup.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A released hold returns while listings fail or take over 3 s | The owner then used its previous listing. It skipped the search for a clone's root copies likewise. | No object is deleted without both listings. |
+| A backup copy replaces the bucket while a deletion is being retried | The retries continued in the copy, whose holds nobody had listed. | A controller counts each loss of its token before it accepts the bucket. A deletion stops when that count changes, and starts again with a listing. |
+
+**Cost.** No strip is deleted from a bucket that refuses listings, [without a stall](deletion-waits-for-a-listing.md). The listing of the holds now follows the
+root's upload, beside that of the root copies.
+
+**Tests.** `tests/cluster/test_backup_retention.py`.

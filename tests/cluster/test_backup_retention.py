@@ -1,0 +1,98 @@
+"""Collection keeps the data of holds that the bucket has and the catalog lacks."""
+
+import os
+import shutil
+import time
+
+import pytest
+
+from bucket_proxy import HANG, Request, run_bucket_proxy
+from harness import CONTROLLERS, MIB, wait_until
+from recovery import verify_bucket
+from slot_file import list_local_strips
+from test_bucket_faults import BUCKET, DENIAL, EXAMPLE_CONFIG, get_problems
+
+DELETION_DELAY_SECONDS = 5  # Exceeds kHoldSearchTimeout.
+DELETION_METRIC = "vdarray_store_deleted_segments_total"
+
+
+def copy_bucket_under_hold(array, backup_directory):
+    array.write_volume("ledger", os.urandom(4 * MIB))
+    array.run_cli("array", "hold", "nightly")
+    shutil.rmtree(backup_directory, ignore_errors=True)
+    backup_directory.mkdir()
+    for name in ["strips", "holds", "tokens"]:
+        for path in backup_directory.with_name("objects").glob(f"[0-9a-f]*+{name}+*[0-9a-f]"):
+            shutil.copy(path, backup_directory)
+    array.run_cli("array", "release", "nightly")
+
+
+@pytest.fixture
+def backup(make_cluster, tmp_path):
+    """Yields an array, the proxy of its bucket, and the directory of a copy with the released hold "nightly"."""
+    with run_bucket_proxy(EXAMPLE_CONFIG, tmp_path / "objects") as bucket_proxy:
+        array = make_cluster().start(
+            {"object_store.endpoint": bucket_proxy.endpoint, "object_store.bucket": BUCKET, "store.flush_age": "200ms"})
+        array.create_volumes("ledger")
+        copy_bucket_under_hold(array, tmp_path / "backup")
+        yield array, bucket_proxy, tmp_path / "backup"
+
+
+def collect_held_strips(array, backup_directory):
+    held_strips = {path.name.replace("+", "-") for path in backup_directory.glob("*+strips+*")}
+    with array.open_volume("ledger") as handle:
+        handle.trim(handle.get_size(), 0)
+    wait_until(lambda: held_strips.isdisjoint(list_local_strips(array)), "the local disks have dropped the strips")
+
+
+def wait_until_hold_is_reported(array):
+    array.wait_for_status(lambda status: "1 released hold" in get_problems(status), "the hold is reported")
+
+
+def upload_held_roots(bucket_proxy, backup_directory):
+    for path in backup_directory.glob("*+holds+*"):
+        bucket_proxy.forward_request(Request("PUT", f"/{BUCKET}/{path.name.replace('+', '/')}", body=path.read_bytes()))
+
+
+@pytest.mark.parametrize("response", [HANG, DENIAL], ids=["hang", "denial"])
+def test_a_hold_that_returns_while_listings_fail_is_kept(backup, response):
+    array, bucket_proxy, backup_directory = backup
+    collect_held_strips(array, backup_directory)  # The owner has then listed the holds once.
+    wait_until(lambda: array.sum_metric(DELETION_METRIC, CONTROLLERS) > 0, "a segment is deleted")
+    copy_bucket_under_hold(array, backup_directory)
+    bucket_proxy.set_fault(lambda request: request.parameters.get("prefix", "").endswith("/holds/") and response)
+    upload_held_roots(bucket_proxy, backup_directory)
+    collect_held_strips(array, backup_directory)
+    time.sleep(DELETION_DELAY_SECONDS)
+    bucket_proxy.set_fault(None)
+    assert verify_bucket(array, "--hold", "nightly")["is_whole"]
+    wait_until_hold_is_reported(array)
+    assert verify_bucket(array, "--hold", "nightly")["is_whole"]
+
+
+def test_a_waiting_deletion_keeps_the_holds_of_a_copy_that_replaces_the_bucket(backup):
+    array, bucket_proxy, backup_directory = backup
+    bucket_proxy.set_fault(lambda request: request.operation == "DELETE" and DENIAL)
+    collect_held_strips(array, backup_directory)
+    for path in backup_directory.glob("*+tokens+*"):
+        wait_until(lambda: path.read_bytes() != (backup_directory.with_name("objects") / path.name).read_bytes(),
+                   "the token of the copy is outdated")
+    with run_bucket_proxy(EXAMPLE_CONFIG, backup_directory) as backup_proxy:
+        bucket_proxy.set_fault(backup_proxy.forward_request)
+        wait_until(lambda: array.sum_metric(DELETION_METRIC, CONTROLLERS) > 0, "the deletion has run")
+        array.wait_for_status(lambda status: status["capacity"]["used_bytes"] < MIB, "the space is free")
+        array.wait_until_healthy()
+        assert verify_bucket(array, "--hold", "nightly")["is_whole"]
+        wait_until_hold_is_reported(array)
+        array.stop()
+
+
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="see journal/holds-unknown-to-the-owner.md")
+def test_a_released_hold_that_a_rollback_brings_back_keeps_no_space(backup):
+    array, bucket_proxy, backup_directory = backup
+    upload_held_roots(bucket_proxy, backup_directory)
+    collect_held_strips(array, backup_directory)
+    wait_until(lambda: array.sum_metric(DELETION_METRIC, CONTROLLERS) > 0, "the deletion has run")
+    bucket_directory = backup_directory.with_name("objects")
+    if any((bucket_directory / path.name).exists() for path in backup_directory.glob("*+strips+*")):
+        pytest.fail("the bucket keeps strips of the released hold")
