@@ -5,13 +5,21 @@
 **Cause.** The limit held commands for longer than the host's I/O timeout of 30 s. All namespaces share the queues, so a smaller
 queue cannot bound one volume's backlog.
 
-**Fix.** An NVMe command that has not started after 20 s behind a limit gets Internal Path Error. Native multipath then submits it
-again, with a new timeout and without counting a retry. Time during an outage does not count.
+**First fix, replaced.** A command that had not started after 20 s got Internal Path Error. A second tester showed that a started
+command could still exceed 30 s: a discard of 256 ranges, or one of 40 sequential reads that take turns by piece. The error can also
+reach the application. In Linux, `nvme_decide_disposition` fails over without counting only for native multipath. It retries any other
+request until `nvme_max_retries`, and completes a fail-fast request with the error at once.
 
-**Cost.** Its data is transferred again. A host without multipath counts each retry, as it does after a reset, whatever its I/O
-timeout.
+**Fix.** 15 s after its arrival, a command passes the limit with all its pieces and ranges. So do the volume's NVMe requests that
+reached the scheduler before it. Their cost becomes a debt, which the volume repays with half of its rate and all of its idle time;
+repaying at the full rate would stop its NBD clients. An overdue command that waits for memory can use a reserve, because later
+commands can hold the volume's budget until their own deadlines.
 
-**What remains.** A second tester showed that a started command can still exceed 30 s: a discard of 256 ranges, or one of 40 sequential
-reads that take turns by piece (`limited_command_exceeds_host_timeout.py`). Cancelling those would restart them for ever.
+**Cost.** A host that keeps N bytes outstanding gets at least N per 15 s, whatever the limit. Some such floor follows from answering
+every command in time and without an error. The debt is lost when the limit changes or the shard moves. Each worker can hold 32 MiB
+more per direction. Backpressure protects the log and cannot be passed, so it still gives the path error after 20 s.
 
-**Test.** `ShardRouterTest.ARateLimitHoldsOnlyAMultipathRequestForLessThanTheHostsTimeout`.
+**Tests.** `limited_command_exceeds_host_timeout.py`, which now also requires success,
+`ShardRouterTest.ARequestPassesTheVolumeLimitAtItsDeadlineAndIsChargedAfterwards`, and
+`NvmeIoTest.AnOverdueCommandOfALimitedVolumeGetsMemoryThatOtherCommandsHold`.
+In one run, a Linux 6.1 guest wrote 100 MiB with `dd` to a volume limited to 1 MB/s in 42 s, without an error or a reset.

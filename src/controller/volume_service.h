@@ -43,7 +43,8 @@ struct IoRequest {
     // `volume` is visible to `host` in this version of the catalog. An owner with a later version checks again.
     HostKey host;
     uint64_t catalog_version = 0;
-    std::optional<Instant> arrival_time;  // At this machine, for the reported latency. Default: at the router.
+    std::optional<Instant> arrival_time;    // At this machine, for the reported latency. Default: at the router.
+    std::optional<Instant> limit_deadline;  // From then on, the limit of its volume does not delay it.
 
     VDARRAY_FIELDS(operation, shard, volume, offset, length, writer, host, catalog_version)
 };

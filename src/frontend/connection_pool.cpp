@@ -94,9 +94,10 @@ bool ConnectionPool::try_charge(ClientConnection& connection, const Reservation&
     const BudgetAccount account = reservation.account;
     const size_t charge = reservation.get_charge();
     const ChargeTable& own_charges = connection.charges_;
+    const size_t connection_charge = own_charges.get_charge(account) + connection.output_charge_;
     if (own_charges.get_direction_charge(account) + connection.output_charge_ + charge <= kGuaranteedCharge ||
-        (own_charges.get_charge(account) + connection.output_charge_ < kMaxConnectionCharge &&
-         !is_budget_exhausted(charges_, account, charge))) {
+        (connection_charge < kMaxConnectionCharge && !is_budget_exhausted(charges_, account, charge)) ||
+        can_use_overdue_reserve(charges_, reservation, connection_charge)) {
         add_charge(connection, account, charge);
         return true;
     }

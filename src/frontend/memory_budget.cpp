@@ -8,6 +8,7 @@ constexpr size_t kMaxLowCharge = 2 * kMiB;
 constexpr size_t kLowChargeReserve = 64 * kMiB;
 // Limited volumes can hold a whole budget for minutes. The other volumes do not count this much of their charge.
 constexpr size_t kMaxIgnoredLimitedCharge = 128 * kMiB;
+constexpr size_t kOverdueReserve = 32 * kMiB;
 
 }  // namespace
 
@@ -47,6 +48,14 @@ bool is_budget_exhausted(const ChargeTable& worker_charges, BudgetAccount accoun
                                       ? 0
                                       : std::min(worker_charges.get_limited_charge(account), kMaxIgnoredLimitedCharge);
     return worker_charges.get_direction_charge(account) - ignored_charge + charge >= limit;
+}
+
+bool can_use_overdue_reserve(const ChargeTable& worker_charges, const Reservation& reservation,
+                             size_t connection_charge) {
+    const BudgetAccount account = reservation.account;
+    return reservation.is_overdue && worker_charges.is_volume_limited(account.first) &&
+           connection_charge < kMaxLowCharge &&
+           worker_charges.get_direction_charge(account) < kMaxWorkerCharge + kLowChargeReserve + kOverdueReserve;
 }
 
 }  // namespace vdarray

@@ -22,6 +22,7 @@ struct Reservation {
 
     BudgetAccount account;
     size_t data_size = 0;
+    bool is_overdue = false;  // Its IoRequest::limit_deadline has passed.
 };
 
 class ChargeTable {
@@ -52,5 +53,8 @@ constexpr size_t kGuaranteedCharge = 128 * kKiB;    // Available to each connect
 
 // Returns true if `account` may take no more of its worker's budget.
 bool is_budget_exhausted(const ChargeTable& worker_charges, BudgetAccount account, size_t requested_charge);
+// Later requests can hold the budget of a limited volume until their own deadlines, so overdue ones have a reserve.
+bool can_use_overdue_reserve(const ChargeTable& worker_charges, const Reservation& reservation,
+                             size_t connection_charge);
 
 }  // namespace vdarray

@@ -18,7 +18,8 @@ constexpr size_t kMaxPartialWriteCount = 4096;
 // Removing cancelled requests scans all flows, so with many flows several closed connections share one scan.
 constexpr size_t kMaxScannedFlowsPerConnection = 4;
 constexpr Duration kMaxRemovalDelay = 50ms;
-// After 30 s without a completion, Linux resets the path, which its other volumes share.
+// After 30 s without a completion, Linux resets the path, which its other volumes share. Unlike the limit of a
+// volume, backpressure cannot let an overdue request pass.
 constexpr Duration kMaxRateLimitWait = 20s;
 
 Instant get_client_arrival_time(const RoutedRequest& request) {
@@ -217,7 +218,7 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     if (now - std::exchange(lane.last_result_time, now) > kMaxRateLimitWait / 2) lane.resumption_time = now;
     if (id.is_mutation) backpressure_ = result.backpressure;
     const bool has_backlog = piece.charge.flow != nullptr && !piece.charge.flow->entries.empty();
-    const bool is_limited = has_backlog && scheduler_->has_limited_backlog(*piece.charge.flow);
+    const bool is_limited = has_backlog && id.is_mutation && backpressure_ > 0;
     release_charge(lane, piece, result.status == IoStatus::kOk);
     for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
 

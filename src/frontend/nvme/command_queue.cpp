@@ -1,5 +1,7 @@
 #include "frontend/nvme/command_queue.h"
 
+#include "frontend/connection_pool.h"
+
 namespace vdarray::nvme {
 namespace {
 
@@ -54,7 +56,8 @@ MutableByteSpan CommandQueue::on_command_header(const Command& command, uint32_t
     is_receiving_capsule_ = true;
 
     ActiveCommand& active = commands_[receiving_index_];
-    active = {.command = command, .transfer_status = validate_transfer(command, data_size)};
+    active = {
+        .command = command, .arrival_time = get_input_time(), .transfer_status = validate_transfer(command, data_size)};
     on_command_arrival(receiving_index_);
     if (active.transfer_status == CommandStatus::kSuccess && get_direction(command) != Direction::kNone) {
         active.transfer_size = command.data.length;
@@ -102,7 +105,8 @@ void CommandQueue::on_budget_available() {
 
 bool CommandQueue::try_start_command(CommandIndex index) {
     ActiveCommand& active = commands_[index];
-    if (!try_reserve({get_account(active.command), active.transfer_size})) return false;
+    const bool is_overdue = get_pool().get_executor().get_time() >= get_limit_deadline(index);
+    if (!try_reserve({get_account(active.command), active.transfer_size, is_overdue})) return false;
     if (get_direction(active.command) == Direction::kToController && active.data.size() < active.transfer_size) {
         active.data = Buffer::allocate(active.transfer_size);
         active.missing_size = active.transfer_size;

@@ -8,6 +8,10 @@
 
 namespace vdarray::nvme {
 
+// `volume limit` delays a command for at most this long. After 30 s Linux resets the path, which its other volumes
+// share.
+constexpr Duration kMaxLimitDelay = 15s;
+
 // The outcome of a Connect command.
 struct QueueSettings {
     TransportSettings transport;
@@ -31,6 +35,8 @@ protected:
     virtual void execute_command(CommandIndex index) = 0;
 
     const Command& get_command(CommandIndex index) const { return commands_[index].command; }
+    Instant get_arrival_time(CommandIndex index) const { return commands_[index].arrival_time; }
+    Instant get_limit_deadline(CommandIndex index) const { return get_arrival_time(index) + kMaxLimitDelay; }
     bool has_active_commands() const { return free_indexes_.size() < commands_.size(); }
     // Its size is the length in the command's SGL, and it is a whole allocation.
     const Buffer& get_command_data(CommandIndex index) const { return commands_[index].data; }
@@ -45,6 +51,7 @@ protected:
 private:
     struct ActiveCommand {
         Command command;
+        Instant arrival_time;
         Buffer data;
         uint32_t transfer_size = 0;  // In either direction.
         uint32_t missing_size = 0;   // Requested from the host and not yet received.

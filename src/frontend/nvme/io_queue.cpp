@@ -70,14 +70,13 @@ public:
 
 private:
     struct Arrival {
-        Instant time;
-        bool was_visible = false;  // Its volume, at that time.
+        bool was_visible = false;  // The command's volume.
         bool is_revoked = false;
     };
 
     void on_command_arrival(CommandIndex index) override {
         if (index >= arrivals_.size()) arrivals_.resize(index + 1);
-        arrivals_[index] = {get_input_time(), find_visible_volume(get_command(index).namespace_id) != nullptr};
+        arrivals_[index] = {find_visible_volume(get_command(index).namespace_id) != nullptr};
     }
 
     // A command can wait here for longer than the catalog lists a new grant.
@@ -164,7 +163,8 @@ private:
                         .data = operation == IoOperation::kWrite ? data : Buffer(),
                         .host = host_key_,
                         .catalog_version = catalog_->version,
-                        .arrival_time = range_index == 0 ? std::optional(arrivals_[index].time) : std::nullopt},
+                        .arrival_time = range_index == 0 ? std::optional(get_arrival_time(index)) : std::nullopt,
+                        .limit_deadline = get_limit_deadline(index)},
                  .tag = index,
                  .detail = static_cast<uint16_t>(range_index)});
         }

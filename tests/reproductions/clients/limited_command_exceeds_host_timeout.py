@@ -1,13 +1,12 @@
-"""`volume limit` still holds an NVMe command for over 30 s, after which Linux resets the path of all its volumes.
+"""`volume limit` holds an NVMe command for over 30 s, after which Linux resets the path of all its volumes.
 
 Trigger: a volume has `--iops 200`. Its host keeps 30 random 4 KiB writes open, which take 0.15 s each, and sends one
 Dataset Management command that deallocates 256 ranges. With --streams the volume has `--bandwidth 1MiB`, and 40
 sequential readers each have one read of 1 MiB open. No node or link is faulty.
 
-Expected: every command gets a completion within 30 s. With --control
+Expected: every command succeeds within 30 s. With --control
 the command has 32 ranges, or the reads are random.
 """
-# expected-failure: non-strict
 # variants: --streams
 import random
 import select
@@ -93,7 +92,7 @@ def detect_fault():
                     host.send_command(command_id, encode_random_write(volume_id))
         print(f"after {time.monotonic() - start_time:.1f} s, {len(statuses)} of {len(awaited_ids)} commands have "
               f"completed, with statuses {set(map(hex, statuses))}; {write_count} other writes have succeeded")
-        return len(statuses) < len(awaited_ids)
+        return len(statuses) < len(awaited_ids) or any(statuses)
 
 
 run_main(detect_fault)

@@ -19,8 +19,16 @@ protected:
     static IoRequest make_write(VolumeId volume, uint64_t offset, uint64_t length) {
         return {IoOperation::kWrite, 0, volume, offset, length, {}, make_random_buffer(length, offset)};
     }
+    void answer_pieces_for(Duration duration, const IoResult& result = {}) {
+        for (; duration > 0s; duration -= 100ms) {
+            while (answered_piece_count < pieces.size())
+                router.complete_piece(PieceId(pieces[answered_piece_count++].id), result);
+            simulation.run_for(100ms);
+        }
+    }
 
     Simulation simulation;
+    size_t answered_piece_count = 0;
     std::vector<Piece> pieces;
     std::vector<IoResult> results;
     RequestScheduler scheduler{simulation.get_runtime().executor};
@@ -234,26 +242,46 @@ TEST_F(ShardRouterTest, SlowSmallWritesDoNotStarveALargeWrite) {
               kMiB / kMaxRecordPayload);
 }
 
-TEST_F(ShardRouterTest, ARateLimitHoldsOnlyAMultipathRequestForLessThanTheHostsTimeout) {
+TEST_F(ShardRouterTest, ARequestPassesTheVolumeLimitAtItsDeadlineAndIsChargedAfterwards) {
     constexpr size_t kWriteCount = 100;
     scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .iops_limit = 2}}}});
+    router.set_owner(Epoch{1});
+    const Instant start_time = simulation.get_runtime().executor.get_time();
+    for (size_t index = 0; index < 2 * kWriteCount; ++index) {
+        IoRequest write = make_write(1, index * kMiB, kBlockSize);
+        write.writer = {.host = 1, .association = 1, .is_multipath = index < kWriteCount};
+        // The last request of the flow has the first deadline, as after a wait for memory.
+        if (index < kWriteCount) write.limit_deadline = start_time + (index == kWriteCount - 1 ? 15s : 30s);
+        submit(write);
+    }
+    const auto count_multipath_pieces = [&] {
+        return std::ranges::count_if(pieces, [](const Piece& piece) { return piece.request.writer.is_multipath; });
+    };
+    answer_pieces_for(14s);
+    EXPECT_NEAR(pieces.size(), 2 * 14, 2);
+    answer_pieces_for(4s);
+    EXPECT_EQ(count_multipath_pieces(), kWriteCount);
+    const size_t piece_count = pieces.size();
+    EXPECT_LT(piece_count, kWriteCount + 22);
+    answer_pieces_for(40s);
+    EXPECT_NEAR(pieces.size() - piece_count, 40, 2);
+    answer_pieces_for(38s);
+    EXPECT_NEAR(pieces.size(), 2 * 96, 5);
+    EXPECT_EQ(std::ranges::count(results, IoStatus::kOk, &IoResult::status), results.size());
+}
+
+TEST_F(ShardRouterTest, BackpressureHoldsOnlyAMultipathRequestForLessThanTheHostsTimeout) {
+    constexpr size_t kWriteCount = 1000;
     router.set_owner(Epoch{1});
     for (size_t index = 0; index < 2 * kWriteCount; ++index) {
         IoRequest write = make_write(1, index * kMiB, kBlockSize);
         write.writer = {.host = 1, .association = 1, .is_multipath = index < kWriteCount};
         submit(write);
     }
-    size_t answered_count = 0;
-    const auto answer_pieces_for = [&](Duration duration) {
-        for (; duration > 0s; duration -= 100ms) {
-            while (answered_count < pieces.size()) router.complete_piece(PieceId(pieces[answered_count++].id), {});
-            simulation.run_for(100ms);
-        }
-    };
     simulation.run_for(60s);  // An outage does not count.
-    answer_pieces_for(15s);
+    answer_pieces_for(15s, {.backpressure = UINT8_MAX});
     EXPECT_EQ(std::ranges::count(results, IoStatus::kCancelled, &IoResult::status), 0);
-    answer_pieces_for(10s);
+    answer_pieces_for(10s, {.backpressure = UINT8_MAX});
     const size_t started_count =
         std::ranges::count_if(pieces, [](const Piece& piece) { return piece.request.writer.is_multipath; });
     EXPECT_LT(started_count, kWriteCount);

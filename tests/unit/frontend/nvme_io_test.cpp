@@ -195,6 +195,23 @@ TEST_F(NvmeIoTest, FlushNeedsAVisibleNamespace) {
     EXPECT_THAT(array.request_counts, testing::Each(0));
 }
 
+TEST_F(NvmeIoTest, AnOverdueCommandOfALimitedVolumeGetsMemoryThatOtherCommandsHold) {
+    publish_catalog_edit([this](Catalog& catalog) { catalog.volumes[volume].iops_limit = 1; });
+    array.is_pausing_requests = true;
+    Association path = create_association();
+    for (int queue_index = 0; queue_index < 8; ++queue_index) {
+        TestQueue& queue = add_io_queue(path);
+        for (int index = 0; index < 32; ++index) queue.send_command(make_io_command(IoOpcode::kRead, volume, 0, kMiB));
+    }
+    add_io_queue(path).send_command(make_io_command(IoOpcode::kRead, volume, kGiB, kMiB));
+    const auto is_submitted = [this] {
+        return std::ranges::any_of(array.paused_submissions,
+                                   [](const auto& entry) { return entry.request.offset == kGiB; });
+    };
+    EXPECT_FALSE(simulation.run_until(is_submitted, 14s));
+    EXPECT_TRUE(simulation.run_until(is_submitted, 7s));
+}
+
 TEST_F(NvmeIoTest, ConnectWithoutACatalogGetsARetryableCompletion) {
     array.is_catalog_available = false;
     TestQueue& admin = add_queue();

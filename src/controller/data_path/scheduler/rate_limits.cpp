@@ -15,6 +15,7 @@ constexpr double kRateHalvingCount = 13;
 // Above the backpressure that a shard gets when its share of the write buffer shrinks.
 constexpr double kMinSparseBackpressure = 2.0 / 3;
 constexpr Duration kMaxBackpressureDelay = 50ms;  // Per piece, whose result reports the current backpressure.
+constexpr Duration kMaxDebt = 24h;                // Prevents an overflow.
 
 double compute_seconds(double amount, uint64_t limit_per_second) {
     return limit_per_second == 0 ? 0 : amount / static_cast<double>(limit_per_second);
@@ -42,6 +43,7 @@ void RateLimits::set_volume_limits(const Catalog& catalog) {
         if (kind != Kind::kAdministrator) continue;
         if (volume_limits_.contains(volume) && volume_limits_[volume] == previous_limits[volume]) continue;
         bucket.next_admission_time = {};
+        bucket.debt = 0ns;
         release_flows(kind, bucket);
     }
 }
@@ -59,10 +61,31 @@ bool RateLimits::is_limited(const Flow& flow) const {
     return (flow.key.is_mutation && flow.router->get_backpressure() > 0) || volume_limits_.contains(flow.key.volume);
 }
 
+bool RateLimits::TokenBucket::is_exempt(const Flow& flow) const {
+    return flow.entries.front().arrival_number < first_limited_arrival_number &&
+           flow.get_next_request().io.limit_deadline;
+}
+
+void RateLimits::exempt_requests(VolumeId volume, uint64_t last_arrival_number) {
+    TokenBucket& bucket = buckets_.try_emplace({volume, Kind::kAdministrator}, executor_).first->second;
+    bucket.first_limited_arrival_number = std::max(bucket.first_limited_arrival_number, last_arrival_number + 1);
+    std::vector<Flow*> exempt_flows;
+    bucket.flows.remove_if([&](Flow* flow) {
+        if (!bucket.is_exempt(*flow)) return false;
+        exempt_flows.push_back(flow);
+        return true;
+    });
+    for (Flow* flow : exempt_flows) on_release_(*flow);
+}
+
 bool RateLimits::try_to_pass(Kind kind, Flow& flow) {
     TokenBucket& bucket = buckets_.try_emplace({flow.key.volume, kind}, executor_).first->second;
     if (bucket.flows.empty() && bucket.next_admission_time <= executor_.get_time()) {
         charge_piece(kind, bucket, flow);
+        return true;
+    }
+    if (bucket.is_exempt(flow)) {
+        bucket.debt = std::min(bucket.debt + compute_piece_duration(kind, flow), kMaxDebt);
         return true;
     }
     bucket.flows.push_back(&flow);
@@ -71,8 +94,12 @@ bool RateLimits::try_to_pass(Kind kind, Flow& flow) {
 }
 
 void RateLimits::charge_piece(Kind kind, TokenBucket& bucket, Flow& flow) {
-    bucket.next_admission_time = std::max(bucket.next_admission_time, executor_.get_time() - kBurstDuration) +
-                                 compute_piece_duration(kind, flow);
+    const Instant start_time = std::max(bucket.next_admission_time, executor_.get_time() - kBurstDuration);
+    const Duration duration = compute_piece_duration(kind, flow);
+    bucket.debt -= std::min(bucket.debt, start_time - bucket.next_admission_time);
+    const Duration repayment = std::min(bucket.debt, duration);
+    bucket.debt -= repayment;
+    bucket.next_admission_time = start_time + duration + repayment;
     flow.passed_limit_count = kind == Kind::kAdministrator ? 2 : 1;
 }
 

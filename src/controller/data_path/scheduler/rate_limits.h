@@ -20,6 +20,10 @@ public:
     // wait for one limit take turns by piece.
     bool try_to_admit(Flow& flow);
     bool is_limited(const Flow& flow) const;
+    bool has_volume_limit(VolumeId volume) const { return volume_limits_.contains(volume); }
+    // Lets the requests of `volume` that have an IoRequest::limit_deadline pass the administrator's limit, up to
+    // `last_arrival_number`. The volume repays their cost afterwards, with half of its rate and all of its idle time.
+    void exempt_requests(VolumeId volume, uint64_t last_arrival_number);
     void remove_flows(absl::FunctionRef<bool(const Flow*)> should_remove);
 
 private:
@@ -34,8 +38,11 @@ private:
     };
     struct TokenBucket {
         explicit TokenBucket(Executor& executor) : timer(executor) {}
+        bool is_exempt(const Flow& flow) const;
 
         Instant next_admission_time;
+        Duration debt{};
+        uint64_t first_limited_arrival_number = 0;
         std::list<Flow*> flows;
         Timer timer;
     };

@@ -22,6 +22,7 @@ constexpr uint64_t kMinReadWindowSize = 256 * kKiB;
 // If a whole backlog of reads were started, their state would leave the CPU's cache, and the worker would be slowest
 // when it is behind. See journal/read-path.md. AppendBatcher bounds the steps of mutations.
 constexpr size_t kMaxReadsPerStep = 16;
+constexpr Duration kDeadlineCheckInterval = 250ms;
 
 size_t get_burst_credit_index(const FlowKey& key, bool is_log) {
     constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
@@ -44,6 +45,12 @@ RequestScheduler::RequestScheduler(Executor& executor)
               }),
       timer_(executor) {}
 
+void RequestScheduler::set_volume_limits(const Catalog& catalog) {
+    limits_.set_volume_limits(catalog);
+    if (std::ranges::any_of(flows_, [this](const auto& entry) { return limits_.has_volume_limit(entry.first.volume); }))
+        start_deadline_timer();
+}
+
 void RequestScheduler::add_request(ShardRouter& router, std::shared_ptr<RoutedRequest> request) {
     const IoRequest& io = request->io;
     StreamDetector::Stream stream = streams_.classify_request(io);
@@ -65,6 +72,32 @@ void RequestScheduler::add_request(ShardRouter& router, std::shared_ptr<RoutedRe
         dispatch_flows(get_direction(flow));
     }
     if (key.is_mutation && entry.request->has_waiting_pieces()) waiting_mutations_.add_mutation(entry);
+    if (!io.limit_deadline || !limits_.has_volume_limit(io.volume)) return;
+    if (*io.limit_deadline > executor_.get_time()) return start_deadline_timer();
+    limits_.exempt_requests(io.volume, entry.arrival_number);
+}
+
+void RequestScheduler::start_deadline_timer() {
+    if (!deadline_timer_.is_pending())
+        deadline_timer_.start(kDeadlineCheckInterval, [this] { exempt_overdue_requests(); });
+}
+
+// The earlier requests of the volume pass too, because they can precede an overdue one in its flow, or overlap it.
+void RequestScheduler::exempt_overdue_requests() {
+    const Instant now = executor_.get_time();
+    std::map<VolumeId, uint64_t> last_overdue_numbers;
+    for (const auto& [key, flow] : flows_) {
+        if (!limits_.has_volume_limit(key.volume)) continue;
+        for (const auto& [request, arrival_number] : flow.entries) {
+            if (!request->io.limit_deadline) break;  // A flow has one protocol.
+            if (*request->io.limit_deadline > now) {
+                start_deadline_timer();
+            } else {
+                last_overdue_numbers[key.volume] = std::max(last_overdue_numbers[key.volume], arrival_number);
+            }
+        }
+    }
+    for (const auto& [volume, arrival_number] : last_overdue_numbers) limits_.exempt_requests(volume, arrival_number);
 }
 
 RequestScheduler::RequestList RequestScheduler::remove_requests(

@@ -23,8 +23,7 @@ public:
 
     explicit RequestScheduler(Executor& executor);
 
-    void set_volume_limits(const Catalog& catalog) { limits_.set_volume_limits(catalog); }
-    bool has_limited_backlog(const Flow& flow) const { return !flow.entries.empty() && limits_.is_limited(flow); }
+    void set_volume_limits(const Catalog& catalog);
     size_t get_flow_count() const { return flows_.size(); }
     // Calls ShardRouter::start_piece for each waiting piece of `request`, now or later.
     void add_request(ShardRouter& router, std::shared_ptr<RoutedRequest> request);
@@ -54,6 +53,9 @@ private:
     void activate_flow(Flow& flow);
     void erase_if_idle(const Flow& flow);
 
+    void start_deadline_timer();
+    void exempt_overdue_requests();
+
     void defer_dispatch();
     void dispatch_all_flows();
     void dispatch_flows(Direction& direction);
@@ -77,6 +79,7 @@ private:
     bool is_dispatch_deferred_ = false;
     Instant wake_time_;  // Of `timer_`.
     Timer timer_;
+    Timer deadline_timer_{executor_};  // Pending while a limit can be delaying a request with a deadline.
 };
 
 }  // namespace vdarray
