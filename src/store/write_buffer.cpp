@@ -12,6 +12,10 @@ constexpr size_t kMinMemtableCount = 3;  // One fills while two are flushed.
 // A memtable that overflows its segment causes a nearly empty second one, so the ratio is used with a margin.
 constexpr double kCompressionRatioMargin = 0.92;
 constexpr size_t kMaxRecordsPerFetch = 128;
+// So that the load, the upload and the commit of small memtables overlap, even if their indexes fill the write buffer.
+constexpr uint64_t kMinFlushWindowSize = kMinMemtableCount * kMaxRecordPayload;
+// Flushes finish out of order under any load, so a shorter wait for a commit is no sign of an outage.
+constexpr Duration kCommitStallTimeout = 2s;
 
 }  // namespace
 
@@ -44,7 +48,10 @@ void WriteBuffer::set_compression_ratio(double ratio) {
 }
 
 void WriteBuffer::set_pool_space(const PoolSpace& pool) {
-    throttle_.update_conditions(pool, cache_.get_flush_delay());
+    // Flushes that finish behind a stuck one free no memory, and so are no progress.
+    const Duration commit_delay = finished_flush_count_ > 0 ? get_time() - commit_progress_time_ : 0ns;
+    throttle_.update_conditions(
+        pool, std::max(cache_.get_flush_delay(), commit_delay >= kCommitStallTimeout ? commit_delay : 0ns));
     cache_.balance_memory();
 }
 
@@ -52,7 +59,7 @@ void WriteBuffer::add_record(Record record) {
     if (record.header.operation != Operation::kWrite) changed_.notify_all();
     record.payload = payloads_.store_payload(std::move(record.payload));
     if (active_ != nullptr && !active_->can_add_record(record.header)) freeze_active_memtable();
-    if (active_ == nullptr) active_ = &insert_memtable(memtables_.size(), loads_.get_executor().get_time());
+    if (active_ == nullptr) active_ = &insert_memtable(memtables_.size(), get_time());
     size_ += active_->add_record(std::move(record));
     if (active_->is_full()) freeze_active_memtable();
 }
@@ -66,8 +73,7 @@ void WriteBuffer::freeze_active_memtable() {
 
 Memtable& WriteBuffer::insert_memtable(size_t index, Instant log_time) {
     changed_.notify_all();
-    return **memtables_.insert(memtables_.begin() + index,
-                               std::make_shared<Memtable>(limits_, loads_.get_executor().get_time(), log_time));
+    return **memtables_.insert(memtables_.begin() + index, std::make_shared<Memtable>(limits_, get_time(), log_time));
 }
 
 void WriteBuffer::add_recovered_memtables(const MemtableQueue& memtables) {
@@ -129,6 +135,7 @@ Task<> WriteBuffer::start_flush() {
 
 void WriteBuffer::finish_flush(const Memtable& memtable) {
     cache_.record_flush_end();
+    if (finished_flush_count_++ == 0) commit_progress_time_ = get_time();
     flushing_size_ -= memtable.get_size();
     changed_.notify_all();
 }
@@ -140,6 +147,8 @@ void WriteBuffer::remove_oldest_memtable() {
     jobs_.dispose_value(std::move(memtables_.front()));
     memtables_.pop_front();
     --started_flush_count_;
+    --finished_flush_count_;
+    commit_progress_time_ = get_time();
     memtable_removed_.notify_all();
     cache_.balance_memory();
 }
@@ -160,7 +169,13 @@ Instant WriteBuffer::get_next_eviction_time() const {
 }
 
 bool WriteBuffer::is_blocked_by_eviction() const {
-    return !evicted_.empty() && evicted_.begin()->second == memtables_.front().get();
+    if (evicted_.empty()) return false;
+    uint64_t older_size = 0;
+    for (auto memtable = memtables_.begin(); older_size < kMinFlushWindowSize; ++memtable) {
+        if (memtable->get() == evicted_.begin()->second) return true;
+        older_size += (*memtable)->get_size();
+    }
+    return false;
 }
 
 void WriteBuffer::add_evicted_memtable(Memtable& memtable) {

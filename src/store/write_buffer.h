@@ -69,13 +69,14 @@ public:
     Instant get_next_load_time() const;
     // Returns Instant::min() if no memtable can be evicted.
     Instant get_next_eviction_time() const;
-    // True if no flush can start or is under way until a memtable is loaded.
+    // True if the memtables ahead of the oldest evicted one are too small to keep flush busy.
     bool is_blocked_by_eviction() const;
     // Loads the oldest evicted memtable after `delay`, and returns its size.
     uint64_t load_next_memtable(size_t round, Duration delay);
     void evict_next_memtable();
 
 private:
+    Instant get_time() const { return loads_.get_executor().get_time(); }
     Memtable& insert_memtable(size_t index, Instant log_time);
     void freeze_active_memtable();
     void add_evicted_memtable(Memtable& memtable);
@@ -95,7 +96,9 @@ private:
     MemtableQueue memtables_;
     Memtable* active_ = nullptr;
     bool is_recovering_;
-    size_t started_flush_count_ = 0;  // A prefix of `memtables_`.
+    size_t started_flush_count_ = 0;   // A prefix of `memtables_`.
+    size_t finished_flush_count_ = 0;  // Those of them that await their commit.
+    Instant commit_progress_time_;
     bool is_waiting_to_flush_ = false;
     std::deque<Memtable*> evictable_;        // Frozen, never evicted, and not being flushed. Ascending.
     std::map<Sequence, Memtable*> evicted_;  // By first sequence. Without those that are being loaded.

@@ -35,7 +35,7 @@ void WriteCache::balance_memory() {
     load_memtables(memory_limit);
     // The memory can be held by shards that are unable to flush.
     for (WriteBuffer* buffer : buffers_) {
-        if (buffer->is_blocked_by_eviction() && is_rule_enabled(Rule::kAlwaysLoadNextMemtable)) {
+        while (buffer->is_blocked_by_eviction() && is_rule_enabled(Rule::kAlwaysLoadNextMemtable)) {
             buffer->load_next_memtable(load_round_, 0ns);
         }
     }

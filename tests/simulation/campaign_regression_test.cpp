@@ -133,6 +133,39 @@ TEST_P(CampaignRegressionTest, BacklogShrinksUnderLoadUntilARestartedDriveIsAdmi
     EXPECT_EQ(find_violation_with_backlog(steps), std::nullopt);
 }
 
+// The index of the evicted memtables exceeds the write buffer. Each flush takes 0.4 s, and 120 are needed.
+TEST_P(CampaignRegressionTest, FlushOfABacklogIsPipelinedDespiteASmallWriteBuffer) {
+    const auto steps = [](Script& script) {
+        script.restart_drives({1});
+        EXPECT_TRUE(
+            script.context.wait_until([&] { return script.scenario.budget.list_failed_drives().empty(); }, 25s));
+    };
+    EXPECT_EQ(find_violation_with_backlog(steps), std::nullopt);
+}
+
+// Later flushes keep finishing, but none commits.
+TEST_P(CampaignRegressionTest, WritesContinueWhileOneUploadKeepsFailing) {
+    const auto steps = [](Script& script) {
+        script.crash_controller(1);
+        script.wait_for(3s);
+        const Epoch epoch = script.scenario.get_status(0).value().shards.at(0).epoch;
+        const StripKey key{.array_id = script.scenario.array_id, .segment = SegmentId::make(epoch, 0, 0)};
+        auto& denials = script.context.simulation.get_bucket().faults.denials;
+        denials = {{.operation = ObjectOperation::kPut, .prefix = format_object_key(key), .is_silent = true}};
+        script.scenario.start_load();
+        script.wait_for(10s);
+        script.scenario.expect_progress();
+        EXPECT_GT(script.scenario.get_status(0).value().shards.at(0).usage.unflushed_bytes, 512 * kKiB);
+        denials.clear();
+    };
+    RunOptions options = make_run_options({.steps = steps, .shard_count = 2, .log_size = 32 * kMiB, .has_hosts = true});
+    options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
+        configure(tunables);
+        tunables.config.controller.write_buffer_size = 256 * kKiB;
+    };
+    EXPECT_EQ(run_seed(GetParam(), options).violation, std::nullopt);
+}
+
 TEST_P(CampaignRegressionTest, OneFlushAdmitsTwoRestartedDrives) {
     const auto steps = [](Script& script) {
         const auto get_members = [&] { return script.scenario.get_status(1).value().shards.at(0).live_member_mask; };
