@@ -14,9 +14,11 @@ A hand-over moves only the shards whose drive group the target reaches, because 
 
 **Rejected, by reasoning.** Counting both controllers as available would let failback release shards that nobody can acquire.
 
-**Not fixed.** Without a connection between the controllers, the hand-over needs an election, which still treats both as unavailable.
+**Without a connection between the controllers,** the hand-over needs an election, which treated both as unavailable. A controller that
+is handing over now stands by if its peer reaches every drive group that it reaches itself, and the election prefers the peer.
 
 **Cost.** One more field in a controller's presence, in protocol version 5.
+After such an election its clients reconnect, and a drive group with 4 drives stops serving reads, as after a failure of that controller.
 
-**Tests.** `HandOverTest.ShardsOfAWorkingDriveGroupMoveWhileAnotherOneIsDown`, `FlushBypassTest`, and
+**Tests.** `HandOverTest.ShardsOfAWorkingDriveGroupMoveWhileAnotherOneIsDown`, `PartitionedPeerTakesOverWhileADriveGroupIsDown`, `FlushBypassTest`, and
 `tests/reproductions/takeover/failed_group_disables_bucket_hand_over.py`.

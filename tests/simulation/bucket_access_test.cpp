@@ -80,17 +80,24 @@ TEST(HandOverTest, ShardsOfAWorkingDriveGroupMoveWhileAnotherOneIsDown) {
     }
 }
 
-// Expected failure: see journal/failed-drive-group-hid-bucket-access.md.
-TEST(HandOverTest, ExpectedFailurePartitionedPeerTakesOverWhileADriveGroupIsDown) {
+TEST(HandOverTest, PartitionedPeerTakesOverWhileADriveGroupIsDown) {
     const auto steps = [](Script& script) {
         script.partition_controllers();
         expect_sole_owner(script, 0, 10s);
         for (size_t slot = 0; slot < kGroupSize; ++slot)
             script.injector.crash_drive(kGroupSize + slot, CrashMode::kPowerLoss);
         script.wait_for(3s);
-        script.injector.deny_controller_access(0, {.is_silent = true});
-        script.wait_for(15s);
-        EXPECT_EQ(script.scenario.get_status(0).value().shards[0].owner, 0);
+        for (const ControllerIndex controller : {0, 1}) {
+            const auto get_shard = [&] { return script.scenario.get_status(1 - controller).value().shards.at(0); };
+            const Script::FaultId denial = script.injector.deny_controller_access(controller, {.is_silent = true});
+            script.wait_for(8s);
+            const ShardStatus shard = get_shard();
+            EXPECT_EQ(shard.owner, 1 - controller);
+            EXPECT_EQ(shard.problem, "");
+            script.wait_for(20s);
+            EXPECT_EQ(get_shard().epoch, shard.epoch);
+            script.injector.heal(denial);
+        }
     };
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 4, .group_count = 2})).violation,
               std::nullopt);

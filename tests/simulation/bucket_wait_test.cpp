@@ -1,7 +1,7 @@
 // Takeover and flush while single bucket requests hang, or one controller has no access.
 #include <gmock/gmock.h>
 
-#include "simulation/script.h"
+#include "simulation/bucket_access_schedules.h"
 
 namespace vdarray {
 namespace {
@@ -100,6 +100,24 @@ TEST(BucketWaitTest, LeaderWithoutBucketAccessYieldsWhenADriveGroupRestarts) {
             script.scenario.expect_progress();
         };
         expect_no_violation({.steps = steps, .shard_count = 4, .group_count = 2, .has_hosts = true});
+    }
+}
+
+TEST(BucketWaitTest, SlowControllerVerifiesARestartThatItsPeerCannotList) {
+    for (const ControllerIndex slow_controller : {0, 1}) {
+        SCOPED_TRACE(int{slow_controller});
+        const auto steps = [&](Script& script) {
+            const std::string& host = script.context.config.controllers[slow_controller].host;
+            script.context.network.set_interface_faults(host, {.delay = 30ms});
+            script.injector.deny_controller_access(1 - slow_controller, {.operation = kList});
+            script.wait_for(5s);
+            script.restart_drives({0, 1, 2, 3, 4, 5, 6});
+            script.scenario.start_load();
+            script.scenario.expect_progress();
+            script.wait_for(10s);
+            EXPECT_EQ(count_takeovers(script, [&] { script.wait_for(30s); }), 0);
+        };
+        expect_no_violation({.steps = steps, .shard_count = 2, .has_hosts = true});
     }
 }
 

@@ -55,6 +55,25 @@ TEST(SlowLinkTest, TwoSlowLinksPerDriveGroupOrAShortPauseCauseNoTakeover) {
     EXPECT_EQ(run_seed(1, make_loaded_run_options(steps)).violation, std::nullopt);
 }
 
+// A peer that is occasionally late lengthens the comparison, which can then outlast the fault.
+TEST(SlowLinkTest, ControllerDoesNotYieldAfterItsFaultHasEnded) {
+    for (Duration duration = 1600ms; duration <= 2s; duration += 100ms) {
+        const auto steps = [&](Script& script) {
+            const auto get_view = [&] { return script.scenario.get_status(0).value().catalog_shard.epoch; };
+            script.context.network.set_interface_faults("controller-1", {.delay = 30ms});
+            script.wait_for(500ms);
+            script.injector.heal_after(script.injector.pause_controller(0, ClockMode::kRunning), 70ms);
+            script.wait_for(duration - 500ms);
+            script.context.network.set_interface_faults("controller-1", {});
+            script.wait_for(500ms);
+            const Epoch view = get_view();
+            script.wait_for(2s);
+            EXPECT_EQ(get_view(), view) << duration / 1ms << " ms";
+        };
+        EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 2})).violation, std::nullopt);
+    }
+}
+
 TEST(RepeatedPauseTest, ControllerThatKeepsTimingOutStaysInStandby) {
     const auto steps = [](Script& script) {
         const auto inject_pauses = [&] {

@@ -116,7 +116,7 @@ Task<> Coordinator::run_election_round(Instant start_time) {
     }
     switch (choose_action({index_, is_eligible(state_.fitness) && !state_.is_handing_over, view_, survey, has_waited,
                            count_reachable_drives(drives_.get_presence().reachable_slots, kCatalogDriveGroup),
-                           drives_.has_recent_fault()})) {
+                           drives_.has_recent_fault(), state_.is_handing_over})) {
         case ElectionChoice::kStandBy:
             co_return enter_standby();
         case ElectionChoice::kLead:
@@ -418,7 +418,8 @@ void Coordinator::assess_fitness(bool may_serve) {
          .peer_lateness = peer.lateness,
          .has_passed_load_test = speed_.has_passed_load_test(),
          .is_partly_available = is_partly_available,
-         .peer_partial_fitness = peer.partial_fitness});
+         .peer_partial_fitness = peer.partial_fitness,
+         .was_recently_late = speed_.was_recently_late()});
     drives_.set_partial_fitness(fitness_.get_partial_fitness());
     drives_.set_lateness(speed_.get_lateness());
     if (is_eligible(get_peer_fitness())) speed_.record_peer_lateness(peer.lateness);
@@ -497,8 +498,17 @@ bool Coordinator::is_stalled_by_partition() const {
 
 // Without a connection between the controllers only one of them can serve, so a hand-over needs an election.
 bool Coordinator::should_yield_to_peer() const {
-    return (!is_eligible(state_.fitness) || (state_.is_handing_over && !peer_state_)) &&
-           is_eligible(get_peer_fitness());
+    const bool needs_election = state_.is_handing_over && !peer_state_;
+    if (is_eligible(get_peer_fitness())) return !is_eligible(state_.fitness) || needs_election;
+    if (!needs_election) return false;
+    // A drive group that is down makes both controllers ineligible.
+    const std::vector<SlotMask> own_slots = collector_.get_reachable_slots();
+    const std::vector<SlotMask> peer_slots = get_peer_reachable_slots();
+    for (size_t group = 0; group < own_slots.size(); ++group) {
+        if (count_slots(own_slots[group]) >= kFenceQuorum && count_reachable_drives(peer_slots, group) < kFenceQuorum)
+            return false;
+    }
+    return true;
 }
 
 void Coordinator::change_state(const std::function<void(PeerState&)>& edit) {

@@ -71,10 +71,11 @@ void FitnessAssessor::assess_speed(const Observation& observation) {
     peer_late_percentages_.push_back(observation.peer_lateness.late_percentage);
     peer_late_percentages_.pop_front();
     if (failback_delay_ == 0s || !is_eligible(observation.peer_fitness)) is_slow_ = false;
-    // Slow service is better than service that cannot flush.
+    // Slow service is better than service that cannot flush, free space, or verify restarted drives.
     const bool can_peer_serve =
         is_eligible(observation.peer_fitness) &&
-        (observation.peer_fitness != Fitness::kBucketLost || observation.bucket_access == BucketAccess::kLost);
+        (observation.peer_fitness != Fitness::kBucketLost || observation.bucket_access == BucketAccess::kLost) &&
+        (observation.peer_fitness != Fitness::kBucketErrors || observation.bucket_access != BucketAccess::kFull);
     peer_disadvantage_time_ = can_peer_serve ? 0s : peer_disadvantage_time_ + interval_;
     if (peer_disadvantage_time_ > AccessMonitor::kMaxDetectionSkew) is_slow_ = false;
     slow_observation_count_ = can_peer_serve && is_slower_than_peer(observation) ? slow_observation_count_ + 1 : 0;
@@ -82,6 +83,8 @@ void FitnessAssessor::assess_speed(const Observation& observation) {
     const bool is_peer_ever_late = std::ranges::max(peer_late_percentages_) > 0;
     const int required_count = is_peer_ever_late ? kMaxSlowObservationCount : kMinSlowObservationCount;
     if (is_slow_ || slow_observation_count_ < required_count || !observation.is_available) return;
+    // The longer comparison can outlast the fault.
+    if (slow_observation_count_ > kMinSlowObservationCount && !observation.was_recently_late) return;
     if (!is_rule_enabled(Rule::kYieldWhenSlow)) return;
     spdlog::warn("yielding, because the network or the CPUs delay this controller {}% of the time, and its peer {}%",
                  observation.lateness.late_percentage, observation.peer_lateness.late_percentage);

@@ -21,6 +21,7 @@ public:
         // See ControllerPresence::partial_fitness.
         bool is_partly_available = false;
         Fitness peer_partial_fitness = Fitness::kUnavailable;
+        bool was_recently_late = false;  // See SpeedMonitor.
     };
 
     explicit FitnessAssessor(const Config::Array& timing)

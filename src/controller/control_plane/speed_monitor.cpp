@@ -122,10 +122,12 @@ void SpeedMonitor::add_sample(Sample sample) {
         }
     }
     const std::set<size_t> ignored_drives = find_worst_drives();
-    const size_t late_count = std::ranges::count_if(samples_, [&](const Sample& entry) {
+    const auto is_late = [&](const Sample& entry) {
         return entry.is_thread_late || entry.is_worker_late ||
                !std::ranges::includes(ignored_drives, entry.late_drives);
-    });
+    };
+    was_recently_late_ = std::ranges::any_of(samples_ | std::views::reverse | std::views::take(2), is_late);
+    const size_t late_count = std::ranges::count_if(samples_, is_late);
     lateness_.late_percentage = 100 * late_count / samples_.size();
     Duration wait_time{};
     for (const Sample& entry : samples_) wait_time += std::min(entry.cpu_wait_time, timing_.heartbeat_interval);

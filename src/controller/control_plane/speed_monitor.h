@@ -19,6 +19,8 @@ public:
     explicit SpeedMonitor(const Options& options);
 
     Lateness get_lateness() const { return lateness_; }
+    // In one of the last two heartbeat intervals.
+    bool was_recently_late() const { return was_recently_late_; }
 
     // An idle controller is not late even with little bandwidth or CPU time, so one that has yielded tests both.
     void set_load_test_enabled(bool is_enabled);
@@ -54,6 +56,7 @@ private:
     Sample current_sample_;
     std::deque<Sample> samples_;
     Lateness lateness_;
+    bool was_recently_late_ = false;
     Instant worker_deadline_ = Instant::max();  // For the answers to the last request for a sample.
     std::vector<Duration> worker_cpu_times_;
     Instant cpu_sample_time_;
