@@ -12,7 +12,9 @@ were not affected: a higher generation's first write is a change of association.
 another keeps writing, so a path whose token was invalidated gets a reservation for its next proof. Its timeout starts at 100
 ms and doubles up to 4 s, and only progress depends on it.
 
-**Cost.** A late proof from an abandoned path holds the host's writes to that volume for one reservation. A host that writes
+**Cost.** A late proof from an abandoned path holds the host's writes to that volume for one reservation, unless the
+other path proved itself meanwhile, as after a failover (`RefusesAProofThatAnotherAssociationOvertook`). A live path pays for that
+exception with one more proof. A host that writes
 on two paths at once takes turns between them.
 One that alternated 4 KiB writes got 4,200/s, against 11,000 to 15,000/s before this and other fixes, on 3 busy CPUs.
 

@@ -36,7 +36,7 @@ uint64_t WriterTable::admit_write(VolumeId volume, const WriterIdentity& writer,
         return entry.token;
     }
     if (contender != entry.contenders.end()) entry.contenders.erase(contender);
-    entry.association = writer.association;
+    if (std::exchange(entry.association, writer.association) != writer.association) entry.proof_token = entry.token;
     ++entry.token;
     return 0;
 }
@@ -48,6 +48,8 @@ void WriterTable::record_refusal(Entry& entry, const WriterIdentity& writer, Ins
         entry.contenders.push_back({writer.association, entry.token, kMinReservationTimeout});
     } else if (writer.proof_token >= contender->min_token && writer.proof_token < entry.token) {
         contender->min_token = entry.token;
+        // After a failover, the one late proof of the abandoned association must not delay its successor.
+        if (writer.proof_token <= entry.proof_token && !std::exchange(contender->has_lost_to_other_proof, true)) return;
         contender->reservation_deadline = now + contender->reservation_timeout;
         contender->reservation_timeout = std::min(2 * contender->reservation_timeout, kMaxReservationTimeout);
     }

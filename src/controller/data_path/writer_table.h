@@ -28,10 +28,12 @@ private:
         uint64_t min_token = 0;  // Lower tokens start no reservation, so that one proof starts at most one.
         Duration reservation_timeout{};
         Instant reservation_deadline;
+        bool has_lost_to_other_proof = false;
     };
     struct Entry {
         uint64_t token = 0;  // Incremented by each admitted write.
         std::optional<uint64_t> association;
+        uint64_t proof_token = 0;           // With which `association` was first admitted.
         std::vector<Contender> contenders;  // Oldest first. A reservation does not refuse older ones.
     };
 

@@ -44,9 +44,8 @@ TEST_F(WriterTableTest, RefusesAProofThatAnotherAssociationOvertook) {
     ASSERT_NE(old_token, 0);
     EXPECT_EQ(admit_write(11, new_token), 0);
     EXPECT_NE(admit_write(10, old_token), 0);
-    EXPECT_EQ(table.admit_write(1, {}, now), 0);
-    now += 100ms;
     EXPECT_EQ(admit_write(11), 0);
+    EXPECT_EQ(table.admit_write(1, {}, now), 0);
 }
 
 TEST_F(WriterTableTest, RefusesAProofThatTheRecordedAssociationOvertook) {
