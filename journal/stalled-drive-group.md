@@ -14,7 +14,14 @@ move again only to a controller that reaches strictly more, so a shared fault ca
 Of two ineligible controllers, the one that reaches more of drive group 0 leads.
 
 **Not fixed.** If each controller lacks 3 drives of the same drive group, its writes stall. For the same 3 drives, no node can tell that from
-their failure, where writes must stall. For different ones, a controller would have to relay log traffic for its peer.
+their failure, where writes must stall. For different ones, a controller would have to relay log traffic for its peer. Smaller changes
+were rejected by reasoning, and not built:
+
+| Option | Objection |
+|---|---|
+| Commit on the 4 reachable drives, while the peer reports a fifth as alive | The report shows neither that the fifth log device works nor that it postdates the write, so writes would be acknowledged beyond the failure budget. The owner also could not trim its records on the other 3 drives, whose logs would fill and stall the peer's shards. |
+| Move the shards to one controller | A takeover needs fences on 5 members. With 4, only one may hold a committed record, and 2 fragments are needed. |
+| Tunnel the drive connections through the peer | It is safe, but every thread's connections, the drives' admission of nodes by address, and the comparison of what each controller reaches would change. It also needs the peer link. |
 
 **Cost.** One controller carries the whole drive group, and a drain of it waits, until its peer has reached all of its drives for 3 s. That delay doubles with each recurrence.
 

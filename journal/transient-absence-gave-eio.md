@@ -16,6 +16,13 @@ The seeds do not replay on the changed code. `IncompleteBlocks.TwoFalseAbsences*
 **Tests.** `StripReadTest.WaitsForFailingLocalDisksIfTheObjectsAreAbsent` and
 `tests/reproductions/store/starting_drives_cause_read_errors.py`.
 
+## A blank duplicate
+
+Seed 60537 cannot be told from a loss. In both runs the bucket lacks 3 strips of a segment, two local copies are gone, the third drive
+is down, and a blank process answers under its name. In one run that process is the replacement of a destroyed VM, and in the other the
+original returns later. Every message is the same until then. The first run must give EIO, so the second does too.
+`BucketDamageTest.ExpectedFailureReadWaitsForADriveThatABlankDuplicateHasReplaced` shows it.
+
 ## Every source denies the strip
 
 A node that was rerouted to another bucket no longer takes its 404 for an absence, [as it reads the token afterwards](route-change-to-another-bucket.md).

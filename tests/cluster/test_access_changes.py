@@ -124,7 +124,7 @@ def test_concurrent_commands_on_one_host_all_succeed(cluster):
 
 
 @pytest.mark.parametrize("stages", [
-    [["host revoke db data", "host revoke db data"], ["host remove db", "host remove db"]],
+    [["host revoke db data"], ["host revoke db data"], ["host remove db", "host remove db"]],
     [["volume delete data --force"], ["volume delete data --force", "host remove db"]],
 ], ids=["revocation", "deletion"])
 def test_no_later_command_reports_an_unconfirmed_revocation_as_done(cluster, stages):

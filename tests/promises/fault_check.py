@@ -130,6 +130,17 @@ def check_stalls(operations, faults, permitted_stalls, time_range, result):
                 result.violations.append(Violation("stall", summary))
 
 
+def check_final_reads(operations, start_time, result):
+    """P5 for the reads after start_time, which are not continuous: one is answered within MAX_STALL of each send."""
+    for protocol in ("nbd", "nvme"):
+        reads = [read for read in operations if read.protocol == protocol and read.send_time > start_time]
+        reply_times = sorted(read.reply_time for read in reads)
+        for read in reads:
+            if reply_times[bisect.bisect_left(reply_times, read.send_time)] - read.send_time > MAX_STALL:
+                result.violations.append(create_violation("stall", f"no read was answered for {MAX_STALL} s", read))
+                break
+
+
 def check_faults(operations, faults, group_index):
     result = FaultResult()
     writes = sorted((operation for operation in operations if operation.kind != "read"),
@@ -141,4 +152,5 @@ def check_faults(operations, faults, group_index):
     check_failure_budget(writes, faults, group_index, result)
     time_range = (writes[0].send_time, max([writes[-1].send_time, *(fault.end_time for fault in faults)]))
     check_stalls(operations, faults, find_permitted_stalls(faults, group_index), time_range, result)
+    check_final_reads(operations, time_range[1], result)
     return result

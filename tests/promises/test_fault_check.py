@@ -111,6 +111,12 @@ def test_stall_of_reads_is_reported():
     assert get_violation_kinds(create_writes(range(40)), [], read_times=[*range(10), *range(20, 40)]) == {"stall"}
 
 
+@pytest.mark.parametrize("latency, expected_kinds", [(9, set()), (11, {"stall"}), (math.inf, {"stall"})])
+def test_stall_of_a_read_after_the_last_write_and_fault(latency, expected_kinds):
+    final_read = Operation(0, "read", 0, 512, 30, 30 + latency)
+    assert get_violation_kinds([*create_writes(range(5)), final_read], []) == expected_kinds
+
+
 def test_error_status_is_reported():
     operations = create_writes(range(5)) + create_writes([2], latency=math.inf, error="NBD error 5")
     assert get_violation_kinds(operations, []) == {"I/O error"}

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/bucket_schedules.h"
+#include "simulation/extra_nodes.h"
 #include "simulation/restore_checks.h"
 
 namespace vdarray {
@@ -140,6 +141,26 @@ TEST(BucketDamageTest, ReroutedNodesChangeNoBackupAndFlushNothingIntoIt) {
 
 TEST(BucketDamageTest, TokenThatWentToABackupIsNotAnnounced) {
     expect_unchanged_backup(/*precedes_token_upload=*/true);
+}
+
+// Expected failure: see journal/transient-absence-gave-eio.md.
+TEST(BucketDamageTest, ExpectedFailureReadWaitsForADriveThatABlankDuplicateHasReplaced) {
+    const auto steps = [](Script& script) {
+        script.write(script.connect(0));
+        script.wait_for(5s);
+        const Script::FaultId crash = script.injector.crash_drive(0, CrashMode::kKill);
+        std::erase_if(script.context.simulation.get_bucket().objects, [](const auto& object) {
+            const std::optional<StripKey> key = parse_object_key(object.first);
+            return key && key->drive < 3;
+        });
+        for (const size_t drive : {1, 2}) script.scenario.array.drives[drive].directory.files.clear();
+        script.injector.heal_after(start_extra_drive(script.scenario, 0, /*is_clone=*/false, nullptr).fault, 8s);
+        script.injector.heal_after(crash, 8s);
+        script.wait_for(3s);
+        script.read(script.connect(0));
+    };
+    const RunResult result = run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms}));
+    EXPECT_TRUE(result.violation.value_or("").starts_with("I/O error")) << result.violation.value_or("passed");
 }
 
 }  // namespace

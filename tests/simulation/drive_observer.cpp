@@ -30,14 +30,18 @@ Task<std::optional<Member>> DriveObserver::query_member(size_t drive) {
     co_return reply ? std::optional(reply->member) : std::nullopt;
 }
 
-Task<std::vector<QueryShard::Reply>> DriveObserver::query_shard(ShardId shard) {
+Task<DriveObserver::SlotReplies> DriveObserver::query_slots(QueryShard request) {
     std::vector<Task<std::optional<QueryShard::Reply>>> calls;
     calls.reserve(kGroupSize);
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        calls.push_back(call_drive(context_.get_group(shard) * kGroupSize + slot, QueryShard{shard}));
+        calls.push_back(call_drive(context_.get_group(request.shard) * kGroupSize + slot, request));
     }
+    co_return co_await await_all(std::move(calls));
+}
+
+Task<std::vector<QueryShard::Reply>> DriveObserver::query_shard(ShardId shard) {
     std::vector<QueryShard::Reply> replies;
-    for (auto& reply : co_await await_all(std::move(calls))) {
+    for (auto& reply : co_await query_slots({shard})) {
         if (reply) replies.push_back(*std::move(reply));
     }
     co_return replies;

@@ -10,6 +10,8 @@ namespace vdarray {
 // Runs on the client thread.
 class DriveObserver {
 public:
+    using SlotReplies = std::vector<std::optional<QueryShard::Reply>>;
+
     explicit DriveObserver(RunContext& context);
 
     // Both give nullopt if the drive does not answer promptly.
@@ -17,6 +19,8 @@ public:
     Task<std::optional<Member>> query_member(size_t drive);
     // Returns the replies of those drives of the shard's group that answer promptly.
     Task<std::vector<QueryShard::Reply>> query_shard(ShardId shard);
+    // The same, indexed by slot.
+    Task<SlotReplies> query_slots(QueryShard request);
     // Does for one shard what `array create` does. Every drive of its group must be blank and running.
     Task<> create_empty_shard(ShardId shard);
 

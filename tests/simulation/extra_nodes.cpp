@@ -97,7 +97,8 @@ std::optional<FaultInjector::FaultId> start_random_extra_node(Scenario& scenario
     const bool has_wrong_setting = random.generate_bool(0.4);
     if (random.generate_bool(0.5)) {
         const ControllerIndex index = random.generate_below(kControllerCount);
-        if (!has_wrong_setting) return start_duplicate_controller(scenario, index);
+        if (!has_wrong_setting)
+            return scenario.injector.mark_as_unbudgeted(start_duplicate_controller(scenario, index));
         return start_extra_controller(scenario, index, choose_wrong_setting(random)).fault;
     }
     const size_t index = random.generate_below(scenario.array.drives.size());

@@ -12,6 +12,23 @@ constexpr Duration kRecoveryPollInterval = 200ms;
 
 const auto has_lost_log = [](const auto& drive) { return drive.log_loss != LogLoss::kNone; };
 
+// True if the drive lacks a committed, unflushed record that fewer than kWriteQuorum drives hold.
+bool lacks_underreplicated_record(size_t slot, const Root& root, const DriveObserver::SlotReplies& replies) {
+    std::map<Sequence, SlotMask> holders;
+    for (size_t holder = 0; holder < kGroupSize; ++holder) {
+        if (!replies[holder]) continue;
+        for (const HeldRecords& held : replies[holder]->held) {
+            held.records.sequences.visit_values([&](Sequence sequence) {
+                if (root.get_assigned_epoch(sequence) == held.records.epoch) holders[sequence] |= get_slot_bit(holder);
+            });
+        }
+    }
+    for (Sequence sequence = root.checkpoint.flushed_sequence + 1; sequence <= root.commit_sequence; ++sequence) {
+        if (!has_slot(holders[sequence], slot) && count_slots(holders[sequence]) < kWriteQuorum) return true;
+    }
+    return false;
+}
+
 }  // namespace
 
 FailureBudget::FailureBudget(RunContext& context, DriveObserver& observer)
@@ -56,7 +73,7 @@ void FailureBudget::end_drive_fault(size_t drive) {
 }
 
 bool FailureBudget::is_progress_required() const {
-    if (std::ranges::count(controller_fault_counts_, 0) == 0 || is_data_loss_possible()) return false;
+    if (are_both_controllers_failed() || is_data_loss_possible()) return false;
     for (size_t group = 0; group < context_.config.get_group_count(); ++group) {
         const auto failed_count = std::ranges::count(get_group(group), true, &DriveState::is_failed);
         const bool are_all_present = std::ranges::count(get_group(group), 0, &DriveState::fault_count) == kGroupSize;
@@ -113,10 +130,10 @@ Task<> FailureBudget::update_recovery(size_t group) {
     for (uint32_t index = 0; index <= context_.config.array.shard_count; ++index) {
         const ShardId shard = index == context_.config.array.shard_count ? kCatalogShard : index;
         if (context_.get_group(shard) != group) continue;
-        const std::vector<QueryShard::Reply> replies = co_await observer_.query_shard(shard);
+        const DriveObserver::SlotReplies replies = co_await observer_.query_slots({shard, /*lists_records=*/true});
         for (Candidate& candidate : candidates) {
             candidate.has_recovered &= drives_[candidate.drive].fault_serial == candidate.fault_serial &&
-                                       has_recovered(candidate.drive % kGroupSize, candidate.member, replies);
+                                       has_recovered(candidate.drive, candidate.member, replies);
         }
     }
     for (const Candidate& candidate : candidates) {
@@ -128,19 +145,24 @@ Task<> FailureBudget::update_recovery(size_t group) {
     }
 }
 
-bool FailureBudget::has_recovered(size_t slot, Member member, const std::vector<QueryShard::Reply>& replies) {
+bool FailureBudget::has_recovered(size_t drive, Member member, const DriveObserver::SlotReplies& replies) const {
+    const size_t slot = drive % kGroupSize;
     const Root* newest_root = nullptr;
-    for (const QueryShard::Reply& reply : replies) {
-        if (reply.root && (newest_root == nullptr || reply.root->get_version() > newest_root->get_version())) {
-            newest_root = &*reply.root;
+    for (const auto& reply : replies) {
+        if (reply && reply->root &&
+            (newest_root == nullptr || reply->root->get_version() > newest_root->get_version())) {
+            newest_root = &*reply->root;
         }
     }
     if (newest_root == nullptr || newest_root->members[slot] != member) return false;
-    const auto holder_count = std::ranges::count_if(replies, [&](const QueryShard::Reply& reply) {
-        return reply.root && reply.root->get_version() == newest_root->get_version();
+    const auto holder_count = std::ranges::count_if(replies, [&](const auto& reply) {
+        return reply && reply->root && reply->root->get_version() == newest_root->get_version();
     });
-    // `status` uses the same criterion for a member.
-    return holder_count >= static_cast<ptrdiff_t>(kFenceQuorum) && !has_slot(newest_root->get_lagging_slots(), slot);
+    // Either source ends the failure. If the root lists too few slots, the next faults lose data, and if it lists too
+    // many, they excuse no stall.
+    const bool is_lagging = has_slot(newest_root->get_lagging_slots(), slot) && has_lost_log(drives_[drive]) &&
+                            lacks_underreplicated_record(slot, *newest_root, replies);
+    return holder_count >= static_cast<ptrdiff_t>(kFenceQuorum) && !is_lagging;
 }
 
 }  // namespace vdarray

@@ -32,6 +32,7 @@ public:
         drives_[drive].log_loss = std::max(drives_[drive].log_loss, loss);
     }
 
+    bool are_both_controllers_failed() const { return std::ranges::count(controller_fault_counts_, 0) == 0; }
     bool is_progress_required() const;
     // True if some group has more than two failed drives. Their admission needs the bucket.
     bool has_excess_drive_failures() const;
@@ -51,7 +52,7 @@ private:
     std::span<const DriveState> get_group(size_t group) const;
     Task<> track_recovery(size_t group);
     Task<> update_recovery(size_t group);
-    static bool has_recovered(size_t slot, Member member, const std::vector<QueryShard::Reply>& replies);
+    bool has_recovered(size_t drive, Member member, const DriveObserver::SlotReplies& replies) const;
 
     RunContext& context_;
     DriveObserver& observer_;

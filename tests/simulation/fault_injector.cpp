@@ -213,6 +213,18 @@ void FaultInjector::heal_faults(Kind kind) {
     }
 }
 
+FaultInjector::FaultId FaultInjector::mark_as_unbudgeted(FaultId id) {
+    faults_.at(id).kind = Kind::kUnbudgeted;
+    return id;
+}
+
+void FaultInjector::heal_transient_faults() {
+    heal_faults(Kind::kTransient);
+    for (const FaultId id : list_faults()) {
+        if (faults_.at(id).kind == Kind::kUnbudgeted && budget_.are_both_controllers_failed()) heal(id);
+    }
+}
+
 void FaultInjector::heal_all() {
     for (const FaultId id : list_faults()) heal(id);
 }

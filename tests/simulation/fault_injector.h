@@ -58,7 +58,10 @@ public:
     // Ignores a fault that has been healed.
     void heal(FaultId id);
     void heal_after(FaultId id, Duration delay);
-    void heal_transient_faults() { heal_faults(Kind::kTransient); }
+    // For a fault of a controller that was injected without regard to the budget.
+    FaultId mark_as_unbudgeted(FaultId id);
+    // Also heals unbudgeted faults while both controllers count as failed, so that they cannot excuse a stall.
+    void heal_transient_faults();
     void heal_bucket_outages() { heal_faults(Kind::kBucketOutage); }
     void heal_all();
     bool has_bucket_outage() const;
@@ -68,7 +71,7 @@ public:
     Duration get_last_change_time() const { return last_change_time_; }
 
 private:
-    enum class Kind { kTolerated, kTransient, kBucketOutage };
+    enum class Kind { kTolerated, kTransient, kUnbudgeted, kBucketOutage };
     struct Fault {
         std::string description;
         Kind kind = Kind::kTolerated;

@@ -250,7 +250,7 @@ RandomFaults::FaultIds RandomFaults::slow_down_thread() {
     const ControllerIndex index = random_.generate_below(kControllerCount);
     const size_t thread_count = array_.controllers[index].get_process().get_thread_count();
     const size_t thread = random_.generate_between(1 + context_.config.controller.worker_count, thread_count - 1);
-    return {injector_.pause_controller_thread(index, thread)};
+    return {injector_.mark_as_unbudgeted(injector_.pause_controller_thread(index, thread))};
 }
 
 RandomFaults::FaultIds RandomFaults::damage_bucket() {

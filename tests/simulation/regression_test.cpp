@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "format/object_keys.h"
+#include "log/takeover.h"
 #include "simulation/script.h"
 #include "simulation/storage_checks.h"
 
@@ -100,6 +101,33 @@ TEST(RegressionTest, FenceReplyOfAReplacedDriveDoesNotCountTowardAllSlots) {
         script.read(script.connect(1));
         const auto replies = script.context.try_run_task(script.scenario.observer.query_shard(0), 1s).value();
         EXPECT_EQ(replies.at(0).root.value().commit_sequence, 1);
+    }});
+}
+
+// The verdict accepts any drives here, so only the second fence discards the reply.
+TEST(RegressionTest, SecondFenceDiscardsTheReplyOfAReplacedDrive) {
+    expect_no_violation({[](Script& script) {
+        script.write_only_to({0, 1, 2, 3, 4});
+        const std::vector<Script::FaultId> crashes = script.cut_power();
+        for (size_t drive = 0; drive < 6; ++drive) script.injector.heal(crashes[drive]);
+        DriveGroup drives(script.context.client, script.context.config, 0, [] { return DriveHeartbeat{}; });
+        script.wait_for(500ms);
+
+        const auto accept_restart = [](RestartQuery) -> Task<RestartVerdict> { co_return RestartVerdict{}; };
+        Takeover takeover(script.context.config, {}, 0, accept_restart);
+        const ShardPromise promise =
+            script.context.try_run_task(script.scenario.observer.query_shard(0), 1s).value().at(0).promise;
+        takeover.record_promise(promise);
+        TaskScope tasks(script.context.client.executor);
+        Result<RecoveredShard> shard;
+        tasks.spawn(forward_result(takeover.try_to_acquire(drives, script.scenario.array_id, promise.view),
+                                   [&](Result<RecoveredShard> result) { shard = std::move(result); }));
+        script.wait_for(100ms);
+        script.restart_drives({0}, LogDamage::kBlank);
+        script.wait_for(500ms);
+        script.injector.heal(crashes[6]);
+        ASSERT_TRUE(script.context.wait_until([&] { return shard.ok(); }, 2s)) << shard.status();
+        EXPECT_EQ(shard->holders.get_slots(1), 0b0011110);
     }});
 }
 

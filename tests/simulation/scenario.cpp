@@ -103,8 +103,6 @@ void Scenario::expect_progress(Duration fault_time) {
     const Duration start_time = context.get_time();
     for (VolumeWorkload* workload : permanent_workloads_) {
         const auto has_progress = [&] { return workload->has_progress_since(start_time); };
-        if (context.wait_until(has_progress, fault_time + kProgressTimeout / 2 - context.get_time())) continue;
-        for (VolumeWorkload* other : permanent_workloads_) other->ensure_read_since(start_time);
         if (context.wait_until(has_progress, fault_time + kProgressTimeout - context.get_time())) continue;
         context.abort_run("progress", fmt::format("shard {} has not served both a read and a write since {} ms; {} {}",
                                                   workload->get_record().volume.shard, start_time / 1ms,
@@ -130,8 +128,6 @@ void Scenario::expect_stable_ownership() {
     };
     // Data and resets that a healed partition held are still being retransmitted.
     context.wait_for(context.config.array.failure_timeout / 2);
-    // A controller that was slow can yield until its measurements have expired.
-    context.wait_for(std::max(0ns, injector.get_last_change_time() + 2s - context.get_time()));
     // With this threshold, the load that has just ended moves shards until its measurements have expired.
     if (context.config.controller.balance_threshold == 1) {
         context.wait_for(3 * LoadMeter::kWindowHeartbeatCount * context.config.array.heartbeat_interval +

@@ -62,20 +62,9 @@ Task<> VolumeWorkload::run_requests(MultipathHost& host) {
         if (random_.generate_bool(kSwitchProbability)) host.switch_controller();
         if (random_.generate_bool(kAbandonedRequestProbability))
             host.submit_on_abandoned_connection(generate_request());
-        co_await execute_request(host, generate_request());
+        std::ignore = co_await host.execute(generate_request());
+        expire_deposed_writes();
     }
-}
-
-Task<> VolumeWorkload::execute_request(MultipathHost& host, BlockRequest request) {
-    if (request.operation == BlockOperation::kRead) last_read_request_time_ = record_.context.get_time();
-    std::ignore = co_await host.execute(std::move(request));
-    expire_deposed_writes();
-}
-
-void VolumeWorkload::ensure_read_since(Duration time) {
-    if (std::max(last_read_request_time_, record_.last_read_start_time) > time) return;
-    const BlockRequest read{.offset = active_offset_ + hot_offset_, .length = kBlockSize};
-    tasks_.spawn(execute_request(add_host(0, /*has_client_id=*/false), read));
 }
 
 BlockRequest VolumeWorkload::generate_request() {

@@ -15,8 +15,6 @@ public:
     // The next requests are sent without think time.
     void start_burst(size_t request_count);
     bool has_progress_since(Duration time) const;
-    // Sends a read unless a host has asked for one since `time`. Slow writes can occupy the hosts' whole queues.
-    void ensure_read_since(Duration time);
     // Returns the active range, read through a new connection that first tries `controller`.
     Task<Bytes> read_active_range(ControllerIndex controller);
     uint64_t get_active_offset() const { return active_offset_; }
@@ -30,7 +28,6 @@ public:
 
 private:
     Task<> run_requests(MultipathHost& host);
-    Task<> execute_request(MultipathHost& host, BlockRequest request);
     BlockRequest generate_request();
     void expire_deposed_writes();
 
@@ -44,7 +41,6 @@ private:
     Duration deposition_time_{};
     size_t burst_request_count_ = 0;
     Condition burst_started_;
-    Duration last_read_request_time_{};
     TaskScope tasks_;
 };
 

@@ -92,9 +92,21 @@ TEST_F(Pool, SpreadsDataToANewDriveGroupUnderLoad) {
     overwrite_blocks(kBlockCount / 10, 40000);
     // A segment is 0.5% of a drive group, and each pass frees 64 of them.
     double spread_sum = 0;
+    bool is_deleting = false;
     for (int second = 0; second < 20; ++second) {
         const double previous_spread = get_fill_spread(measure_pool());
-        overwrite_blocks(kBlockCount / 10, 1000);
+        for (int step = 0; step < 20; ++step) {
+            const PoolSpace previous_pool = measure_pool();
+            overwrite_blocks(kBlockCount / 10, 50);
+            const PoolSpace pool = measure_pool();
+            if (pool.usage.drive_group_bytes.get_total() >= previous_pool.usage.drive_group_bytes.get_total()) {
+                // Only the deletion of dead segments, which lie on random drive groups, may exceed the limit.
+                EXPECT_LE(get_fill_spread(pool), std::max(0.03, get_fill_spread(previous_pool) + 0.005));
+                is_deleting = false;
+            } else if (!std::exchange(is_deleting, true)) {
+                EXPECT_LT(get_fill_spread(previous_pool), 0.015) << "at the peak fill in second " << second;
+            }
+        }
         const double spread = get_fill_spread(measure_pool());
         EXPECT_LT(std::min(previous_spread, spread), 0.03) << "second " << second;
         spread_sum += spread;
