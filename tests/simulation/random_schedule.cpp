@@ -47,6 +47,12 @@ void inject_rapid_faults(Scenario& scenario, RandomFaults& faults) {
     }
 }
 
+// The array then does not depend on the node at `host`.
+bool is_replaced_by_duplicate(const Config& config, const std::string& host) {
+    const auto is_duplicate = [&](const NodeConfig& node) { return node.host.starts_with(host + "-extra-"); };
+    return std::ranges::any_of(config.controllers, is_duplicate) || std::ranges::any_of(config.drives, is_duplicate);
+}
+
 // A drive probes an operation that it does not use only every 10 s.
 void expect_reported_denials(Scenario& scenario) {
     RunContext& context = scenario.context;
@@ -54,18 +60,20 @@ void expect_reported_denials(Scenario& scenario) {
     if (denials.empty()) return;
     const size_t drive_count = scenario.array.get_catalog()->topology.drives.size();
     const auto drives_to_add = std::span(context.config.drives).subspan(drive_count);
-    const auto has_denial = [&] {
+    const auto has_denial = [&](const Config& config) {
         return std::ranges::any_of(denials, [&](const auto& denial) {
             if (std::ranges::count(drives_to_add, denial.host, &NodeConfig::host) > 0) return false;
+            if (is_replaced_by_duplicate(config, denial.host)) return false;
             return denial.host.starts_with("controller") ||
                    denial.operation.value_or(ObjectOperation::kGet) == ObjectOperation::kGet;
         });
     };
-    if (!has_denial()) return;
+    if (!has_denial(context.config)) return;
     context.wait_for(kDenialReportTimeout);
     for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
         const std::optional<ArrayStatus> status = scenario.get_status(controller);
-        if (status && has_denial() && assess_health(*status->config, *status).health == Health::kHealthy) {
+        if (status && has_denial(*status->config) &&
+            assess_health(*status->config, *status).health == Health::kHealthy) {
             context.abort_run("truthful status",
                               fmt::format("controller {} reports healthy during a denial", controller));
         }
