@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kDiscardFlushAge = 1s;
 constexpr size_t kConcurrentPartialBlockReadCount = 32;
-// After this, the remaining partial blocks are stored incomplete, so that one volume's unreachable data fills no log.
+// After this, the remaining partial blocks are stored incomplete, so that one volume's slow reads fill no log.
 constexpr Duration kPartialBlockReadTimeout = 2s;
 // Without free space an idle flusher still writes one segment in this many heartbeats, in case collection is stuck.
 constexpr uint64_t kMaxHeartbeatsPerFlush = 50;
@@ -104,13 +104,11 @@ Task<std::map<BlockKey, BlockImage>> Flusher::merge_partial_blocks(const Memtabl
         }
         auto results = co_await await_with_timeout(await_all(std::move(reads)), kPartialBlockReadTimeout);
         if (!results) break;
-        bool has_failed = false;
         for (BlockReader::BlockImages& images : *results) {
-            has_failed |= images.front().missing_sectors != 0;
             blocks.emplace(keys.front(), std::move(images.front()));
             keys = keys.subspan(1);
         }
-        if (has_failed && scope_.get_executor().get_time() >= deadline) break;
+        if (scope_.get_executor().get_time() >= deadline) break;
         co_await sleep_for(0ns);
     }
     co_return blocks;

@@ -85,6 +85,21 @@ TEST_F(IncompleteBlocks, AreFlushedWhileTheirOlderContentsAreUnreachable) {
     expect_contents();
 }
 
+TEST_F(IncompleteBlocks, AreFlushedWhileTheirOlderContentsAreSlowToRead) {
+    constexpr size_t kSlowBlockCount = 3200;
+    expected.resize(kSlowBlockCount * kBlockSize);
+    start_store({.strip_size = 8 * kMiB, .write_buffer_size = 256 * kMiB});
+    for (uint64_t offset = 0; offset < expected.size(); offset += 64 * kKiB) write_bytes(offset, 64 * kKiB);
+    harness->flush_records();
+    const LatencyModel usual_latency = std::exchange(storage.read_latency, {500ms, 500ms});
+    for (uint64_t offset = 0; offset < expected.size(); offset += kBlockSize) write_bytes(offset, kSectorSize);
+    const Instant start_time = harness->get_executor().get_time();
+    harness->flush_records();
+    EXPECT_LT(harness->get_executor().get_time() - start_time, 10s);
+    storage.read_latency = usual_latency;
+    expect_contents();
+}
+
 // One attempt can miss a strip that moves between a local disk and the bucket.
 TEST_F(IncompleteBlocks, TwoFalseAbsencesFailNoRead) {
     fill_volume();
