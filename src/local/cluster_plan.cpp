@@ -145,8 +145,13 @@ Status add_drives(ClusterPlan& plan, size_t drive_count) {
     Config expanded = plan.config;
     add_local_drives(expanded, drive_count);
     const uint16_t base_port = plan.config.controllers.front().nbd_port;
+    // Release 0.1.0 gave the whole first port block to an array of one drive group, so the next group's ports are
+    // taken.
+    const size_t skipped_count = assign_ports(expanded, base_port) == get_s3_port(plan) ? 0 : kGroupSize;
+    expanded.drives.insert(expanded.drives.begin(), skipped_count, {});
     RETURN_IF_ERROR(check_base_port(expanded, base_port));
     assign_ports(expanded, base_port);
+    expanded.drives.erase(expanded.drives.begin(), expanded.drives.begin() + skipped_count);
     assign_cpus(expanded, plan.cluster.cpus);
     std::vector<DriveNodeConfig>& drives = plan.config.drives;
     drives.insert(drives.end(), expanded.drives.begin() + std::ssize(drives), expanded.drives.end());
