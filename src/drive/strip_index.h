@@ -98,7 +98,8 @@ public:
     StripKey get_stored_key(size_t position) const { return std::next(stored_.begin(), position)->first; }
 
     size_t get_stored_count() const { return stored_.size(); }
-    size_t get_suspect_count() const { return suspects_.size(); }  // Without the deferred ones.
+    bool is_suspect(const StripKey& key) const { return suspects_.contains(key); }  // And not deferred.
+    size_t get_suspect_count() const { return suspects_.size(); }                   // Without the deferred ones.
     size_t get_deferred_count() const { return deferred_suspects_.size(); }
     size_t get_absent_object_count() const { return absent_objects_.size() - lost_.size(); }  // Without lost strips.
     size_t get_lost_count() const { return lost_.size(); }

@@ -39,7 +39,10 @@ void StripReconciler::request_scan() {
 
 void StripReconciler::handle_report(const StripKey& key) {
     if (!index_.get_stored_size(key) || index_.is_lost(key)) return;
-    if (index_.get_suspect_count() >= kMaxReportedSuspectCount) return;
+    if (reported_keys_.size() >= kMaxReportedSuspectCount)
+        absl::erase_if(reported_keys_, [this](const StripKey& reported) { return !index_.is_suspect(reported); });
+    if (reported_keys_.size() >= kMaxReportedSuspectCount) return;
+    reported_keys_.insert(key);
     index_.add_suspect(key, StripIndex::Verification::kBothCopies);
 }
 

@@ -37,6 +37,7 @@ private:
     uint64_t completed_scan_number_ = 0;
     uint64_t foreign_strip_count_ = 0;
     bool has_scan_failed_ = false;
+    absl::btree_set<StripKey> reported_keys_;  // Includes every suspect that a report has added.
     Condition scan_requested_;
     TaskScope tasks_;
 };

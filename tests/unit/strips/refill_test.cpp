@@ -203,6 +203,19 @@ TEST_F(Refill, RestartVerifiesOldStripsThatWereRefilledLast) {
     EXPECT_TRUE(std::ranges::equal(files.at(name), strip));
 }
 
+TEST_F(Refill, DamageThatAReadReportsDuringTheVerificationAfterARestartIsRepaired) {
+    write_segments(0, 400);
+    set_refill_rate(20);
+    crash_drive(0);
+    start_drive(0);
+    simulation.run_for(3s);
+    const StripKey key{kShard.array_id, 0, kShard.shard, get_segment_id(2 * kGroupSize - kShard.shard % kGroupSize)};
+    flip_bit(get_file(key));
+    expect_readable(0, 3 * kGroupSize);
+    simulation.run_for(30s);
+    EXPECT_TRUE(is_valid_strip(get_file(key), key));
+}
+
 TEST_F(Refill, OldDiskDropsDeletedStripsAndKeepsForeignFiles) {
     write_segments(0, 10);
     std::map<std::string, Buffer> old_files = directories[0]->files;
