@@ -53,7 +53,10 @@ Task<Status> check_no_foreign_data(FailStopDisk& disk) {
     // A crash during the first format can leave any bytes in the first block.
     const std::optional<uint64_t> offset = co_await find_data(disk, kBlockSize, disk.get_size());
     if (!offset) co_return Status();
-    if (*offset >= kSignatureAreaSize && co_await has_root_image(disk)) co_return Status();
+    // Only drive group 0 writes the catalog's region. Whatever has reused a log device would have data there.
+    const bool may_be_log =
+        *offset >= kSignatureAreaSize || !co_await find_data(disk, kCatalogRegion.offset, kCatalogRegion.get_end());
+    if (may_be_log && co_await has_root_image(disk)) co_return Status();
     co_return make_foreign_data_error(*offset);
 }
 

@@ -1,6 +1,7 @@
 #include "common/checksum.h"
 #include "drive/log_ring.h"
 #include "log_fixture.h"
+#include "support/test_data.h"
 
 namespace vdarray {
 namespace {
@@ -309,6 +310,15 @@ TEST_F(LogRecoveryTest, LossOfBothSuperblocksChangesTheLogIdAndKeepsRootsAndFrag
     damage_both_copies(kSuperblockRegion);
     expect_new_log_id_at_restart({1, 2, 3});
     EXPECT_EQ(call(QueryShard{0}).body.root.value().revision, 7);
+}
+
+TEST_F(LogRecoveryTest, OverwrittenSuperblocksAreRebuiltOnADeviceWithoutTheCatalog) {
+    commit_root(make_root(0, kFirstEpoch, 7));
+    append_separately(1, 3);
+    crash_drive();
+    for (const uint64_t block : {0, 1}) device.contents[block] = make_random_buffer(kBlockSize, block + 1);
+    ASSERT_TRUE(start_drive()) << fatal_error;
+    EXPECT_THAT(get_held_sequences(), ElementsAre(1, 2, 3));
 }
 
 TEST_F(LogRecoveryTest, RebuiltSuperblockCoversAWrappedRingUntilTheNextTrim) {
