@@ -1,6 +1,5 @@
 #include "cli/drive_storage_checks.h"
 
-#include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
@@ -9,7 +8,6 @@
 #include <regex>
 
 #include "common/files.h"
-#include "io/file_disk.h"
 #include "io/socket.h"
 
 namespace vdarray {
@@ -68,14 +66,6 @@ Status check_log_device_is_durable(const Config& config, const DriveNodeConfig& 
                       "acknowledged writes; check that its durable disk is present and mounted, or, for a benchmark, "
                       "set log.allow_volatile_device",
                       drive.log_path);
-}
-
-Result<FileDescriptor> lock_data_directory(const std::string& directory) {
-    RETURN_IF_ERROR(create_private_directory(directory));
-    FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (!descriptor.is_valid()) return make_system_error(errno, "cannot open data_directory={}", directory);
-    RETURN_IF_ERROR(lock_exclusively(descriptor.get(), "data_directory=" + directory));
-    return descriptor;
 }
 
 }  // namespace vdarray

@@ -37,7 +37,9 @@ void warn_if_file_system_is_small(const std::string& directory, uint64_t data_ca
 // A full or broken local disk must not take the log out of service. EIO and file system corruption give kUnknown.
 void check_local_disk_setup(const Status& status) {
     if (status.ok()) return;
-    if (!absl::IsUnknown(status) && !absl::IsResourceExhausted(status)) exit_with_error(status);
+    // A file system remounts itself read-only after an error. EROFS shares its status code with EACCES.
+    const bool is_read_only = get_message(status).ends_with(std::generic_category().message(EROFS));
+    if (!absl::IsUnknown(status) && !absl::IsResourceExhausted(status) && !is_read_only) exit_with_error(status);
     spdlog::error("starting although the local disk is full or broken: {}", get_message(status));
 }
 
@@ -85,12 +87,13 @@ void check_local_disk_setup(const Status& status) {
     const std::unique_ptr<Disk> log_device =
         inject_disk_latency(get_value_or_refuse(open_file_disk(log_reactor, drive.log_path, log_size)), log_reactor,
                             foreground.runtime.random, config.injection, drive.name);
-    const Result<FileDescriptor> directory_lock = lock_data_directory(drive.data_directory);
+    Result<FileDescriptor> directory_lock = lock_data_directory(drive.data_directory);
     check_local_disk_setup(directory_lock.ok()
                                ? create_blank_slot_file(drive.data_directory, config.preallocation.local_disk)
                                : directory_lock.status());
     const std::unique_ptr<SlotDisk> local_disk =
-        make_slot_disk(background.thread->get_reactor(), drive.data_directory, config.preallocation.local_disk);
+        make_slot_disk(background.thread->get_reactor(), drive.data_directory, config.preallocation.local_disk,
+                       std::move(directory_lock).value_or(FileDescriptor()));
     const std::unique_ptr<LocalDiskReader> foreground_reader = local_disk->make_reader(log_reactor);
     warn_if_file_system_is_small(drive.data_directory, config.drive.data_capacity);
     const auto node = make_drive_node({.config = config,

@@ -1,5 +1,6 @@
 """A drive refuses storage on which it would lose data."""
 
+import contextlib
 import os
 import subprocess
 import tempfile
@@ -27,7 +28,9 @@ def test_storage_of_another_drive_is_refused(cluster, key):
 
 
 @pytest.mark.skipif(run_command("unshare", "--mount", "true", check=False).returncode != 0, reason="a mount needs root")
-def test_drive_with_a_broken_local_disk_starts_and_serves_its_log(cluster):
+@contextlib.contextmanager
+def run_drive_on_tmpfs(cluster, mount_options):
+    """Yields the process of drive-01, once it is a member, and its data_directory in its own mount namespace."""
     cluster.kill_nodes("drive-01")
     cluster.wait_for_status(lambda status: status["drives"][1]["state"] == "down", "drive-01 is down")
     mount_path, config_path = cluster.scratch_directory / "disk", cluster.directory / "broken-disk.toml"
@@ -35,14 +38,30 @@ def test_drive_with_a_broken_local_disk_starts_and_serves_its_log(cluster):
     config = read_config(cluster)
     config["drives"][1]["data_directory"] = str(mount_path / "data")
     write_config(config_path, config)
-    script = 'mount -t tmpfs -o nr_inodes=1 none "$0" && exec "$1" drive --config "$2" --name drive-01'
+    script = f'mount -t tmpfs -o {mount_options} none "$0" && exec "$1" drive --config "$2" --name drive-01'
     process = subprocess.Popen(["unshare", "--mount", "sh", "-c", script, mount_path, BINARY, config_path])
     try:
         cluster.wait_for_status(lambda status: process.poll() or status["drives"][1]["is_member"], "drive-01 joins")
         assert process.poll() is None
+        yield process, mount_path / "data"
     finally:
         process.kill()
         process.wait()
+
+
+def test_drive_with_a_broken_local_disk_starts_and_serves_its_log(cluster):
+    with run_drive_on_tmpfs(cluster, "nr_inodes=1") as (process, _):
+        assert process.poll() is None
+
+
+@pytest.mark.parametrize("fault, repair", [("ro", "rw"), ("nr_inodes=1", "nr_inodes=100")])
+def test_drive_locks_its_data_directory_once_a_broken_local_disk_recovers(cluster, fault, repair):
+    with run_drive_on_tmpfs(cluster, fault) as (process, data_directory):
+        prefix = ["nsenter", "--mount", "--target", str(process.pid)]
+        subprocess.run([*prefix, "mount", "-o", f"remount,{repair}", data_directory.parent], check=True)
+        visible_directory = Path(f"/proc/{process.pid}/root{data_directory}")
+        wait_until(lambda: list(visible_directory.glob("*-slots-*")), "the slot file exists")
+        assert subprocess.run(["flock", "--nonblock", visible_directory, "true"]).returncode == 1
 
 
 def test_log_device_that_has_shrunk_is_refused(cluster):

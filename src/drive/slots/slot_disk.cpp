@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "common/files.h"
 #include "drive/slots/strip_file_import.h"
+#include "io/blocking_call.h"
+#include "io/file_disk.h"
 #include "io/file_preallocation.h"
 #include "io/ring.h"
 
@@ -17,12 +20,27 @@ constexpr Duration kClosePollInterval = 1ms;
 // Each can block kernel threads of the ring on a hung disk, and log writes may need the others.
 constexpr size_t kMaxActiveReadCount = Ring::kMaxKernelThreadCount / 4;
 
+// The directory can have been unusable at start-up, or have been replaced since.
+Status renew_directory_lock(const std::string& directory, FileDescriptor& lock) {
+    struct stat locked{};
+    struct stat current{};
+    if (::fstat(lock.get(), &locked) == 0 && ::stat(directory.c_str(), &current) == 0 &&
+        locked.st_dev == current.st_dev && locked.st_ino == current.st_ino)
+        return {};
+    Result<FileDescriptor> new_lock = lock_data_directory(directory);
+    RETURN_IF_ERROR(new_lock.status());
+    lock = *std::move(new_lock);
+    return {};
+}
+
 class DirectoryDisk final : public SlotDisk {
 public:
-    DirectoryDisk(Reactor& reactor, const std::string& directory, uint64_t preallocated_size)
+    DirectoryDisk(Reactor& reactor, const std::string& directory, uint64_t preallocated_size,
+                  FileDescriptor directory_lock)
         : reactor_(reactor),
           directory_(directory),
           preallocated_size_(preallocated_size),
+          directory_lock_(std::make_shared<FileDescriptor>(std::move(directory_lock))),
           import_(reactor, directory),
           reader_(*this, reactor),
           tasks_(reactor) {}
@@ -109,6 +127,8 @@ private:
     }
 
     Task<Result<std::shared_ptr<SlotFile>>> open_file(std::string path) {
+        CO_RETURN_IF_ERROR(co_await wait_for_blocking_call(start_blocking_call(
+            [directory = directory_, lock = directory_lock_] { return renew_directory_lock(directory, *lock); })));
         CO_RETURN_IF_ERROR((co_await import_.scan_directory(owner_)).status());
         co_return co_await SlotFile::open(reactor_, std::move(path), preallocated_size_);
     }
@@ -158,6 +178,7 @@ private:
     Reactor& reactor_;
     const std::string directory_;
     const uint64_t preallocated_size_;
+    std::shared_ptr<FileDescriptor> directory_lock_;  // Shared with a blocking call.
     StripKey owner_;
     std::mutex file_mutex_;  // Held to change `file_`, and to read it from another thread.
     Result<std::shared_ptr<SlotFile>> file_ = make_opening_error();
@@ -169,6 +190,14 @@ private:
 };
 
 }  // namespace
+
+Result<FileDescriptor> lock_data_directory(const std::string& directory) {
+    RETURN_IF_ERROR(create_private_directory(directory));
+    FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!descriptor.is_valid()) return make_system_error(errno, "cannot open data_directory={}", directory);
+    RETURN_IF_ERROR(lock_exclusively(descriptor.get(), "data_directory=" + directory));
+    return descriptor;
+}
 
 Status create_blank_slot_file(const std::string& directory, uint64_t size) {
     if (size == 0) return {};
@@ -188,8 +217,9 @@ Status create_blank_slot_file(const std::string& directory, uint64_t size) {
     return make_error(status.code(), "preallocation.local_disk failed in {}: {}", directory, get_message(status));
 }
 
-std::unique_ptr<SlotDisk> make_slot_disk(Reactor& reactor, const std::string& directory, uint64_t preallocated_size) {
-    return std::make_unique<DirectoryDisk>(reactor, directory, preallocated_size);
+std::unique_ptr<SlotDisk> make_slot_disk(Reactor& reactor, const std::string& directory, uint64_t preallocated_size,
+                                         FileDescriptor directory_lock) {
+    return std::make_unique<DirectoryDisk>(reactor, directory, preallocated_size, std::move(directory_lock));
 }
 
 }  // namespace vdarray

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "drive/local_disk.h"
+#include "io/file_descriptor.h"
 #include "io/reactor.h"
 
 namespace vdarray {
@@ -12,11 +13,16 @@ public:
     virtual std::unique_ptr<LocalDiskReader> make_reader(Reactor& reactor) = 0;
 };
 
+// Creates `directory` if it is missing. The lock lasts while the result is open. Blocks.
+Result<FileDescriptor> lock_data_directory(const std::string& directory);
+
 // Preallocates `size` bytes for a later SlotDisk, unless `directory` has a slot file or strip files. Blocks. On tmpfs
 // it stalls the other threads of the process too, so it must precede service.
 Status create_blank_slot_file(const std::string& directory, uint64_t size);
 
-// The slot file never returns its first `preallocated_size` bytes to the file system.
-std::unique_ptr<SlotDisk> make_slot_disk(Reactor& reactor, const std::string& directory, uint64_t preallocated_size);
+// The slot file never returns its first `preallocated_size` bytes to the file system. It is opened only under
+// the lock of `directory`, which the disk takes unless `directory_lock` holds it.
+std::unique_ptr<SlotDisk> make_slot_disk(Reactor& reactor, const std::string& directory, uint64_t preallocated_size,
+                                         FileDescriptor directory_lock = {});
 
 }  // namespace vdarray
