@@ -3,5 +3,5 @@
 - **Found by** an independent model tester, as a lead.
 - **Cause.** The command waited for any other log id. A controller that started while the drive was down reports the id 0.
 - **Fix.** It waits for a process that has started on a blank log device, which `status --json` shows as `has_started_blank`.
-- **Cost.** If the replacement joins and restarts between two polls, the command keeps waiting.
+- **Follow-up.** That missed [a replacement that restarted](replacement-restarted-unobserved.md).
 - **Test.** `test_return_of_the_old_drive_is_no_replacement`.

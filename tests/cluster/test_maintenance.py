@@ -5,6 +5,7 @@ import os
 import re
 import shlex
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -112,6 +113,23 @@ def test_return_of_the_old_drive_is_no_replacement(cluster):
         cluster.kill_nodes("drive-01")
         cluster.start_node("drive-01", wipe=True)
         process.communicate(timeout=60)
+        assert process.returncode == 0
+    finally:
+        process.kill()
+
+
+def test_replacement_that_restarts_between_two_polls_is_recognized(cluster):
+    target = ["--endpoint", cluster.get_admin_url(0), "--token-file", cluster.directory / "admin.token"]
+    process = subprocess.Popen([BINARY, "drive", "replace", "drive-01", *target], stderr=subprocess.PIPE, text=True)
+    try:
+        assert "can be replaced" in process.stderr.readline()
+        process.send_signal(signal.SIGSTOP)
+        for wipe in (True, False):
+            cluster.kill_nodes("drive-01")
+            cluster.start_node("drive-01", wipe=wipe)
+            cluster.wait_until_healthy()
+        process.send_signal(signal.SIGCONT)
+        process.communicate(timeout=20)
         assert process.returncode == 0
     finally:
         process.kill()
