@@ -34,6 +34,26 @@ TEST(OverloadTest, HostsWithATimeoutBelowTheirLatencyMakeProgress) {
     EXPECT_EQ(find_violation_under_overload(300ms), std::nullopt);
 }
 
+TEST(OverloadTest, OnlyControllerWithAHungBackgroundThreadWritesBeyondItsWriteBuffer) {
+    const auto steps = [](Script& script) {
+        script.crash_controller(1);
+        script.wait_for(3s);
+        script.injector.pause_controller_thread(0, 1 + script.context.config.controller.worker_count);
+        script.wait_for(7s);
+        RecordedConnection* connection = script.connect(0);
+        for (int count = 0; count < 40; ++count) script.write(connection);
+        script.wait_for(2s);
+        EXPECT_GE(script.scenario.get_status(0).value().shards[0].usage.unflushed_bytes, 40 * kMaxRecordPayload);
+    };
+    RunOptions options = make_run_options({.steps = steps, .log_size = 16 * kMiB});
+    options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
+        configure(tunables);
+        tunables.config.controller.write_buffer_size = 256 * kKiB;
+        tunables.config.drive.data_capacity = 64 * kMiB;
+    };
+    EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
+}
+
 TEST(OverloadTest, ControllerWithAHungBackgroundThreadYieldsItsShards) {
     for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
         const auto steps = [controller](Script& script) {

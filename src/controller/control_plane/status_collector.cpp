@@ -35,6 +35,10 @@ Task<> StatusCollector::run_log_reader_collection(size_t thread_index) {
     }
 }
 
+bool StatusCollector::have_workers_reported() const {
+    return missed_report_count_ * config_.array.heartbeat_interval < config_.array.failure_timeout;
+}
+
 bool StatusCollector::are_workers_running() const {
     // A step of a background thread can process a whole segment.
     constexpr Duration kExtraBackgroundTimeout = 4s;
@@ -42,7 +46,7 @@ bool StatusCollector::are_workers_running() const {
     const auto is_background_thread_running = [&](int missed_count) {
         return missed_count * array.heartbeat_interval < array.failure_timeout + kExtraBackgroundTimeout;
     };
-    return missed_report_count_ * array.heartbeat_interval < array.failure_timeout &&
+    return have_workers_reported() &&
            std::ranges::all_of(missed_background_report_counts_, is_background_thread_running);
 }
 
@@ -165,7 +169,7 @@ void StatusCollector::record_usage(const std::vector<ShardStatus>& shards) {
 }
 
 void StatusCollector::distribute_pool_space() const {
-    if (!are_workers_running()) return;
+    if (!have_workers_reported()) return;
     SpaceUsage total;
     for (const auto& [shard, usage] : shard_usages_) total.add_usage(usage);
     PoolSpace pool = make_pool_space(config_, drives_.get_statuses(), std::move(total));

@@ -39,6 +39,7 @@ private:
     Task<> refresh_peer_report();
     void record_usage(const std::vector<ShardStatus>& shards);
     void record_restore_points(const std::vector<ShardStatus>& shards);
+    bool have_workers_reported() const;
     void distribute_pool_space() const;
 
     Runtime runtime_;
