@@ -222,6 +222,7 @@ public:
         }
         // The former bucket will never answer the restarted drive groups, and the catalog waits for it.
         if (!status.catalog_shard.owner) RETURN_IF_ERROR(start_without_bucket(status));
+        if (!request.is_forced) RETURN_IF_ERROR(wait_for_local_strips());
         const std::string location = get_bucket_location(config_);
         const auto update = [location](Catalog& catalog) {
             catalog.bucket_locations.fill(location);
@@ -321,6 +322,23 @@ private:
         }
         return make_error(StatusCode::kFailedPrecondition,
                           "no node has reached a bucket other than the array's; `vdarray status` shows their errors");
+    }
+
+    // A drive reports its missing strips with the heartbeat that follows the live sets, so two polls must agree.
+    Status wait_for_local_strips() {
+        constexpr Duration kTimeout = 10s;
+        const Duration interval = 2 * config_.array.heartbeat_interval;
+        Status previous = check_local_disks_suffice(controller_.get_view().status);
+        for (Duration elapsed{}; previous.ok() || elapsed < kTimeout; elapsed += interval) {
+            std::this_thread::sleep_for(interval);
+            const Status current = check_local_disks_suffice(controller_.get_view().status);
+            if (std::exchange(previous, current).ok() && current.ok()) return {};
+        }
+        return make_error(
+            StatusCode::kFailedPrecondition,
+            "the local disks may not hold all data: {}; copy the previous bucket's objects to this one, "
+            "repeat this command if the array is still starting, or use --force to give up the missing data",
+            get_message(previous));
     }
 
     Status start_without_bucket(const ArrayStatus& array) {

@@ -90,6 +90,23 @@ RedundancySummary summarize_redundancy(const Config& config, const ArrayStatus& 
     return summary;
 }
 
+Status check_local_disks_suffice(const ArrayStatus& status) {
+    std::vector<size_t> incomplete_counts(status.drives.size() / kGroupSize);
+    for (size_t index = 0; index < status.drives.size(); ++index) {
+        const DriveStatus& drive = status.drives[index];
+        if (drive.is_responding && drive.report.local_disk.refill_remaining_bytes == 0) continue;
+        if (++incomplete_counts[index / kGroupSize] <= kGroupSize - kDataStripCount) continue;
+        return make_error(StatusCode::kFailedPrecondition,
+                          "more than {} drives of drive group {} lack strips or are down", kGroupSize - kDataStripCount,
+                          index / kGroupSize);
+    }
+    for (const ShardStatus& shard : status.shards) {
+        if (shard.owner && !shard.redundancy.is_pending) continue;
+        return make_error(StatusCode::kFailedPrecondition, "shard {} has not read its list of segments", shard.shard);
+    }
+    return {};
+}
+
 Json describe_redundancy(const Config& config, const ArrayStatus& status) {
     const RedundancySummary summary = summarize_redundancy(config, status);
     return {{"absent_object_count", summary.absent_object_count},

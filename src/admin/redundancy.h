@@ -22,6 +22,9 @@ struct RedundancySummary {
 
 RedundancySummary summarize_redundancy(const Config& config, const ArrayStatus& status);
 
+// Fails unless every shard has compared its segments with the local disks, and those suffice to rebuild each segment.
+Status check_local_disks_suffice(const ArrayStatus& status);
+
 // The `redundancy` member of the status.
 Json describe_redundancy(const Config& config, const ArrayStatus& status);
 // The progress or result of the verification `id`.

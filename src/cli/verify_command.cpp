@@ -81,8 +81,10 @@ void add_verify_command(CLI::App& group) {
 void add_adopt_bucket_command(CLI::App& group) {
     CLI::App& command = *group.add_subcommand(
         "adopt-bucket", "Accept the empty bucket that every node reaches, and upload the data to it");
-    set_api_action(command, [](const AdminClient& client, const ArrayTarget& /*target*/) {
-        const Result<Json> result = client.call("POST", "/v1/array/adopt-bucket", Json::object());
+    const auto is_forced = add_flag(command, "--force", "Adopt it although the local disks lack data");
+    set_api_action(command, [is_forced](const AdminClient& client, const ArrayTarget& /*target*/) {
+        const Result<Json> result =
+            client.call("POST", fmt::format("/v1/array/adopt-bucket?force={}", *is_forced), Json::object());
         RETURN_IF_ERROR(result.status());
         fmt::print("The drives upload their strips; `vdarray status` shows the progress.\n");
         for (const Json& hold : client.call("GET", "/v1/holds").value_or(Json::array())) {

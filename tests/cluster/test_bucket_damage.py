@@ -211,6 +211,21 @@ def test_array_at_another_empty_bucket_stores_nothing_until_it_is_adopted(cluste
         check_generations(cluster, 1)
 
 
+def test_empty_bucket_is_not_adopted_if_the_local_disks_cannot_fill_it(cluster):
+    with run_other_bucket(cluster, {}) as other_directory:
+        cluster.kill_nodes(*DRIVES, *CONTROLLERS)
+        for name in DRIVES + CONTROLLERS:
+            if name in DRIVES:
+                shutil.rmtree(cluster.directory / cluster.get_node(name)["data_directory"])
+            cluster.start_node(name)
+        wait_for_problem(cluster, "is not the array's")
+        assert "local disks" in cluster.get_cli_error("array", "adopt-bucket")
+        assert read_objects(other_directory) == {}
+    restart_nodes(cluster, *DRIVES, *CONTROLLERS)
+    wait_until_repaired(cluster)
+    check_generations(cluster, 1)
+
+
 def flip_bit(strip):
     overwrite_strip(strip, bytes([strip.read_bytes()[0] ^ 1]))
 

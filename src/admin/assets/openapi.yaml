@@ -156,6 +156,7 @@ paths:
   /v1/array/adopt-bucket:
     post:
       operationId: adoptBucket
+      parameters: [{name: force, in: query, description: Adopt it although the local disks lack data., schema: {type: boolean}}]
       summary: Accept the empty bucket that every node reaches. Refused while a drive reaches the array's bucket.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses
@@ -432,7 +433,7 @@ components:
         can_stop: {type: boolean, description: Whether its group stays within the failure budget without it.}
         replacement_obstacle: {type: string, description: Why `drive replace` refuses it. Empty if it does not.}
         log_id: {type: string, description: Changes when the log device is blank.}
-        has_started_blank: {type: boolean, description: Whether its process started on a blank log device.}
+        has_started_blank: {type: boolean, description: Whether the controller has seen it start on a blank log device under this log id.}
         log_used_bytes: {type: integer}
         log_capacity_bytes: {type: integer}
         disk_used_bytes: {type: integer}

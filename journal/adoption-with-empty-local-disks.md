@@ -1,0 +1,9 @@
+# `adopt-bucket` succeeded although nothing could fill the bucket
+
+- **Found by** an independent model tester, as a lead.
+- **Symptom.** With every local disk empty, the command said that the drives upload their strips.
+- **Cause.** It did not look at the local disks.
+- **Fix.** It waits up to 10 s until every shard has sent its live set and at most 2 drives per drive group lack strips. Otherwise
+  it refuses, unless forced.
+- **Cost.** An array that takes longer to read its manifests needs the command again.
+- **Test.** `test_empty_bucket_is_not_adopted_if_the_local_disks_cannot_fill_it`.
