@@ -5,7 +5,5 @@
 - **Cause.** The controllers' link was closed at the moment of the comparison, and a failed request counted as no evidence.
 - **Fix.** Without the peer's reply, the verdict on drive group 0 waits 1.5 s. By then a peer that reaches the drives has stored its latest change there.
 - **Cost.** An array that restarts with only one controller starts about 2 s later.
-- **Not fixable.** A peer that reaches no node looks like one that is down, without which the array must start. When it
-  rejoins, later epochs have replaced the roots that its evidence refers to, and nothing reports the loss. `paused_peer_evidence_is_skipped.py`
-  expects that failure.
+- **Follow-up.** That left out [a paused peer](evidence-of-a-paused-controller.md).
 - **Tests.** `OldLogTest.VerdictWaitsForTheEvidenceOfADisconnectedPeer`, `running_peer_evidence_is_skipped.py`.

@@ -60,7 +60,7 @@ struct ExchangeLogProgress {
     VDARRAY_FIELDS(array_id, entries, must_be_durable, watermarks)
 };
 
-// To the other controller: returns the progress of every shard of `array_id` that its process has owned.
+// To the other controller: returns the progress of every shard of `array_id` that its process knows of.
 struct GetLogProgress {
     static constexpr MessageType kType = MessageType::kGetLogProgress;
     struct Reply {

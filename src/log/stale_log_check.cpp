@@ -15,10 +15,12 @@ UnconfirmedRestart get_state_at_restart(const Root& root) {
         root.epoch, root.revision, root.checkpoint.flushed_sequence, compute_crc32c(root.checkpoint.state)});
 }
 
+bool holds_root(const std::optional<FenceReport>& report, Epoch epoch, uint64_t revision) {
+    return report && report->reply.root && report->reply.root->get_version() >= std::tuple(epoch, revision);
+}
+
 size_t count_root_holders(const FenceReports& reports, Epoch epoch, uint64_t revision) {
-    return std::ranges::count_if(reports, [&](const auto& report) {
-        return report && report->reply.root && report->reply.root->get_version() >= std::tuple(epoch, revision);
-    });
+    return std::ranges::count_if(reports, [&](const auto& report) { return holds_root(report, epoch, revision); });
 }
 
 LogComparison classify_absence(const FenceReports& reports, bool is_forced) {
@@ -88,6 +90,19 @@ LogComparison compare_with_progress(const FenceReports& reports, const LogProgre
     const bool has_records = root->epoch > progress.epoch || root->revision == Root::kRetiredRevision ||
                              find_last_restorable_sequence(reports, *root) >= progress.commit_sequence;
     return has_root && has_records ? LogComparison::kCurrent : classify_absence(reports, is_forced);
+}
+
+std::optional<size_t> find_only_holder(const FenceReports& reports, const LogProgress& progress) {
+    const Root* root = find_highest_root(reports);
+    if (root == nullptr) return std::nullopt;
+    const bool lacks_record = find_last_restorable_sequence(reports, *root) < progress.commit_sequence;
+    const SlotMask record_holders = find_next_record_holders(reports, *root);
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (lacks_record ? has_slot(record_holders, slot)
+                         : holds_root(reports[slot], progress.epoch, progress.revision))
+            return slot;
+    }
+    return std::nullopt;
 }
 
 SlotMask find_reverted_devices(const Root& root, const LogWatermarks& devices, const LogWatermarks& watermarks) {

@@ -51,6 +51,9 @@ enum class LogComparison : uint8_t {
 // With `is_forced`, a fence quorum of reports stands for the whole drive group.
 LogComparison compare_with_root_copy(const FenceReports& reports, const RootCopyKey& key, bool is_forced);
 LogComparison compare_with_progress(const FenceReports& reports, const LogProgress& progress, bool is_forced);
+// For a `progress` that `reports` lack. Returns the slot of the one drive that has the missing root or record, if any.
+std::optional<size_t> find_only_holder(const FenceReports& reports, const LogProgress& progress);
+
 // The slots whose device, as `devices` describes it, ends before a watermark of its member in `root`.
 SlotMask find_reverted_devices(const Root& root, const LogWatermarks& devices, const LogWatermarks& watermarks);
 // True if the record after the restorable ones can have had a write quorum, with the help of reverted devices.

@@ -8,9 +8,10 @@ constexpr Duration kPublicationInterval = 1s;
 }  // namespace
 
 LogProgressTracker::LogProgressTracker(Executor& executor, const Config& config, DriveWatcher& drives,
-                                       const WorkerPool& workers, const CatalogService& catalog)
+                                       const WorkerPool& workers, const CatalogService& catalog, PeerLink& peer)
     : config_(config), drives_(drives), workers_(workers), catalog_(catalog), tasks_(executor) {
     tasks_.spawn(run_publications());
+    tasks_.spawn(run_peer_collection(peer));
 }
 
 void LogProgressTracker::record_progress(const LogChange& change) {
@@ -44,6 +45,7 @@ Task<Result<GetLogProgress::Reply>> LogProgressTracker::serve(GetLogProgress req
     if (!catalog_.get_snapshot() || catalog_.get_snapshot()->array_id != request.array_id) co_return reply;
     co_await collect_progress();
     for (const auto& [shard, progress] : shards_) reply.shards.push_back(progress);
+    for (const auto& [shard, progress] : peer_shards_) reply.shards.push_back(progress);
     co_return reply;
 }
 
@@ -63,6 +65,19 @@ Task<StoredLogProgress> LogProgressTracker::exchange_with_drives(ExchangeLogProg
     }
     co_await await_with_timeout(await_all(std::move(calls)), config_.array.failure_timeout);
     co_return stored;
+}
+
+// The peer can be paused or restarted together with the drives, which may then have lost its samples.
+Task<> LogProgressTracker::run_peer_collection(PeerLink& peer) {
+    while (true) {
+        co_await sleep_for(config_.array.heartbeat_interval);
+        if (!catalog_.get_snapshot()) continue;
+        const Result<GetLogProgress::Reply> reply =
+            co_await peer.call(GetLogProgress{catalog_.get_snapshot()->array_id});
+        if (!reply.ok()) continue;
+        for (const LogProgress& progress : reply->shards)
+            peer_shards_[progress.shard] = std::max(peer_shards_[progress.shard], progress);
+    }
 }
 
 // Unchanged entries are sent again for the drives that missed them. They cause no write on the others.

@@ -1,4 +1,4 @@
-// Remembers how far this controller's shards have advanced, and has the drives of every group store a sample of that.
+// Remembers how far both controllers' shards have advanced, and has the drives store a sample for this controller's.
 #pragma once
 
 #include "controller/control_plane/catalog_service.h"
@@ -13,7 +13,7 @@ class LogProgressTracker {
 public:
     // The references outlive the tracker.
     LogProgressTracker(Executor& executor, const Config& config, DriveWatcher& drives, const WorkerPool& workers,
-                       const CatalogService& catalog);
+                       const CatalogService& catalog, PeerLink& peer);
 
     // Must precede CatalogService::stop.
     void record_catalog_progress();
@@ -26,12 +26,14 @@ private:
     void record_progress(const LogChange& change);
     Task<> collect_progress();
     Task<> run_publications();
+    Task<> run_peer_collection(PeerLink& peer);
 
     const Config& config_;
     DriveWatcher& drives_;
     const WorkerPool& workers_;
     const CatalogService& catalog_;
     std::map<ShardId, LogProgress> shards_;
+    std::map<ShardId, LogProgress> peer_shards_;  // From any process of the other controller.
     // By drive group. The shard that advanced last outdates every earlier copy of the group's log devices.
     std::map<uint8_t, LogChange> latest_changes_;
     TaskScope tasks_;

@@ -65,7 +65,8 @@ RestartVerdict make_pending_verdict(size_t drive_group) {
 
 RestartVerifier::RestartVerifier(const Options& options)
     : options_(options),
-      progress_(options.runtime.executor, options.config, options.drives, options.workers, options.catalog) {}
+      progress_(options.runtime.executor, options.config, options.drives, options.workers, options.catalog,
+                options.peer) {}
 
 void RestartVerifier::force_until(Instant deadline) {
     force_deadline_ = deadline;
@@ -315,7 +316,7 @@ Task<> RestartVerifier::compare_with_evidence(Check& check, const GroupReports& 
     for (const auto& [drive, reply] : stored) {
         for (const LogProgressEntry& entry : reply.entries) evidence.insert(entry.progress);
     }
-    const std::set<size_t> current_drives = compare_with_watermarks(query.drive_group, shards, stored, findings);
+    std::set<size_t> current_drives = compare_with_watermarks(query.drive_group, shards, stored, findings);
     std::optional<LogProgress> missing_progress;
     for (const LogProgress& progress : evidence) {
         if (!shards.contains(progress.shard)) continue;
@@ -333,6 +334,9 @@ Task<> RestartVerifier::compare_with_evidence(Check& check, const GroupReports& 
                                             missing_progress->epoch.get_counter(), missing_progress->commit_sequence,
                                             missing_progress->shard);
         if (is_refusal_stored) co_return;
+        // Of 3 current devices, which would prolong the refusal, at least one was sent the missing root or record.
+        const std::optional<size_t> holder = find_only_holder(shards.at(missing_progress->shard), *missing_progress);
+        if (holder && current_drives.empty()) current_drives.insert(query.drive_group * kGroupSize + *holder);
         ExchangeLogProgress request{.array_id = query.array_id, .must_be_durable = true};
         request.entries.push_back(
             {static_cast<uint8_t>(query.drive_group), LogProgressEntry::kRefusalSource, *missing_progress});

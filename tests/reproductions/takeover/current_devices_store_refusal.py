@@ -7,7 +7,6 @@ the advice: the 4 drives start on their current devices. Both controllers restar
 Expected: the group serves again, with the acknowledged write.
 --control restarts the drives 3 s after the write.
 """
-# expected-failure: non-strict
 import shutil
 import time
 

@@ -6,7 +6,6 @@ copies, while the follower is paused for 3 s. It then rejoins, and no controller
 Expected: the drive group is refused, or the read returns the overwrite.
 --control does not pause the follower.
 """
-# expected-failure: non-strict
 import shutil
 import time
 
