@@ -10,8 +10,8 @@
 **Fix.** A record commits only once a fifth member has stored it too, so no timeout is involved. Recovery still needs only 4 holders.
 A drive also reports a log device that has completed no write for 2 s, and `status` counts it against the failure budget.
 
-A member whose log is full stands in for the fifth holder, because 3 full logs must not stop the writes. It must answer an epoch check that
-was sent after the write arrived. A failure of its log device alone shows only when that is next written. Such a write is on 4 members, like every write of earlier versions, and survives the loss of any 2 of them.
+A member whose log is full stands in for the fifth holder, because 3 full logs must not stop the writes. It must answer a
+[probe of its device](failed-full-log-device.md) that was sent after the write arrived. Such a write is on 4 members, like every write of earlier versions, and survives the loss of any 2 of them.
 
 **Cost.** The fifth fragment no longer hides a slow drive. A write waits for the slowest of 5, or for a resend after twice the usual latency.
 A slightly slow drive then raised p99 by 28% in `SlowDriveTest`, so a drive now comes last at 1.125 times the usual latency instead of twice.

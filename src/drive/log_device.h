@@ -37,6 +37,8 @@ public:
     const LogWatermarks& get_watermarks() const { return superblock_.watermarks; }
     void record_watermarks(const LogWatermarks& watermarks);
     Task<> store_log_progress();
+    // Returns once a write that was issued after the call is durable. Needs no space in the ring.
+    Task<> probe_writes() { return stored_superblock_.wait_until_durable(store_superblock()); }
 
     const FragmentIndex& get_index(ShardId shard) { return get_shard(shard).index; }
     // False if the device holds the record, or if a committed root has flushed it.

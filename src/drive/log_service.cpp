@@ -59,7 +59,8 @@ LogService::LogService(const Runtime& runtime, size_t drive_index, LogDevice& de
       urgent_reader_(runtime.executor, device, metrics, FragmentReader::Order::kArrival),
       bulk_reader_(runtime.executor, device, metrics, FragmentReader::Order::kPosition),
       lookup_tasks_(runtime.executor),
-      pending_replies_(runtime.executor) {
+      pending_replies_(runtime.executor),
+      pending_probes_(runtime.executor) {
     directory_.set_array_id(device.get_array_id());
     lookup_tasks_.spawn(run_lookups(urgent_lookups_));
     lookup_tasks_.spawn(run_lookups(bulk_lookups_));
@@ -149,6 +150,11 @@ void LogService::handle_append(Channel& channel, const Message& message) {
         return close_with_warning(channel, absl::InvalidArgumentError("an append checks a shard that is out of range"));
     }
     Append::Reply reply{.rejections = check_epochs(request->epoch_checks)};
+    if (request->may_use_reserve && message.attachment.empty()) {
+        const Caller caller{channel.shared_from_this(), message.request_id};
+        return pending_probes_.spawn(
+            forward_result(device_.probe_writes(), [caller, reply](Unit) { caller.send_reply(reply); }));
+    }
     if (const Status status = select_fragments(*request, message.attachment, reply.rejections); !status.ok()) {
         return close_with_warning(channel, status);
     }

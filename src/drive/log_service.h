@@ -82,6 +82,7 @@ private:
     FragmentReader bulk_reader_;
     TaskScope lookup_tasks_;
     TaskScope pending_replies_;
+    TaskScope pending_probes_;  // Their senders limit them, like appends.
 };
 
 }  // namespace vdarray

@@ -126,6 +126,7 @@ struct Append {
     // each record's own, and reserved log space may be used.
     std::optional<Epoch> repair_epoch;
     // Set by an owner for records that it sent before the log filled. They pin log space until they commit.
+    // Without an attachment it requests a probe: the reply follows a write to the log device outside its ring.
     bool may_use_reserve = false;
     std::vector<ShardEpoch> epoch_checks;  // Evaluated on arrival, as in ConfirmEpochs.
 

@@ -91,14 +91,17 @@ void AppendBatcher::send_batch() {
     }
 
     const bool is_empty = planned_records_.empty() && std::ranges::all_of(targets_, [](const Target& target) {
-                              return target.next_check.runs.empty();
+                              return target.next_check.runs.empty() && target.next_probe.runs.empty();
                           });
     if (is_empty) {
         batch_time_ = previous_batch_time;  // An empty batch must not delay the next request.
         return;
     }
     std::array<Buffer, kGroupSize> fragments = encode_planned_records();
-    for (size_t slot = 0; slot < kGroupSize; ++slot) send_requests(slot, std::move(fragments[slot]));
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        send_requests(slot, std::move(fragments[slot]));
+        send_probe(slot);
+    }
     has_urgent_check_ = false;
     rotation_ = (rotation_ + kSendCount) % kGroupSize;
     if (size_limit) start_batch_timer(executor_.get_time());
@@ -193,6 +196,12 @@ void AppendBatcher::add_epoch_check(ShardEpoch owner, uint64_t round, SlotMask s
     }
 }
 
+void AppendBatcher::add_device_probe(ShardEpoch owner, Sequence last_sequence, SlotMask slots) {
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (has_slot(slots, slot)) targets_[slot].next_probe.runs.push_back({owner, last_sequence});
+    }
+}
+
 std::array<Buffer, kGroupSize> AppendBatcher::encode_planned_records() {
     std::array<Buffer, kGroupSize> buffers;
     std::array<uint8_t*, kGroupSize> cursors{};
@@ -232,6 +241,15 @@ void AppendBatcher::send_requests(size_t slot, Buffer fragments) {
     drives_.get_channel(slot)->send(append, track_request(target, target.next_append), std::move(fragments));
 }
 
+void AppendBatcher::send_probe(size_t slot) {
+    Request& request = targets_[slot].next_probe;
+    if (request.runs.empty()) return;
+    request.is_probe = true;
+    Append probe{.may_use_reserve = true};
+    for (const Run& run : request.runs) probe.epoch_checks.push_back(run.owner);
+    drives_.get_channel(slot)->send(probe, track_request(targets_[slot], request));
+}
+
 uint64_t AppendBatcher::track_request(Target& target, Request& request) {
     request.send_time = batch_time_;
     if (target.unanswered_count++ == 0) target.progress_time = batch_time_;
@@ -250,7 +268,11 @@ void AppendBatcher::on_reply(size_t slot, Channel& channel, const Message& messa
     }
     Request& request = target.requests[index];
     target.progress_time = executor_.get_time();
-    if (request.size == 0) {
+    if (request.is_probe) {
+        const auto reply = channel.parse_body<Append::Reply>(message);
+        if (!reply) return;
+        complete_request(slot, request, true, reply->rejections);
+    } else if (request.size == 0) {
         const auto reply = channel.parse_body<ConfirmEpochs::Reply>(message);
         if (!reply) return;
         complete_request(slot, request, true, reply->rejections);
@@ -283,6 +305,8 @@ void AppendBatcher::complete_request(size_t slot, const Request& request, bool i
             queue->on_rejection(*rejection);
         } else if (run.count > 0) {
             queue->on_append_result(slot, run.first, run.count, is_successful);
+        } else if (is_successful && request.is_probe) {
+            queue->on_device_probed(slot, run.first);
         } else if (is_successful) {
             queue->on_epoch_confirmed(slot, run.first);
         }

@@ -48,9 +48,12 @@ public:
     void add_record(const Record& record, SlotMask slots);
     // An urgent check never waits for a log device.
     void add_epoch_check(ShardEpoch owner, uint64_t round, SlotMask slots, bool is_urgent);
+    // An epoch check that each drive answers only after a write to its log device.
+    void add_device_probe(ShardEpoch owner, Sequence last_sequence, SlotMask slots);
 
 private:
-    // Consecutive records of one shard, or with `count` 0, the epoch check whose round is `first`.
+    // Consecutive records of one shard, or with `count` 0, the epoch check whose round is `first`, or the probe
+    // that follows record `first`.
     struct Run {
         ShardEpoch owner;
         uint64_t first = 0;
@@ -61,10 +64,12 @@ private:
         size_t size = 0;  // 0 if there are only epoch checks.
         Instant send_time;
         bool is_answered = false;
+        bool is_probe = false;
     };
     struct Target {
         Request next_append;
         Request next_check;
+        Request next_probe;
         std::deque<Request> requests;  // Sent, from `first_request_id` upward.
         uint64_t first_request_id = 1;
         size_t unanswered_count = 0;
@@ -90,6 +95,7 @@ private:
     void rank_slots();
     std::array<Buffer, kGroupSize> encode_planned_records();
     void send_requests(size_t slot, Buffer fragments);
+    void send_probe(size_t slot);
     uint64_t track_request(Target& target, Request& request);
     void complete_request(size_t slot, const Request& request, bool is_successful,
                           const std::vector<ShardPromise>& rejections);

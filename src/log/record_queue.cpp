@@ -24,7 +24,7 @@ void RecordQueue::append(Record record) {
     record.header.sequence = commit_sequence_ + record.header.commit_distance;
     uncommitted_size_ += get_fragment_size(record.header);
     unsent_size_ += get_fragment_size(record.header);
-    records_.push_back({std::move(record), get_next_round()});
+    records_.push_back({std::move(record)});
     checked_full_slots_ = 0;
     batcher_.schedule_batch();
 }
@@ -37,7 +37,7 @@ Future<> RecordQueue::confirm_epoch() {
 
 void RecordQueue::set_member(size_t slot, Member member) {
     members_[slot] = member;
-    confirmed_rounds_[slot] = 0;
+    confirmed_rounds_[slot] = probed_sequences_[slot] = 0;
     for (PendingRecord& pending : records_) {
         pending.sent_slots &= ~get_slot_bit(slot);
         pending.holding_slots &= ~get_slot_bit(slot);
@@ -131,13 +131,14 @@ void RecordQueue::plan_epoch_check() {
     batcher_.add_epoch_check(owner_, ++sent_round_, slots, is_overdue);
 }
 
-// A drive with a full log gets no records, so it shows with this check that it works.
+// A drive with a full log gets no records, so it shows with a probe that its log device works.
 void RecordQueue::plan_full_log_check() {
     const SlotMask unchecked_slots = voters_ & batcher_.get_full_slots() & ~checked_full_slots_;
     if (records_.empty() || unchecked_slots == 0) return;
     const SlotMask slots = batcher_.choose_slots(unchecked_slots, kGroupSize);
     checked_full_slots_ |= slots;
-    batcher_.add_epoch_check(owner_, ++sent_round_, slots, /*is_urgent=*/false);
+    const Sequence last_sequence = records_.back().record.header.sequence;
+    batcher_.add_device_probe(owner_, last_sequence, slots);
 }
 
 // Returns when the oldest waiter's check was last sent.
@@ -162,8 +163,7 @@ bool RecordQueue::is_durable(const PendingRecord& pending) const {
     SlotMask working_slots = pending.holding_slots;
     for (SlotMask slots = voters_ & batcher_.get_full_slots(); slots != 0; slots &= slots - 1) {
         const size_t slot = std::countr_zero(slots);
-        if (confirmed_rounds_[slot] >= pending.round && !batcher_.get_drives().get_report(slot).is_log_hung)
-            working_slots |= get_slot_bit(slot);
+        if (probed_sequences_[slot] >= pending.record.header.sequence) working_slots |= get_slot_bit(slot);
     }
     return count_slots(pending.holding_slots) >= (is_rule_enabled(Rule::kDurableOnWriteQuorum) ? kWriteQuorum : 2) &&
            (count_slots(working_slots) >= kFenceQuorum || !is_rule_enabled(Rule::kCommitOnFenceQuorum));
@@ -194,7 +194,11 @@ void RecordQueue::on_epoch_confirmed(size_t slot, uint64_t round) {
         waiter.promise.set_value();
         epoch_waiters_.pop_front();
     }
-    if (has_slot(batcher_.get_full_slots(), slot)) commit_durable_records();
+}
+
+void RecordQueue::on_device_probed(size_t slot, Sequence last_sequence) {
+    probed_sequences_[slot] = std::max(probed_sequences_[slot], last_sequence);
+    commit_durable_records();
 }
 
 }  // namespace vdarray

@@ -1,7 +1,7 @@
 // The uncommitted records and the open epoch checks of one shard under one epoch.
 //
 // Invariant: a record commits only after every earlier record, when kWriteQuorum members hold it, kFenceQuorum
-// members hold it or have full logs and have answered a later message, and while that many respond. Only a drive that
+// members hold it or have full logs and have answered a later probe, and while that many respond. Only a drive that
 // is the root's member for its slot is sent a record or a check.
 #pragma once
 
@@ -59,12 +59,12 @@ public:
     void update_voters();
     void on_append_result(size_t slot, Sequence first_sequence, size_t count, bool is_stored);
     void on_epoch_confirmed(size_t slot, uint64_t round);
+    void on_device_probed(size_t slot, Sequence last_sequence);
     void on_rejection(const ShardPromise& promise) { listener_.on_rejection(promise); }
 
 private:
     struct PendingRecord {
         Record record;
-        uint64_t round = 0;  // Of the first epoch check after its append.
         Instant send_time;
         SlotMask sent_slots = 0;  // Those that hold it, or have yet to answer.
         SlotMask holding_slots = 0;
@@ -103,7 +103,8 @@ private:
     Instant check_time_;   // Of the last round for the waiters.
     Instant repeat_time_;  // Of the last overdue round.
     std::array<uint64_t, kGroupSize> confirmed_rounds_{};
-    SlotMask checked_full_slots_ = 0;  // Those that were sent an epoch check after the last append.
+    std::array<Sequence, kGroupSize> probed_sequences_{};  // The last record that preceded an answered probe.
+    SlotMask checked_full_slots_ = 0;                      // Those that were sent a probe after the last append.
 };
 
 }  // namespace vdarray
