@@ -12,8 +12,7 @@ before the lost record. The shard's volumes keep a prefix of their writes.
 **Failed attempt.** The check for old log devices can miss the same records, and then needs a second command. The first fix let the first
 command cover both. A tester showed that devices that were both old and damaged then passed without a warning.
 
-**Open.** The command is refused if old devices, and not damage, have lost the record, or if the damaged drives have not restarted.
-`lost_record_cannot_be_forced.py` expects that failure.
+**Follow-up.** The command was still refused for [old devices and running drives](lost-record-without-restarted-damage.md).
 
 **Cost.** The shard's later records are dropped although they are intact. Applying them would give a state that the volume never had.
 

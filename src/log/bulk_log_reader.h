@@ -10,13 +10,17 @@ namespace vdarray {
 
 class BulkLogReader {
 public:
+    struct LostRecord {
+        Sequence sequence = 0;
+    };
+
     // The promise is that of a drive that rejected the reader's epoch.
     template <typename Value>
-    using Outcome = std::variant<Value, ShardPromise>;
+    using Outcome = std::variant<Value, ShardPromise, LostRecord>;
 
     BulkLogReader(const Runtime& runtime, const Config& config) : runtime_(runtime), config_(config) {}
 
-    // Both cover every record of source.holders, and retry until they succeed or are rejected.
+    // Both cover every record of source.holders, and retry until they succeed, are rejected or find a lost record.
     Task<Outcome<std::vector<Record>>> read_records(size_t drive_group, RecordSource source, RecordRun run);
     Task<Outcome<Unit>> scan_headers(size_t drive_group, RecordSource source, HeaderConsumer consumer);
     // By drive group.

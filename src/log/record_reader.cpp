@@ -37,6 +37,7 @@ SlotMask choose_slots(SlotMask candidates, size_t count, size_t rotation) {
 
 struct RecordReader::Fetch {
     struct Entry {
+        SlotMask answered_slots = 0;
         SlotMask received_slots = 0;
         bool is_complete = false;
         std::optional<FragmentView> first_fragment;  // Points into `attachments`.
@@ -208,8 +209,10 @@ Task<> RecordReader::fetch_from_drive(Fetch& fetch, size_t slot, RecordSet recor
     if (bulk_ != nullptr) bulk_->reply_latency = clock.get_time() - start_time;
     fetch.add_reply(slot, *response);
     records.sequences.visit_values([&](Sequence sequence) {
-        const SlotMask received_slots = fetch.entries[*fetch.find_index(sequence)].received_slots;
-        damaged_slots_ |= get_slot_bit(slot) & holders_.get_slots(sequence) & ~received_slots;
+        Fetch::Entry& entry = fetch.entries[*fetch.find_index(sequence)];
+        damaged_slots_ |= get_slot_bit(slot) & holders_.get_slots(sequence) & ~entry.received_slots;
+        entry.answered_slots |= get_slot_bit(slot);
+        if (on_loss_ && !entry.is_complete && entry.answered_slots == kAllSlots) on_loss_(sequence);
     });
 }
 

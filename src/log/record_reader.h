@@ -51,6 +51,8 @@ public:
     Task<> scan_headers(Sequence last_sequence, const HeaderConsumer& consumer);
     // The drives that reported a record and then answered a request without it.
     SlotMask get_damaged_slots() const { return damaged_slots_; }
+    // `handler` receives the sequence of a record for which all 7 drives have answered with too few fragments.
+    void set_loss_handler(Callback<Sequence> handler) { on_loss_ = std::move(handler); }
 
 private:
     struct Fetch;
@@ -66,6 +68,7 @@ private:
     Root root_;
     RecordHolders holders_;
     Callback<const ShardPromise&> on_rejection_;
+    Callback<Sequence> on_loss_;
     BulkReadState* bulk_;
     SlotMask damaged_slots_ = 0;
     size_t rotation_ = 0;

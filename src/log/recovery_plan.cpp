@@ -156,7 +156,13 @@ SlotMask find_next_record_holders(const FenceReports& reports, const Root& root)
     return plan.next_record_holders;
 }
 
-Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced) {
+void truncate_log(RecoveryPlan& plan, Sequence last_sequence) {
+    plan.holders.slots.resize(last_sequence + 1 - plan.holders.first_sequence);
+    plan.commit_sequence = std::min(plan.commit_sequence, last_sequence);
+    plan.root.lagging_members.last_sequence = std::min(plan.root.lagging_members.last_sequence, last_sequence);
+}
+
+Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced, bool accepts_record_loss) {
     const Root* root = find_highest_root(reports);
     if (root == nullptr)
         return make_error(StatusCode::kNotFound, "{}; none that answered has a root for the shard", kTakeoverCondition);
@@ -166,10 +172,10 @@ Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced) 
     RETURN_IF_ERROR(find_fence_quorum(reports, is_forced, plan));
     find_record_holders(reports, plan);
     const Sequence last_sequence = plan.holders.get_last_sequence();
-    if (is_forced && plan.relies_on_all_slots && plan.damaged_members != 0) {
+    const bool have_all_replied = std::ranges::all_of(reports, &std::optional<FenceReport>::has_value);
+    if (is_forced && have_all_replied && (plan.damaged_members != 0 || accepts_record_loss)) {
         plan.accepts_damage = last_sequence < plan.commit_sequence || may_have_lost_next_record(plan, *root);
-        plan.commit_sequence = std::min(plan.commit_sequence, last_sequence);
-        plan.root.lagging_members.last_sequence = std::min(plan.root.lagging_members.last_sequence, last_sequence);
+        truncate_log(plan, last_sequence);
     }
     if (last_sequence < plan.commit_sequence) {
         return make_error(StatusCode::kDataLoss,

@@ -28,7 +28,7 @@ struct RecoveryPlan {
     bool may_have_missed_fence = false;  // The members that still run need not include one of a fence quorum.
     bool relies_on_all_slots = false;    // Restarted drives stand for members because every slot has replied.
     bool may_have_missed_root = false;   // The members that still run need not include one of a write quorum.
-    bool accepts_damage = false;         // The operator has accepted that damaged devices end the log early.
+    bool accepts_damage = false;         // The operator has accepted that damaged or old devices end the log early.
 };
 
 // Null if no report has a root.
@@ -41,7 +41,11 @@ SlotMask find_next_record_holders(const FenceReports& reports, const Root& root)
 // Fails, with the reason, if `reports` are not enough to block the old owner and to find every committed record.
 // With `is_forced`, restarted drives stand for members although some slots have not replied, and the log can end
 // at a record that damaged devices may have lost. If every slot has replied, even at a committed one.
-Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced);
+// `accepts_record_loss` extends the latter to a committed record that undamaged devices lack.
+Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced, bool accepts_record_loss = false);
+
+// Drops the records after `last_sequence`, which must be in `plan.holders` or directly precede it.
+void truncate_log(RecoveryPlan& plan, Sequence last_sequence);
 
 // The slots whose drive in `reports` can replace the member of `root` without a flush, because every committed record
 // keeps its write quorum. `committed` ends at the owner's commit sequence. After `last_recovered_sequence`, it names

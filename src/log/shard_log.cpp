@@ -35,6 +35,11 @@ ShardLog::ShardLog(const Options& options, RecoveredShard shard, Listener& liste
     tasks_.spawn(has_unrepaired_tail() ? flush_unrepaired_tail() : run_member_replacement());
 }
 
+ShardLog::~ShardLog() {
+    const Sequence sequence = queue_.get_commit_sequence();
+    if (!get_root().unconfirmed_restart) takeover_.record_commit(sequence, get_root().get_assigned_epoch(sequence));
+}
+
 LogChange ShardLog::get_last_change() const {
     const Root& root = get_root();
     if (root.unconfirmed_restart) return {{root.shard}};
@@ -66,6 +71,13 @@ Task<Value> ShardLog::unwrap_outcome(Task<BulkLogReader::Outcome<Value>> read) {
     BulkLogReader::Outcome<Value> outcome = co_await std::move(read);
     if (const auto* rejection = std::get_if<ShardPromise>(&outcome)) {
         on_rejection(*rejection);
+        co_await std::suspend_always{};
+    }
+    if (const auto* record = std::get_if<BulkLogReader::LostRecord>(&outcome)) {
+        if (record->sequence > get_root().checkpoint.flushed_sequence) {
+            takeover_.record_unreadable_sequence(record->sequence);
+            lost_.set_value();
+        }
         co_await std::suspend_always{};
     }
     co_return std::get<Value>(std::move(outcome));

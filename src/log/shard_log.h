@@ -37,6 +37,7 @@ public:
     };
 
     ShardLog(const Options& options, RecoveredShard shard, Listener& listener);
+    ~ShardLog() override;
 
     RecordQueue& get_queue() { return queue_; }
     const RecordQueue& get_queue() const { return queue_; }

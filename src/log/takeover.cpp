@@ -71,6 +71,7 @@ private:
             }
             if (reader_) takeover_.damaged_slots_ = reader_->get_damaged_slots();
             takeover_.outage_ = classify_timeout();
+            takeover_.has_reported_record_loss_ |= takeover_.outage_.cause == OutageCause::kOutdatedLogs;
             outcome_.set_value(make_timeout_error());
         });
     }
@@ -79,6 +80,8 @@ private:
         const Instant start_time = executor_.get_time();
         RecoveryPlan plan = co_await fence_drives();
         if (is_rule_enabled(Rule::kStaleLogsChangeNoBucket)) co_await verify_restart(plan);
+        co_await verify_last_commit(plan);
+        co_await verify_unreadable_record(plan);
         const Instant fence_time = executor_.get_time();
         const bool is_tail_repaired = !is_rule_enabled(Rule::kRepairTail) || co_await repair_tail(plan);
         const Instant repair_time = executor_.get_time();
@@ -98,6 +101,7 @@ private:
             spdlog::error("shard {}: the forced takeover has dropped any write after record {}", promise_.shard,
                           plan.holders.get_last_sequence());
         }
+        takeover_.has_reported_record_loss_ = takeover_.is_record_loss_accepted_ = false;
         co_return RecoveredShard{writer.get_root(), std::move(plan.holders), plan.may_have_missed_fence,
                                  plan.root.get_version()};
     }
@@ -126,6 +130,53 @@ private:
         co_await std::suspend_always{};
     }
 
+    // The other controller can have accepted old log devices while this process was paused or cut off.
+    Task<> verify_last_commit(const RecoveryPlan& plan) {
+        const auto [sequence, epoch] = takeover_.last_commit_;
+        const Epoch assigned_epoch = plan.root.get_assigned_epoch(sequence);
+        const bool is_replaced = epoch != Epoch{} && assigned_epoch != Epoch{} && assigned_epoch != epoch;
+        if (sequence <= plan.holders.get_last_sequence() && !is_replaced) co_return;
+        co_await report_record_loss(
+            OutageCause::kOutdatedLogs,
+            fmt::format("the log devices of drive group {} are old copies, which lack committed record {} of shard {}",
+                        drives_.get_index(), sequence, promise_.shard));
+    }
+
+    // Each attempt reads the record again, because its fragments can return.
+    Task<> verify_unreadable_record(RecoveryPlan& plan) {
+        const Sequence sequence = takeover_.unreadable_sequence_;
+        if (sequence < plan.holders.first_sequence || sequence > plan.holders.get_last_sequence()) co_return;
+        start_step();
+        timeout_cause_ = make_error(StatusCode::kUnavailable, "record {} could not be read", sequence);
+        const Promise<bool> is_readable;
+        RecordReader reader(drives_, make_record_source(plan), make_rejection_handler());
+        reader.set_loss_handler([&](Sequence) { is_readable.set_value(false); });
+        TaskScope read(executor_);
+        read.spawn(forward_result(reader.read_records({sequence}), [&](const auto&) { is_readable.set_value(true); }));
+        if (co_await is_readable.get_future()) {
+            takeover_.unreadable_sequence_ = 0;
+        } else if (is_forced() && accepts_record_loss()) {
+            truncate_log(plan, sequence - 1);
+            plan.accepts_damage = true;
+        } else {
+            co_await report_record_loss(
+                OutageCause::kDamagedLogs,
+                fmt::format("record {} has fewer than {} intact fragments", sequence, kDataFragmentCount));
+        }
+    }
+
+    // Ends the attempt.
+    Task<> report_record_loss(OutageCause cause, std::string message) {
+        takeover_.has_reported_record_loss_ = true;
+        takeover_.outage_ = {.cause = cause, .can_force_takeover = true};
+        outcome_.set_value(absl::DataLossError(message));
+        co_await std::suspend_always{};
+    }
+
+    RecordSource make_record_source(const RecoveryPlan& plan) const {
+        return {{promise_.shard, promise_.epoch}, plan.root.ranges, plan.holders};
+    }
+
     // A reply can come from a drive that has since been lost and replaced, and then says nothing about its slot. If the
     // same drives answer twice, all of them were running at one moment after the first round.
     Task<RecoveryPlan> fence_drives() {
@@ -144,7 +195,7 @@ private:
         start_step();
         for (size_t slot = 0; slot < kGroupSize; ++slot) tasks_.spawn(fence_drive(slot));
         while (true) {
-            Result<RecoveryPlan> plan = plan_recovery(reports_, is_forced());
+            Result<RecoveryPlan> plan = make_plan();
             if (plan.ok()) co_return *std::move(plan);
             timeout_cause_ = plan.status();
             co_await progress_.wait();
@@ -196,8 +247,13 @@ private:
         if (sequences.empty()) co_return true;
         start_step();
         timeout_cause_ = make_error(StatusCode::kUnavailable, "the last records of the log could not be read");
-        reader_.emplace(drives_, RecordSource{{promise_.shard, promise_.epoch}, plan.root.ranges, plan.holders},
-                        make_rejection_handler());
+        reader_.emplace(drives_, make_record_source(plan), make_rejection_handler());
+        reader_->set_loss_handler([this](Sequence sequence) {
+            // Within the failure budget, the next attempt takes the damaged devices for blank ones.
+            if (count_slots(reader_->get_damaged_slots()) <= kGroupSize - kFenceQuorum) return;
+            if (!std::exchange(has_found_lost_record_, true)) takeover_.record_unreadable_sequence(sequence);
+            outcome_.set_value(make_error(StatusCode::kAborted, "record {} could not be read", sequence));
+        });
         const std::vector<Record> records = co_await reader_->read_records(std::move(sequences));
 
         timeout_cause_ =
@@ -250,18 +306,26 @@ private:
         for (size_t slot = 0; slot < kGroupSize; ++slot) {
             if (reports_[slot] && connection_numbers_[slot] != drives_.get_connection_number(slot)) return false;
         }
-        return (get_silent_slots() & responding_slots) != 0 || plan_recovery(reports_, is_forced()).ok();
+        return (get_silent_slots() & responding_slots) != 0 || make_plan().ok();
     }
 
     ShardOutage classify_timeout() const {
         const bool are_all_responding = drives_.get_slots_of_array(array_id_) == kAllSlots;
-        if (plan_recovery(reports_, is_forced()).ok() || (are_all_responding && get_silent_slots() != 0)) {
+        if (make_plan().ok() || (are_all_responding && get_silent_slots() != 0)) {
             return {OutageCause::kSlowDrives};
         }
         const bool can_force = plan_recovery(reports_, /*is_forced=*/true).ok();
         if (get_silent_slots() != 0) return {OutageCause::kSilentDrives, get_silent_slots(), can_force};
+        if (!can_force && excluded_slots_ == 0 &&
+            plan_recovery(reports_, /*is_forced=*/true, /*accepts_record_loss=*/true).ok())
+            return {.cause = OutageCause::kOutdatedLogs, .can_force_takeover = true};
         return {can_force ? OutageCause::kDamagedLogs : OutageCause::kLostLogs, 0, can_force};
     }
+
+    Result<RecoveryPlan> make_plan() const { return plan_recovery(reports_, is_forced(), accepts_record_loss()); }
+
+    // The reports of excluded slots omit their fragments.
+    bool accepts_record_loss() const { return takeover_.is_record_loss_accepted_ && excluded_slots_ == 0; }
 
     // The operator may have forced it only because of the bucket, so a drive that responds gets one attempt to answer.
     bool is_forced() const {
@@ -292,6 +356,7 @@ private:
     std::array<uint64_t, kGroupSize> connection_numbers_{};  // Of the fences.
     std::array<Member, kGroupSize> fenced_drives_;           // The senders of `reports_`, also for excluded slots.
     std::optional<RecordReader> reader_;
+    bool has_found_lost_record_ = false;
     size_t repaired_count_ = 0;
     SlotMask full_slots_ = 0;
     Status timeout_cause_;  // What the attempt is waiting for.
@@ -324,9 +389,18 @@ Task<Result<RecoveredShard>> Takeover::try_to_acquire(DriveGroup& drives, ArrayI
     co_return co_await attempt.run();
 }
 
+void Takeover::force_until(Instant deadline) {
+    if (std::exchange(force_deadline_, deadline) == deadline) return;
+    is_record_loss_accepted_ = has_reported_record_loss_;
+    last_commit_ = {};  // Another worker or controller may drop that record.
+}
+
 void Takeover::record_promise(const ShardPromise& promise) {
     // The other controller may have accepted the drives, after which a takeover needs no verdict.
-    if (promise.epoch.get_counter() > highest_counter_) unaccepted_restart_.reset();
+    if (promise.epoch.get_counter() > highest_counter_) {
+        unaccepted_restart_.reset();
+        has_reported_record_loss_ = false;
+    }
     highest_counter_ = std::max(highest_counter_, promise.epoch.get_counter());
     highest_view_ = std::max(highest_view_, promise.view);
 }

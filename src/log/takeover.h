@@ -31,7 +31,12 @@ public:
     // Gives kAborted if a drive has promised a higher epoch or view; the next attempt then uses a higher epoch.
     Task<Result<RecoveredShard>> try_to_acquire(DriveGroup& drives, ArrayId array_id, std::optional<Epoch> view);
     // After an explicit operator command, restarted drives stand for members although some slots do not answer.
-    void force_until(Instant deadline) { force_deadline_ = deadline; }
+    // The command also accepts a loss of records that an attempt has reported.
+    void force_until(Instant deadline);
+    // Later attempts refuse a log that lacks this record. `epoch` is zero if the root no longer assigns it.
+    void record_commit(Sequence sequence, Epoch epoch) { last_commit_ = {sequence, epoch}; }
+    // The drives list this record but cannot read it. Later attempts fail until they can, or the operator drops it.
+    void record_unreadable_sequence(Sequence sequence) { unreadable_sequence_ = sequence; }
     void record_promise(const ShardPromise& promise);
     Task<RestartVerdict> check_restart(const RestartQuery& query) const { return check_restart_(query); }
 
@@ -59,7 +64,11 @@ private:
     Epoch highest_peer_epoch_;
     SlotMask damaged_slots_ = 0;  // Drives that could not deliver a tail record count as blank in the next attempt.
     Instant force_deadline_;
-    int step_timeout_factor_ = 1;  // Grows with each attempt that times out while it waits for log devices.
+    std::pair<Sequence, Epoch> last_commit_;
+    Sequence unreadable_sequence_ = 0;
+    bool has_reported_record_loss_ = false;
+    bool is_record_loss_accepted_ = false;  // Until `force_deadline_`.
+    int step_timeout_factor_ = 1;           // Grows with each attempt that times out while it waits for log devices.
     ShardOutage outage_;
 };
 

@@ -230,6 +230,64 @@ TEST(OldLogTest, VerdictWaitsForTheEvidenceOfADisconnectedPeer) {
     expect_no_violation(steps, /*flush_age=*/1h);
 }
 
+// Leaves a write to shard 1, which controller 1 owns, that the saved devices of both drive groups lack.
+void write_after_saving_all_devices(OldLogScript& logs) {
+    logs.write_to_shard(1);
+    logs.script.wait_for(kSettleTime);
+    logs.save_devices(0, 2 * kGroupSize);
+    logs.write_to_shard(1);
+}
+
+TEST(OldLogTest, RunningControllerHasTheEvidenceOfItsPausedOrRestartedPeer) {
+    for (const bool is_paused : {true, false}) {
+        SCOPED_TRACE(fmt::format("is_paused={}", is_paused));
+        const auto steps = [&](OldLogScript& logs) {
+            write_after_saving_all_devices(logs);
+            logs.script.wait_for(300ms);
+            if (!is_paused) logs.script.crash_controller(1);
+            logs.restart_on_spare_devices({});
+            if (is_paused) logs.script.injector.pause_controller(1, ClockMode::kRunning);
+            logs.script.wait_for(kSettleTime);
+            EXPECT_FALSE(logs.is_served(1));
+            logs.expect_service_on_current_devices();
+        };
+        expect_no_violation(steps, /*flush_age=*/1h);
+    }
+}
+
+// Returns the pause of controller 1, which has the only evidence of the write.
+Script::FaultId revert_all_nodes_but_a_paused_controller(OldLogScript& logs) {
+    write_after_saving_all_devices(logs);
+    logs.restart_on_spare_devices({0});
+    const Script::FaultId pause = logs.script.injector.pause_controller(1, ClockMode::kRunning);
+    logs.script.wait_for(kSettleTime);
+    return pause;
+}
+
+TEST(OldLogTest, ExpectedFailureOldDevicesAreNotServedWhileTheOnlyEvidenceIsPaused) {
+    const auto steps = [](Script& script) {
+        OldLogScript logs(script);
+        revert_all_nodes_but_a_paused_controller(logs);
+        script.read(logs.connect_to_shard(0, 1));
+        script.scenario.check_histories();
+    };
+    EXPECT_THAT(run_seed(1, make_run_options({.steps = steps, .shard_count = 4, .group_count = 2})).violation,
+                testing::Optional(testing::HasSubstr("linearizab")));
+}
+
+TEST(OldLogTest, ResumedControllerRefusesALogThatLacksItsRecordUntilItIsForced) {
+    const auto steps = [](OldLogScript& logs) {
+        logs.script.injector.heal(revert_all_nodes_but_a_paused_controller(logs));
+        logs.script.wait_for(2 * kSettleTime);
+        EXPECT_FALSE(logs.is_served(1));
+        EXPECT_EQ(logs.get_health().health, Health::kStalled);
+        logs.force_takeover();
+        logs.script.scenario.expect_recovery();
+        logs.write_to_shard(1);  // Replaces the lost write, which the history check would report.
+    };
+    expect_no_violation(steps, /*flush_age=*/1h);
+}
+
 TEST(OldLogTest, VerdictDoesNotWaitForAnUnansweredListing) {
     expect_no_violation([](OldLogScript& logs) {
         auto& denials = logs.script.context.simulation.get_bucket().faults.denials;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/health.h"
+#include "drive/log_layout.h"
 #include "simulation/bucket_access_schedules.h"
 #include "simulation/takeover_schedules.h"
 
@@ -154,6 +155,57 @@ TEST(FailureBudgetTest, FailedDriveWithAFullLogDoesNotCountAsWorking) {
         }
     };
     expect_success({.steps = steps, .log_size = 8 * kMiB});
+}
+
+TEST(FailureBudgetTest, HungLogDeviceThatIsFullDoesNotCountAsWorking) {
+    const auto steps = [](Script& script) {
+        RecordedConnection* connection = script.connect(0);
+        script.set_bucket_reachable(false);
+        fill_last_three_logs(script, connection);
+        for (int count = 0; count < 30; ++count) script.write(connection);
+        ASSERT_TRUE(is_last_request_complete(script, 0));
+        for (const size_t drive : {4, 5, 6}) {
+            script.scenario.array.drives[drive].device.latency = {.minimum = 5s, .maximum = 5s};
+            script.start_write(connection);
+            EXPECT_EQ(is_last_request_complete(script, 0), drive != 6) << "drive " << drive;
+        }
+        script.set_log_latency(50us);
+        EXPECT_TRUE(script.context.wait_until([&] { return is_last_request_complete(script, 0); }, 6s));
+    };
+    expect_success({.steps = steps, .log_size = 8 * kMiB});
+}
+
+TEST(LostRecordTest, RecordDestroyedUnderRunningDrivesIsReportedUntilItReturnsOrIsDropped) {
+    for (const bool is_last_record : {false, true}) {
+        for (const bool is_forced : {false, true}) {
+            SCOPED_TRACE(fmt::format("is_last_record={} is_forced={}", is_last_record, is_forced));
+            const auto steps = [&](Script& script) {
+                Scenario& scenario = script.scenario;
+                for (int count = is_last_record ? 1 : 3; count > 0; --count) script.write(script.connect(0));
+                constexpr uint64_t kBlockIndex = kLogRingOffset / kBlockSize;
+                std::vector<std::pair<SimulatedDevice*, Buffer>> intact_blocks;
+                for (SimulatedDrive& drive : scenario.array.drives) {
+                    if (!drive.device.contents.contains(kBlockIndex)) continue;
+                    intact_blocks.emplace_back(&drive.device, drive.device.contents.at(kBlockIndex));
+                    drive.device.flip_bit(kLogRingOffset + 200);
+                }
+                const Script::FaultId crash = script.crash_controller(0);
+                script.wait_for(6s);
+                const ArrayStatus status = scenario.get_status(1).value();
+                EXPECT_THAT(status.shards[0].problem, testing::HasSubstr("record 1 has fewer than 2"));
+                EXPECT_TRUE(assess_health(*status.config, status).can_force_takeover);
+                if (is_forced) {
+                    scenario.array.controllers[1].post([](ControllerNode& node) { node.force_takeover(); });
+                    script.write(script.connect(1));  // Replaces the lost writes, which the history check would report.
+                } else {
+                    for (const auto& [device, block] : intact_blocks) device->contents[kBlockIndex] = block;
+                }
+                script.injector.heal(crash);
+                scenario.expect_recovery();
+            };
+            expect_success({steps});
+        }
+    }
 }
 
 // Controller 1 learns of the commit after 40 ms, and gets the answers to its last check of the view after 60 ms.

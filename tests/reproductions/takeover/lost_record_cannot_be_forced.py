@@ -7,7 +7,6 @@ Expected (docs/operations.md): "Once all 7 drives run, the command drops that re
 --control restarts the drives together with the controllers.
 """
 # variants: --reverted
-# expected-failure: non-strict
 import os
 import shutil
 import sys
