@@ -111,5 +111,33 @@ TEST(PartialPartitionTest, ShardsMoveAlthoughTheHostsKeepReconnecting) {
         EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
 }
 
+// Controller 1 cannot flush, and so cannot admit drive 1. Controller 0 then reaches only 4 members of shard 1.
+TEST(PartialPartitionTest, ControllerWithoutBucketAccessKeepsAShardUntilItsPeerCanAcquireIt) {
+    const auto steps = [](Script& script) {
+        const auto get_shard = [&] { return script.scenario.get_status(0).value().shards.at(1); };
+        script.scenario.start_load();
+        const Script::FaultId crash = script.injector.crash_drive(4, CrashMode::kKill);
+        script.partition(0, {5});
+        script.wait_for(4s);
+        script.injector.deny_controller_access(1, {.is_silent = true});
+        script.restart_drives({1});
+        const Duration fault_time = script.context.get_time();
+        script.wait_for(6s);
+        script.scenario.expect_progress(fault_time);
+        const Epoch epoch = get_shard().epoch;
+        script.wait_for(10s);
+        EXPECT_EQ(get_shard().epoch, epoch);
+
+        script.injector.heal(crash);
+        script.wait_for(30s);
+        script.scenario.expect_progress();
+        EXPECT_EQ(get_shard().owner, 0);
+    };
+    const RunOptions options =
+        make_run_options({.steps = steps, .shard_count = 2, .log_size = 32 * kMiB, .has_hosts = true});
+    for (uint64_t seed = 1; seed <= 3; ++seed)
+        EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
+}
+
 }  // namespace
 }  // namespace vdarray

@@ -69,8 +69,9 @@ ControllerIndex Leadership::choose_owner(ShardId shard) const {
 }
 
 std::optional<ControllerIndex> Leadership::find_required_owner(ShardId shard) const {
-    const auto owner = stall_resolvers_[catalog_.get_snapshot()->topology.get_log_drive_group(shard)].get_owner();
-    return owner && !get_state(*owner).is_handing_over ? owner : std::nullopt;
+    const StallResolver& resolver = stall_resolvers_[catalog_.get_snapshot()->topology.get_log_drive_group(shard)];
+    const std::optional<ControllerIndex> owner = resolver.get_owner();
+    return owner && (!get_state(*owner).is_handing_over || resolver.is_owner_irreplaceable()) ? owner : std::nullopt;
 }
 
 void Leadership::resolve_stalls(const std::array<ControllerReport, kControllerCount>& reports, Duration interval) {
@@ -85,9 +86,17 @@ void Leadership::resolve_stalls(const std::array<ControllerReport, kControllerCo
             if (reachable_drive_groups_[index][group] != is_reachable) states_changed_.notify_all();
             reachable_drive_groups_[index][group] = is_reachable;
         }
+    }
+    for (size_t index = 0; index < kControllerCount; ++index) {
         for (const ShardStatus& shard : reports[index].shards) {
-            if (shard.shard >= placements_.size() || !shard.is_stalled(failure_timeout_)) continue;
-            StallResolver::Observation& observation = observations[topology.get_log_drive_group(shard.shard)][index];
+            if (shard.shard >= placements_.size()) continue;
+            StallResolver::Observations& group_observations = observations[topology.get_log_drive_group(shard.shard)];
+            for (StallResolver::Observation& observation : group_observations) {
+                observation.reaches_members &=
+                    count_slots(shard.live_member_mask & observation.reachable_slots) >= kFenceQuorum;
+            }
+            if (!shard.is_stalled(failure_timeout_)) continue;
+            StallResolver::Observation& observation = group_observations[index];
             observation.is_stalled = true;
             observation.needs_other_drives |= !shard.problem.empty() &&
                                               shard.outage.cause == OutageCause::kSilentDrives &&
@@ -97,7 +106,9 @@ void Leadership::resolve_stalls(const std::array<ControllerReport, kControllerCo
     }
     for (size_t group = 0; group < topology.get_drive_group_count(); ++group) {
         const std::optional<ControllerIndex> previous_owner = stall_resolvers_[group].get_owner();
+        const bool was_irreplaceable = stall_resolvers_[group].is_owner_irreplaceable();
         stall_resolvers_[group].add_observations(observations[group], interval);
+        if (was_irreplaceable != stall_resolvers_[group].is_owner_irreplaceable()) states_changed_.notify_all();
         const std::optional<ControllerIndex> owner = stall_resolvers_[group].get_owner();
         if (owner == previous_owner) continue;
         if (owner) spdlog::warn("drive group {} is stalled: moving its shards to controller index {}", group, *owner);

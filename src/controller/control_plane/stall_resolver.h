@@ -21,6 +21,7 @@ public:
         bool is_stalled = false;
         bool is_cause_unknown = false;    // Neither failed drives nor a lack of space explain the stall.
         bool needs_other_drives = false;  // A shard waits for drives that this controller does not reach.
+        bool reaches_members = true;      // No shard is being acquired, or has too few members among `reachable_slots`.
     };
     using Observations = std::array<Observation, kControllerCount>;
 
@@ -29,12 +30,16 @@ public:
     void add_observations(const Observations& observations, Duration interval);
     // Absent while the usual placement applies.
     std::optional<ControllerIndex> get_owner() const { return owner_; }
+    // True if the drives that the other controller reaches have proved insufficient.
+    bool is_owner_irreplaceable() const { return is_owner_irreplaceable_; }
 
 private:
+    bool is_sufficient(SlotMask reachable_slots) const;
     std::optional<ControllerIndex> choose_owner(const Observations& observations) const;
 
     Duration failure_timeout_;
     std::optional<ControllerIndex> owner_;
+    bool is_owner_irreplaceable_ = false;
     // By controller, the last `reachable_slots` that were not enough, as some of those drives are not members.
     std::array<SlotMask, kControllerCount> insufficient_slots_{};
     Duration stall_time_{};
