@@ -26,6 +26,8 @@ constexpr double kCatchUpShareOfFlush = 1.0 / 4;
 // Fractions of all the write buffers. A catch-up ends when the backlog is this small, or has grown again by this much.
 constexpr double kCaughtUpFill = 1.0 / 8;
 constexpr double kMaxCatchUpSetback = 1.0 / 2;
+// For this long after failed bucket requests, a growing backlog is no sign of an overload.
+constexpr int kBucketErrorHeartbeatCount = 20;
 
 constexpr Duration kMaxStallTimeout = 8s;  // Exceeds the interval at which a shard flushes without free space.
 
@@ -77,12 +79,16 @@ void WriteThrottle::update_catch_up_state(const SpaceUsage& pool_usage) {
     pool_outage_backlog_ = std::min(pool_outage_backlog_, backlog);
     const bool is_caught_up = backlog < kCaughtUpFill * pool_capacity_ && !has_backlog();
     const bool is_overloaded = backlog > pool_outage_backlog_ + kMaxCatchUpSetback * pool_capacity_;
-    if (is_caught_up || is_overloaded) pool_outage_backlog_ = 0;
+    if (is_caught_up || (is_overloaded && remaining_error_heartbeat_count_ == 0)) pool_outage_backlog_ = 0;
 }
 
 void WriteThrottle::update_conditions(const PoolSpace& pool, Duration flush_delay) {
     const bool was_catching_up = is_catching_up();
-    if (pool.is_bucket_lost) stall_timeout_ = WriteCache::kFlushStallTimeout;
+    const bool has_bucket_errors =
+        std::exchange(bucket_error_count_, pool.bucket_error_count) < pool.bucket_error_count;
+    remaining_error_heartbeat_count_ =
+        has_bucket_errors ? kBucketErrorHeartbeatCount : std::max(0, remaining_error_heartbeat_count_ - 1);
+    if (pool.is_bucket_lost || has_bucket_errors) stall_timeout_ = WriteCache::kFlushStallTimeout;
     update_stall_state(flush_delay);
     update_catch_up_state(pool.usage);
     needs_eviction_ =

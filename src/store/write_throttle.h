@@ -44,6 +44,8 @@ private:
 
     Duration flush_delay_{};
     Duration stall_timeout_ = WriteCache::kFlushStallTimeout;
+    uint64_t bucket_error_count_ = UINT64_MAX;  // So that the first report is no increase.
+    int remaining_error_heartbeat_count_ = 0;
     bool is_flush_stalled_ = false;
     uint64_t counted_bytes_ = 0;  // `size_` without `outage_bytes_`, when flush last made progress.
 

@@ -166,6 +166,30 @@ TEST_P(CampaignRegressionTest, WritesContinueWhileOneUploadKeepsFailing) {
     EXPECT_EQ(run_seed(GetParam(), options).violation, std::nullopt);
 }
 
+// Flush then has gaps of seconds, as in an overload.
+TEST_P(CampaignRegressionTest, WritesDoNotWaitForABucketThatFailsSomeRequests) {
+    const auto steps = [](Script& script) {
+        RecordedConnection* connection = script.connect(0);
+        SimulatedBucket::Faults& faults = script.context.simulation.get_bucket().faults;
+        faults = {.error_probability = 0.3, .lost_reply_probability = 0.2};
+        Duration max_latency{};
+        for (int count = 0; count < 100; ++count) {
+            script.wait_for(300ms);
+            const Duration start_time = script.context.get_time();
+            script.write(connection);
+            max_latency = std::max(max_latency, script.context.get_time() - start_time);
+        }
+        EXPECT_LT(max_latency / 1ms, 2500);
+        faults = {};
+    };
+    RunOptions options = make_run_options({.steps = steps, .log_size = 32 * kMiB});
+    options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
+        configure(tunables);
+        tunables.config.controller.write_buffer_size = 256 * kKiB;
+    };
+    EXPECT_EQ(run_seed(GetParam(), options).violation, std::nullopt);
+}
+
 TEST_P(CampaignRegressionTest, OneFlushAdmitsTwoRestartedDrives) {
     const auto steps = [](Script& script) {
         const auto get_members = [&] { return script.scenario.get_status(1).value().shards.at(0).live_member_mask; };

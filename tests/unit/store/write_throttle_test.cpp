@@ -1,0 +1,30 @@
+#include "store/write_throttle.h"
+
+#include <gtest/gtest.h>
+
+#include "common/units.h"
+
+namespace vdarray {
+namespace {
+
+TEST(WriteThrottleTest, CatchUpContinuesWhileTheBucketHasErrors) {
+    uint64_t size = 4 * kMiB;
+    WriteThrottle throttle(kMiB, 2, size);
+    throttle.record_recovered_bytes(size);
+    PoolSpace pool{.capacity_bytes = kGiB};
+    const auto grow_backlog = [&] {
+        size += kMiB / 4;
+        pool.usage = {.unflushed_bytes = size, .outage_bytes = throttle.get_outage_bytes()};
+        throttle.update_conditions(pool, /*flush_delay=*/0s);
+    };
+    for (int heartbeat = 0; heartbeat < 50; ++heartbeat) {
+        if (heartbeat % 10 == 1) ++pool.bucket_error_count;
+        grow_backlog();
+        ASSERT_EQ(throttle.get_backpressure(), 0) << "heartbeat=" << heartbeat;
+    }
+    for (int heartbeat = 0; heartbeat < 30; ++heartbeat) grow_backlog();
+    EXPECT_GT(throttle.get_backpressure(), 0);
+}
+
+}  // namespace
+}  // namespace vdarray
