@@ -11,10 +11,14 @@
 **Failed attempts:** The first fix also recorded the end of the input before the requests that precede `NBD_CMD_DISC` were delivered. Their reads
 then stalled for 5 s, and a change of worker dropped their writes. That end is now received again afterwards.
 
-**Open:** A close that waits in the client's kernel behind a full socket does not arrive. The array sees the same packets as from a live
-client, until it sends a reply. Generations prevent the overwrite.
+**A close behind a full socket** waits in the client's kernel. The array sees the same packets as from a live client until it sends
+data, which a closed socket answers with a reset. So a paused NBD connection sends the first 7 bytes of its next reply early, which all
+simple replies share: one each after 1, 3, 7 and up to 127 s. The cost is that no request starts until that reply is complete.
 
-**Cost:** A closed connection's remaining input is received into memory. Not measured.
+**Open:** The write runs until the next such byte or reply. There is none while a structured reply is due, whose first byte differs. NBD
+has no message without effect. Before that byte, a closed client and a live one that waits for its write send the same packets.
+Generations prevent the overwrite.
 
 **Tests:** `test_a_close_behind_a_write_that_waits_for_memory_is_noticed`, and in `tests/reproductions/clients`: `reads_before_disconnect_stall.py`,
-`writes_before_disconnect_dropped_by_worker_change.py`, and the expected failure `close_behind_full_socket_is_unnoticed.py`.
+`writes_before_disconnect_dropped_by_worker_change.py`, and `close_behind_full_socket_is_unnoticed.py`. The expected failure is
+`test_a_write_stops_as_soon_as_its_client_closes_behind_a_full_socket`.

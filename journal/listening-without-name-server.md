@@ -8,7 +8,7 @@ deposed each other without end.
 **Cause:** Opening a port made a blocking lookup of the controller's own name on a worker, and its failure was fatal.
 
 **Fix:** A port is opened at the last address of the name, which is known from the start of the process. A failure to
-start the thread of a lookup is now an error that is retried; no test covers that.
+start the thread of a lookup is now an error that is retried (`ALookupWithoutAThreadFailsAndTheNextOneSucceeds`).
 
 **Cost:** None.
 

@@ -16,7 +16,7 @@ the connection.
 
 **Tests.** `NbdTransmissionTest.DeletionSendsAFinalReplyAndDiscardsLaterRequests`, and `tests/cluster/test_nbd_limits.py`.
 
-**What remains.** If the connection ends for another reason, such as a revocation or a controller failure, the old QEMU sends the
+**What remains.** If the connection ends for another reason, such as a controller failure, the old QEMU sends the
 same bytes from the same address as a QEMU that was started for the new volume. The first must be refused and the second
 served. Reserving the name for some time does not help, because QEMU retries without limit. A remote host reaches the new
 volume only once it is granted.

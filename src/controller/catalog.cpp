@@ -24,12 +24,18 @@ struct CatalogHeader {
 };
 
 // No two hosts share an NQN or an address.
-HostAccess find_host_access(const Catalog& catalog, const HostKey& key, const auto& is_matching_name) {
-    for (const auto& [name, host] : catalog.hosts) {
-        if (key.has_nqn ? is_matching_name(host.nqn) : std::ranges::any_of(host.addresses, is_matching_name))
-            return {host.granted_volumes, key.is_loopback && !key.has_nqn, name, catalog.recent_grants};
-    }
-    return {.is_unrestricted = key.is_loopback};
+HostAccess find_host_access(const Catalog& catalog, const HostKey& key, const std::string& name_hint,
+                            const auto& is_matching_name) {
+    if (key.is_loopback && !key.has_nqn) return {.is_unrestricted = true};
+    const auto is_matching_host = [&](const auto& entry) {
+        const Host& host = entry.second;
+        return key.has_nqn ? is_matching_name(host.nqn) : std::ranges::any_of(host.addresses, is_matching_name);
+    };
+    auto entry = catalog.hosts.find(name_hint);
+    if (entry == catalog.hosts.end() || !is_matching_host(*entry))
+        entry = std::ranges::find_if(catalog.hosts, is_matching_host);
+    if (entry == catalog.hosts.end()) return {.is_unrestricted = key.is_loopback};
+    return {entry->second.granted_volumes, false, entry->first, catalog.recent_grants};
 }
 
 auto find_first_later_grant(auto& grants, uint64_t catalog_version) {
@@ -138,12 +144,13 @@ const Volume* Catalog::find_volume(std::string_view name) const {
 
 HostAccess Catalog::resolve_host_access(const HostIdentity& identity) const {
     const std::string& expected_name = identity.nqn.empty() ? identity.address : identity.nqn;
-    return find_host_access(*this, make_host_key(identity),
+    return find_host_access(*this, make_host_key(identity), identity.name_hint,
                             [&](const std::string& name) { return name == expected_name; });
 }
 
 HostAccess Catalog::resolve_host_key(const HostKey& key) const {
-    return find_host_access(*this, key, [&](const std::string& name) { return hash_host_name(name) == key.name_hash; });
+    return find_host_access(*this, key, {},
+                            [&](const std::string& name) { return hash_host_name(name) == key.name_hash; });
 }
 
 bool Catalog::is_volume_visible(const Volume& volume, const HostIdentity& identity) const {

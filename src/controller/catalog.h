@@ -74,6 +74,7 @@ struct NameChange {
 struct HostIdentity {
     std::string address;
     std::string nqn;
+    std::string name_hint;  // The host that a look-up examines first.
 };
 
 // Returns a non-zero hash of a host NQN, an address or an NBD client id.
@@ -169,7 +170,7 @@ struct Catalog {
     // A host with a loopback address that is not registered under its NQN sees every volume.
     HostAccess resolve_host_access(const HostIdentity& identity) const;
     HostAccess resolve_host_key(const HostKey& key) const;
-    // Searches all hosts, so use resolve_host_access for several volumes.
+    // Can search all hosts, so use resolve_host_access for several volumes.
     bool is_volume_visible(const Volume& volume, const HostIdentity& identity) const;
 
     VDARRAY_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts, recent_deletions,

@@ -105,7 +105,7 @@ public:
     // Accepts a request for any shard. Requests wait through takeovers and quorum loss. `on_complete` runs later on
     // this worker, or is destroyed uncalled after Frontend::reset_clients.
     virtual void submit(IoRequest request, Callback<IoResult> on_complete) = 0;
-    // Cancels the requests of which nothing has been sent to the shard's owner yet.
+    // Cancels the pieces that the shard's owner has not admitted yet.
     virtual void cancel_requests(ShardId shard, ConnectionId connection) = 0;
 
     // Includes every update completed before the call. Gives kUnavailable if the catalog cannot be confirmed.

@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kMaxInputsPerIteration = 1024;
 // Shorter waits in the socket are ignored, so that a busy connection makes no system call to measure them.
 constexpr Duration kMinSocketWait = 20ms;
+constexpr size_t kMaxUnreservedInputSize = kGiB;  // Per worker.
 constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kCatalogRetryInterval = 100ms;
 
@@ -39,7 +40,19 @@ void ClientConnection::start(Buffer unread_input) {
     stream_->enable_output_gate();
     stream_->start(*this);
     on_start();
-    resume_input();
+    if (stream_) charge_inherited_output();
+    if (!is_input_paused_) resume_input();
+}
+
+// The previous phase of the connection, possibly on another worker, can have left replies unsent.
+void ClientConnection::charge_inherited_output() {
+    const size_t size = get_queued_output_size();
+    if (size <= kDrainThreshold) return;
+    if (is_budget_exhausted(pool_.charges_, {}, size))
+        return close_with_reason("its worker has no memory for the replies that its client has not read");
+    output_charges_.emplace_back(BudgetAccount{}, size);
+    output_charge_ += size;
+    pool_.charges_.add_charge({}, size);
 }
 
 void ClientConnection::close() {
@@ -194,9 +207,24 @@ void ClientConnection::release_reservation(const Reservation& reservation) {
     release_sent_output();
 }
 
+void ClientConnection::add_unreserved_input(size_t size) {
+    if (!stream_) return;
+    unreserved_input_size_ += size;
+    pool_.unreserved_input_size_ += size;
+    if (pool_.unreserved_input_size_ > kMaxUnreservedInputSize)
+        close_with_reason("its worker holds the maximum of data for commands that wait for memory");
+}
+
+void ClientConnection::remove_unreserved_input(size_t size) {
+    if (!stream_) return;
+    unreserved_input_size_ -= size;
+    pool_.unreserved_input_size_ -= size;
+}
+
 void ClientConnection::on_drain() {
     has_progressed_ = true;
     release_sent_output();
+    on_output_drained();
 }
 
 void ClientConnection::release_sent_output() {

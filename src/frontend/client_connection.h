@@ -46,7 +46,8 @@ protected:
     virtual void on_budget_available() = 0;
     virtual void on_topology_change() {}
     virtual void on_closed() {}
-    // See Frontend::reset_clients. A connection that remains must hold no reservation, and submit nothing.
+    virtual void on_output_drained() {}
+    // See Frontend::reset_clients. A connection that remains loses its reservations, and must submit nothing.
     virtual void on_reset() { close(); }
     // While this is true the connection outlasts its stream. Otherwise the end of the stream cancels the submitted
     // requests, as a client that reconnects sends them again. Called whenever input has been consumed.
@@ -73,6 +74,10 @@ protected:
     Instant get_input_time() const { return input_time_; }
     // True if the client is known to have closed the stream after the current input.
     bool has_peer_closed() const { return has_peer_closed_; }
+    // Updates has_peer_closed(), and returns the time at which the last input arrived.
+    Instant check_receive_state();
+    // True if so much output is queued that it is charged. on_output_drained follows.
+    bool has_output_backlog() const { return stream_ && get_queued_output_size() > kDrainThreshold; }
 
     void send_bytes(ByteSpan bytes);
     void send_object(const auto& object) { send_bytes(get_object_bytes(object)); }
@@ -88,6 +93,9 @@ protected:
     bool try_reserve(const Reservation& reservation);
     // Call after sending the reply, which stays charged while it is queued.
     void release_reservation(const Reservation& reservation);
+    // Counts input that is stored before it has a reservation. Closes the connection if its worker has too much.
+    void add_unreserved_input(size_t size);
+    void remove_unreserved_input(size_t size);
 
     void submit(ClientRequest request);
 
@@ -111,14 +119,13 @@ private:
     void on_drain() final;
 
     void start(Buffer unread_input);
-    // Updates has_peer_closed_, and returns the time at which the last input arrived.
-    Instant check_receive_state();
     // Returns the part of `bytes` that is left when input pauses.
     ByteSpan consume_input(ByteSpan bytes);
     bool fill_target(ByteSpan& bytes);
     bool should_hold_input() const { return is_input_paused_ || yield_timer_.is_pending(); }
     void update_stream_pause();
     size_t get_queued_output_size() const { return has_stream_ended_ ? 0 : stream_->get_queued_bytes(); }
+    void charge_inherited_output();
     void release_sent_output();
     void release_output_charge(size_t size);
     void submit_to_pool(ClientRequest request);
@@ -150,6 +157,7 @@ private:
     size_t output_charge_ = 0;                                    // Their sum.
     uint64_t transferred_size_ = 0;                               // At the last close_if_stalled().
     std::vector<uint32_t> request_indexes_;                       // Of its submitted requests, in the pool.
+    size_t unreserved_input_size_ = 0;
     bool keeps_requests_after_close_ = false;
     bool has_stream_ended_ = false;
     bool is_waiting_for_budget_ = false;

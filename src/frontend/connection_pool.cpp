@@ -46,6 +46,7 @@ void ConnectionPool::close_connection(ConnectionId id) {
 void ConnectionPool::remove_connection(ClientConnection& connection) {
     for (const auto& [account, charge] : connection.charges_.get_charges()) charges_.remove_charge(account, charge);
     connection.release_output_charge(connection.output_charge_);
+    unreserved_input_size_ -= connection.unreserved_input_size_;
     std::set<ShardId> shards;
     for (const uint32_t index : connection.request_indexes_) {
         requests_[index].connection = nullptr;
@@ -74,15 +75,19 @@ void ConnectionPool::reset() {
     requests_.clear();
     free_request_indexes_.clear();
     for_each_connection(&ClientConnection::on_reset);
-    for (const auto& [id, connection] : connections_) connection->release_output_charge(connection->output_charge_);
-    charges_ = {};
+    for (const auto& [id, connection] : connections_) {
+        connection->release_output_charge(connection->output_charge_);
+        connection->charges_.clear_charges();
+    }
+    charges_.clear_charges();
 }
 
 void ConnectionPool::notify_topology_change() {
     if (const CatalogSnapshot& catalog = get_service().get_cached_catalog()) {
-        absl::flat_hash_set<VolumeId> limited_volumes;
+        absl::flat_hash_map<VolumeId, VolumeRates> limited_volumes;
         for (const auto& [id, volume] : catalog->volumes) {
-            if (volume.iops_limit != 0 || volume.bandwidth_limit != 0) limited_volumes.insert(id);
+            if (volume.iops_limit != 0 || volume.bandwidth_limit != 0)
+                limited_volumes[id] = {volume.iops_limit, volume.bandwidth_limit};
         }
         charges_.set_limited_volumes(std::move(limited_volumes));
         schedule_wake_up();

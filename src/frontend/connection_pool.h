@@ -68,6 +68,7 @@ private:
     std::vector<uint32_t> free_request_indexes_;
 
     ChargeTable charges_;  // Of all connections, and of the submitted requests of closed ones.
+    size_t unreserved_input_size_ = 0;
     std::vector<ConnectionId> waiting_connections_;
     bool is_wake_up_scheduled_ = false;
     Timer stall_timer_;

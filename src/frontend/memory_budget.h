@@ -5,7 +5,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <array>
 
@@ -25,22 +24,31 @@ struct Reservation {
     bool is_overdue = false;  // Its IoRequest::limit_deadline has passed.
 };
 
+// Per second. 0: unlimited.
+struct VolumeRates {
+    uint64_t iops = 0;
+    uint64_t bandwidth = 0;
+};
+
 class ChargeTable {
 public:
     void add_charge(BudgetAccount account, size_t charge);
     void remove_charge(BudgetAccount account, size_t charge);
+    void clear_charges();
     size_t get_charge(BudgetAccount account) const;
     // Returns the sum of all accounts with the direction of `account`.
     size_t get_direction_charge(BudgetAccount account) const { return direction_charges_[account.second]; }
     const absl::flat_hash_map<BudgetAccount, size_t>& get_charges() const { return charges_; }
     // Sets the volumes that have an IOPS or bandwidth limit.
-    void set_limited_volumes(absl::flat_hash_set<VolumeId> volumes);
+    void set_limited_volumes(absl::flat_hash_map<VolumeId, VolumeRates> volumes);
     bool is_volume_limited(VolumeId volume) const { return limited_volumes_.contains(volume); }
-    // Returns their part of get_direction_charge.
+    // True if the volume's limit can take a second or more to pass the account's requests and one more.
+    bool exceeds_rate_limit(BudgetAccount account, size_t requested_charge) const;
+    // Returns the limited volumes' part of get_direction_charge.
     size_t get_limited_charge(BudgetAccount account) const { return limited_charges_[account.second]; }
 
 private:
-    absl::flat_hash_set<VolumeId> limited_volumes_;
+    absl::flat_hash_map<VolumeId, VolumeRates> limited_volumes_;
     std::array<size_t, 2> limited_charges_{};
     absl::flat_hash_map<BudgetAccount, size_t> charges_;
     std::array<size_t, 2> direction_charges_{};

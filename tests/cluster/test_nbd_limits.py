@@ -1,5 +1,6 @@
 """NBD connections without a generation: abandoned writes, reused names, and requests that share one stream."""
 
+import contextlib
 import errno
 import os
 import select
@@ -62,6 +63,22 @@ def test_a_close_behind_a_write_that_waits_for_memory_is_noticed(cluster, has_di
         cluster.run_cli("volume", "limit", "data", "--bandwidth", "0")
     wait_until(lambda: not cluster.list_volumes()["data"]["is_attached"], "the connection to close", timeout=30)
     assert cluster.read_volume("data", 4 * KIB) == (NEW_DATA if has_disconnect_request else OLD_DATA)
+
+
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="see journal/close-while-input-is-paused.md")
+def test_a_write_stops_as_soon_as_its_client_closes_behind_a_full_socket(cluster):
+    cluster.create_volumes("data")
+    cluster.run_cli("volume", "limit", "data", "--bandwidth", "128KiB")
+    with open_socket(cluster, "data") as connection:
+        send_write(connection, OLD_DATA * (32 * MIB // len(OLD_DATA)))
+        connection.settimeout(0.2)
+        with contextlib.suppress(TimeoutError):
+            send_write(connection, bytes(32 * MIB))
+    cluster.write_volume("data", NEW_DATA, 30 * MIB, controller=1)
+    cluster.run_cli("volume", "limit", "data", "--bandwidth", "0")
+    cluster.write_volume("data", NEW_DATA, 0)  # Waits for the overlapping write, if that still runs.
+    if cluster.read_volume("data", 4 * KIB, 30 * MIB) != NEW_DATA:
+        pytest.fail("the write of the closed connection overwrote a later one")
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="see journal/abandoned-plain-nbd-write.md")

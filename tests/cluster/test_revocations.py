@@ -1,10 +1,14 @@
 """The scope of a revocation: which waiting requests it ends, and which shards it waits for."""
 
+import errno
+import socket
 import struct
+import subprocess
 
 import pytest
 
-from harness import CONTROLLERS, DRIVES, wait_until_stopped
+from harness import CONTROLLERS, DRIVES, run_command, wait_until_stopped
+from linux_guest import enter_network_namespace
 from nvme_host import HOST_NQN, create_association, encode_command, encode_write, receive_exactly, receive_result
 
 FLUSH = 0x00
@@ -74,3 +78,43 @@ def test_host_remove_waits_only_for_the_shards_of_its_grants_and_unconfirmed_rev
     cluster.wait_until_healthy()
     cluster.run_cli("host", "remove", "current")
     assert cluster.run_json("host", "list") == []
+
+
+def test_a_revocation_ends_nbd_streams_and_qemu_does_not_resume_after_the_next_grant(make_cluster):
+    with enter_network_namespace():
+        cluster = make_cluster().start()
+        port = cluster.get_node(0)["nbd_port"]
+        # Every new connection gets a source address that needs a grant.
+        run_command("ip", "address", "add", "192.0.2.5", "dev", "lo")
+        run_command(*"ip route replace table local local 127.0.0.1 dev lo src 192.0.2.5".split())
+        cluster.create_volumes("data")
+        cluster.run_cli("host", "add", "db", "--address", "192.0.2.5")
+        cluster.run_cli("host", "grant", "db", "data")
+        server = f"server.type=inet,server.host=127.0.0.1,server.port={port}"
+        command = ["qemu-io", "--image-opts", f"driver=nbd,{server},export=data,reconnect-delay=60"]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+        with subprocess.Popen(command, text=True, **pipes) as qemu:
+            print("read 0 4k", file=qemu.stdin, flush=True)
+            assert any("read 4096/4096" in line for line in qemu.stdout)
+            with socket.create_connection(("127.0.0.1", port), 30) as connection, connection.makefile("rb") as stream:
+                connection.sendall(struct.pack(">I8sII4s", 3, b"IHAVEOPT", 1, 4, b"data"))
+                stream.read(28)
+                cluster.run_cli("host", "revoke", "db", "data")
+                final_bytes = stream.read()
+            cluster.run_cli("host", "grant", "db", "data")
+            assert "write failed" in qemu.communicate("write -P 1 0 4k\n", 90)[0]
+        assert struct.unpack(">4xI8x", final_bytes) == (errno.ESHUTDOWN,)
+        assert cluster.read_volume("data", 4096) == bytes(4096)
+
+
+def test_a_revocation_ends_a_write_that_waits_behind_a_limit(cluster):
+    volume_id = cluster.create_volumes("data")[0]["id"]
+    cluster.run_cli("host", "add", "db", "--nqn", HOST_NQN)
+    cluster.run_cli("host", "grant", "db", "data")
+    cluster.run_cli("volume", "limit", "data", "--bandwidth", "1")
+    with create_association(cluster, 0) as association:
+        association.read_data(volume_id, 4096, 0)  # Exhausts the limit.
+        association.io_queue.sendall(encode_write(volume_id, NEW_DATA) + encode_command(FLUSH, volume_id))
+        receive_result(association.io_queue)
+        cluster.run_cli("host", "revoke", "db", "data")
+        assert receive_status(association) != 0

@@ -34,6 +34,7 @@ public:
     // Also notifies the workers.
     VolumeId add_volume(const std::string& name, uint64_t size_bytes, ShardId shard = 0);
     const Catalog& get_catalog() const { return *catalog_; }
+    const CatalogSnapshot& get_snapshot() const { return catalog_; }
 
     // Executes the requests in `paused_submissions`, and stops pausing.
     void resume_requests();

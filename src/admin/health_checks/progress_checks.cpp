@@ -8,6 +8,8 @@ namespace vdarray {
 namespace {
 
 std::string format_drive_names(const HealthAssessment& assessment, size_t group, SlotMask slots) {
+    // The peer can know of an expansion before this controller does.
+    if (group >= assessment.config.get_group_count()) return fmt::format("drives of drive group {}", group);
     std::vector<std::string_view> names;
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         if (has_slot(slots, slot)) names.emplace_back(assessment.config.drives[group * kGroupSize + slot].name);

@@ -34,7 +34,7 @@ std::vector<std::string> list_awaited_drives(const HealthAssessment& assessment,
     std::vector<std::string> names;
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         const size_t index = shard.log_drive_group * kGroupSize + slot;
-        if (std::bitset<kGroupSize>(shard.outage.silent_slots)[slot] &&
+        if (index < assessment.status.drives.size() && std::bitset<kGroupSize>(shard.outage.silent_slots)[slot] &&
             !assessment.status.drives[index].is_responding) {
             names.push_back(assessment.config.drives[index].name);
         }

@@ -40,6 +40,14 @@ void RouterHost::cancel_requests(ShardId shard, ConnectionId connection) {
     });
 }
 
+void RouterHost::set_volume_limits(const Catalog& catalog) {
+    scheduler_.set_volume_limits(catalog);
+    AccessCache access;
+    for (const std::unique_ptr<ShardRouter>& router : routers_) {
+        if (router) router->refuse_revoked_requests(catalog, access);
+    }
+}
+
 void RouterHost::reset() {
     ++reset_count_;
     for (std::unique_ptr<ShardRouter>& router : routers_) {

@@ -16,7 +16,8 @@ public:
     void cancel_requests(ShardId shard, ConnectionId connection);
     // Discards every request. Must be called on all workers.
     void reset();
-    void set_volume_limits(const Catalog& catalog) { scheduler_.set_volume_limits(catalog); }
+    // Also removes revoked requests from behind the limits.
+    void set_volume_limits(const Catalog& catalog);
 
     // Only on the shard's home.
     ShardRouter& get_router(ShardId shard);

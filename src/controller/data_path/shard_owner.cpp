@@ -40,13 +40,13 @@ RecordHeader make_header(const Piece& piece) {
                                                                         : Operation::kDropVolume};
 }
 
-// Pieces of different routers have no arrival order.
+// Includes the other router's pieces, because a client can abandon a write and repeat it through the other controller.
 bool overlaps_earlier_piece(const Piece& piece, std::span<const Piece> earlier_pieces) {
     const IoRequest& request = piece.request;
     return std::ranges::any_of(earlier_pieces, [&](const Piece& earlier_piece) {
         const IoRequest& earlier = earlier_piece.request;
-        return earlier_piece.id.controller == piece.id.controller && earlier.volume == request.volume &&
-               earlier.offset < request.offset + request.length && request.offset < earlier.offset + earlier.length;
+        return earlier.volume == request.volume && earlier.offset < request.offset + request.length &&
+               request.offset < earlier.offset + earlier.length;
     });
 }
 
@@ -143,6 +143,8 @@ void ShardOwner::submit(Piece piece) {
 }
 
 void ShardOwner::cancel_waiting_piece(const PieceId& id) {
+    if (const auto retry = std::ranges::find(deferred_retries_, id, &Piece::id); retry != deferred_retries_.end())
+        retry->is_cancelled = true;
     const auto piece = std::ranges::find(waiting_pieces_, id, &Piece::id);
     if (piece == waiting_pieces_.end()) return;
     waiting_pieces_.erase(piece);

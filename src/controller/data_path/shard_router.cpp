@@ -26,16 +26,6 @@ Instant get_client_arrival_time(const RoutedRequest& request) {
     return request.io.arrival_time.value_or(request.arrival_time);
 }
 
-// No proof keeps it from landing after its client's retry, so it stops as soon as its connection closes.
-bool is_anonymous_mutation(const IoRequest& request) {
-    return is_mutation(request.operation) && request.writer.host == 0;
-}
-
-bool should_cancel(const RoutedRequest& request, const absl::flat_hash_set<ConnectionId>& closed_connections) {
-    const bool has_started = request.next_piece_index != 0 || request.completed_count != 0;
-    return closed_connections.contains(request.io.connection) && (!has_started || is_anonymous_mutation(request.io));
-}
-
 }  // namespace
 
 ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, RequestScheduler& scheduler,
@@ -64,10 +54,9 @@ void ShardRouter::cancel_requests(const absl::flat_hash_set<ConnectionId>& conne
     for (size_t position = 0; position < mutations_.pieces.size(); ++position) {
         const OpenPiece& piece = mutations_.pieces[position];
         if (!piece.parent || !connections.contains(piece.parent->io.connection)) continue;
-        // A throttled owner would spend its capacity on such pieces, while their retries time out behind them.
-        const bool is_delayed = executor_->get_time() - piece.parent->arrival_time > kMaxMutationAge;
-        if (is_delayed || is_anonymous_mutation(piece.parent->io)) piece.parent->is_cancelled = true;
-        if (is_delayed && piece.was_sent)
+        // The owner can hold the piece for any time, and would spend its capacity on it while the retry times out.
+        piece.parent->is_cancelled = true;
+        if (piece.was_sent)
             listener_->send_piece({.id = get_piece_id(mutations_, position),
                                    .is_cancellation = true,
                                    .request = {.operation = IoOperation::kZeroRange}});
@@ -87,8 +76,16 @@ void ShardRouter::start_removal_timer() {
 void ShardRouter::remove_cancelled_requests() {
     removal_timer_.reset();
     const auto connections = std::exchange(closed_connections_, {});
-    fail_waiting_pieces({.status = IoStatus::kCancelled},
-                        [&connections](const RoutedRequest& request) { return should_cancel(request, connections); });
+    fail_waiting_pieces({.status = IoStatus::kCancelled}, [&connections](const RoutedRequest& request) {
+        return connections.contains(request.io.connection);
+    });
+}
+
+void ShardRouter::refuse_revoked_requests(const Catalog& catalog, AccessCache& access) {
+    fail_waiting_pieces({.status = IoStatus::kNoVolume}, [&](const RoutedRequest& request) {
+        return scheduler_->has_volume_limit(request.io.volume) && request.io.operation != IoOperation::kDropVolume &&
+               !access.is_request_allowed(catalog, request.io);
+    });
 }
 
 void ShardRouter::cancel_overdue_requests(const Lane& lane, const RoutedRequest& limited_request) {
@@ -143,7 +140,8 @@ void ShardRouter::join_worker(Executor& executor, RequestScheduler& scheduler, L
 }
 
 bool ShardRouter::can_start_piece(const Flow& flow) const {
-    if (!closed_connections_.empty() && should_cancel(flow.get_next_request(), closed_connections_)) return false;
+    if (!closed_connections_.empty() && closed_connections_.contains(flow.get_next_request().io.connection))
+        return false;
     const bool is_mutation = flow.key.is_mutation;
     const Lane& lane = is_mutation ? mutations_ : reads_;
     if (lane.pieces.size() >= (is_mutation ? kMaxMutationSpan : kMaxReadSpan)) return false;

@@ -9,6 +9,7 @@
 
 #include <deque>
 
+#include "controller/data_path/access_cache.h"
 #include "controller/data_path/scheduler/request_scheduler.h"
 
 namespace vdarray {
@@ -27,9 +28,10 @@ public:
     ShardRouter(const Runtime& runtime, ControllerIndex controller, RequestScheduler& scheduler, Listener& listener);
 
     void submit(IoRequest request, Callback<IoResult> on_complete);
-    // Completes the requests of which no piece has started, and stops the writes that have no WriterIdentity.
-    // Their pieces stop starting at once, but their completion can be delayed.
+    // The pieces of these connections stop starting at once, but the completion of their requests can be delayed.
     void cancel_requests(const absl::flat_hash_set<ConnectionId>& connections);
+    // Refuses the requests that a volume's limit delays, and that the owner would refuse under `catalog`.
+    void refuse_revoked_requests(const Catalog& catalog, AccessCache& access);
     // Ignored unless `epoch` is higher than the current owner's.
     void set_owner(Epoch epoch);
     Epoch get_owner() const { return owner_epoch_; }

@@ -191,7 +191,8 @@ private:
         CO_RETURN_IF_ERROR(name.status());
         const CatalogSnapshot catalog = co_await wait_for_catalog();
         const Volume* volume = catalog->find_volume(name->volume_name);
-        if (volume == nullptr || !catalog->is_volume_visible(*volume, host_)) {
+        const HostAccess access = catalog->resolve_host_access(host_);
+        if (volume == nullptr || !access.is_volume_visible(volume->id)) {
             co_return make_error(StatusCode::kNotFound,
                                  "no such volume is granted to {}: see `vdarray volume list` and `vdarray host grant`",
                                  host_.address);
@@ -200,7 +201,7 @@ private:
                       .shard = volume->shard,
                       .size_bytes = volume->size_bytes,
                       .catalog_version = catalog->version,
-                      .host = host_,
+                      .host = {.address = host_.address, .name_hint = std::string(access.host_name)},
                       .client = name->client,
                       .has_structured_replies = has_structured_replies_,
                       .has_allocation_context = allocation_export_name_ == text};

@@ -8,6 +8,11 @@ namespace {
 
 // This many reads can wait for memory without holding the later requests of their connection.
 constexpr size_t kMaxWaitingReadCount = 256;
+// All simple replies begin with the same magic and three zero bytes of the error.
+constexpr size_t kMaxProbeCount = 7;
+constexpr Duration kFirstProbeDelay = 1s;  // Doubles with each probe.
+constexpr Duration kMoveTimeout = 1500ms;  // For the started requests to end before a change of worker.
+constexpr Duration kMoveRetryInterval = 30s;
 
 struct CommandRules {
     IoOperation operation;
@@ -34,16 +39,16 @@ std::optional<CommandRules> find_command_rules(Command command) {
     }
 }
 
-// Ends the connection of a deleted volume without making its client reconnect, to the next volume of that name. QEMU
-// reconnects after the end of the stream or a failed send, and never after a reply that matches no request. It reads
-// only after it has sent a request, so input is discarded until it closes.
+// Ends the connection of a deleted or revoked volume without making its client reconnect, which would repeat its writes
+// on the next volume of that name or after the next grant. QEMU reconnects after the end of the stream or a failed
+// send, and never after a reply that matches no request. It reads only after it has sent a request, so input is
+// discarded until it closes.
 class DeletedExport final : public ClientConnection {
 public:
     using ClientConnection::ClientConnection;
 
 private:
     void on_start() override {
-        send_object(SimpleReply{.error = Error::kShutdown, .cookie = UINT64_MAX});
         shut_down_output();
         on_input();
     }
@@ -73,6 +78,7 @@ private:
     }
 
     void on_closed() override { attachment_.reset(); }
+    void on_output_drained() override { leave_if_finished(); }
 
     void on_topology_change() override {
         const Catalog& catalog = *get_service().get_cached_catalog();
@@ -82,13 +88,14 @@ private:
     }
 
     void close_if_invalid(const Catalog& catalog) {
-        if (catalog.find_volume(export_.volume) == nullptr) {
-            return move_to(get_pool(), [](ConnectionContext context) {
-                return std::make_unique<DeletedExport>(std::move(context));
-            });
-        }
         const Status status = check_export(catalog, export_);
-        if (!status.ok()) close_with_reason(get_message(status));
+        if (status.ok()) return;
+        // A revoked host must not receive a backlog of read data, which precedes any further reply.
+        if (!absl::IsNotFound(status) || (has_output_backlog() && catalog.find_volume(export_.volume) != nullptr))
+            return close_with_reason(get_message(status));
+        send_simple_reply({.error = Error::kShutdown, .cookie = UINT64_MAX});
+        move_to(get_pool(),
+                [](ConnectionContext context) { return std::make_unique<DeletedExport>(std::move(context)); });
     }
 
     // A payload that ends like a disconnect request only delays the close until it has been consumed.
@@ -119,10 +126,12 @@ private:
     void on_input() override {
         if (input_ == Input::kPayload) return execute_request();
         if (header_.magic != kRequestMagic) return close_with_reason("wrong request magic");
-        if (header_.command == Command::kDisconnect || &get_home_pool() != &get_pool()) {
+        if (header_.command == Command::kDisconnect || should_change_worker()) {
             submit_held_requests();
             pause_input();
             is_leaving_ = true;
+            move_timer_.cancel();
+            if (header_.command != Command::kDisconnect) move_timer_.start(kMoveTimeout, [this] { postpone_move(); });
             return leave_if_finished();
         }
         header_time_ = get_input_time();
@@ -132,6 +141,30 @@ private:
         if (!is_header_waiting_) return;
         submit_held_requests();  // Their memory can be what this request waits for.
         pause_input();
+        start_probe_timer();
+    }
+
+    void start_probe_timer() {
+        probe_timer_.start(kFirstProbeDelay * (1 << probe_count_), [this] { send_probe(); });
+    }
+
+    // A client's close cannot pass its unsent requests, but its kernel answers new data with a reset. So this sends one
+    // byte of the next reply early. No request starts until that reply is complete.
+    void send_probe() {
+        if (!is_open() || !is_header_waiting_ || probe_count_ == kMaxProbeCount) return;
+        check_receive_state();
+        if (request_count_ > 0 && structured_request_count_ == 0 && !has_peer_closed())
+            send_bytes(get_object_bytes(SimpleReply{}).subspan(probe_count_++, 1));
+        start_probe_timer();
+    }
+
+    void send_simple_reply(const SimpleReply& reply) {
+        send_bytes(get_object_bytes(reply).subspan(probe_count_));
+        if (std::exchange(probe_count_, 0) == 0) return;
+        probe_timer_.start(0ns, [this] {
+            start_probe_timer();
+            on_budget_available();
+        });
     }
 
     void on_budget_available() override {
@@ -139,7 +172,7 @@ private:
             submit(std::move(waiting_reads_.front()));
             waiting_reads_.pop_front();
         }
-        if (!is_header_waiting_ || !try_start_request()) return;
+        if (!is_header_waiting_ || probe_count_ > 0 || !try_start_request()) return;
         is_header_waiting_ = false;
         resume_input();
     }
@@ -199,7 +232,12 @@ private:
         for (ClientRequest& request : std::exchange(held_requests_, {})) submit(std::move(request));
     }
 
+    bool has_structured_reply(IoOperation operation) const {
+        return export_.has_structured_replies && !is_mutation(operation);
+    }
+
     ClientRequest take_request() {
+        if (has_structured_reply(rules_->operation)) ++structured_request_count_;
         return {.io = {.operation = rules_->operation,
                        .shard = export_.shard,
                        .volume = export_.volume,
@@ -217,6 +255,7 @@ private:
     void on_result(const ClientRequest& request, IoResult result) override {
         const bool is_read = request.io.operation == IoOperation::kRead;
         const bool is_block_status = request.io.operation == IoOperation::kGetAllocation;
+        if (has_structured_reply(request.io.operation)) --structured_request_count_;
         if (result.status != IoStatus::kOk) {
             send_status(request.tag, result.status == IoStatus::kNoSpace ? Error::kNoSpace : Error::kIo,
                         is_read || is_block_status);
@@ -225,7 +264,7 @@ private:
         } else if (is_block_status) {
             send_block_status(request, result.extents);
         } else {
-            send_object(SimpleReply{.cookie = request.tag});
+            send_simple_reply({.cookie = request.tag});
         }
         finish_request(make_reservation(request.io));
     }
@@ -238,9 +277,23 @@ private:
 
     ConnectionPool& get_home_pool() const { return frontend_.get_pool(get_service().get_home_worker(export_.shard)); }
 
+    bool should_change_worker() const {
+        if (&get_home_pool() == &get_pool()) return false;
+        return !move_timer_.is_pending() || (request_count_ == 0 && !has_output_backlog());
+    }
+
+    // Any worker can serve the connection, at the cost of a transfer between threads per request.
+    void postpone_move() {
+        if (!is_open()) return;
+        is_leaving_ = false;
+        move_timer_.start(kMoveRetryInterval, [] {});
+        resume_input();
+    }
+
     void leave_if_finished() {
         if (!is_leaving_ || request_count_ > 0) return;
         if (header_.command == Command::kDisconnect) return close_after_send();
+        if (has_output_backlog()) return;  // The other worker may have no memory for it.
         move_to(get_home_pool(), [&frontend = frontend_, target = export_, attachment = attachment_,
                                   header = header_](ConnectionContext context) {
             return std::make_unique<Transmission>(std::move(context), frontend, target, attachment, header);
@@ -250,7 +303,7 @@ private:
     // With structured replies, a command that returns data must also report its error in a chunk.
     void send_status(uint64_t cookie, Error error, bool returns_data) {
         if (!returns_data || !export_.has_structured_replies) {
-            return send_object(SimpleReply{.error = error, .cookie = cookie});
+            return send_simple_reply({.error = error, .cookie = cookie});
         }
         send_chunk_start(cookie, ChunkType::kError, ErrorChunk{.error = error}, 0);
     }
@@ -259,7 +312,7 @@ private:
         if (export_.has_structured_replies) {
             send_chunk_start(request.tag, ChunkType::kOffsetData, BigEndian(request.io.offset), data.size());
         } else {
-            send_object(SimpleReply{.cookie = request.tag});
+            send_simple_reply({.cookie = request.tag});
         }
         send_buffer(std::move(data));
     }
@@ -288,6 +341,10 @@ private:
     std::list<ClientRequest> waiting_reads_;  // For memory. They count as started.
     // Received after the client closed the stream. Unless a disconnect request follows, it has abandoned them.
     std::vector<ClientRequest> held_requests_;
+    size_t structured_request_count_ = 0;  // The started requests whose reply is structured.
+    size_t probe_count_ = 0;               // The bytes of the next reply that are already sent.
+    Timer probe_timer_{get_pool().get_executor()};
+    Timer move_timer_{get_pool().get_executor()};
 
     // The request being received.
     bool is_header_waiting_ = false;  // For memory, with the input paused.

@@ -26,7 +26,7 @@ AdminQueue::AdminQueue(ConnectionContext context, Subsystem& subsystem, AdminQue
 
 void AdminQueue::on_start() {
     key_.controller_id = subsystem_.register_admin_queue(*this);
-    update_namespaces(catalog_);
+    add_initial_namespaces();
     on_topology_change();
     changed_namespaces_.clear();
     pending_notices_ = 0;
@@ -37,7 +37,7 @@ void AdminQueue::on_start() {
 void AdminQueue::on_closed() {
     subsystem_.unregister_admin_queue(key_.controller_id);
     end_association();
-    replace_namespaces({});
+    attachments_.clear();
 }
 
 // A queue that is still moving is closed too: here if it has not left, and otherwise by a message that follows it.
@@ -166,8 +166,7 @@ void AdminQueue::execute_identify(CommandIndex index) {
         return complete_command(index, CommandStatus::kInvalidField);
     }
     const uint32_t id = command.namespace_id;
-    const auto entry = namespaces_.find(id);
-    const bool is_active = entry != namespaces_.end();
+    const bool is_active = namespaces_.contains(id);
     switch (page_type) {
         case IdentifyPage::kController:
             return send_page(make_controller_page(*catalog_, is_discovery_ ? kDiscoveryNqn : subsystem_.get_nqn(),
@@ -178,7 +177,8 @@ void AdminQueue::execute_identify(CommandIndex index) {
             return send_page(make_active_namespace_page(namespaces_, id));
         case IdentifyPage::kNamespace:
             if (id == 0 || id > kMaxNamespaceId) return complete_command(index, CommandStatus::kInvalidNamespace);
-            return is_active ? spawn(send_namespace_page(index, *entry->second)) : send_page(Bytes(kIdentifySize));
+            return is_active ? spawn(send_namespace_page(index, *catalog_->find_volume(id)))
+                             : send_page(Bytes(kIdentifySize));
         case IdentifyPage::kNamespaceDescriptors:
             if (!is_active) return complete_command(index, CommandStatus::kInvalidNamespace);
             return send_page(make_namespace_descriptor_page(catalog_->get_host_visible_id(), id));
@@ -315,37 +315,45 @@ void AdminQueue::on_topology_change() {
     send_pending_notice();
 }
 
-void AdminQueue::update_namespaces(CatalogSnapshot catalog) {
-    if (is_discovery_) return;
-    const HostAccess access = catalog->resolve_host_access(host_);
-    NamespaceMap namespaces;
-    if (access.is_unrestricted) {
-        for (const auto& [id, volume] : catalog->volumes) {
-            if (!volume.is_deleting) namespaces.emplace(id, &volume);
-        }
-    }
-    for (const VolumeId id : access.granted_volumes) {
-        if (const Volume* volume = catalog->find_volume(id)) namespaces.emplace(id, volume);
-    }
-    replace_namespaces(std::move(namespaces));
-    catalog_ = std::move(catalog);
+HostAccess AdminQueue::resolve_access() const {
+    return is_discovery_ ? HostAccess{} : catalog_->resolve_host_access(host_);
 }
 
-void AdminQueue::replace_namespaces(NamespaceMap namespaces) {
-    const auto record_change = [this](VolumeId id) {
-        if (changed_namespaces_.size() < kMaxVolumeCount) changed_namespaces_.insert(id);
-        pending_notices_ |= kEnableNamespaceNotice;
-        ++ana_change_count_;
-    };
-    for (const auto& [id, volume] : namespaces) {
-        const auto previous = namespaces_.extract(id);
-        if (previous.empty()) attachments_[id] = get_service().attach_volume(id);
-        if (previous.empty() || previous.mapped()->size_bytes != volume->size_bytes) record_change(id);
+// All associations share one worker, so each examines only the volumes and grants that have changed.
+void AdminQueue::update_namespaces(CatalogSnapshot catalog) {
+    const HostAccess previous_access = resolve_access();
+    const CatalogSnapshot previous_catalog = std::exchange(catalog_, std::move(catalog));
+    const HostAccess access = resolve_access();
+    if (access.is_unrestricted != previous_access.is_unrestricted) {
+        for (const auto& [id, volume] : previous_catalog->volumes) update_namespace(id, access);
     }
-    for (const auto& [id, volume] : std::exchange(namespaces_, std::move(namespaces))) {
+    std::vector<VolumeId> ids = subsystem_.list_changed_volumes(*previous_catalog, *catalog_);
+    std::ranges::set_symmetric_difference(previous_access.granted_volumes, access.granted_volumes,
+                                          std::back_inserter(ids));
+    for (const VolumeId id : ids) update_namespace(id, access);
+}
+
+void AdminQueue::add_initial_namespaces() {
+    const HostAccess access = resolve_access();
+    if (access.is_unrestricted) {
+        for (const auto& [id, volume] : catalog_->volumes) update_namespace(id, access);
+    }
+    for (const VolumeId id : access.granted_volumes) update_namespace(id, access);
+}
+
+void AdminQueue::update_namespace(VolumeId id, const HostAccess& access) {
+    if (const Volume* volume = access.is_volume_visible(id) ? catalog_->find_volume(id) : nullptr) {
+        const auto [entry, is_new] = namespaces_.try_emplace(id);
+        if (!is_new && entry->second.size_bytes == volume->size_bytes) return;
+        entry->second = {volume->shard, volume->size_bytes};
+        if (is_new) attachments_[id] = get_service().attach_volume(id);
+    } else {
+        if (namespaces_.erase(id) == 0) return;
         attachments_.erase(id);
-        record_change(id);
     }
+    if (changed_namespaces_.size() < kMaxVolumeCount) changed_namespaces_.insert(id);
+    pending_notices_ |= kEnableNamespaceNotice;
+    ++ana_change_count_;
 }
 
 // No group is ever inaccessible: a request for a shard without an owner waits, so a lost notice cannot park I/O.

@@ -69,7 +69,9 @@ private:
     void execute_event_request(CommandIndex index);
     void send_pending_notice();
     void update_namespaces(CatalogSnapshot catalog);
-    void replace_namespaces(NamespaceMap namespaces);
+    HostAccess resolve_access() const;
+    void add_initial_namespaces();
+    void update_namespace(VolumeId id, const HostAccess& access);
     void update_ana_states();
 
     Subsystem& subsystem_;

@@ -93,12 +93,17 @@ void CommandQueue::on_pdu_end(bool is_data_intact) {
     const BudgetAccount account = get_account(active.command);
     if (commands_awaiting_budget_.contains(account) || !try_start_command(receiving_index_)) {
         commands_awaiting_budget_[account].push_back(receiving_index_);
+        add_unreserved_input(active.data.size());
     }
 }
 
 void CommandQueue::on_budget_available() {
     for (auto& [account, indexes] : commands_awaiting_budget_) {
-        while (!indexes.empty() && try_start_command(indexes.front())) indexes.pop_front();
+        for (; !indexes.empty(); indexes.pop_front()) {
+            const size_t in_capsule_size = commands_[indexes.front()].data.size();
+            if (!try_start_command(indexes.front())) break;
+            remove_unreserved_input(in_capsule_size);
+        }
     }
     std::erase_if(commands_awaiting_budget_, [](const auto& entry) { return entry.second.empty(); });
 }

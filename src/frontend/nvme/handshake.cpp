@@ -7,6 +7,8 @@
 namespace vdarray::nvme {
 namespace {
 
+constexpr Duration kMaxInitializationDelay = 8s;  // Linux waits for 10 s.
+
 std::string get_nqn_text(const NqnField& field) { return {field.begin(), std::ranges::find(field, '\0')}; }
 
 class Handshake final : public CommandQueue {
@@ -15,7 +17,17 @@ public:
         : CommandQueue(std::move(context), {}), subsystem_(subsystem) {}
 
 private:
-    void on_start() override { set_timeout(kHandshakeTimeout, "no queue was connected within the handshake timeout"); }
+    void on_start() override {
+        set_timeout(kHandshakeTimeout, "no queue was connected within the handshake timeout");
+        pause_input();
+        spawn(delay_initialization());
+    }
+
+    // If this process exits, Linux notices that while it awaits the initialization response, but not during Connect.
+    Task<> delay_initialization() {
+        is_catalog_available_ = (co_await await_with_timeout(wait_for_catalog(), kMaxInitializationDelay)).has_value();
+        resume_input();
+    }
 
     void on_reset() override { waiting_connect_ ? refuse_waiting_connect() : close(); }
 
@@ -40,8 +52,9 @@ private:
         if (data_bytes.size() != sizeof(ConnectData)) return CommandStatus::kInvalidSglLength;
         if ((command.dword10 & 0xffff) != 0) return CommandStatus::kConnectIncompatibleFormat;
         const auto data = load_object<ConnectData>(data_bytes.get_span());
-        const HostIdentity host{get_peer_address().host, get_nqn_text(data.host_nqn)};
+        HostIdentity host{get_peer_address().host, get_nqn_text(data.host_nqn)};
         if (host.nqn.empty()) return CommandStatus::kConnectInvalidHost;
+        host.name_hint = get_service().get_cached_catalog()->resolve_host_access(host).host_name;
 
         const std::string subsystem_nqn = get_nqn_text(data.subsystem_nqn);
         const bool is_discovery = subsystem_nqn == kDiscoveryNqn;
@@ -61,6 +74,7 @@ private:
 
     // A host removes the namespaces that a stale catalog omits, so the association starts from a confirmed one.
     Task<> connect_admin_queue(AdminQueueOptions options) {
+        if (waiting_connect_ && !is_catalog_available_) co_return refuse_waiting_connect();
         set_timeout(0s, {});
         const std::optional<CatalogSnapshot> catalog =
             co_await await_with_timeout(wait_for_catalog(), deadline_ - get_pool().get_executor().get_time());
@@ -88,6 +102,7 @@ private:
     }
 
     Subsystem& subsystem_;
+    bool is_catalog_available_ = false;
     std::optional<CommandIndex> waiting_connect_;  // For the catalog.
     const Instant deadline_ = get_pool().get_executor().get_time() + kHandshakeTimeout;
 };

@@ -149,7 +149,7 @@ Bytes make_changed_namespace_log(const std::set<VolumeId>& changed_ids) {
 
 Bytes make_ana_log(std::span<const AnaState> states, const NamespaceMap& namespaces, uint64_t change_count) {
     std::map<ShardId, std::vector<VolumeId>> ids_by_shard;
-    for (const auto& [id, volume] : namespaces) ids_by_shard[volume->shard].push_back(id);
+    for (const auto& [id, volume] : namespaces) ids_by_shard[volume.shard].push_back(id);
     Bytes page;
     append_object(page, AnaLogHeader{change_count, static_cast<uint16_t>(states.size())});
     for (uint32_t shard = 0; shard < states.size(); ++shard) {

@@ -14,7 +14,11 @@ constexpr uint32_t kVersion = 0x010400;
 constexpr uint32_t kMaxNamespaceId = 0x7fffffff;  // Namespace ids are volume ids, which are never reused.
 
 // The volumes that one host sees. The pointers refer to a catalog snapshot.
-using NamespaceMap = std::map<VolumeId, const Volume*>;
+struct ActiveNamespace {
+    ShardId shard = 0;
+    uint64_t size_bytes = 0;
+};
+using NamespaceMap = std::map<VolumeId, ActiveNamespace>;
 
 // `subsystem_nqn` may be kDiscoveryNqn.
 Bytes make_controller_page(const Catalog& catalog, std::string_view subsystem_nqn, uint16_t controller_id);

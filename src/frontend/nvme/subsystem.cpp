@@ -50,6 +50,20 @@ ConnectionPool& Subsystem::choose_io_pool() {
                                     : *std::next(workers.begin(), queue_index % workers.size()));
 }
 
+const std::vector<VolumeId>& Subsystem::list_changed_volumes(const Catalog& previous, const Catalog& current) {
+    const std::pair versions(previous.version, current.version);
+    if (std::exchange(compared_versions_, versions) == versions) return changed_volumes_;
+    changed_volumes_.clear();
+    for (const auto& [id, volume] : previous.volumes) {
+        const Volume* next = current.find_volume(id);
+        if (next == nullptr || next->size_bytes != volume.size_bytes) changed_volumes_.push_back(id);
+    }
+    for (const auto& [id, volume] : current.volumes) {
+        if (previous.find_volume(id) == nullptr) changed_volumes_.push_back(id);
+    }
+    return changed_volumes_;
+}
+
 HostPathList Subsystem::get_host_paths(size_t worker_index) {
     if (worker_index != kListeningWorker) return nullptr;
     if (host_paths_) return host_paths_;

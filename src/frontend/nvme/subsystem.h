@@ -28,6 +28,8 @@ public:
     void unregister_admin_queue(uint16_t controller_id) { admin_queues_.erase(controller_id); }
     AdminQueue* find_admin_queue(uint16_t controller_id) const;
     ConnectionPool& choose_io_pool();
+    // Those that were created, resized or deleted. The result for the last pair of versions is cached.
+    const std::vector<VolumeId>& list_changed_volumes(const Catalog& previous, const Catalog& current);
 
     HostPathList get_host_paths(size_t worker_index) override;
     void invalidate_host_paths() { host_paths_.reset(); }
@@ -42,6 +44,8 @@ private:
     std::map<uint16_t, AdminQueue*> admin_queues_;
     HostPathList host_paths_;  // Cached, because every heartbeat asks for it on a thread that serves I/O.
     size_t io_queue_count_ = 0;
+    std::pair<uint64_t, uint64_t> compared_versions_;
+    std::vector<VolumeId> changed_volumes_;
 };
 
 }  // namespace vdarray::nvme

@@ -1,4 +1,4 @@
-"""A closed NBD connection's started write still overwrites newer data if the array's socket buffer is full.
+"""A closed NBD connection's started write overwrites newer data if the array's socket buffer is full.
 
 Trigger: on a volume with a bandwidth limit, a client sends a write of 32 MiB and as much of a second one as the socket
 takes, and closes. Another connection writes a block in that range. The limit is then removed.
@@ -6,7 +6,6 @@ takes, and closes. Another connection writes a block in that range. The limit is
 Expected (docs/guarantees.md): a started NBD write of a closed connection stops. With --control the second write has
 4 KiB.
 """
-# expected-failure: non-strict
 import contextlib
 import socket
 import struct

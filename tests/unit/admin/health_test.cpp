@@ -50,6 +50,17 @@ TEST_F(HealthTest, AHealthyArrayHasTheFullBudget) {
     EXPECT_EQ(get_report().tolerable_controller_failures, 1);
 }
 
+TEST_F(HealthTest, ThePeerCanReportADriveGroupThatThisControllerDoesNotKnow) {
+    for (ShardStatus& shard : status.shards) shard.log_drive_group = 31;
+    status.shards[0].wait = {1min, WaitCause::kLogWrites, 0x7f};
+    status.shards[1].owner.reset();
+    status.shards[1].problem = "7 drives do not respond";
+    status.shards[1].outage.silent_slots = 0x7f;
+    EXPECT_THAT(
+        get_report().problems,
+        testing::Contains(testing::Field(&Problem::description, HasSubstr("unanswered by drives of drive group 31"))));
+}
+
 TEST_F(HealthTest, DamagedLogsGetTheAdviceToForceATakeoverOnlyIfItIsAccepted) {
     for (const bool can_force : {true, false}) {
         for (const ShardId shard : {2, 3}) {

@@ -10,7 +10,10 @@ namespace {
 
 class ShardRouterTest : public testing::Test, public ShardRouter::Listener {
 protected:
-    void send_piece(Piece piece) override { pieces.push_back(std::move(piece)); }
+    void send_piece(Piece piece) override {
+        cancellation_count += piece.is_cancellation;
+        if (!piece.is_cancellation) pieces.push_back(std::move(piece));
+    }
     void on_request_complete(const IoRequest& /*request*/, Duration /*latency*/) override {}
 
     void submit(IoRequest request) {
@@ -29,6 +32,7 @@ protected:
 
     Simulation simulation;
     size_t answered_piece_count = 0;
+    size_t cancellation_count = 0;
     std::vector<Piece> pieces;
     std::vector<IoResult> results;
     RequestScheduler scheduler{simulation.get_runtime().executor};
@@ -113,7 +117,7 @@ TEST_F(ShardRouterTest, SendsASmallWriteAndAReadPastABulkWrite) {
     EXPECT_EQ(pieces.size(), bulk_piece_count + 2);
 }
 
-TEST_F(ShardRouterTest, CancelsOnlyTheUnstartedRequestsOfTheConnection) {
+TEST_F(ShardRouterTest, CancelsAllRequestsOfTheConnectionAndNoOther) {
     router.set_owner(Epoch{1});
     for (const ConnectionId connection : {1, 1, 2}) {
         IoRequest write = make_write(1, 0, kMiB);
@@ -121,17 +125,16 @@ TEST_F(ShardRouterTest, CancelsOnlyTheUnstartedRequestsOfTheConnection) {
         write.writer.host = 1;
         submit(write);
     }
+    const size_t open_count = pieces.size();
     router.cancel_requests({1});
+    EXPECT_EQ(cancellation_count, open_count);
     ASSERT_EQ(results.size(), 1);
     EXPECT_EQ(results[0].status, IoStatus::kCancelled);
-    for (size_t index = 0; index < 2 * kMiB / kMaxRecordPayload; ++index) {
-        simulation.run_for(10ms);
-        router.complete_piece(PieceId(pieces.at(index).id), {});
-    }
-    EXPECT_EQ(pieces.size(), 2 * kMiB / kMaxRecordPayload);
+    answer_pieces_for(5s);
+    EXPECT_EQ(pieces.size(), open_count + kMiB / kMaxRecordPayload);
     EXPECT_EQ(pieces.back().request.connection, 2);
     ASSERT_EQ(results.size(), 3);
-    EXPECT_EQ(results[1].status, IoStatus::kOk);
+    EXPECT_EQ(results[1].status, IoStatus::kCancelled);
     EXPECT_EQ(results[2].status, IoStatus::kOk);
 }
 

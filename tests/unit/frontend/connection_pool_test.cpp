@@ -145,6 +145,19 @@ TEST_F(ConnectionPoolTest, UnsentRepliesCountAgainstTheirOwnVolume) {
     EXPECT_TRUE(client.stream.wait_for_input());
 }
 
+TEST_F(ConnectionPoolTest, UnsentListingsStayChargedAfterTheNegotiation) {
+    for (int index = 0; index < 500; ++index) add_granted_volume(fmt::format("{:063}", index), 0);
+    for (int index = 0; index < 10; ++index) {
+        TestClient& client = connect_client();
+        client.stream.set_receive_paused(true);
+        for (int listing = 0; listing < 600; ++listing) client.send_option(Option::kList);  // 25 MiB of replies.
+        client.send_option(Option::kGo, encode_info_request("data"));
+        simulation.run_for(1s);
+    }
+    EXPECT_GT(array.attachment_counts[volume], 0);
+    EXPECT_LT(array.attachment_counts[volume], 10);
+}
+
 TEST_F(ConnectionPoolTest, BacklogOfLimitedVolumesBlocksNoRequestOfAnUnlimitedOne) {
     array.is_pausing_requests = true;
     for (int index = 0; index < 12; ++index) {
@@ -157,6 +170,12 @@ TEST_F(ConnectionPoolTest, BacklogOfLimitedVolumesBlocksNoRequestOfAnUnlimitedOn
     simulation.run_for(10ms);
     ASSERT_EQ(array.paused_submissions.size(), kMaxWorkerCharge / kMaxTransferSize + 1);
     EXPECT_EQ(array.paused_submissions.back().request.volume, volume);
+
+    const VolumeId idle_volume = add_granted_volume("within-limit", 1);
+    publish_catalog_edit([&](Catalog& catalog) { catalog.volumes[idle_volume].iops_limit = 100; });
+    open_client("within-limit").send_request(Command::kRead, 0, 4 * kMiB);
+    simulation.run_for(10ms);
+    EXPECT_EQ(array.paused_submissions.back().request.volume, idle_volume);
 }
 
 TEST_F(ConnectionPoolTest, WritePassesTheReadsThatWaitForMemory) {

@@ -138,11 +138,72 @@ TEST_F(NbdTransmissionTest, ArrivalTimePrecedesTheWaitForMemory) {
     EXPECT_LT(array.paused_submissions.back().request.arrival_time, first.request.arrival_time.value() + 100ms);
 }
 
-TEST_F(NbdTransmissionTest, RevocationClosesTheConnection) {
+TEST_F(NbdTransmissionTest, ProbesOfAPausedConnectionAreTheStartOfItsNextReply) {
+    for (const bool has_structured_replies : {false, true}) {
+        TestClient& client = connect_client();
+        if (has_structured_replies) client.exchange_option(Option::kStructuredReply);
+        ASSERT_EQ(client.open_export("data"), OptionReply::kAck);
+        array.is_pausing_requests = true;
+        client.send_request(Command::kWrite, 0, kMaxTransferSize, Bytes(kMaxTransferSize));
+        client.send_request(Command::kWrite, kGiB, kBlockSize, block);
+        EXPECT_TRUE(client.stream.wait_for_input(2s));
+        simulation.run_for(10min);
+        array.injected_status = IoStatus::kNoSpace;
+        array.resume_requests();
+        for (const uint64_t cookie : {1, 2}) {
+            EXPECT_EQ(client.stream.receive_bytes(sizeof(SimpleReply)),
+                      copy_bytes(get_object_bytes(SimpleReply{.error = Error::kNoSpace, .cookie = cookie})));
+        }
+    }
+}
+
+TEST_F(NbdTransmissionTest, NoProbePrecedesAReplyThatCanBeStructured) {
+    TestClient& client = connect_client();
+    client.exchange_option(Option::kStructuredReply);
+    ASSERT_EQ(client.open_export("data"), OptionReply::kAck);
+    array.is_pausing_requests = true;
+    client.send_request(Command::kRead, 0, kBlockSize);
+    client.send_request(Command::kWrite, 0, kMaxTransferSize, Bytes(kMaxTransferSize));
+    client.send_request(Command::kWrite, kGiB, kBlockSize, block);
+    EXPECT_FALSE(client.stream.wait_for_input(10s));
+}
+
+TEST_F(NbdTransmissionTest, ASlowRequestPostponesTheChangeOfWorkerAndHoldsNoLaterRequest) {
+    TestClient& client = open_client();
+    array.is_pausing_requests = true;
+    client.send_request(Command::kWrite, 0, kBlockSize, block);
+    simulation.run_for(10ms);
+    array.is_pausing_requests = false;
+    array.home_worker_offset = 1;
+    client.send_request(Command::kWrite, kMiB, kBlockSize, block);
+    ASSERT_TRUE(client.stream.wait_for_input(2s));
+    EXPECT_EQ(client.receive_error(), Error::kNone);
+    array.resume_requests();
+    EXPECT_EQ(client.receive_error(), Error::kNone);
+    EXPECT_EQ(client.read_data(kMiB, kBlockSize), block);
+    EXPECT_EQ(array.request_counts[0], 1);
+}
+
+// The simulated network has no half-close. test_revocations.py checks the end of the stream.
+TEST_F(NbdTransmissionTest, RevocationSendsAFinalReplyAndDiscardsLaterRequests) {
     TestClient& client = open_client();
     publish_catalog_edit([](Catalog& catalog) { catalog.hosts["host"].granted_volumes.clear(); });
-    EXPECT_TRUE(client.stream.wait_for_close());
+    EXPECT_EQ(client.receive_error(), Error::kShutdown);
+    client.send_request(Command::kRead, 0, kBlockSize);
+    EXPECT_FALSE(client.stream.wait_for_input());
+    EXPECT_THAT(array.request_counts, testing::Each(0));
     EXPECT_EQ(array.attachment_counts[volume], 0);
+}
+
+TEST_F(NbdTransmissionTest, RevocationClosesAConnectionWithUnsentReadData) {
+    TestClient& client = open_client();
+    client.stream.set_receive_paused(true);
+    client.send_request(Command::kRead, 0, kMaxTransferSize);
+    simulation.run_for(100ms);
+    publish_catalog_edit([](Catalog& catalog) { catalog.hosts["host"].granted_volumes.clear(); });
+    client.stream.set_receive_paused(false);
+    EXPECT_ANY_THROW(client.stream.receive_bytes(kMaxTransferSize));
+    EXPECT_TRUE(client.stream.wait_for_close());
 }
 
 }  // namespace

@@ -220,8 +220,8 @@ TEST_F(NvmeIoTest, ConnectWithoutACatalogGetsARetryableCompletion) {
 }
 
 TEST_F(NvmeIoTest, ResetCompletesAWaitingConnectAndCreatesNoAssociation) {
-    array.is_catalog_available = false;
     TestQueue& admin = add_queue();
+    array.is_catalog_available = false;
     Timer reset_timer(simulation.get_runtime().executor);
     reset_timer.start(1s, [this] {
         array.post_to_workers([this](Frontend& frontend, size_t index) {
@@ -233,6 +233,57 @@ TEST_F(NvmeIoTest, ResetCompletesAWaitingConnectAndCreatesNoAssociation) {
     EXPECT_TRUE(admin.stream.wait_for_close());
     simulation.run_for(20s);
     EXPECT_EQ(array.attachment_counts[volume], 0);
+}
+
+TEST_F(NvmeIoTest, AConnectionWaitsForTheCatalogBeforeItsConnectCommand) {
+    array.is_catalog_available = false;
+    TestQueue& admin = add_queue();
+    const Duration connect_time = simulation.get_elapsed_time();
+    EXPECT_LT(connect_time, 9s);
+    EXPECT_EQ(admin.connect_queue(nqn, kHostNqn, 0, kDynamicControllerId).status, kConnectControllerBusy);
+    EXPECT_LT(simulation.get_elapsed_time() - connect_time, 10ms);
+}
+
+TEST_F(NvmeIoTest, AConnectThatLosesTheCatalogGetsARetryableCompletion) {
+    TestQueue& admin = add_queue();
+    array.is_catalog_available = false;
+    EXPECT_EQ(admin.connect_queue(nqn, kHostNqn, 0, kDynamicControllerId).status, kConnectControllerBusy);
+}
+
+TEST_F(NvmeIoTest, ResetReleasesTheMemoryOfACommandThatPrecedesAWaitingConnect) {
+    TestQueue& admin = add_queue();
+    array.is_catalog_available = false;
+    admin.send_command(make_write_command());
+    admin.receive_pdu();
+    Timer reset_timer(simulation.get_runtime().executor);
+    reset_timer.start(
+        1s, [this] { array.post_to_workers([](Frontend& frontend, size_t index) { frontend.reset_clients(index); }); });
+    EXPECT_EQ(admin.connect_queue(nqn, kHostNqn, 0, kDynamicControllerId).status, kConnectControllerBusy);
+    EXPECT_TRUE(admin.stream.wait_for_close());
+    simulation.run_for(20s);
+}
+
+TEST_F(NvmeIoTest, TheCapsuleDataOfWaitingCommandsIsBoundedPerWorker) {
+    array.is_pausing_requests = true;
+    const Bytes data(kMaxInCapsuleSize);
+    size_t total_size = 0;
+    for (bool is_closed = false; !is_closed; total_size += (kMaxQueueSize - 1) * data.size()) {
+        ASSERT_LT(total_size, kGiB + 256 * kMiB);
+        Association path = create_association();
+        add_io_queue(path);  // Queues alternate between the two workers.
+        TestQueue& queue = add_io_queue(path);
+        for (size_t index = 1; index < kMaxQueueSize; ++index)
+            queue.send_command(make_write_command(index * kMiB, data.size()), data);
+        is_closed = queue.stream.wait_for_close(5ms);
+    }
+    EXPECT_GT(total_size, kGiB);
+}
+
+TEST_F(NvmeIoTest, ADiscoveryConnectionRetainsNoOldCatalog) {
+    ASSERT_EQ(add_queue().connect_queue(kDiscoveryNqn, kHostNqn, 0, kDynamicControllerId).status, kSuccess);
+    const CatalogSnapshot::weak_type old_catalog = array.get_snapshot();
+    add_granted_volume("other", 0);
+    EXPECT_TRUE(old_catalog.expired());
 }
 
 TEST_F(NvmeIoTest, UnprovenWritesGetAPathErrorOnceKeepAlivesStop) {

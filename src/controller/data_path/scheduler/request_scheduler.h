@@ -24,6 +24,7 @@ public:
     explicit RequestScheduler(Executor& executor);
 
     void set_volume_limits(const Catalog& catalog);
+    bool has_volume_limit(VolumeId volume) const { return limits_.has_volume_limit(volume); }
     size_t get_flow_count() const { return flows_.size(); }
     // Calls ShardRouter::start_piece for each waiting piece of `request`, now or later.
     void add_request(ShardRouter& router, std::shared_ptr<RoutedRequest> request);
