@@ -1,7 +1,8 @@
 # `adopt-bucket` succeeded although nothing could fill the bucket
 
-- **Found by** an independent model tester, as a lead.
-- **Symptom.** With every local disk empty, the command said that the drives upload their strips.
+- **Found by** an independent model tester of the operator's tools.
+- **Symptom.** With every local disk empty, the command said that the drives upload their strips. So it did after a stop of
+  the drives before the controllers, which leaves segments only in the old bucket. Reads then gave I/O errors.
 - **Cause.** It did not look at the local disks.
 - **Fix.** It waits up to 10 s until every shard has sent its live set and at most 2 drives per drive group lack strips. Otherwise
   it refuses, unless forced.

@@ -221,16 +221,21 @@ public:
                               "some drives reach the array's bucket, so no other bucket can be adopted");
         }
         // The former bucket will never answer the restarted drive groups, and the catalog waits for it.
-        if (!status.catalog_shard.owner) RETURN_IF_ERROR(start_without_bucket(status));
+        const auto awaits_bucket = [](const ShardStatus& shard) {
+            return !shard.owner && shard.outage.cause == OutageCause::kUnverifiedLogs;
+        };
+        if (!status.catalog_shard.owner || std::ranges::any_of(status.shards, awaits_bucket))
+            RETURN_IF_ERROR(start_without_bucket(status));
         if (!request.is_forced) RETURN_IF_ERROR(wait_for_local_strips());
         const std::string location = get_bucket_location(config_);
         const auto update = [location](Catalog& catalog) {
             catalog.bucket_locations.fill(location);
             return Status();
         };
-        return make_empty_reply(
+        RETURN_IF_ERROR(
             update_catalog(request, "adopted the bucket at " + location, update, make_resource_scope({location}))
                 .status());
+        return make_empty_reply(wait_for_verified_drive());
     }
 
     Result<Json> force_takeover(const ApiRequest& request) {
@@ -240,7 +245,7 @@ public:
                               "a forced takeover would bring no shard back; `vdarray status` shows the next action");
         }
         spdlog::warn("admin API: forcing the takeovers that wait for all 7 drives or for the bucket");
-        controller_.force_takeover();
+        controller_.force_takeover(ForceMode::kAcceptDataLoss);
         return Json::object();
     }
 
@@ -334,6 +339,7 @@ private:
             const Status current = check_local_disks_suffice(controller_.get_view().status);
             if (std::exchange(previous, current).ok() && current.ok()) return {};
         }
+        RETURN_IF_ERROR(check_no_outdated_logs(controller_.get_view().status));
         return make_error(
             StatusCode::kFailedPrecondition,
             "the local disks may not hold all data: {}; copy the previous bucket's objects to this one, "
@@ -341,10 +347,35 @@ private:
             get_message(previous));
     }
 
+    // The tokens of the previous bucket prevail while 4 drives read them.
+    Status wait_for_verified_drive() {
+        constexpr int kPollCount = 70;
+        for (int poll_index = 0;; ++poll_index) {
+            const ArrayStatus status = controller_.get_view().status;
+            const RedundancySummary summary = summarize_redundancy(*status.config, status);
+            if (summary.has_verified_drive) return {};
+            if (poll_index == kPollCount) {
+                return make_error(
+                    StatusCode::kFailedPrecondition,
+                    "the adoption is stored, but takes effect only once the drives reach this bucket and it "
+                    "accepts writes; check the object_store settings of {}",
+                    fmt::join(summary.unverified_bucket_nodes, ", "));
+            }
+            std::this_thread::sleep_for(100ms);
+        }
+    }
+
+    static Status check_no_outdated_logs(const ArrayStatus& array) {
+        const auto check_shard = [](const ShardStatus& shard) {
+            const bool is_outdated = !shard.problem.empty() && shard.outage.cause == OutageCause::kOutdatedLogs;
+            return is_outdated ? absl::FailedPreconditionError(shard.problem) : Status();
+        };
+        for (const ShardStatus& shard : array.shards) RETURN_IF_ERROR(check_shard(shard));
+        return check_shard(array.catalog_shard);
+    }
+
     Status start_without_bucket(const ArrayStatus& array) {
-        if (array.catalog_shard.outage.cause == OutageCause::kOutdatedLogs)
-            return absl::FailedPreconditionError(array.catalog_shard.problem);
-        // A forced takeover without some drive can lose writes.
+        RETURN_IF_ERROR(check_no_outdated_logs(array));
         for (size_t index = 0; index < array.drives.size(); ++index) {
             if (array.drives[index].is_responding) continue;
             return make_error(StatusCode::kFailedPrecondition,
@@ -352,11 +383,12 @@ private:
                               array.config->drives[index].name);
         }
         RETURN_IF_ERROR(wait_for_other_bucket());
-        controller_.force_takeover();
+        controller_.force_takeover(ForceMode::kSkipBucket);
         // Each read waits for a few failure timeouts.
         constexpr int kAttemptCount = 3;
         for (int attempt_count = 1;; ++attempt_count) {
             Status status = controller_.read_catalog().status();
+            RETURN_IF_ERROR(check_no_outdated_logs(controller_.get_view().status));
             if (status.ok() || attempt_count == kAttemptCount) return status;
         }
     }

@@ -137,8 +137,17 @@ struct RelayObjectRequest {
     VDARRAY_FIELDS(operation, key, start_after, data)
 };
 
-struct ForceTakeover : EmptyReply {
+enum class ForceMode : uint8_t {
+    kAcceptDataLoss,
+    kSkipBucket,  // Waives only the comparison with the root copies.
+};
+
+struct ForceTakeover {
     static constexpr MessageType kType = MessageType::kForceTakeover;
+
+    ForceMode mode = ForceMode::kAcceptDataLoss;
+
+    VDARRAY_FIELDS(mode)
 };
 
 // The remaining messages use a worker's connection. The receiver ignores them unless `view` is its session's.

@@ -425,6 +425,23 @@ TEST(OldLogTest, PowerCutDuringABucketOutageWaitsForTheBucket) {
     });
 }
 
+TEST(OldLogTest, BlankDriveIsNoMemberWhileItsShardsAreOffline) {
+    for (const bool restarts_controllers : {true, false}) {
+        expect_no_violation([&](OldLogScript& logs) {
+            Script& script = logs.script;
+            script.set_bucket_reachable(false);
+            if (restarts_controllers) logs.restart_all_nodes();
+            script.injector.crash_drive(7, CrashMode::kKill, LogDamage::kBlank);
+            for (const size_t drive : {8, 9, 10, 11}) script.injector.crash_drive(drive, CrashMode::kKill);
+            script.injector.heal_all();
+            script.wait_for(kSettleTime);
+            ASSERT_FALSE(logs.is_served(kFirstShard));
+            EXPECT_FALSE(logs.get_health().drives[7].is_member);
+            EXPECT_EQ(logs.get_health().drives[13].is_member, !restarts_controllers);
+        });
+    }
+}
+
 TEST(OldLogTest, OnlyTheFirstTakeoverOfABucketOutageMustBeForced) {
     expect_no_violation([](OldLogScript& logs) {
         Script& script = logs.script;

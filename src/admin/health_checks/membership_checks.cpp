@@ -8,7 +8,7 @@
 namespace vdarray {
 namespace {
 
-void check_drive(HealthAssessment& assessment, size_t index, size_t member_count) {
+void check_drive(HealthAssessment& assessment, size_t index, size_t member_count, bool is_joining) {
     const DriveStatus& drive = assessment.status.drives[index];
     const DriveHealth& health = assessment.report.drives[index];
     const std::string& name = assessment.config.drives[index].name;
@@ -28,7 +28,7 @@ void check_drive(HealthAssessment& assessment, size_t index, size_t member_count
     } else if (drive.report.is_log_hung) {
         assessment.add_problem(Health::kDegraded, fmt::format("the log device of {} completes no writes", name),
                                "Check that device, and keep its contents. The drive exits if this lasts a minute.");
-    } else if (!health.is_member) {
+    } else if (is_joining) {
         assessment.add_problem(Health::kDegraded, fmt::format("{} is joining its drive group", name),
                                member_count >= kWriteQuorum
                                    ? kAdmissionAction
@@ -114,7 +114,10 @@ void check_members(HealthAssessment& assessment, size_t group) {
     }
     std::bitset<kGroupSize> lagging_members;
     bool is_group_owned = !assessment.status.shards.empty();
+    // A shard without an owner admits no drive, and has a problem of its own.
+    std::bitset<kGroupSize> known_members = is_group_owned ? members : 0;
     for (const ShardStatus* shard : assessment.list_drive_group_shards(group)) {
+        if (shard->shard != kCatalogShard) known_members &= shard->live_member_mask;
         if (shard->owner) members &= shard->live_member_mask;
         lagging_members |= shard->lagging_member_mask;
         is_group_owned &= shard->owner.has_value();
@@ -129,10 +132,10 @@ void check_members(HealthAssessment& assessment, size_t group) {
         const size_t other_count = members.count() - members[slot];
         const std::string obstacle =
             find_stop_obstacle(assessment, index, is_group_owned && other_count >= kFenceQuorum);
-        assessment.report.drives[index] = {members[slot], obstacle.empty()};
+        assessment.report.drives[index] = {members[slot] && known_members[slot], obstacle.empty()};
         assessment.report.drives[index].replacement_obstacle =
             obstacle.empty() ? find_replacement_obstacle(assessment, index) : obstacle;
-        check_drive(assessment, index, voter_count);
+        check_drive(assessment, index, voter_count, !members[slot]);
     }
 }
 

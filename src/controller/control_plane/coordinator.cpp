@@ -31,7 +31,7 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
                peer_, workers_, std::bind_front(&Coordinator::apply_catalog, this)),
       registry_(runtime, config_, drives_, catalog_),
       log_mover_(config_, context.controller, drives_, catalog_),
-      collector_(runtime, config_, peer_, workers_, drives_),
+      collector_(runtime, config_, peer_, workers_, drives_, catalog_.get_snapshot()),
       speed_({runtime.executor, context, workers_, drives_, collector_}),
       bucket_verifier_(runtime.replace_object_store(unprotected_store), config_, index_, bucket_guard, drives_,
                        catalog_),
@@ -567,14 +567,15 @@ Status Coordinator::set_draining(bool is_draining) {
     return {};
 }
 
-void Coordinator::force_takeover() {
-    peer_.send(ForceTakeover{});
-    force_local_takeovers();
+void Coordinator::force_takeover(ForceMode mode) {
+    peer_.send(ForceTakeover{mode});
+    force_local_takeovers(mode);
 }
 
-void Coordinator::force_local_takeovers() {
+void Coordinator::force_local_takeovers(ForceMode mode) {
     // It lasts a while, because the shards of a cold array are assigned only after the catalog is acquired.
     const Instant deadline = runtime_.executor.get_time() + 10 * config_.array.failure_timeout;
+    if (mode != ForceMode::kAcceptDataLoss) return restarts_.skip_bucket_until(deadline);
     catalog_takeover_.force_until(deadline);
     restarts_.force_until(deadline);
     workers_.post_to_all([deadline](Worker& worker) { worker.get_shards().force_takeovers_until(deadline); });

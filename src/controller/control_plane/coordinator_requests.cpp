@@ -35,7 +35,8 @@ void Coordinator::on_peer_message(Channel& channel, const Message& message) {
         case MessageType::kGetLogProgress:
             return serve_request<GetLogProgress>(channel, message);
         case MessageType::kForceTakeover:
-            return force_local_takeovers();
+            if (const auto command = channel.parse_body<ForceTakeover>(message)) force_local_takeovers(command->mode);
+            return;
         default:
             channel.close(make_error(StatusCode::kInvalidArgument, "unexpected message from the other controller"));
     }
@@ -193,7 +194,9 @@ Task<ArrayStatus> Coordinator::get_status() {
         const Topology& topology = catalog_.get_snapshot()->topology;
         shard.log_drive_group = topology.get_log_drive_group(shard.shard);
         shard.must_move_log = shard.log_drive_group != topology.get_target_drive_group(shard.shard);
-        if (!shard.owner) shard.restore_point_age = collector_.estimate_restore_point_age(shard.shard);
+        if (shard.owner) continue;
+        shard.restore_point_age = collector_.estimate_restore_point_age(shard.shard);
+        shard.live_member_mask = collector_.find_last_members(shard.shard, shard.log_drive_group);
     }
     const std::optional<ControllerPresence> presence = drives_.get_last_survey().peer;
     status.has_unknown_attachments = collector_.is_peer_silent() && (!presence || presence->is_active);

@@ -76,6 +76,11 @@ void RestartVerifier::force_until(Instant deadline) {
     input_changed_.notify_all();
 }
 
+void RestartVerifier::skip_bucket_until(Instant deadline) {
+    bucket_skip_deadline_ = deadline;
+    input_changed_.notify_all();
+}
+
 bool RestartVerifier::is_forced(const Check& check) const {
     return check.verdict.is_forced || options_.runtime.executor.get_time() < force_deadline_;
 }
@@ -207,7 +212,8 @@ RestartVerdict RestartVerifier::make_verdict(const Check& check, const Findings&
                            drive_group, findings.missing_data),
                 {.cause = OutageCause::kOutdatedLogs, .can_force_takeover = true}};
     }
-    if (can_force && is_acceptable && is_forced(check)) return {.is_forced = true, .may_lack_changes = true};
+    const bool skips_bucket = is_forced(check) || options_.runtime.executor.get_time() < bucket_skip_deadline_;
+    if (can_force && is_acceptable && skips_bucket) return {.is_forced = true, .may_lack_changes = true};
     const Status error = check.listing_error.ok() ? options_.bucket_guard.check_access() : check.listing_error;
     std::string message = fmt::format(
         "drive group {} has restarted, and waits for the bucket to show that its log devices are current", drive_group);

@@ -30,6 +30,8 @@ public:
     // Until `deadline`, a drive group is accepted without the bucket. Also accepts each loss of unflushed data that a
     // verdict has already reported.
     void force_until(Instant deadline);
+    // Until `deadline`, a drive group is accepted without the bucket if it satisfies all other evidence.
+    void skip_bucket_until(Instant deadline);
     void record_catalog_progress() { progress_.record_catalog_progress(); }
     Task<Result<GetLogProgress::Reply>> serve(GetLogProgress request);
     // Not empty once the bucket has been found to hold newer data than a drive group. The process must then not serve.
@@ -91,6 +93,7 @@ private:
     Options options_;
     LogProgressTracker progress_;
     Instant force_deadline_;
+    Instant bucket_skip_deadline_;
     std::string refusal_;
     ArrayId refused_array_id_ = 0;
     Condition input_changed_;

@@ -7,12 +7,13 @@
 namespace vdarray {
 
 StatusCollector::StatusCollector(const Runtime& runtime, const Config& config, PeerLink& peer,
-                                 const WorkerPool& workers, const DriveWatcher& drives)
+                                 const WorkerPool& workers, const DriveWatcher& drives, const CatalogSnapshot& catalog)
     : runtime_(runtime),
       config_(config),
       peer_(peer),
       workers_(workers),
       drives_(drives),
+      catalog_(catalog),
       missed_background_report_counts_(workers.get_background_threads().size()),
       traffic_start_time_(runtime.executor.get_time()),
       refreshes_(runtime.executor),
@@ -114,6 +115,7 @@ Task<> StatusCollector::refresh_local_report() {
     }
     local_report_.controller.attached_volumes.assign(attached_volumes.begin(), attached_volumes.end());
     record_usage(local_report_.shards);
+    record_members(local_report_.shards);
     record_restore_points(local_report_.shards);
 }
 
@@ -136,7 +138,25 @@ Task<> StatusCollector::refresh_peer_report() {
     is_peer_silent_ = false;
     peer_report_ = *std::move(report);
     record_usage(peer_report_->shards);
+    record_members(peer_report_->shards);
     record_restore_points(peer_report_->shards);
+}
+
+void StatusCollector::record_members(const std::vector<ShardStatus>& shards) {
+    for (const ShardStatus& shard : shards) {
+        if (!shard.owner || !catalog_ || shard.shard >= catalog_->shard_count) continue;
+        const DriveGroup& group = drives_.get_group(catalog_->topology.get_log_drive_group(shard.shard));
+        std::array<Member, kGroupSize>& members = last_members_[shard.shard];
+        const SlotMask slots = shard.live_member_mask & ~shard.lagging_member_mask;
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            members[slot] = has_slot(slots, slot) ? group.get_report(slot).member : Member{};
+        }
+    }
+}
+
+SlotMask StatusCollector::find_last_members(ShardId shard, size_t drive_group) const {
+    const auto entry = last_members_.find(shard);
+    return entry == last_members_.end() ? 0 : drives_.get_group(drive_group).get_live_members(entry->second);
 }
 
 void StatusCollector::record_restore_points(const std::vector<ShardStatus>& shards) {

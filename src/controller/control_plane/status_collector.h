@@ -9,7 +9,7 @@ namespace vdarray {
 class StatusCollector {
 public:
     StatusCollector(const Runtime& runtime, const Config& config, PeerLink& peer, const WorkerPool& workers,
-                    const DriveWatcher& drives);
+                    const DriveWatcher& drives, const CatalogSnapshot& catalog);
 
     // These ask again, and fall back on the last answer if that takes long.
     Task<ControllerReport> collect_local_report();
@@ -21,6 +21,8 @@ public:
 
     // False once a worker has not answered for array.failure_timeout, or a background thread for 4 s more.
     bool are_workers_running() const;
+    // For a shard without an owner: the slots whose process was a member when an owner last reported.
+    SlotMask find_last_members(ShardId shard, size_t drive_group) const;
     // See ControllerStatus::reachable_slots.
     std::vector<SlotMask> get_reachable_slots() const;
     const std::vector<ShardStatus>& get_local_shards() const { return local_report_.shards; }
@@ -40,6 +42,7 @@ private:
     void record_usage(const std::vector<ShardStatus>& shards);
     void record_restore_points(const std::vector<ShardStatus>& shards);
     bool have_workers_reported() const;
+    void record_members(const std::vector<ShardStatus>& shards);
     void distribute_pool_space() const;
 
     Runtime runtime_;
@@ -47,6 +50,8 @@ private:
     PeerLink& peer_;
     const WorkerPool& workers_;
     const DriveWatcher& drives_;
+    const CatalogSnapshot& catalog_;
+    std::map<ShardId, std::array<Member, kGroupSize>> last_members_;
     ControllerReport local_report_;
     std::vector<std::vector<SlotMask>> unreachable_slots_;                  // By worker and drive group.
     std::map<size_t, std::vector<SlotMask>> log_reader_unreachable_slots_;  // By background thread and drive group.
