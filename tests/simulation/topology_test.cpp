@@ -49,6 +49,28 @@ TEST(TopologyTest, DuplicatesOutwaitARestartAndReplaceALostNode) {
     }});
 }
 
+TEST(TopologyTest, NewLeaderServesAShardBeforeItMovesItsLog) {
+    const auto steps = [](Script& script) {
+        constexpr ShardId kShard = 2;
+        Scenario& scenario = script.scenario;
+        script.write(script.connect(0, kShard));
+        scenario.start_expansion();
+        ASSERT_TRUE(script.context.wait_until(
+            [&] { return scenario.array.get_catalog()->topology.get_drive_group_count() == 2; }, 5s));
+        script.set_log_latency(300ms);
+        script.crash_controller(0);
+        const auto expect_owner = [&](ShardId shard, Duration timeout) {
+            scenario.expect_within("progress", timeout, [&] {
+                return scenario.get_status(1).value().shards[shard].owner == 1 ? "" : fmt::format("shard {}", shard);
+            });
+        };
+        expect_owner(0, kProgressTimeout);
+        expect_owner(kShard, 300ms);
+        script.set_log_latency(50us);
+    };
+    expect_no_violation({.steps = steps, .shard_count = 4, .group_count = 2, .added_drive_group_count = 1});
+}
+
 TEST(TopologyTest, MemberThatReturnsDuringItsReplacementVotesAgain) {
     expect_no_violation({[](Script& script) {
         script.set_bucket_reachable(false);

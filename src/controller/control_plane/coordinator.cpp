@@ -170,7 +170,7 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     catalog_problem_.clear();
     pending_change_ = RoleChange::kNone;
     leadership_.emplace(Leadership::Options{runtime_.executor, config_, index_, view_, catalog_, peer_, workers_,
-                                            placement_, log_mover_});
+                                            placement_, log_mover_, [this] { return get_status(); }});
     change_state([this](PeerState& state) {
         state.role = ControllerRole::kLeader;
         state.view = view_;

@@ -29,6 +29,7 @@ Leadership::Leadership(const Options& options)
       workers_(options.workers),
       local_shards_(options.local_shards),
       log_mover_(options.log_mover),
+      get_status_(options.get_status),
       balancer_(kControllerCount, get_min_controller_load(options.config.controller)),
       failure_timeout_(options.config.array.failure_timeout),
       stall_resolvers_(kMaxDriveCount / kGroupSize, StallResolver(failure_timeout_)),
@@ -197,17 +198,25 @@ Task<> Leadership::wait_for_hand_over(ShardId shard) {
 }
 
 // One log moves at a time, and only once the follower knows the target's drives.
+bool Leadership::can_move_log(ShardId shard) const {
+    const size_t drive_group_count = catalog_.get_snapshot()->topology.get_drive_group_count();
+    if (moving_log_ || !log_mover_.should_move(shard) || !is_balanced()) return false;
+    if (follower_ && follower_->drive_group_count != drive_group_count) return false;
+    const bool can_flush = get_state(placements_[shard].owner).fitness == Fitness::kFit;
+    return can_flush && tasks_.get_executor().get_time() >= placements_[shard].next_log_move_time;
+}
+
 Task<> Leadership::run_log_moves(Duration interval) {
     while (true) {
         co_await sleep_for(interval);
-        const size_t drive_group_count = catalog_.get_snapshot()->topology.get_drive_group_count();
-        if (moving_log_ || !is_balanced() || (follower_ && follower_->drive_group_count != drive_group_count)) continue;
-        for (size_t shard = 0; shard < placements_.size() && !moving_log_; ++shard) {
-            const bool is_due = tasks_.get_executor().get_time() >= placements_[shard].next_log_move_time;
-            const bool can_flush = get_state(placements_[shard].owner).fitness == Fitness::kFit;
-            if (is_due && can_flush && log_mover_.should_move(shard)) moving_log_ = shard;
+        std::optional<ArrayStatus> status;
+        for (size_t shard = 0; shard < placements_.size(); ++shard) {
+            if (!status && can_move_log(shard)) status = co_await get_status_();
+            // A move would cancel the takeover of a shard without an owner.
+            if (!status || !status->shards[shard].owner || !can_move_log(shard)) continue;
+            moving_log_ = shard;
+            states_changed_.notify_all();
         }
-        if (moving_log_) states_changed_.notify_all();
     }
 }
 

@@ -21,6 +21,7 @@ public:
         const WorkerPool& workers;
         ShardPlacement& local_shards;
         LogMover& log_mover;
+        std::function<Task<ArrayStatus>()> get_status;
     };
 
     // Starts by acquiring every shard.
@@ -52,6 +53,7 @@ private:
     bool must_skip_flush(ShardId shard) const;
     Task<> wait_for_hand_over(ShardId shard);
     Task<> run_placement(ShardId shard);
+    bool can_move_log(ShardId shard) const;
     Task<> run_log_moves(Duration interval);
     Task<> move_log(ShardId shard);
     Task<> run_deletions();
@@ -64,6 +66,7 @@ private:
     const WorkerPool& workers_;
     ShardPlacement& local_shards_;
     LogMover& log_mover_;
+    std::function<Task<ArrayStatus>()> get_status_;
     std::optional<ShardId> moving_log_;
     LoadBalancer balancer_;
     Duration failure_timeout_;
