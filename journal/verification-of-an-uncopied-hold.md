@@ -9,14 +9,15 @@ runs apart.
 records the qualified name on its host, and the verification compares with that, and with the holds in the copy's newest
 catalog.
 
-**Cost.** One small file per array and hold name. A plain name that is verified on another host, in a copy that has
-received nothing, still selects the earlier hold, whose qualified name is printed.
+**Cost.** One small file per array and hold name. Without a record, the verification refuses a plain name and prints the qualified
+one, so a script on another host must pass that. An earlier version passed on the previous hold there.
 
 **Test.** `tests/reproductions/restore/failed_copy_passes_verification.py`,
 `test_a_copy_without_the_last_hold_fails_and_keeps_the_earlier_one`.
 
 Refusing to reuse a name was rejected, because every existing nightly script would stop making backups.
 
-**Two runs on another host.** In one, the last hold was taken yesterday and copied. In the other, one more was taken today and nothing was
-copied. The command, its configuration and every object are the same, and `--bucket-only` must work without any node. The first run must
-pass, as it is the check before a disaster restore. A file in a shared directory would cover other users, but not other hosts.
+**Open.** Take a user who created yesterday's hold. In one run it is the last one, and was copied. In the other, someone on another host created one
+more today, and nothing was copied. The command, the record and every object are the same, and `--bucket-only` must work without any node. Both
+runs verify the last hold that this user created, and print its qualified name. That case of
+`test_another_user_cannot_verify_an_outdated_copy_by_the_plain_hold_name` is expected to fail.

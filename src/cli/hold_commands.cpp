@@ -7,9 +7,10 @@
 namespace vdarray {
 namespace {
 
-std::shared_ptr<uint64_t> add_timeout_option(CLI::App& command) {
-    auto timeout = add_value<uint64_t>(command, "--timeout", "DURATION", "Time to wait for completion; default 10m");
-    *timeout = Duration(10min).count();
+std::shared_ptr<uint64_t> add_timeout_option(CLI::App& command, Duration default_timeout) {
+    auto timeout = add_value<uint64_t>(command, "--timeout", "DURATION",
+                                       "Time to wait for completion; default " + format_duration(default_timeout));
+    *timeout = default_timeout.count();
     command.get_option("--timeout")->transform(make_duration_parser());
     return timeout;
 }
@@ -75,7 +76,7 @@ Result<Json> release_hold(const AdminClient& client, const std::string& name, Du
 void add_hold_commands(CLI::App& group) {
     CLI::App& hold = *group.add_subcommand("hold", "Flush, and keep that restore point's objects in the bucket");
     const auto name = add_value<std::string>(hold, "name", "NAME", "Name of the new hold");
-    const auto timeout = add_timeout_option(hold);
+    const auto timeout = add_timeout_option(hold, 24h);  // It reads every object.
     set_api_request(
         hold, [=](const AdminClient& client) { return create_hold(client, *name, Duration(*timeout)); },
         [=](const Json& result) {
@@ -88,7 +89,7 @@ void add_hold_commands(CLI::App& group) {
 
     CLI::App& release = *group.add_subcommand("release", "End a hold, and delete the objects that only it kept");
     const auto released_name = add_value<std::string>(release, "name", "NAME", "Name of the hold");
-    const auto release_timeout = add_timeout_option(release);
+    const auto release_timeout = add_timeout_option(release, 10min);
     set_api_request(
         release,
         [=](const AdminClient& client) { return release_hold(client, *released_name, Duration(*release_timeout)); },

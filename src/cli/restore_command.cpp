@@ -83,10 +83,17 @@ Status restore_array_from_file(const std::string& config_path, const RestoreOpti
     const auto is_newer_than_catalog = [&](const InspectedShard& shard) {
         return shard.root.checkpoint.catalog_version > array->source.catalog.version;
     };
-    if (std::ranges::any_of(array->source.shards, is_newer_than_catalog)) {
+    if (array->source.is_catalog_copy_absent || std::ranges::any_of(array->source.shards, is_newer_than_catalog)) {
         fmt::print(stderr,
                    "warning: the bucket lacks the source's last catalog, so its last new volumes, sizes and grants can "
                    "be missing\n");
+    }
+    for (const InspectedShard& shard : array->source.shards) {
+        if (!shard.is_root_copy_absent) continue;
+        fmt::print(stderr,
+                   "warning: the bucket lacks the root copy of shard {}, whose volumes are restored from the last "
+                   "hold, as of {}\n",
+                   shard.root.shard, format_unix_time(shard.root.checkpoint.restore_point_ms));
     }
     is_json ? fmt::print("{}\n", format_json(describe_restored_array(*array))) : print_restored_array(*array);
     return {};
@@ -112,6 +119,13 @@ Status check_is_last_hold(std::span<const RestorePoint> points, const std::strin
         if (!point.hold || point.hold->name != name) continue;
         verified_name = std::max(verified_name, point.hold->get_qualified_name());
         last_name = std::max(last_name, find_last_hold(format_array_id(point.catalog.array_id), name));
+    }
+    if (last_name.empty() && !verified_name.empty()) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "this user has not created hold {} on this host, and so cannot tell whether the bucket lacks "
+                          "holds of that name that are later. Give the qualified name that `array hold` printed, or "
+                          "verify the bucket's newest one with --hold {}",
+                          name, verified_name);
     }
     if (last_name <= verified_name) return {};
     return make_error(StatusCode::kNotFound,

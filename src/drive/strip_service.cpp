@@ -2,6 +2,7 @@
 
 #include "drive/bucket_witness.h"
 #include "drive/hedged_object_store.h"
+#include "drive/object_verifier.h"
 #include "drive/repair_scheduler.h"
 #include "drive/strip_read_server.h"
 #include "drive/strip_reconciler.h"
@@ -42,6 +43,7 @@ public:
           verifier_(runtime_.executor, index_, reconciler_, auditor_, metrics_),
           repair_(runtime_, index_, local_strips_, reconciler_, auditor_, metrics_),
           scheduler_(runtime_, index_, local_strips_, repair_, pacer_, metrics_),
+          object_verifier_(runtime_, index_, reconciler_, pacer_),
           hedged_store_(runtime_),
           write_server_(runtime_.replace_object_store(hedged_store_), index_, local_strips_, metrics_),
           foreground_reads_(options.foreground.executor, options.foreground_reader,
@@ -110,6 +112,8 @@ private:
                 return start_request<WriteStrip>(channel, message);
             case MessageType::kDeleteStrips:
                 return start_request<DeleteStrips>(channel, message);
+            case MessageType::kVerifyObject:
+                return start_request<VerifyObject>(channel, message);
             case MessageType::kUpdateLiveSet:
                 return update_live_set(channel, message);
             default:
@@ -143,6 +147,11 @@ private:
     Task<Status> execute_request(DeleteStrips request, Buffer /*attachment*/) {
         for (const StripKey& key : request.keys) CO_RETURN_IF_ERROR(check_key(key));
         co_return co_await write_server_.delete_strips(std::move(request.keys));
+    }
+
+    Task<Status> execute_request(VerifyObject request, Buffer /*attachment*/) {
+        CO_RETURN_IF_ERROR(check_key(request.key));
+        co_return co_await object_verifier_.verify_object(request);
     }
 
     Status check_array_id(ArrayId array_id) const {
@@ -250,6 +259,7 @@ private:
     StripVerifier verifier_;
     StripRepair repair_;
     RepairScheduler scheduler_;
+    ObjectVerifier object_verifier_;
     HedgedObjectStore hedged_store_;
     StripWriteServer write_server_;
     StripReadServer foreground_reads_;

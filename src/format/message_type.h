@@ -35,6 +35,7 @@ enum class MessageType : uint16_t {
     kReadStrip = 49,
     kReportStrip = 50,
     kDeleteStrips = 51,
+    kVerifyObject = 52,
 
     // format/live_set_messages.h
     kUpdateLiveSet = 64,

@@ -39,6 +39,7 @@ Task<Status> find_holds(Runtime runtime, ArraySummary& array) {
     for (const RootCopyKey& key : *keys) {
         HoldSummary& summary = array.holds[key.hold_id];
         ++summary.root_count;
+        summary.root_versions[key.shard] = {key.epoch, key.revision};
         if (key.shard != kCatalogShard) continue;
         const Result<Root> root = co_await read_root_copy(runtime, key);
         if (absl::IsNotFound(root.status()) || absl::IsDataLoss(root.status())) continue;
@@ -72,11 +73,18 @@ Task<Result<std::optional<ArraySummary>>> summarize_array(Runtime runtime, Array
         array.has_served |= root.view != Epoch{};
         if (shard == kCatalogShard) {
             array.catalog = decode_catalog(root.checkpoint.state);
+            array.lineage = root.lineage;
         } else {
             array.last_flush_ms = std::max(array.last_flush_ms, root.checkpoint.restore_point_ms);
         }
     }
     CO_RETURN_IF_ERROR(co_await find_holds(runtime, array));
+    const uint64_t catalog_time_ms =
+        roots->contains(kCatalogShard) ? roots->at(kCatalogShard).checkpoint.restore_point_ms : 0;
+    if (const HoldId id = array.find_recent_hold(catalog_time_ms); id != kNoHold) {
+        for (const auto& [shard, version] : array.holds.at(id).root_versions)
+            array.root_versions[shard] = std::max(array.root_versions[shard], version);
+    }
     array.has_served |= !array.list_hold_names().empty();
     if (roots->empty() && !array.has_served) co_return std::nullopt;
     co_return array;
@@ -126,6 +134,7 @@ bool is_disposable(const ArraySummary& array, std::span<const ArraySummary> arra
     const auto source = std::ranges::find(arrays, array.catalog->restore.source_id, &ArraySummary::array_id);
     const auto is_successor = [&](const ArraySummary& other) {
         return other.has_served && other.catalog.ok() &&
+               std::ranges::count(other.lineage.source_ids, array.catalog->restore.source_id) > 0 &&
                other.catalog->creation_time_ms > array.catalog->creation_time_ms;
     };
     if (!array.has_served && array.catalog->restore.source_id != 0)
@@ -222,6 +231,15 @@ std::vector<ArraySummary> select_holds(std::span<const ArraySummary> arrays, con
 }
 
 }  // namespace
+
+HoldId ArraySummary::find_recent_hold(uint64_t catalog_time_ms) const {
+    HoldId recent_id = kNoHold;
+    for (const auto& [id, summary] : holds) {
+        const bool is_listed = catalog.ok() && catalog->holds.contains(id);
+        if (summary.has_catalog && (is_listed || summary.hold.creation_time_ms > catalog_time_ms)) recent_id = id;
+    }
+    return recent_id;
+}
 
 std::vector<std::string> ArraySummary::list_hold_names() const {
     std::vector<std::string> names;

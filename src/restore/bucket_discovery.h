@@ -2,6 +2,7 @@
 #pragma once
 
 #include "controller/catalog.h"
+#include "format/lineage.h"
 #include "io/runtime.h"
 #include "io/task.h"
 
@@ -11,6 +12,7 @@ struct HoldSummary {
     Hold hold;                 // Without a name if no catalog in the bucket lists it.
     bool has_catalog = false;  // False if it is pending, released or not fully copied.
     size_t root_count = 0;
+    std::map<ShardId, std::tuple<Epoch, uint64_t>> root_versions;
 };
 
 // What one bucket has of one array.
@@ -21,12 +23,17 @@ struct ArraySummary {
     Result<Catalog> catalog;     // From the newest root copy.
     bool has_served = true;      // False if no controller has run since `array create` or `array restore`.
     uint64_t last_flush_ms = 0;  // The latest restore point of any shard. 0: unknown.
-    std::map<ShardId, std::tuple<Epoch, uint64_t>> root_versions;
+    std::map<ShardId, std::tuple<Epoch, uint64_t>>
+        root_versions;  // Of the root copies or, if later, of the recent hold.
+    Lineage lineage;
     std::map<HoldId, HoldSummary> holds;
     std::vector<DriveNodeConfig> drives;   // From the newest catalog, which can be that of a hold.
     std::vector<ArrayId> conflicting_ids;  // The other arrays found that have served with its host-visible identifiers.
     HoldId selected_hold_id = kNoHold;     // Otherwise a key of `holds`.
 
+    // Returns the newest hold that `catalog` lists, or that is later than its time. Any other is released, or belongs
+    // to a clone.
+    HoldId find_recent_hold(uint64_t catalog_time_ms) const;
     // The qualified names of the holds that have a catalog.
     std::vector<std::string> list_hold_names() const;
 };

@@ -38,18 +38,6 @@ Task<Status> check_strip_placement(Runtime runtime, ArrayId array_id, size_t dri
     }
 }
 
-// Returns the newest hold that `catalog_root` lists or precedes. Any other is released, or belongs to a clone.
-HoldId find_recent_hold(const ArraySummary& array, const Root& catalog_root) {
-    HoldId recent_id = kNoHold;
-    for (const auto& [id, summary] : array.holds) {
-        const bool is_listed = array.catalog.ok() && array.catalog->holds.contains(id);
-        if (summary.has_catalog &&
-            (is_listed || summary.hold.creation_time_ms > catalog_root.checkpoint.restore_point_ms))
-            recent_id = id;
-    }
-    return recent_id;
-}
-
 // Root copies vanish while a bucket is copied, so those of the copy can be older than the roots of its hold.
 Task<Result<Root>> select_later_root(Runtime bucket, Result<Root> root, HoldId hold_id) {
     if (!root.ok() || hold_id == kNoHold) co_return root;
@@ -107,10 +95,17 @@ private:
     }
 
     // A shard whose root copy is missing, corrupt or from an interrupted restore has lost its whole block map.
-    Task<Result<Root>> read_root() const {
+    Task<Result<Root>> read_root() {
         Result<Root> root =
             co_await read_newest_root_copy(context_.bucket, address_.array_id, context_.hold_id, address_.shard);
         root = co_await select_later_root(context_.bucket, std::move(root), context_.recent_hold_id);
+        result_.is_root_copy_absent = false;
+        if (absl::IsNotFound(root.status()) && context_.recent_hold_id != kNoHold &&
+            context_.options.replaces_absent_root_copies) {
+            root = co_await read_newest_root_copy(context_.bucket, address_.array_id, context_.recent_hold_id,
+                                                  address_.shard);
+            result_.is_root_copy_absent = root.ok();
+        }
         const bool is_lost = root.ok() ? root->lineage.first_epoch != address_.lineage.first_epoch
                                        : absl::IsNotFound(root.status()) || absl::IsDataLoss(root.status());
         if (!is_lost) co_return root;
@@ -320,9 +315,13 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
             array.bucket, array.holds.at(hold_id).hold.get_qualified_name(), describe_arrays({&array, 1}));
     }
     Result<Root> catalog_root = co_await read_newest_root_copy(bucket, array.array_id, hold_id, kCatalogShard);
-    const HoldId recent_hold_id =
-        hold_id == kNoHold && catalog_root.ok() ? find_recent_hold(array, *catalog_root) : kNoHold;
+    const uint64_t catalog_time_ms = catalog_root.ok() ? catalog_root->checkpoint.restore_point_ms : 0;
+    const HoldId recent_hold_id = hold_id == kNoHold ? array.find_recent_hold(catalog_time_ms) : kNoHold;
     catalog_root = co_await select_later_root(bucket, std::move(catalog_root), recent_hold_id);
+    const bool uses_held_catalog =
+        absl::IsNotFound(catalog_root.status()) && recent_hold_id != kNoHold && options.replaces_absent_root_copies;
+    if (uses_held_catalog)
+        catalog_root = co_await read_newest_root_copy(bucket, array.array_id, recent_hold_id, kCatalogShard);
     if (!catalog_root.ok()) {
         co_return make_error(catalog_root.status().code(), "cannot read the catalog: {}\n{}",
                              get_message(catalog_root.status()), describe_arrays({&array, 1}));
@@ -338,6 +337,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     if (config.drives.size() > catalog->topology.drives.size()) catalog->topology.drives = config.drives;
     RestorePoint point{*std::move(catalog), *std::move(catalog_root), {}, array.bucket};
     if (hold_id != kNoHold) point.hold = array.holds.at(hold_id).hold;
+    point.is_catalog_copy_absent = uses_held_catalog;
     const InspectionContext context{runtime, bucket, hold_id, recent_hold_id, options, point};
     for (size_t shard = 0; shard < point.catalog.shard_count;) {
         std::vector<Task<Result<InspectedShard>>> inspections;

@@ -12,6 +12,7 @@ namespace vdarray {
 struct InspectedShard {
     // Its manifest omits the newest run that is lost and all older ones, as those can hold overwritten data.
     Root root;
+    bool is_root_copy_absent = false;  // `root` is that of a hold instead.
     uint64_t segment_count = 0;
     uint64_t missing_strip_count = 0;
     std::set<VolumeId> unreadable_volumes;
@@ -32,6 +33,7 @@ struct RestorePoint {
     std::vector<InspectedShard> shards;  // By shard id.
     std::string bucket;                  // See ArraySummary.
     std::optional<Hold> hold;
+    bool is_catalog_copy_absent = false;  // The catalog is that of the last hold instead.
 
     std::vector<InspectedVolume> list_volumes() const;
     std::vector<std::string> list_volume_names(bool InspectedVolume::* filter) const;
@@ -40,9 +42,10 @@ struct RestorePoint {
 };
 
 struct InspectionOptions {
-    bool uses_both_buckets = false;       // For the array's own strips, as for those of its ancestors.
-    bool finds_degraded_volumes = false;  // Reads the block map of each shard that lacks any strip.
-    bool reads_data = false;              // Verifies the checksum of every strip, besides its existence and size.
+    bool uses_both_buckets = false;            // For the array's own strips, as for those of its ancestors.
+    bool finds_degraded_volumes = false;       // Reads the block map of each shard that lacks any strip.
+    bool reads_data = false;                   // Verifies the checksum of every strip, besides its existence and size.
+    bool replaces_absent_root_copies = false;  // With the roots of the last hold.
 };
 
 Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& config, const ArraySummary& array,

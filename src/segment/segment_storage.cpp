@@ -6,6 +6,7 @@
 
 #include "io/object_listing.h"
 #include "io/retry.h"
+#include "segment/segment_verifier.h"
 #include "segment/segment_writer.h"
 #include "segment/strip_reader.h"
 
@@ -72,6 +73,12 @@ public:
             if (strips.count >= min_strip_count) segments.push_back({segment, strips.min_size});
         }
         co_return segments;
+    }
+
+    Task<Status> verify_objects(ShardAddress shard, SegmentId segment, HoldId hold_id) override {
+        const SegmentKeys keys = shard.get_strip_keys(segment);
+        if (!connect_drive_group(shard.get_drive_group(segment))) co_return (co_await reject_read(keys[0])).status();
+        co_return co_await verifier_.verify_objects(get_writer().get_links(), keys, hold_id);
     }
 
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return get_writer().get_links(); }
@@ -143,6 +150,7 @@ private:
     StripReader reader_;
     std::optional<StripReader> shared_link_reader_;
     std::optional<SegmentWriter> writer_;
+    SegmentVerifier verifier_{runtime_};
     NodeDirectory::Subscription subscription_;
 };
 

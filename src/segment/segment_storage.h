@@ -58,6 +58,10 @@ public:
     virtual Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> segments) = 0;
     // Returns every segment with at least `min_strip_count` strips in the object store, or an error if a page failed.
     virtual Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, size_t min_strip_count) = 0;
+    // Succeeds if all kGroupSize objects of the segment had valid checksums after the creation of `hold_id`.
+    virtual Task<Status> verify_objects(ShardAddress /*shard*/, SegmentId /*segment*/, HoldId /*hold_id*/) {
+        co_return absl::UnimplementedError("this storage cannot verify objects");
+    }
     // The links that carry writes and deletions, by drive. Needs traffic_class=kBulk.
     virtual std::span<const std::unique_ptr<DriveLink>> get_write_links() = 0;
 };

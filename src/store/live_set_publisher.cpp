@@ -76,14 +76,14 @@ private:
     bool is_partial() const { return !runs_->empty() && runs_->back()->is_placeholder(); }
 
     ShardRedundancy assess_redundancy(LiveSetReport report) {
-        if (is_partial()) return {.is_pending = true};
+        auto incomplete_segments = std::make_shared<std::vector<SegmentId>>(std::move(report.incomplete_segments));
+        if (is_partial()) return {.is_pending = true, .incomplete_segments = incomplete_segments};
         ShardRedundancy redundancy{.unsynchronized_drives = std::move(report.unsynchronized_drives),
                                    .has_missing_copies = report.has_missing_copies,
                                    .lost_strip_count = report.lost_strip_count,
-                                   .incomplete_segment_count = report.incomplete_segments.size(),
+                                   .incomplete_segment_count = incomplete_segments->size(),
                                    .unreadable_segment_count = report.unreadable_segments.size()};
-        redundancy.incomplete_segments =
-            std::make_shared<std::vector<SegmentId>>(std::move(report.incomplete_segments));
+        redundancy.incomplete_segments = std::move(incomplete_segments);
         may_have_lost_sectors_ = may_have_lost_sectors_ && may_have_lost_sectors(*runs_);
         if (report.unreadable_segments.empty() && !may_have_lost_sectors_) return redundancy;
         redundancy.is_scanning_map = !has_scanned_ || report.unreadable_segments != scanned_segments_;
@@ -171,8 +171,9 @@ Task<> LiveSetPublisher::run_job(uint32_t shard_count) {
 }
 
 ShardRedundancy LiveSetPublisher::get_redundancy() const {
-    if (!manifest_.is_loaded() && manifest_.has_open_failed()) return {.may_affect_all_volumes = true};
     const std::scoped_lock lock(shared_->mutex);
+    if (!manifest_.is_loaded() && manifest_.has_open_failed())
+        return {.may_affect_all_volumes = true, .incomplete_segments = shared_->redundancy.incomplete_segments};
     return shared_->redundancy;
 }
 

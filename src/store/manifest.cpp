@@ -63,12 +63,16 @@ Result<ManifestState> decode_manifest_state(ByteSpan bytes) {
     return decode<ManifestState>(bytes, bytes.front());
 }
 
-Task<Result<RunList>> load_runs(const ChunkReader& reader, const Result<ManifestState>& state) {
+Task<Result<RunList>> load_runs(const ChunkReader& reader, const Result<ManifestState>& state, bool omits_lost_runs) {
     CO_RETURN_IF_ERROR(state.status());
     std::vector<Task<Result<RunPointer>>> loads;
     for (const RunReference& reference : state->runs) loads.push_back(load_run(reader, reference));
     RunList runs;
     for (const Result<RunPointer>& run : co_await await_all(std::move(loads))) {
+        if (omits_lost_runs && (absl::IsNotFound(run.status()) || absl::IsDataLoss(run.status()))) {
+            std::erase_if(runs, std::mem_fn(&Run::is_partial));
+            break;
+        }
         CO_RETURN_IF_ERROR(run.status());
         runs.push_back(*run);
     }

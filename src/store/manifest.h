@@ -21,7 +21,10 @@ struct ManifestState {
 };
 
 Result<ManifestState> decode_manifest_state(ByteSpan bytes);
-Task<Result<RunList>> load_runs(const ChunkReader& reader, const Result<ManifestState>& state);
+// With `omits_lost_runs`, the result ends above the newest run whose footer is absent or damaged, and then has no
+// partial run.
+Task<Result<RunList>> load_runs(const ChunkReader& reader, const Result<ManifestState>& state,
+                                bool omits_lost_runs = false);
 
 // Changes take effect in memory at once, and reach the root by group commit.
 class Manifest {

@@ -1,11 +1,12 @@
 """Which restore point a restore or a verification selects, and what it claims about it."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from urllib.request import Request
 
 import pytest
 
-from harness import CONTROLLERS, HTTP_OPENER, make_credentials_environment, run_vdarray, wait_until
+from harness import CONTROLLERS, HTTP_OPENER, OBJECT_STORE, make_credentials_environment, run_vdarray, wait_until
 from recovery import (
     VOLUMES, copy_bucket, get_endpoint_setting, get_restore_error, list_objects, replace_nodes, run_restore,
     select_volumes, set_config_values, start_blank_cluster, start_filled_cluster, verify_bucket, verify_volumes,
@@ -40,19 +41,71 @@ def test_a_copy_without_the_last_hold_fails_and_keeps_the_earlier_one(make_clust
     verify_volumes(backup.start(), contents)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the hold history is per user and host")
-def test_another_user_cannot_verify_an_outdated_copy_by_the_plain_hold_name(make_cluster, monkeypatch, tmp_path):
+OUTDATED_HISTORY = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                                     reason="see journal/verification-of-an-uncopied-hold.md")
+
+
+@pytest.mark.parametrize("has_created_first_hold", [False, pytest.param(True, marks=OUTDATED_HISTORY)])
+def test_another_user_cannot_verify_an_outdated_copy_by_the_plain_hold_name(
+        make_cluster, monkeypatch, tmp_path, has_created_first_hold):
     source, _, _ = start_filled_cluster(make_cluster)
     backup = start_blank_cluster(make_cluster, {})
-    source.run_cli("array", "hold", "nightly")
+    with monkeypatch.context() as patch:
+        if has_created_first_hold:
+            patch.setenv("XDG_STATE_HOME", str(tmp_path / "other-user"))
+        first_name = source.run_json("array", "hold", "nightly")["qualified_name"]
     copy_bucket(source, backup)
     source.run_cli("array", "release", "nightly")
     source.run_cli("array", "hold", "nightly")
     assert "lacks hold" in get_verification_error(backup, "nightly")
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-user"))
+    assert verify_bucket(backup, "--hold", first_name)["is_whole"]
     result = backup.run_cli("array", "verify", "--bucket-only", "--quick", "--hold", "nightly", check=False)
     if result.returncode == 0:
         pytest.fail(f"the previous hold passed the verification: {result.stdout}")
+    assert first_name in result.stderr
+
+
+def test_a_restore_takes_a_shard_without_a_root_copy_from_the_last_hold(make_cluster):
+    cluster, array_id, contents = start_filled_cluster(make_cluster)
+    cluster.run_cli("array", "hold", "nightly")
+    shard = cluster.list_volumes()[VOLUMES[3]]["shard"]
+    cluster.stop()
+    for path in list_objects(cluster, f"{array_id}/roots/{shard:04x}/"):
+        path.unlink()
+    assert not verify_bucket(replace_nodes(cluster))["is_whole"]
+    assert f"root copy of shard {shard}" in run_vdarray("array", "restore", "--config", cluster.config_path).stderr
+    verify_volumes(cluster.start(), contents)
+
+
+def test_a_restore_prefers_the_hold_of_a_backup_without_root_copies_to_an_older_bucket(make_cluster):
+    backup, array_id, _ = start_filled_cluster(make_cluster)
+    cluster = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(backup)})
+    wait_until_restorable(backup)
+    copy_bucket(backup, cluster)
+    contents = write_volumes(backup)
+    backup.run_cli("array", "hold", "nightly")
+    backup.stop()
+    for path in list_objects(backup, f"{array_id}/roots/"):
+        path.unlink()
+    backup.start_node(OBJECT_STORE)
+    assert run_restore(cluster)["source_bucket"] == "restore_source"
+    verify_volumes(cluster.start(), contents)
+
+
+def test_an_unrelated_array_does_not_hide_a_restore_that_never_started(make_cluster):
+    cluster, source_id, _ = start_filled_cluster(make_cluster)
+    restored_id = run_restore(replace_nodes(cluster))["array_id"]
+    cluster.stop()
+    for path in list_objects(cluster, f"{source_id}/"):
+        path.unlink()
+    unrelated = make_cluster().start()
+    unrelated.create_volumes("unrelated")
+    unrelated.run_cli("array", "hold", "nightly")
+    unrelated.stop()
+    shutil.copytree(unrelated.directory / OBJECT_STORE, cluster.directory / OBJECT_STORE, dirs_exist_ok=True)
+    error = get_restore_error(replace_nodes(cluster))
+    assert "several arrays" in error and restored_id in error
 
 
 def test_an_old_copy_hides_neither_the_roots_nor_the_holds_of_the_array(make_cluster):

@@ -123,10 +123,7 @@ def zero_object(data):
     return bytes(len(data))
 
 
-UNREAD_OBJECTS = pytest.mark.xfail(strict=False, reason="see journal/hold-with-damaged-objects.md")
-
-
-@pytest.mark.parametrize("damage_object", [truncate_object, pytest.param(zero_object, marks=UNREAD_OBJECTS)])
+@pytest.mark.parametrize("damage_object", [truncate_object, zero_object])
 def test_a_hold_waits_for_the_repair_of_damaged_objects(make_cluster, damage_object):
     cluster, array_id, _ = start_filled_cluster(make_cluster)
     cluster.stop()
@@ -138,6 +135,23 @@ def test_a_hold_waits_for_the_repair_of_damaged_objects(make_cluster, damage_obj
     cluster.set_bucket_denials([])
     wait_until(lambda: cluster.run_json("array", "holds")[0]["state"] == "active", "the hold is active")
     assert verify_bucket(cluster, "--hold", "nightly")["is_whole"]
+
+
+def test_a_takeover_repeats_no_download_for_a_pending_hold(make_cluster):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    stored_size = sum(path.stat().st_size for path in list_objects(cluster, f"{array_id}/strips/"))
+
+    def get_downloaded_size():
+        return cluster.sum_metric("vdarray_object_store_get_bytes_total", DRIVES)
+
+    initial_size = get_downloaded_size()
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/"}])
+    assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "10ms")
+    wait_until(lambda: get_downloaded_size() - initial_size >= stored_size, "the drives have read every object")
+    cluster.kill_nodes(CONTROLLERS[1])
+    cluster.set_bucket_denials([])
+    wait_until(lambda: cluster.run_json("array", "holds")[0]["state"] == "active", "the hold is active")
+    assert get_downloaded_size() - initial_size < 1.4 * stored_size  # The killed controller owned half.
 
 
 def test_repetitions_during_an_outage_do_not_use_up_the_holds(cluster):

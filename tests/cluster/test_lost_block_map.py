@@ -54,6 +54,22 @@ def test_a_hold_with_a_lost_footer_is_partial(damaged_array):
     assert "is partial" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "30s")
 
 
+def test_a_partial_hold_waits_for_the_strips_above_a_lost_footer(damaged_array):
+    cluster = damaged_array[0].start()
+    cluster.write_volume("ledger", os.urandom(64 * 1024))
+    array_id = cluster.wait_until_flushed()["array_id"]
+    cluster.stop()
+    path = next((cluster.directory / OBJECT_STORE).glob("*+strips+*"))
+    path.unlink()
+    cluster.start_node(OBJECT_STORE)
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/strips/0"}])
+    cluster.start().wait_for_status(lambda status: status["redundancy"]["unreadable_volumes"], "the loss is known")
+    assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "4s")
+    cluster.set_bucket_denials([])
+    wait_until(lambda: cluster.run_json("array", "holds")[0]["state"] == "partial", "the hold is partial")
+    assert path.exists()
+
+
 def test_volume_without_any_strip_stalls_no_other_and_stays_reported(damaged_array):
     cluster, expected, objects = damaged_array
     for first_offset in [0, 512]:

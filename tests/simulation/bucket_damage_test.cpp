@@ -163,5 +163,35 @@ TEST(BucketDamageTest, ExpectedFailureReadWaitsForADriveThatABlankDuplicateHasRe
     EXPECT_TRUE(result.violation.value_or("").starts_with("I/O error")) << result.violation.value_or("passed");
 }
 
+// Reroutes `hosts` under load to a copy of the bucket that is `copy_age` old, and counts the strips that it gains.
+size_t count_misrouted_strips(const std::vector<std::string>& hosts, Duration copy_age) {
+    size_t strip_count = 0;
+    expect_no_violation([&](Script& script) {
+        SimulatedBucket& bucket = script.context.simulation.get_bucket();
+        RecordedConnection* connection = script.connect(0);
+        script.wait_for(5s);
+        const auto copy = std::make_shared<SimulatedBucket::Objects>(bucket.objects);
+        script.wait_for(copy_age);
+        for (const std::string& host : hosts) bucket.other_buckets[host] = copy;
+        script.write(connection);
+        script.wait_for(8s);
+        bucket.other_buckets.clear();
+        for (const auto& [key, data] : *copy) strip_count += parse_object_key(key).has_value();
+    });
+    return strip_count;
+}
+
+// Expected failures: each count should be 0. See journal/route-change-to-another-bucket.md.
+TEST(BucketDamageTest, ExpectedFailureReroutedDrivesUploadNothingToAReplicaWithTheCurrentToken) {
+    EXPECT_EQ(count_misrouted_strips({"drive-00", "drive-01"}, /*copy_age=*/5s), 0U);
+    EXPECT_GT(count_misrouted_strips({"drive-00", "drive-01"}, /*copy_age=*/0s), 0U);
+}
+
+TEST(BucketDamageTest, ExpectedFailureArrayUploadsNothingToACopyThatEveryNodeIsReroutedTo) {
+    std::vector<std::string> hosts{"controller-0", "controller-1"};
+    for (const DriveNodeConfig& drive : make_base_config(1).drives) hosts.push_back(drive.host);
+    EXPECT_GT(count_misrouted_strips(hosts, /*copy_age=*/5s), 0U);
+}
+
 }  // namespace
 }  // namespace vdarray

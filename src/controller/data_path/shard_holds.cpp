@@ -13,11 +13,14 @@ constexpr Duration kMinAuditInterval = 30s;
 constexpr Duration kAuditIntervalPerSegment = 40ms;  // 80 minutes for a shard of 5 TB, like a drive's listing.
 constexpr size_t kMaxReportedSegmentCount = 4;       // A drive that finds an object absent lists its whole prefix.
 constexpr int kAuditsPerIntervalAfterFailure = 10;
+constexpr size_t kConcurrentVerificationCount = 8;
+constexpr size_t kMaxInvalidSegmentCount = 64;  // An attempt to take a hold then ends.
 
 bool is_damage(const Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
 
-Task<Result<std::vector<ListedSegment>>> list_manifest_segments(ChunkReader reader, Bytes encoded_state) {
-    const Result<RunList> runs = co_await load_runs(reader, decode_manifest_state(encoded_state));
+Task<Result<std::vector<ListedSegment>>> list_manifest_segments(ChunkReader reader, Bytes encoded_state,
+                                                                bool omits_lost_runs) {
+    const Result<RunList> runs = co_await load_runs(reader, decode_manifest_state(encoded_state), omits_lost_runs);
     CO_RETURN_IF_ERROR(runs.status());
     std::vector<ListedSegment> segments;
     for (const RunMerger merger(reader, *runs); const SegmentUsage& segment : merger.get_segments()) {
@@ -25,6 +28,13 @@ Task<Result<std::vector<ListedSegment>>> list_manifest_segments(ChunkReader read
     }
     std::ranges::sort(segments, {}, &ListedSegment::id);
     co_return segments;
+}
+
+// A run's footer is written after all of its segments.
+SegmentId get_max_segment_id(const ManifestState& state) {
+    SegmentId max_id;
+    for (const RunReference& run : state.runs) max_id = std::max(max_id, run.address.segment);
+    return max_id;
 }
 
 bool contains_segment(std::span<const ListedSegment> listed, const ListedSegment& expected) {
@@ -54,6 +64,11 @@ ShardHolds::ShardHolds(const Options& options)
 }
 
 void ShardHolds::apply_catalog(const Catalog& catalog) {
+    has_volume_with_lost_map_ = std::any_of(
+        catalog.volumes.begin(), catalog.volumes.lower_bound(options_.address.lineage.lost_map_volume_limit),
+        [this](const auto& entry) {
+            return entry.second.shard == options_.address.shard && !entry.second.is_deleting;
+        });
     // The root can name a hold that this worker's catalog does not have yet.
     const auto is_released = [&](const auto& entry) {
         return entry.first < catalog.next_hold_id && !catalog.holds.contains(entry.first);
@@ -101,11 +116,13 @@ Task<> ShardHolds::take_hold(HoldId id, Entry& entry) {
     // The drives upload only live strips, so each attempt chooses the current root.
     Root root;
     Result<bool> is_partial;
+    ObjectCheck check{id};
     for (Backoff backoff(options_.runtime.random);; co_await backoff.wait()) {
         root = options_.log.get_root();
         root.checkpoint.restore_point_ms = std::max(root.checkpoint.restore_point_ms, start_time_ms);
-        entry.max_id = {root.epoch, UINT64_MAX};
-        is_partial = co_await check_strips(root);
+        const Result<ManifestState> state = decode_manifest_state(root.checkpoint.state);
+        entry.max_id = state.ok() ? get_max_segment_id(*state) : SegmentId{root.epoch, UINT64_MAX};
+        is_partial = co_await check_strips(root, check);
         if (is_partial.ok() && (co_await write_root_copy(options_.runtime, root, id)).ok()) break;
         entry.max_id.reset();
         options_.store.request_orphan_sweep();
@@ -115,28 +132,51 @@ Task<> ShardHolds::take_hold(HoldId id, Entry& entry) {
     co_await load_hold(held_root, entry);
 }
 
-Task<Result<bool>> ShardHolds::check_strips(Root root) const {
+Task<Result<bool>> ShardHolds::check_strips(Root root, ObjectCheck& check) const {
     const ShardRedundancy redundancy = options_.store.get_status().redundancy;
     // Collection soon releases a lost segment that no volume uses.
     const bool has_lost_data =
         !redundancy.is_scanning_map && (redundancy.may_affect_all_volumes || !redundancy.unreadable_volumes.empty());
-    const Result<std::vector<ListedSegment>> segments = co_await read_segments(root.checkpoint.state);
-    if (has_lost_data && is_damage(segments.status())) co_return true;
+    Result<std::vector<ListedSegment>> segments = co_await read_segments(root.checkpoint.state);
+    bool is_partial = has_lost_data && is_damage(segments.status());
+    if (is_partial) segments = co_await read_segments(root.checkpoint.state, /*omits_lost_runs=*/true);
     CO_RETURN_IF_ERROR(segments.status());
     const Result<std::vector<ListedSegment>> whole_segments = co_await list_whole_segments();
     CO_RETURN_IF_ERROR(whole_segments.status());
-    bool is_partial = false;
-    std::vector<SegmentId> awaited_segments;
+    check.unread_ids.clear();
     for (const ListedSegment& segment : *segments) {
         const bool is_lost =
             redundancy.incomplete_segments && std::ranges::binary_search(*redundancy.incomplete_segments, segment.id);
         if (is_lost ? !has_lost_data : !contains_segment(*whole_segments, segment))
-            awaited_segments.push_back(segment.id);
+            check.invalid_ids.push_back(segment.id);
+        if (!is_lost && !check.valid_ids.contains(segment.id)) check.unread_ids.push_back(segment.id);
         is_partial |= is_lost;
     }
-    if (awaited_segments.empty()) co_return is_partial;
-    report_segments(std::move(awaited_segments));
-    co_return absl::NotFoundError("the bucket lacks a strip");
+    if (check.invalid_ids.empty()) {
+        std::vector<Task<>> verifications;
+        while (verifications.size() < kConcurrentVerificationCount)
+            verifications.push_back(verify_unread_segments(check));
+        co_await await_all(std::move(verifications));
+    }
+    if (check.invalid_ids.empty()) co_return is_partial || has_volume_with_lost_map_;
+    report_segments(std::exchange(check.invalid_ids, {}));
+    co_return absl::NotFoundError("the bucket lacks a valid strip");
+}
+
+Task<> ShardHolds::verify_unread_segments(ObjectCheck& check) const {
+    while (!check.unread_ids.empty() && check.invalid_ids.size() < kMaxInvalidSegmentCount) {
+        const SegmentId id = check.unread_ids.back();
+        check.unread_ids.pop_back();
+        const Status status =
+            co_await run_task_on(*options_.background_thread.tasks,
+                                 [storage = options_.background_thread.storage, address = options_.address, id,
+                                  hold_id = check.hold_id] { return storage->verify_objects(address, id, hold_id); });
+        if (status.ok()) {
+            check.valid_ids.insert(id);
+        } else {
+            check.invalid_ids.push_back(id);
+        }
+    }
 }
 
 void ShardHolds::report_segments(std::vector<SegmentId> segments) const {
@@ -244,16 +284,13 @@ Task<HeldSegments> ShardHolds::read_held_segments(HeldRoot held_root) const {
     const Result<Root> root = co_await read_held_root(held_root);
     const Result<ManifestState> state = root.ok() ? decode_manifest_state(root->checkpoint.state) : root.status();
     if (!state.ok()) co_return HeldSegments{{held_root.epoch, UINT64_MAX}, state.status()};
-    // A run's footer is written after all of its segments.
-    SegmentId max_id;
-    for (const RunReference& run : state->runs) max_id = std::max(max_id, run.address.segment);
-    co_return HeldSegments{max_id, co_await read_segments(root->checkpoint.state)};
+    co_return HeldSegments{get_max_segment_id(*state), co_await read_segments(root->checkpoint.state)};
 }
 
-Task<Result<std::vector<ListedSegment>>> ShardHolds::read_segments(Bytes manifest_state) const {
+Task<Result<std::vector<ListedSegment>>> ShardHolds::read_segments(Bytes manifest_state, bool omits_lost_runs) const {
     const ChunkReader reader{*options_.background_thread.storage, options_.address};
     co_return co_await run_task_on(*options_.background_thread.tasks,
-                                   [reader, manifest_state] { return list_manifest_segments(reader, manifest_state); });
+                                   [=] { return list_manifest_segments(reader, manifest_state, omits_lost_runs); });
 }
 
 Task<Result<std::vector<ListedSegment>>> ShardHolds::list_whole_segments() const {

@@ -46,9 +46,20 @@ private:
         TaskScope tasks;
     };
 
+    // The progress of reading the objects of a pending hold.
+    struct ObjectCheck {
+        HoldId hold_id = kNoHold;
+        absl::btree_set<SegmentId> valid_ids;  // Of all attempts.
+        std::vector<SegmentId> unread_ids;
+        std::vector<SegmentId> invalid_ids;
+    };
+
     Task<> take_hold(HoldId id, Entry& entry);
-    // Fails while the bucket lacks a strip of `root` that is not lost. Otherwise gives HeldRoot::is_partial.
-    Task<Result<bool>> check_strips(Root root) const;
+    // Fails while a strip of `root` that is not lost is absent or damaged in the bucket. Otherwise gives
+    // HeldRoot::is_partial.
+    Task<Result<bool>> check_strips(Root root, ObjectCheck& check) const;
+    // Moves segments from `check.unread_ids` to the other two members, until enough are invalid.
+    Task<> verify_unread_segments(ObjectCheck& check) const;
     // Makes the drives verify and repair these segments now.
     void report_segments(std::vector<SegmentId> segments) const;
     Task<> recover_hold(HoldId id, Entry& entry);
@@ -58,11 +69,13 @@ private:
     Task<Status> check_held_roots(HeldRoot held_root) const;
     Task<Result<Root>> read_held_root(const HeldRoot& held_root) const;
     Task<HeldSegments> read_held_segments(HeldRoot held_root) const;
-    Task<Result<std::vector<ListedSegment>>> read_segments(Bytes manifest_state) const;
+    // With `omits_lost_runs`, gives the segments that a restore uses: those above the newest lost footer.
+    Task<Result<std::vector<ListedSegment>>> read_segments(Bytes manifest_state, bool omits_lost_runs = false) const;
     Task<Result<std::vector<ListedSegment>>> list_whole_segments() const;
 
     Options options_;
     std::map<HoldId, Entry> entries_;
+    bool has_volume_with_lost_map_ = false;  // See Lineage::lost_map_volume_limit.
     UnlistedHolds unlisted_holds_;
     TaskScope audits_;
 };

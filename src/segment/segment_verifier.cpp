@@ -1,0 +1,61 @@
+#include "segment/segment_verifier.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "io/retry.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kMinDriveTimeout = 2s;  // Each drive paces its downloads at a rate of its own.
+constexpr size_t kMaxDownloadCount = kGroupSize;
+
+Task<bool> verify_on_drive(DriveLink& link, VerifyObject request, GroupDeadline& deadline) {
+    if (link.get_state() == DriveLink::State::kUnavailable) co_return false;
+    const Promise<bool> outcome;
+    const Promise<bool> timely_outcome;
+    deadline.add_outcome(timely_outcome);
+    DriveCall call(link, request, {}, 0, [&](const std::optional<Buffer>& reply) {
+        outcome.set_value(reply.has_value());
+        timely_outcome.set_value(reply.has_value());
+    });
+    if (co_await timely_outcome.get_future()) co_return true;
+    const Duration timeout = std::max(kMinDriveTimeout - deadline.get_elapsed_time(), 0ns);
+    co_return (co_await await_with_timeout(outcome.get_future(), timeout)).value_or(false);
+}
+
+}  // namespace
+
+Task<Status> SegmentVerifier::verify_objects(const DriveLinks& links, SegmentKeys keys, HoldId hold_id) {
+    const PeakLatencies no_peaks(runtime_.executor, kGroupSize);
+    GroupDeadline deadline(runtime_.executor, no_peaks, /*group=*/0);
+    std::vector<Task<Status>> verifications;
+    verifications.reserve(keys.size());
+    for (const StripKey& key : keys)
+        verifications.push_back(verify_object(*links[key.drive], {key, hold_id}, deadline));
+    for (const Status& status : co_await await_all(std::move(verifications))) CO_RETURN_IF_ERROR(status);
+    co_return Status();
+}
+
+Task<Status> SegmentVerifier::verify_object(DriveLink& link, VerifyObject request, GroupDeadline& deadline) {
+    Status status;
+    if (!co_await verify_on_drive(link, request, deadline)) status = co_await download_object(request.key);
+    deadline.record_completion();
+    co_return status;
+}
+
+Task<Status> SegmentVerifier::download_object(StripKey key) {
+    while (download_count_ == kMaxDownloadCount) co_await download_finished_.wait();
+    ++download_count_;
+    const absl::Cleanup finish_download = [this] {
+        --download_count_;
+        download_finished_.notify_all();
+    };
+    const std::string name = format_object_key(key);
+    const Result<Buffer> object =
+        co_await retry_request(runtime_.random, [&] { return runtime_.object_store.get_object(name, std::nullopt); });
+    if (!object.ok() || is_valid_strip(*object, key)) co_return object.status();
+    co_return make_error(StatusCode::kDataLoss, "object {} has an invalid checksum or trailer", name);
+}
+
+}  // namespace vdarray

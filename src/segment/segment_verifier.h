@@ -1,0 +1,27 @@
+#pragma once
+
+#include "format/strip.h"
+#include "io/async.h"
+#include "segment/drive_link.h"
+#include "segment/group_deadline.h"
+
+namespace vdarray {
+
+// Verifies the checksums of objects. Each drive downloads its own. If it fails, or takes much longer than the rest of
+// its group, this thread downloads the object.
+class SegmentVerifier {
+public:
+    explicit SegmentVerifier(const Runtime& runtime) : runtime_(runtime) {}
+
+    Task<Status> verify_objects(const DriveLinks& links, SegmentKeys keys, HoldId hold_id);
+
+private:
+    Task<Status> verify_object(DriveLink& link, VerifyObject request, GroupDeadline& deadline);
+    Task<Status> download_object(StripKey key);
+
+    Runtime runtime_;
+    size_t download_count_ = 0;
+    Condition download_finished_;
+};
+
+}  // namespace vdarray
