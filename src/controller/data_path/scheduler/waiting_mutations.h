@@ -2,7 +2,7 @@
 // are in different flows. A client that reconnects can overwrite what its closed connection has left waiting.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "controller/data_path/scheduler/flow.h"
 
@@ -16,12 +16,13 @@ public:
     bool has_earlier_overlap(const Flow::Entry& entry) const;
 
 private:
-    // The size class, the offset and the arrival number. A range of class N is at most kMaxRecordPayload << N long.
-    using Key = std::tuple<unsigned, uint64_t, uint64_t>;
+    // The size class, the offset, the end offset and the arrival number. A range of class N is at most kSectorSize << N
+    // long.
+    using Key = std::tuple<unsigned, uint64_t, uint64_t, uint64_t>;
 
     static Key make_key(const Flow::Entry& entry);
 
-    absl::flat_hash_map<VolumeId, absl::btree_map<Key, uint64_t>> end_offsets_;
+    absl::flat_hash_map<VolumeId, absl::btree_set<Key>> ranges_;
 };
 
 }  // namespace vdarray
