@@ -27,6 +27,11 @@ measured. The catalog grows by 512 bytes, and a change without effect needs a co
 **Tests.** `CatalogOrderTest` in the simulator, and `tests/reproductions/admin/failed_change_applies_after_list.py` and
 `tests/cluster/test_access_changes.py`.
 
-**What remains.** A listing or a refused command stores nothing, so a request that was abandoned within those 30 s can still
-apply after it. If listings invalidated requests, a polling dashboard would starve changes on slow log devices. A program that omits
+**What remains.** A request that was abandoned within those 30 s can still apply after a listing or a refused command. The array
+receives the same bytes at the same times in these two runs:
+
+1. A command is killed while the network delays its request. Its operator lists the hosts, and the request arrives.
+2. A command keeps running behind a link with that delay. A monitor lists the hosts, and the request arrives.
+
+Refusing the first also refuses the second and each of its repetitions, for as long as the monitor polls. A program that omits
 `Base-Catalog-Version` gets no protection: its delayed request has the same bytes, at the same time, as a new one.

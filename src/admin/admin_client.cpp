@@ -156,8 +156,11 @@ Result<Json> AdminClient::call(const std::string& method, const std::string& pat
         const Result<StatusReply> controller = select_controller();
         RETURN_IF_ERROR(controller.status());
         HttpRequest request(endpoints_, controller->url + path, kCallTimeout);
-        if (const auto version = controller->status.find("catalog_version"); version != controller->status.end())
-            request.add_header(fmt::format("{}: {}", kBaseVersionHeader, version->dump()));
+        for (const auto& [header, field] :
+             {std::pair(kBaseVersionHeader, "catalog_version"), std::pair(kBaseStatusHeader, "status_id")}) {
+            if (const auto value = controller->status.find(field); value != controller->status.end())
+                request.add_header(fmt::format("{}: {}", header, value->dump()));
+        }
         const Result<std::string> response = request.perform(method, text);
         if (!absl::IsAborted(response.status()) || std::chrono::steady_clock::now() > deadline)
             return parse_response(response, controller->url);

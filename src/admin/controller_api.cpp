@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include <random>
 #include <set>
 #include <thread>
 
@@ -13,6 +14,7 @@
 #include "admin/holds.h"
 #include "admin/node_routes.h"
 #include "admin/redundancy.h"
+#include "admin/request_fence.h"
 #include "admin/status_metrics.h"
 #include "admin/status_report.h"
 #include "common/config_file.h"
@@ -48,7 +50,9 @@ public:
 
     Result<Json> get_status(const ApiRequest& /*request*/) {
         const BlockingController::View view = controller_.get_view();
-        return describe_status(*view.status.config, index_, view.status, *view.catalog);
+        Json status = describe_status(*view.status.config, index_, view.status, *view.catalog);
+        status["status_id"] = fence_.make_status_id(std::chrono::steady_clock::now());
+        return status;
     }
 
     Result<Json> get_config(const ApiRequest& /*request*/) { return Json{{"toml", format_config(config_)}}; }
@@ -184,6 +188,8 @@ public:
         RETURN_IF_ERROR(check_field_names(request.body, {"drives"}));
         const Result<std::vector<DriveNodeConfig>> drives = parse_drive_list(request.body.at("drives"));
         RETURN_IF_ERROR(drives.status());
+        Catalog catalog = *controller_.get_view().catalog;
+        RETURN_IF_ERROR(record_name_changes(catalog, {}, request.base_version));
         const Result<size_t> added_count = controller_.expand_array(*drives);
         RETURN_IF_ERROR(added_count.status());
         spdlog::info("admin API: added {} drives", *added_count);
@@ -193,7 +199,7 @@ public:
     template <bool IsDraining>
     Result<Json> set_draining(const ApiRequest& request) {
         if (IsDraining && !request.is_forced) RETURN_IF_ERROR(check_hosts_have_other_path());
-        return make_empty_reply(controller_.set_draining(IsDraining));
+        return make_empty_reply(run_local_command(request, [this] { return controller_.set_draining(IsDraining); }));
     }
 
     Result<Json> start_verification(const ApiRequest& request) {
@@ -224,8 +230,10 @@ public:
         const auto awaits_bucket = [](const ShardStatus& shard) {
             return !shard.owner && shard.outage.cause == OutageCause::kUnverifiedLogs;
         };
-        if (!status.catalog_shard.owner || std::ranges::any_of(status.shards, awaits_bucket))
+        if (!status.catalog_shard.owner || std::ranges::any_of(status.shards, awaits_bucket)) {
+            RETURN_IF_ERROR(run_local_command(request, absl::OkStatus));
             RETURN_IF_ERROR(start_without_bucket(status));
+        }
         if (!request.is_forced) RETURN_IF_ERROR(wait_for_local_strips());
         const std::string location = get_bucket_location(config_);
         const auto update = [location](Catalog& catalog) {
@@ -239,6 +247,7 @@ public:
     }
 
     Result<Json> force_takeover(const ApiRequest& request) {
+        RETURN_IF_ERROR(run_local_command(request, absl::OkStatus));
         // The command lasts for some seconds, so it would otherwise apply to a failure that has not happened yet.
         if (get_status(request)->at("can_force_takeover") == false) {
             return make_error(StatusCode::kFailedPrecondition,
@@ -253,6 +262,10 @@ private:
     static Result<Json> make_empty_reply(const Status& status) {
         RETURN_IF_ERROR(status);
         return Json::object();
+    }
+
+    Status run_local_command(const ApiRequest& request, absl::FunctionRef<Status()> command) {
+        return fence_.run_command(request.base_status_id, std::chrono::steady_clock::now(), command);
     }
 
     static Result<Json> describe_all_holds(const Result<CatalogSnapshot>& catalog) {
@@ -416,6 +429,7 @@ private:
     const Config& config_;
     const ControllerIndex index_;
     BlockingController& controller_;
+    RequestFence fence_{uint64_t{std::random_device()()} << 32, std::chrono::steady_clock::now()};
 };
 
 struct Route {

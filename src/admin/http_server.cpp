@@ -72,20 +72,27 @@ void set_result(httplib::Response& response, const Result<Json>& result) {
     set_json_content(response, result.ok() ? *result : Json{{"error", get_message(result.status())}});
 }
 
+Result<std::optional<uint64_t>> read_integer_header(const httplib::Request& request, const char* name,
+                                                    std::string_view status_field) {
+    std::optional<uint64_t> value;
+    const std::string text = request.get_header_value(name);
+    if (text.empty() || absl::SimpleAtoi(text, &value.emplace())) return value;
+    return make_error(StatusCode::kInvalidArgument, "{} is {:?}; use the {} of /v1/status", name, text, status_field);
+}
+
 Result<Json> call_handler(const auto& handler, const httplib::Request& request) {
     // The library copies values recursively, so their depth must be bounded.
     const auto limit_depth = [](int depth, Json::parse_event_t, Json&) { return depth < 4; };
-    std::optional<uint64_t> base_version;
-    if (const std::string text = request.get_header_value(kBaseVersionHeader);
-        !text.empty() && !absl::SimpleAtoi(text, &base_version.emplace())) {
-        return make_error(StatusCode::kInvalidArgument, "{} is {:?}; use the catalog_version of /v1/status",
-                          kBaseVersionHeader, text);
-    }
+    const auto base_version = read_integer_header(request, kBaseVersionHeader, "catalog_version");
+    RETURN_IF_ERROR(base_version.status());
+    const auto base_status_id = read_integer_header(request, kBaseStatusHeader, "status_id");
+    RETURN_IF_ERROR(base_status_id.status());
     try {
         const ApiRequest api_request{.name = request.matches.str(1),
                                      .body = Json::parse(request.body.empty() ? "{}" : request.body, limit_depth),
                                      .is_forced = request.get_param_value("force") == "true",
-                                     .base_version = base_version};
+                                     .base_version = *base_version,
+                                     .base_status_id = *base_status_id};
         if (api_request.body.is_object()) return handler(api_request);
         return make_error(StatusCode::kInvalidArgument, "the request body must be a JSON object");
     } catch (const Json::exception& error) {

@@ -19,7 +19,8 @@ struct ApiRequest {
     std::string name;  // The {name} segment of the path.
     Json body;         // An object.
     bool is_forced = false;
-    std::optional<uint64_t> base_version;  // From kBaseVersionHeader.
+    std::optional<uint64_t> base_version;    // From kBaseVersionHeader.
+    std::optional<uint64_t> base_status_id;  // From kBaseStatusHeader.
 };
 
 // Handlers run on the server's own threads. Every request other than a GET of a public document needs the token.

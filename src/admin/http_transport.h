@@ -16,6 +16,7 @@ namespace vdarray {
 constexpr size_t kMaxAdminHeadSize = 64 * kKiB;  // The request line and the headers.
 constexpr size_t kMaxAdminBodySize = kMiB;
 constexpr const char* kBaseVersionHeader = "Base-Catalog-Version";
+constexpr const char* kBaseStatusHeader = "Base-Status-Id";
 
 // Returns a server that answers one request per connection, over TLS if `config` has a certificate. Commands
 // take the scheme and the trusted certificate from the current file, so until its restart the server also accepts TLS

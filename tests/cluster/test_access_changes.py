@@ -71,6 +71,20 @@ def test_an_abandoned_grant_that_is_delivered_after_its_revocation_is_discarded(
     assert response.startswith(b"HTTP/1.1 412")
 
 
+@pytest.mark.parametrize("reversal", ["resume", "restart"])
+def test_an_abandoned_drain_that_is_delivered_after_its_reversal_is_discarded(cluster, reversal):
+    request = abandon_command(cluster, "host", "remove", "db")  # `controller drain` would bypass the proxy.
+    request = request.replace(b"DELETE /v1/hosts/db", b"POST /v1/controller/drain")
+    if reversal == "resume":
+        cluster.run_cli("controller", "resume", CONTROLLERS[0])
+    else:
+        cluster.kill_nodes(CONTROLLERS[0])
+        cluster.start_node(CONTROLLERS[0])
+        cluster.wait_until_healthy()
+    assert deliver_request(cluster, request).startswith(b"HTTP/1.1 412")
+    assert cluster.get_status()["controllers"][0]["state"] == "up"
+
+
 def test_an_abandoned_deletion_does_not_delete_the_next_volume_of_that_name(cluster):
     cluster.create_volumes("data")
     delayed_request = abandon_command(cluster, "volume", "delete", "data")

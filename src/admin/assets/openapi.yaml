@@ -8,6 +8,8 @@ info:
     carry the header Base-Catalog-Version, with the catalog_version of a status. It is then answered with 412, and not
     applied, if one of its names may have changed since that version, and at the latest after about 30 s. This keeps a
     request that the network has delayed from overriding a later one. After a 412, get the status and send it again.
+    An expansion with that header expires likewise. For the paths under /v1/controller, send the status_id of that
+    controller's status as Base-Status-Id. It is refused after 10 s, after another such request, and after a restart.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 security: [{token: []}]
 
@@ -255,7 +257,7 @@ components:
     Error:
       description: >-
         400: invalid value or unknown field. 401: missing or wrong token. 404: no such name or path. 409: refused in
-        the current state. 412: Base-Catalog-Version is outdated. 413: body over 1 MiB. 503: the catalog is unavailable.
+        the current state. 412: Base-Catalog-Version or Base-Status-Id is outdated. 413: body over 1 MiB. 503: the catalog is unavailable.
       content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
@@ -328,6 +330,7 @@ components:
         holds: {$ref: "#/components/schemas/Holds"}
         version: {type: string}
         catalog_version: {type: integer, description: For the header Base-Catalog-Version.}
+        status_id: {type: integer, description: For the header Base-Status-Id.}
         reported_by: {type: string}
         is_serving: {type: boolean, description: Whether the reporting controller accepts clients.}
         slow_failover_hosts:
