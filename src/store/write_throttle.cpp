@@ -22,6 +22,8 @@ constexpr double kMaxFillAfterShrinking = 0.85;
 constexpr double kReturnedShareOfFlush = 0.5;
 // Likewise for the backlog that an outage has left, so that a permanent overload does not keep it forever.
 constexpr double kCatchUpShareOfFlush = 1.0 / 4;
+// That share doubles above this multiple of a shard's share, because a restarted drive waits for the whole backlog.
+constexpr uint64_t kLargeBacklogScale = 8;
 
 // Fractions of all the write buffers. A catch-up ends when the backlog is this small, or has grown again by this much.
 constexpr double kCaughtUpFill = 1.0 / 8;
@@ -52,7 +54,8 @@ void WriteThrottle::record_recovered_bytes(uint64_t byte_count) { outage_bytes_ 
 
 void WriteThrottle::record_flushed_bytes(uint64_t byte_count) {
     capacity_scale_ = std::max(granted_scale_, capacity_scale_ - kReturnedShareOfFlush * byte_count / capacity_);
-    if (!is_suspended()) outage_bytes_ -= std::min<uint64_t>(outage_bytes_, kCatchUpShareOfFlush * byte_count);
+    const double catch_up_share = (outage_bytes_ > kLargeBacklogScale * capacity_ ? 2 : 1) * kCatchUpShareOfFlush;
+    if (!is_suspended()) outage_bytes_ -= std::min<uint64_t>(outage_bytes_, catch_up_share * byte_count);
     outage_bytes_ = size_ < capacity_ / 2 ? 0 : std::min(outage_bytes_, size_);
 }
 

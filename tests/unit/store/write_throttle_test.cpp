@@ -26,5 +26,17 @@ TEST(WriteThrottleTest, CatchUpContinuesWhileTheBucketHasErrors) {
     EXPECT_GT(throttle.get_backpressure(), 0);
 }
 
+TEST(WriteThrottleTest, OverloadLeavesHalfOfTheFlushRateToALargeBacklog) {
+    uint64_t size = 80 * kMiB;
+    WriteThrottle throttle(kMiB, 2, size);
+    throttle.record_recovered_bytes(size);
+    for (int flush_count = 0; flush_count < 560; ++flush_count) {
+        size -= kMiB / 4;
+        throttle.record_flushed_bytes(kMiB / 4);
+        while (throttle.get_backpressure() < 1) size += 4 * kKiB;
+    }
+    EXPECT_NEAR(size, 11 * kMiB, 0.25 * kMiB);
+}
+
 }  // namespace
 }  // namespace vdarray
