@@ -89,5 +89,22 @@ TEST(RepeatedPauseTest, ControllerThatKeepsTimingOutStaysInStandby) {
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 2})).violation, std::nullopt);
 }
 
+// Expected failure: see journal/restart-with-two-impaired-controllers.md.
+TEST(SlowLinkTest, ExpectedFailureServiceResumesInTimeAfterAPowerCutWithTwoImpairedControllers) {
+    const auto steps = [](Script& script) {
+        NetworkFabric& network = script.context.network;
+        script.cut_power();
+        network.set_interface_faults("controller-0", {.delay = 90ms});
+        network.set_interface_faults("controller-1", {.loss_probability = 0.3});
+        script.injector.heal_all();
+        script.scenario.expect_progress();
+        for (const char* host : {"controller-0", "controller-1"}) network.set_interface_faults(host, {});
+    };
+    for (uint64_t seed = 1; seed <= 20; ++seed) {
+        if (run_seed(seed, make_loaded_run_options(steps)).violation.value_or("").starts_with("progress")) return;
+    }
+    FAIL() << "every seed made progress in time";
+}
+
 }  // namespace
 }  // namespace vdarray
