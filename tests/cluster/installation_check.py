@@ -56,7 +56,7 @@ class Server(LinuxGuest):
     def run_script(self, script):
         """Runs `script` in a login shell of the administrator, and stops at the first failure."""
         print(textwrap.indent(script.strip(), "$ "))
-        self.run_command(f"cat >/run/script <<'END'\n{script}\nEND")
+        self.run_command(f"cat >/run/script <<'END_OF_SCRIPT'\n{script}\nEND_OF_SCRIPT")
         return self.run_command(f"runuser --login {USER} --command 'bash -e /run/script'")
 
     def get_properties(self, name, units=UNITS):
