@@ -6,14 +6,37 @@ namespace vdarray {
 namespace {
 
 constexpr size_t kMaxFailedRemovalCount = 65536;  // The next scan finds the strips beyond this.
+constexpr std::chrono::seconds kChangeTimeout = 5s;
+
+Status make_timeout_error() {
+    return make_error(StatusCode::kDeadlineExceeded, "an operation has taken over {} s", kChangeTimeout.count());
+}
 
 }  // namespace
+
+Task<Status> LocalStrips::change_disk(std::function<Future<Status>()> start_change) {
+    if (overdue_change_count_ > 0) co_return make_timeout_error();
+    const Promise<Status> outcome;
+    changes_.spawn(watch_change(start_change(), outcome));
+    co_return co_await outcome.get_future();
+}
+
+Task<> LocalStrips::watch_change(Future<Status> change, Promise<Status> outcome) {
+    Timer timer(changes_.get_executor());
+    timer.start(kChangeTimeout, [&] {
+        ++overdue_change_count_;
+        outcome.set_value(make_timeout_error());
+    });
+    const Status status = co_await change;
+    if (!timer.is_pending()) --overdue_change_count_;
+    outcome.set_value(status);
+}
 
 Task<Status> LocalStrips::write_strip(StripKey key, Buffer strip) {
     Status status;
     if (index_.get_stored_size(key) || has_space_for(strip.size())) {
         writing_bytes_ += strip.size();
-        status = co_await disk_.write_strip(key, strip);
+        status = co_await change_disk([&] { return disk_.write_strip(key, strip); });
         writing_bytes_ -= strip.size();
         const std::scoped_lock lock(write_status_mutex_);
         write_status_ = status;
@@ -44,7 +67,7 @@ Task<Result<Buffer>> LocalStrips::read_verified_strip(StripKey key) {
 Task<bool> LocalStrips::is_readable(StripKey key) { co_return (co_await disk_.read_strip(key, {{0, 1}})).ok(); }
 
 Task<> LocalStrips::remove_strip(StripKey key) {
-    const Status status = co_await disk_.remove_strip(key);
+    const Status status = co_await change_disk([&] { return disk_.remove_strip(key); });
     if (!status.ok() && failed_removals_.size() < kMaxFailedRemovalCount) failed_removals_.push_back(key);
     index_.erase(key);
 }
@@ -56,7 +79,7 @@ Task<> LocalStrips::retry_failed_removals() {
         const StripIndex::Lock lock(index_, key);
         // The strip may have been written again.
         if (!index_.get_stored_size(key)) {
-            const Status status = co_await disk_.remove_strip(key);
+            const Status status = co_await change_disk([&] { return disk_.remove_strip(key); });
             if (!status.ok()) co_return;
         }
         failed_removals_.pop_front();

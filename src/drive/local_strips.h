@@ -11,8 +11,8 @@ namespace vdarray {
 // The strips of the local disk. Keeps the index consistent with them. The caller holds the strip's lock.
 class LocalStrips {
 public:
-    LocalStrips(LocalDisk& disk, StripIndex& index, StripMetrics& metrics, uint64_t capacity)
-        : disk_(disk), index_(index), metrics_(metrics), capacity_(capacity) {}
+    LocalStrips(Executor& executor, LocalDisk& disk, StripIndex& index, StripMetrics& metrics, uint64_t capacity)
+        : disk_(disk), index_(index), metrics_(metrics), capacity_(capacity), changes_(executor) {}
 
     bool has_space_for(uint64_t size) const { return index_.get_stored_bytes() + writing_bytes_ + size <= capacity_; }
 
@@ -31,6 +31,10 @@ public:
     std::string get_write_error() const;
 
 private:
+    // Fails after a timeout. The disk then counts as broken until that change ends, so no later one can pass it.
+    Task<Status> change_disk(std::function<Future<Status>()> start_change);
+    Task<> watch_change(Future<Status> change, Promise<Status> outcome);
+
     LocalDisk& disk_;
     StripIndex& index_;
     StripMetrics& metrics_;
@@ -39,6 +43,8 @@ private:
     std::deque<StripKey> failed_removals_;
     mutable std::mutex write_status_mutex_;
     Status write_status_;
+    size_t overdue_change_count_ = 0;
+    TaskScope changes_;
 };
 
 }  // namespace vdarray

@@ -187,6 +187,24 @@ TEST_F(SegmentWrite, FullOrBrokenDiskStillUploadsAndIsRefilledLater) {
     EXPECT_EQ(drives[1]->get_service().get_status().write_error, "");
 }
 
+TEST_F(SegmentWrite, HungDisksOfMostDrivesCountAsBroken) {
+    constexpr size_t kHungDiskCount = 4;
+    write_segments(0, 3);
+    const LatencyModel usual_latency = directories[0]->latency;
+    for (size_t index = 0; index < kHungDiskCount; ++index) directories[index]->latency = {2min, 2min};
+    const Duration start_time = simulation.get_elapsed_time();
+    write_segments(3, 10);
+    delete_segments(0, 5);
+    EXPECT_LT(simulation.get_elapsed_time() - start_time, 8s);
+    simulation.run_for(1s);
+    EXPECT_NE(drives[0]->get_service().get_status().write_error, "");
+    for (size_t index = 0; index < kHungDiskCount; ++index) directories[index]->latency = usual_latency;
+    simulation.run_for(3min);
+    EXPECT_TRUE(wait_until_in_sync());
+    EXPECT_EQ(directories[0]->files.size(), directories[kHungDiskCount]->files.size());
+    EXPECT_EQ(drives[0]->get_service().get_status().write_error, "");
+}
+
 TEST_F(SegmentWrite, RemovalThatFailedOnABrokenDiskIsRepeated) {
     write_segments(0, 3);
     directories[1]->error = absl::InternalError("I/O error");
