@@ -1,13 +1,13 @@
 #!/usr/bin/python3
 """While 4 drives of drive group 1 are down, volumes whose logs are on drive group 0 stall, with at most 75% live data.
 
-The volumes of drive group 1 hold 37.5% of the capacity, and are being overwritten when it fails. The others then write 37.5%.
+The volumes of drive group 1 hold 37.5% of the capacity, and are being overwritten when it fails.
+The others then write 37.5%.
 --control kills only 3 drives, so that the stalled shards still commit roots.
 """
 # expected-failure: non-strict
 import json
 import os
-import sys
 import time
 
 import nbd
@@ -38,7 +38,7 @@ def detect_bug(is_control):
         array.run_cli("volume", "create", *(f"volume-{index}" for index in range(8)), "--size", f"{VOLUME_MIB}MiB")
         drive_groups = {shard["shard"]: shard["log_drive_group"] for shard in array.get_status()["shards"]}
         listing = json.loads(array.run_cli("volume", "list", "--json").stdout)
-        volumes = [[volume["name"] for volume in listing if drive_groups[volume["shard"]] == index] for index in range(2)]
+        volumes = [[item["name"] for item in listing if drive_groups[item["shard"]] == index] for index in range(2)]
         fill_volumes(volumes[1], 60)
         writers = [Client(volume, length=65536, interval=0.004, range_size=VOLUME_MIB * MIB) for volume in volumes[1]]
         while min(len(writer.reply_times) for writer in writers) < 2 * VOLUME_MIB * 16:
@@ -49,7 +49,7 @@ def detect_bug(is_control):
         print(array.get_status()["capacity"])
         latencies = fill_volumes(volumes[0], 90)
         status = array.get_status()
-        print(f"wrote {len(latencies) // 16} of {4 * VOLUME_MIB} MiB in {sum(latencies):.1f} s, longest write {max(latencies):.1f} s")
+        print(f"wrote {len(latencies) // 16} of {4 * VOLUME_MIB} MiB, longest write {max(latencies):.1f} s")
         print(status["capacity"], describe_status(status), sep="\n")
         return max(latencies) > 10
 
