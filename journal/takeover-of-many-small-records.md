@@ -1,18 +1,23 @@
-# A takeover of many small records exceeds 10 s
+# A takeover of many small records exceeded 10 s
 
-Found by an independent model tester of the core. Only partly fixed.
+**Found by** an independent model tester of the core.
 
 **Symptom.** After 9 million scattered discards during a bucket outage, a takeover stalled the shard's reads for 20 to 26 s.
 
-**Cause.** One thread fetches and indexes every recovered header before the shard serves reads, and each discard searched a large
-`std::map` four times. Nothing limits the number of unflushed records by that time.
+**Cause.** One thread indexes every recovered header before the shard serves reads. Each discard searched a tree of hundreds of thousands
+of ranges, and missed the CPU's cache on the way.
 
-**Change.** One search of a B-tree. The stall was then 12.1 s, in one run on 4 CPUs of a busy machine.
+**Fix.** A recovered memtable collects its discards, sorts them, and appends them to its tree. Only those that overlap are inserted in record order.
 
-**Reverted attempt.** Commit d94ca95 stopped a shard's writes at 3 million unflushed records, which also bounded the drives' fragment
-indexes. The stall was then 2.4 s, in one run. An independent model tester showed that it halted writes in a plain bucket outage, with the logs
-35% full. That takes one fault, and the read stall takes two. Indexing on several threads, or serving reads before the index is complete, was not tried.
+| Version | Read stall, one run each |
+|---|---|
+| One search of a B-tree per discard, in place of four of a `std::map` | 12.1 s on 4 CPUs of a busy machine; 8.8 s on 8 idle CPUs |
+| Sorted first | 2.9 s on 4 CPUs |
 
-**Cost.** The change that remains has no known cost.
+**Cost.** 24 bytes per discard of the memtable that is being indexed. The stall still grows with the number of records, by 0.27 us each.
 
-**Test.** `tests/reproductions/history/takeover_of_many_small_records_exceeds_limit.py`, an expected failure.
+**Reverted attempt.** Commit d94ca95 stopped a shard's writes at 3 million unflushed records. An independent model tester showed that it
+halted writes in a plain bucket outage, with the logs 35% full.
+
+**Tests.** `tests/reproductions/history/takeover_of_many_small_records_exceeds_limit.py`, which without the sort fails only on a busy
+machine, and `MemtableTest.RecoveredHeadersGiveTheSameIndexAsTheirRecords`.

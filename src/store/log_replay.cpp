@@ -8,12 +8,16 @@ namespace {
 struct MemtableBuilder {
     void add_header(const RecordHeader& header) {
         if (memtables.empty() || memtables.back()->is_full() || !memtables.back()->can_add_record(header)) {
+            finish_last_memtable();
             // Records have no time. The backlogs of all shards are assumed to have grown steadily over one period.
             const auto age = std::chrono::duration_cast<Duration>((1 - 1.0 * indexed_count / record_count) * 1h);
             memtables.push_back(std::make_shared<Memtable>(limits, takeover_time, takeover_time - age));
         }
         memtables.back()->index_record(header);
-        ++indexed_count;
+        if (++indexed_count == record_count) finish_last_memtable();
+    }
+    void finish_last_memtable() const {
+        if (!memtables.empty()) memtables.back()->finish_index();
     }
 
     Memtable::Limits limits;
@@ -44,6 +48,8 @@ Task<> LogReplay::load_headers(ShardId shard) {
     const auto builder =
         std::make_shared<MemtableBuilder>(MemtableBuilder{buffer_.get_memtable_limits(), start_time, record_count_});
     co_await log_.scan_recovered_headers(std::bind_front(&MemtableBuilder::add_header, builder));
+    ASSERT_INVARIANT(builder->indexed_count == record_count_, "indexed_count={} record_count={}",
+                     builder->indexed_count, record_count_);
     buffer_.add_recovered_memtables(std::exchange(builder->memtables, {}));
     has_all_headers_ = true;
     progressed_.notify_all();

@@ -88,7 +88,24 @@ void Memtable::index_zero_range(const VolumeRange& range, RecordNumber record) {
     if (keys.begin < keys.end && range.get_sectors(keys.end - 1) != kAllSectors) {
         index_sectors(range, --keys.end, record);
     }
-    if (keys.begin < keys.end) index_discarded_blocks(keys, record);
+    if (keys.begin >= keys.end) return;
+    discarded_block_count_ += keys.get_block_count();
+    has_records() ? index_discarded_blocks(keys, record) : unindexed_discards_.push_back({keys, record});
+}
+
+// Insertions in key order miss the CPU's cache far less. Only overlapping discards need the order of their records.
+void Memtable::finish_index() {
+    std::vector<Discard> discards = std::exchange(unindexed_discards_, {});
+    std::ranges::sort(discards, {}, [](const Discard& discard) { return discard.keys.begin; });
+    for (auto first = discards.begin(); first != discards.end();) {
+        auto last = first;
+        for (BlockKey end = first->keys.end; last != discards.end() && last->keys.begin < end; ++last) {
+            end = std::max(end, last->keys.end);
+        }
+        std::ranges::sort(first, last, {}, &Discard::record);
+        discards_.emplace_hint(discards_.end(), first->keys.begin, DiscardedRange{first->keys.end, first->record});
+        while (++first != last) index_discarded_blocks(first->keys, first->record);
+    }
 }
 
 void Memtable::index_discarded_blocks(KeyRange keys, RecordNumber record) {
@@ -102,7 +119,6 @@ void Memtable::index_discarded_blocks(KeyRange keys, RecordNumber record) {
     for (; next != discards_.end() && next->first < keys.end; next = discards_.erase(next)) last_range = next->second;
     if (last_range.end > keys.end) next = discards_.emplace_hint(next, keys.end, last_range);
     discards_.emplace_hint(next, keys.begin, DiscardedRange{keys.end, record});
-    discarded_block_count_ += keys.get_block_count();
 }
 
 Memtable::RecordNumber Memtable::find_discard(BlockKey key) const {

@@ -37,6 +37,8 @@ public:
     // These two return the increase of get_size(). A memtable takes all its records through the same one.
     uint64_t add_record(Record record);
     uint64_t index_record(const RecordHeader& header);
+    // Call after the last index_record(), and before any look-up.
+    void finish_index();
     bool is_full() const { return blocks_.size() >= limits_.block_count || size_ >= limits_.size; }
 
     bool has_records() const { return !record_chunks_.empty(); }
@@ -77,6 +79,10 @@ private:
         BlockKey end = 0;
         RecordNumber record = 0;
     };
+    struct Discard {
+        KeyRange keys;
+        RecordNumber record = 0;
+    };
 
     // A RecordNumber for the whole block, or kMixedBlockFlag plus an index into `mixed_blocks_`.
     using BlockRecords = uint32_t;
@@ -104,6 +110,7 @@ private:
     absl::flat_hash_map<BlockKey, BlockRecords> blocks_;
     std::vector<SectorRecords> mixed_blocks_;
     absl::btree_map<BlockKey, DiscardedRange> discards_;  // Disjoint ranges of whole blocks, by first key.
+    std::vector<Discard> unindexed_discards_;             // Between index_record() and finish_index().
     std::vector<BlockKey> partial_keys_;
     uint64_t size_ = 0;
     uint64_t payload_bytes_ = 0;

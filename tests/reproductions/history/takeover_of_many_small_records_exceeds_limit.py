@@ -6,7 +6,6 @@ Expected (P5, and the brief's 8 GB takeover): another volume of that shard is re
 --control sends the same discards with the bucket running. Takes 2 to 3 minutes, 6 GiB of memory, and 21 GiB of disk
 in $HISTORY_ARRAY_DIRECTORY (default /var/tmp). Needs root, for a network namespace.
 """
-# expected-failure: non-strict
 import os
 import random
 import socket

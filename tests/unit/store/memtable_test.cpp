@@ -1,0 +1,43 @@
+#include "store/memtable.h"
+
+#include <gtest/gtest.h>
+
+#include "io/random.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint64_t kBlockCount = 256;
+
+std::vector<std::tuple<BlockKey, BlockKey, bool>> list_entries(const Memtable& memtable) {
+    KeyRange range{make_block_key(1, 0), make_block_key(2, 0)};
+    std::vector<std::tuple<BlockKey, BlockKey, bool>> entries;
+    for (const MapEntry& entry : memtable.collect_entries(range, SIZE_MAX))
+        entries.emplace_back(entry.keys.begin, entry.keys.end, entry.is_tombstone());
+    return entries;
+}
+
+TEST(MemtableTest, RecoveredHeadersGiveTheSameIndexAsTheirRecords) {
+    SeededRandom random(1);
+    for (Sequence record_count = 1; record_count < 300; ++record_count) {
+        const Memtable::Limits limits{2 * kBlockCount, kGiB};
+        Memtable original(limits, {}, {});
+        Memtable recovered(limits, {}, {});
+        for (Sequence sequence = 1; sequence <= record_count; ++sequence) {
+            RecordHeader header;
+            header.sequence = sequence;
+            header.volume = 1;
+            header.offset = random.generate_below(kBlockCount * kSectorsPerBlock) * kSectorSize;
+            header.length = (1 + random.generate_below(8 * kSectorsPerBlock)) * kSectorSize;
+            header.operation = random.generate_below(3) == 0 ? Operation::kWrite : Operation::kZeroRange;
+            original.add_record({header, Buffer::allocate(header.get_data_size())});
+            recovered.index_record(header);
+        }
+        recovered.finish_index();
+        ASSERT_EQ(list_entries(recovered), list_entries(original)) << "record_count=" << record_count;
+        ASSERT_EQ(recovered.get_discarded_block_count(), original.get_discarded_block_count());
+    }
+}
+
+}  // namespace
+}  // namespace vdarray
