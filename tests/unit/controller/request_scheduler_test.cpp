@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <ctime>
+
 #include "controller/data_path/shard_router.h"
 #include "support/simulation.h"
 
@@ -39,7 +41,10 @@ protected:
         if (piece.id.is_mutation && piece.id.shard == stalled_shard) return;
         transfer_end_time =
             std::max(transfer_end_time, executor.get_time()) + kTimePerByte * get_data_size(piece.request);
-        executor.add_timer(transfer_end_time + kBaseLatency, [this, id = piece.id] {
+        if (step_piece_count++ == 0) executor.add_timer(executor.get_time(), [this] { step_piece_count = 0; });
+        max_step_piece_count = std::max(max_step_piece_count, step_piece_count);
+        const Instant result_time = transfer_end_time + kBaseLatency + step_duration - 1ns;
+        executor.add_timer(result_time - result_time.time_since_epoch() % step_duration, [this, id = piece.id] {
             routers.at(id.shard).complete_piece(id, {.backpressure = backpressure});
         });
     }
@@ -88,6 +93,9 @@ protected:
     const Buffer data = Buffer::allocate_zeroed(8 * kMiB);
     std::deque<Client> clients;
     Instant transfer_end_time;
+    Duration step_duration = 1ns;  // Results arrive at multiples of this.
+    size_t step_piece_count = 0;
+    size_t max_step_piece_count = 0;
     uint8_t backpressure = 0;
     std::optional<ShardId> stalled_shard;
     std::vector<ConnectionId> started_connections;
@@ -221,6 +229,34 @@ TEST_F(RequestSchedulerTest, ReadsStartInBoundedStepsAndDoNotDelayWrites) {
     EXPECT_EQ(started_connections.back(), 1);
     simulation.run_for(kBaseLatency / 2);
     EXPECT_EQ(started_connections.size(), 101);
+}
+
+// A batch takes 64 blocks per step, and sparse flows need their share of them.
+TEST_F(RequestSchedulerTest, BusyWorkerStartsAtMostHalfABatchOfBackloggedWritesPerStep) {
+    step_duration = 2ms;
+    const Client& client = add_client({.queue_depth = 4096});
+    simulation.run_for(500ms);
+    max_step_piece_count = 0;
+    measure_one_second();
+    EXPECT_LE(max_step_piece_count, 32);
+    EXPECT_GT(client.latencies.size(), 80000);
+}
+
+TEST_F(RequestSchedulerTest, FlowsThatWaitForAnOverlappingMutationAddNoCpuTimePerResult) {
+    set_volume_limit(1, 0);
+    add_client({.volume = 2});
+    const auto measure_cpu_time = [&] {
+        const std::clock_t start_time = std::clock();
+        simulation.run_for(5s);
+        return std::clock() - start_time;
+    };
+    const std::clock_t initial_cpu_time = measure_cpu_time();
+    for (ConnectionId connection = 0; connection < 2000; ++connection)
+        submit_request({.operation = IoOperation::kWrite, .length = kBlockSize, .connection = connection});
+    EXPECT_LT(measure_cpu_time(), 20 * initial_cpu_time);
+    set_volume_limit(0, 0);
+    simulation.run_for(1s);
+    EXPECT_EQ(statuses.size(), 2000);
 }
 
 TEST_F(RequestSchedulerTest, OverlappingMutationsOfDifferentFlowsStartInArrivalOrder) {

@@ -27,7 +27,7 @@ TEST(WaitingMutationsTest, AgreesWithALinearSearch) {
                 const IoRequest& other = earlier.request->io;
                 return other.offset < request.offset + request.length && request.offset < other.offset + other.length;
             };
-            ASSERT_EQ(mutations.has_earlier_overlap(entry),
+            ASSERT_EQ(mutations.find_earlier_overlap(entry).has_value(),
                       std::ranges::any_of(std::span(entries).first(entry.arrival_number), is_overlapping));
         }
     }
@@ -39,7 +39,8 @@ TEST(WaitingMutationsTest, ManyMutationsOfAnAdjacentRangeDoNotSlowTheSearch) {
     for (uint64_t number = 0; number < kCount; ++number) mutations.add_mutation(make_entry(0, 3, number));
     const Flow::Entry entry = make_entry(3, 3, kCount);
     const std::clock_t start_time = std::clock();
-    for (uint64_t number = 0; number < kCount; ++number) ASSERT_FALSE(mutations.has_earlier_overlap(entry));
+    for (uint64_t number = 0; number < kCount; ++number)
+        ASSERT_FALSE(mutations.find_earlier_overlap(entry).has_value());
     EXPECT_LT(std::clock() - start_time, 2 * CLOCKS_PER_SEC);
 }
 

@@ -20,8 +20,11 @@ constexpr uint16_t kLargeRequestStream = 2;  // Detected streams have odd ids.
 constexpr uint64_t kMinMutationWindowSize = 64 * kKiB;
 constexpr uint64_t kMinReadWindowSize = 256 * kKiB;
 // If a whole backlog of reads were started, their state would leave the CPU's cache, and the worker would be slowest
-// when it is behind. See journal/read-path.md. AppendBatcher bounds the steps of mutations.
+// when it is behind. See journal/read-path.md.
 constexpr size_t kMaxReadsPerStep = 16;
+// Likewise, and less than AppendBatcher sends per step. A queue there would outlast the time for which pieces count in
+// the congestion window, which would then admit more. See journal/survivor-fell-behind.md.
+constexpr size_t kMaxBackloggedMutationsPerStep = 16;
 constexpr Duration kDeadlineCheckInterval = 250ms;
 
 size_t get_burst_credit_index(const FlowKey& key, bool is_log) {
@@ -36,8 +39,8 @@ size_t get_burst_credit_index(const FlowKey& key, bool is_log) {
 RequestScheduler::RequestScheduler(Executor& executor)
     : executor_(executor),
       burst_credits_(1U << kBurstCreditIndexBitCount),
-      mutations_{CongestionWindow(kMinMutationWindowSize), kMaxRecordPayload, SIZE_MAX},
-      reads_{CongestionWindow(kMinReadWindowSize), kReadPieceSize, kMaxReadsPerStep},
+      mutations_{CongestionWindow(kMinMutationWindowSize), kMaxRecordPayload, {}, {kMaxBackloggedMutationsPerStep}},
+      reads_{CongestionWindow(kMinReadWindowSize), kReadPieceSize, {kMaxReadsPerStep}, {kMaxReadsPerStep}},
       limits_(executor,
               [this](Flow& flow) {
                   activate_flow(flow);
@@ -119,6 +122,7 @@ RequestScheduler::RequestList RequestScheduler::remove_requests(
 
     const auto is_empty = [](const Flow* flow) { return flow->entries.empty(); };
     limits_.remove_flows(is_empty);
+    for (const auto& [arrival_number, flow] : std::exchange(overlapping_flows_, {})) activate_flow(*flow);
     for (Direction* direction : {&mutations_, &reads_}) {
         resume_flows(router, direction == &mutations_);
         std::erase_if(direction->sparse.flows, is_empty);
@@ -185,9 +189,9 @@ void RequestScheduler::dispatch_flows(Direction& direction) {
 }
 
 void RequestScheduler::dispatch_sparse_flows(Direction& direction, Instant now) {
-    auto& [flows, step_piece_count] = direction.sparse;
+    auto& [max_step_piece_count, flows, step_piece_count] = direction.sparse;
     while (!flows.empty()) {
-        if (step_piece_count == direction.max_step_piece_count) return set_wake_time(now);
+        if (step_piece_count >= max_step_piece_count) return set_wake_time(now);
         Flow& flow = *flows.front();
         flows.pop_front();
         const uint32_t cost = flow.get_next_cost();
@@ -207,9 +211,9 @@ void RequestScheduler::dispatch_sparse_flows(Direction& direction, Instant now) 
 }
 
 void RequestScheduler::dispatch_backlogged_flows(Direction& direction, Instant now) {
-    auto& [flows, step_piece_count] = direction.backlogged;
+    auto& [max_step_piece_count, flows, step_piece_count] = direction.backlogged;
     while (!flows.empty()) {
-        if (step_piece_count == direction.max_step_piece_count) return set_wake_time(now);
+        if (step_piece_count >= max_step_piece_count) return set_wake_time(now);
         if (const Instant time = direction.window.get_backlog_start_time(); time > now) return set_wake_time(time);
         Flow& flow = *flows.front();
         flows.pop_front();
@@ -237,8 +241,12 @@ void RequestScheduler::dispatch_backlogged_flows(Direction& direction, Instant n
 bool RequestScheduler::try_to_start_piece(Flow& flow) {
     const Flow::Entry& entry = flow.entries.front();
     const bool is_mutation = flow.key.is_mutation;
-    if (!flow.router->can_start_piece(flow) || (is_mutation && waiting_mutations_.has_earlier_overlap(entry))) {
+    if (!flow.router->can_start_piece(flow)) {
         block_flow(flow);
+        return false;
+    }
+    if (const auto arrival_number = is_mutation ? waiting_mutations_.find_earlier_overlap(entry) : std::nullopt) {
+        overlapping_flows_.emplace(*arrival_number, &flow);
         return false;
     }
     if (!limits_.try_to_admit(flow)) return false;
@@ -251,9 +259,20 @@ bool RequestScheduler::try_to_start_piece(Flow& flow) {
     flow.open_cost += charge.cost;
     flow.router->start_piece(entry.request, charge);
     if (entry.request->has_waiting_pieces()) return true;
-    if (is_mutation) waiting_mutations_.remove_mutation(entry);
+    if (is_mutation) {
+        waiting_mutations_.remove_mutation(entry);
+        resume_overlapping_flows(entry.arrival_number);
+    }
     flow.entries.pop_front();
     return true;
+}
+
+void RequestScheduler::resume_overlapping_flows(uint64_t arrival_number) {
+    const auto [first, last] = overlapping_flows_.equal_range(arrival_number);
+    if (first == last) return;
+    for (auto entry = first; entry != last; ++entry) activate_flow(*entry->second);
+    overlapping_flows_.erase(first, last);
+    defer_dispatch();
 }
 
 void RequestScheduler::set_wake_time(Instant time) {
@@ -261,6 +280,7 @@ void RequestScheduler::set_wake_time(Instant time) {
     wake_time_ = time;
     timer_.start(time, [this] {
         reads_.sparse.step_piece_count = reads_.backlogged.step_piece_count = 0;
+        mutations_.backlogged.step_piece_count = 0;
         dispatch_all_flows();
     });
 }

@@ -3,9 +3,11 @@
 // A flow with little outstanding is sparse, and starts at once. Backlogged flows share a congestion window by deficit
 // round robin. Reads and mutations have separate queues and windows, so reads continue while writes are stalled.
 //
-// Invariant: a flow with waiting pieces is in exactly one place: a run queue, `blocked_flows_` or `limits_`.
+// Invariant: a flow with waiting pieces is in exactly one place: a run queue, `blocked_flows_`, `overlapping_flows_` or
+// `limits_`.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
@@ -37,13 +39,13 @@ public:
 
 private:
     struct RunQueue {
+        size_t max_step_piece_count = SIZE_MAX;
         std::deque<Flow*> flows;
         size_t step_piece_count = 0;  // Reset in the iteration after it reaches the limit.
     };
     struct Direction {
         CongestionWindow window;
         int64_t quantum = 0;
-        size_t max_step_piece_count = 0;  // For each run queue.
         RunQueue sparse;
         RunQueue backlogged;
     };
@@ -62,8 +64,9 @@ private:
     void dispatch_flows(Direction& direction);
     void dispatch_sparse_flows(Direction& direction, Instant now);
     void dispatch_backlogged_flows(Direction& direction, Instant now);
-    // If this returns false, `flow` is in `blocked_flows_` or `limits_`.
+    // If this returns false, `flow` is in `blocked_flows_`, `overlapping_flows_` or `limits_`.
     bool try_to_start_piece(Flow& flow);
+    void resume_overlapping_flows(uint64_t arrival_number);
     void set_wake_time(Instant time);
 
     Executor& executor_;
@@ -74,6 +77,8 @@ private:
     Direction reads_;
     // These wait for a result from their shard. By router and FlowKey::is_mutation.
     absl::flat_hash_map<std::pair<const ShardRouter*, bool>, std::vector<Flow*>> blocked_flows_;
+    // These wait for an earlier mutation to start. By its arrival number.
+    absl::btree_multimap<uint64_t, Flow*> overlapping_flows_;
     RateLimits limits_;
     WaitingMutations waiting_mutations_;
     uint64_t next_arrival_number_ = 0;

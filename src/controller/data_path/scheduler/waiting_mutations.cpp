@@ -20,10 +20,11 @@ void WaitingMutations::remove_mutation(const Flow::Entry& entry) {
     if (volume->second.empty()) ranges_.erase(volume);
 }
 
-bool WaitingMutations::has_earlier_overlap(const Flow::Entry& entry) const {
+// Visits each distinct range once, however many mutations have it.
+std::optional<uint64_t> WaitingMutations::find_earlier_overlap(const Flow::Entry& entry) const {
     const IoRequest& request = entry.request->io;
     const auto volume = ranges_.find(request.volume);
-    if (volume == ranges_.end()) return false;
+    if (volume == ranges_.end()) return std::nullopt;
     const auto& ranges = volume->second;
     for (auto range = ranges.begin(); range != ranges.end();) {
         const auto [size_class, offset, end_offset, arrival_number] = *range;
@@ -35,10 +36,11 @@ bool WaitingMutations::has_earlier_overlap(const Flow::Entry& entry) const {
         } else if (end_offset <= request.offset || arrival_number >= entry.arrival_number) {
             range = ranges.lower_bound({size_class, offset, std::max(end_offset, request.offset) + 1, 0});
         } else {
-            return true;
+            // The last one with this range starts after the others.
+            return std::get<3>(*std::prev(ranges.lower_bound({size_class, offset, end_offset, entry.arrival_number})));
         }
     }
-    return false;
+    return std::nullopt;
 }
 
 }  // namespace vdarray

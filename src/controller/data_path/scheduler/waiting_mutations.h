@@ -13,11 +13,12 @@ public:
     void add_mutation(const Flow::Entry& entry);
     // Ignores a mutation that was not added.
     void remove_mutation(const Flow::Entry& entry);
-    bool has_earlier_overlap(const Flow::Entry& entry) const;
+    // Returns the arrival number of a mutation that arrived before `entry` and overlaps it.
+    std::optional<uint64_t> find_earlier_overlap(const Flow::Entry& entry) const;
 
 private:
-    // The size class, the offset, the end offset and the arrival number. A range of class N is at most kSectorSize << N
-    // long.
+    // The size class, the offset, the end offset and the arrival number. A range of class N is at most
+    // kSectorSize << N long.
     using Key = std::tuple<unsigned, uint64_t, uint64_t, uint64_t>;
 
     static Key make_key(const Flow::Entry& entry);
