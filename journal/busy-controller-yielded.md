@@ -12,6 +12,9 @@ the worker, so that it could miss its heartbeats.
 data shrinks by over 24 MiB in 2 s. A connection gives way to other work after every 1,024 headers and payloads. Without that bound,
 the controller no longer yielded, but its peer declared it failed.
 
+The test of the second symptom later failed on 21 of 24 seeds. The 20 concurrent flushes finish together after 1.4 s, and the controller
+yielded after 1.5 s. While a backlog of over 24 MiB has begun to shrink, the comparison now takes 0.8 s longer.
+
 **Cost.** A controller with a real fault yields later while it is catching up. The second symptom was reproduced only in the simulator.
 
 **Tests.** `ProgressTest.WorkerThatIsLateBecauseOfItsOwnWorkCausesNoTakeover`, `ProgressTest.FlushOfABacklogCausesNoTakeover`, and

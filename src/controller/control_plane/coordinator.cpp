@@ -419,7 +419,8 @@ void Coordinator::assess_fitness(bool may_serve) {
          .has_passed_load_test = speed_.has_passed_load_test(),
          .is_partly_available = is_partly_available,
          .peer_partial_fitness = peer.partial_fitness,
-         .was_recently_late = speed_.was_recently_late()});
+         .was_recently_late = speed_.was_recently_late(),
+         .may_be_catching_up = speed_.may_be_catching_up()});
     drives_.set_partial_fitness(fitness_.get_partial_fitness());
     drives_.set_lateness(speed_.get_lateness());
     if (is_eligible(get_peer_fitness())) speed_.record_peer_lateness(peer.lateness);

@@ -21,7 +21,8 @@ public:
         // See ControllerPresence::partial_fitness.
         bool is_partly_available = false;
         Fitness peer_partial_fitness = Fitness::kUnavailable;
-        bool was_recently_late = false;  // See SpeedMonitor.
+        bool was_recently_late = false;   // See SpeedMonitor.
+        bool may_be_catching_up = false;  // Likewise.
     };
 
     explicit FitnessAssessor(const Config::Array& timing)

@@ -93,6 +93,12 @@ bool SpeedMonitor::is_backlog_shrinking() const {
     return samples_.front().unflushed_bytes > samples_.back().unflushed_bytes + kMinBacklogDecrease;
 }
 
+bool SpeedMonitor::may_be_catching_up() const {
+    const uint64_t backlog = samples_.back().unflushed_bytes;
+    return backlog > kMinBacklogDecrease &&
+           std::ranges::any_of(samples_, [&](const Sample& sample) { return sample.unflushed_bytes > backlog; });
+}
+
 bool SpeedMonitor::has_high_load() const {
     if (options_.executor.get_time() < busy_expiry_time_) return true;
     uint64_t load = 0;

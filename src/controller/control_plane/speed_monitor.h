@@ -21,6 +21,8 @@ public:
     Lateness get_lateness() const { return lateness_; }
     // In one of the last two heartbeat intervals.
     bool was_recently_late() const { return was_recently_late_; }
+    // True if a large backlog has begun to shrink. Concurrent flushes finish together, so its rate shows only later.
+    bool may_be_catching_up() const;
 
     // An idle controller is not late even with little bandwidth or CPU time, so one that has yielded tests both.
     void set_load_test_enabled(bool is_enabled);
