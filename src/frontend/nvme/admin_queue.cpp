@@ -1,5 +1,7 @@
 #include "frontend/nvme/admin_queue.h"
 
+#include "io/async.h"
+
 namespace vdarray::nvme {
 namespace {
 
@@ -13,6 +15,23 @@ constexpr Duration kProofCheckInterval = 500ms;
 constexpr uint64_t kCapabilities = (kMaxQueueSize - 1) | 1ULL << 16 | 15ULL << 24 | 1ULL << 37;
 constexpr uint64_t kAbortNotPerformed = 1;
 constexpr size_t kErrorLogSize = 64;
+// A host resets the path if an admin command times out, and cannot reconnect while the catalog is unavailable.
+constexpr Duration kCatalogTimeout = 5s;
+
+bool is_log_page_read(const Command& command, LogPage page_type) {
+    return static_cast<AdminOpcode>(command.opcode) == AdminOpcode::kGetLogPage &&
+           static_cast<LogPage>(command.dword10) == page_type;
+}
+
+bool reads_namespaces(const Command& command) {
+    if (static_cast<AdminOpcode>(command.opcode) == AdminOpcode::kIdentify) {
+        const auto page_type = static_cast<IdentifyPage>(command.dword10);
+        return page_type == IdentifyPage::kNamespace || page_type == IdentifyPage::kActiveNamespaces ||
+               page_type == IdentifyPage::kNamespaceDescriptors;
+    }
+    return is_log_page_read(command, LogPage::kChangedNamespaces) ||
+           (is_log_page_read(command, LogPage::kAna) && (command.dword10 & kLogAnaGroupsOnly) == 0);
+}
 
 }  // namespace
 
@@ -88,9 +107,9 @@ void AdminQueue::execute_command(CommandIndex index) {
     if ((configuration_ & kConfigurationEnable) == 0) return complete_command(index, CommandStatus::kSequenceError);
     switch (static_cast<AdminOpcode>(opcode)) {
         case AdminOpcode::kGetLogPage:
-            return execute_get_log_page(index);
         case AdminOpcode::kIdentify:
-            return execute_identify(index);
+            if (is_discovery_ || !reads_namespaces(get_command(index))) return execute_page_command(index);
+            return spawn(execute_with_confirmed_catalog(index, key_.association));
         case AdminOpcode::kAbort:
             return complete_command(index, CommandStatus::kSuccess, kAbortNotPerformed);
         case AdminOpcode::kSetFeatures:
@@ -156,6 +175,35 @@ void AdminQueue::set_configuration(uint32_t configuration) {
     end_association();
     device_features_ = {};
     if (event_request_) discard_command(*std::exchange(event_request_, std::nullopt));
+}
+
+// The host can know of a change from the other path, and shrinks or removes a device if this one contradicts it.
+Task<> AdminQueue::execute_with_confirmed_catalog(CommandIndex index, uint64_t association) {
+    std::optional<CatalogSnapshot> catalog;
+    if (!is_catalog_unavailable_) catalog = co_await await_with_timeout(wait_for_catalog(), kCatalogTimeout);
+    if (association != key_.association) co_return discard_command(index);
+    if (catalog && (*catalog)->version > catalog_->version) update_namespaces(*catalog);
+    if (!catalog && !std::exchange(is_catalog_unavailable_, true)) spawn(request_rescan_after_outage());
+    // The ANA states do not depend on the catalog, and the host needs them for the shards that are still served.
+    if (catalog || is_log_page_read(get_command(index), LogPage::kAna)) {
+        execute_page_command(index);
+    } else {
+        complete_command(index, CommandStatus::kInternalPathError);
+    }
+    send_pending_notice();
+}
+
+// A host keeps its namespaces after a retryable error, but does not repeat its scan without a notice.
+Task<> AdminQueue::request_rescan_after_outage() {
+    co_await wait_for_catalog();
+    is_catalog_unavailable_ = false;
+    pending_notices_ |= kEnableNamespaceNotice;
+    send_pending_notice();
+}
+
+void AdminQueue::execute_page_command(CommandIndex index) {
+    if (static_cast<AdminOpcode>(get_command(index).opcode) == AdminOpcode::kIdentify) return execute_identify(index);
+    execute_get_log_page(index);
 }
 
 void AdminQueue::execute_identify(CommandIndex index) {

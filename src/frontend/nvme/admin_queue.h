@@ -58,6 +58,9 @@ private:
     void end_association();
     void restart_keep_alive_timer();
 
+    Task<> execute_with_confirmed_catalog(CommandIndex index, uint64_t association);
+    Task<> request_rescan_after_outage();
+    void execute_page_command(CommandIndex index);
     void execute_identify(CommandIndex index);
     Task<> send_namespace_page(CommandIndex index, Volume volume);
     void execute_get_log_page(CommandIndex index);
@@ -85,6 +88,7 @@ private:
     std::map<uint16_t, IoQueueLocation> io_queues_;
 
     CatalogSnapshot catalog_;
+    bool is_catalog_unavailable_ = false;  // From a command's timeout until the next confirmation.
     NamespaceMap namespaces_;
     std::map<VolumeId, Attachment> attachments_;  // One per namespace.
     std::set<VolumeId> changed_namespaces_;

@@ -73,6 +73,45 @@ TEST_F(NvmeAdminTest, NewResizedAndDeletedVolumesAreReported) {
     EXPECT_EQ(array.attachment_counts, (std::map<VolumeId, int>{{volume, 1}, {added, 0}}));
 }
 
+TEST_F(NvmeAdminTest, PagesIncludeChangesThatTheCachedCatalogLacks) {
+    const VolumeId second_volume = add_granted_volume("second", 0);
+    const VolumeId third_volume = add_granted_volume("third", 0);
+    TestQueue& admin = create_association().admin;
+    const auto delete_volume = [&](VolumeId id) {
+        edit_catalog([&](Catalog& catalog) { catalog.volumes[id].is_deleting = true; });
+    };
+    edit_catalog([&](Catalog& catalog) { catalog.volumes[volume].size_bytes *= 2; });
+    EXPECT_EQ(load_object<VolumeId>(admin.read_log_page(LogPage::kChangedNamespaces, 4096)), volume);
+    edit_catalog([&](Catalog& catalog) { catalog.volumes[volume].size_bytes *= 2; });
+    EXPECT_EQ(load_object<uint64_t>(admin.read_identify_page(IdentifyPage::kNamespace, volume)) * kLbaSize,
+              4 * kVolumeSize);
+    const Bytes ana_log = admin.read_log_page(LogPage::kAna, 4096);
+    delete_volume(third_volume);
+    EXPECT_NE(admin.read_log_page(LogPage::kAna, 4096), ana_log);
+    delete_volume(second_volume);
+    EXPECT_TRUE(admin.read_identify_page(IdentifyPage::kNamespaceDescriptors, second_volume).empty());
+    delete_volume(volume);
+    EXPECT_EQ(admin.read_identify_page(IdentifyPage::kActiveNamespaces), Bytes(kIdentifySize));
+}
+
+TEST_F(NvmeAdminTest, ScanDuringACatalogOutageFailsAndIsRequestedAgain) {
+    TestQueue& admin = create_association().admin;
+    array.is_catalog_available = false;
+    Command identify =
+        make_admin_command(AdminOpcode::kIdentify, static_cast<uint8_t>(IdentifyPage::kActiveNamespaces));
+    identify.data.length = kIdentifySize;
+    admin.send_command(identify);
+    ASSERT_TRUE(admin.execute_command(make_admin_command(AdminOpcode::kKeepAlive)).data.empty());
+    simulation.run_for(5s);
+    EXPECT_EQ(admin.receive_result().status, kInternalPathError);
+    EXPECT_EQ(admin.read_log_page(LogPage::kAna, 4096).size(), 4096);
+
+    array.is_catalog_available = true;
+    admin.send_event_request();
+    EXPECT_EQ(admin.receive_result().value, kNamespaceNotice);
+    EXPECT_EQ(admin.execute_command(identify).status, kSuccess);
+}
+
 TEST_F(NvmeAdminTest, SecondOutstandingEventRequestIsRefused) {
     TestQueue& admin = create_association().admin;
     admin.send_event_request();
