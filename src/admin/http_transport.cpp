@@ -103,14 +103,25 @@ private:
         return context ? context : initial_tls_context_;
     }
 
+    // Commands take the scheme from the file, and must reach this node before its rolling restart.
+    bool is_tls_required() const {
+        if (!initial_tls_context_) return false;
+        const Result<Config> config = load_config_file(config_path_);
+        return !config.ok() || !config->admin.tls_certificate_file.empty();
+    }
+
+    ServerTlsContext select_tls_context(uint8_t first_byte) const {
+        if (first_byte == kTlsHandshakeRecordType) return load_current_tls_context();
+        return is_tls_required() ? initial_tls_context_ : nullptr;
+    }
+
     bool process_and_close_socket(int socket) override {
         uint8_t first_byte = 0;
         if (TEMP_FAILURE_RETRY(recv(socket, &first_byte, 1, MSG_PEEK)) != 1) {
             close(socket);
             return false;
         }
-        const ServerTlsContext tls_context =
-            first_byte == kTlsHandshakeRecordType ? load_current_tls_context() : initial_tls_context_;
+        const ServerTlsContext tls_context = select_tls_context(first_byte);
         LimitedStream stream(socket, tls_context.get());
         bool is_closed = false;
         return process_request(stream, true, is_closed, [&stream](httplib::Request& request) {

@@ -159,6 +159,28 @@ def test_commands_work_between_the_replacement_of_a_certificate_and_the_restart(
     cluster.create_volumes("second")
 
 
+def test_a_rolling_restart_disables_tls(make_cluster):
+    cluster = make_cluster()
+    certificate, key = create_certificate(cluster)
+    cluster.start({"admin.tls_certificate_file": certificate, "admin.tls_key_file": key})
+    tls_config = cluster.config_path.read_text()
+    tls_config_path = cluster.directory / "tls.toml"
+    tls_config_path.write_text(tls_config)
+    cluster.config_path.write_text("invalid")
+    with pytest.raises(OSError):
+        cluster.get_metrics("drive-00")
+
+    cluster.config_path.write_text(re.sub(r"(?m)^admin\.tls_.*\n", "", tls_config))
+    cluster.create_volumes("plain")
+    assert "plain" in run_vdarray("volume", "list", "--config", tls_config_path).stdout
+    for name in CONTROLLERS:
+        cluster.run_cli("controller", "drain", name)
+        cluster.kill_nodes(name)
+        cluster.start_node(name)
+        cluster.wait_until_healthy()
+    assert "TLS handshake" in run_vdarray("volume", "list", "--config", tls_config_path, check=False).stderr
+
+
 def test_a_drive_with_another_secret_is_refused(cluster):
     cluster.kill_nodes("drive-04")
     (cluster.directory / "array.secret").write_text("another-array-secret\n")
