@@ -13,16 +13,19 @@ constexpr Duration kRestorePointMargin = 15s;
 struct NodeAccess {
     std::string_view name;
     const ObjectStoreStatus& status;
+    BucketIdentity bucket_identity;
 };
 
 std::vector<NodeAccess> list_responding_nodes(const Config& config, const ArrayStatus& status) {
     std::vector<NodeAccess> nodes;
     nodes.reserve(kControllerCount + status.drives.size());
     for (size_t index = 0; index < kControllerCount; ++index)
-        nodes.push_back({config.controllers[index].name, status.controllers[index].object_store});
+        nodes.push_back({config.controllers[index].name, status.controllers[index].object_store,
+                         status.controllers[index].bucket_identity});
     for (size_t index = 0; index < status.drives.size(); ++index) {
         if (status.drives[index].is_responding)
-            nodes.push_back({config.drives[index].name, status.drives[index].report.object_store});
+            nodes.push_back({config.drives[index].name, status.drives[index].report.object_store,
+                             status.drives[index].report.local_disk.bucket_identity});
     }
     return nodes;
 }
@@ -47,10 +50,12 @@ void check_access(HealthAssessment& assessment, const std::vector<NodeAccess>& n
     assessment.report.is_object_store_unavailable = is_unavailable(assessment.status);
     std::vector<std::string_view> names;
     std::string_view first_error;
+    bool has_wrong_bucket = false;  // A node reads its endpoint only when it starts.
     for (const NodeAccess& node : nodes) {
         if (node.status.error.empty()) continue;
         if (names.empty()) first_error = node.status.error;
         names.push_back(node.name);
+        has_wrong_bucket |= node.bucket_identity == BucketIdentity::kMismatched;
     }
     if (names.empty()) return;
     if (names.size() == nodes.size()) names = {"every node"};
@@ -61,8 +66,8 @@ void check_access(HealthAssessment& assessment, const std::vector<NodeAccess>& n
                     assessment.report.is_object_store_unavailable ? describe_outage(assessment) : "object store ",
                     fmt::join(names, ", "), first_error),
         fmt::format("Check the object store at {}, the path to it, and the credentials, permissions and quota for "
-                    "bucket {}. Recovery needs no restart.",
-                    settings.endpoint, settings.bucket));
+                    "bucket {}.{}",
+                    settings.endpoint, settings.bucket, has_wrong_bucket ? "" : " Recovery needs no restart."));
 }
 
 void check_bucket_settings(HealthAssessment& assessment, const std::vector<NodeAccess>& nodes) {

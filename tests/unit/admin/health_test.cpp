@@ -109,6 +109,14 @@ TEST_F(HealthTest, ReplacementNeedsTheArraysBucketAndFiveOtherCompleteDisks) {
     }
 }
 
+TEST_F(HealthTest, NodeAtAnotherBucketNeedsARestart) {
+    const auto describe_problems = [&] { return describe_status(config, 0, status, {})["problems"].dump(); };
+    status.drives[1].report.object_store.error = "injected";
+    EXPECT_THAT(describe_problems(), HasSubstr("needs no restart"));
+    status.drives[1].report.local_disk.bucket_identity = BucketIdentity::kMismatched;
+    EXPECT_THAT(describe_problems(), testing::AllOf(HasSubstr("and restart"), testing::Not(HasSubstr("no restart"))));
+}
+
 TEST_F(HealthTest, DrivesThatCanReadNoCopyOfTheirStripsCountAgainstAStop) {
     for (const size_t index : {1, 2}) status.drives[index].report.local_disk.refill_remaining_bytes = 1;
     EXPECT_TRUE(get_report().drives[3].can_stop);
