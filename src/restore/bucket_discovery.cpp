@@ -230,6 +230,45 @@ std::vector<ArraySummary> select_holds(std::span<const ArraySummary> arrays, con
     return selected;
 }
 
+bool lists_hold(const ArraySummary& array, const std::string& name) {
+    return std::ranges::any_of(array.holds, [&](const auto& entry) {
+        const Hold& hold = entry.second.hold;
+        return hold.state != HoldState::kReleasing && (hold.name == name || hold.get_qualified_name() == name);
+    });
+}
+
+bool are_related_by_restore(const ArraySummary& first, const ArraySummary& second) {
+    if (!first.catalog.ok() || !second.catalog.ok()) return false;
+    return first.catalog->get_host_visible_id() == second.catalog->get_host_visible_id() ||
+           first.catalog->restore.source_id == second.array_id || second.catalog->restore.source_id == first.array_id;
+}
+
+// The array that the operator means can lack its hold, and another array's hold of that name must not replace it.
+Status check_unselected_arrays(std::span<const ArraySummary> arrays, std::span<const ArraySummary> selected,
+                               const std::string& hold_name) {
+    for (const ArraySummary& array : arrays) {
+        if (std::ranges::count(selected, array.array_id, &ArraySummary::array_id) > 0) continue;
+        const bool is_listed = lists_hold(array, hold_name);
+        if (selected.empty() && is_listed) {
+            return make_error(StatusCode::kNotFound,
+                              "hold {} of array {:016x} can restore no volume, because the bucket lacks its catalog; "
+                              "the hold is pending, or its objects were lost or not copied:\n{}",
+                              hold_name, array.array_id, describe_arrays(arrays));
+        }
+        const auto is_ambiguous = [&](const ArraySummary& other) {
+            const bool is_qualified = other.holds.at(other.selected_hold_id).hold.name != hold_name;
+            return !is_qualified &&
+                   (is_listed || (array.has_served && !is_drill(array) && !are_related_by_restore(array, other)));
+        };
+        if (std::ranges::none_of(selected, is_ambiguous)) continue;
+        return make_error(StatusCode::kInvalidArgument,
+                          "the bucket holds several arrays, and lacks hold {} of array {:016x}; choose an array with "
+                          "--array-id, or give the hold's qualified name:\n{}",
+                          hold_name, array.array_id, describe_arrays(arrays));
+    }
+    return {};
+}
+
 }  // namespace
 
 HoldId ArraySummary::find_recent_hold(uint64_t catalog_time_ms) const {
@@ -263,6 +302,8 @@ Task<Result<std::vector<ArraySummary>>> select_arrays(Runtime runtime, ArraySele
     Result<std::vector<ArraySummary>> selected =
         selection.hold_name.empty() ? select_newest_roots(*arrays) : select_holds(*arrays, selection.hold_name);
     CO_RETURN_IF_ERROR(selected.status());
+    if (!selection.hold_name.empty())
+        CO_RETURN_IF_ERROR(check_unselected_arrays(*arrays, *selected, selection.hold_name));
     if (selected->empty()) {
         co_return make_error(StatusCode::kNotFound, "no array in the bucket has an active hold {:?}:\n{}",
                              selection.hold_name, describe_arrays(*arrays));
