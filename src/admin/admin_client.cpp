@@ -1,6 +1,7 @@
 #include "admin/admin_client.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
 #include <curl/curl.h>
 #include <fmt/format.h>
 
@@ -108,6 +109,14 @@ void perform_concurrently(std::list<HttpRequest>& requests, auto consume) {
     }
 }
 
+// A status has the scheme with which its controller started, which must not make a TLS client send the token by HTTP.
+std::string apply_client_scheme(const AdminEndpoints& endpoints, std::string url) {
+    const size_t scheme_size = url.find("://");
+    if (endpoints.urls.empty() || scheme_size == std::string::npos) return url;
+    const auto uses_tls = [](const std::string& endpoint) { return absl::StartsWithIgnoreCase(endpoint, "https:"); };
+    return url.replace(0, scheme_size, std::ranges::any_of(endpoints.urls, uses_tls) ? "https" : "http");
+}
+
 }  // namespace
 
 Result<AdminClient::StatusReply> AdminClient::select_controller() const {
@@ -169,11 +178,11 @@ Result<Json> AdminClient::call(const std::string& method, const std::string& pat
 }
 
 Result<std::string> AdminClient::fetch_text(const std::string& url) const {
-    return HttpRequest(endpoints_, url, kStatusTimeout).perform("GET", "");
+    return HttpRequest(endpoints_, apply_client_scheme(endpoints_, url), kStatusTimeout).perform("GET", "");
 }
 
 AdminClient AdminClient::restrict_to(std::string url) const {
-    return AdminClient({{std::move(url)}, endpoints_.token, endpoints_.ca_file});
+    return AdminClient({{apply_client_scheme(endpoints_, std::move(url))}, endpoints_.token, endpoints_.ca_file});
 }
 
 }  // namespace vdarray

@@ -14,7 +14,8 @@ struct AdminEndpoints {
     std::map<std::string, std::string> drive_urls;  // By name. Known only from a configuration file.
 };
 
-// No call waits for an unresponsive controller while the other one serves.
+// No call waits for an unresponsive controller while the other one serves. The scheme of the endpoints replaces that of
+// any `url` parameter.
 class AdminClient {
 public:
     explicit AdminClient(AdminEndpoints endpoints) : endpoints_(std::move(endpoints)) {}

@@ -181,6 +181,20 @@ def test_a_rolling_restart_disables_tls(make_cluster):
     assert "TLS handshake" in run_vdarray("volume", "list", "--config", tls_config_path, check=False).stderr
 
 
+def test_a_tls_command_does_not_follow_an_http_url_of_the_status(make_cluster):
+    cluster = make_cluster().start(drive_count=7)
+    certificate, key = create_certificate(cluster)
+    settings = f'admin.tls_certificate_file = "{certificate}"\nadmin.tls_key_file = "{key}"\n'
+    cluster.config_path.write_text(settings + cluster.config_path.read_text())
+    cluster.kill_nodes("controller-1")
+    with socket.create_server(("127.0.0.1", cluster.get_node(1)["admin_port"])) as mock_controller:
+        cluster.get_cli_error("controller", "resume", "controller-1")
+        mock_controller.settimeout(30)
+        for _ in range(2):  # The request to both controllers, and that to the admin_url.
+            with mock_controller.accept()[0] as connection:
+                assert connection.recv(1) == b"\x16", "the first byte is not that of a TLS handshake"
+
+
 def test_a_drive_with_another_secret_is_refused(cluster):
     cluster.kill_nodes("drive-04")
     (cluster.directory / "array.secret").write_text("another-array-secret\n")
