@@ -119,6 +119,13 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_dr
     for (const InspectedShard& shard : point.shards)
         catalog.version = std::max(catalog.version, shard.root.checkpoint.catalog_version);
     ++catalog.version;
+    for (const InspectedShard& shard : point.shards) {
+        for (const VolumeId id : shard.unknown_volumes) {
+            catalog.recent_deletions.push_back({id, shard.root.shard});
+            catalog.next_volume_id =
+                std::max<VolumeId>(catalog.next_volume_id, id + 1);  // A forced takeover skips ids.
+        }
+    }
     catalog.next_volume_id += kRestoredVolumeIdGap;
     catalog.must_repeat_deletions = !catalog.recent_deletions.empty();
     catalog.inherited_host_visible_id = is_drill ? 0 : source.get_host_visible_id();

@@ -73,6 +73,11 @@ public:
         CO_RETURN_IF_ERROR(co_await check_segments());
         CO_RETURN_IF_ERROR(co_await assess_segments());
         add_volumes_below(result_.root.lineage.lost_map_volume_limit, result_.unreadable_volumes);
+        for (const RunPointer& run : runs_) {
+            for (const VolumeUsage& usage : run->footer.volumes) {
+                if (usage.volume >= catalog_.next_volume_id) result_.unknown_volumes.insert(usage.volume);
+            }
+        }
         co_return std::move(result_);
     }
 

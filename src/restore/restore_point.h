@@ -15,6 +15,7 @@ struct InspectedShard {
     bool is_root_copy_absent = false;  // `root` is that of a hold instead.
     uint64_t segment_count = 0;
     uint64_t missing_strip_count = 0;
+    std::set<VolumeId> unknown_volumes;  // They have data, and the catalog is too old to list them.
     std::set<VolumeId> unreadable_volumes;
     std::set<VolumeId> degraded_volumes;  // With missing strips that parity can rebuild.
     std::set<ArrayId> array_ids;          // Of the prefixes that hold its strips.

@@ -1,12 +1,13 @@
 """Which restore point a restore or a verification selects, and what it claims about it."""
 
+import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from urllib.request import Request
 
 import pytest
 
-from harness import CONTROLLERS, HTTP_OPENER, OBJECT_STORE, make_credentials_environment, run_vdarray, wait_until
+from harness import CONTROLLERS, HTTP_OPENER, MIB, OBJECT_STORE, make_credentials_environment, run_vdarray, wait_until
 from recovery import (
     VOLUMES, copy_bucket, get_endpoint_setting, get_restore_error, list_objects, replace_nodes, run_restore,
     select_volumes, set_config_values, start_blank_cluster, start_filled_cluster, verify_bucket, verify_volumes,
@@ -149,6 +150,19 @@ def test_a_deleted_volume_is_not_restored_as_zeros_from_an_older_catalog(make_cl
     assert select_volumes(run_restore(replace_nodes(cluster)), "complete") == VOLUMES[1:]
     verify_volumes(cluster.start(), contents)
     assert list(cluster.list_volumes()) == VOLUMES[1:]
+
+
+def test_a_restore_frees_the_data_of_a_volume_that_an_older_catalog_lacks(make_cluster):
+    cluster, array_id, contents = start_filled_cluster(make_cluster)
+    cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the catalog is copied")
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/roots/ffff/"}])
+    cluster.create_volumes("unlisted")
+    cluster.write_volume("unlisted", os.urandom(16 * MIB))
+    wait_until_restorable(cluster)
+    run_restore(replace_nodes(cluster))
+    cluster.start().wait_until_healthy()
+    cluster.wait_for_status(lambda status: 0 < status["capacity"]["used_bytes"] < 12 * MIB, "the space is free", 30)
+    verify_volumes(cluster, contents)
 
 
 def test_controllers_wait_for_the_repetition_of_a_failed_restore(make_cluster):

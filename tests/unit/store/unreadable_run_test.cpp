@@ -77,6 +77,19 @@ TEST_P(UnreadableRun, RunsBelowAnUnreadableFooterAreReleasedOnlyWithTheirLastVol
     EXPECT_FALSE(get_store().get_status().redundancy.may_affect_all_volumes);
 }
 
+// Expected failure: no segment should remain. See journal/data-without-a-volume.md.
+TEST_P(UnreadableRun, ExpectedFailureRunsOfOver256VolumesAreReleasedWithTheirLastVolume) {
+    constexpr VolumeId kVolumeCount = 257;
+    storage.segments.insert(std::move(map_segment));
+    for (VolumeId id = 1; id <= kVolumeCount; ++id) harness->write(id, 0, get_expected_block(0));
+    harness->flush_records();
+    simulation.run_for(10s);
+    storage.segments.erase(std::prev(storage.segments.end()));
+    harness->crash_owners();
+    for (VolumeId id = 1; id <= kVolumeCount; ++id) harness->apply_record(Operation::kDropVolume, id, 0, 0);
+    EXPECT_FALSE(simulation.run_until([this] { return storage.segments.empty(); }, 5min));
+}
+
 INSTANTIATE_TEST_SUITE_P(StepSizes, UnreadableRun, testing::Values(50 * kBlockSize, kGiB));
 
 }  // namespace
