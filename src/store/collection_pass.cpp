@@ -68,11 +68,13 @@ public:
 
     Task<Result<PassOutput>> run_step() {
         base_.set_input_run_count(input_.input_run_count);
+        if (runs_.partial_base) reserve_relocation_space(/*is_last_step=*/false);
         CO_RETURN_IF_ERROR(co_await mark_live_blocks(select_candidates()));
         output_.unreadable_segments.merge(std::set(completion_.get_unreadable_segments()));
         is_relocated_.resize(blocks_.size());
         const bool is_last_step = progress_.next_key == kAllKeys.end;
         if (is_last_step && !runs_.partial_base) progress_.victims = select_marked_victims();
+        reserve_relocation_space(is_last_step);
         co_await relocate_victims();
         co_await write_relocation_run();
         MergeOutput& merge = output_.merge;
@@ -176,14 +178,24 @@ private:
         return select_victims(context_.reader.shard, input_.plan, segments, candidates);
     }
 
-    Task<> relocate_victims() {
-        const std::vector<uint32_t>& victims = progress_.victims;
+    uint64_t sum_victim_live_bytes(std::span<const SegmentUsage> segments) const {
         uint64_t live_bytes = 0;
-        for (const uint32_t victim : victims) live_bytes += base_.get_footer().segments[victim].live_bytes;
-        context_.size->set_expected_bytes(live_bytes);
+        for (const uint32_t victim : progress_.victims) live_bytes += segments[victim].live_bytes;
+        return live_bytes;
+    }
+
+    // Includes the later steps, because no victim is freed before the last one, and flush would take their space.
+    void reserve_relocation_space(bool is_last_step) const {
+        const int64_t step_bytes = sum_victim_live_bytes(base_.get_footer().segments);
+        const int64_t relocated_bytes = runs_.partial_relocation ? runs_.partial_relocation->usage.stored_bytes : 0;
+        const int64_t max_pass_bytes = sum_victim_live_bytes(merger_.get_segments());
+        context_.size->set_expected_bytes(std::max(step_bytes, is_last_step ? 0 : max_pass_bytes - relocated_bytes));
+    }
+
+    Task<> relocate_victims() {
         TaskScope scope(context_.executor);
         std::deque<PendingRead> reads;
-        for (const uint32_t victim : victims) {
+        for (const uint32_t victim : progress_.victims) {
             for (std::span<const uint32_t> remaining = candidate_blocks_[victim]; !remaining.empty();) {
                 const auto block_indexes = remaining.first(std::min(remaining.size(), kBlocksPerRead));
                 remaining = remaining.subspan(block_indexes.size());

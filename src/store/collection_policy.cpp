@@ -35,6 +35,8 @@ constexpr double kRelocationOvercommit = 2;
 // Under overload all the shards do start together. They then exceed their half of the free space by at most this
 // fraction of the capacity, which bounds the overflow of the local disks.
 constexpr double kMaxOvercommitFraction = 0.025;
+// The drives hold that overflow in memory (OverflowStrips), so it must not grow with the pool.
+constexpr double kMaxOverflowBytes = 1 * kGiB;
 constexpr double kMaxRelocationShare = 0.45;     // Flush takes up to half of the free space at the same time.
 constexpr double kMaxGarbagePerLiveByte = 1.25;  // However much space there is.
 
@@ -81,7 +83,8 @@ double get_garbage_allowance(const CollectionInput& input, double share) {
 uint64_t get_relocation_budget(const ShardSummary& shard, const PoolSpace& pool, double share) {
     const double free_bytes = std::max(0.0, 1 - get_stored_fraction(pool)) * pool.capacity_bytes;
     const double pool_budget =
-        std::min(kRelocationOvercommit * free_bytes, free_bytes / 2 + kMaxOvercommitFraction * pool.capacity_bytes);
+        std::min({kRelocationOvercommit * free_bytes, free_bytes / 2 + kMaxOvercommitFraction * pool.capacity_bytes,
+                  free_bytes + kMaxOverflowBytes});
     return std::max(std::min(share * pool_budget, kMaxRelocationShare * free_bytes),
                     kMinRelocationBudget * shard.stored_bytes);
 }

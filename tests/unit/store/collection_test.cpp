@@ -1,4 +1,5 @@
 // Garbage collection, deletion and space limits.
+#include "store/collection_policy.h"
 #include "store_fixture.h"
 
 namespace vdarray {
@@ -237,6 +238,35 @@ TEST_F(SteppedCollection, CompletesAlthoughNoOwnerOutlastsAPass) {
     simulation.run_for(1min);
     EXPECT_EQ(get_usage().stored_bytes, storage.get_stored_bytes());
     expect_blocks(0, kBlockCount);
+}
+
+TEST_F(SteppedCollection, CountsTheOutputOfLaterStepsAsStored) {
+    discard_even_blocks();
+    ASSERT_TRUE(simulation.run_until([this] { return get_relocated_bytes() > 0.05 * kDataSize; }, 1min));
+    const uint64_t reported_bytes = get_usage().stored_bytes;
+    uint64_t peak_stored_bytes = 0;
+    ASSERT_TRUE(simulation.run_until(
+        [&] {
+            peak_stored_bytes = std::max(peak_stored_bytes, storage.get_stored_bytes());
+            return storage.get_stored_bytes() < 0.6 * kDataSize;
+        },
+        1min));
+    EXPECT_LT(peak_stored_bytes, reported_bytes + 0.1 * kDataSize);  // The margin is for padding and the map.
+}
+
+TEST(RelocationBudget, PassesThatStartTogetherExceedTheFreeSpaceOfALargePoolByAtMost1GiB) {
+    constexpr uint64_t kShardCount = 32;
+    constexpr uint64_t kShardPercent = 20 * kGiB;
+    constexpr uint64_t kPoolPercent = kShardCount * kShardPercent;
+    const CollectionInput input{
+        .shard = {.stored_bytes = 98 * kShardPercent, .live_bytes = 75 * kShardPercent},
+        .history = {.reclaimable_bytes = 23 * kShardPercent},
+        .pool = PoolSpace::make({{100 * kPoolPercent}},
+                                {.stored_bytes = 98 * kPoolPercent, .live_bytes = 75 * kPoolPercent}),
+        .segment_block_capacity = 10000};
+    const uint64_t total_budget = kShardCount * plan_collection(input).value_or(CollectionPlan()).max_relocated_bytes;
+    EXPECT_GE(total_budget, 2 * kPoolPercent);
+    EXPECT_LE(total_budget, 2 * kPoolPercent + kGiB);
 }
 
 TEST_F(SteppedCollection, KeepsWritesThatArriveBetweenSteps) {
