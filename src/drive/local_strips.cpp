@@ -41,16 +41,28 @@ Task<Status> LocalStrips::write_strip(StripKey key, Buffer strip) {
         const std::scoped_lock lock(write_status_mutex_);
         write_status_ = status;
     } else {
+        overflow_.add_strip(key, strip);
         status =
             make_error(StatusCode::kResourceExhausted, "local strips have reached drive.data_capacity={}", capacity_);
     }
     if (status.ok()) {
         index_.set_stored(key, strip.size());
+        overflow_.remove_strip(key);
     } else {
         index_.set_missing(key, strip.size());
         metrics_.local_error_count.Increment();
     }
     co_return status;
+}
+
+Task<> LocalStrips::store_overflow_strip(StripKey key) {
+    const std::optional<Buffer> strip = overflow_.find_strip(key);
+    if (strip && has_space_for(strip->size())) std::ignore = co_await write_strip(key, *strip);
+}
+
+// The index forgets a missing strip that has no object yet, so remove_strip() is not called for every dead one.
+void LocalStrips::remove_dead_overflow_strips() {
+    overflow_.remove_strips_if([this](const StripKey& key) { return index_.is_dead(key); });
 }
 
 Task<Result<Buffer>> LocalStrips::read_verified_strip(StripKey key) {
@@ -70,6 +82,7 @@ Task<> LocalStrips::remove_strip(StripKey key) {
     const Status status = co_await change_disk([&] { return disk_.remove_strip(key); });
     if (!status.ok() && failed_removals_.size() < kMaxFailedRemovalCount) failed_removals_.push_back(key);
     index_.erase(key);
+    overflow_.remove_strip(key);
 }
 
 Task<> LocalStrips::retry_failed_removals() {

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "drive/local_disk.h"
+#include "drive/overflow_strips.h"
 #include "drive/strip_index.h"
 #include "drive/strip_metrics.h"
 
@@ -16,8 +17,13 @@ public:
 
     bool has_space_for(uint64_t size) const { return index_.get_stored_bytes() + writing_bytes_ + size <= capacity_; }
 
-    // On failure the strip becomes missing.
+    // On failure the strip becomes missing. If it exceeds `capacity`, get_overflow() still serves reads of it.
     Task<Status> write_strip(StripKey key, Buffer strip);
+    // Moves the strip from the overflow to the disk, if it is there and fits.
+    Task<> store_overflow_strip(StripKey key);
+    // These two need no lock.
+    const OverflowStrips& get_overflow() const { return overflow_; }
+    void remove_dead_overflow_strips();
     // Gives kNotFound if there is no local copy, and kDataLoss if it is damaged.
     Task<Result<Buffer>> read_verified_strip(StripKey key);
     // These two need no lock. The list includes the files of other arrays and drives.
@@ -40,6 +46,7 @@ private:
     StripMetrics& metrics_;
     const uint64_t capacity_;
     uint64_t writing_bytes_ = 0;
+    OverflowStrips overflow_;
     std::deque<StripKey> failed_removals_;
     mutable std::mutex write_status_mutex_;
     Status write_status_;

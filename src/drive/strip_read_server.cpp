@@ -31,6 +31,10 @@ Task<> StripReadServer::serve_read(std::shared_ptr<Channel> channel, uint64_t re
             request_id, make_error(StatusCode::kResourceExhausted, "refused a read of {} bytes with {} reads active",
                                    request.get_size(), reads_.get_task_count()));
     }
+    // A strip leaves `overflow_` after it is on the local disk, so this order misses none.
+    if (std::optional<Buffer> bytes = overflow_.read_strip(request.key, request.ranges)) {
+        co_return channel->send_batched(MessageType::kReply, StripReply{}, request_id, *std::move(bytes));
+    }
     Result<Buffer> bytes = co_await reader_.read_strip(request.key, std::move(request.ranges));
     if (bytes.ok()) co_return channel->send_batched(MessageType::kReply, StripReply{}, request_id, *std::move(bytes));
     // An empty reply states that the drive lacks the bytes. After an error, it may still have them.

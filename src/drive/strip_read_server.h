@@ -3,16 +3,22 @@
 #include <absl/container/btree_set.h>
 
 #include "drive/local_disk.h"
+#include "drive/overflow_strips.h"
 #include "rpc/channel.h"
 
 namespace vdarray {
 
-// Serves ReadStrip and ReportStrip on one thread, from the local disk alone: it shares no state with the index.
+// Serves ReadStrip and ReportStrip on one thread, from the local disk and its overflow, without the index.
 class StripReadServer {
 public:
     // `on_reports` receives batches of the strips that were reported or could not be read.
-    StripReadServer(Executor& executor, LocalDiskReader& reader, Callback<absl::btree_set<StripKey>> on_reports)
-        : reader_(reader), on_reports_(std::move(on_reports)), report_timer_(executor), reads_(executor) {}
+    StripReadServer(Executor& executor, LocalDiskReader& reader, const OverflowStrips& overflow,
+                    Callback<absl::btree_set<StripKey>> on_reports)
+        : reader_(reader),
+          overflow_(overflow),
+          on_reports_(std::move(on_reports)),
+          report_timer_(executor),
+          reads_(executor) {}
 
     // Closes `channel` if `message` has another type.
     void handle_message(Channel& channel, const Message& message);
@@ -22,6 +28,7 @@ private:
     void add_report(const StripKey& key);
 
     LocalDiskReader& reader_;
+    const OverflowStrips& overflow_;
     Callback<absl::btree_set<StripKey>> on_reports_;
     absl::btree_set<StripKey> reports_;
     Timer report_timer_;

@@ -103,6 +103,7 @@ Task<> StripReconciler::run_periodic_checks() {
         }
         // After a failed scan, the disk can hold strips that the index lacks.
         if (has_scan_failed_) request_scan();
+        local_strips_.remove_dead_overflow_strips();
         co_await local_strips_.retry_failed_removals();
     }
 }

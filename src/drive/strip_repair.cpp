@@ -21,6 +21,7 @@ bool is_absent_or_damaged(const Status& status) { return absl::IsNotFound(status
 
 Task<Status> StripRepair::repair_strip(StripKey key, StripIndex::Verification verification) {
     if (index_.is_dead(key)) co_return Status();
+    co_await local_strips_.store_overflow_strip(key);
     Result<Buffer> local_copy = co_await local_strips_.read_verified_strip(key);
     if (local_copy.ok() && verification == StripIndex::Verification::kLocalCopy) co_return Status();
     if (absl::IsNotFound(local_copy.status()) && index_.get_stored_size(key)) reconciler_.request_scan();

@@ -47,9 +47,9 @@ public:
           object_verifier_(runtime_, index_, reconciler_, pacer_),
           hedged_store_(runtime_),
           write_server_(runtime_.replace_object_store(hedged_store_), index_, local_strips_, metrics_),
-          foreground_reads_(options.foreground.executor, options.foreground_reader,
+          foreground_reads_(options.foreground.executor, options.foreground_reader, local_strips_.get_overflow(),
                             std::bind_front(&LocalDiskService::post_reports, this)),
-          background_reads_(options.background.executor, options.local_disk,
+          background_reads_(options.background.executor, options.local_disk, local_strips_.get_overflow(),
                             std::bind_front(&LocalDiskService::post_reports, this)),
           tasks_(options.background.executor),
           foreground_tasks_(options.foreground.executor) {}

@@ -258,12 +258,11 @@ TEST(RelocationBudget, PassesThatStartTogetherExceedTheFreeSpaceOfALargePoolByAt
     constexpr uint64_t kShardCount = 32;
     constexpr uint64_t kShardPercent = 20 * kGiB;
     constexpr uint64_t kPoolPercent = kShardCount * kShardPercent;
-    const CollectionInput input{
-        .shard = {.stored_bytes = 98 * kShardPercent, .live_bytes = 75 * kShardPercent},
-        .history = {.reclaimable_bytes = 23 * kShardPercent},
-        .pool = PoolSpace::make({{100 * kPoolPercent}},
-                                {.stored_bytes = 98 * kPoolPercent, .live_bytes = 75 * kPoolPercent}),
-        .segment_block_capacity = 10000};
+    const CollectionInput input{.shard = {.stored_bytes = 98 * kShardPercent, .live_bytes = 75 * kShardPercent},
+                                .history = {.reclaimable_bytes = 23 * kShardPercent},
+                                .pool = PoolSpace::make({{100 * kPoolPercent}}, {.stored_bytes = 98 * kPoolPercent,
+                                                                                 .live_bytes = 75 * kPoolPercent}),
+                                .segment_block_capacity = 10000};
     const uint64_t total_budget = kShardCount * plan_collection(input).value_or(CollectionPlan()).max_relocated_bytes;
     EXPECT_GE(total_budget, 2 * kPoolPercent);
     EXPECT_LE(total_budget, 2 * kPoolPercent + kGiB);
