@@ -185,7 +185,8 @@ private:
     }
 
     Task<Result<ReadBucketToken::Reply>> read_token(ReadBucketToken request) {
-        CO_RETURN_IF_ERROR(check_array_id(request.array_id));
+        // A blank drive reads the token for `array expand`.
+        if (array_id_ != 0) CO_RETURN_IF_ERROR(check_array_id(request.array_id));
         co_return co_await witness_.read_token(request);
     }
 

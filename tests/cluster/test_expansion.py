@@ -8,6 +8,7 @@ from pathlib import Path
 from checked_load import run_checked_load
 from harness import CONTROLLERS, DRIVES, MIB, OBJECT_STORE, run_vdarray
 from node_config import read_config, write_config
+from recovery import get_endpoint_setting, set_config_values
 
 VOLUMES = [f"vol{index}" for index in range(8)]
 SETTINGS = {"store.flush_age": "200ms"}
@@ -63,6 +64,34 @@ def test_a_wrong_expansion_changes_nothing(make_cluster):
     assert "drive-17" in get_error(drives)
     assert len(cluster.wait_until_healthy()["drives"]) == 14
     expand_array(cluster, 21)
+
+
+def test_expansion_refuses_a_drive_at_another_bucket(make_cluster):
+    cluster = make_cluster().start(drive_count=7).start(drive_count=14)
+    correct_endpoint = get_endpoint_setting(cluster)
+    cluster.kill_nodes("drive-12")
+    set_config_values(cluster, "object_store", get_endpoint_setting(make_cluster().start(drive_count=7)))
+    cluster.start_node("drive-12")
+    set_config_values(cluster, "object_store", correct_endpoint)
+    assert "drive-12 does not reach the array's bucket: it reaches another" in cluster.get_cli_error("array", "expand")
+    assert len(cluster.get_status()["drives"]) == 7
+    cluster.kill_nodes("drive-12")
+    expand_array(cluster, 14)
+
+
+def test_expansion_accepts_a_new_name_that_the_catalog_lacks(make_cluster):
+    cluster = make_cluster().start(drive_count=7).start(drive_count=14)
+    cluster.kill_nodes("drive-03", *CONTROLLERS)
+    cluster.config_path.write_text(cluster.config_path.read_text().replace('name = "drive-03"', 'name = "renamed"'))
+    nodes_path = cluster.directory / "cluster.json"
+    nodes_path.write_text(nodes_path.read_text().replace('"drive-03"', '"renamed"'))
+    cluster.allow_exit("renamed")
+    for name in CONTROLLERS:
+        cluster.start_node(name)
+    cluster.wait_for_health("degraded")
+    assert cluster.run_json("array", "expand")["added_drive_count"] == 7
+    cluster.start_node("renamed")
+    assert cluster.wait_until_healthy()["drives"][3]["name"] == "renamed"
 
 
 def test_expansion_refuses_used_drives_of_the_same_array(make_cluster):

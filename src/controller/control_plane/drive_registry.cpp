@@ -7,12 +7,81 @@
 #include "common/names.h"
 #include "rpc/handshake.h"
 #include "rpc/node_channels.h"
+#include "segment/bucket_guard.h"
 
 namespace vdarray {
 namespace {
 
 // The process has exited, so nothing renews the record.
 constexpr Duration kExitRecordLifetime = 30s;
+constexpr Duration kBucketCheckTimeout = 10s;
+
+// Repeats `attempt` until it succeeds. At `deadline`, returns its last error.
+Task<Status> retry_until_deadline(Instant deadline, Duration interval, std::function<Task<Status>()> attempt) {
+    const Executor& executor = co_await GetExecutor{};
+    Status status = absl::DeadlineExceededError("the object store does not respond");
+    while (executor.get_time() < deadline) {
+        status = (co_await await_with_timeout(attempt(), deadline - executor.get_time())).value_or(status);
+        if (status.ok()) break;
+        co_await sleep_for(interval);
+    }
+    co_return status;
+}
+
+// `runtime` is protected by a BucketGuard, so the listing fails unless this controller reaches the array's bucket.
+Task<Status> read_expected_token(Runtime runtime, ReadBucketToken request, BucketToken& token) {
+    const std::string key = get_token_key(request.array_id, request.controller);
+    CO_RETURN_IF_ERROR((co_await runtime.object_store.list_objects(key, "")).status());
+    const Result<Buffer> object = co_await runtime.object_store.get_object(key, std::nullopt);
+    CO_RETURN_IF_ERROR(object.status());
+    const Result<BucketToken> decoded = decode<BucketToken>(*object);
+    if (decoded.ok()) token = *decoded;
+    co_return decoded.status();
+}
+
+Task<Status> read_drive_token(Runtime runtime, ChannelOptions options, ReadBucketToken request, BucketToken& token) {
+    const auto client = co_await connect_channel(runtime, options);
+    CO_RETURN_IF_ERROR(client.status());
+    const auto response = co_await (*client)->get_channel()->call(request);
+    if (response.ok()) token = response->body.token.value_or(BucketToken());
+    co_return response.status();
+}
+
+// Each new drive must read this controller's current token, or a later one. See BucketVerifier.
+Task<Status> check_new_drive_buckets(Runtime runtime, const Config& config, size_t first_index) {
+    if (first_index == config.drives.size()) co_return Status();
+    const NodeIdentity identity = runtime.directory->get_identity();
+    const ReadBucketToken request{identity.array_id, static_cast<ControllerIndex>(identity.index)};
+    const auto retry_read = std::bind_front(retry_until_deadline, runtime.executor.get_time() + kBucketCheckTimeout,
+                                            config.array.heartbeat_interval);
+    const auto make_refusal = [](std::string_view name, std::string_view cause) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "no drive was added, because {} does not reach the array's bucket: {}", name, cause);
+    };
+    BucketToken expected;
+    const Status status = co_await retry_read([&] { return read_expected_token(runtime, request, expected); });
+    if (!status.ok()) co_return make_refusal(identity.name, get_message(status));
+
+    std::vector<BucketToken> tokens(config.drives.size());
+    std::vector<Task<Status>> reads;
+    for (size_t index = first_index; index < config.drives.size(); ++index) {
+        reads.push_back(retry_read([&, index] {
+            const ChannelOptions options =
+                make_drive_channel_options(runtime, config, index, TrafficClass::kLowLatency);
+            return read_drive_token(runtime, options, request, tokens[index]);
+        }));
+    }
+    const std::vector<Status> results = co_await await_all(std::move(reads));
+    for (size_t index = first_index; index < config.drives.size(); ++index) {
+        const std::string& name = config.drives[index].name;
+        const Status& result = results[index - first_index];
+        if (!result.ok()) co_return make_refusal(name, get_message(result));
+        if (tokens[index].serial_number >= expected.serial_number) continue;
+        co_return make_refusal(
+            name, "it reaches another one or a stale copy; correct its object_store.endpoint, and restart it");
+    }
+    co_return Status();
+}
 
 }  // namespace
 
@@ -122,9 +191,7 @@ bool DriveRegistry::is_array_confirmed(ArrayId array_id) const {
 Status DriveRegistry::check_announced_drive(const NodeIdentity& drive, const Config& config) {
     // The log device of a drive that has an array id has confirmed its index.
     const size_t index = std::ranges::find(config.drives, drive.name, &NodeConfig::name) - config.drives.begin();
-    const bool is_renamed = index == config.drives.size() && drive.index < config_.drives.size() &&
-                            config_.drives[drive.index].name == drive.name;
-    if (drive.array_id == 0 && index != drive.index && !is_renamed) {
+    if (drive.array_id == 0 && index != drive.index && !is_drive_renamed(config.drives, drive.index, drive.name)) {
         return make_error(StatusCode::kFailedPrecondition,
                           "{} has index {} in its configuration file, where the array has {}", drive.name, drive.index,
                           config.drives[drive.index].name);
@@ -134,11 +201,29 @@ Status DriveRegistry::check_announced_drive(const NodeIdentity& drive, const Con
     return duplicates_.check_contender(drive, holder, config_.array.failure_timeout, runtime_.executor.get_time());
 }
 
+bool DriveRegistry::is_drive_renamed(std::span<const DriveNodeConfig> known_drives, size_t index,
+                                     const std::string& name) const {
+    return index < config_.drives.size() && config_.drives[index].name == name &&
+           std::ranges::count(known_drives, name, &NodeConfig::name) == 0;
+}
+
+// The catalog has a renamed drive's old name until the drive has announced itself. A new drive may use neither name.
+Status DriveRegistry::check_listed_drives(const Topology& topology, const std::vector<DriveNodeConfig>& drives) const {
+    Topology renamed_topology = topology;
+    std::vector<DriveNodeConfig> drives_with_stored_names = drives;
+    for (size_t index = 0; index < std::min(drives.size(), topology.drives.size()); ++index) {
+        if (is_drive_renamed(topology.drives, index, drives[index].name))
+            std::swap(renamed_topology.drives[index].name, drives_with_stored_names[index].name);
+    }
+    RETURN_IF_ERROR(check_expansion(renamed_topology, drives));
+    return check_expansion(topology, drives_with_stored_names);
+}
+
 Task<Result<size_t>> DriveRegistry::expand_array(std::vector<DriveNodeConfig> drives) {
     const Result<CatalogSnapshot> current = co_await catalog_.read();
     CO_RETURN_IF_ERROR(current.status());
     const Topology& topology = (*current)->topology;
-    CO_RETURN_IF_ERROR(check_expansion(topology, drives));
+    CO_RETURN_IF_ERROR(check_listed_drives(topology, drives));
     Config expanded_config = config_;
     expanded_config.drives = drives;
     const Status probe = co_await probe_new_drives(std::move(expanded_config), topology.get_drive_group_count());
@@ -148,8 +233,8 @@ Task<Result<size_t>> DriveRegistry::expand_array(std::vector<DriveNodeConfig> dr
         CO_RETURN_IF_ERROR(latest.status());
         if ((*latest)->topology.drives.size() < drives.size()) co_return probe;
     }
-    const CatalogUpdate append_drives = [drives](Catalog& catalog) {
-        RETURN_IF_ERROR(check_expansion(catalog.topology, drives));
+    const CatalogUpdate append_drives = [this, drives](Catalog& catalog) {
+        RETURN_IF_ERROR(check_listed_drives(catalog.topology, drives));
         std::vector<DriveNodeConfig>& stored = catalog.topology.drives;
         stored.insert(stored.end(), drives.begin() + std::ssize(stored), drives.end());
         return Status();
@@ -190,7 +275,7 @@ Task<Status> DriveRegistry::probe_new_drives(Config config, size_t first_drive_g
             }
         }
     }
-    co_return Status();
+    co_return co_await check_new_drive_buckets(runtime, config, first_drive_group * kGroupSize);
 }
 
 Status check_expansion(const Topology& topology, const std::vector<DriveNodeConfig>& drives) {

@@ -23,6 +23,9 @@ private:
     // `array_id` is 0 for a blank drive, which suits any array.
     bool is_array_confirmed(ArrayId array_id) const;
     Status check_announced_drive(const NodeIdentity& drive, const Config& config);
+    // True if this controller's file has `name` at `index`, and none of `known_drives` has that name.
+    bool is_drive_renamed(std::span<const DriveNodeConfig> known_drives, size_t index, const std::string& name) const;
+    Status check_listed_drives(const Topology& topology, const std::vector<DriveNodeConfig>& drives) const;
     Task<> run_address_updates();
     Task<Status> probe_new_drives(Config config, size_t first_drive_group);
 
