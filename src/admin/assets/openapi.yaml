@@ -8,8 +8,9 @@ info:
     carry the header Base-Catalog-Version, with the catalog_version of a status. It is then answered with 412, and not
     applied, if one of its names may have changed since that version, and at the latest after about 30 s. This keeps a
     request that the network has delayed from overriding a later one. After a 412, get the status and send it again.
-    An expansion with that header expires likewise. For the paths under /v1/controller, send the status_id of that
-    controller's status as Base-Status-Id. It is refused after 10 s, after another such request, and after a restart.
+    An expansion with that header expires likewise. For the paths under /v1/controller, and for an adopt-bucket that
+    starts the array, send the status_id of that controller's status as Base-Status-Id. It is refused after 10 s, after
+    another such request, and after a restart.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 security: [{token: []}]
 
@@ -179,7 +180,7 @@ paths:
     post:
       operationId: forceTakeover
       summary: Proceed with 5 restarted drives per group, or without the bucket. Loses acknowledged writes if one has an old log device.
-      description: Refused unless the status has can_force_takeover.
+      description: Refused unless the status has can_force_takeover. Also drops a record that the status reports as lost, and the later ones of its shard.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses
   /v1/array/expand:
@@ -257,7 +258,7 @@ components:
     Error:
       description: >-
         400: invalid value or unknown field. 401: missing or wrong token. 404: no such name or path. 409: refused in
-        the current state. 412: Base-Catalog-Version or Base-Status-Id is outdated. 413: body over 1 MiB. 503: the catalog is unavailable.
+        the current state. 412: Base-Catalog-Version or Base-Status-Id is outdated. 413: body over 1 MiB. 503: the catalog, or a shard that must confirm the change, is unavailable.
       content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
