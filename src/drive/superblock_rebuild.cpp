@@ -8,17 +8,33 @@ namespace vdarray {
 namespace {
 
 constexpr size_t kRingScanSize = 4 * kMiB;
+constexpr size_t kConcurrentRegionCount = 64;
+
+Task<Result<ShardMetadata>> read_shard_region(FailStopDisk& disk, ShardId shard) {
+    MirroredValue region(co_await GetExecutor{}, disk, get_shard_region(shard));
+    co_return co_await region.load_value<ShardMetadata>();
+}
+
+ShardId get_region_shard(size_t index) { return index == kMaxShardCount ? kCatalogShard : index; }
+
+Task<std::vector<Result<ShardMetadata>>> read_region_batch(FailStopDisk& disk, size_t first_index) {
+    std::vector<Task<Result<ShardMetadata>>> reads;
+    for (size_t index = first_index; index <= kMaxShardCount && reads.size() < kConcurrentRegionCount; ++index) {
+        reads.push_back(read_shard_region(disk, get_region_shard(index)));
+    }
+    co_return co_await await_all(std::move(reads));
+}
 
 // A damaged region is listed too, so that recovery notices the loss of its promise.
 Task<std::optional<Superblock>> read_shard_regions(FailStopDisk& disk) {
     std::optional<Superblock> superblock;
     std::vector<ShardId> shards;
+    std::vector<Result<ShardMetadata>> batch;
     for (size_t index = 0; index <= kMaxShardCount; ++index) {
-        const ShardId shard = index == kMaxShardCount ? kCatalogShard : index;
-        MirroredValue region(co_await GetExecutor{}, disk, get_shard_region(shard));
-        const Result<ShardMetadata> metadata = co_await region.load_value<ShardMetadata>();
+        if (index % kConcurrentRegionCount == 0) batch = co_await read_region_batch(disk, index);
+        const Result<ShardMetadata>& metadata = batch[index % kConcurrentRegionCount];
         if (absl::IsNotFound(metadata.status()) || (metadata.ok() && metadata->log.ring_key == 0)) continue;
-        shards.push_back(shard);
+        shards.push_back(get_region_shard(index));
         if (!metadata.ok()) continue;
         const auto& [log_id, drive_index, ring_size, ring_key] = metadata->log;
         if (!superblock) superblock = Superblock{log_id, drive_index, ring_size, ring_key};

@@ -321,6 +321,16 @@ TEST_F(LogRecoveryTest, OverwrittenSuperblocksAreRebuiltOnADeviceWithoutTheCatal
     EXPECT_THAT(get_held_sequences(), ElementsAre(1, 2, 3));
 }
 
+TEST_F(LogRecoveryTest, SuperblockIsRebuiltPromptlyOnASlowDevice) {
+    commit_root(make_root(0, kFirstEpoch, 7));
+    crash_drive();
+    damage_both_copies(kSuperblockRegion);
+    device.latency = {.minimum = 5ms, .maximum = 5ms};
+    const Duration start_time = simulation.get_scheduler().get_elapsed_time();
+    ASSERT_TRUE(start_drive()) << fatal_error;
+    EXPECT_LT((simulation.get_scheduler().get_elapsed_time() - start_time) / 5ms, 100);
+}
+
 TEST_F(LogRecoveryTest, RebuiltSuperblockCoversAWrappedRingUntilTheNextTrim) {
     constexpr Sequence kLastFlushedSequence = 3 * (kRingSize / kBlockSize);
     for (Sequence sequence = 3; sequence <= kLastFlushedSequence; sequence += 3) {
