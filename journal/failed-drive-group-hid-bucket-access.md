@@ -16,6 +16,9 @@ A hand-over moves only the shards whose drive group the target reaches, because 
 
 **Without a connection between the controllers,** the hand-over needs an election, which treated both as unavailable. A controller that
 is handing over now stands by if its peer reaches every drive group that it reaches itself, and the election prefers the peer.
+The first version counted drives, not members, and an independent model tester of the fix showed a lasting stall. The peer must now reach 5 possible
+members of every open shard, and it gives way if its takeover waits for drives that only the first controller reaches
+(`ControllerWithoutPeerLinkDoesNotYieldToTooFewMembers`, which covers only the first of these).
 
 **Cost.** One more field in a controller's presence, in protocol version 5.
 After such an election its clients reconnect, and a drive group with 4 drives stops serving reads, as after a failure of that controller.

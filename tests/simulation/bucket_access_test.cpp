@@ -103,6 +103,34 @@ TEST(HandOverTest, PartitionedPeerTakesOverWhileADriveGroupIsDown) {
               std::nullopt);
 }
 
+// Controller 1 cannot flush, and so cannot admit drive 5. Controller 0 then reaches only 4 members.
+TEST(HandOverTest, ControllerWithoutPeerLinkDoesNotYieldToTooFewMembers) {
+    for (const size_t paused_count : {0, 3}) {
+        const auto steps = [&](Script& script) {
+            const auto get_shard = [&] { return script.scenario.get_status(1).value().shards.at(0); };
+            script.scenario.start_load();
+            script.wait_for(1s);
+            const Script::FaultId crash = script.crash_controller(0);
+            script.wait_for(3s);
+            script.partition_controllers();
+            script.partition(0, {0, 3});
+            for (size_t slot = 0; slot < paused_count; ++slot)
+                script.injector.pause_drive(kGroupSize + slot, ClockMode::kRunning);
+            script.injector.deny_controller_access(1, {.is_silent = true});
+            script.injector.deny_drive_access(5, {.is_silent = true});
+            script.restart_drives({5});
+            script.injector.heal(crash);
+            const Epoch epoch = get_shard().epoch;
+            script.wait_for(20s);
+            EXPECT_EQ(get_shard().owner, 1);
+            EXPECT_EQ(get_shard().epoch, epoch) << "paused_count=" << paused_count;
+        };
+        const RunOptions options = make_run_options(
+            {.steps = steps, .shard_count = 4, .group_count = paused_count == 0 ? 1U : 2U, .has_hosts = true});
+        EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
+    }
+}
+
 // Segments go to both drive groups, and the log of shard 0 is on drive group 0.
 void expect_timely_flushes(const std::function<void(Script&)>& inject_faults) {
     const auto steps = [&](Script& script) {

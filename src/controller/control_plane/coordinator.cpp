@@ -472,7 +472,9 @@ bool Coordinator::is_stalled_by_partition() const {
     const auto is_stalled = [this](const ShardStatus& shard) {
         return shard.is_stalled(config_.array.failure_timeout);
     };
-    if (session_state_ == SessionState::kFollowerAdmitted || !is_eligible(get_peer_fitness()) ||
+    const Fitness peer_partial_fitness = drives_.get_last_survey().peer.value_or(ControllerPresence{}).partial_fitness;
+    if (session_state_ == SessionState::kFollowerAdmitted ||
+        !is_eligible(std::max(get_peer_fitness(), peer_partial_fitness)) ||
         std::ranges::none_of(collector_.get_local_shards(), is_stalled)) {
         return false;
     }
@@ -493,14 +495,15 @@ bool Coordinator::is_stalled_by_partition() const {
         return !shard.problem.empty() && does_peer_reach_awaited_drives(group, shard.outage) &&
                slots_at_last_yield_ != std::pair(own_slots, peer_slots);
     };
-    return peer_advantage > 0 || std::ranges::any_of(collector_.get_local_shards(), can_only_peer_acquire) ||
-           std::ranges::any_of(collector_.get_local_shards(), may_peer_acquire);
+    if (std::ranges::any_of(collector_.get_local_shards(), may_peer_acquire)) return true;
+    return is_eligible(get_peer_fitness()) &&
+           (peer_advantage > 0 || std::ranges::any_of(collector_.get_local_shards(), can_only_peer_acquire));
 }
 
 // Without a connection between the controllers only one of them can serve, so a hand-over needs an election.
 bool Coordinator::should_yield_to_peer() const {
     const bool needs_election = state_.is_handing_over && !peer_state_;
-    if (is_eligible(get_peer_fitness())) return !is_eligible(state_.fitness) || needs_election;
+    if (is_eligible(get_peer_fitness()) && !is_eligible(state_.fitness)) return true;
     if (!needs_election) return false;
     // A drive group that is down makes both controllers ineligible.
     const std::vector<SlotMask> own_slots = collector_.get_reachable_slots();
@@ -509,7 +512,12 @@ bool Coordinator::should_yield_to_peer() const {
         if (count_slots(own_slots[group]) >= kFenceQuorum && count_reachable_drives(peer_slots, group) < kFenceQuorum)
             return false;
     }
-    return true;
+    // A drive that only the peer reaches may be a member.
+    return std::ranges::all_of(collector_.get_local_shards(), [&](const ShardStatus& shard) {
+        const size_t group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
+        return !shard.problem.empty() || count_reachable_drives(own_slots, group) < kFenceQuorum ||
+               count_slots(peer_slots[group] & (shard.live_member_mask | ~own_slots[group])) >= kFenceQuorum;
+    });
 }
 
 void Coordinator::change_state(const std::function<void(PeerState&)>& edit) {
