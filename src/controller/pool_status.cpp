@@ -29,11 +29,6 @@ PoolSpace make_pool_space(const Config& config, std::span<const DriveStatus> dri
     const auto has_lost_bucket = [](const DriveStatus& drive) {
         return drive.is_responding && drive.report.object_store.access == BucketAccess::kLost;
     };
-    std::vector<uint64_t> error_counts;
-    error_counts.reserve(drives.size());
-    for (const DriveStatus& drive : drives) error_counts.push_back(drive.report.object_store.error_count);
-    std::ranges::sort(error_counts);
-    if (!error_counts.empty()) pool.bucket_error_count = error_counts[error_counts.size() / 2];
     pool.is_bucket_lost =
         2 * std::ranges::count_if(drives, has_lost_bucket) > std::ranges::count_if(drives, &DriveStatus::is_responding);
     return pool;

@@ -51,7 +51,6 @@ struct PoolSpace {
     double write_buffer_scale = 1;
     uint64_t controller_stored_bytes = 0;  // Of the shards that divide controller.map_cache_size. 0 if unknown.
     bool is_bucket_lost = false;           // The probes of most responding drives fail.
-    uint64_t bucket_error_count = 0;       // The median of the drives' failed requests since they started.
 };
 
 // These return 0 for a capacity of 0.

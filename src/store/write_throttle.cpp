@@ -28,10 +28,11 @@ constexpr uint64_t kLargeBacklogScale = 8;
 // Fractions of all the write buffers. A catch-up ends when the backlog is this small, or has grown again by this much.
 constexpr double kCaughtUpFill = 1.0 / 8;
 constexpr double kMaxCatchUpSetback = 1.0 / 2;
-// For this long after failed bucket requests, a growing backlog is no sign of an overload.
-constexpr int kBucketErrorHeartbeatCount = 20;
 
 constexpr Duration kMaxStallTimeout = 8s;  // Exceeds the interval at which a shard flushes without free space.
+// While flush makes some progress but frees no memory, this timeout admits one more record, so that hosts do not time
+// out.
+constexpr int kMaxBlockedHeartbeatCount = 5;
 
 }  // namespace
 
@@ -53,6 +54,7 @@ double compute_write_buffer_scale(std::span<const double> fills) {
 void WriteThrottle::record_recovered_bytes(uint64_t byte_count) { outage_bytes_ += byte_count; }
 
 void WriteThrottle::record_flushed_bytes(uint64_t byte_count) {
+    blocked_heartbeat_count_ = 0;
     capacity_scale_ = std::max(granted_scale_, capacity_scale_ - kReturnedShareOfFlush * byte_count / capacity_);
     const double catch_up_share = (outage_bytes_ > kLargeBacklogScale * capacity_ ? 2 : 1) * kCatchUpShareOfFlush;
     if (!is_suspended()) outage_bytes_ -= std::min<uint64_t>(outage_bytes_, catch_up_share * byte_count);
@@ -82,16 +84,12 @@ void WriteThrottle::update_catch_up_state(const SpaceUsage& pool_usage) {
     pool_outage_backlog_ = std::min(pool_outage_backlog_, backlog);
     const bool is_caught_up = backlog < kCaughtUpFill * pool_capacity_ && !has_backlog();
     const bool is_overloaded = backlog > pool_outage_backlog_ + kMaxCatchUpSetback * pool_capacity_;
-    if (is_caught_up || (is_overloaded && remaining_error_heartbeat_count_ == 0)) pool_outage_backlog_ = 0;
+    if (is_caught_up || is_overloaded) pool_outage_backlog_ = 0;
 }
 
 void WriteThrottle::update_conditions(const PoolSpace& pool, Duration flush_delay) {
     const bool was_catching_up = is_catching_up();
-    const bool has_bucket_errors =
-        std::exchange(bucket_error_count_, pool.bucket_error_count) < pool.bucket_error_count;
-    remaining_error_heartbeat_count_ =
-        has_bucket_errors ? kBucketErrorHeartbeatCount : std::max(0, remaining_error_heartbeat_count_ - 1);
-    if (pool.is_bucket_lost || has_bucket_errors) stall_timeout_ = WriteCache::kFlushStallTimeout;
+    if (pool.is_bucket_lost) stall_timeout_ = WriteCache::kFlushStallTimeout;
     update_stall_state(flush_delay);
     update_catch_up_state(pool.usage);
     needs_eviction_ =
@@ -102,6 +100,17 @@ void WriteThrottle::update_conditions(const PoolSpace& pool, Duration flush_dela
     const double occupied_scale = get_fill() / kMaxFillAfterShrinking;
     capacity_scale_ =
         std::max(granted_scale_, was_catching_up ? occupied_scale : std::min(capacity_scale_, occupied_scale));
+    limit_blocked_time(pool);
+}
+
+// The shard borrows the memory. Without space in the pool, more writes would only lengthen the stall.
+void WriteThrottle::limit_blocked_time(const PoolSpace& pool) {
+    const bool has_space = get_flush_credit(pool, size_, kMaxRecordPayload, /*is_log_nearly_full=*/false) > 0;
+    blocked_heartbeat_count_ = get_backpressure() >= 1 && has_space ? blocked_heartbeat_count_ + 1 : 0;
+    if (blocked_heartbeat_count_ < kMaxBlockedHeartbeatCount) return;
+    blocked_heartbeat_count_ = 0;
+    capacity_scale_ = get_fill() + 1.0 * kMaxRecordPayload / capacity_;
+    needs_eviction_ |= capacity_scale_ > 2 * std::max(granted_scale_, kBurstCapacityScale);
 }
 
 double WriteThrottle::get_backpressure() const {

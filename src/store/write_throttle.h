@@ -33,6 +33,7 @@ private:
     bool is_suspended() const { return is_flush_stalled_ || is_catching_up(); }
     void update_stall_state(Duration flush_delay);
     void update_catch_up_state(const SpaceUsage& pool_usage);
+    void limit_blocked_time(const PoolSpace& pool);
 
     const uint64_t capacity_;
     const uint64_t pool_capacity_;
@@ -41,11 +42,10 @@ private:
     double capacity_scale_ = 1;
     uint64_t outage_bytes_ = 0;  // See SpaceUsage::outage_bytes.
     bool needs_eviction_ = false;
+    int blocked_heartbeat_count_ = 0;  // Consecutive ones in which every write waited, and nothing was freed.
 
     Duration flush_delay_{};
     Duration stall_timeout_ = WriteCache::kFlushStallTimeout;
-    uint64_t bucket_error_count_ = UINT64_MAX;  // So that the first report is no increase.
-    int remaining_error_heartbeat_count_ = 0;
     bool is_flush_stalled_ = false;
     uint64_t counted_bytes_ = 0;  // `size_` without `outage_bytes_`, when flush last made progress.
 

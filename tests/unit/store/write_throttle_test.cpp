@@ -7,23 +7,15 @@
 namespace vdarray {
 namespace {
 
-TEST(WriteThrottleTest, CatchUpContinuesWhileTheBucketHasErrors) {
-    uint64_t size = 4 * kMiB;
-    WriteThrottle throttle(kMiB, 2, size);
-    throttle.record_recovered_bytes(size);
-    PoolSpace pool{.capacity_bytes = kGiB};
-    const auto grow_backlog = [&] {
-        size += kMiB / 4;
-        pool.usage = {.unflushed_bytes = size, .outage_bytes = throttle.get_outage_bytes()};
-        throttle.update_conditions(pool, /*flush_delay=*/0s);
-    };
-    for (int heartbeat = 0; heartbeat < 50; ++heartbeat) {
-        if (heartbeat % 10 == 1) ++pool.bucket_error_count;
-        grow_backlog();
-        ASSERT_EQ(throttle.get_backpressure(), 0) << "heartbeat=" << heartbeat;
+// The worker's other shards keep finishing flushes, so there is no stall.
+TEST(WriteThrottleTest, BlockedShardAdmitsOneRecordEveryFiveHeartbeats) {
+    uint64_t size = 16 * kMiB;
+    WriteThrottle throttle(16 * kMiB, 2, size);
+    for (int heartbeat = 0; heartbeat < 100; ++heartbeat) {
+        throttle.update_conditions({.capacity_bytes = kGiB}, /*flush_delay=*/0s);
+        while (throttle.get_backpressure() < 1) size += 4 * kKiB;
     }
-    for (int heartbeat = 0; heartbeat < 30; ++heartbeat) grow_backlog();
-    EXPECT_GT(throttle.get_backpressure(), 0);
+    EXPECT_EQ(size, 16 * kMiB + 20 * (64 * kKiB));
 }
 
 TEST(WriteThrottleTest, OverloadLeavesHalfOfTheFlushRateToALargeBacklog) {
