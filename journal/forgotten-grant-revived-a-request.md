@@ -21,3 +21,8 @@ and an NBD connection ends, in two cases:
 
 **Tests.** `test_many_grants_neither_revive_a_revoked_write_nor_fail_another`, whose paused follower fails without the fix, and
 `CatalogEditsTest.ManyLaterGrantsNeitherHideAnInterruptionNorInvalidateOtherRequests`.
+
+**What remains.** An NVMe command that reaches the array only after its host's next grant is served. The array receives the same bytes
+whether the host sent it before the revocation or after that grant. Ending the association would tell them apart, but Linux then sends
+its outstanding commands again on the next one. The expected failure is
+`test_a_write_that_the_network_delays_past_a_revocation_and_the_next_grant_is_refused`.

@@ -118,3 +118,19 @@ def test_a_revocation_ends_a_write_that_waits_behind_a_limit(cluster):
         receive_result(association.io_queue)
         cluster.run_cli("host", "revoke", "db", "data")
         assert receive_status(association) != 0
+
+
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception,
+                   reason="see journal/forgotten-grant-revived-a-request.md")
+def test_a_write_that_the_network_delays_past_a_revocation_and_the_next_grant_is_refused(cluster):
+    volume_id = cluster.create_volumes("data")[0]["id"]
+    cluster.run_cli("host", "add", "db", "--nqn", HOST_NQN)
+    cluster.run_cli("host", "grant", "db", "data")
+    with create_association(cluster, 0) as association:
+        association.write_data(volume_id, OLD_DATA)
+        delayed_write = encode_write(volume_id, NEW_DATA)
+        for verb in ("revoke", "grant"):
+            cluster.run_cli("host", verb, "db", "data")
+        association.io_queue.sendall(delayed_write)
+        if receive_status(association) == 0:
+            pytest.fail("the write was applied under the next grant")
