@@ -11,6 +11,8 @@
 
 ## Hosts that never finish a handshake
 
-In two other seeds, the leader had a round-trip time of about 180 ms, and its peer was impaired too, so neither yielded. An NBD handshake
-with a generation reads and updates the catalog, and then took longer than the 1.5 s after which a simulated host abandons it. The product is
-unchanged. While a delay is injected, a host now waits 3 s after two timeouts, within the same 10 s of the `progress` check.
+In seeds 1957 and 6422 of development builds, the leader had a round-trip time of about 180 ms, and its peer was impaired too, so neither yielded. An NBD handshake
+with a generation reads and updates the catalog, and then took longer than the 1.5 s after which a simulated host abandons it. Every retry does too.
+
+Not fixed: `SlowLinkTest.ExpectedFailureHostsReconnectWhileBothControllersHaveDelayedLinks`. Omitting the first catalog read would save one of the
+three catalog requests, and was not built. A longer timeout for the simulated hosts was undone, because it eased the check.

@@ -41,13 +41,9 @@ Task<BlockResult> MultipathHost::execute(BlockRequest request, std::optional<Dur
 
 Task<> MultipathHost::connect() {
     RunContext& context = record_.context;
-    for (size_t timeout_count = 0;;) {
-        // Injected delays can make every handshake exceed kConnectTimeout, whatever the array does.
-        const bool is_delayed = context.latency_fault_count > 0 && timeout_count >= kControllerCount;
-        std::optional<BlockClientResult> client =
-            co_await await_with_timeout(context.tunables.workload.uses_nvme ? open_nvme_client() : open_nbd_client(),
-                                        (is_delayed ? 2 : 1) * kConnectTimeout);
-        timeout_count += !client;
+    while (true) {
+        std::optional<BlockClientResult> client = co_await await_with_timeout(
+            context.tunables.workload.uses_nvme ? open_nvme_client() : open_nbd_client(), kConnectTimeout);
         spdlog::debug("{} opens {} on controller {} in generation {}: {}", name_, record_.volume.name, controller_,
                       generation_, client ? client->status().ToString() : "timeout");
         if (client && client->ok()) {

@@ -379,11 +379,6 @@ RandomFaults::FaultIds RandomFaults::fail_single_bucket_requests() {
 // same holds for the 8 round trips that an NVMe host needs within its connection timeout.
 RandomFaults::FaultId RandomFaults::add_latency_fault(std::string description, Callback<> undo) {
     constexpr Duration kMaxRequestLatency = 7 * kMaxExtraDelay;  // Three round trips and a log write.
-    ++context_.latency_fault_count;
-    undo = [&context = context_, undo = std::move(undo)]() mutable {
-        --context.latency_fault_count;
-        undo();
-    };
     const WorkloadOptions& workload = context_.tunables.workload;
     return workload.request_timeout > kMaxRequestLatency && !workload.uses_nvme
                ? injector_.add_tolerated_fault(std::move(description), std::move(undo))

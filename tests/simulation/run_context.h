@@ -52,7 +52,6 @@ public:
     Runtime& client = simulation.add_process(kClientHost).get_runtime();
     std::function<CatalogSnapshot()> get_catalog = [] { return nullptr; };  // Set by Scenario.
     std::vector<std::string> inapplicable_checks;                           // See RunOptions.
-    int latency_fault_count = 0;  // Active delays of links and log devices in a random schedule.
 
 private:
     std::optional<std::string> violation_;

@@ -89,6 +89,13 @@ TEST(RepeatedPauseTest, ControllerThatKeepsTimingOutStaysInStandby) {
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 2})).violation, std::nullopt);
 }
 
+void expect_progress_violation(const std::function<void(Script&)>& steps) {
+    for (uint64_t seed = 1; seed <= 20; ++seed) {
+        if (run_seed(seed, make_loaded_run_options(steps)).violation.value_or("").starts_with("progress")) return;
+    }
+    FAIL() << "every seed made progress in time";
+}
+
 // Expected failure: see journal/restart-with-two-impaired-controllers.md.
 TEST(SlowLinkTest, ExpectedFailureServiceResumesInTimeAfterAPowerCutWithTwoImpairedControllers) {
     const auto steps = [](Script& script) {
@@ -100,10 +107,20 @@ TEST(SlowLinkTest, ExpectedFailureServiceResumesInTimeAfterAPowerCutWithTwoImpai
         script.scenario.expect_progress();
         for (const char* host : {"controller-0", "controller-1"}) network.set_interface_faults(host, {});
     };
-    for (uint64_t seed = 1; seed <= 20; ++seed) {
-        if (run_seed(seed, make_loaded_run_options(steps)).violation.value_or("").starts_with("progress")) return;
-    }
-    FAIL() << "every seed made progress in time";
+    expect_progress_violation(steps);
+}
+
+// Expected failure: see the same file.
+TEST(SlowLinkTest, ExpectedFailureHostsReconnectWhileBothControllersHaveDelayedLinks) {
+    const auto steps = [](Script& script) {
+        for (const char* host : {"controller-0", "controller-1"}) {
+            script.context.network.set_interface_faults(host, {.delay = 95ms});
+            script.context.network.reset_connections(host, kClientHost);
+        }
+        script.scenario.expect_progress();
+        for (const char* host : {"controller-0", "controller-1"}) script.context.network.set_interface_faults(host, {});
+    };
+    expect_progress_violation(steps);
 }
 
 }  // namespace
