@@ -101,6 +101,7 @@ void Scenario::wait_for_events(uint64_t event_count) {
 
 void Scenario::expect_progress(Duration fault_time) {
     const Duration start_time = context.get_time();
+    fault_time = std::max(fault_time, std::exchange(last_progress_time_, start_time));
     for (VolumeWorkload* workload : permanent_workloads_) {
         const auto has_progress = [&] { return workload->has_progress_since(start_time); };
         if (context.wait_until(has_progress, fault_time + kProgressTimeout - context.get_time())) continue;

@@ -25,7 +25,8 @@ public:
     void wait_for_events(uint64_t event_count);
     // Requires a successful read and write on every volume within the failover time that the array promises.
     void expect_progress() { expect_progress(context.get_time()); }
-    // The same for requests that start after this call, but the failover time counts from `fault_time`.
+    // The same for requests that start after this call, but the failover time counts from `fault_time`, or from
+    // the start of the previous call if that has already shown progress since.
     void expect_progress(Duration fault_time);
     // Requires full health and balance. No fault may be active.
     void expect_recovery();
@@ -64,6 +65,7 @@ private:
 
     std::vector<VolumeWorkload*> permanent_workloads_;
     std::map<std::string, uint32_t> strip_checksums_;
+    Duration last_progress_time_{};
     bool is_load_stopping_ = false;
     TaskScope expansion_task_{context.client.executor};
     TaskScope churn_task_{context.client.executor};
