@@ -160,10 +160,9 @@ void add_controller_maintenance_commands(CLI::App& group) {
     });
 
     CLI::App& force = *group.add_subcommand(
-        "force-takeover",
-        "After a power loss, serve with 5 restarted drives per group in place of all 7, or without the bucket");
+        "force-takeover", "Serve with 5 restarted drives of 7, without the bucket, or from old or damaged log devices");
     force.add_flag("--accept-data-loss")
-        ->description("Acknowledged writes are lost if one of the drives has an old copy of its log device")
+        ->description("Acknowledged writes are lost if a log device is an old copy, and from a destroyed record on")
         ->required();
     set_api_action(force, [](const AdminClient& client, const ArrayTarget&) { return force_takeover(client); });
 }
