@@ -1,6 +1,10 @@
 #include "controller/control_plane/speed_monitor.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
+
+#include "common/throttle.h"
 
 namespace vdarray {
 namespace {
@@ -174,10 +178,15 @@ Task<> SpeedMonitor::expose_slow_links() {
 }
 
 Task<> SpeedMonitor::run_load_tests() {
+    Throttle log_throttle(10s);
     while (true) {
         co_await sleep_for(kLoadTestInterval);
-        const bool has_passed = co_await test_bandwidth() && co_await test_cpu();
+        const bool has_bandwidth = co_await test_bandwidth();
+        const bool has_passed = has_bandwidth && co_await test_cpu();
         load_test_failure_count_ = has_passed ? 0 : load_test_failure_count_ + 1;
+        if (has_passed || !log_throttle.try_acquire(options_.executor.get_time())) continue;
+        spdlog::info("the test for {} failed, which delays the return from standby",
+                     has_bandwidth ? "a quarter of a CPU" : "100 Mbit/s to the drives");
     }
 }
 
