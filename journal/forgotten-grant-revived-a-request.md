@@ -16,8 +16,7 @@ new leader completes the stored list from its previous catalog. No format or pro
 and an NBD connection ends, in two cases:
 
 - The request waits across 16,384 grant commands, or the connection's controller skips that many.
-- Its controller takes over the catalog after it has missed more than 40 KiB of grants, and its host got one of them or they were
-  too many to name their hosts.
+- Its controller takes over the catalog after it has missed more grants than [the catalog has room for](takeover-after-bulk-grants.md).
 
 **Tests.** `test_many_grants_neither_revive_a_revoked_write_nor_fail_another`, whose paused follower fails without the fix, and
 `CatalogEditsTest.ManyLaterGrantsNeitherHideAnInterruptionNorInvalidateOtherRequests`.

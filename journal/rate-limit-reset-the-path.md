@@ -23,3 +23,7 @@ more per direction. Backpressure protects the log and cannot be passed, so it st
 `ShardRouterTest.ARequestPassesTheVolumeLimitAtItsDeadlineAndIsChargedAfterwards`, and
 `NvmeIoTest.AnOverdueCommandOfALimitedVolumeGetsMemoryThatOtherCommandsHold`.
 In one run, a Linux 6.1 guest wrote 100 MiB with `dd` to a volume limited to 1 MB/s in 42 s, without an error or a reset.
+
+**Behind an NBD write.** An independent model tester showed that an NVMe write still waited for 41 s behind a limited NBD write that it
+overlapped. An overdue write with such an overlap now lets all earlier mutations of its volume pass, on the same debt
+(`ShardRouterTest.AWriteWithoutADeadlinePassesTheVolumeLimitIfItHoldsAnOverdueOne`).

@@ -11,8 +11,6 @@
 namespace vdarray {
 namespace {
 
-constexpr size_t kMaxStoredGrantsSize = kMaxVolumeCount * sizeof(VolumeId) + 8 * kKiB;
-
 // A catalog of version 1 has no header, and starts with its array id, which is never 0.
 struct CatalogHeader {
     static constexpr size_t kEncodedSize = 9;
@@ -76,12 +74,12 @@ std::vector<RecentGrant> trim_recent_grants(std::span<const RecentGrant> grants,
     return kept_grants;
 }
 
-Bytes encode_catalog(const Catalog& catalog) {
+Bytes encode_catalog(const Catalog& catalog, size_t extra_grants_size) {
     Bytes bytes;
     Encoder encoder(bytes);
-    const auto encode_field = [&encoder]<typename Field>(const Field& field) {
+    const auto encode_field = [&]<typename Field>(const Field& field) {
         if constexpr (std::same_as<Field, std::vector<RecentGrant>>) {
-            encoder(trim_recent_grants(field, kMaxStoredGrantsSize, SIZE_MAX));
+            encoder(trim_recent_grants(field, kMaxStoredGrantsSize + extra_grants_size, SIZE_MAX));
         } else {
             encoder(field);
         }
@@ -123,6 +121,13 @@ bool HostAccess::has_later_grant(VolumeId id, uint64_t catalog_version) const {
 
 bool HostAccess::is_volume_visible_since(VolumeId id, uint64_t catalog_version) const {
     return is_unrestricted || (is_volume_visible(id) && !has_later_grant(id, catalog_version));
+}
+
+size_t Catalog::compute_later_grants_size(uint64_t catalog_version) const {
+    size_t size = 0;
+    for (auto grant = find_first_later_grant(recent_grants, catalog_version); grant != recent_grants.end(); ++grant)
+        size += encode(*grant).size();
+    return size;
 }
 
 void Catalog::restore_recent_grants(const Catalog& previous) {

@@ -14,6 +14,7 @@
 namespace vdarray {
 
 constexpr size_t kMaxVolumeCount = 8192;
+constexpr size_t kMaxStoredGrantsSize = kMaxVolumeCount * sizeof(VolumeId) + 8 * kKiB;
 
 struct Volume {
     VolumeId id = 0;
@@ -162,6 +163,8 @@ struct Catalog {
 
     // The ancestors that have the same host-visible identifiers.
     std::vector<ArrayId> list_conflicting_arrays() const;
+    // Returns the encoded size of the recent grants after `catalog_version`.
+    size_t compute_later_grants_size(uint64_t catalog_version) const;
     // Takes the recent grants that the stored form omits from `previous`, an earlier version.
     void restore_recent_grants(const Catalog& previous);
     // These omit volumes that are being deleted.
@@ -182,8 +185,9 @@ struct Catalog {
 // The endpoint and bucket, as Catalog::bucket_locations stores them.
 std::string get_bucket_location(const Config& config);
 
-// The stored form, which has a format version.
-Bytes encode_catalog(const Catalog& catalog);
+// The stored form, which has a format version. It has kMaxStoredGrantsSize of the recent grants, plus
+// `extra_grants_size`.
+Bytes encode_catalog(const Catalog& catalog, size_t extra_grants_size = 0);
 Result<Catalog> decode_catalog(ByteSpan bytes);
 
 }  // namespace vdarray

@@ -62,6 +62,30 @@ def test_many_grants_neither_revive_a_revoked_write_nor_fail_another(make_cluste
     assert statuses.count(0) == 1
 
 
+def test_a_takeover_after_missed_bulk_grants_keeps_an_older_grant(make_cluster):
+    cluster = make_cluster().start({"array.failure_timeout": "30s"})
+    leader, follower = CONTROLLERS[::1 if cluster.get_status()["controllers"][0]["is_leader"] else -1]
+    names = [f"volume-{index}" for index in range(6000)]
+    volume_id = cluster.create_volumes("data", *names)[0]["id"]
+    cluster.run_cli("host", "add", "db", "--nqn", HOST_NQN)
+    cluster.run_cli("host", "add", "other", "--address", "192.0.2.1")
+    cluster.run_cli("host", "grant", "db", "data")
+    with create_association(cluster, follower) as association:
+        cluster.run_cli("volume", "limit", "data", "--bandwidth", "1")
+        cluster.read_volume("data", 4096, controller=follower)  # Exhausts the limit.
+        association.io_queue.sendall(encode_write(volume_id, NEW_DATA) + encode_command(FLUSH, volume_id))
+        receive_result(association.io_queue)
+        cluster.pause_nodes(follower)
+        wait_until_stopped(cluster.get_node(follower)["pid"])
+        for host in ("db", "other"):
+            cluster.run_cli("host", "grant", host, *names)
+        cluster.kill_nodes(leader)
+        cluster.resume_nodes(follower)
+        cluster.read_volume(names[0], 4096, controller=follower)  # Waits for the catalog's takeover.
+        cluster.run_cli("volume", "limit", "data", "--bandwidth", "0")
+        assert receive_status(association) == 0
+
+
 def test_host_remove_waits_only_for_the_shards_of_its_grants_and_unconfirmed_revocations(cluster):
     cluster.create_volumes("online", "offline")
     assert cluster.get_status()["shards"][cluster.list_volumes()["offline"]["shard"]]["log_drive_group"] == 1

@@ -23,6 +23,14 @@ bool is_log_page_read(const Command& command, LogPage page_type) {
            static_cast<LogPage>(command.dword10) == page_type;
 }
 
+// The host needs the ANA states for the shards that are still served. If the list of namespaces fails, Linux 6.1 probes
+// every possible id. An outdated list still has every namespace that the host has found on this path.
+bool can_use_cached_catalog(const Command& command) {
+    return is_log_page_read(command, LogPage::kAna) ||
+           (static_cast<AdminOpcode>(command.opcode) == AdminOpcode::kIdentify &&
+            static_cast<IdentifyPage>(command.dword10) == IdentifyPage::kActiveNamespaces);
+}
+
 bool reads_namespaces(const Command& command) {
     if (static_cast<AdminOpcode>(command.opcode) == AdminOpcode::kIdentify) {
         const auto page_type = static_cast<IdentifyPage>(command.dword10);
@@ -184,8 +192,7 @@ Task<> AdminQueue::execute_with_confirmed_catalog(CommandIndex index, uint64_t a
     if (association != key_.association) co_return discard_command(index);
     if (catalog && (*catalog)->version > catalog_->version) update_namespaces(*catalog);
     if (!catalog && !std::exchange(is_catalog_unavailable_, true)) spawn(request_rescan_after_outage());
-    // The ANA states do not depend on the catalog, and the host needs them for the shards that are still served.
-    if (catalog || is_log_page_read(get_command(index), LogPage::kAna)) {
+    if (catalog || can_use_cached_catalog(get_command(index))) {
         execute_page_command(index);
     } else {
         complete_command(index, CommandStatus::kInternalPathError);

@@ -273,6 +273,21 @@ TEST_F(ShardRouterTest, ARequestPassesTheVolumeLimitAtItsDeadlineAndIsChargedAft
     EXPECT_EQ(std::ranges::count(results, IoStatus::kOk, &IoResult::status), results.size());
 }
 
+TEST_F(ShardRouterTest, AWriteWithoutADeadlinePassesTheVolumeLimitIfItHoldsAnOverdueOne) {
+    scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .bandwidth_limit = 100 * kKiB}}}});
+    router.set_owner(Epoch{1});
+    submit(make_write(1, 0, 4 * kMiB));
+    IoRequest write = make_write(1, 3 * kMiB, kBlockSize);
+    write.writer = {.host = 1, .association = 1, .is_multipath = true};
+    write.limit_deadline = simulation.get_runtime().executor.get_time() + 15s;
+    submit(write);
+    answer_pieces_for(14s);
+    EXPECT_TRUE(results.empty());
+    answer_pieces_for(8s);
+    EXPECT_EQ(results.size(), 2);
+    EXPECT_TRUE(pieces.back().request.writer.is_multipath);
+}
+
 TEST_F(ShardRouterTest, BackpressureHoldsOnlyAMultipathRequestForLessThanTheHostsTimeout) {
     constexpr size_t kWriteCount = 1000;
     router.set_owner(Epoch{1});

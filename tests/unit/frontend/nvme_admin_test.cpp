@@ -97,14 +97,15 @@ TEST_F(NvmeAdminTest, PagesIncludeChangesThatTheCachedCatalogLacks) {
 TEST_F(NvmeAdminTest, ScanDuringACatalogOutageFailsAndIsRequestedAgain) {
     TestQueue& admin = create_association().admin;
     array.is_catalog_available = false;
-    Command identify =
-        make_admin_command(AdminOpcode::kIdentify, static_cast<uint8_t>(IdentifyPage::kActiveNamespaces));
+    Command identify = make_admin_command(AdminOpcode::kIdentify, static_cast<uint8_t>(IdentifyPage::kNamespace));
+    identify.namespace_id = volume;
     identify.data.length = kIdentifySize;
     admin.send_command(identify);
     ASSERT_TRUE(admin.execute_command(make_admin_command(AdminOpcode::kKeepAlive)).data.empty());
     simulation.run_for(5s);
     EXPECT_EQ(admin.receive_result().status, kInternalPathError);
     EXPECT_EQ(admin.read_log_page(LogPage::kAna, 4096).size(), 4096);
+    EXPECT_EQ(load_object<VolumeId>(admin.read_identify_page(IdentifyPage::kActiveNamespaces)), volume);
 
     array.is_catalog_available = true;
     admin.send_event_request();

@@ -62,13 +62,16 @@ bool RateLimits::is_limited(const Flow& flow) const {
 }
 
 bool RateLimits::TokenBucket::is_exempt(const Flow& flow) const {
-    return flow.entries.front().arrival_number < first_limited_arrival_number &&
-           flow.get_next_request().io.limit_deadline;
+    const uint64_t number = flow.entries.front().arrival_number;
+    if (flow.get_next_request().io.limit_deadline) return number < first_limited_arrival_number;
+    return flow.key.is_mutation && number < first_limited_mutation_number;
 }
 
-void RateLimits::exempt_requests(VolumeId volume, uint64_t last_arrival_number) {
+void RateLimits::exempt_requests(VolumeId volume, uint64_t last_arrival_number, bool includes_all_mutations) {
     TokenBucket& bucket = buckets_.try_emplace({volume, Kind::kAdministrator}, executor_).first->second;
     bucket.first_limited_arrival_number = std::max(bucket.first_limited_arrival_number, last_arrival_number + 1);
+    if (includes_all_mutations)
+        bucket.first_limited_mutation_number = std::max(bucket.first_limited_mutation_number, last_arrival_number);
     std::vector<Flow*> exempt_flows;
     bucket.flows.remove_if([&](Flow* flow) {
         if (!bucket.is_exempt(*flow)) return false;

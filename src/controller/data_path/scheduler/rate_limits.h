@@ -23,7 +23,8 @@ public:
     bool has_volume_limit(VolumeId volume) const { return volume_limits_.contains(volume); }
     // Lets the requests of `volume` that have an IoRequest::limit_deadline pass the administrator's limit, up to
     // `last_arrival_number`. The volume repays their cost afterwards, with half of its rate and all of its idle time.
-    void exempt_requests(VolumeId volume, uint64_t last_arrival_number);
+    // With `includes_all_mutations`, those without a deadline pass too.
+    void exempt_requests(VolumeId volume, uint64_t last_arrival_number, bool includes_all_mutations = false);
     void remove_flows(absl::FunctionRef<bool(const Flow*)> should_remove);
 
 private:
@@ -43,6 +44,7 @@ private:
         Instant next_admission_time;
         Duration debt{};
         uint64_t first_limited_arrival_number = 0;
+        uint64_t first_limited_mutation_number = 0;  // For mutations without a deadline.
         std::list<Flow*> flows;
         Timer timer;
     };

@@ -76,8 +76,8 @@ void RequestScheduler::add_request(ShardRouter& router, std::shared_ptr<RoutedRe
     }
     if (key.is_mutation && entry.request->has_waiting_pieces()) waiting_mutations_.add_mutation(entry);
     if (!io.limit_deadline || !limits_.has_volume_limit(io.volume)) return;
-    if (*io.limit_deadline > executor_.get_time()) return start_deadline_timer();
-    limits_.exempt_requests(io.volume, entry.arrival_number);
+    start_deadline_timer();
+    if (*io.limit_deadline <= executor_.get_time()) limits_.exempt_requests(io.volume, entry.arrival_number);
 }
 
 void RequestScheduler::start_deadline_timer() {
@@ -88,7 +88,8 @@ void RequestScheduler::start_deadline_timer() {
 // The earlier requests of the volume pass too, because they can precede an overdue one in its flow, or overlap it.
 void RequestScheduler::exempt_overdue_requests() {
     const Instant now = executor_.get_time();
-    std::map<VolumeId, uint64_t> last_overdue_numbers;
+    // By volume, and by whether the request overlaps an earlier one.
+    std::map<std::pair<VolumeId, bool>, uint64_t> last_overdue_numbers;
     for (const auto& [key, flow] : flows_) {
         if (!limits_.has_volume_limit(key.volume)) continue;
         for (const auto& [request, arrival_number] : flow.entries) {
@@ -96,11 +97,14 @@ void RequestScheduler::exempt_overdue_requests() {
             if (*request->io.limit_deadline > now) {
                 start_deadline_timer();
             } else {
-                last_overdue_numbers[key.volume] = std::max(last_overdue_numbers[key.volume], arrival_number);
+                const bool has_overlap =
+                    key.is_mutation && waiting_mutations_.find_earlier_overlap({request, arrival_number});
+                uint64_t& last_number = last_overdue_numbers[{key.volume, has_overlap}];
+                last_number = std::max(last_number, arrival_number);
             }
         }
     }
-    for (const auto& [volume, arrival_number] : last_overdue_numbers) limits_.exempt_requests(volume, arrival_number);
+    for (const auto& [key, number] : last_overdue_numbers) limits_.exempt_requests(key.first, number, key.second);
 }
 
 RequestScheduler::RequestList RequestScheduler::remove_requests(
