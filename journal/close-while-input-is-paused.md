@@ -13,7 +13,7 @@ then stalled for 5 s, and a change of worker dropped their writes. That end is n
 
 **A close behind a full socket** waits in the client's kernel. The array sees the same packets as from a live client until it sends
 data, which a closed socket answers with a reset. So a paused NBD connection sends the first 7 bytes of its next reply early, which all
-simple replies share: one each after 1, 3, 7 and up to 127 s. The cost is that no request starts until that reply is complete.
+simple replies share: one each after 1, 3, 7 and up to 127 s. The cost is that a read with a structured reply cannot start until that reply is complete.
 
 **Open:** The write runs until the next such byte or reply. There is none while a structured reply is due, whose first byte differs. NBD
 has no message without effect. Before that byte, a closed client and a live one that waits for its write send the same packets.

@@ -6,6 +6,7 @@
 
 **Fix.** After 1.5 s it continues on its old worker. It moves when it is next idle, and otherwise tries again after 30 s.
 
-**Cost.** Until then, each request crosses between threads.
+**Cost.** Until then, each request crosses between threads. A model tester noted that a second move could then reorder overlapping
+writes, so these wait for each other (`AfterAPostponedChangeOfWorkerOverlappingWritesAreSubmittedInTurn`).
 
 **Test.** `NbdTransmissionTest.ASlowRequestPostponesTheChangeOfWorkerAndHoldsNoLaterRequest`.

@@ -8,14 +8,16 @@ namespace {
 // No write passes more deferred ones, which bounds the comparisons. An NVMe queue holds no more.
 constexpr size_t kMaxPassedWriteCount = 128;
 
-bool may_need_proof(const IoRequest& request) { return request.writer.host != 0 && is_mutation(request.operation); }
+bool needs_ordering(const ClientRequest& request) {
+    return (request.io.writer.host != 0 || request.must_await_overlaps) && is_mutation(request.io.operation);
+}
 
 uint64_t get_end_offset(const IoRequest& request) { return request.offset + request.length; }
 
 }  // namespace
 
 bool WriteSequencer::try_start_request(ClientRequest& request) {
-    if (!may_need_proof(request.io)) return true;
+    if (!needs_ordering(request)) return true;
     VolumeWrites& writes = volumes_[request.io.volume];
     RequestList& deferred = writes.deferred_writes;
     if (deferred.size() < kMaxPassedWriteCount && writes.try_open_range(request.io, deferred.end())) {
@@ -42,7 +44,7 @@ bool WriteSequencer::handle_refusal(ClientRequest& write) {
 }
 
 std::vector<ClientRequest> WriteSequencer::finish_request(const ClientRequest& request, uint64_t refusal_version) {
-    if (!may_need_proof(request.io)) return {};
+    if (!needs_ordering(request)) return {};
     VolumeWrites& writes = volumes_[request.io.volume];
     const bool was_condition_known = writes.is_condition_known();
     if (const auto entry = writes.submitted_deferred_writes.extract(request.submission_number)) {
@@ -73,7 +75,8 @@ void WriteSequencer::VolumeWrites::record_submission(ClientRequest& write) {
 
 // A write of several pieces could be refused in part, and only a proof resumes that.
 bool WriteSequencer::VolumeWrites::try_submit_conditionally(RequestList::iterator write) {
-    if (!is_condition_known() || get_data_size(write->io) > kMaxRecordPayload) return false;
+    if (!is_condition_known() || write->must_await_overlaps || get_data_size(write->io) > kMaxRecordPayload)
+        return false;
     write->io.writer.expected_refusal_version = refusal_version;
     record_submission(*write);
     submitted_deferred_writes[write->submission_number] = write;

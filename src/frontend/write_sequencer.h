@@ -21,6 +21,8 @@ struct ClientRequest {
     uint64_t tag = 0;
     uint16_t detail = 0;
     uint64_t submission_number = 0;  // Set by WriteSequencer. 0: not submitted.
+    bool must_await_overlaps =
+        false;  // It is never submitted conditionally, and is ordered even without a WriterIdentity.
 };
 
 class WriteSequencer {

@@ -149,7 +149,7 @@ private:
     }
 
     // A client's close cannot pass its unsent requests, but its kernel answers new data with a reset. So this sends one
-    // byte of the next reply early. No request starts until that reply is complete.
+    // byte of the next reply early. A request with a structured reply waits until that reply is complete.
     void send_probe() {
         if (!is_open() || !is_header_waiting_ || probe_count_ == kMaxProbeCount) return;
         check_receive_state();
@@ -172,7 +172,7 @@ private:
             submit(std::move(waiting_reads_.front()));
             waiting_reads_.pop_front();
         }
-        if (!is_header_waiting_ || probe_count_ > 0 || !try_start_request()) return;
+        if (!is_header_waiting_ || !try_start_request()) return;
         is_header_waiting_ = false;
         resume_input();
     }
@@ -189,7 +189,12 @@ private:
         return is_in_range ? Error::kNone : rules_->out_of_range_error;
     }
 
+    bool is_data_requested() const {
+        return header_.command == Command::kRead || header_.command == Command::kBlockStatus;
+    }
+
     bool try_start_request() {
+        if (probe_count_ > 0 && export_.has_structured_replies && is_data_requested()) return false;
         const bool has_payload = error_ == Error::kNone && rules_ && rules_->has_payload;
         reservation_ = {{export_.volume, rules_ && is_mutation(rules_->operation)},
                         has_payload ? uint32_t{header_.length} : 0};
@@ -220,8 +225,7 @@ private:
         expect_header();
         if (error_ != Error::kNone || !rules_) {
             // A flush succeeds at once, because every acknowledged write is durable.
-            const bool returns_data = header_.command == Command::kRead || header_.command == Command::kBlockStatus;
-            send_status(header_.cookie, error_, returns_data);
+            send_status(header_.cookie, error_, is_data_requested());
             return finish_request(reservation_);
         }
         if (has_peer_closed()) return held_requests_.push_back(take_request());
@@ -249,7 +253,8 @@ private:
                        .catalog_version = export_.catalog_version,
                        .arrival_time = header_time_},
                 .tag = header_.cookie,
-                .detail = header_.flags};
+                .detail = header_.flags,
+                .must_await_overlaps = has_postponed_move_};
     }
 
     void on_result(const ClientRequest& request, IoResult result) override {
@@ -286,6 +291,7 @@ private:
     void postpone_move() {
         if (!is_open()) return;
         is_leaving_ = false;
+        has_postponed_move_ = true;
         move_timer_.start(kMoveRetryInterval, [] {});
         resume_input();
     }
@@ -344,6 +350,7 @@ private:
     size_t structured_request_count_ = 0;  // The started requests whose reply is structured.
     size_t probe_count_ = 0;               // The bytes of the next reply that are already sent.
     Timer probe_timer_{get_pool().get_executor()};
+    bool has_postponed_move_ = false;  // Requests that cross between threads can be reordered if the shard moves again.
     Timer move_timer_{get_pool().get_executor()};
 
     // The request being received.

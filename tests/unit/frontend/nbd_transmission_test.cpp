@@ -184,6 +184,33 @@ TEST_F(NbdTransmissionTest, ASlowRequestPostponesTheChangeOfWorkerAndHoldsNoLate
     EXPECT_EQ(array.request_counts[0], 1);
 }
 
+TEST_F(NbdTransmissionTest, AfterAPostponedChangeOfWorkerOverlappingWritesAreSubmittedInTurn) {
+    TestClient& client = open_client();
+    array.is_pausing_requests = true;
+    client.send_request(Command::kWrite, 0, kBlockSize, block);
+    simulation.run_for(10ms);
+    array.home_worker_offset = 1;
+    client.send_request(Command::kTrim, kMiB, kBlockSize);
+    client.send_request(Command::kWrite, kMiB, kBlockSize, block);
+    simulation.run_for(2s);
+    EXPECT_EQ(array.paused_submissions.size(), 2);
+    array.resume_requests();
+    for (int index = 0; index < 3; ++index) EXPECT_EQ(client.receive_error(), Error::kNone);
+    EXPECT_EQ(read_volume(kMiB, kBlockSize), block);
+}
+
+TEST_F(NbdTransmissionTest, AWriteStartsAfterAProbeOnceMemoryIsFree) {
+    for (int index = 0; index < 4; ++index) open_client().send_request(Command::kWrite, 0, kMaxTransferSize);
+    TestClient& client = open_client();
+    array.is_pausing_requests = true;
+    client.send_request(Command::kWrite, 0, kBlockSize, block);
+    client.send_request(Command::kWrite, kMiB, kMiB, Bytes(kMiB));
+    ASSERT_TRUE(client.stream.wait_for_input(2s));
+    array.is_pausing_requests = false;
+    clients.pop_front();
+    EXPECT_EQ(client.stream.receive_bytes(sizeof(SimpleReply)), copy_bytes(get_object_bytes(SimpleReply{.cookie = 2})));
+}
+
 // The simulated network has no half-close. test_revocations.py checks the end of the stream.
 TEST_F(NbdTransmissionTest, RevocationSendsAFinalReplyAndDiscardsLaterRequests) {
     TestClient& client = open_client();
