@@ -17,9 +17,7 @@
   objects of a paused original, which uploads them again when it resumes.
 - **Not fixable.** A clone of a stopped array has the same devices and sees the same bucket as that array after a move, which
   must start. The original is then the one that is refused.
-- **Open.** A clone with the same addresses, on another network, that starts before the next change; or one whose clock is
-  over 5 s ahead. Waiting after every restart would close this, and add up to 35 s to every power cut. After a
-  takeover within the clone, the original's copies look like a predecessor's, and the clone deletes again.
+- **Follow-up.** Clones with the same addresses or a wrong clock are now [detected by the tokens](clones-and-bucket-tokens.md).
 - **Tests.** `OldLogTest.ResumedArrayAndItsCloneDeleteNoStripOfEachOther`,
   `OldLogTest.CloneIsRefusedHoweverSoonItStarts`. A paused original looks stopped: `CloneOfAPausedArrayIsNotRefused`
   expects that failure.

@@ -139,7 +139,8 @@ struct RelayObjectRequest {
 
 enum class ForceMode : uint8_t {
     kAcceptDataLoss,
-    kSkipBucket,  // Waives only the comparison with the root copies.
+    kSkipBucket,         // Waives only the comparison with the root copies.
+    kReportEarlierLoss,  // The operator has accepted a loss, possibly while the receiver was not connected.
 };
 
 struct ForceTakeover {

@@ -19,8 +19,10 @@ struct LogProgress {
 
 // A drive keeps the last entry that it received for each pair of `drive_group` and `source`.
 struct LogProgressEntry {
-    // The source of the evidence against a refused drive group. The other sources are controller indexes.
+    // The source of the evidence against a refused drive group. The lower sources are controller indexes.
     static constexpr uint8_t kRefusalSource = kControllerCount;
+    // Plus a controller index. Such an entry names no shard, and its revision is the serial number of a bucket token.
+    static constexpr uint8_t kFirstTokenSource = kRefusalSource + 1;
 
     uint8_t drive_group = 0;
     uint8_t source = 0;

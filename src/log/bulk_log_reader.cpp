@@ -53,7 +53,7 @@ Task<BulkLogReader::Outcome<Value>> BulkLogReader::run_reader(size_t drive_group
     const auto finish = [&](auto result) { outcome.set_value(std::move(result)); };
     BulkReadState state{run.round, reply_latency, std::move(run.slabs)};
     RecordReader reader(drives, std::move(source), finish, &state);
-    reader.set_loss_handler([&](Sequence sequence) { finish(LostRecord{sequence}); });
+    reader.set_loss_handler([&](Sequence sequence) { finish(LostRecord{sequence}); }, /*needs_all_drives=*/false);
     TaskScope scope(executor);
     scope.spawn(forward_result(start(reader, run), finish));
     co_return co_await outcome.get_future();

@@ -212,7 +212,10 @@ Task<> RecordReader::fetch_from_drive(Fetch& fetch, size_t slot, RecordSet recor
         Fetch::Entry& entry = fetch.entries[*fetch.find_index(sequence)];
         damaged_slots_ |= get_slot_bit(slot) & holders_.get_slots(sequence) & ~entry.received_slots;
         entry.answered_slots |= get_slot_bit(slot);
-        if (on_loss_ && !entry.is_complete && entry.answered_slots == kAllSlots) on_loss_(sequence);
+        if (!on_loss_ || entry.is_complete || (drives_.get_responding_slots() & ~entry.answered_slots) != 0) return;
+        const bool has_damaged_holder =
+            (holders_.get_slots(sequence) & entry.answered_slots & ~entry.received_slots) != 0;
+        if (entry.answered_slots == kAllSlots || (has_damaged_holder && !needs_all_drives_)) on_loss_(sequence);
     });
 }
 

@@ -52,7 +52,11 @@ public:
     // The drives that reported a record and then answered a request without it.
     SlotMask get_damaged_slots() const { return damaged_slots_; }
     // `handler` receives the sequence of a record for which all 7 drives have answered with too few fragments.
-    void set_loss_handler(Callback<Sequence> handler) { on_loss_ = std::move(handler); }
+    // Without `needs_all_drives`, the responding ones suffice if a holder among them lacks its fragment.
+    void set_loss_handler(Callback<Sequence> handler, bool needs_all_drives = true) {
+        on_loss_ = std::move(handler);
+        needs_all_drives_ = needs_all_drives;
+    }
 
 private:
     struct Fetch;
@@ -69,6 +73,7 @@ private:
     RecordHolders holders_;
     Callback<const ShardPromise&> on_rejection_;
     Callback<Sequence> on_loss_;
+    bool needs_all_drives_ = true;
     BulkReadState* bulk_;
     SlotMask damaged_slots_ = 0;
     size_t rotation_ = 0;

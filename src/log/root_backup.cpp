@@ -58,7 +58,8 @@ Task<> RootBackup::wait_until_copied() {
 
 Task<> RootBackup::wait_until_no_foreign_copy() {
     for (Backoff backoff(runtime_.random); !(co_await list_copies()).ok();) co_await backoff.wait();
-    while (is_copy_superseded_ && probes_until_deletion_ > 0) co_await sleep_for(kProbeInterval / 10);
+    while (runtime_.is_clone_running() || (is_copy_superseded_ && probes_until_deletion_ > 0))
+        co_await sleep_for(kProbeInterval / 10);
 }
 
 Task<Result<Checkpoint>> RootBackup::read_copied_checkpoint() const {

@@ -82,6 +82,7 @@ private:
         if (is_rule_enabled(Rule::kStaleLogsChangeNoBucket)) co_await verify_restart(plan);
         co_await verify_last_commit(plan);
         co_await verify_unreadable_record(plan);
+        is_reading_lost_record_ = false;
         const Instant fence_time = executor_.get_time();
         const bool is_tail_repaired = !is_rule_enabled(Rule::kRepairTail) || co_await repair_tail(plan);
         const Instant repair_time = executor_.get_time();
@@ -132,6 +133,7 @@ private:
 
     // The other controller can have accepted old log devices while this process was paused or cut off.
     Task<> verify_last_commit(const RecoveryPlan& plan) {
+        if (plan.root.checkpoint.may_be_outdated) co_return;
         const auto [sequence, epoch] = takeover_.last_commit_;
         const Epoch assigned_epoch = plan.root.get_assigned_epoch(sequence);
         const bool is_replaced = epoch != Epoch{} && assigned_epoch != Epoch{} && assigned_epoch != epoch;
@@ -148,6 +150,7 @@ private:
         if (sequence < plan.holders.first_sequence || sequence > plan.holders.get_last_sequence()) co_return;
         start_step();
         timeout_cause_ = make_error(StatusCode::kUnavailable, "record {} could not be read", sequence);
+        is_reading_lost_record_ = true;
         const Promise<bool> is_readable;
         RecordReader reader(drives_, make_record_source(plan), make_rejection_handler());
         reader.set_loss_handler([&](Sequence) { is_readable.set_value(false); });
@@ -310,6 +313,7 @@ private:
     }
 
     ShardOutage classify_timeout() const {
+        if (is_reading_lost_record_ && get_silent_slots() != 0) return {OutageCause::kSilentDrives, get_silent_slots()};
         const bool are_all_responding = drives_.get_slots_of_array(array_id_) == kAllSlots;
         if (make_plan().ok() || (are_all_responding && get_silent_slots() != 0)) {
             return {OutageCause::kSlowDrives};
@@ -357,6 +361,7 @@ private:
     std::array<Member, kGroupSize> fenced_drives_;           // The senders of `reports_`, also for excluded slots.
     std::optional<RecordReader> reader_;
     bool has_found_lost_record_ = false;
+    bool is_reading_lost_record_ = false;
     size_t repaired_count_ = 0;
     SlotMask full_slots_ = 0;
     Status timeout_cause_;  // What the attempt is waiting for.

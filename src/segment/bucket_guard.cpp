@@ -105,6 +105,7 @@ Runtime BucketGuard::protect_runtime(const Runtime& runtime) {
     Runtime protected_runtime = runtime.replace_object_store(
         *object_stores_.emplace_back(std::make_unique<GuardedObjectStore>(runtime, *this, *route_check_)));
     protected_runtime.bucket_generation = &generation_;
+    protected_runtime.clone_flag = &is_clone_running_;
     return protected_runtime;
 }
 

@@ -35,10 +35,13 @@ public:
     // Precedes the acceptance of a bucket that has lost a token. It can be a copy with holds of its own, so a deletion
     // is not retried in a later generation without a new search for holds.
     void advance_generation() { ++generation_; }
+    // Whether another set of nodes with this array's id keeps replacing a controller's token.
+    void set_clone_running(bool is_running) { is_clone_running_ = is_running; }
 
 private:
     std::atomic<BucketIdentity> identity_ = BucketIdentity::kUnverified;
     std::atomic<uint64_t> generation_ = 0;
+    std::atomic<bool> is_clone_running_ = false;
     mutable std::mutex token_error_mutex_;
     Status token_error_;
     std::map<ControllerIndex, uint64_t> expected_serial_numbers_;

@@ -10,7 +10,6 @@
 namespace vdarray {
 namespace {
 
-constexpr int kTokenPollCount = 10;  // For each renewal. Together longer than two of their intervals.
 constexpr Duration kTokenPollInterval = 500ms;
 
 struct SourceObject {
@@ -83,7 +82,7 @@ Task<Result<Buffer>> download_source_strip(Runtime runtime, Lineage lineage, Str
     co_return error;
 }
 
-Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id) {
+Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id, Duration renewal_timeout) {
     struct Token {
         ObjectStore* object_store = nullptr;
         std::string key;
@@ -110,7 +109,8 @@ Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id) {
     if (tokens.empty()) co_return has_failed || is_denied ? ArrayActivity::kUnknown : ArrayActivity::kStopped;
     // One renewal can be a late PUT of a controller that has stopped. It can skip serial numbers, because an earlier
     // late PUT can have replaced the token with an old one.
-    for (int poll_index = 0, poll_count = kTokenPollCount; poll_index < poll_count; ++poll_index) {
+    const int polls_per_renewal = static_cast<int>(renewal_timeout / kTokenPollInterval);
+    for (int poll_index = 0, poll_count = polls_per_renewal; poll_index < poll_count; ++poll_index) {
         co_await sleep_for(kTokenPollInterval);
         for (Token& token : tokens) {
             const Result<Buffer> value = co_await read_token(*token.object_store, token.key);
@@ -118,7 +118,7 @@ Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id) {
             const uint64_t previous_serial_number = std::exchange(token.serial_number, get_serial_number(value));
             if (token.serial_number > previous_serial_number) ++token.renewal_count;
             if (token.renewal_count > 1) co_return ArrayActivity::kRunning;
-            if (token.serial_number != previous_serial_number) poll_count = 2 * kTokenPollCount;
+            if (token.serial_number != previous_serial_number) poll_count = 2 * polls_per_renewal;
         }
     }
     co_return has_failed ? ArrayActivity::kUnknown : ArrayActivity::kStopped;

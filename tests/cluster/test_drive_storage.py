@@ -27,7 +27,11 @@ def test_storage_of_another_drive_is_refused(cluster, key):
     assert f"{own_path.name} is in use by another process" in get_start_error(cluster.config_path, "drive-01")
 
 
-@pytest.mark.skipif(run_command("unshare", "--mount", "true", check=False).returncode != 0, reason="a mount needs root")
+needs_mount_namespace = pytest.mark.skipif(
+    run_command("unshare", "--mount", "true", check=False).returncode != 0,
+    reason="a mount needs root")
+
+
 @contextlib.contextmanager
 def run_drive_on_tmpfs(cluster, mount_options):
     """Yields the process of drive-01, once it is a member, and its data_directory in its own mount namespace."""
@@ -49,12 +53,14 @@ def run_drive_on_tmpfs(cluster, mount_options):
         process.wait()
 
 
+@needs_mount_namespace
 def test_drive_with_a_broken_local_disk_starts_and_serves_its_log(cluster):
     with run_drive_on_tmpfs(cluster, "nr_inodes=1") as (process, _):
         assert process.poll() is None
 
 
 @pytest.mark.parametrize("fault, repair", [("ro", "rw"), ("nr_inodes=1", "nr_inodes=100")])
+@needs_mount_namespace
 def test_drive_locks_its_data_directory_once_a_broken_local_disk_recovers(cluster, fault, repair):
     with run_drive_on_tmpfs(cluster, fault) as (process, data_directory):
         prefix = ["nsenter", "--mount", "--target", str(process.pid)]

@@ -288,6 +288,25 @@ TEST(OldLogTest, ResumedControllerRefusesALogThatLacksItsRecordUntilItIsForced) 
     expect_no_violation(steps, /*flush_age=*/1h);
 }
 
+TEST(OldLogTest, ControllerThatMissedAForcedTakeoverServesItsShardsAgain) {
+    for (const bool receives_late_command : {false, true}) {
+        expect_no_violation([&](OldLogScript& logs) {
+            logs.save_devices(kGroupSize);
+            logs.write_to_shard(kSecondShard);
+            logs.script.wait_for(300ms);
+            logs.restart_on_spare_devices({});
+            const Script::FaultId pause = logs.script.injector.pause_controller(1, ClockMode::kRunning);
+            logs.script.wait_for(kSettleTime);
+            for (size_t index = 0; index < (receives_late_command ? 2U : 1U); ++index)
+                logs.script.scenario.array.controllers[index].post([](ControllerNode& node) { node.force_takeover(); });
+            logs.write_to_shard(kSecondShard);
+            logs.script.wait_for(2 * kSettleTime);
+            logs.script.injector.heal(pause);
+            logs.script.scenario.expect_recovery();
+        });
+    }
+}
+
 TEST(OldLogTest, VerdictDoesNotWaitForAnUnansweredListing) {
     expect_no_violation([](OldLogScript& logs) {
         auto& denials = logs.script.context.simulation.get_bucket().faults.denials;
@@ -388,9 +407,33 @@ TEST(OldLogTest, CloneOfAPausedArrayIsNotRefused) {
 }
 
 TEST(OldLogTest, ResumedArrayAndItsCloneDeleteNoStripOfEachOther) {
-    const RunOptions options = make_run_options({.steps = resume_a_paused_array_beside_its_clone, .flush_age = 100ms});
+    const auto steps = [](Script& script) {
+        resume_a_paused_array_beside_its_clone(script, /*has_clone_takeover=*/false);
+    };
+    const RunOptions options = make_run_options({.steps = steps, .flush_age = 100ms});
     for (uint64_t seed = 1; seed <= 3; ++seed)
         EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
+}
+
+TEST(OldLogTest, CloneDeletesNoStripOfTheResumedArrayAfterATakeover) {
+    const auto steps = [](Script& script) {
+        resume_a_paused_array_beside_its_clone(script, /*has_clone_takeover=*/true);
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation, std::nullopt);
+}
+
+// Like unchanged addresses or a clock that is ahead, another endpoint name skips the wait for a change of the catalog.
+TEST(OldLogTest, CloneOfARunningArrayIsRefusedByItsTokens) {
+    const auto steps = [](Script& script) {
+        start_a_clone_after(script, [&] { script.wait_for(6s); }, /*renames_endpoint=*/true);
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation, std::nullopt);
+}
+
+TEST(OldLogTest, ExpectedFailureCloneThatStartsBeforeTheNextTokensIsRefused) {
+    const auto steps = [](Script& script) { start_a_clone_after(script, [] {}, /*renames_endpoint=*/true); };
+    EXPECT_THAT(run_seed(1, make_run_options({.steps = steps, .flush_age = 100ms})).violation,
+                testing::Optional(testing::StartsWith("live copies")));
 }
 
 TEST(OldLogTest, ForcedTakeoverAcceptsDevicesThatLackNoFlushedData) {

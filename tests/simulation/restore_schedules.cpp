@@ -128,8 +128,9 @@ void run_and_discard_a_clone_of_the_drives(Script& script) {
     expect_restore(scenario, /*is_flushed=*/true);
 }
 
-void start_a_clone_after(Script& script, const std::function<void()>& steps) {
-    const Config config = make_drill_config(script.context.config);
+void start_a_clone_after(Script& script, const std::function<void()>& steps, bool renames_endpoint) {
+    Config config = make_drill_config(script.context.config);
+    if (renames_endpoint) config.object_store.endpoint += "-alias";
     SimulatedArray clone(script.context, config);
     write_and_collect(script);
     copy_log_devices(script.scenario.array, clone);
@@ -142,7 +143,7 @@ void start_a_clone_after(Script& script, const std::function<void()>& steps) {
     expect_restore(script.scenario, /*is_flushed=*/true);
 }
 
-void resume_a_paused_array_beside_its_clone(Script& script) {
+void resume_a_paused_array_beside_its_clone(Script& script, bool has_clone_takeover) {
     Scenario& scenario = script.scenario;
     std::map<std::string, Buffer>& objects = script.context.simulation.get_bucket().objects;
     const Config config = make_drill_config(script.context.config);
@@ -166,6 +167,11 @@ void resume_a_paused_array_beside_its_clone(Script& script) {
         return !std::ranges::all_of(strip_keys, [&](const std::string& key) { return objects.contains(key); });
     };
     script.submit_write(script.connect(0));
+    if (has_clone_takeover) {
+        if (script.context.wait_until(is_strip_deleted, 3s))
+            script.context.abort_run("live copies", "a strip was deleted");
+        clone.controllers[0].crash(CrashMode::kKill);
+    }
     if (script.context.wait_until(is_strip_deleted, 70s))
         script.context.abort_run("live copies", "a strip was deleted while the clone ran");
     if (is_healthy(scenario)) script.context.abort_run("truthful status", "the clone is not reported");

@@ -12,9 +12,9 @@ void remove_an_object_that_only_a_hold_keeps(Script& script);
 void overwrite_the_source_of_a_drill_without_a_hold(Script& script);
 void run_and_discard_a_clone_of_the_drives(Script& script);
 // Copies the log devices, runs `steps`, and starts a clone on the copies. It must change no root copy.
-void start_a_clone_after(Script& script, const std::function<void()>& steps);
+void start_a_clone_after(Script& script, const std::function<void()>& steps, bool renames_endpoint = false);
 // The clone is accepted, and stays idle. Neither array must delete a strip of the other.
-void resume_a_paused_array_beside_its_clone(Script& script);
+void resume_a_paused_array_beside_its_clone(Script& script, bool has_clone_takeover);
 void start_a_clone_of_an_idle_array(Script& script);
 void run_a_drill_beside_the_source(Script& script);
 void restore_without_the_newest_segment(Script& script);

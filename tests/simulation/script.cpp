@@ -1,5 +1,7 @@
 #include "simulation/script.h"
 
+#include "drive/log_layout.h"
+
 namespace vdarray {
 namespace {
 
@@ -93,8 +95,9 @@ Script::FaultId Script::crash_controller(ControllerIndex controller) {
 
 std::vector<Script::FaultId> Script::pause_next_takeover(const Drives& unfenced_drives) {
     const SimulatedDevice& device = scenario.array.drives[0].device;
-    const uint64_t write_count = device.get_write_count();
-    if (!context.wait_until([&] { return device.get_write_count() > write_count; }, 10s)) {
+    const auto get_catalog_block = [&] { return device.contents.at(kCatalogRegion.offset / kBlockSize); };
+    const Buffer initial_block = Buffer::copy_from(get_catalog_block());
+    if (!context.wait_until([&] { return !std::ranges::equal(get_catalog_block(), initial_block); }, 10s)) {
         context.report_violation("schedule", "no takeover began within 10 s");
     }
     const FaultId worker_pause = injector.pause_controller_thread(1, 1);

@@ -35,7 +35,7 @@ public:
     FaultId partition_controllers(LinkDirection direction = LinkDirection::kBoth);
     FaultId crash_controller(ControllerIndex controller);
     // Waits until controller 1 acquires the catalog, and pauses it when its fence of shard 0 has reached every drive
-    // but `unfenced_drives`. The log devices must be idle. Returns the partition from those drives, and the pause.
+    // but `unfenced_drives`. Returns the partition from those drives, and the pause.
     std::vector<FaultId> pause_next_takeover(const Drives& unfenced_drives);
     void restart_drives(const Drives& drives, LogDamage damage = LogDamage::kNone);
     // Crashes every node. Returns the faults of the drives, then those of the controllers.

@@ -19,9 +19,11 @@ DirectedSchedule make_expansion_schedule(std::function<void(Script&)> steps) {
 
 void expand_while_flushes_are_slow(Script& script) {
     LatencyModel& latency = script.context.simulation.get_bucket().latency;
-    const LatencyModel normal_latency = std::exchange(latency, {.minimum = 600ms, .maximum = 600ms});
     script.scenario.start_load();
-    script.scenario.start_expansion();
+    script.scenario.start_expansion();  // It reads the bucket, and would time out at the higher latency.
+    script.context.wait_until(
+        [&] { return script.scenario.array.get_catalog()->topology.get_drive_group_count() == 2; }, 5s);
+    const LatencyModel normal_latency = std::exchange(latency, {.minimum = 600ms, .maximum = 600ms});
     script.wait_for(10s);
     latency = normal_latency;
     script.scenario.expect_progress();

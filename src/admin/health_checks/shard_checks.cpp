@@ -90,7 +90,8 @@ std::string get_outage_action(const HealthAssessment& assessment, const ShardSta
         case OutageCause::kDamagedLogs:
             if (!can_force_takeover(assessment, shard))
                 return "First follow the advice for the other shards of this drive group.";
-            return "To serve every write that the log devices still hold, run `vdarray controller force-takeover "
+            return "To serve each log up to its first lost record, and drop all later writes, run `vdarray controller "
+                   "force-takeover "
                    "--accept-data-loss`.";
         case OutageCause::kSilentDriveGroups:
         case OutageCause::kUnverifiedLogs:

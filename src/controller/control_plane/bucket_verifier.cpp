@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kRoundInterval = 2s;
 constexpr Duration kMaxUnverifiedRoundInterval = 500ms;
+constexpr Duration kForeignTokenLifetime = 30s;
 constexpr Duration kMinRoundInterval = 5ms;
 constexpr Duration kConnectionCheckInterval = 100ms;
 constexpr Duration kMinStragglerTimeout = 1s;
@@ -17,7 +18,7 @@ constexpr Duration kMinDecidedStragglerTimeout = 100ms;
 }  // namespace
 
 BucketVerifier::BucketVerifier(const Runtime& runtime, const Config& config, ControllerIndex index, BucketGuard& guard,
-                               DriveWatcher& drives, CatalogService& catalog)
+                               DriveWatcher& drives, CatalogService& catalog, CloneDetector& clone_detector)
     : runtime_(runtime),
       location_(get_bucket_location(config)),
       heartbeat_interval_(config.array.heartbeat_interval),
@@ -25,6 +26,7 @@ BucketVerifier::BucketVerifier(const Runtime& runtime, const Config& config, Con
       guard_(guard),
       drives_(drives),
       catalog_(catalog),
+      clone_detector_(clone_detector),
       catalog_updates_(runtime.executor),
       confirmations_(runtime.executor),
       tasks_(runtime.executor) {
@@ -49,6 +51,7 @@ Task<> BucketVerifier::run_rounds() {
         const Connections connections = get_connections();
         const CatalogSnapshot catalog = catalog_.get_snapshot();
         const ArrayId array_id = catalog ? catalog->array_id : drives_.get_last_survey().array_id;
+        const bool was_only_array = clone_detector_.is_only_array();
         const View previous_token = written_token_;
         const bool is_settled = array_id != 0 && co_await run_round(array_id);
         // The first token after a failure lets the next round verify nodes.
@@ -58,7 +61,8 @@ Task<> BucketVerifier::run_rounds() {
         Duration remaining = is_settled ? kRoundInterval : retry_interval;
         const bool is_verified = guard_.get_identity() == BucketIdentity::kVerified;
         retry_interval = std::min(2 * retry_interval, is_verified ? kRoundInterval : kMaxUnverifiedRoundInterval);
-        for (; remaining > 0ns && get_connections() == connections; remaining -= kConnectionCheckInterval) {
+        for (; remaining > 0ns && get_connections() == connections && was_only_array == clone_detector_.is_only_array();
+             remaining -= kConnectionCheckInterval) {
             co_await sleep_for(std::min(remaining, kConnectionCheckInterval));
             if (catalog_updates_.get_task_count() == 0) catalog_updates_.spawn(store_location());
         }
@@ -76,6 +80,7 @@ Task<bool> BucketVerifier::run_round(ArrayId array_id) {
     if (survey.array_view) announce_token(array_id, *survey.array_view);
     const bool are_drives_verified = send_verdicts(survey, is_current);
     if (!survey.own_reply) co_return false;
+    detect_foreign_token(survey.own_reply->token);
 
     Result<bool> is_acceptable = survey.own_reply->token == survey.array_view;
     if (*is_acceptable && !is_current && !survey.own_reply->is_verified) {
@@ -86,6 +91,7 @@ Task<bool> BucketVerifier::run_round(ArrayId array_id) {
         reject_own_view(survey);
         co_return false;
     }
+    if (!clone_detector_.is_only_array()) co_return false;
     // The drives start their audits when they read a new history. Until they report that, the array must not be
     // healthy.
     const bool is_verified = is_current && !needs_new_history_;
@@ -131,6 +137,21 @@ Task<BucketVerifier::Survey> BucketVerifier::take_survey(ReadBucketToken request
     requests.cancel_all();
     elect_view(survey);
     co_return survey;
+}
+
+// One later token can be from a replaced process of this controller that has resumed from a pause.
+void BucketVerifier::detect_foreign_token(const View& token) {
+    if (!token || !attempted_token_ || !is_rule_enabled(Rule::kReportForeignRootCopy)) return;
+    const Instant now = runtime_.executor.get_time();
+    const bool is_foreign = token->serial_number > highest_serial_number_;
+    has_detected_clone_ = (has_detected_clone_ || is_foreign) && now < foreign_token_expiry_time_;
+    if (is_foreign) {
+        highest_serial_number_ = token->serial_number;
+        foreign_token_expiry_time_ = now + kForeignTokenLifetime;
+    }
+    drives_.set_clone_detected(has_detected_clone_);
+    guard_.set_clone_running(has_detected_clone_ ||
+                             drives_.get_last_survey().peer.value_or(ControllerPresence{}).has_detected_clone);
 }
 
 // True if all replies agree, and the drives without a reply cannot outvote them in elect_view.
@@ -294,6 +315,7 @@ Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
     token.serial_number = std::max(token.serial_number + 1, runtime_.executor.get_unix_time_ms());
     token.nonce = runtime_.random.generate_id();
     attempted_token_ = token;
+    highest_serial_number_ = std::max(highest_serial_number_, token.serial_number);
     Connections connections = get_connections();
     const std::string key = get_token_key(array_id, index_);
     bool is_written = false;
@@ -307,6 +329,7 @@ Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
                       key);
     }
     written_token_ = token;
+    clone_detector_.record_token(array_id, index_, token.serial_number);
     if (guard_.get_identity() == BucketIdentity::kVerified) confirmations_.spawn(confirm_token(array_id));
     connections_before_write_ = std::move(connections);
     needs_new_history_ = false;

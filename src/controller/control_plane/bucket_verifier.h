@@ -6,7 +6,7 @@
 #pragma once
 
 #include "controller/control_plane/catalog_service.h"
-#include "controller/control_plane/drive_watcher.h"
+#include "controller/control_plane/clone_detector.h"
 #include "segment/bucket_guard.h"
 
 namespace vdarray {
@@ -15,7 +15,7 @@ class BucketVerifier {
 public:
     // `runtime` is not protected by `guard`.
     BucketVerifier(const Runtime& runtime, const Config& config, ControllerIndex index, BucketGuard& guard,
-                   DriveWatcher& drives, CatalogService& catalog);
+                   DriveWatcher& drives, CatalogService& catalog, CloneDetector& clone_detector);
 
     void stop_rounds() {
         tasks_.cancel_all();
@@ -39,6 +39,7 @@ private:
     // Returns true if every connected node is verified.
     Task<bool> run_round(ArrayId array_id);
     Task<Survey> take_survey(ReadBucketToken request);
+    void detect_foreign_token(const View& token);
     bool is_view_decided(const Survey& survey) const;
     void elect_view(Survey& survey) const;
     bool is_location_known() const;
@@ -61,10 +62,14 @@ private:
     BucketGuard& guard_;
     DriveWatcher& drives_;
     CatalogService& catalog_;
+    CloneDetector& clone_detector_;
     std::optional<std::array<std::string, kControllerCount>> known_locations_;
     uint64_t announced_serial_number_ = 0;
     View written_token_;
-    View attempted_token_;  // Its PUT failed, and can still have taken effect.
+    View attempted_token_;                // Its PUT failed, and can still have taken effect.
+    uint64_t highest_serial_number_ = 0;  // That this process has written or read.
+    Instant foreign_token_expiry_time_ = Instant::min();
+    bool has_detected_clone_ = false;
     Connections connections_before_write_;
     bool needs_new_history_ = false;
     TaskScope catalog_updates_;

@@ -33,10 +33,11 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       log_mover_(config_, context.controller, drives_, catalog_),
       collector_(runtime, config_, peer_, workers_, drives_, catalog_.get_snapshot()),
       speed_({runtime.executor, context, workers_, drives_, collector_}),
+      clone_detector_(runtime.replace_object_store(unprotected_store), drives_),
       bucket_verifier_(runtime.replace_object_store(unprotected_store), config_, index_, bucket_guard, drives_,
-                       catalog_),
-      restarts_(
-          {runtime.replace_object_store(unprotected_store), config_, bucket_guard, drives_, peer_, workers_, catalog_}),
+                       catalog_, clone_detector_),
+      restarts_({runtime.replace_object_store(unprotected_store), config_, bucket_guard, drives_, peer_, workers_,
+                 catalog_, clone_detector_}),
       role_tasks_(runtime.executor),
       peer_requests_(runtime.executor),
       tasks_(runtime.executor) {

@@ -54,6 +54,7 @@ private:
     void on_peer_disconnect() override;
     void on_peer_message(Channel& channel, const Message& message) override;
     void on_drive_message(Channel& channel, const Message& message) override;
+    void receive_force_takeover(Channel& channel, const Message& message);
     void receive_peer_state(Channel& channel, const Message& message);
     template <typename Request>
     void serve_request(Channel& channel, const Message& message);
@@ -116,6 +117,7 @@ private:
     StatusCollector collector_;
     SpeedMonitor speed_;
     FillRateMeter fill_rates_{runtime_.executor};
+    CloneDetector clone_detector_;
     BucketVerifier bucket_verifier_;
     RestartVerifier restarts_;
 

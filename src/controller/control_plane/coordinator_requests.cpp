@@ -35,8 +35,7 @@ void Coordinator::on_peer_message(Channel& channel, const Message& message) {
         case MessageType::kGetLogProgress:
             return serve_request<GetLogProgress>(channel, message);
         case MessageType::kForceTakeover:
-            if (const auto command = channel.parse_body<ForceTakeover>(message)) force_local_takeovers(command->mode);
-            return;
+            return receive_force_takeover(channel, message);
         default:
             channel.close(make_error(StatusCode::kInvalidArgument, "unexpected message from the other controller"));
     }
@@ -53,6 +52,15 @@ void Coordinator::on_drive_message(Channel& channel, const Message& message) {
     channel.send_reply(message.request_id, AnnounceDrive::Reply{});
 }
 
+void Coordinator::receive_force_takeover(Channel& channel, const Message& message) {
+    const std::optional<ForceTakeover> command = channel.parse_body<ForceTakeover>(message);
+    if (!command) return;
+    if (command->mode != ForceMode::kReportEarlierLoss) return force_local_takeovers(command->mode);
+    // Any new deadline makes each takeover forget its last commit. This one forces nothing further.
+    const Instant deadline = std::max(runtime_.executor.get_time(), restarts_.get_force_deadline() + 1ns);
+    workers_.post_to_all([deadline](Worker& worker) { worker.get_shards().force_takeovers_until(deadline); });
+}
+
 void Coordinator::receive_peer_state(Channel& channel, const Message& message) {
     peer_state_ = channel.parse_body<PeerState>(message);
     if (peer_state_) {
@@ -64,6 +72,9 @@ void Coordinator::receive_peer_state(Channel& channel, const Message& message) {
             return channel.close(status);
         }
         directory.renew_claim(peer, peer_state_->view, runtime_.executor.get_time());
+        // A follower has closed the shards of its earlier views, and gets this message before any new one.
+        if (peer_state_->role == ControllerRole::kFollower && restarts_.get_force_deadline() != Instant{})
+            peer_.send(ForceTakeover{ForceMode::kReportEarlierLoss});
     }
     update_leadership();
     changed_.notify_all();

@@ -14,6 +14,9 @@ constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kForcedBucketTimeout = 3s;
 // Longer than the interval at which a controller stores its progress on the drives.
 constexpr Duration kPeerEvidenceDelay = 1500ms;
+constexpr Duration kCloneListingInterval = 5s;
+// CloneDetector needs less, unless its requests fail.
+constexpr Duration kTokenWatchTimeout = 7s;
 constexpr size_t kMaxLostLogCount = kGroupSize - kFenceQuorum;
 // Within this time after a catalog root, a running array has copied a later one to the bucket.
 constexpr std::chrono::milliseconds kCloneDetectionPeriod = 35s;
@@ -127,7 +130,7 @@ Task<RestartVerdict> RestartVerifier::check_restart(RestartQuery query) {
 }
 
 void RestartVerifier::restart_listing(Check& check) {
-    check.is_listing_verified = false;
+    check.is_listing_verified = check.is_listing_exclusive = false;
     check.listing_task.cancel_all();
     check.listing_task.spawn(list_copies(check));
 }
@@ -137,6 +140,7 @@ Task<> RestartVerifier::list_copies(Check& check) {
     const std::string prefix = get_roots_prefix(check.query.array_id, kNoHold);
     Backoff backoff(options_.runtime.random, 20ms, kMaxRetryDelay);
     while (!check.is_listing_verified) {
+        const bool was_only_array = options_.clone_detector.is_only_array();
         const bool was_verified = options_.bucket_guard.check_access().ok();
         const Result<std::vector<RootCopyKey>> keys = co_await list_root_copies_with_hedging(options_.runtime, prefix);
         check.listing_error = keys.status();
@@ -147,8 +151,13 @@ Task<> RestartVerifier::list_copies(Check& check) {
         check.newest_copies.clear();
         for (const RootCopyKey& key : *keys) check.newest_copies[key.shard] = key;
         check.is_listing_verified = was_verified && options_.bucket_guard.check_access().ok();
+        check.is_listing_exclusive = was_only_array;
         input_changed_.notify_all();
-        while (!options_.bucket_guard.check_access().ok()) co_await sleep_for(kGuardPollInterval);
+        // The next root copy of another array refuses this one.
+        for (Duration elapsed{}; !options_.bucket_guard.check_access().ok(); elapsed += kGuardPollInterval) {
+            if (!was_only_array && (options_.clone_detector.is_only_array() || elapsed >= kCloneListingInterval)) break;
+            co_await sleep_for(kGuardPollInterval);
+        }
     }
 }
 
@@ -198,6 +207,11 @@ RestartVerdict RestartVerifier::make_verdict(const Check& check, const Findings&
     const bool is_acceptable = findings.missing_data.empty() || check.is_loss_accepted;
     const Duration elapsed = options_.runtime.executor.get_time() - check.start_time;
     const bool can_force = elapsed >= kForcedBucketTimeout && !findings.has_peer_refused;
+    const ArrayActivity other_activity = options_.clone_detector.get_other_activity();
+    if (other_activity == ArrayActivity::kRunning && !check.verdict.is_forced) {
+        return {absl::UnavailableError(
+            "another set of nodes with this array's id is writing to the bucket; stop the clone")};
+    }
     if (is_acceptable && !findings.have_other_groups_answered && !is_forced(check)) {
         return {make_error(StatusCode::kUnavailable,
                            "drive group {} has restarted, and waits for {} drives of other drive groups to show that "
@@ -214,6 +228,8 @@ RestartVerdict RestartVerifier::make_verdict(const Check& check, const Findings&
     }
     const bool skips_bucket = is_forced(check) || options_.runtime.executor.get_time() < bucket_skip_deadline_;
     if (can_force && is_acceptable && skips_bucket) return {.is_forced = true, .may_lack_changes = true};
+    if (!check.is_listing_exclusive && !check.newest_copies.empty() && elapsed < kTokenWatchTimeout)
+        return make_pending_verdict(drive_group);
     const Status error = check.listing_error.ok() ? options_.bucket_guard.check_access() : check.listing_error;
     std::string message = fmt::format(
         "drive group {} has restarted, and waits for the bucket to show that its log devices are current", drive_group);
@@ -228,6 +244,7 @@ RestartVerdict RestartVerifier::make_verdict(const Check& check, const Findings&
 Task<RestartVerifier::Findings> RestartVerifier::compare_group(Check& check) {
     const RestartQuery& query = check.query;
     const std::map<ShardId, RootCopyKey> copies = check.newest_copies;
+    const bool is_listing_exclusive = check.is_listing_exclusive;
     Findings findings{.has_bucket_answered = check.is_listing_verified};
     const std::set<LogProgress> evidence = co_await collect_controller_progress(check, findings);
     const ExchangeLogProgress request{query.array_id};
@@ -240,7 +257,7 @@ Task<RestartVerifier::Findings> RestartVerifier::compare_group(Check& check) {
     const bool is_location_known =
         std::ranges::count((*catalog)->bucket_locations, get_bucket_location(options_.config)) > 0;
     // The verification needs a PUT, which a full bucket refuses.
-    findings.has_bucket_answered |= copies.contains(kCatalogShard) && is_location_known &&
+    findings.has_bucket_answered |= is_listing_exclusive && copies.contains(kCatalogShard) && is_location_known &&
                                     options_.bucket_guard.get_identity() != BucketIdentity::kMismatched;
     GroupReports shards =
         co_await query_shards(query.drive_group, query.array_id, list_group_shards(topology, query.drive_group));

@@ -5,6 +5,7 @@
 // the same one. No timeout gives a verdict; only the operator can waive evidence.
 #pragma once
 
+#include "controller/control_plane/clone_detector.h"
 #include "controller/control_plane/log_progress_tracker.h"
 #include "segment/bucket_guard.h"
 
@@ -21,6 +22,7 @@ public:
         PeerLink& peer;
         const WorkerPool& workers;
         CatalogService& catalog;
+        const CloneDetector& clone_detector;
     };
 
     explicit RestartVerifier(const Options& options);
@@ -30,6 +32,7 @@ public:
     // Until `deadline`, a drive group is accepted without the bucket. Also accepts each loss of unflushed data that a
     // verdict has already reported.
     void force_until(Instant deadline);
+    Instant get_force_deadline() const { return force_deadline_; }  // Instant{} before the first force_until.
     // Until `deadline`, a drive group is accepted without the bucket if it satisfies all other evidence.
     void skip_bucket_until(Instant deadline);
     void record_catalog_progress() { progress_.record_catalog_progress(); }
@@ -51,7 +54,8 @@ private:
         RestartVerdict verdict;
         bool is_loss_accepted = false;
         std::map<ShardId, RootCopyKey> newest_copies;
-        bool is_listing_verified = false;  // `newest_copies` is from the array's bucket.
+        bool is_listing_verified = false;   // `newest_copies` is from the array's bucket.
+        bool is_listing_exclusive = false;  // No other array was running when it was requested.
         Status listing_error;
         std::map<ShardId, Epoch> highest_epochs;  // In any evidence.
         TaskScope listing_task;

@@ -1,4 +1,4 @@
-"""B2, LOG11, OBJ5: `array adopt-bucket` must not accept old log devices, as it has no --accept-data-loss.
+"""`array adopt-bucket` must not accept old log devices, as it has no --accept-data-loss.
 
 Trigger: drive group 0 starts on old copies of its disks, with every node at a new, empty bucket. Drive group
 1 is current, and has the evidence. A script repeats `array adopt-bucket` from the start of the nodes until it

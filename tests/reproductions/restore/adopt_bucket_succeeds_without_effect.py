@@ -1,4 +1,4 @@
-"""P7, OBJ5: `array adopt-bucket` must fill the new bucket, or be refused.
+"""`array adopt-bucket` must fill the new bucket, or be refused.
 
 Trigger: in the runbook "A node reaches another bucket", 4 of 14 drives start with the previous configuration file.
 Expected: the advised command is refused, or the new bucket receives strips.

@@ -1,0 +1,97 @@
+#include "controller/control_plane/clone_detector.h"
+
+#include "common/mutation.h"
+#include "format/log_progress.h"
+#include "segment/bucket_guard.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kRetryDelay = 250ms;
+// Each running controller renews its token 2 s after the previous renewal has completed.
+constexpr Duration kTokenWatchTime = 3s;
+// Serial numbers count milliseconds. The drives can have missed the last token before a power cut.
+constexpr uint64_t kMaxSerialNumberLead = kTokenWatchTime / 1ms;
+
+}  // namespace
+
+CloneDetector::CloneDetector(const Runtime& runtime, DriveWatcher& drives)
+    : runtime_(runtime), drives_(drives), tasks_(runtime.executor) {
+    runtime_.source_object_store = nullptr;
+    tasks_.spawn(run_detection());
+}
+
+Task<> CloneDetector::run_detection() {
+    // These mutations need a clone that is accepted.
+    if (is_rule_enabled(Rule::kReportForeignRootCopy) && is_rule_enabled(Rule::kAdvanceIdleCatalog) &&
+        is_rule_enabled(Rule::kRestoreUnderNewId))
+        co_await await_either(wait_for_earlier_detection(), wait_for_unchanged_tokens());
+    other_activity_ = ArrayActivity::kStopped;
+    drives_.announce_token_writes();
+}
+
+void CloneDetector::record_token(ArrayId array_id, ControllerIndex controller, uint64_t serial_number) {
+    const LogProgressEntry entry{kCatalogDriveGroup,
+                                 static_cast<uint8_t>(LogProgressEntry::kFirstTokenSource + controller),
+                                 {.shard = kMaxShardCount, .revision = serial_number}};
+    const ExchangeLogProgress request{.array_id = array_id, .entries = {entry}, .must_be_durable = true};
+    token_records_.cancel_all();
+    for (size_t slot = 0; slot < kGroupSize; ++slot)
+        token_records_.spawn(forward_result(drives_.get_catalog_group().call(slot, request), [](const auto&) {}));
+}
+
+Task<Result<bool>> CloneDetector::has_bucket_later_token(ArrayId array_id) {
+    std::map<size_t, uint64_t> revisions_by_source;
+    const auto add_reply = [&](const auto& response) {
+        if (!response.ok()) return;
+        for (const auto& [drive_group, source, progress] : response->body.entries)
+            revisions_by_source[source] = std::max(revisions_by_source[source], progress.revision);
+    };
+    std::vector<Task<>> calls;
+    calls.reserve(kGroupSize);
+    for (size_t slot = 0; slot < kGroupSize; ++slot)
+        calls.push_back(
+            forward_result(drives_.get_catalog_group().call(slot, ExchangeLogProgress{array_id}), add_reply));
+    co_await await_with_timeout(await_all(std::move(calls)), kRetryDelay);
+
+    for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
+        const auto token = co_await read_bucket_token(runtime_, {array_id, controller});
+        CO_RETURN_IF_ERROR(token.status());
+        const uint64_t stored_number = revisions_by_source[LogProgressEntry::kFirstTokenSource + controller];
+        if (token->value_or(BucketToken()).serial_number > stored_number + kMaxSerialNumberLead) co_return true;
+    }
+    co_return false;
+}
+
+Task<> CloneDetector::wait_for_unchanged_tokens() {
+    while (true) {
+        while (!drives_.get_last_survey().has_array_quorum) co_await sleep_for(kPollInterval);
+        const ArrayId array_id = drives_.get_last_survey().array_id;
+        const Result<bool> has_later_token = co_await has_bucket_later_token(array_id);
+        if (!has_later_token.ok()) {
+            co_await sleep_for(kRetryDelay);
+            continue;
+        }
+        if (!*has_later_token) co_return;
+        const ArrayActivity activity = co_await probe_array_activity(runtime_, array_id, kTokenWatchTime);
+        // One slow renewal of a running array is no stop.
+        const bool was_running = other_activity_ == ArrayActivity::kRunning;
+        if (activity == ArrayActivity::kStopped && !was_running) co_return;
+        other_activity_ = activity == ArrayActivity::kRunning ? activity : ArrayActivity::kUnknown;
+        co_await sleep_for(kRetryDelay);
+    }
+}
+
+// Only a controller that has written a token verifies a drive.
+Task<> CloneDetector::wait_for_earlier_detection() const {
+    const auto is_verified = [](const DriveStatus& drive) {
+        return drive.is_responding && drive.report.local_disk.bucket_identity == BucketIdentity::kVerified;
+    };
+    while (!drives_.get_last_survey().peer.value_or(ControllerPresence{}).may_write_tokens &&
+           std::ranges::none_of(drives_.get_statuses(), is_verified)) {
+        co_await sleep_for(kPollInterval);
+    }
+}
+
+}  // namespace vdarray

@@ -1,0 +1,34 @@
+// Decides, before this set of nodes writes its first bucket token, whether it is a clone of a running array.
+//
+// The catalog's drives store the serial number of each token. Later tokens in the bucket are watched for renewals.
+#pragma once
+
+#include "controller/control_plane/drive_watcher.h"
+#include "segment/restore_source.h"
+
+namespace vdarray {
+
+class CloneDetector {
+public:
+    // `runtime` is not protected by a BucketGuard.
+    CloneDetector(const Runtime& runtime, DriveWatcher& drives);
+
+    // Of any other set of nodes with this array's id. kStopped is final.
+    ArrayActivity get_other_activity() const { return other_activity_; }
+    bool is_only_array() const { return other_activity_ == ArrayActivity::kStopped; }
+    void record_token(ArrayId array_id, ControllerIndex controller, uint64_t serial_number);
+
+private:
+    Task<> run_detection();
+    Task<Result<bool>> has_bucket_later_token(ArrayId array_id);
+    Task<> wait_for_unchanged_tokens();
+    Task<> wait_for_earlier_detection() const;
+
+    Runtime runtime_;
+    DriveWatcher& drives_;
+    ArrayActivity other_activity_ = ArrayActivity::kUnknown;
+    TaskScope token_records_{runtime_.executor};
+    TaskScope tasks_;
+};
+
+}  // namespace vdarray
