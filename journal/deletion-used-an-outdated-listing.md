@@ -5,9 +5,12 @@
 | Trigger | Cause | Fix |
 |---|---|---|
 | A released hold returns while listings fail or take over 3 s | The owner then used its previous listing. It skipped the search for a clone's root copies likewise. | No object is deleted without both listings. |
-| A backup copy replaces the bucket while a deletion is being retried | The retries continued in the copy, whose holds nobody had listed. | A controller counts each loss of its token before it accepts the bucket. A deletion stops when that count changes, and starts again with a listing. |
+| A backup copy replaces the bucket while a deletion is being retried | The retries continued in the copy, whose holds nobody had listed. | A controller counts each loss of its token before it accepts the bucket. A deletion stops when that count changes or after 3 attempts, and starts again with a listing. |
 
 **Cost.** No strip is deleted from a bucket that refuses listings, [without a stall](deletion-waits-for-a-listing.md). The listing of the holds now follows the
 root's upload, beside that of the root copies.
+
+**Failed attempt.** With the count alone, the test failed in 5 of 12 runs. A copy passes as the same bucket if it has the last token that a
+controller announced, or receives the next one.
 
 **Tests.** `tests/cluster/test_backup_retention.py`.

@@ -23,3 +23,7 @@ A drive remembers its results for the hold, so a new owner repeats no download. 
 only by `array verify --bucket-only --hold`.
 
 **Test.** The `zero_object` case of the same test, and `test_a_takeover_repeats_no_download_for_a_pending_hold`.
+
+**Open, not tried.** Allowing `volume delete` during the read needs a stored state between `pending` and `active`. Until a shard's objects are verified, a
+takeover or a repair makes it choose a later root, which would lack the volume. `test_a_volume_can_be_deleted_while_a_hold_reads_its_objects` is
+expected to fail.

@@ -95,7 +95,8 @@ Task<Result<Buffer>> PayloadFreeStorage::read_strip(ShardAddress shard, StripRea
     co_return bytes;
 }
 
-Task<> PayloadFreeStorage::delete_segments(ShardAddress shard, std::vector<SegmentId> ids) {
+Task<std::vector<SegmentId>> PayloadFreeStorage::delete_segments(ShardAddress shard, std::vector<SegmentId> ids,
+                                                                 int /*max_attempt_count*/) {
     co_await wait_for_object_store(0, kGroupSize);
     for (const SegmentId& id : ids) {
         const auto node = segments_.extract({shard.shard, id});
@@ -105,6 +106,7 @@ Task<> PayloadFreeStorage::delete_segments(ShardAddress shard, std::vector<Segme
         fallocate(file_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, segment.file_begin,
                   segment.file_end - segment.file_begin);
     }
+    co_return std::vector<SegmentId>();
 }
 
 // Benchmarks have no crashes, and so no orphans.

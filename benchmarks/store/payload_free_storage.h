@@ -19,7 +19,8 @@ public:
     Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) override;
     // Blocks are returned without verification. A segment that was never written consists of blocks.
     Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) override;
-    Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> ids) override;
+    Task<std::vector<SegmentId>> delete_segments(ShardAddress shard, std::vector<SegmentId> ids,
+                                                 int max_attempt_count) override;
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return {}; }
     Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, size_t min_strip_count) override;
 

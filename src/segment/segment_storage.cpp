@@ -47,17 +47,20 @@ public:
         return (is_shared ? *shared_link_reader_ : reader_).read_strip(keys, shard.lineage, std::move(read));
     }
 
-    Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> segments) override {
+    Task<std::vector<SegmentId>> delete_segments(ShardAddress shard, std::vector<SegmentId> segments,
+                                                 int max_attempt_count) override {
         std::map<size_t, std::vector<SegmentKeys>> keys_by_drive_group;
         for (const SegmentId& segment : segments) {
             keys_by_drive_group[shard.get_drive_group(segment)].push_back(shard.get_strip_keys(segment));
         }
+        SegmentWriter::Deletion deletion{max_attempt_count, runtime_.get_bucket_generation()};
         std::vector<Task<>> deletions;
         deletions.reserve(keys_by_drive_group.size());
         for (auto& [drive_group, keys] : keys_by_drive_group) {
-            deletions.push_back(get_writer().delete_segments(std::move(keys)));
+            deletions.push_back(get_writer().delete_segments(std::move(keys), deletion));
         }
         co_await await_all(std::move(deletions));
+        co_return std::vector(deletion.remaining_segments.begin(), deletion.remaining_segments.end());
     }
 
     Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, size_t min_strip_count) override {

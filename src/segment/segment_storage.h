@@ -53,9 +53,10 @@ public:
     // object store. Retries transient failures. Gives kNotFound if the segment has been deleted, and kDataLoss if no
     // source yields valid bytes.
     virtual Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) = 0;
-    // Removes 1 to kDeletionBatchSize segments from the drives and the object store. Retries until done, or until
-    // Runtime::get_bucket_generation() changes.
-    virtual Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> segments) = 0;
+    // Removes 1 to kDeletionBatchSize segments from the drives and the object store. Returns those of which an object
+    // remains after `max_attempt_count` attempts, or when Runtime::get_bucket_generation() has changed.
+    virtual Task<std::vector<SegmentId>> delete_segments(ShardAddress shard, std::vector<SegmentId> segments,
+                                                         int max_attempt_count) = 0;
     // Returns every segment with at least `min_strip_count` strips in the object store, or an error if a page failed.
     virtual Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, size_t min_strip_count) = 0;
     // Succeeds if all kGroupSize objects of the segment had valid checksums after the creation of `hold_id`.

@@ -41,12 +41,12 @@ Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
 Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, GroupDeadline& deadline) {
     if (!co_await delegate_request(key.drive, WriteStrip{key}, strip, deadline)) {
         direct_upload_count_.Increment();
-        if (is_rule_enabled(Rule::kUploadAllStripsBeforeRoot)) co_await change_object(key, strip, std::nullopt);
+        if (is_rule_enabled(Rule::kUploadAllStripsBeforeRoot)) co_await change_object(key, strip, nullptr);
     }
     deadline.record_completion();
 }
 
-Task<> SegmentWriter::delete_segments(std::vector<SegmentKeys> segments) {
+Task<> SegmentWriter::delete_segments(std::vector<SegmentKeys> segments, Deletion& deletion) {
     ASSERT_INVARIANT(!segments.empty() && segments.size() <= SegmentStorage::kDeletionBatchSize, "segment_count={}",
                      segments.size());
     std::array<DeleteStrips, kGroupSize> requests;
@@ -56,17 +56,16 @@ Task<> SegmentWriter::delete_segments(std::vector<SegmentKeys> segments) {
     GroupDeadline deadline(runtime_.executor, peak_latencies_, segments[0][0].drive / kGroupSize);
     std::vector<Task<>> deletions;
     deletions.reserve(kGroupSize);
-    for (DeleteStrips& request : requests) deletions.push_back(delete_strips(std::move(request), deadline));
+    for (DeleteStrips& request : requests) deletions.push_back(delete_strips(std::move(request), deadline, deletion));
     co_await await_all(std::move(deletions));
 }
 
-Task<> SegmentWriter::delete_strips(DeleteStrips request, GroupDeadline& deadline) {
+Task<> SegmentWriter::delete_strips(DeleteStrips request, GroupDeadline& deadline, Deletion& deletion) {
     const size_t drive = request.keys.front().drive;
-    const uint64_t bucket_generation = runtime_.get_bucket_generation();
     if (!co_await delegate_request(drive, request, {}, deadline)) {
         std::vector<Task<>> deletions;
         deletions.reserve(request.keys.size());
-        for (const StripKey& key : request.keys) deletions.push_back(change_object(key, {}, bucket_generation));
+        for (const StripKey& key : request.keys) deletions.push_back(change_object(key, {}, &deletion));
         co_await await_all(std::move(deletions));
     }
     deadline.record_completion();
@@ -86,7 +85,7 @@ Task<bool> SegmentWriter::delegate_request(size_t drive, Request request, Buffer
     co_return is_successful;
 }
 
-Task<> SegmentWriter::change_object(StripKey key, Buffer strip, std::optional<uint64_t> bucket_generation) {
+Task<> SegmentWriter::change_object(StripKey key, Buffer strip, Deletion* deletion) {
     const std::string name = format_object_key(key);
     ObjectStore& object_store = runtime_.object_store;
     int failure_count = 0;
@@ -97,7 +96,11 @@ Task<> SegmentWriter::change_object(StripKey key, Buffer strip, std::optional<ui
         outage_upload_finished_.notify_all();
     };
     for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
-        if (bucket_generation && bucket_generation != runtime_.get_bucket_generation()) co_return;
+        if (deletion != nullptr && (failure_count == deletion->max_attempt_count ||
+                                    deletion->bucket_generation != runtime_.get_bucket_generation())) {
+            deletion->remaining_segments.insert(key.segment);
+            co_return;
+        }
         // Deletions never wait for uploads, which in a full bucket wait for them.
         if (failure_count == kFailureCountForOutage && !strip.empty()) {
             while (outage_upload_count_ == kMaxOutageUploadCount) co_await outage_upload_finished_.wait();

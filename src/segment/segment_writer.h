@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "common/throttle.h"
 #include "format/strip.h"
 #include "io/async.h"
@@ -12,6 +14,13 @@ namespace vdarray {
 // the rest of its group, this thread changes the object, and the drive catches up from the live set.
 class SegmentWriter {
 public:
+    // The limits and the result of SegmentStorage::delete_segments.
+    struct Deletion {
+        int max_attempt_count = 0;
+        uint64_t bucket_generation = 0;
+        std::set<SegmentId> remaining_segments;
+    };
+
     explicit SegmentWriter(const Runtime& runtime);
 
     // Adds the next drive. `link` carries no reads, whose much shorter deadline would make the drive look slow.
@@ -19,17 +28,16 @@ public:
 
     Task<> write_segment(SegmentKeys keys, SegmentData data);
     // `segments` belong to one group.
-    Task<> delete_segments(std::vector<SegmentKeys> segments);
+    Task<> delete_segments(std::vector<SegmentKeys> segments, Deletion& deletion);
     const DriveLinks& get_links() const { return links_; }
 
 private:
     Task<> write_strip(StripKey key, Buffer strip, GroupDeadline& deadline);
-    Task<> delete_strips(DeleteStrips request, GroupDeadline& deadline);
+    Task<> delete_strips(DeleteStrips request, GroupDeadline& deadline, Deletion& deletion);
     template <typename Request>
     Task<bool> delegate_request(size_t drive, Request request, Buffer attachment, GroupDeadline& deadline);
-    // Uploads `strip`, or deletes the object if `strip` is empty. Retries until it succeeds, or until
-    // `bucket_generation` has ended.
-    Task<> change_object(StripKey key, Buffer strip, std::optional<uint64_t> bucket_generation);
+    // Uploads `strip` and retries until it succeeds or, with `deletion`, deletes the object.
+    Task<> change_object(StripKey key, Buffer strip, Deletion* deletion);
 
     Runtime runtime_;
     DriveLinks links_;

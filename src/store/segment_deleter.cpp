@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/mutation.h"
+#include "io/retry.h"
 
 namespace vdarray {
 namespace {
@@ -17,6 +18,9 @@ constexpr Duration kBatchTimeout = 5s;
 constexpr Duration kHoldSearchTimeout = 3s;
 // A sweep then proceeds without the upload of a root, which a bucket at its quota refuses.
 constexpr Duration kCheckpointCopyTimeout = 3s;
+// Of each object after one search for holds. A copy can replace the bucket during a longer failure.
+constexpr int kMaxAttemptCount = 3;
+constexpr size_t kMaxConcurrentRetryCount = 4;
 // Of the shard's stored bytes. The bucket holds this in the capacity above kFlushLimitStoredFraction.
 constexpr double kMaxEarlyReleaseFraction = 0.01;
 
@@ -131,20 +135,32 @@ Task<> SegmentDeleter::delete_batch(std::vector<SegmentUsage> segments, uint64_t
         if (batch_bytes <= max_early_release_bytes) release_bytes({&segment, 1});
         ids.push_back(segment.id);
     }
-    do {
-        while (bucket_generation != runtime_.get_bucket_generation()) {
-            bucket_generation = runtime_.get_bucket_generation();
-            co_await log_.find_holds();
-        }
-        std::erase_if(ids, [this](const SegmentId& id) { return log_.is_segment_held(id); });
-        if (ids.empty()) break;
-        deleting_segments_.insert(ids.begin(), ids.end());
-        co_await jobs_.run_job([ids](const JobContext& context) {
-            return context.reader.storage.delete_segments(context.reader.shard, ids);
-        });
-        for (const SegmentId& id : ids) deleting_segments_.erase(id);
-    } while (bucket_generation != runtime_.get_bucket_generation());
+    deleting_segments_.insert(ids.begin(), ids.end());
+    if (bucket_generation == runtime_.get_bucket_generation()) ids = co_await try_deletion(std::move(ids));
+    for (Backoff backoff(runtime_.random); !ids.empty();) {
+        co_await backoff.wait();
+        while (retry_count_ == kMaxConcurrentRetryCount) co_await retry_finished_.wait();
+        ++retry_count_;
+        bucket_generation = runtime_.get_bucket_generation();
+        co_await log_.find_holds();
+        if (bucket_generation == runtime_.get_bucket_generation()) ids = co_await try_deletion(std::move(ids));
+        --retry_count_;
+        retry_finished_.notify_all();
+    }
+    for (const SegmentUsage& segment : segments) deleting_segments_.erase(segment.id);
     release_bytes(segments);
+}
+
+Task<std::vector<SegmentId>> SegmentDeleter::try_deletion(std::vector<SegmentId> ids) {
+    // The sweep after a release must not skip a held segment.
+    const auto held_ids =
+        std::ranges::partition(ids, [this](const SegmentId& id) { return !log_.is_segment_held(id); });
+    for (const SegmentId& id : held_ids) deleting_segments_.erase(id);
+    ids.erase(held_ids.begin(), held_ids.end());
+    if (ids.empty()) co_return ids;
+    co_return co_await jobs_.run_job([ids](const JobContext& context) {
+        return context.reader.storage.delete_segments(context.reader.shard, ids, kMaxAttemptCount);
+    });
 }
 
 Task<Status> SegmentDeleter::delete_orphans_without_upload(std::vector<SegmentUsage> orphans) {

@@ -33,6 +33,8 @@ private:
     Task<> delete_objects(std::vector<SegmentUsage> segments);
     // `bucket_generation` is that of the last search for holds.
     Task<> delete_batch(std::vector<SegmentUsage> segments, uint64_t bucket_generation);
+    // Returns the segments that remain although they are not held.
+    Task<std::vector<SegmentId>> try_deletion(std::vector<SegmentId> ids);
     // Stops counting `segments` as stored, and sets their sizes to 0.
     void release_bytes(std::span<SegmentUsage> segments);
     // Deletes those of `orphans` that the checkpoint in the bucket already omits.
@@ -46,6 +48,8 @@ private:
     const ShardId shard_;
     DriveGroupBytes pending_bytes_;
     std::set<SegmentId> deleting_segments_;  // Those of the batches in flight.
+    size_t retry_count_ = 0;                 // The batches that are being retried now.
+    Condition retry_finished_;
     size_t overdue_search_count_ = 0;
     std::vector<SegmentUsage> deferred_segments_;  // They wait for the end of the overdue searches.
     Promise<> sweep_request_;

@@ -154,6 +154,16 @@ def test_a_takeover_repeats_no_download_for_a_pending_hold(make_cluster):
     assert get_downloaded_size() - initial_size < 1.4 * stored_size  # The killed controller owned half.
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/hold-with-damaged-objects.md")
+def test_a_volume_can_be_deleted_while_a_hold_reads_its_objects(make_cluster):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.set_bucket_denials([{"operations": ["GET"], "prefix": f"{array_id}/strips/0", "effect": "hang"}])
+    assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "1s")
+    result = cluster.run_cli("volume", "delete", VOLUMES[0], "--force", check=False)
+    if result.returncode != 0:
+        pytest.fail(result.stderr)
+
+
 def test_repetitions_during_an_outage_do_not_use_up_the_holds(cluster):
     array_id = cluster.get_status()["array_id"]
     cluster.set_bucket_denials([{"prefix": f"{array_id}/holds/"}])

@@ -26,8 +26,9 @@ public:
     Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) override {
         return fake.write_segment(shard, segment, std::move(data));
     }
-    Task<> delete_segments(ShardAddress shard, std::vector<SegmentId> ids) override {
-        return fake.delete_segments(shard, std::move(ids));
+    Task<std::vector<SegmentId>> delete_segments(ShardAddress shard, std::vector<SegmentId> ids,
+                                                 int max_attempt_count) override {
+        return fake.delete_segments(shard, std::move(ids), max_attempt_count);
     }
     std::span<const std::unique_ptr<DriveLink>> get_write_links() override { return {}; }
     Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, size_t min_strip_count) override {

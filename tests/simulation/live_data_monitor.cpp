@@ -31,7 +31,10 @@ public:
         co_return Buffer::copy_from(bytes);
     }
     Task<> write_segment(ShardAddress /*shard*/, SegmentId /*segment*/, SegmentData /*data*/) override { std::abort(); }
-    Task<> delete_segments(ShardAddress /*shard*/, std::vector<SegmentId> /*segments*/) override { std::abort(); }
+    Task<std::vector<SegmentId>> delete_segments(ShardAddress /*shard*/, std::vector<SegmentId> /*segments*/,
+                                                 int /*max_attempt_count*/) override {
+        std::abort();
+    }
     Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress /*shard*/,
                                                            size_t /*min_strip_count*/) override {
         std::abort();

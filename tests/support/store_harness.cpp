@@ -64,12 +64,14 @@ Task<Result<Buffer>> FakeSegmentStorage::read_strip(ShardAddress /*shard*/, Stri
     co_return Buffer::copy_from(bytes);
 }
 
-Task<> FakeSegmentStorage::delete_segments(ShardAddress /*shard*/, std::vector<SegmentId> ids) {
+Task<std::vector<SegmentId>> FakeSegmentStorage::delete_segments(ShardAddress /*shard*/, std::vector<SegmentId> ids,
+                                                                 int /*max_attempt_count*/) {
     co_await wait_until_cleared(are_deletions_paused);
     for (const SegmentId& id : ids) local_disk_bytes_ -= std::exchange(local_sizes_[id], 0);
     co_await wait_for_object_store();
     for (const SegmentId& id : ids) segments.erase(id);
     co_await wait_for_object_store();
+    co_return std::vector<SegmentId>();
 }
 
 Task<Result<std::vector<ListedSegment>>> FakeSegmentStorage::list_segments(ShardAddress /*shard*/,

@@ -65,7 +65,7 @@ TEST_F(RetryTest, OutageRetriesFourteenUploadsAndAllFinishAfterIt) {
 TEST_F(RetryTest, DeletionsBackOffWithJitter) {
     write_segments(0, 1);
     TaskScope scope(get_executor());
-    scope.spawn(bulk_storage->delete_segments(kShard, {get_segment_id(0)}));
+    std::ignore = start_task(scope, bulk_storage->delete_segments(kShard, {get_segment_id(0)}, INT_MAX));
     expect_backoff("DELETE", 20ms, 2s);
 }
 

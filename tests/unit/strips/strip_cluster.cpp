@@ -138,7 +138,7 @@ Task<> StripCluster::delete_in_batches(std::vector<SegmentId> segments) {
     for (const SegmentId& segment : segments) commit_changes({{segment, 0}});
     for (auto first = segments.begin(); first != segments.end();) {
         const auto last = std::ranges::next(first, SegmentStorage::kDeletionBatchSize, segments.end());
-        co_await bulk_storage->delete_segments(kShard, std::vector(std::exchange(first, last), last));
+        co_await bulk_storage->delete_segments(kShard, std::vector(std::exchange(first, last), last), INT_MAX);
     }
 }
 
