@@ -10,7 +10,7 @@
 **Cost.** No strip is deleted from a bucket that refuses listings, [without a stall](deletion-waits-for-a-listing.md). The listing of the holds now follows the
 root's upload, beside that of the root copies.
 
-**Failed attempt.** With the count alone, the test failed in 5 of 12 runs. A copy passes as the same bucket if it has the last token that a
-controller announced, or receives the next one.
+**Failed attempt.** The count alone missed a copy that has the current tokens.
 
-**Tests.** `tests/cluster/test_backup_retention.py`.
+**Tests.** `tests/cluster/test_backup_retention.py`. Its first version could change the route between a request's check of the token and the request,
+which [cannot be detected](route-change-to-another-bucket.md). The attempts in flight at that moment still reach the copy.

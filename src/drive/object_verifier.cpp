@@ -1,6 +1,6 @@
 #include "drive/object_verifier.h"
 
-#include "format/strip.h"
+#include "segment/segment_verifier.h"
 
 namespace vdarray {
 namespace {
@@ -35,13 +35,10 @@ Task<Status> ObjectVerifier::verify_object(VerifyObject request) {
 }
 
 Task<Status> ObjectVerifier::download_object(StripKey key) {
-    const std::string name = format_object_key(key);
-    const Result<Buffer> object = co_await object_store_.get_object(name, std::nullopt);
-    CO_RETURN_IF_ERROR(object.status());
-    co_await pacer_.wait_after_transfer(object->size());
-    if (is_valid_strip(*object, key)) co_return Status();
-    reconciler_.handle_report(key);
-    co_return make_error(StatusCode::kDataLoss, "object {} has an invalid checksum or trailer", name);
+    const Result<uint64_t> size = co_await verify_strip_object(runtime_, key);
+    if (absl::IsDataLoss(size.status())) reconciler_.handle_report(key);
+    if (size.ok()) co_await pacer_.wait_after_transfer(*size);
+    co_return size.status();
 }
 
 }  // namespace vdarray

@@ -13,11 +13,7 @@ namespace vdarray {
 class ObjectVerifier {
 public:
     ObjectVerifier(const Runtime& runtime, const StripIndex& index, StripReconciler& reconciler, TransferPacer& pacer)
-        : object_store_(runtime.object_store),
-          index_(index),
-          reconciler_(reconciler),
-          pacer_(pacer),
-          expiry_timer_(runtime.executor) {}
+        : runtime_(runtime), index_(index), reconciler_(reconciler), pacer_(pacer), expiry_timer_(runtime.executor) {}
 
     // Starts the repair of a damaged object.
     Task<Status> verify_object(VerifyObject request);
@@ -25,7 +21,7 @@ public:
 private:
     Task<Status> download_object(StripKey key);
 
-    ObjectStore& object_store_;
+    const Runtime runtime_;
     const StripIndex& index_;
     StripReconciler& reconciler_;
     TransferPacer& pacer_;

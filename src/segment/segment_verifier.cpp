@@ -26,6 +26,18 @@ Task<bool> verify_on_drive(DriveLink& link, VerifyObject request, GroupDeadline&
 
 }  // namespace
 
+Task<Result<uint64_t>> verify_strip_object(Runtime runtime, StripKey key) {
+    const std::string name = format_object_key(key);
+    const Result<Buffer> object = co_await runtime.object_store.get_object(name, std::nullopt);
+    CO_RETURN_IF_ERROR(object.status());
+    if (!is_valid_strip(*object, key))
+        co_return make_error(StatusCode::kDataLoss, "object {} has an invalid checksum or trailer", name);
+    // BucketGuard returns an object of any bucket, but kNotFound only for the array's.
+    const Status status = (co_await runtime.object_store.get_object(name + "-absent", std::nullopt)).status();
+    if (!status.ok() && !absl::IsNotFound(status)) co_return status;
+    co_return object->size();
+}
+
 Task<Status> SegmentVerifier::verify_objects(const DriveLinks& links, SegmentKeys keys, HoldId hold_id) {
     const PeakLatencies no_peaks(runtime_.executor, kGroupSize);
     GroupDeadline deadline(runtime_.executor, no_peaks, /*group=*/0);
@@ -51,11 +63,7 @@ Task<Status> SegmentVerifier::download_object(StripKey key) {
         --download_count_;
         download_finished_.notify_all();
     };
-    const std::string name = format_object_key(key);
-    const Result<Buffer> object =
-        co_await retry_request(runtime_.random, [&] { return runtime_.object_store.get_object(name, std::nullopt); });
-    if (!object.ok() || is_valid_strip(*object, key)) co_return object.status();
-    co_return make_error(StatusCode::kDataLoss, "object {} has an invalid checksum or trailer", name);
+    co_return (co_await retry_request(runtime_.random, [&] { return verify_strip_object(runtime_, key); })).status();
 }
 
 }  // namespace vdarray

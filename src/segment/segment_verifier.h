@@ -7,6 +7,9 @@
 
 namespace vdarray {
 
+// Downloads the object of `key`, and returns its size if it is valid and came from the array's bucket.
+Task<Result<uint64_t>> verify_strip_object(Runtime runtime, StripKey key);
+
 // Verifies the checksums of objects. Each drive downloads its own. If it fails, or takes much longer than the rest of
 // its group, this thread downloads the object.
 class SegmentVerifier {

@@ -70,15 +70,30 @@ def test_a_hold_that_returns_while_listings_fail_is_kept(backup, response):
     assert verify_bucket(array, "--hold", "nightly")["is_whole"]
 
 
-def test_a_waiting_deletion_keeps_the_holds_of_a_copy_that_replaces_the_bucket(backup):
+def wait_for_two_token_renewals(directory):
+    for _ in range(2):
+        tokens = {path: path.read_bytes() for path in directory.glob("*+tokens+[01]")}
+        wait_until(lambda: all(path.read_bytes() != token for path, token in tokens.items()), "the tokens are renewed")
+
+
+@pytest.mark.parametrize("has_current_tokens", [False, True])
+def test_a_waiting_deletion_keeps_the_holds_of_a_copy_that_replaces_the_bucket(backup, has_current_tokens):
     array, bucket_proxy, backup_directory = backup
-    bucket_proxy.set_fault(lambda request: request.operation == "DELETE" and DENIAL)
+    bucket_directory = backup_directory.with_name("objects")
+
+    def deny_deletion(request):
+        return request.operation == "DELETE" and DENIAL
+
+    def forward_to_copy(request):
+        return None if has_current_tokens and "/tokens/" in request.target else backup_proxy.forward_request(request)
+
+    bucket_proxy.set_fault(deny_deletion)
     collect_held_strips(array, backup_directory)
-    for path in backup_directory.glob("*+tokens+*"):
-        wait_until(lambda: path.read_bytes() != (backup_directory.with_name("objects") / path.name).read_bytes(),
-                   "the token of the copy is outdated")
     with run_bucket_proxy(EXAMPLE_CONFIG, backup_directory) as backup_proxy:
-        bucket_proxy.set_fault(backup_proxy.forward_request)
+        # The denial outlasts the requests in flight, whose check of the token preceded the change of route.
+        bucket_proxy.set_fault(lambda request: deny_deletion(request) or forward_to_copy(request))
+        wait_for_two_token_renewals(bucket_directory if has_current_tokens else backup_directory)
+        bucket_proxy.set_fault(forward_to_copy)
         wait_until(lambda: array.sum_metric(DELETION_METRIC, CONTROLLERS) > 0, "the deletion has run")
         array.wait_for_status(lambda status: status["capacity"]["used_bytes"] < MIB, "the space is free")
         array.wait_until_healthy()
