@@ -135,6 +135,16 @@ void StripIndex::add_suspect(const StripKey& key, Verification verification) {
 void StripIndex::remove_suspect(const StripKey& key) {
     suspects_.erase(key);
     deferred_suspects_.erase(key);
+    invalid_local_copies_.erase(key);
+}
+
+void StripIndex::record_local_verification(const StripKey& key, bool is_valid) {
+    if (is_valid) {
+        invalid_local_copies_.erase(key);
+    } else if (suspects_.contains(key) || deferred_suspects_.contains(key)) {
+        invalid_local_copies_.insert(key);
+    }
+    changed_.notify_all();
 }
 
 void StripIndex::defer_suspect(const StripKey& key) { deferred_suspects_.insert(suspects_.extract(key)); }

@@ -70,6 +70,9 @@ public:
 
     void add_suspect(const StripKey& key, Verification verification);
     void remove_suspect(const StripKey& key);
+    void record_local_verification(const StripKey& key, bool is_valid);
+    // True while the local copy of a suspect has failed a verification.
+    bool has_invalid_local_copy() const { return !invalid_local_copies_.empty(); }
     // Does nothing unless the strip is suspect. It stays deferred until remove_suspect.
     void defer_suspect(const StripKey& key);
     Verification get_verification(const StripKey& key) const;
@@ -128,6 +131,7 @@ private:
     absl::btree_set<StripKey> pending_removals_;
     SuspectMap suspects_;
     SuspectMap deferred_suspects_;
+    absl::btree_set<StripKey> invalid_local_copies_;
     absl::flat_hash_set<StripKey> locked_;
     absl::flat_hash_set<StripKey> deleted_;
     std::deque<StripKey> deletion_order_;

@@ -23,6 +23,7 @@ Task<Status> StripRepair::repair_strip(StripKey key, StripIndex::Verification ve
     if (index_.is_dead(key)) co_return Status();
     co_await local_strips_.store_overflow_strip(key);
     Result<Buffer> local_copy = co_await local_strips_.read_verified_strip(key);
+    index_.record_local_verification(key, local_copy.ok());
     if (local_copy.ok() && verification == StripIndex::Verification::kLocalCopy) co_return Status();
     if (absl::IsNotFound(local_copy.status()) && index_.get_stored_size(key)) reconciler_.request_scan();
 

@@ -25,6 +25,7 @@ struct SharedStatus {
     std::atomic<uint64_t> lost_strip_count = 0;
     std::atomic<uint64_t> foreign_strip_count = 0;
     std::atomic<uint64_t> audit_number = 0;
+    std::atomic<bool> is_complete = false;
     std::atomic<bool> is_reconciled = false;  // Written last and read first.
 };
 
@@ -94,6 +95,7 @@ public:
         return {.capacity_bytes = options_.config.drive.data_capacity,
                 .used_bytes = status_.used_bytes,
                 .is_reconciled = status_.is_reconciled,
+                .is_complete = status_.is_complete,
                 .refill_remaining_bytes = status_.refill_remaining_bytes,
                 .refill_bytes_per_second = status_.refill_bytes_per_second,
                 .repaired_strip_count = metrics_.get_repair_count(),
@@ -223,6 +225,8 @@ private:
             status_.absent_object_count = index_.get_absent_object_count();
             status_.foreign_strip_count = reconciler_.get_foreign_strip_count();
             status_.audit_number = auditor_.get_request_number();
+            status_.is_complete = index_.get_live_sets().is_complete() && index_.get_missing_bytes() == 0 &&
+                                  index_.get_lost_count() == 0 && !index_.has_invalid_local_copy();
             status_.is_reconciled = index_.get_live_sets().is_complete() && reconciler_.is_current() &&
                                     auditor_.is_current() && !auditor_.has_unexplained_absence();
             metrics_.stored_bytes.Set(index_.get_stored_bytes());

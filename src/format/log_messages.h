@@ -61,6 +61,7 @@ struct LocalDiskStatus {
     uint64_t capacity_bytes = 0;
     uint64_t used_bytes = 0;
     bool is_reconciled = false;  // The disk and the bucket have been compared with the live set of every shard.
+    bool is_complete = false;    // No live strip is missing or known to be damaged. Needs no bucket.
     uint64_t refill_remaining_bytes = 0;
     uint64_t refill_bytes_per_second = 0;
     uint64_t repaired_strip_count = 0;
@@ -72,9 +73,9 @@ struct LocalDiskStatus {
     StripVerification verification;
     std::string write_error;  // Of the latest write of a strip file. Empty if it succeeded.
 
-    VDARRAY_FIELDS(capacity_bytes, used_bytes, is_reconciled, refill_remaining_bytes, refill_bytes_per_second,
-                   repaired_strip_count, absent_object_count, lost_strip_count, foreign_strip_count, audit_number,
-                   bucket_identity, verification, write_error)
+    VDARRAY_FIELDS(capacity_bytes, used_bytes, is_reconciled, is_complete, refill_remaining_bytes,
+                   refill_bytes_per_second, repaired_strip_count, absent_object_count, lost_strip_count,
+                   foreign_strip_count, audit_number, bucket_identity, verification, write_error)
 };
 
 // Answered at once. The first request on every connection.
