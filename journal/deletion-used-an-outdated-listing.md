@@ -13,4 +13,5 @@ root's upload, beside that of the root copies.
 **Failed attempt.** The count alone missed a copy that has the current tokens.
 
 **Tests.** `tests/cluster/test_backup_retention.py`. Its first version could change the route between a request's check of the token and the request,
-which [cannot be detected](route-change-to-another-bucket.md). The attempts in flight at that moment still reach the copy.
+which [cannot be detected](route-change-to-another-bucket.md). The attempts in flight at that moment still reach the copy:
+`test_a_deletion_that_is_rerouted_after_its_token_check_keeps_the_holds_of_the_copy` is expected to fail.

@@ -38,7 +38,8 @@ void StripReconciler::request_scan() {
 }
 
 void StripReconciler::handle_report(const StripKey& key) {
-    if (!index_.get_stored_size(key) || index_.is_lost(key)) return;
+    const bool has_copy = index_.get_stored_size(key) || local_strips_.get_overflow().find_strip(key);
+    if (!has_copy || index_.is_lost(key)) return;
     if (reported_keys_.size() >= kMaxReportedSuspectCount)
         absl::erase_if(reported_keys_, [this](const StripKey& reported) { return !index_.is_suspect(reported); });
     if (reported_keys_.size() >= kMaxReportedSuspectCount) return;

@@ -94,6 +94,7 @@ Task<Status> StripRepair::restore_object(StripKey key, Result<Buffer> local_copy
         co_await local_strips_.remove_strip(key);
         co_return Status();
     }
+    if (std::optional<Buffer> strip = local_strips_.get_overflow().find_strip(key)) local_copy = *std::move(strip);
     if (!local_copy.ok() && !index_.is_live(key)) {
         // A live set that adds the segment queues the strip again.
         absl::IsNotFound(local_copy.status()) ? index_.erase(key) : index_.mark_damaged(key);

@@ -2,7 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/checksum.h"
 #include "io/retry.h"
+#include "segment/parity_decoder.h"
 
 namespace vdarray {
 namespace {
@@ -22,6 +24,28 @@ Task<bool> verify_on_drive(DriveLink& link, VerifyObject request, GroupDeadline&
     if (co_await timely_outcome.get_future()) co_return true;
     const Duration timeout = std::max(kMinDriveTimeout - deadline.get_elapsed_time(), 0ns);
     co_return (co_await await_with_timeout(outcome.get_future(), timeout)).value_or(false);
+}
+
+Task<Status> rebuild_object(Runtime runtime, StripKey key) {
+    ParityDecoder decoder(get_strip_index(key));
+    size_t strip_size = 0;
+    for (const StripKey& sibling : get_segment_keys(key)) {
+        if (sibling == key) continue;
+        const Result<Buffer> object =
+            co_await runtime.object_store.get_object(format_object_key(sibling), std::nullopt);
+        if (!object.ok() || !is_valid_strip(*object, sibling)) continue;
+        if (strip_size == 0) strip_size = object->size();
+        if (object->size() != strip_size) continue;
+        const std::optional<Buffer> payload =
+            decoder.add_piece(get_strip_index(sibling), object->get_slice(0, object->size() - kStripTrailerSize),
+                              [](ByteSpan) { return true; });
+        if (!payload) continue;
+        const Buffer strip = Buffer::allocate(object->size());
+        std::ranges::copy(*payload, strip.data());
+        write_strip_trailer(strip.get_span(), key, compute_crc32c(*payload));
+        co_return co_await runtime.object_store.put_object(format_object_key(key), strip);
+    }
+    co_return make_error(StatusCode::kDataLoss, "fewer than {} other objects are valid", kDataStripCount);
 }
 
 }  // namespace
@@ -51,19 +75,23 @@ Task<Status> SegmentVerifier::verify_objects(const DriveLinks& links, SegmentKey
 
 Task<Status> SegmentVerifier::verify_object(DriveLink& link, VerifyObject request, GroupDeadline& deadline) {
     Status status;
-    if (!co_await verify_on_drive(link, request, deadline)) status = co_await download_object(request.key);
+    if (!co_await verify_on_drive(link, request, deadline))
+        status = co_await download_object(request.key, /*repairs_damage=*/!link.is_connected());
     deadline.record_completion();
     co_return status;
 }
 
-Task<Status> SegmentVerifier::download_object(StripKey key) {
+Task<Status> SegmentVerifier::download_object(StripKey key, bool repairs_damage) {
     while (download_count_ == kMaxDownloadCount) co_await download_finished_.wait();
     ++download_count_;
     const absl::Cleanup finish_download = [this] {
         --download_count_;
         download_finished_.notify_all();
     };
-    co_return (co_await retry_request(runtime_.random, [&] { return verify_strip_object(runtime_, key); })).status();
+    const Result<uint64_t> size =
+        co_await retry_request(runtime_.random, [&] { return verify_strip_object(runtime_, key); });
+    if (repairs_damage && absl::IsDataLoss(size.status())) co_return co_await rebuild_object(runtime_, key);
+    co_return size.status();
 }
 
 }  // namespace vdarray

@@ -20,7 +20,8 @@ public:
 
 private:
     Task<Status> verify_object(DriveLink& link, VerifyObject request, GroupDeadline& deadline);
-    Task<Status> download_object(StripKey key);
+    // With `repairs_damage`, replaces an invalid object by one that is rebuilt from the rest of the segment.
+    Task<Status> download_object(StripKey key, bool repairs_damage);
 
     Runtime runtime_;
     size_t download_count_ = 0;

@@ -102,6 +102,25 @@ def test_a_waiting_deletion_keeps_the_holds_of_a_copy_that_replaces_the_bucket(b
         array.stop()
 
 
+def test_a_hold_waits_for_an_object_that_vanishes_after_its_download(backup):
+    array, bucket_proxy, _ = backup
+
+    def delete_after_download(request):
+        if "/strips/0" not in request.target:
+            return None
+        if request.operation != "GET" or "range" in request.headers:
+            return request.operation == "PUT" and DENIAL
+        response = bucket_proxy.forward_request(request)
+        bucket_proxy.forward_request(Request("DELETE", request.target))
+        return response
+
+    bucket_proxy.set_fault(delete_after_download)
+    assert "still pending" in array.get_cli_error("array", "hold", "second", "--timeout", "3s")
+    bucket_proxy.set_fault(None)
+    wait_until(lambda: array.run_json("array", "holds")[0]["state"] == "active", "the hold is active")
+    assert verify_bucket(array, "--hold", "second")["is_whole"]
+
+
 @pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="see journal/holds-unknown-to-the-owner.md")
 def test_a_released_hold_that_a_rollback_brings_back_keeps_no_space(backup):
     array, bucket_proxy, backup_directory = backup
@@ -111,3 +130,16 @@ def test_a_released_hold_that_a_rollback_brings_back_keeps_no_space(backup):
     bucket_directory = backup_directory.with_name("objects")
     if any((bucket_directory / path.name).exists() for path in backup_directory.glob("*+strips+*")):
         pytest.fail("the bucket keeps strips of the released hold")
+
+
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="see journal/route-change-to-another-bucket.md")
+def test_a_deletion_that_is_rerouted_after_its_token_check_keeps_the_holds_of_the_copy(backup):
+    array, bucket_proxy, backup_directory = backup
+    paths = list(backup_directory.glob("*+strips+*"))
+    with run_bucket_proxy(EXAMPLE_CONFIG, backup_directory) as backup_proxy:
+        bucket_proxy.set_fault(lambda request: request.operation == "DELETE" and backup_proxy.forward_request(request))
+        collect_held_strips(array, backup_directory)
+        wait_until(lambda: array.sum_metric(DELETION_METRIC, CONTROLLERS) > 0, "the deletion has run")
+        bucket_proxy.set_fault(None)
+    if not all(path.exists() for path in paths):
+        pytest.fail("the copy has lost strips of its hold")

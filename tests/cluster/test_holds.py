@@ -164,6 +164,18 @@ def test_a_volume_can_be_deleted_while_a_hold_reads_its_objects(make_cluster):
         pytest.fail(result.stderr)
 
 
+def test_a_hold_repairs_the_damaged_objects_of_a_drive_that_is_down(make_cluster):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.kill_nodes(DRIVES[3])
+    paths = list_objects(cluster, f"{array_id}/strips/0003/")
+    assert paths
+    for path in paths:
+        with path.open("r+b") as file:
+            file.write(bytes(path.stat().st_size))
+    cluster.run_cli("array", "hold", "nightly", "--timeout", "20s")
+    assert verify_bucket(cluster, "--hold", "nightly")["is_whole"]
+
+
 def test_repetitions_during_an_outage_do_not_use_up_the_holds(cluster):
     array_id = cluster.get_status()["array_id"]
     cluster.set_bucket_denials([{"prefix": f"{array_id}/holds/"}])

@@ -152,11 +152,13 @@ Task<Result<bool>> ShardHolds::check_strips(Root root, ObjectCheck& check) const
         if (!is_lost && !check.valid_ids.contains(segment.id)) check.unread_ids.push_back(segment.id);
         is_partial |= is_lost;
     }
-    if (check.invalid_ids.empty()) {
+    if (check.invalid_ids.empty() && !check.unread_ids.empty()) {
         std::vector<Task<>> verifications;
         while (verifications.size() < kConcurrentVerificationCount)
             verifications.push_back(verify_unread_segments(check));
         co_await await_all(std::move(verifications));
+        // An object can have vanished during the hours since its download.
+        if (check.invalid_ids.empty()) co_return co_await check_strips(std::move(root), check);
     }
     if (check.invalid_ids.empty()) co_return is_partial || has_volume_with_lost_map_;
     report_segments(std::exchange(check.invalid_ids, {}));

@@ -39,6 +39,15 @@ TEST_F(CapacityOverflow, StripsMoveToFreedSpaceWithoutADownload) {
     expect_readable(2, 3);
 }
 
+TEST_F(CapacityOverflow, StripsInMemoryRepairTheBucket) {
+    overfill_drives();
+    std::erase_if(bucket.objects, [](const auto& object) { return parse_object_key(object.first).has_value(); });
+    simulation.run_for(15s);
+    EXPECT_EQ(count_strip_objects(), 5 * kGroupSize);
+    restart_drives();
+    expect_readable(0, 5);
+}
+
 // Expected failure: see journal/full-disks-stopped-reads.md.
 TEST_F(CapacityOverflow, ExpectedFailureSegmentsAreReadableInABucketOutageAfterTheDrivesRestart) {
     overfill_drives();
