@@ -1,6 +1,6 @@
 # Overfilled local disks stopped reads in a bucket outage
 
-**Found by** an independent tester of the core, first as a read stall of 40 s in a long fault run.
+**Found by** an independent model tester of the core, first as a read stall of 40 s in a long fault run.
 
 **Symptom.** With 75% live data on drives of 80 MiB and unthrottled overwrites, `status` often showed strips that did not fit
 in `drive.data_capacity`. If the bucket stopped then, a read waited for the whole outage, with every node running.

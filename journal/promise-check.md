@@ -261,3 +261,59 @@ least 2 ms, and a write needs two. Near the peak, the tunnel processes used more
 and drives, and those drives spent 65% of their time waiting for a loop device that held both log and strips. In the
 `c20b799` runs the load generator itself was 3 to 11 ms late at p99, against under 1 ms before.
 Alternating the old (`cd89e2d`) and new generators on one VM, 3 times each, showed no such difference.
+
+## Results of version 0.2
+
+These runs are of version 0.2, with a check that excused more stalls. They missed the bugs that `tests/reproductions` shows, so they
+say nothing about those faults or the [known issues](../README.md#known-issues).
+
+No run lost a write, returned wrong data or stalled for 10 s, and no node exited by itself. The two long runs are of
+`c37f8cf` with the fix `deef6c3`. A node fault is one fault on one node.
+
+| | One 8-core VM | 18 VMs |
+|---|---|---|
+| Fault seed | 3496176623 | A fixed schedule |
+| Duration | 18 min | 17 min |
+| Operations checked | 4,201,124 | 1,989,322 |
+| Resent writes | 94,810 | 24,676 |
+| Writes sent to a deposed controller | 7,414 | 1,042 |
+| Writes sent beyond the budget | 19,993 | 7,846 |
+| Node faults | 707 | 153 |
+| **Violations** | **0** | **0** |
+
+The 18 VMs were 2 controllers with 4 cores, 14 drives with 1 core, MinIO and the client. Their network is tunnelled, with a
+round trip of about 2 ms, and their processor speeds differ. They served 16 volumes at `--rate 1600`, with 256 MiB logs and
+96 MiB write buffers. Another 16 volumes held 4.7 GiB of static data, so that 65 to 72% of the capacity was live and over 80% used.
+
+At the end, `status` was `healthy`, `array verify` found nothing to repair, and the static data was unchanged. A drill restored
+a hold under load, and the 4 static volumes that it read were identical (P6). `status` was sampled every second, and was never
+`healthy` while it reported missing strips, a non-member drive or a stale restore point (P7).
+
+The later commit `e14dcef` ran for 3 minutes in each setup, without power losses or network faults: 995,649 operations, 173 node
+faults and no violation. On the 18 VMs, one volume acknowledged no write for 7.7 s after the load had ended, during the other
+volumes' final reads. Those reads [had saturated the client's link](stall-during-final-reads.md), to judge by a reproduction on one machine. The next longest stall was 3.6 s, after a return from beyond the budget.
+
+### Longest stalls
+
+The longest time in seconds for which a volume acknowledged no write, counted as for P5. The second figure is for NVMe/TCP
+alone, and includes its client's timeout of 1 to 3 s. **The 2 s goal was not met** wherever a figure exceeds it.
+
+| Fault | One VM | 18 VMs |
+|---|---|---|
+| None in the last 5 s | 0.2, 0.3 | 0.8, 1.4 |
+| Controller killed, with two drives per drive group killed, blank or on old log devices; also during refill | 0.4, 0.6 | 0.8, 1.1 |
+| Controller paused, isolated, destroyed or without power; also with two drives, or during takeover or failback | 1.3, 2.7 | 1.4, 3.1 |
+| Controller cut off from its peer or in one direction, with 20% packet loss, or on a 5 Mbit/s link | | 1.8, 2.0 |
+| Controller failure with two slow disks, or with all disks full | | 0.8, 1.6 |
+| Clocks 2 hours wrong on both controllers and 6 drives | | 0.6, 1.1 |
+| Duplicate nodes, 700 deleted objects, or a bucket rolled back by 15 s | | 0.5, 1.4 |
+| Controller failure while its peer, or every node, has no bucket for 30 to 38 s. In the second case writes had been evicted. | | 1.2, 1.5 |
+| After an object store outage with a failed controller. On 18 VMs it lasted 75 s and filled the logs. | 2.2, 2.2 | 2.9, 3.3 |
+| After a return from beyond the budget, such as a power cut of every node | 0.7, 0.8 | 3.2, 3.2 |
+
+### Not run
+
+- On these commits: hung disks, network threads, tmpfs, HTTPS, an expansion under faults, the loss of 3 log devices of a drive
+  group, and the actions that `status` advises. Nor was the build without log sync repeated, which must fail the check.
+- A disk with a volatile cache. At a power loss these VMs drop unsynced buffered writes but keep direct writes, and the object
+  store's disk lost nothing. Only the simulator covers that.
