@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/bucket_access_schedules.h"
+#include "simulation/extra_nodes.h"
 #include "simulation/slow_controller_schedules.h"
 
 namespace vdarray {
@@ -121,6 +122,20 @@ TEST(SlowLinkTest, ExpectedFailureHostsReconnectWhileBothControllersHaveDelayedL
         for (const char* host : {"controller-0", "controller-1"}) script.context.network.set_interface_faults(host, {});
     };
     expect_progress_violation(steps);
+}
+
+// Expected failure: see journal/yield-to-a-duplicate-without-paths.md.
+TEST(SlowLinkTest, ExpectedFailureSlowControllerKeepsTheHostsThatHaveNoPathToItsNewPeer) {
+    expect_progress_violation([](Script& script) {
+        script.crash_controller(0);
+        start_extra_controller(script.scenario, 0, nullptr);
+        script.wait_for(3s);
+        script.context.network.set_interface_faults("controller-1", {.delay = 30ms});
+        script.wait_for(4s);
+        script.scenario.expect_progress();
+        script.context.network.set_interface_faults("controller-1", {});
+        script.injector.heal_all();
+    });
 }
 
 }  // namespace
