@@ -12,6 +12,9 @@
   upgrade, and one on old log devices, takes 3 s longer. Heartbeats have two more flags.
 - **Failed attempt.** Watching the tokens at every cold start. Every node reported failing bucket requests meanwhile,
   `ElectionAfterPowerCutTest` missed its 10 s, and `PowerCutDuringABucketOutageWaitsForTheBucket` its 4 s.
+- **Follow-up.** A tester showed that the tokens of an old clone which lacked a drive kept the original offline. The wait now ends after 35 s,
+  by when a serving array has changed its catalog (`incomplete_clone_blocks_original.py`).
+- **Open.** Token uploads that take over 1 s can outlast the watch (`slow_token_uploads_admit_clone.py` expects that failure). A longer watch was not tried.
 - **Open.** A clone with the same addresses that starts within 5 s of the copy, which needs that failed attempt. If each array
   runs only one controller, with different indexes, only root copies show the other.
 - **Tests.** In `OldLogTest`, `CloneOfARunningArrayIsRefusedByItsTokens`, `CloneDeletesNoStripOfTheResumedArrayAfterATakeover` and

@@ -5,7 +5,8 @@
 - **Symptom.** A controller was paused while the operator accepted old log devices. Its shards needed the command again when they
   moved back.
 - **Cause.** Only the command itself made a process forget its last commit.
-- **Fix.** A leader that has received the command tells each follower that joins. A root whose checkpoint records the forced
-  takeover also passes.
-- **Cost.** If that leader restarts and the shard flushes before the paused controller resumes, the command is needed again.
+- **Fix.** A leader that has received the command tells a follower that joins, until a session has outlasted the command.
+- **Cost.** If that leader restarts before the paused controller resumes, the command is needed again.
+- **Failed attempt.** The first version reported the command for the life of the process, and trusted a root that recorded it. Either one disabled
+  the check for later writes (`earlier_force_disables_commit_check.py`).
 - **Test.** `OldLogTest.ControllerThatMissedAForcedTakeoverServesItsShardsAgain`.

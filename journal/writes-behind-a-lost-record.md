@@ -10,5 +10,6 @@
 - **Open.** A write that commits before the replay reaches the damage is dropped too. Until that read, the owner sees the same as
   with an intact log, which it must serve without waiting for the replay. Keeping such writes needs a stored way to mark one
   record as lost, which was not tried.
+- **Extent.** A tester showed that in a bucket outage the replay does not reach a late record at all, so this lasts as long as the outage.
 - **Test.** `writes_acknowledged_behind_lost_record.py`, and
   `LostRecordTest.ExpectedFailureNoWriteIsAcknowledgedBeforeTheReplayFindsTheLoss`.

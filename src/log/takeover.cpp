@@ -133,7 +133,6 @@ private:
 
     // The other controller can have accepted old log devices while this process was paused or cut off.
     Task<> verify_last_commit(const RecoveryPlan& plan) {
-        if (plan.root.checkpoint.may_be_outdated) co_return;
         const auto [sequence, epoch] = takeover_.last_commit_;
         const Epoch assigned_epoch = plan.root.get_assigned_epoch(sequence);
         const bool is_replaced = epoch != Epoch{} && assigned_epoch != Epoch{} && assigned_epoch != epoch;

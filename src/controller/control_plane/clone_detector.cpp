@@ -13,6 +13,14 @@ constexpr Duration kRetryDelay = 250ms;
 constexpr Duration kTokenWatchTime = 3s;
 // Serial numbers count milliseconds. The drives can have missed the last token before a power cut.
 constexpr uint64_t kMaxSerialNumberLead = kTokenWatchTime / 1ms;
+// An array that serves changes its catalog within this time, and RestartVerifier then refuses its clone.
+constexpr Duration kCatalogChangeTimeout = 35s;
+
+// Tokens without a catalog change are from nodes that cannot serve. The comparison needs every drive of `group`.
+Task<> wait_for_catalog_comparison(DriveGroup& group) {
+    while (group.get_responding_slots() != kAllSlots) co_await group.get_changed().wait();
+    co_await sleep_for(kCatalogChangeTimeout);
+}
 
 }  // namespace
 
@@ -26,7 +34,8 @@ Task<> CloneDetector::run_detection() {
     // These mutations need a clone that is accepted.
     if (is_rule_enabled(Rule::kReportForeignRootCopy) && is_rule_enabled(Rule::kAdvanceIdleCatalog) &&
         is_rule_enabled(Rule::kRestoreUnderNewId))
-        co_await await_either(wait_for_earlier_detection(), wait_for_unchanged_tokens());
+        co_await await_either(await_either(wait_for_earlier_detection(), wait_for_unchanged_tokens()),
+                              wait_for_catalog_comparison(drives_.get_catalog_group()));
     other_activity_ = ArrayActivity::kStopped;
     drives_.announce_token_writes();
 }

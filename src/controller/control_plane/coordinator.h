@@ -128,6 +128,7 @@ private:
     SessionState session_state_ = SessionState::kNone;
     RoleChange pending_change_ = RoleChange::kNone;
     RejoinBackoff rejoin_backoff_;
+    Instant reported_force_deadline_;  // Of the last forced takeover that the peer knows of.
     bool are_ports_open_ = false;
     std::vector<ArrayId> running_source_ids_;
     std::string catalog_problem_;

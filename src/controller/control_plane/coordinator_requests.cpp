@@ -17,6 +17,10 @@ void set_host_names(const Catalog& catalog, ArrayStatus& status) {
 }  // namespace
 
 void Coordinator::on_peer_message(Channel& channel, const Message& message) {
+    // A peer in this session has received the command or its report, and must keep its later commits.
+    if (session_state_ == SessionState::kFollowerAdmitted &&
+        runtime_.executor.get_time() > restarts_.get_force_deadline())
+        reported_force_deadline_ = restarts_.get_force_deadline();
     switch (message.type) {
         case MessageType::kPeerState:
             return receive_peer_state(channel, message);
@@ -73,7 +77,8 @@ void Coordinator::receive_peer_state(Channel& channel, const Message& message) {
         }
         directory.renew_claim(peer, peer_state_->view, runtime_.executor.get_time());
         // A follower has closed the shards of its earlier views, and gets this message before any new one.
-        if (peer_state_->role == ControllerRole::kFollower && restarts_.get_force_deadline() != Instant{})
+        if (peer_state_->role == ControllerRole::kFollower &&
+            restarts_.get_force_deadline() != reported_force_deadline_)
             peer_.send(ForceTakeover{ForceMode::kReportEarlierLoss});
     }
     update_leadership();
