@@ -24,4 +24,9 @@ Doubling the timeout after real outages too stalled a light writer for 4.4 s und
 model tester of the fix found. Failing probes now reset it (`repeated_bucket_outage_stalls_writes.py`).
 
 We suspected this fix when writes waited for up to 12 s in `controller-killed`. In three alternated runs, the longest write took 3.3,
-1.7 and 12.0 s with it, and 8.9, 8.3 and 12.5 s without it, so it stays. `peak` followed by `store-pause-5s` was not repeated.
+1.7 and 12.0 s with it, and 8.9, 8.3 and 12.5 s without it, so it stays.
+
+**Still open:** With the [bound on backlogged writes](survivor-fell-behind.md), `peak:6 store-pause-5s` gave writes of 34, 17 and 19 s, and no
+catch-up within 40 s. The pause left 6.1 to 8.6 GB unflushed. Flush, which then reads records back and shares 8 CPUs with collection, did not keep up with
+250,000 writes/s, so the logs reached 97% or more. The array served 182,000 to 219,000 writes/s, and most of each wait was in the load generator.
+No change of the throttle was tried, as it cannot raise the rate of flush. The benchmark is the only test.

@@ -11,8 +11,8 @@ and some undisturbed runs had a p99 of seconds.
 **Failed attempts.** Reverting the [overload throttle](overload-or-outage.md) did not help. A profile of plain NBD writes showed no new cost outside the kernel.
 With the first fix alone, `reference` had a p99 of 2.5 to 6.5 ms, but writes still waited for 9 s in two of three takeovers.
 
-**Still open.** With both fixes, on another VM, the survivor stayed behind in three of three takeovers, with writes of 5 to 10 s. One of three
-undisturbed runs fell to 204,000 writes/s, with 0.6 CPUs stolen, and stayed there. The cause is unknown.
+**After those fixes.** With both fixes, on another VM, the survivor stayed behind in three of three takeovers, with writes of 5 to 10 s. One of three
+undisturbed runs fell to 204,000 writes/s, with 0.6 CPUs stolen, and stayed there.
 
 **Each fix by itself.** A temporary build switched the suspects off at run time, in random order, on three reference arrays. Each variant had
 1 s at 250,000 writes/s, and two bursts of 1.5 s at 400,000/s offered. Up to 1.9 CPUs were stolen. No shard had backpressure after a burst.
@@ -38,3 +38,37 @@ The check of the route to the bucket and the frontends' other bookkeeping were n
 **Cost.** A reply can wait for the next view check. [Performance](../docs/performance.md) has the figures.
 
 **Tests.** `WriteLatencyTest.ViewChecksAddFewPacketsToWritesOnAnotherDriveGroup` and `WriteSequencerCostTest`.
+
+## A backlog made its worker slower
+
+Counters in a temporary build showed a worker that was 98% busy in nearly every takeover that fell behind. In three takeovers of version 0.3,
+no shard had backpressure. The worker's rate fell as its pieces stayed open for longer:
+
+| Mean time for which a piece was open, ms | 4 | 9 | 14 | 57 | 93 |
+|---|---|---|---|---|---|
+| Thousand writes/s of a worker that was 93% to 99% busy, one second each | 91 | 63 | 55 | 43 | 34 |
+
+**Cause.** The scheduler could start more backlogged writes per iteration than the batcher sends. A piece that waits there for 4 to 8 ms stops
+counting in the congestion window, so up to 3,000 were open. A profile of a smaller array was flat, which suggests cache misses in every stage.
+Flows that waited for an overlapping write were also examined again after each result, about 100,000 times per second on that array.
+Release 0.2.0 has both defects. The safety fixes added CPU time per write, which brought the busiest worker into this state more often.
+
+**Fix.** Backlogged flows start at most 16 mutations per iteration. A flow that overlaps an earlier mutation waits until that one has started.
+In three alternated runs, the longest write took 1.4, 6.3 and 3.1 s, against 9.7, 9.5 and 5.8 s. More CPUs were stolen in two of the latter.
+
+**Cost.** None was measured. `peak` was not alternated with the previous build.
+
+**Tests.** `BusyWorkerStartsAtMostHalfABatchOfBackloggedWritesPerStep` and `FlowsThatWaitForAnOverlappingMutationAddNoCpuTimePerResult`.
+
+| Other attempt | Result |
+|---|---|
+| Before the fix, takeovers in phases of 8 s: no change | Longest write 7.5, 3.2 and 7.5 s |
+| Likewise, an overload window of 4 MiB | 4.7 and 5.2 s |
+| Likewise, commit on 4 drives; no `WriteSequencer` | 4.5 and 4.2 s; 6.0 and 4.0 s |
+| Likewise, no view checks; no resends. Neither can be removed. | 1.8 and 1.8 s; 1.8 s |
+| Also a bound of 16 or 32 on sparse flows, on one worker at 80,000 writes/s after a pause of 0.4 s | 1.2 to 2.0 s, against 1.0 to 2.0 s |
+| `WriteSequencer` skips the writes that it knows to be blocked | Halves its own CPU time, but only until a volume's first backlog is served. Not kept. |
+
+**Still open.** The survivor had not caught up in 5 of 7 takeovers with the fix, and `reference` and `pause-200ms` still reach a p99 of seconds
+on a busy host, as does 0.2.0 ([figures](../docs/performance.md)). The busiest worker gets 73,000 writes/s. With a backlog, a worker of the smaller array served 70,000 to
+100,000 in most seconds. The cost of the view checks is the best lead. Only the benchmarks show this: on shared CPUs, a smaller array could not tell the versions apart.
