@@ -35,6 +35,17 @@ The build without a check also lacks other fixes. It wrote 687 and 710 at 600 ms
 The reference benchmark was not run. Reading the token during the upload would remove it, and was rejected: a proxy that buffers the
 strip chooses its route after that read, and the log would be trimmed on it.
 
+A later review found no check that waits for another. The drives made 1.2 to 1.3 GETs per PUT. MiB/s of 1 MiB writes to one volume of a `dev`
+array, over 20 s:
+
+| Bucket latency | Release 0.2.0 | Version 0.4 without the check, one run | Version 0.4, three runs |
+|---|---|---|---|
+| 150 ms | 353, in one run | | 119 to 127 |
+| 300 ms | 216 to 218 | 202 | 63 to 69 |
+| 600 ms | 66 to 69 | 62 | |
+
+At 300 ms the check costs as much as a doubled latency. At 150 ms it costs more than that, which is unexplained.
+
 ## What cannot be told apart
 
 | Run 1 | Run 2 | Why it matters |
