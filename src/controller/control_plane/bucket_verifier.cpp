@@ -72,6 +72,8 @@ Task<> BucketVerifier::run_rounds() {
 
 Task<bool> BucketVerifier::run_round(ArrayId array_id) {
     confirmations_.cancel_all();
+    // Otherwise a controller that cannot read its token would keep its peer from deleting.
+    if (runtime_.executor.get_time() >= foreign_token_expiry_time_) drives_.set_clone_detected(false);
     co_await update_known_locations(array_id);
     const Survey survey = co_await take_survey({array_id, index_});
     if (!survey.has_quorum) co_return false;
