@@ -38,7 +38,8 @@ def detect_fault():
     if not IS_CONTROL:
         hold_keys = set(production.list_keys(f"{array_id}/holds/"))
         strip_count = len(backup.list_keys(f"{array_id}/strips/"))
-        copy_process = start_bucket_copy(production, backup, "--bwlimit=4M")
+        # The order puts holds/ before strips/. Otherwise the copy can be complete before it is interrupted.
+        copy_process = start_bucket_copy(production, backup, "--bwlimit=4M", "--check-first", "--order-by=name")
         wait_until(
             lambda: hold_keys <= set(backup.list_keys())
             and len(backup.list_keys(f"{array_id}/strips/")) > strip_count + 10,
