@@ -16,6 +16,9 @@ class ProxyHandshake final : private ConnectionHandler {
 public:
     explicit ProxyHandshake(Connection& connection) : connection_(connection) { connection.start(*this); }
 
+    // A connection reports its close only once, so the next handler would not learn of it.
+    const Status& get_close_error() const { return error_; }
+
     Task<Status> connect_by_http(const ServerUrl& proxy, const Address& server) {
         const std::string host = absl::StrContains(server.host, ':') ? '[' + server.host + ']' : server.host;
         CO_RETURN_IF_ERROR(co_await send_request(fmt::format("CONNECT {0}:{1} HTTP/1.1\r\nhost: {0}:{1}\r\n{2}\r\n",
@@ -103,6 +106,7 @@ Task<Result<std::unique_ptr<Connection>>> open_proxy_tunnel(std::unique_ptr<Conn
     ProxyHandshake handshake(*tunnel);
     const auto connect = route.proxy->is_socks() ? &ProxyHandshake::connect_by_socks : &ProxyHandshake::connect_by_http;
     CO_RETURN_IF_ERROR(co_await (handshake.*connect)(*route.proxy, route.server.address));
+    CO_RETURN_IF_ERROR(handshake.get_close_error());
     co_return tunnel;
 }
 

@@ -26,6 +26,7 @@ protected:
         std::string expected_request;
         std::string response;
         bool starts_tls = false;
+        bool breaks_tls_session = false;
     };
 
     static void clear_variables() {
@@ -54,6 +55,7 @@ protected:
         EXPECT_EQ(std::exchange(request, ""), script.front().expected_request);
         connection->send_copy(get_text_bytes(script.front().response));
         if (script.front().starts_tls) start_connection(true);
+        if (script.front().breaks_tls_session) transport->send_copy(get_text_bytes("not a TLS record"));
         script.pop_front();
     }
     void on_close(const Status&) override {}
@@ -84,9 +86,11 @@ protected:
     std::deque<Exchange> script;
     std::string request;
     std::unique_ptr<Connection> connection;
+    Connection* transport = nullptr;  // The TCP connection below `connection`.
     const Result<std::unique_ptr<Listener>> listener =
         reactor->get_network().listen(address, TrafficClass::kBulk, [this](auto accepted) {
             connection = std::move(accepted);
+            transport = connection.get();
             start_connection(has_proxy_tls);
         });
 };
@@ -103,6 +107,16 @@ TEST_F(HttpProxyTest, HttpsRequestUsesATunnel) {
         script = {make_connect_exchange("200 OK"), make_put_exchange()};
         EXPECT_EQ(send_put("https"), Status()) << scheme;
     }
+}
+
+TEST_F(HttpProxyTest, TunnelThatFailsWithItsConnectResponseCausesNoTimeout) {
+    set_proxy("HTTPS_PROXY", "https");
+    script = {make_connect_exchange("200 OK")};
+    script.front().starts_tls = false;
+    script.front().breaks_tls_session = true;
+    const Status status = send_put("https");
+    EXPECT_TRUE(absl::IsUnavailable(status));
+    EXPECT_THAT(get_message(status), HasSubstr("read a TLS record"));
 }
 
 TEST_F(HttpProxyTest, SocksProxyGetsThePasswordAndTheHostName) {
