@@ -29,17 +29,25 @@ Task<> LocalStrips::watch_change(Future<Status> change, Promise<Status> outcome)
     });
     const Status status = co_await change;
     if (!timer.is_pending()) --overdue_change_count_;
+    if (status.ok()) progress_deadline_ = changes_.get_executor().get_time() + kChangeTimeout;
     outcome.set_value(status);
+}
+
+Task<Status> LocalStrips::write_to_disk(StripKey key, Buffer strip) {
+    const Status status = co_await disk_.write_strip(key, std::move(strip));
+    set_write_status(status);
+    co_return status;
 }
 
 Task<Status> LocalStrips::write_strip(StripKey key, Buffer strip) {
     Status status;
     if (index_.get_stored_size(key) || has_space_for(strip.size())) {
         writing_bytes_ += strip.size();
-        status = co_await change_disk([&] { return disk_.write_strip(key, strip); });
+        status = co_await change_disk([&] { return start_task(changes_, write_to_disk(key, strip)); });
         writing_bytes_ -= strip.size();
-        const std::scoped_lock lock(write_status_mutex_);
-        write_status_ = status;
+        // The timeout includes the wait behind other changes, so it is no error of a disk that still completes them.
+        if (absl::IsDeadlineExceeded(status) && changes_.get_executor().get_time() >= progress_deadline_)
+            set_write_status(status);
     } else {
         overflow_.add_strip(key, strip);
         status =
@@ -97,6 +105,11 @@ Task<> LocalStrips::retry_failed_removals() {
         }
         failed_removals_.pop_front();
     }
+}
+
+void LocalStrips::set_write_status(const Status& status) {
+    const std::scoped_lock lock(write_status_mutex_);
+    write_status_ = status;
 }
 
 std::string LocalStrips::get_write_error() const {

@@ -40,6 +40,9 @@ private:
     // Fails after a timeout. The disk then counts as broken until that change ends, so no later one can pass it.
     Task<Status> change_disk(std::function<Future<Status>()> start_change);
     Task<> watch_change(Future<Status> change, Promise<Status> outcome);
+    // Records the result even if it follows the timeout.
+    Task<Status> write_to_disk(StripKey key, Buffer strip);
+    void set_write_status(const Status& status);
 
     LocalDisk& disk_;
     StripIndex& index_;
@@ -51,6 +54,7 @@ private:
     mutable std::mutex write_status_mutex_;
     Status write_status_;
     size_t overdue_change_count_ = 0;
+    Instant progress_deadline_ = Instant::min();  // One timeout after the last successful change.
     TaskScope changes_;
 };
 

@@ -35,6 +35,13 @@ Result<Buffer> read_ranges(const std::map<std::string, Buffer>& entries, const s
 
 }  // namespace
 
+Duration SimulatedTransferQueue::reserve_bandwidth(size_t size, uint64_t bandwidth) {
+    if (bandwidth == 0) return 0ns;
+    const Duration now = scheduler_.get_elapsed_time();
+    end_time_ = std::max(end_time_, now) + Duration(1s) * size / bandwidth;
+    return end_time_ - now;
+}
+
 class SimulatedDevice::Handle final : public Disk {
 public:
     Handle(SimulatedDevice& device, SimulatedExecutor& executor) : device_(device), executor_(executor) {}
@@ -46,7 +53,7 @@ public:
         const uint64_t write_id = device_.write_count_++;
         device_.pending_writes_.emplace(write_id, PendingWrite{&executor_, offset, Buffer::copy_from(data.get_span())});
         return run_operation([&device = device_, write_id] { return device.complete_write(write_id); },
-                             device_.reserve_bandwidth(data.size()));
+                             device_.transfers_.reserve_bandwidth(data.size(), device_.write_bandwidth));
     }
     Future<Result<Buffer>> read(uint64_t offset, size_t length) override {
         check_range(offset, length);
@@ -74,13 +81,6 @@ private:
 
 std::unique_ptr<Disk> SimulatedDevice::open(SimulatedExecutor& executor) {
     return std::make_unique<Handle>(*this, executor);
-}
-
-Duration SimulatedDevice::reserve_bandwidth(size_t size) {
-    if (write_bandwidth == 0) return 0ns;
-    const Duration now = scheduler_.get_elapsed_time();
-    transfer_end_time_ = std::max(transfer_end_time_, now) + Duration(1s) * size / write_bandwidth;
-    return transfer_end_time_ - now;
 }
 
 Status SimulatedDevice::complete_write(uint64_t write_id) {
@@ -149,7 +149,7 @@ public:
 
     void set_owner(ArrayId /*array_id*/, uint16_t /*drive*/) override {}
     Future<Status> write_strip(StripKey key, Buffer data) override {
-        return run_operation<Status>([key, name = format_file_name(key), data](SimulatedDirectory& directory) {
+        const auto write_file = [key, name = format_file_name(key), data](SimulatedDirectory& directory) {
             uint64_t used_size = data.size();
             if (directory.capacity != UINT64_MAX) {
                 for (const auto& [other_name, file] : directory.files)
@@ -160,7 +160,9 @@ public:
             directory.recent_strips_.push_back(key);
             if (directory.recent_strips_.size() > kMaxRecentStripCount) directory.recent_strips_.pop_front();
             return Status();
-        });
+        };
+        return run_operation<Status>(write_file,
+                                     directory_.transfers_.reserve_bandwidth(data.size(), directory_.write_bandwidth));
     }
     Future<Result<Buffer>> read_strip(StripKey key, std::vector<ByteRange> ranges) override {
         return run_operation<Result<Buffer>>([name = format_file_name(key), ranges](SimulatedDirectory& directory) {
@@ -191,9 +193,9 @@ public:
 
 private:
     template <typename Value, typename Operation>
-    Future<Value> run_operation(Operation operation) {
+    Future<Value> run_operation(Operation operation, Duration delay = 0ns) {
         executor_.check_thread();
-        const Duration latency = directory_.latency.generate_latency(directory_.scheduler_.get_random());
+        const Duration latency = delay + directory_.latency.generate_latency(directory_.scheduler_.get_random());
         return executor_.run_operation(
             latency, [&directory = directory_, &executor = executor_, operation = std::move(operation)]() -> Value {
                 if (executor.is_stopped()) return make_error(StatusCode::kAborted, "the caller crashed");
@@ -227,12 +229,15 @@ public:
 
     Future<Status> put_object(std::string key, Buffer data) override {
         ASSERT_INVARIANT(has_array_key_characters(key), "key={} has a character outside [a-z0-9/_-]", key);
-        return run_request<Status>("PUT", key, [&bucket = bucket_, objects = get_objects(), key, data] {
+        const auto store_object = [&bucket = bucket_, objects = get_objects(), key, data] {
             if (bucket.faults.is_full) return make_error(StatusCode::kFailedPrecondition, "the quota is exceeded");
             if (bucket.on_change && objects.get() == &bucket.objects) bucket.on_change(key, &data);
             (*objects)[key] = data;
             return Status();
-        });
+        };
+        const uint64_t bandwidth = parse_object_key(key) ? bucket_.strip_upload_bandwidth : 0;
+        return run_request<Status>("PUT", key, store_object,
+                                   bucket_.transfers_.reserve_bandwidth(data.size(), bandwidth));
     }
     Future<Result<Buffer>> get_object(std::string key, std::optional<ByteRange> range) override {
         return run_request<Result<Buffer>>(
@@ -303,12 +308,13 @@ private:
     }
 
     template <typename Value, typename Operation>
-    Future<Value> run_request(std::string_view method, const std::string& key, Operation operation) {
+    Future<Value> run_request(std::string_view method, const std::string& key, Operation operation,
+                              Duration transfer_time = 0ns) {
         executor_.check_thread();
         if (bucket_.on_request) bucket_.on_request(method, key);
         SimulationRandom& random = bucket_.scheduler_.get_random();
         const Faults& faults = bucket_.faults;
-        const Duration latency = bucket_.latency.generate_latency(random);
+        const Duration latency = transfer_time + bucket_.latency.generate_latency(random);
         const auto fail = [&](Duration delay, Status error) {
             return executor_.run_operation(delay, [error]() -> Value { return error; });
         };

@@ -9,6 +9,19 @@
 
 namespace vdarray {
 
+// Transfers that share a bandwidth, in the order of their arrival.
+class SimulatedTransferQueue {
+public:
+    explicit SimulatedTransferQueue(const Scheduler& scheduler) : scheduler_(scheduler) {}
+
+    // Returns the time until `size` more bytes have been transferred at `bandwidth` bytes per second. 0: unlimited.
+    Duration reserve_bandwidth(size_t size, uint64_t bandwidth);
+
+private:
+    const Scheduler& scheduler_;
+    Duration end_time_{};
+};
+
 // A log device in sparse memory. Unwritten blocks read as zeros.
 class SimulatedDevice {
 public:
@@ -40,8 +53,6 @@ private:
         Buffer data;
     };
 
-    // Returns the time until `size` more bytes have been transferred at `write_bandwidth`.
-    Duration reserve_bandwidth(size_t size);
     Status complete_write(uint64_t write_id);
     void store_write(const PendingWrite& write);
     void tear_write(const PendingWrite& write);
@@ -51,7 +62,7 @@ private:
     uint64_t size_;
     std::map<uint64_t, PendingWrite> pending_writes_;
     uint64_t write_count_ = 0;
-    Duration transfer_end_time_{};
+    SimulatedTransferQueue transfers_{scheduler_};
 };
 
 // A local disk, with each strip under its file name.
@@ -65,6 +76,7 @@ public:
 
     std::map<std::string, Buffer> files;  // Clear it to wipe the disk.
     LatencyModel latency{.minimum = 20us, .maximum = 200us};
+    uint64_t write_bandwidth = 0;  // As for SimulatedDevice.
     uint64_t capacity = UINT64_MAX;
     Status error;                                                              // If not OK, every operation returns it.
     Callback<const std::string& /*name*/, const Buffer& /*data*/> on_removal;  // Of a file, through a LocalDisk.
@@ -74,6 +86,7 @@ private:
 
     Scheduler& scheduler_;
     std::deque<StripKey> recent_strips_;
+    SimulatedTransferQueue transfers_{scheduler_};
 };
 
 class SimulatedBucket {
@@ -116,6 +129,7 @@ public:
     std::map<std::string, std::shared_ptr<Objects>>
         other_buckets;  // By the host that reaches it in place of `objects`.
     LatencyModel latency{.minimum = 1ms, .maximum = 10ms, .spike_maximum = 1s};
+    uint64_t strip_upload_bandwidth = 0;  // Bytes per second, shared by all hosts. 0: unlimited.
     Duration timeout = 2s;
     Duration max_effect_delay = 5s;
     size_t page_size = 3;
@@ -132,6 +146,7 @@ private:
     class Handle;
 
     Scheduler& scheduler_;
+    SimulatedTransferQueue transfers_{scheduler_};
 };
 
 }  // namespace vdarray

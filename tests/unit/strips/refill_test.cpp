@@ -79,6 +79,27 @@ TEST_F(Refill, AnUploadWhoseReplyIsLostLeavesNoAbsentObject) {
     EXPECT_EQ(get_status(0).absent_object_count, 0);
 }
 
+TEST_F(Refill, SlowDiskWhoseQueueExceedsTheTimeoutReportsNoWriteError) {
+    write_segments(0, 100);
+    crash_drive(0);
+    directories[0]->files.clear();
+    directories[0]->write_bandwidth = 2 * kStripSize;
+    start_drive(0);
+    const auto has_write_error = [&] { return !drives[0]->get_service().get_status().write_error.empty(); };
+    EXPECT_FALSE(simulation.run_until(has_write_error, 90s));
+    EXPECT_TRUE(is_in_sync(0));
+}
+
+TEST_F(Refill, WriteThatSucceedsAfterItsTimeoutClearsTheWriteError) {
+    directories[0]->write_bandwidth = kStripSize / 8;
+    write_segments(0, 1);
+    simulation.run_for(6s);
+    EXPECT_NE(drives[0]->get_service().get_status().write_error, "");
+    simulation.run_for(2min);
+    EXPECT_TRUE(is_in_sync(0));
+    EXPECT_EQ(drives[0]->get_service().get_status().write_error, "");
+}
+
 TEST_F(Refill, AListingThatPredatesAnUploadLeavesNoAbsentObject) {
     write_segments(0, 2);
     set_refill_rate(1);  // The audit queues the second strip before refill reaches it.
