@@ -8,6 +8,6 @@
 
 **Fix:** A drive also applies [the controllers' rule](hung-controller-request.md) to the uploads of flush: a repetition every 1 to 4 s, 2 at a time.
 
-**Cost:** While the bucket hangs, each drive sends up to one more upload per second (computed). Hung deletions are still repeated only once.
+**Cost:** While the bucket hangs, each drive sends up to one more upload per second (computed). [Hung deletions](hung-deletions-stalled-writes.md) have another fix.
 
 **Test:** `tests/reproductions/clients/short_upload_hang_stops_flush.py`.

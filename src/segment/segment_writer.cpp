@@ -13,6 +13,9 @@ constexpr int kFailureCountForOutage = 3;  // Single failures are normal for an 
 // In an outage, the other uploads wait in order. If all were retried, they would share the link when it ends, and no
 // segment would be complete until nearly all are.
 constexpr size_t kMaxOutageUploadCount = 2 * kGroupSize;
+// A drive waits for a hung deletion until object_store.request_timeout, while its segments count as stored.
+constexpr Duration kDeletionRepeatInterval = 3s;
+constexpr int kMaxDeletionRepetitionCount = 4;
 
 }  // namespace
 
@@ -62,13 +65,35 @@ Task<> SegmentWriter::delete_segments(std::vector<SegmentKeys> segments, Deletio
 
 Task<> SegmentWriter::delete_strips(DeleteStrips request, GroupDeadline& deadline, Deletion& deletion) {
     const size_t drive = request.keys.front().drive;
-    if (!co_await delegate_request(drive, request, {}, deadline)) {
-        std::vector<Task<>> deletions;
-        deletions.reserve(request.keys.size());
-        for (const StripKey& key : request.keys) deletions.push_back(change_object(key, {}, &deletion));
-        co_await await_all(std::move(deletions));
+    const Promise<bool> outcome;
+    {
+        TaskScope attempts(runtime_.executor);
+        attempts.spawn(forward_result(delegate_request(drive, request, {}, deadline),
+                                      [outcome](bool is_deleted) { outcome.set_value(is_deleted); }));
+        attempts.spawn(repeat_deletion(request, deletion, outcome));
+        if (co_await outcome.get_future()) co_return deadline.record_completion();
     }
+    std::vector<Task<>> deletions;
+    deletions.reserve(request.keys.size());
+    for (const StripKey& key : request.keys) deletions.push_back(change_object(key, {}, &deletion));
+    co_await await_all(std::move(deletions));
     deadline.record_completion();
+}
+
+// The drive cannot repeat its own requests, because it does not know Runtime::get_bucket_generation().
+Task<> SegmentWriter::repeat_deletion(const DeleteStrips& request, const Deletion& deletion, Promise<bool> outcome) {
+    const Instant start_time = runtime_.executor.get_time();
+    for (int count = 1; count <= kMaxDeletionRepetitionCount; ++count) {
+        co_await sleep_for(
+            std::max<Duration>(0ns, start_time + count * kDeletionRepeatInterval - runtime_.executor.get_time()));
+        if (deletion.bucket_generation != runtime_.get_bucket_generation()) break;
+        std::vector<Future<Status>> requests;
+        requests.reserve(request.keys.size());
+        for (const StripKey& key : request.keys)
+            requests.push_back(runtime_.object_store.delete_object(format_object_key(key)));
+        const auto statuses = co_await await_with_timeout(await_all(std::move(requests)), kDeletionRepeatInterval);
+        if (statuses && std::ranges::all_of(*statuses, &Status::ok)) co_return outcome.set_value(true);
+    }
 }
 
 template <typename Request>
@@ -89,6 +114,7 @@ Task<> SegmentWriter::change_object(StripKey key, Buffer strip, Deletion* deleti
     const std::string name = format_object_key(key);
     ObjectStore& object_store = runtime_.object_store;
     int failure_count = 0;
+    bool is_denied = false;
     bool is_outage_upload = false;
     const absl::Cleanup finish_outage_upload = [&] {
         if (!is_outage_upload) return;
@@ -96,7 +122,7 @@ Task<> SegmentWriter::change_object(StripKey key, Buffer strip, Deletion* deleti
         outage_upload_finished_.notify_all();
     };
     for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
-        if (deletion != nullptr && (failure_count == deletion->max_attempt_count ||
+        if (deletion != nullptr && (is_denied || failure_count == deletion->max_attempt_count ||
                                     deletion->bucket_generation != runtime_.get_bucket_generation())) {
             deletion->remaining_segments.insert(key.segment);
             co_return;
@@ -111,7 +137,9 @@ Task<> SegmentWriter::change_object(StripKey key, Buffer strip, Deletion* deleti
             strip.empty() ? co_await object_store.delete_object(name) : co_await object_store.put_object(name, strip);
         if (status.ok()) co_return;
         retry_count_.Increment();
-        if (++failure_count >= kFailureCountForOutage && warning_throttle_.try_acquire(runtime_.executor.get_time())) {
+        is_denied = deletion != nullptr && absl::IsPermissionDenied(status);
+        if ((++failure_count >= kFailureCountForOutage || is_denied) &&
+            warning_throttle_.try_acquire(runtime_.executor.get_time())) {
             spdlog::warn("retrying {} of object {}: {}", strip.empty() ? "deletion" : "upload", name,
                          get_message(status));
         }

@@ -34,6 +34,8 @@ public:
 private:
     Task<> write_strip(StripKey key, Buffer strip, GroupDeadline& deadline);
     Task<> delete_strips(DeleteStrips request, GroupDeadline& deadline, Deletion& deletion);
+    // Sets `outcome` to true if one of the repetitions deletes every object.
+    Task<> repeat_deletion(const DeleteStrips& request, const Deletion& deletion, Promise<bool> outcome);
     template <typename Request>
     Task<bool> delegate_request(size_t drive, Request request, Buffer attachment, GroupDeadline& deadline);
     // Uploads `strip` and retries until it succeeds or, with `deletion`, deletes the object.

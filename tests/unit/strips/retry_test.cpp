@@ -69,6 +69,51 @@ TEST_F(RetryTest, DeletionsBackOffWithJitter) {
     expect_backoff("DELETE", 20ms, 2s);
 }
 
+// The caller repeats the deletion with its own backoff.
+TEST_F(RetryTest, DeniedDeletionIsSentOnceByTheDriveAndOnceByTheController) {
+    write_segments(0, 1);
+    bucket.faults.denials = {{.operation = ObjectOperation::kDelete}};
+    size_t request_count = 0;
+    bucket.on_request = [&](std::string_view method, const std::string&) {
+        request_count += method == "DELETE" ? 1 : 0;
+    };
+    const std::vector segments{get_segment_id(0)};
+    EXPECT_EQ(simulation.run_task(get_executor(), bulk_storage->delete_segments(kShard, segments, 3)), segments);
+    bucket.on_request = nullptr;
+    EXPECT_EQ(request_count, 2 * kGroupSize);
+}
+
+TEST_F(RetryTest, HungDeletionsEndSoonAfterTheFault) {
+    bucket.timeout = 15s;
+    for (const uint64_t seconds : {1, 5, 10}) {
+        write_segments(20 * seconds, 20);
+        bucket.faults.denials = {{.operation = ObjectOperation::kDelete, .is_silent = true}};
+        simulation.get_scheduler().schedule(seconds * 1s, [this] { bucket.faults.denials.clear(); });
+        const Duration start_time = simulation.get_elapsed_time();
+        delete_segments(20 * seconds, 20);
+        EXPECT_LE((simulation.get_elapsed_time() - start_time) / 1s, seconds + 3);
+        EXPECT_EQ(count_strip_objects(), 0);
+    }
+}
+
+TEST_F(RetryTest, HungDeletionIsNotRepeatedInAReplacedBucket) {
+    write_segments(0, 1);
+    std::atomic<uint64_t> bucket_generation = 0;
+    Runtime runtime = controller->get_runtime();
+    runtime.bucket_generation = &bucket_generation;
+    const auto storage = make_segment_storage(runtime, config, TrafficClass::kBulk);
+    simulation.run_for(1s);
+    bucket.timeout = 15s;
+    bucket.faults.denials = {{.operation = ObjectOperation::kDelete, .is_silent = true}};
+    simulation.get_scheduler().schedule(1s, [&] {
+        bucket.faults.denials.clear();
+        ++bucket_generation;
+    });
+    const std::vector segments{get_segment_id(0)};
+    EXPECT_EQ(simulation.run_task(get_executor(), storage->delete_segments(kShard, segments, 3)), segments);
+    EXPECT_EQ(count_strip_objects(), kGroupSize);
+}
+
 TEST_F(RetryTest, TheRequestsOfALargeRestoreAllSucceedWhenAFifthOfTheAttemptsFail) {
     Random& random = simulation.get_random();
     const auto send_request = [&] {
