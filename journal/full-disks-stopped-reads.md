@@ -39,5 +39,6 @@ its 14th outage with drives of 80 MiB, and in its 2nd with 32 MiB. With the fix,
 | A margin of two segments per shard | It is 10% of the tester's pool, which leaves almost no room for garbage at 85% fill. |
 
 **Still open.** A segment is only in the bucket until space is freed if 3 of its drives restart while it is in their memory
-(`ExpectedFailureSegmentsAreReadableInABucketOutageAfterTheDrivesRestart`), or if the excess is over 512 MiB per drive. A backlog that is
+(`ExpectedFailureSegmentsAreReadableInABucketOutageAfterTheDrivesRestart`), or if the excess is over 512 MiB per drive
+(`ExpectedFailureDriveKeepsAnExcessOfOver512MiB`). A backlog that is
 flushed into a full pool can reach that, as can a pool in which [collection has stopped](offline-garbage-stalls-other-volumes.md).

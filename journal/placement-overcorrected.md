@@ -22,3 +22,4 @@ capacity alone, and a report that repeats the same fills renews nothing.
 0.2 s after a pass that relocated nothing, and deleted only dead segments: the fills fell from 76.3% each to 70.1%, 65.6% and 64.4%.
 Placement cannot know which segments will die together, and only keeping garbage would hide the difference, so the product is unchanged.
 The test now requires under 1.5 points before each deletion, when the disks are fullest, and that only a deletion takes the spread above 3.
+The original form is `Pool.ExpectedFailureFinalSpreadUnderLoadIsBelowThreePoints`.

@@ -169,7 +169,16 @@ TEST_F(ArrayFormatTest, OwnerRepairsADamagedOrAbsentRootCopy) {
     EXPECT_TRUE(std::ranges::equal(bucket.objects[absent_copy.key()], absent_copy.mapped()));
     EXPECT_EQ(count_root_repairs(), 3);
 
-    // Damage is found within 30 s too, so a later version can replace the copy first.
+    // Likewise for a damaged copy.
+    ASSERT_TRUE(context.wait_until([&] { return list_root_keys().back() != absent_copy.key(); }, 1min));
+    const std::string damaged_key = list_root_keys().back();
+    const Buffer undamaged_object = bucket.objects.at(damaged_key);
+    flip_bit(damaged_key, 20);
+    for (int count = 0; count < 310 && count_root_repairs() == 3; ++count) context.wait_for(100ms);
+    EXPECT_TRUE(std::ranges::equal(bucket.objects[damaged_key], undamaged_object));
+    EXPECT_EQ(count_root_repairs(), 4);
+
+    // Damage just after a verification lasts for 30 s, so a later version can replace the copy first.
     flip_bit(list_root_keys().back(), 20);
     context.wait_for(31s);
     const std::string catalog_key = list_root_keys().back();

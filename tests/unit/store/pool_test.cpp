@@ -1,4 +1,6 @@
 // Placement of segments on drive groups, rebalancing, and space accounting.
+#include <gtest/gtest-spi.h>
+
 #include "store/segment_placement.h"
 #include "store_fixture.h"
 
@@ -112,6 +114,16 @@ TEST_F(Pool, SpreadsDataToANewDriveGroupUnderLoad) {
         spread_sum += spread;
     }
     EXPECT_LT(spread_sum / 20, 0.025);
+    expect_blocks(0, kBlockCount);
+}
+
+// Expected failure: see journal/placement-overcorrected.md.
+TEST_F(Pool, ExpectedFailureFinalSpreadUnderLoadIsBelowThreePoints) {
+    start_pool({{kDataSize * 2 / 3}, {kDataSize * 2 / 3}});
+    fill_blocks(0, kBlockCount);
+    harness->drive_groups.push_back({kDataSize * 2 / 3});
+    overwrite_blocks(kBlockCount / 10, 60000);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_fill_spread(measure_pool()), 0.03), "get_fill_spread");
     expect_blocks(0, kBlockCount);
 }
 

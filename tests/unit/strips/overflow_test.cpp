@@ -1,4 +1,5 @@
 // Strips that exceed drive.data_capacity.
+#include "drive/local_strips.h"
 #include "drive/overflow_strips.h"
 #include "strip_cluster.h"
 
@@ -55,6 +56,26 @@ TEST_F(CapacityOverflow, ExpectedFailureSegmentsAreReadableInABucketOutageAfterT
     bucket.faults.error = absl::UnavailableError("503");
     expect_readable(0, 3);
     EXPECT_THROW(expect_readable(3, 1), std::runtime_error);
+}
+
+// Expected failure: see journal/full-disks-stopped-reads.md. All drives of a drive group reach this state together.
+TEST(OverflowStripsTest, ExpectedFailureDriveKeepsAnExcessOfOver512MiB) {
+    Simulation simulation;
+    const Runtime& runtime = simulation.get_runtime();
+    SimulatedDirectory directory(simulation.get_scheduler());
+    const std::unique_ptr<LocalDisk> disk = directory.open(dynamic_cast<SimulatedExecutor&>(runtime.executor));
+    StripIndex index;
+    StripMetrics metrics{runtime.metrics};
+    const Buffer strip = Buffer::allocate_zeroed(8 * kMiB);
+    LocalStrips strips(runtime.executor, *disk, index, metrics, /*capacity=*/strip.size());
+    const auto try_to_keep_strip = [&](uint64_t number) {
+        const StripKey key{.segment = StripCluster::get_segment_id(number)};
+        const Status status = simulation.run_task(runtime.executor, strips.write_strip(key, strip));
+        return status.ok() || strips.get_overflow().find_strip(key).has_value();
+    };
+    const uint64_t kept_count = 1 + 512 * kMiB / strip.size();
+    for (uint64_t number = 0; number < kept_count; ++number) ASSERT_TRUE(try_to_keep_strip(number));
+    EXPECT_FALSE(try_to_keep_strip(kept_count));
 }
 
 TEST(OverflowStripsTest, StaysWithinItsCapacity) {
