@@ -20,7 +20,7 @@ build_preset = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --bui
 
 .NOTPARALLEL:
 .PHONY: build run bench simulate package test test-packages test-release test-mutations test-sanitizers test-cluster lint \
-	test-fuzz fuzz format docs clean ledger-test installation-test check-promises test-reproductions
+	test-fuzz fuzz format docs clean benchmark-test ledger-test installation-test check-promises test-reproductions
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -62,6 +62,11 @@ $(RELEASE_0_1_DIRECTORY)/$(VDARRAY):
 
 ledger-test: test-packages build
 	$(PYTHON) -m pytest --capture=no tests/cluster/ledger_check.py
+
+# BENCHMARK_ARGS has further options of benchmarks/run.py.
+benchmark-test: test-packages build
+	@$(INSTALL_PACKAGES) bench
+	$(PYTHON) -m pytest --capture=no tests/cluster/benchmark_check.py $(PYTEST_ARGS)
 
 installation-test: test-packages build
 	@$(INSTALL_PACKAGES) installation-test

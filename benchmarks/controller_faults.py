@@ -1,13 +1,14 @@
 """Scenarios in which a controller is dead, fails or returns."""
 
 import contextlib
+import dataclasses
 import math
 import signal
 import time
 from collections.abc import Iterator
 
 from bench_session import BenchOptions, BenchSession, Json
-from local_array import OBJECT_STORE, STATUS_POLL_SECONDS, LocalArray
+from local_array import OBJECT_STORE, LocalArray
 from results import Result
 from scenario import EventLog, Request, Scenario
 from testbed import BLOCK_BYTES, GIB, Setup
@@ -15,14 +16,17 @@ from testbed import BLOCK_BYTES, GIB, Setup
 FAILED_CONTROLLER = "controller-0"
 UNDISTURBED_SECONDS = 3
 RECOVERY_SECONDS = 3  # After a failure, the full rate is expected from this time on.
-STORE_PAUSE_SECONDS = 4.2  # After the failure.
+MIN_STORE_PAUSE_SECONDS = 4.2  # After the failure.
+MAX_STORE_PAUSE_SECONDS = 10  # The time within which the replay must end.
 BACKLOG_BYTES = 8 * 10**9
 MAX_BACKLOG_PHASE_COUNT = 8
 TAKEOVER_SETUP = Setup(
     workload={"timeout": "25s"},  # Ends the run if the array cannot hold the backlog.
     up_arguments=["--set=store.flush_age=2s"],  # Empties the logs of an idle array. Under load, segments fill sooner.
-    sizes={"log.device_size": 13 * GIB // 4},  # The backlog and STORE_PAUSE_SECONDS of the load.
+    sizes={"log.device_size": 13 * GIB // 4},  # The backlog and MIN_STORE_PAUSE_SECONDS of the load.
 )
+# A longer pause fills the logs, so writes need the default timeout.
+PAUSED_TAKEOVER_SETUP = dataclasses.replace(TAKEOVER_SETUP, workload={})
 
 
 def is_taken_over(status: Json) -> bool:
@@ -115,9 +119,9 @@ def build_backlog(array: LocalArray, session: BenchSession, size: float, options
 
 def observe_paused_replay(array: LocalArray, events: EventLog, failure_time: float) -> Json:
     """Without flush, the replay ends only if the backlog fits in controller.write_buffer_size."""
-    is_finished = array.poll_status(is_replayed, STORE_PAUSE_SECONDS - STATUS_POLL_SECONDS)
+    is_finished = array.poll_status(is_replayed, MAX_STORE_PAUSE_SECONDS)
     figures = wait_for_replay(array, events, failure_time) if is_finished else {}
-    time.sleep(max(0, failure_time + STORE_PAUSE_SECONDS - time.time()))
+    time.sleep(max(0, failure_time + MIN_STORE_PAUSE_SECONDS - time.time()))
     return figures | {"left_in_log_gb": round(array.get_status()["controllers"][1]["replay_remaining_bytes"] / 1e9, 1)}
 
 
@@ -125,7 +129,7 @@ def define_takeover(
     description: str, signal_number: int, lost_drives: tuple[str, ...] = (), is_store_paused: bool = False
 ) -> Scenario:
     def measure_takeover(request: Request) -> Iterator[Result]:
-        array, session = request.testbed.acquire_array(TAKEOVER_SETUP)
+        array, session = request.acquire_warm_array({}, PAUSED_TAKEOVER_SETUP if is_store_paused else TAKEOVER_SETUP)
         options = request.make_options({"multipath": True})
         array.wait_for_status(are_logs_empty, timeout=30)
         array.signal_nodes(signal.SIGSTOP, OBJECT_STORE)
@@ -163,6 +167,8 @@ SCENARIOS = {
         "controller-killed, and two drives of a group die too", signal.SIGKILL, lost_drives=("drive-00", "drive-01")
     ),
     "controller-and-store": define_takeover(
-        "controller-killed; the object store stays paused for 4 s more", signal.SIGKILL, is_store_paused=True
+        "controller-killed; the object store stays paused until the replay ends, or for 10 s",
+        signal.SIGKILL,
+        is_store_paused=True,
     ),
 }

@@ -29,4 +29,20 @@ We suspected this fix when writes waited for up to 12 s in `controller-killed`. 
 **Still open:** With the [bound on backlogged writes](survivor-fell-behind.md), `peak:6 store-pause-5s` gave writes of 34, 17 and 19 s, and no
 catch-up within 40 s. The pause left 6.1 to 8.6 GB unflushed. Flush, which then reads records back and shares 8 CPUs with collection, did not keep up with
 250,000 writes/s, so the logs reached 97% or more. The array served 182,000 to 219,000 writes/s, and most of each wait was in the load generator.
-No change of the throttle was tried, as it cannot raise the rate of flush. The benchmark is the only test.
+No change of the throttle was tried, as it cannot raise the rate of flush. `make benchmark-test` has the expected failures.
+
+## In the simulator
+
+To look for a wait without a bound, 8 shards at 53% fill had 12 s of overload and a bucket outage of 5 s. The bucket took 1,500 blocks/s, and collection left
+about 975 of them to flush: without any fault, that load slowly built a backlog. One run each:
+
+| Load afterwards, writes/s | Longest write with logs of 24 MiB; 48 MiB | Backlog gone, after the outage |
+|---|---|---|
+| 750 | 5.4 s; 3.6 s | In about 50 s |
+| 855 | 7.5 s; 5.8 s | In about 140 s |
+| 1,050 | Over 12 s after 45 s, and rising | No |
+
+This is the benchmark's symptom, and we found no defect behind it. Uploads stayed near the bandwidth. While the outage's backlog drained, clients got
+about three quarters of the rate of flush, as designed, and the rest of their load queued. The time to catch up follows from the margin of flush over the
+load, so only a faster flush would shorten it, and nothing was changed. The simulator does not model the CPU cost of reading records back.
+`BacklogTest.BacklogOfAnOverloadAndABucketOutageDrainsUnderLoad` keeps the first case.

@@ -71,4 +71,4 @@ In three alternated runs, the longest write took 1.4, 6.3 and 3.1 s, against 9.7
 
 **Still open.** The survivor had not caught up in 5 of 7 takeovers with the fix, and `reference` and `pause-200ms` still reach a p99 of seconds
 on a busy host, as does 0.2.0 ([figures](../docs/performance.md)). The busiest worker gets 73,000 writes/s. With a backlog, a worker of the smaller array served 70,000 to
-100,000 in most seconds. The cost of the view checks is the best lead. Only the benchmarks show this: on shared CPUs, a smaller array could not tell the versions apart.
+100,000 in most seconds. The cost of the view checks is the best lead. Only the benchmarks (`make benchmark-test`) show this: on shared CPUs, a smaller array could not tell the versions apart.
