@@ -165,7 +165,7 @@ struct Catalog {
     std::vector<ArrayId> list_conflicting_arrays() const;
     // Returns the encoded size of the recent grants after `catalog_version`.
     size_t compute_later_grants_size(uint64_t catalog_version) const;
-    // Takes the recent grants that the stored form omits from `previous`, an earlier version.
+    // Takes the recent grants that the stored form omits from `previous`, this or an earlier version.
     void restore_recent_grants(const Catalog& previous);
     // These omit volumes that are being deleted.
     const Volume* find_volume(VolumeId id) const;

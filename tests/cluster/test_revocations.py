@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import CONTROLLERS, DRIVES, run_command, wait_until_stopped
+from harness import CONTROLLERS, DRIVES, run_command, run_vdarray, wait_until_stopped
 from linux_guest import enter_network_namespace
 from nvme_host import HOST_NQN, create_association, encode_command, encode_write, receive_exactly, receive_result
 
@@ -81,6 +81,35 @@ def test_a_takeover_after_missed_bulk_grants_keeps_an_older_grant(make_cluster):
             cluster.run_cli("host", "grant", host, *names)
         cluster.kill_nodes(leader)
         cluster.resume_nodes(follower)
+        cluster.read_volume(names[0], 4096, controller=follower)  # Waits for the catalog's takeover.
+        cluster.run_cli("volume", "limit", "data", "--bandwidth", "0")
+        assert receive_status(association) == 0
+
+
+def test_a_takeover_by_a_follower_with_the_current_catalog_keeps_an_older_grant(make_cluster):
+    cluster = make_cluster().start({"array.failure_timeout": "30s"})
+    leader, follower = CONTROLLERS[::1 if cluster.get_status()["controllers"][0]["is_leader"] else -1]
+    names = [f"volume-{index}" for index in range(6000)]
+    volume_id = cluster.create_volumes("data", *names)[0]["id"]
+    cluster.run_cli("host", "add", "db", "--nqn", HOST_NQN)
+    cluster.run_cli("host", "grant", "db", "data")
+    target = ["--endpoint", cluster.get_admin_url(follower), "--token-file", cluster.directory / "admin.token"]
+    with create_association(cluster, follower) as association:
+        cluster.run_cli("volume", "limit", "data", "--bandwidth", "1")
+        cluster.read_volume("data", 4096, controller=follower)  # Exhausts the limit.
+        association.io_queue.sendall(encode_write(volume_id, NEW_DATA) + encode_command(FLUSH, volume_id))
+        receive_result(association.io_queue)
+        cluster.run_cli("host", "grant", "db", *names)
+        for _ in range(2):  # The second read reports the version of the first to the leader.
+            run_vdarray("host", "list", *target)
+        cluster.pause_nodes(follower)
+        wait_until_stopped(cluster.get_node(follower)["pid"])
+        for index in range(2):  # The stored catalog gets extra grants, so the next leader rewrites it.
+            cluster.run_cli("host", "add", f"other-{index}", "--address", f"192.0.2.{index + 1}")
+            cluster.run_cli("host", "grant", f"other-{index}", *names)
+        cluster.resume_nodes(follower)
+        run_vdarray("host", "list", *target)
+        cluster.kill_nodes(leader)
         cluster.read_volume(names[0], 4096, controller=follower)  # Waits for the catalog's takeover.
         cluster.run_cli("volume", "limit", "data", "--bandwidth", "0")
         assert receive_status(association) == 0

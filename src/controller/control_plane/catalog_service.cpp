@@ -42,7 +42,7 @@ void CatalogService::start_leading(RecoveredShard shard, Catalog catalog) {
         catalog.next_hold_id += id_gap;
     }
     const bool is_stored = shard.root.checkpoint.state == encode_catalog(catalog);
-    if (snapshot_ && snapshot_->version < catalog.version) catalog.restore_recent_grants(*snapshot_);
+    if (snapshot_ && snapshot_->version <= catalog.version) catalog.restore_recent_grants(*snapshot_);
     view_ = shard.root.epoch;
     log_ = std::make_unique<ShardLog>(ShardLog::Options{runtime_, batcher_, takeover_}, std::move(shard),
                                       static_cast<ShardLog::Listener&>(*this));
