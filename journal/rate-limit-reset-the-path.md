@@ -17,7 +17,7 @@ commands can hold the volume's budget until their own deadlines.
 
 **Cost.** A host that keeps N bytes outstanding gets at least N per 15 s, whatever the limit. Some such floor follows from answering
 every command in time and without an error. The debt is lost when the limit changes or the shard moves. Each worker can hold 32 MiB
-more per direction. Backpressure protects the log and cannot be passed, so it still gives the path error after 20 s.
+more per direction. Backpressure protects the log and cannot be passed, so it kept the path error after 20 s, until [a later fix](overload-gave-a-path-error.md).
 
 **Tests.** `limited_command_exceeds_host_timeout.py`, which now also requires success,
 `ShardRouterTest.ARequestPassesTheVolumeLimitAtItsDeadlineAndIsChargedAfterwards`, and

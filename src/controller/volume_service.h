@@ -63,7 +63,7 @@ enum class IoStatus : uint8_t {
     // obtain proof, begun after this result, that the host still uses the association, and then submit the request
     // again with IoResult::proof_token. One proof serves all results received before it began. This can repeat.
     kNeedsProof,
-    kCancelled,  // By VolumeService::cancel_requests, or before the timeout of a multipath host, which sends it again.
+    kCancelled,  // By VolumeService::cancel_requests, or for lack of a proof. A multipath host sends it again.
     kDeferred,   // Only from an owner to a router, which keeps the piece for the next epoch.
 };
 

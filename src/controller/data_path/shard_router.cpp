@@ -18,9 +18,6 @@ constexpr size_t kMaxPartialWriteCount = 4096;
 // Removing cancelled requests scans all flows, so with many flows several closed connections share one scan.
 constexpr size_t kMaxScannedFlowsPerConnection = 4;
 constexpr Duration kMaxRemovalDelay = 50ms;
-// After 30 s without a completion, Linux resets the path, which its other volumes share. Unlike the limit of a
-// volume, backpressure cannot let an overdue request pass.
-constexpr Duration kMaxRateLimitWait = 20s;
 
 Instant get_client_arrival_time(const RoutedRequest& request) {
     return request.io.arrival_time.value_or(request.arrival_time);
@@ -85,18 +82,6 @@ void ShardRouter::refuse_revoked_requests(const Catalog& catalog, AccessCache& a
     fail_waiting_pieces({.status = IoStatus::kNoVolume}, [&](const RoutedRequest& request) {
         return scheduler_->has_volume_limit(request.io.volume) && request.io.operation != IoOperation::kDropVolume &&
                !access.is_request_allowed(catalog, request.io);
-    });
-}
-
-void ShardRouter::cancel_overdue_requests(const Lane& lane, const RoutedRequest& limited_request) {
-    const auto is_overdue = [&lane](const RoutedRequest& request) {
-        return request.io.writer.is_multipath &&
-               lane.last_result_time - std::max(get_client_arrival_time(request), lane.resumption_time) >
-                   kMaxRateLimitWait;
-    };
-    if (!is_overdue(limited_request)) return;
-    fail_waiting_pieces({.status = IoStatus::kCancelled}, [&](const RoutedRequest& request) {
-        return request.io.volume == limited_request.io.volume && request.next_piece_index == 0 && is_overdue(request);
     });
 }
 
@@ -212,11 +197,9 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     if (result.status == IoStatus::kDeferred) return release_charge(lane, lane.pieces[position], false);
     OpenPiece piece = std::exchange(lane.pieces[position], {});
     if (!piece.parent) return;
-    const Instant now = executor_->get_time();
-    if (now - std::exchange(lane.last_result_time, now) > kMaxRateLimitWait / 2) lane.resumption_time = now;
+    lane.last_result_time = executor_->get_time();
     if (id.is_mutation) backpressure_ = result.backpressure;
     const bool has_backlog = piece.charge.flow != nullptr && !piece.charge.flow->entries.empty();
-    const bool is_limited = has_backlog && id.is_mutation && backpressure_ > 0;
     release_charge(lane, piece, result.status == IoStatus::kOk);
     for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
 
@@ -232,7 +215,6 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
                    request.io.writer.proof_token != result.proof_token;
         });
     }
-    if (is_limited) cancel_overdue_requests(lane, *piece.parent);
     merge_result(*piece.parent, piece.index, std::move(result));
     const bool is_complete =
         ++piece.parent->completed_count == piece.parent->piece_count && !try_queue_next_read_round(piece.parent);

@@ -64,7 +64,6 @@ private:
         uint64_t first_number = 0;
         std::array<uint64_t, 2> charged_costs{};  // By FlowClass.
         Instant last_result_time;
-        Instant resumption_time;  // Of the first result after an outage or an idle period.
     };
     // A write that needs a proof after some of its pieces were applied. Those must not be applied again.
     struct PartialWrite {
@@ -74,7 +73,6 @@ private:
 
     void start_removal_timer();
     void remove_cancelled_requests();
-    void cancel_overdue_requests(const Lane& lane, const RoutedRequest& limited_request);
     // Completes the pieces of the selected requests that have not started.
     void fail_waiting_pieces(const IoResult& result, absl::FunctionRef<bool(const RoutedRequest&)> is_selected);
     void release_charge(Lane& lane, OpenPiece& piece, bool should_record_latency);

@@ -288,7 +288,7 @@ TEST_F(ShardRouterTest, AWriteWithoutADeadlinePassesTheVolumeLimitIfItHoldsAnOve
     EXPECT_TRUE(pieces.back().request.writer.is_multipath);
 }
 
-TEST_F(ShardRouterTest, BackpressureHoldsOnlyAMultipathRequestForLessThanTheHostsTimeout) {
+TEST_F(ShardRouterTest, BackpressureFailsNoRequestHoweverLongItWaits) {
     constexpr size_t kWriteCount = 1000;
     router.set_owner(Epoch{1});
     for (size_t index = 0; index < 2 * kWriteCount; ++index) {
@@ -296,14 +296,11 @@ TEST_F(ShardRouterTest, BackpressureHoldsOnlyAMultipathRequestForLessThanTheHost
         write.writer = {.host = 1, .association = 1, .is_multipath = index < kWriteCount};
         submit(write);
     }
-    simulation.run_for(60s);  // An outage does not count.
-    answer_pieces_for(15s, {.backpressure = UINT8_MAX});
-    EXPECT_EQ(std::ranges::count(results, IoStatus::kCancelled, &IoResult::status), 0);
-    answer_pieces_for(10s, {.backpressure = UINT8_MAX});
-    const size_t started_count =
-        std::ranges::count_if(pieces, [](const Piece& piece) { return piece.request.writer.is_multipath; });
-    EXPECT_LT(started_count, kWriteCount);
-    EXPECT_EQ(std::ranges::count(results, IoStatus::kCancelled, &IoResult::status), kWriteCount - started_count);
+    answer_pieces_for(40s, {.backpressure = UINT8_MAX});
+    EXPECT_LT(std::ranges::count_if(pieces, [](const Piece& piece) { return piece.request.writer.is_multipath; }),
+              kWriteCount);
+    answer_pieces_for(100s);
+    EXPECT_EQ(std::ranges::count(results, IoStatus::kOk, &IoResult::status), 2 * kWriteCount);
 }
 
 }  // namespace
