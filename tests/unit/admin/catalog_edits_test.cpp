@@ -153,6 +153,51 @@ TEST_F(CatalogEditsTest, ManyLaterGrantsNeitherHideAnInterruptionNorInvalidateOt
     EXPECT_THAT(list_allowed_hosts(stored), ElementsAre("extended", "idle"));
 }
 
+// Expected failure: see journal/valid-grant-refused-after-many-grants.md.
+TEST_F(CatalogEditsTest, ExpectedFailureRequestStaysValidAcrossOver16384Grants) {
+    create({"data"});
+    ASSERT_EQ(add_host(catalog, "db", kNqn, {}), Status());
+    ASSERT_EQ(add_host(catalog, "last", "nqn.2027-01.test:last", {}), Status());
+    ASSERT_EQ(set_grants(catalog, "db", {"data"}, true), Status());
+    const uint64_t request_version = ++catalog.version;
+    const VolumeId id = get("data").id;
+    for (size_t index = 0; index < 16384; ++index) {  // set_grants would take quadratic time.
+        const std::string name = fmt::format("host-{}", index);
+        catalog.hosts[name].granted_volumes = {id};
+        catalog.recent_grants.push_back({++catalog.version, name, {id}});
+    }
+    const auto is_request_valid = [&] {
+        return catalog.resolve_host_access({"192.0.2.5", kNqn}).is_volume_visible_since(id, request_version);
+    };
+    ASSERT_TRUE(is_request_valid());
+    ASSERT_EQ(set_grants(catalog, "last", {"data"}, true), Status());
+    EXPECT_FALSE(is_request_valid()) << "the bug is fixed: expect true, and remove the known issue";
+}
+
+// Expected failure, likewise.
+TEST_F(CatalogEditsTest, ExpectedFailureRequestStaysValidAcrossATakeoverAfterMissedGrantsInAFullCatalog) {
+    std::vector<std::string> names(6000);
+    for (size_t index = 0; index < names.size(); ++index) names[index] = fmt::format("volume-{}", index);
+    create(names);
+    ASSERT_EQ(add_host(catalog, "db", kNqn, {}), Status());
+    ASSERT_EQ(add_host(catalog, "other", "nqn.2027-01.test:other", {}), Status());
+    ASSERT_EQ(set_grants(catalog, "db", {names[0]}, true), Status());
+    ++catalog.version;
+    const Catalog previous = catalog;
+    for (const char* host : {"db", "other"}) {
+        ASSERT_EQ(set_grants(catalog, host, names, true), Status());
+        ++catalog.version;
+    }
+    const auto is_request_valid = [&](size_t free_size) {
+        Catalog stored = *decode_catalog(encode_catalog(catalog, free_size));
+        stored.restore_recent_grants(previous);
+        const HostAccess access = stored.resolve_host_access({"192.0.2.5", kNqn});
+        return access.is_volume_visible_since(get(names[0]).id, previous.version);
+    };
+    ASSERT_TRUE(is_request_valid(kMiB));
+    EXPECT_FALSE(is_request_valid(0)) << "the bug is fixed: expect true, and remove the known issue";
+}
+
 TEST_F(CatalogEditsTest, AConfirmationCoversOnlyItsShardsAndNoLaterRevocation) {
     create({"confirmed", "repeated", "offline"});
     ASSERT_EQ(add_host(catalog, "db", kNqn, {}), Status());
