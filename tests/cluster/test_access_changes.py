@@ -85,6 +85,16 @@ def test_an_abandoned_drain_that_is_delivered_after_its_reversal_is_discarded(cl
     assert cluster.get_status()["controllers"][0]["state"] == "up"
 
 
+def test_an_abandoned_expansion_expires(make_cluster):
+    cluster = make_cluster(port_block_count=2).start()
+    cluster.start(drive_count=21)
+    delayed_request = abandon_command(cluster, "array", "expand", "--config", cluster.directory / "vdarray.toml")
+    version = cluster.get_status()["catalog_version"]
+    cluster.wait_for_status(lambda status: status["catalog_version"] > version, "the leader advances the version")
+    assert deliver_request(cluster, delayed_request).startswith(b"HTTP/1.1 412")
+    assert cluster.run_json("array", "expand")["added_drive_count"] == 7
+
+
 def test_an_abandoned_deletion_does_not_delete_the_next_volume_of_that_name(cluster):
     cluster.create_volumes("data")
     delayed_request = abandon_command(cluster, "volume", "delete", "data")
