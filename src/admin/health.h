@@ -28,6 +28,7 @@ struct HealthReport {
     size_t tolerable_drive_failures = 0;  // In the group with the fewest members.
     size_t tolerable_controller_failures = 0;
     Duration restore_point_age{};  // Of the oldest acknowledged change that a restore from the bucket would lack.
+    bool is_restore_point_known = false;  // If false, `restore_point_age` covers only some shards.
     bool is_restore_point_stale = false;
     bool is_object_store_unavailable = false;  // For every controller that serves.
     // Names, or the quoted NQNs of unregistered hosts. The first is by the controller that the path leads to, and is

@@ -23,6 +23,7 @@ constexpr StatusGauge kArrayGauges[] = {
      "Data that is due to move between drive groups."},
     {"provisioned_bytes", "/capacity/provisioned_bytes", "Sum of the volume sizes."},
     {"object_store_lag_seconds", "/object_store/lag_seconds", "Age of the oldest change that a restore would lack."},
+    {"restore_point_known", "/object_store/is_restore_point_known", "0 if the lag omits a shard that has no owner."},
     {"restore_point_stale", "/object_store/is_restore_point_stale", "1 if the lag is well above store.flush_age."},
     {"object_store_unavailable", "/object_store/is_unavailable", "1 if no serving controller can use the bucket."},
     {"seconds_until_stall", "/object_store/seconds_until_stall", "How long writes could continue without flush."},

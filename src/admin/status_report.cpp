@@ -154,6 +154,7 @@ Json describe_traffic(const TrafficStatus& traffic, const Catalog& catalog) {
 Json describe_object_store(const Config& config, const ArrayStatus& status, const HealthReport& report) {
     const std::optional<uint64_t> seconds = estimate_seconds_until_stall(config, status);
     return {{"lag_seconds", convert_to_seconds(report.restore_point_age)},
+            {"is_restore_point_known", report.is_restore_point_known},
             {"is_restore_point_stale", report.is_restore_point_stale},
             {"is_unavailable", report.is_object_store_unavailable},
             {"seconds_until_stall", seconds ? Json(*seconds) : Json()}};

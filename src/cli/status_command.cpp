@@ -30,6 +30,7 @@ std::string format_traffic(const Json& traffic, const std::string& operation) {
 
 std::string format_lag(const Json& object_store) {
     std::string lag = fmt::format("{:.1f} s behind", object_store.at("lag_seconds").get<double>());
+    if (!object_store.value("is_restore_point_known", true)) lag = "unknown while a shard has no owner";
     const Json& seconds = object_store.at("seconds_until_stall");
     if (!seconds.is_null()) lag += fmt::format("; writes would stall {} s after flush stops", format_cell(seconds));
     return lag;

@@ -68,7 +68,7 @@ function renderSummary({ tolerable_failures: tolerable, traffic, capacity, objec
     ),
     makeSummaryCard(
       "Restore point age",
-      formatSeconds(objectStore.lag_seconds),
+      objectStore.is_restore_point_known ? formatSeconds(objectStore.lag_seconds) : "unknown",
       secondsUntilStall === null ? "no writes" : `buffers would last ${formatSeconds(secondsUntilStall)} without flush`,
     ),
   );

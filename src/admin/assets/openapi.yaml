@@ -376,6 +376,7 @@ components:
           type: object
           properties:
             lag_seconds: {type: number, description: The age of the oldest change that a restore would lack.}
+            is_restore_point_known: {type: boolean, description: False if lag_seconds omits a shard that has no owner.}
             is_restore_point_stale: {type: boolean, description: Whether the lag is well above store.flush_age.}
             is_unavailable: {type: boolean, description: Whether no serving controller can use the bucket.}
             seconds_until_stall:

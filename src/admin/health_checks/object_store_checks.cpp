@@ -90,6 +90,10 @@ void check_restore_point(HealthAssessment& assessment) {
     report.restore_point_age = assessment.status.catalog_shard.restore_point_age;
     for (const ShardStatus& shard : assessment.status.shards)
         report.restore_point_age = std::max(report.restore_point_age, shard.restore_point_age);
+    const auto has_known_age = [](const ShardStatus& shard) { return shard.owner || shard.restore_point_age > 0s; };
+    report.is_restore_point_known = has_known_age(assessment.status.catalog_shard) &&
+                                    !assessment.status.shards.empty() &&
+                                    std::ranges::all_of(assessment.status.shards, has_known_age);
     report.is_restore_point_stale =
         report.restore_point_age > assessment.config.store.flush_age + kRestorePointMargin ||
         assessment.status.catalog_shard.restore_point_age > kRestorePointMargin;
