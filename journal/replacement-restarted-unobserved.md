@@ -4,5 +4,8 @@
 - **Symptom.** The command kept waiting for the replacement although the array was healthy.
 - **Cause.** Only the first process on a blank device reports `has_started_blank`.
 - **Fix.** A controller keeps that flag while the log id stays the same.
-- **Cost.** None. If the controller restarts between the same two polls, the command still waits until it is interrupted.
+- **Second fix.** That flag was lost if the controller restarted too. Corruption now keeps the high 16 bits of the log id, so other
+  bits there show a replacement. A stored flag would not do, as every device was blank once.
+- **Cost.** An id that corruption chooses has 47 random bits instead of 63. The command still needs the flag if the controller had never
+  seen the old drive, and in about 3 of 65,536 replacements, whose bits are equal or 0.
 - **Test.** `test_replacement_that_restarts_between_two_polls_is_recognized`.

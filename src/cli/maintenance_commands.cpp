@@ -2,6 +2,7 @@
 #include "cli/api_command.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
+#include "format/root.h"
 #include "local/launcher.h"
 #include "local/wait.h"
 
@@ -77,15 +78,26 @@ Status force_takeover(const AdminClient& client) {
     return result;
 }
 
-// Follows a drive from the moment when it has started on a blank log device until it is full again. The log id
-// alone also changes with corruption, and is unknown to a controller that has never seen the drive.
+uint64_t get_log_device_bits(const Json& log_id) {
+    return std::strtoull(log_id.get<std::string>().c_str(), nullptr, 16) & kLogIdDeviceMask;
+}
+
+// The log id also changes with corruption, and is 0 at a controller that has never seen the drive. has_started_blank
+// is lost if both the drive and the controller restart.
+bool has_new_log_device(const Json& drive, const Json& old_log_id) {
+    if (drive.at("log_id") == old_log_id) return false;
+    const uint64_t old_bits = get_log_device_bits(old_log_id);
+    const uint64_t new_bits = get_log_device_bits(drive.at("log_id"));
+    return drive.value("has_started_blank", true) || (old_bits != 0 && new_bits != 0 && old_bits != new_bits);
+}
+
+// Follows a drive from the moment when it has started on a blank log device until it is full again.
 void follow_replacement(const AdminClient& client, const std::string& name, const Json& old_log_id) {
     ProgressBar progress;
     Json new_log_id;
     for (;; std::this_thread::sleep_for(4 * kPollInterval)) {
         const Result<Json> drive = get_node_status(client, "drive", name);
-        if (drive.ok() && drive->at("log_id") != old_log_id && drive->value("has_started_blank", true))
-            new_log_id = drive->at("log_id");
+        if (drive.ok() && has_new_log_device(*drive, old_log_id)) new_log_id = drive->at("log_id");
         if (!drive.ok() || drive->at("state") != "up" || drive->at("log_id") != new_log_id) {
             progress.show_progress(0, drive.ok() ? "waiting for the replacement" : "waiting for a controller");
             continue;

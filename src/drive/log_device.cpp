@@ -107,7 +107,8 @@ void LogDevice::replace_log_id(const Status& damage, Random& random) {
     metrics_.corruptions.Increment();
     std::vector<uint64_t>& former_ids = superblock_.former_log_ids;
     if (former_ids.size() >= kMaxFormerLogIdCount) former_ids.erase(former_ids.begin());
-    former_ids.push_back(std::exchange(superblock_.log_id, random.generate_id()));
+    const uint64_t log_id = (superblock_.log_id & kLogIdDeviceMask) | (random.generate_id() & ~kLogIdDeviceMask);
+    former_ids.push_back(std::exchange(superblock_.log_id, log_id));
 }
 
 Status LogDevice::validate_superblock(uint32_t drive_index) const {

@@ -17,6 +17,9 @@ namespace vdarray {
 constexpr size_t kMaxDataRootSize = 28 * kKiB;
 constexpr size_t kMaxCatalogRootSize = 2 * kMiB;
 
+// Corruption keeps these bits of a log id, so they tell it from a replacement of the device. They are 0 if unknown.
+constexpr uint64_t kLogIdDeviceMask = uint64_t{0xffff} << 48;
+
 // One run of one drive process on one formatted log device. The default value is a vacant slot.
 struct Member {
     uint64_t log_id = 0;

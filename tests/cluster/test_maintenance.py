@@ -118,7 +118,8 @@ def test_return_of_the_old_drive_is_no_replacement(cluster):
         process.kill()
 
 
-def test_replacement_that_restarts_between_two_polls_is_recognized(cluster):
+@pytest.mark.parametrize("restarted_controllers", [[], CONTROLLERS[:1]], ids=["drive", "drive-and-controller"])
+def test_replacement_that_restarts_between_two_polls_is_recognized(cluster, restarted_controllers):
     target = ["--endpoint", cluster.get_admin_url(0), "--token-file", cluster.directory / "admin.token"]
     process = subprocess.Popen([BINARY, "drive", "replace", "drive-01", *target], stderr=subprocess.PIPE, text=True)
     try:
@@ -128,11 +129,29 @@ def test_replacement_that_restarts_between_two_polls_is_recognized(cluster):
             cluster.kill_nodes("drive-01")
             cluster.start_node("drive-01", wipe=wipe)
             cluster.wait_until_healthy()
+        for name in restarted_controllers:
+            cluster.kill_nodes(name)
+            cluster.start_node(name)
+            cluster.wait_until_healthy()
         process.send_signal(signal.SIGCONT)
         process.communicate(timeout=20)
         assert process.returncode == 0
     finally:
         process.kill()
+
+
+def test_status_shows_the_restore_point_of_an_unopened_shard_as_unknown(make_cluster):
+    cluster = make_cluster().start({"store.flush_age": "600s"})
+    cluster.create_volumes("online", "offline")
+    assert cluster.get_status()["shards"][cluster.list_volumes()["offline"]["shard"]]["log_drive_group"] == 1
+    cluster.write_volume("offline", os.urandom(4096))
+    cluster.kill_nodes(*CONTROLLERS, *DRIVES[7:10])
+    cluster.start_node(CONTROLLERS[0])
+    cluster.wait_for_status(lambda status: status["controllers"][0]["shard_count"] == 4, "drive group 0 is served")
+    assert re.search(r"Restore point\W+unknown", cluster.run_cli("status").stdout)
+    assert cluster.get_metrics(CONTROLLERS[0])["vdarray_array_restore_point_known"] == 0
+    cluster.start()
+    cluster.wait_for_status(lambda status: status["object_store"]["is_restore_point_known"], "every shard reports")
 
 
 def test_status_counts_down_the_failure_budget(cluster):
