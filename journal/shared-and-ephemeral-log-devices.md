@@ -20,8 +20,14 @@ That first fix left two cases, in which both machines wrote for up to a second:
 This costs 4 s at the first start after a boot.
 
 **Not fixable without a reservation in the device.** A VM whose clock stops with it, or that is paused between the check and the
-write, executes the same instructions with the same inputs as one that was never paused. It can write for up to a second. The
-result is one damaged or old log device, which the failure budget covers.
+write, executes the same instructions with the same inputs as one that was never paused. In one run it reads its id and writes. In the
+other it reads its id, is paused while a second machine opens the device, and writes. Only the device could refuse that write.
+`IOC_PR_REGISTER` on a loop device gave `EOPNOTSUPP`, so reservations could not be tested, and were not built.
+
+**The part that could be fixed.** Such a VM wrote for a second, and could overwrite its successor's roots, promises and superblock. A drive
+now reads its id before each write of metadata, and 10 ms after any write. It therefore exits after about 10 ms of appends, and changes no
+metadata unless the pause fell between that check and its write. The result is one damaged log device, which the failure budget covers.
+On a block device this costs two reads before each root or promise, and up to 200 reads/s under load. Appends do not wait for them.
 
 Tests: `LogRecoveryTest.RefusesABlockDeviceThatAnotherMachineUses`, `StopsWhenAnotherProcessWritesTheSuperblock` and those that start
 with `Machine`, on a simulated device. `MachineWithAFrozenClockWritesToABlockDeviceThatAnotherHasOpened` expects the remaining failure.

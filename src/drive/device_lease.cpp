@@ -7,6 +7,7 @@ constexpr Duration kRenewalInterval = 1s;
 constexpr Duration kLeaseDuration = 3 * kRenewalInterval;
 // Within this time, the write of a machine that has started at the same moment is on the device.
 constexpr Duration kClaimDelay = kRenewalInterval;
+constexpr Duration kCheckDelayAfterWrite = 10ms;
 
 }  // namespace
 
@@ -28,7 +29,9 @@ Task<Status> DeviceLease::acquire(Superblock& superblock) {
     co_await stored_superblock_.wait_until_durable(stored_superblock_.store_value(encode(superblock)));
     if (is_new_holder) co_await sleep_for(kClaimDelay);
     CO_RETURN_IF_ERROR(co_await extend_write_deadline());
+    disk_.set_lease_check([this] { return extend_write_deadline(); });
     scope_.spawn(run_renewals());
+    scope_.spawn(run_checks_after_writes());
     co_return Status();
 }
 
@@ -54,6 +57,14 @@ Task<> DeviceLease::run_renewals() {
         status = co_await extend_write_deadline();
     }
     disk_.report_failure(status);
+}
+
+Task<> DeviceLease::run_checks_after_writes() {
+    while (true) {
+        co_await disk_.wait_for_next_write();
+        co_await sleep_for(kCheckDelayAfterWrite);
+        co_await disk_.verify_lease();
+    }
 }
 
 }  // namespace vdarray

@@ -7,6 +7,7 @@ namespace vdarray {
 
 // The holder rewrites the superblock, with its `lock_id`, every second. The disk delays every write unless the holder
 // has recently read that id, so a machine that resumes from a pause notices a successor before it writes.
+// Its clock can have stopped with it, so it also reads the id before each write of metadata, and soon after any other.
 class DeviceLease {
 public:
     DeviceLease(Executor& executor, FailStopDisk& disk, MirroredValue& stored_superblock)
@@ -26,6 +27,7 @@ private:
     Task<Stamp> read_stamp();
     Task<Status> extend_write_deadline();
     Task<> run_renewals();
+    Task<> run_checks_after_writes();
 
     FailStopDisk& disk_;
     MirroredValue& stored_superblock_;

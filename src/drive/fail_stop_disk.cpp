@@ -17,6 +17,7 @@ Task<> FailStopDisk::write_and_sync(uint64_t offset, Buffer data) {
     if (!has_pending_writes()) progress_time_ = scope_.get_executor().get_time();
     size_t& pending_count = pending_write_counts_[current_period_];
     ++pending_count;
+    write_requested_.notify_all();
     while (scope_.get_executor().get_time() > write_deadline_) co_await write_deadline_changed_.wait();
     if (!has_failed()) check_result(co_await disk_.write_and_sync(offset, std::move(data)), "write", offset);
     --pending_count;
@@ -44,6 +45,11 @@ void FailStopDisk::report_failure(Status error) {
 void FailStopDisk::set_write_deadline(Instant deadline) {
     write_deadline_ = deadline;
     write_deadline_changed_.notify_all();
+}
+
+Task<> FailStopDisk::verify_lease() {
+    if (!lease_check_) co_return;
+    if (const Status status = co_await lease_check_(); !status.ok()) report_failure(status);
 }
 
 // A period is counted in several sleeps, so that a pause of the process uses up only one of them.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 
 #include "io/async.h"
 #include "io/disk.h"
@@ -27,6 +28,11 @@ public:
     void report_failure(Status error);
     // A write that is requested after `deadline` waits for a later one.
     void set_write_deadline(Instant deadline);
+    // `check` fails if another machine has opened the device.
+    void set_lease_check(std::function<Task<Status>()> check) { lease_check_ = std::move(check); }
+    // Runs that check, if there is one. Its failure is an I/O error.
+    Task<> verify_lease();
+    Future<> wait_for_next_write() { return write_requested_.wait(); }
 
 private:
     bool has_failed() const { return !on_failure_; }
@@ -42,6 +48,8 @@ private:
     Instant progress_time_;  // Of the last completion, or of the write that ended an idle period.
     Instant write_deadline_ = Instant::max();
     Condition write_deadline_changed_;
+    Condition write_requested_;
+    std::function<Task<Status>()> lease_check_;
     TaskScope scope_;
 };
 

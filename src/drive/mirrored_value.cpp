@@ -88,6 +88,7 @@ Task<size_t> MirroredValue::repair_copies() {
     for (const uint64_t offset : get_copy_offsets()) {
         const Buffer stored = co_await disk_.read(offset, durable_image_.size());
         if (std::memcmp(stored.data(), durable_image_.data(), stored.size()) == 0) continue;
+        co_await disk_.verify_lease();
         co_await disk_.write_and_sync(offset, durable_image_);
         ++repaired_count;
     }
@@ -121,6 +122,7 @@ void MirroredValue::rewrite_value() {
 
 Task<> MirroredValue::write_pending_images() {
     while (!pending_image_.empty()) {
+        co_await disk_.verify_lease();
         const Buffer image = std::exchange(pending_image_, {});
         for (const uint64_t offset : get_copy_offsets()) co_await disk_.write_and_sync(offset, image);
         durable_image_ = image;

@@ -36,20 +36,23 @@ protected:
         }
     }
     // Another machine opens the block device while this one is paused with requests in its socket.
-    uint64_t count_writes_after_displacement(ClockMode clock_mode) {
+    void displace_drive(ClockMode clock_mode, bool sends_fence = true) {
         device.lock_id = 1;
         EXPECT_TRUE(restart_drive());
         get_process().pause(clock_mode);
         get_channel().send(Append{}, 0, make_fragments(0, kFirstEpoch, 1, 1));
-        get_channel().send(Fence{{1, kFirstEpoch}});
+        if (sends_fence) get_channel().send(Fence{{1, kFirstEpoch}});
         DriveHarness second_machine(kRingSize);
         second_machine.device.contents = device.contents;
         second_machine.device.lock_id = 2;
         EXPECT_TRUE(second_machine.start_drive());
         simulation.run_for(4s);
         device.contents = second_machine.device.contents;
-        const uint64_t write_count = device.get_write_count();
         get_process().resume();
+    }
+    uint64_t count_writes_after_displacement(ClockMode clock_mode) {
+        displace_drive(clock_mode);
+        const uint64_t write_count = device.get_write_count();
         simulation.run_for(2s);
         return device.get_write_count() - write_count;
     }
@@ -277,6 +280,24 @@ TEST_F(LogRecoveryTest, MachineThatResumesWritesNothingToABlockDeviceThatAnother
 // An expected failure: the machine cannot tell that it was paused.
 TEST_F(LogRecoveryTest, MachineWithAFrozenClockWritesToABlockDeviceThatAnotherHasOpened) {
     EXPECT_GT(count_writes_after_displacement(ClockMode::kFrozen), 0);
+}
+
+TEST_F(LogRecoveryTest, MachineWithAFrozenClockStopsAtOnceAndOverwritesNoMetadata) {
+    displace_drive(ClockMode::kFrozen);
+    const SimulatedDevice::Contents expected_contents = device.contents;
+    simulation.run_for(50ms);
+    EXPECT_THAT(std::string(fatal_error.message()), HasSubstr("another process has written"));
+    for (const auto& [index, block] : device.contents) {
+        if (index >= kLogRingOffset / kBlockSize) continue;
+        EXPECT_TRUE(expected_contents.contains(index) && std::ranges::equal(block, expected_contents.at(index)))
+            << index;
+    }
+}
+
+TEST_F(LogRecoveryTest, MachineWithAFrozenClockStopsSoonAfterAnAppend) {
+    displace_drive(ClockMode::kFrozen, /*sends_fence=*/false);
+    simulation.run_for(50ms);
+    EXPECT_THAT(std::string(fatal_error.message()), HasSubstr("another process has written"));
 }
 
 TEST_F(LogRecoveryTest, MachineThatResumesKeepsABlockDeviceThatNoOtherHasOpened) {
