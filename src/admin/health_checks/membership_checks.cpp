@@ -36,9 +36,15 @@ void check_drive(HealthAssessment& assessment, size_t index, size_t member_count
     }
 }
 
-bool has_every_local_strip(const DriveStatus& drive) {
+// A drive learns from the live sets which strips it has missed.
+bool has_every_local_strip(const ArrayStatus& status, size_t index) {
+    const auto is_unconfirmed = [index](const ShardStatus& shard) {
+        return std::ranges::count(shard.redundancy.unsynchronized_drives, index) > 0;
+    };
+    const DriveStatus& drive = status.drives[index];
     const LocalDiskStatus& disk = drive.report.local_disk;
-    return drive.is_responding && disk.is_reconciled && disk.refill_remaining_bytes == 0;
+    return drive.is_responding && disk.is_reconciled && disk.refill_remaining_bytes == 0 &&
+           std::ranges::none_of(status.shards, is_unconfirmed);
 }
 
 // A drive that cannot list the array's bucket counts no absent objects.
@@ -47,8 +53,9 @@ bool reaches_array_bucket(const DriveStatus& drive) {
            drive.report.object_store.error.empty();
 }
 
-bool can_read_every_strip(const DriveStatus& drive) {
-    return has_every_local_strip(drive) ||
+bool can_read_every_strip(const ArrayStatus& status, size_t index) {
+    const DriveStatus& drive = status.drives[index];
+    return has_every_local_strip(status, index) ||
            (reaches_array_bucket(drive) && drive.report.local_disk.absent_object_count == 0);
 }
 
@@ -57,9 +64,14 @@ std::span<const DriveStatus> get_group_drives(const HealthAssessment& assessment
 }
 
 // Whether the drives of the drive group that satisfy `predicate`, other than `index`, suffice to decode a segment.
-bool has_enough_other_drives(const HealthAssessment& assessment, size_t index, bool (*predicate)(const DriveStatus&)) {
-    const size_t count = std::ranges::count_if(get_group_drives(assessment, index), predicate);
-    return count - predicate(assessment.status.drives[index]) >= kDataStripCount;
+bool has_enough_other_drives(const HealthAssessment& assessment, size_t index,
+                             bool (*predicate)(const ArrayStatus&, size_t)) {
+    size_t count = 0;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        const size_t other_index = index / kGroupSize * kGroupSize + slot;
+        count += other_index != index && predicate(assessment.status, other_index);
+    }
+    return count >= kDataStripCount;
 }
 
 std::string find_stop_obstacle(const HealthAssessment& assessment, size_t index, bool has_spare_member) {

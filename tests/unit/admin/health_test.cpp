@@ -126,6 +126,16 @@ TEST_F(HealthTest, DrivesThatCanReadNoCopyOfTheirStripsCountAgainstAStop) {
     EXPECT_TRUE(get_report().drives[7].can_stop);
 }
 
+TEST_F(HealthTest, DrivesThatHaveNotConfirmedALiveSetCanLackStrips) {
+    status.shards[0].redundancy.unsynchronized_drives = {1, 2};
+    EXPECT_TRUE(get_report().drives[3].can_stop);
+    EXPECT_THAT(get_report().drives[3].replacement_obstacle, HasSubstr("fewer than 5 local disks"));
+    for (DriveStatus& drive : status.drives) drive.report.object_store.error = "no connection";
+    EXPECT_FALSE(get_report().drives[3].can_stop);
+    EXPECT_TRUE(get_report().drives[2].can_stop);
+    EXPECT_TRUE(get_report().drives[7].can_stop);
+}
+
 TEST_F(HealthTest, EachUnfinishedRecoveryStepIsDegraded) {
     const ArrayStatus healthy_status = status;
     const std::pair<std::function<void()>, const char*> cases[] = {
