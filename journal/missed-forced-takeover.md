@@ -6,7 +6,8 @@
   moved back.
 - **Cause.** Only the command itself made a process forget its last commit.
 - **Fix.** A leader that has received the command tells a follower that joins, until a session has outlasted the command.
-- **Cost.** If that leader restarts before the paused controller resumes, the command is needed again.
+- **Cost.** If that leader restarts before the paused controller resumes, the command is needed again
+  (`OldLogTest.ExpectedFailureControllerThatMissedAForcedTakeoverServesAfterTheLeaderRestarts`). A fix would store the forced epoch in the root.
 - **Failed attempt.** The first version reported the command for the life of the process, and trusted a root that recorded it. Either one disabled
   the check for later writes (`earlier_force_disables_commit_check.py`).
 - **Test.** `OldLogTest.ControllerThatMissedAForcedTakeoverServesItsShardsAgain`.
