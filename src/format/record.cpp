@@ -19,7 +19,7 @@ bool is_well_formed(const FragmentHeader& header) {
     const RecordHeader& record = header.record;
     return header.version >= (record.is_compressed() ? 2 : 1) && header.version <= kFragmentVersion &&
            header.index < kGroupSize && record.operation >= Operation::kWrite &&
-           record.operation <= Operation::kDropVolume && record.get_data_size() <= kMaxRecordPayload &&
+           record.operation <= Operation::kLostWrite && (!record.is_write() || record.length <= kMaxRecordPayload) &&
            record.get_payload_size() <= record.get_data_size() && record.offset % kSectorSize == 0 &&
            record.length % kSectorSize == 0 && record.sequence > 0 && record.commit_distance <= record.sequence &&
            record.origin_controller < kControllerCount;
@@ -30,6 +30,14 @@ std::array<ErasureCode::Piece, kDataFragmentCount> split_payload(const Buffer& p
 }
 
 }  // namespace
+
+Record make_replacement_record(RecordHeader header, Epoch epoch) {
+    header.epoch = epoch;
+    if (header.is_write()) header.operation = Operation::kLostWrite;
+    header.compressed_unit_count = 0;
+    header.payload_checksum = compute_crc32c(ByteSpan());
+    return {header};
+}
 
 void encode_fragments(const Record& record, std::span<uint8_t* const, kGroupSize> destinations) {
     const size_t data_size = record.payload.size() / kDataFragmentCount;

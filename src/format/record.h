@@ -10,7 +10,8 @@
 
 namespace vdarray {
 
-enum class Operation : uint8_t { kWrite = 1, kZeroRange = 2, kDropVolume = 3 };
+// kLostWrite replaces a write whose payload is destroyed. Reads of its range fail until that is overwritten.
+enum class Operation : uint8_t { kWrite = 1, kZeroRange = 2, kDropVolume = 3, kLostWrite = 4 };
 
 constexpr size_t kCompressedUnitSize = 16;
 
@@ -35,6 +36,7 @@ struct RecordHeader {
 
     Sequence get_commit_sequence() const { return sequence - commit_distance; }
     bool is_compressed() const { return compressed_unit_count > 0; }
+    bool is_write() const { return operation == Operation::kWrite || operation == Operation::kLostWrite; }
     // The bytes that the host wrote.
     size_t get_data_size() const { return operation == Operation::kWrite ? length : 0; }
     // The bytes that are logged.
@@ -81,6 +83,9 @@ struct FragmentView {
 inline size_t get_fragment_size(const RecordHeader& header) {
     return sizeof(FragmentHeader) + header.get_payload_size() / kDataFragmentCount;
 }
+
+// Returns the record of `epoch` that replaces one of which only `header` is left. It has no payload.
+Record make_replacement_record(RecordHeader header, Epoch epoch);
 
 // Writes fragment `index` of `record` to `destinations[index]` for each non-null destination.
 void encode_fragments(const Record& record, std::span<uint8_t* const, kGroupSize> destinations);

@@ -136,11 +136,14 @@ Task<> RecordReader::scan_headers(Sequence last_sequence, const HeaderConsumer& 
         for (; next <= last_sequence && fetches.size() < kConcurrentHeaderFetchCount; next += kHeadersPerFetch) {
             std::vector<Sequence> sequences(std::min<size_t>(last_sequence + 1 - next, kHeadersPerFetch));
             std::iota(sequences.begin(), sequences.end(), next);
-            fetches.push_back(
-                start_task(scope, fetch_records<ReadHeaders>({std::move(sequences), ++rotation_, bulk_}, 1)));
+            fetches.push_back(start_task(scope, read_headers(std::move(sequences))));
         }
         for (const Record& record : co_await fetches.front()) consumer(record.header);
     }
+}
+
+Task<std::vector<Record>> RecordReader::read_headers(std::vector<Sequence> sequences) {
+    return fetch_records<ReadHeaders>({std::move(sequences), ++rotation_, bulk_}, 1);
 }
 
 Task<std::vector<Record>> RecordReader::read_records(std::vector<Sequence> sequences) {

@@ -47,6 +47,8 @@ public:
 
     // `sequences` are ascending, and the results are in the same order. A call for a removed record may never return.
     Task<std::vector<Record>> read_records(std::vector<Sequence> sequences);
+    // The same without payloads. The drives answer from memory.
+    Task<std::vector<Record>> read_headers(std::vector<Sequence> sequences);
     // Passes the headers of the records up to `last_sequence` to `consumer`, in order. None may be removed meanwhile.
     Task<> scan_headers(Sequence last_sequence, const HeaderConsumer& consumer);
     // The drives that reported a record and then answered a request without it.

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+#include <set>
+
 #include "common/mutation.h"
 #include "log/root_writer.h"
 
@@ -9,6 +12,10 @@ namespace vdarray {
 namespace {
 
 constexpr int kMaxStepTimeoutFactor = 64;
+constexpr size_t kRecordsPerScanStep = 128;
+// The replacements of lost records must fit in the logs' reserve, and their ranges in the root.
+constexpr size_t kMaxReplacedRecordCount = 1024;
+constexpr size_t kMaxRangeCountWithReplacements = 500;
 
 Buffer encode_fragments_for_slot(const std::vector<Record>& records, size_t slot) {
     size_t size = 0;
@@ -37,6 +44,17 @@ void open_epoch_range(Root& root, Sequence last_sequence) {
     root.commit_sequence = last_sequence;
     std::erase_if(root.ranges, [&](const EpochRange& range) { return range.first_sequence > last_sequence; });
     root.ranges.push_back({root.epoch, last_sequence + 1});
+}
+
+// Assigns `sequence` alone to `epoch`. Calls for one epoch must have ascending sequences.
+void reassign_sequence(Root& root, Sequence sequence, Epoch epoch) {
+    const EpochRange next_range{root.get_assigned_epoch(sequence + 1), sequence + 1};
+    std::erase_if(root.ranges, [&](const EpochRange& range) {
+        return range.first_sequence == sequence || range.first_sequence == sequence + 1;
+    });
+    const auto position = root.ranges.insert(
+        std::ranges::upper_bound(root.ranges, sequence, {}, &EpochRange::first_sequence), next_range);
+    if (root.get_assigned_epoch(sequence) != epoch) root.ranges.insert(position, {epoch, sequence});
 }
 
 }  // namespace
@@ -103,6 +121,7 @@ private:
                           plan.holders.get_last_sequence());
         }
         takeover_.has_reported_record_loss_ = takeover_.is_record_loss_accepted_ = false;
+        takeover_.has_no_room_for_replacements_ = false;
         co_return RecoveredShard{writer.get_root(), std::move(plan.holders), plan.may_have_missed_fence,
                                  plan.root.get_version()};
     }
@@ -147,17 +166,11 @@ private:
     Task<> verify_unreadable_record(RecoveryPlan& plan) {
         const Sequence sequence = takeover_.unreadable_sequence_;
         if (sequence < plan.holders.first_sequence || sequence > plan.holders.get_last_sequence()) co_return;
-        start_step();
-        timeout_cause_ = make_error(StatusCode::kUnavailable, "record {} could not be read", sequence);
         is_reading_lost_record_ = true;
-        const Promise<bool> is_readable;
-        RecordReader reader(drives_, make_record_source(plan), make_rejection_handler());
-        reader.set_loss_handler([&](Sequence) { is_readable.set_value(false); });
-        TaskScope read(executor_);
-        read.spawn(forward_result(reader.read_records({sequence}), [&](const auto&) { is_readable.set_value(true); }));
-        if (co_await is_readable.get_future()) {
+        if ((co_await find_lost_records(plan, sequence, sequence)).empty()) {
             takeover_.unreadable_sequence_ = 0;
         } else if (is_forced() && accepts_record_loss()) {
+            if (!takeover_.has_no_room_for_replacements_ && co_await replace_lost_records(plan)) co_return;
             truncate_log(plan, sequence - 1);
             plan.accepts_damage = true;
         } else {
@@ -165,6 +178,62 @@ private:
                 OutageCause::kDamagedLogs,
                 fmt::format("record {} has fewer than {} intact fragments", sequence, kDataFragmentCount));
         }
+    }
+
+    // Returns the records for which all 7 drives have too few fragments. Stops beyond kMaxReplacedRecordCount.
+    Task<std::vector<Sequence>> find_lost_records(const RecoveryPlan& plan, Sequence first_sequence,
+                                                  Sequence last_sequence) {
+        RecordReader reader(drives_, make_record_source(plan), make_rejection_handler());
+        std::set<Sequence> lost_sequences;
+        for (Sequence next = first_sequence; next <= last_sequence && lost_sequences.size() <= kMaxReplacedRecordCount;
+             next += kRecordsPerScanStep) {
+            std::vector<Sequence> sequences(std::min<size_t>(last_sequence + 1 - next, kRecordsPerScanStep));
+            std::iota(sequences.begin(), sequences.end(), next);
+            timeout_cause_ = make_error(StatusCode::kUnavailable, "record {} could not be read", next);
+            do {
+                start_step();
+                const Promise<> loss;
+                reader.set_loss_handler([&lost_sequences, loss](Sequence sequence) {
+                    lost_sequences.insert(sequence);
+                    loss.set_value();
+                });
+                co_await await_either(reader.read_records(sequences), loss.get_future());
+            } while (std::erase_if(sequences, [&](Sequence sequence) { return lost_sequences.contains(sequence); }) >
+                     0);
+        }
+        co_return std::vector(lost_sequences.begin(), lost_sequences.end());
+    }
+
+    // Stores a record of this epoch in place of each lost one, so that the later records can be kept. Returns false,
+    // having changed nothing, if too many are lost.
+    Task<bool> replace_lost_records(RecoveryPlan& plan) {
+        const std::vector<Sequence> sequences =
+            co_await find_lost_records(plan, plan.holders.first_sequence, plan.holders.get_last_sequence());
+        if (sequences.empty()) co_return true;
+        Root root = plan.root;
+        for (const Sequence sequence : sequences) reassign_sequence(root, sequence, promise_.epoch);
+        if (sequences.size() > kMaxReplacedRecordCount || root.ranges.size() > kMaxRangeCountWithReplacements)
+            co_return false;
+
+        start_step();
+        RecordReader reader(drives_, make_record_source(plan), make_rejection_handler());
+        std::vector<Record> records = co_await reader.read_headers(sequences);
+        for (Record& record : records) record = make_replacement_record(record.header, promise_.epoch);
+        const SlotMask holders = co_await store_records(plan, records);
+        if (holders == 0) {
+            // Some drives can hold the replacements, so this epoch must not use their sequences for other records.
+            takeover_.has_no_room_for_replacements_ = true;
+            outcome_.set_value(absl::AbortedError("the logs have no room for the replacements of lost records"));
+            co_await std::suspend_always{};
+        }
+        plan.root = std::move(root);
+        for (const auto& [header, payload] : records) {
+            plan.holders.slots[header.sequence - plan.holders.first_sequence] = holders;
+            if (!header.is_write()) continue;
+            spdlog::error("shard {}: the forced takeover marks record {} as lost: volume={} offset={} length={}",
+                          promise_.shard, header.sequence, header.volume, header.offset, uint64_t{header.length});
+        }
+        co_return true;
     }
 
     // Ends the attempt.
@@ -257,29 +326,36 @@ private:
             outcome_.set_value(make_error(StatusCode::kAborted, "record {} could not be read", sequence));
         });
         const std::vector<Record> records = co_await reader_->read_records(std::move(sequences));
+        co_return co_await store_records(plan, records) != 0;
+    }
 
+    struct RepairReplies {
+        SlotMask stored_slots = 0;
+        SlotMask full_slots = 0;
+    };
+
+    // Returns kWriteQuorum or more members that hold `records`, or 0 if too few have room for them.
+    Task<SlotMask> store_records(const RecoveryPlan& plan, const std::vector<Record>& records) {
         timeout_cause_ =
             make_error(StatusCode::kUnavailable, "fewer than {} members stored the last records", kWriteQuorum);
         const SlotMask members = drives_.get_live_members(plan.root.members) & ~excluded_slots_;
+        const auto replies = std::make_shared<RepairReplies>();
         for (size_t slot = 0; slot < kGroupSize; ++slot) {
-            if (has_slot(members, slot)) tasks_.spawn(repair_drive(slot, encode_fragments_for_slot(records, slot)));
+            if (has_slot(members, slot))
+                tasks_.spawn(repair_drive(slot, encode_fragments_for_slot(records, slot), replies));
         }
-        while (repaired_count_ < kWriteQuorum) {
-            if (full_slots_ != 0 && count_slots(members & ~full_slots_) < kWriteQuorum) co_return false;
+        while (count_slots(replies->stored_slots) < kWriteQuorum) {
+            if (replies->full_slots != 0 && count_slots(members & ~replies->full_slots) < kWriteQuorum) co_return 0;
             co_await progress_.wait();
         }
-        co_return true;
+        co_return replies->stored_slots;
     }
 
-    Task<> repair_drive(size_t slot, Buffer fragments) {
+    Task<> repair_drive(size_t slot, Buffer fragments, std::shared_ptr<RepairReplies> replies) {
         const auto response = co_await drives_.call(slot, Append{promise_.epoch}, std::move(fragments));
         if (!response.ok()) co_return;
         if (!response->body.rejections.empty()) co_return handle_rejection(response->body.rejections.front());
-        if (response->body.is_log_full) {
-            full_slots_ |= get_slot_bit(slot);
-        } else {
-            ++repaired_count_;
-        }
+        (response->body.is_log_full ? replies->full_slots : replies->stored_slots) |= get_slot_bit(slot);
         progress_.notify_all();
     }
 
@@ -361,8 +437,6 @@ private:
     std::optional<RecordReader> reader_;
     bool has_found_lost_record_ = false;
     bool is_reading_lost_record_ = false;
-    size_t repaired_count_ = 0;
-    SlotMask full_slots_ = 0;
     Status timeout_cause_;  // What the attempt is waiting for.
     Condition progress_;
     Promise<Result<RecoveredShard>> outcome_;

@@ -35,7 +35,8 @@ public:
     void force_until(Instant deadline);
     // Later attempts refuse a log that lacks this record. `epoch` is zero if the root no longer assigns it.
     void record_commit(Sequence sequence, Epoch epoch) { last_commit_ = {sequence, epoch}; }
-    // The drives list this record but cannot read it. Later attempts fail until they can, or the operator drops it.
+    // The drives list this record but cannot read it. Later attempts fail until they can, or the operator accepts its
+    // loss.
     void record_unreadable_sequence(Sequence sequence) { unreadable_sequence_ = sequence; }
     void record_promise(const ShardPromise& promise);
     Task<RestartVerdict> check_restart(const RestartQuery& query) const { return check_restart_(query); }
@@ -69,6 +70,7 @@ private:
     bool has_reported_record_loss_ = false;
     bool is_record_loss_accepted_ = false;  // Until `force_deadline_`.
     int step_timeout_factor_ = 1;           // Grows with each attempt that times out while it waits for log devices.
+    bool has_no_room_for_replacements_ = false;  // The next forced attempt ends the log before the lost record.
     ShardOutage outage_;
 };
 

@@ -5,7 +5,7 @@
 
 namespace vdarray {
 
-constexpr uint16_t kProtocolVersion = 6;
+constexpr uint16_t kProtocolVersion = 7;
 
 // Sent as it is laid out in memory. `version` keeps its offset in every protocol version.
 struct FrameHeader {

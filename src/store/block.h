@@ -61,11 +61,16 @@ struct BlockView {
 struct BlockImage {
     Buffer data;  // kBlockSize bytes, or empty if every sector found so far is zero.
     SectorMask missing_sectors = kAllSectors;
+    SectorMask lost_sectors = 0;  // Their latest record is an Operation::kLostWrite. Disjoint from `missing_sectors`.
 
     // `source` holds the consecutive sectors of this block from `first_sector` up to the last one of `sectors`.
     // It is shared instead of copied if it provides the whole block.
     void fill_sectors(SectorMask sectors, const Buffer& source, size_t first_sector = 0);
     void fill_zeros(SectorMask sectors = kAllSectors) { missing_sectors &= ~sectors; }
+    void mark_sectors_lost(SectorMask sectors) {
+        lost_sectors |= sectors & missing_sectors;
+        missing_sectors &= ~sectors;
+    }
 };
 
 }  // namespace vdarray

@@ -72,7 +72,8 @@ void BlockReader::set_map_cache_size(size_t size) {
 
 Task<Result<Buffer>> BlockReader::read_range(VolumeRange range) {
     const BlockImages images = co_await read_blocks(range, std::numeric_limits<Sequence>::max());
-    if (!is_complete(images)) co_return make_data_loss_error(range);
+    if (!is_complete(images) || std::ranges::any_of(images, &BlockImage::lost_sectors))
+        co_return make_data_loss_error(range);
     co_return assemble_range(range, images);
 }
 

@@ -47,7 +47,8 @@ void write_entries(const FlushInput& input, std::span<MapEntry> entries, std::sp
         MapEntry& entry = entries[index];
         if (const OptionalView& next = views[index + 1]) prefetch_bytes(next->data);
         const OptionalView& view = views[index];
-        const BlockImage image = view || entry.is_tombstone() ? BlockImage() : assemble_block(input, entry.keys.begin);
+        BlockImage image = view || entry.is_tombstone() ? BlockImage() : assemble_block(input, entry.keys.begin);
+        image.missing_sectors |= image.lost_sectors;
         if (is_all_zeros(image)) entry.location = {};  // As at the ends of an unaligned discard.
         if (!entry.is_tombstone()) {
             const EncodedBlock block = view ? encoder.encode_block(*view) : encoder.encode_block(image);
@@ -56,7 +57,10 @@ void write_entries(const FlushInput& input, std::span<MapEntry> entries, std::sp
             totals.output_bytes += block.bytes.size();
         }
         writer.add_entry(entry);
-        if (entry.is_incomplete()) writer.add_incomplete_block({.key = entry.keys.begin});
+        if (!entry.is_incomplete()) continue;
+        using enum IncompleteBlock::Fallback;
+        writer.add_incomplete_block(
+            {.key = entry.keys.begin, .fallback = image.lost_sectors != 0 ? kNone : kOlderRuns});
     }
 }
 

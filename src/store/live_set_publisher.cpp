@@ -70,6 +70,9 @@ private:
         const std::shared_ptr<const RunList> old_runs = std::exchange(runs_, shared_.runs);
         const SegmentId segment_floor = shared_.segment_floor;
         lock.unlock();
+        RunList added_runs = *runs_;
+        std::erase_if(added_runs, [&](const RunPointer& run) { return std::ranges::count(*old_runs, run) > 0; });
+        if (may_have_lost_sectors(added_runs)) may_have_lost_sectors_ = has_unscanned_lost_sectors_ = true;
         sender_.update_set(compute_changes(*old_runs, *runs_), segment_floor, is_partial());
     }
 
@@ -97,9 +100,10 @@ private:
     // Repeated, because overwriting or deleting a volume ends its use of the segments.
     Task<> scan_block_map(std::shared_ptr<const RunList> runs, std::set<SegmentId> segments) {
         const Instant start_time = context_.executor.get_time();
+        has_unscanned_lost_sectors_ = false;
         Result<std::set<VolumeId>> volumes = co_await find_volumes_in_segments(context_.reader, *runs, segments);
         if (!volumes.ok() && segments.empty() && runs != runs_) co_return;  // A merge may have deleted the runs.
-        if (volumes.ok() && volumes->empty()) may_have_lost_sectors_ = false;
+        if (volumes.ok() && volumes->empty() && !has_unscanned_lost_sectors_) may_have_lost_sectors_ = false;
         has_scanned_ = true;
         scanned_volumes_ = std::move(volumes);
         scanned_segments_ = std::move(segments);
@@ -115,7 +119,8 @@ private:
     std::set<SegmentId> scanned_segments_;
     Result<std::set<VolumeId>> scanned_volumes_ = std::set<VolumeId>();
     bool has_scanned_ = false;
-    bool may_have_lost_sectors_ = true;  // Only earlier format versions stored any.
+    bool may_have_lost_sectors_ = true;        // Only earlier format versions and forced takeovers store any.
+    bool has_unscanned_lost_sectors_ = false;  // In a run that was added after the last scan began.
     TaskScope scans_;
 };
 

@@ -28,7 +28,7 @@ Memtable::Memtable(Limits limits, Instant creation_time, Instant log_time)
 }
 
 bool Memtable::can_add_record(const RecordHeader& header) const {
-    if (record_count_ == 0 || header.operation != Operation::kWrite) return true;
+    if (record_count_ == 0 || !header.is_write()) return true;
     return blocks_.size() + get_record_range(header).get_overlapped_keys().get_block_count() <= limits_.block_count;
 }
 
@@ -47,7 +47,8 @@ uint64_t Memtable::index_record(const RecordHeader& header) {
 
     const VolumeRange range = get_record_range(header);
     if (range.length == 0) return size;
-    if (header.operation == Operation::kWrite) {
+    if (header.is_write()) {
+        has_zero_ranges_ |= header.operation == Operation::kLostWrite;  // It has no payload either.
         const KeyRange keys = range.get_overlapped_keys();
         for (BlockKey key = keys.begin; key < keys.end; ++key) index_sectors(range, key, number);
     } else {
@@ -168,6 +169,7 @@ void Memtable::fill_block(BlockKey key, BlockImage& image, FetchedRecords& fetch
 }
 
 void Memtable::fill_from_record(BlockKey key, const Record& record, SectorMask sectors, BlockImage& image) const {
+    if (record.header.operation == Operation::kLostWrite) return image.mark_sectors_lost(sectors);
     if (record.payload.empty()) return image.fill_zeros(sectors);
     const size_t block_index = get_block_index(record.header, key);
     const PayloadPart part = get_payload_part(record, block_index);

@@ -175,21 +175,6 @@ TEST(FailureBudgetTest, HungLogDeviceThatIsFullDoesNotCountAsWorking) {
     expect_success({.steps = steps, .log_size = 8 * kMiB});
 }
 
-TEST(LostRecordTest, ExpectedFailureNoWriteIsAcknowledgedBeforeTheReplayFindsTheLoss) {
-    const auto steps = [](Script& script) {
-        RecordedConnection* connection = script.connect(1);
-        for (int count = 0; count < 3; ++count) script.write(connection);
-        for (SimulatedDrive& drive : script.scenario.array.drives) drive.device.flip_bit(kLogRingOffset + 200);
-        script.injector.pause_controller_thread(1, 1 + script.context.config.controller.worker_count);
-        script.injector.crash_controller(0, CrashMode::kKill);
-        script.write(connection, 1);
-        if (is_last_request_complete(script, 0))
-            script.context.abort_run("stall beyond the budget", "a write was acknowledged");
-    };
-    EXPECT_THAT(run_seed(1, make_run_options({steps})).violation,
-                testing::Optional(testing::StartsWith("stall beyond the budget")));
-}
-
 TEST(LostRecordTest, RecordDestroyedUnderRunningDrivesIsReportedUntilItReturnsOrIsDropped) {
     for (const bool is_last_record : {false, true}) {
         for (const bool is_forced : {false, true}) {

@@ -90,9 +90,9 @@ std::string get_outage_action(const HealthAssessment& assessment, const ShardSta
         case OutageCause::kDamagedLogs:
             if (!can_force_takeover(assessment, shard))
                 return "First follow the advice for the other shards of this drive group.";
-            return "To serve each log up to its first lost record, and drop all later writes, run `vdarray controller "
-                   "force-takeover "
-                   "--accept-data-loss`.";
+            return "To give up the lost records, run `vdarray controller force-takeover --accept-data-loss`. Restart "
+                   "no "
+                   "drive first: if the drives have restarted since the damage, it must drop all later writes.";
         case OutageCause::kSilentDriveGroups:
         case OutageCause::kUnverifiedLogs:
             return fmt::format("{}. Service resumes unaided.{}",

@@ -8,6 +8,7 @@ void AppliedPieceTable::add_record(const RecordHeader& header) {
     if (entry.session != header.origin_session) entry = {.session = header.origin_session};
 
     entry.numbers.drop_words_below(header.origin_piece - header.origin_open_piece_span);
+    if (header.operation == Operation::kLostWrite) return;  // A retry must write the data again.
     if (header.origin_piece >= entry.numbers.first_value) entry.numbers.insert(header.origin_piece);
 }
 

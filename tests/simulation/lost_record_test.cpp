@@ -1,0 +1,181 @@
+// A forced takeover after damage has destroyed every fragment of a record.
+#include <gmock/gmock.h>
+
+#include "admin/health.h"
+#include "bench/nbd_client.h"
+#include "drive/log_ring.h"
+#include "simulation/script.h"
+
+namespace vdarray {
+namespace {
+
+// Accesses the volume of shard 0 outside the checked history, which allows no I/O error.
+class LostRecordScript {
+public:
+    explicit LostRecordScript(Script& started_script) : script(started_script) { connect(); }
+
+    void connect() {
+        const ControllerNodeConfig& node = script.context.config.controllers[1];
+        const std::string& name = script.scenario.get_permanent_workloads().at(0)->get_record().volume.name;
+        client_ = script.context
+                      .try_run_task(connect_nbd(script.context.client.network, {node.host, node.nbd_port}, name),
+                                    Script::kStepTimeout)
+                      .value()
+                      .value();
+    }
+    // A `value` of 0 discards the sectors.
+    void write_sectors(uint32_t first_sector, uint32_t sector_count, uint8_t value) {
+        BlockRequest request =
+            make_request(value == 0 ? BlockOperation::kZero : BlockOperation::kWrite, first_sector, sector_count);
+        if (value != 0) request.data = Buffer::copy_from(Bytes(request.length, value));
+        EXPECT_TRUE(execute_request(std::move(request)).ok()) << "first_sector=" << first_sector;
+    }
+    // Returns one character per sector: its value, '0' for zeros, or '!' for an I/O error.
+    std::string read_sectors(uint32_t sector_count) {
+        std::string values;
+        for (uint32_t sector = 0; sector < sector_count; ++sector) {
+            const BlockResult data = execute_request(make_request(BlockOperation::kRead, sector, 1));
+            EXPECT_FALSE(absl::IsUnavailable(data.status())) << "sector=" << sector;
+            values += data.ok() ? std::max('0', static_cast<char>(data->data()[0])) : '!';
+        }
+        return values;
+    }
+    // Damages every unflushed record that starts at `first_sector`. Each log write must hold one record.
+    void destroy_record(uint32_t first_sector) {
+        size_t fragment_count = 0;
+        for (SimulatedDrive& drive : script.scenario.array.drives) {
+            for (const auto& [index, block] : SimulatedDevice::Contents(drive.device.contents)) {
+                FragmentHeader header;
+                std::memcpy(&header, block.data() + sizeof(LogWriteHeader), sizeof(header));
+                if (index < kLogRingOffset / kBlockSize || header.record.sequence == 0 ||
+                    header.record.offset != first_sector * kSectorSize)
+                    continue;
+                drive.device.flip_bit(index * kBlockSize + sizeof(LogWriteHeader));
+                ++fragment_count;
+            }
+        }
+        EXPECT_GE(fragment_count, kFenceQuorum);
+    }
+    // Controller 1 acquires the shard, and loads no record until the returned fault is healed.
+    Script::FaultId fail_over_without_replay() {
+        const Script::FaultId pause =
+            script.injector.pause_controller_thread(1, 1 + script.context.config.controller.worker_count);
+        script.injector.crash_controller(0, CrashMode::kKill);
+        return pause;
+    }
+    void force_takeover() {
+        script.scenario.expect_within("advice", 20s, [this] {
+            const ArrayStatus status = script.scenario.get_status(1).value();
+            return assess_health(*status.config, status).can_force_takeover ? "" : "no forced takeover is advised";
+        });
+        script.scenario.array.controllers[1].post([](ControllerNode& node) { node.force_takeover(); });
+        script.wait_for(5s);
+        connect();
+    }
+    // Checks the sectors now, and again after a flush and a power cut. Then restores the zeros that the history
+    // expects.
+    void expect_durable_sectors(const std::string& expected_values) {
+        EXPECT_EQ(read_sectors(expected_values.size()), expected_values);
+        script.set_bucket_reachable(true);
+        script.wait_for(15s);
+        script.injector.heal_all();
+        script.wait_for(10s);
+        script.cut_power();
+        script.injector.heal_all();
+        script.wait_for(15s);
+        connect();
+        EXPECT_EQ(read_sectors(expected_values.size()), expected_values);
+        write_sectors(0, expected_values.size(), 0);
+        EXPECT_EQ(read_sectors(expected_values.size()), std::string(expected_values.size(), '0'));
+    }
+
+    Script& script;
+
+private:
+    static BlockRequest make_request(BlockOperation operation, uint32_t first_sector, uint32_t sector_count) {
+        return {operation, first_sector * kSectorSize, static_cast<uint32_t>(sector_count * kSectorSize)};
+    }
+    BlockResult execute_request(BlockRequest request) {
+        const auto result = std::make_shared<std::optional<BlockResult>>();
+        client_->submit(std::move(request), [result](BlockResult reply) { *result = std::move(reply); });
+        script.context.wait_until([&] { return result->has_value(); }, Script::kStepTimeout);
+        return result->value_or(absl::UnavailableError("no reply"));
+    }
+
+    std::unique_ptr<BlockClient> client_;
+};
+
+void expect_success(const std::function<void(LostRecordScript&)>& steps) {
+    const auto run_steps = [&](Script& script) {
+        LostRecordScript volume(script);
+        steps(volume);
+    };
+    for (const uint64_t seed : {1, 2, 3}) {
+        EXPECT_EQ(run_seed(seed, make_run_options({.steps = run_steps, .log_size = 16 * kMiB})).violation, std::nullopt)
+            << "seed " << seed;
+    }
+}
+
+TEST(LostRecordTest, ForcedTakeoverKeepsTheWritesBehindALostRecord) {
+    for (const bool is_bucket_reachable : {true, false}) {
+        SCOPED_TRACE(fmt::format("is_bucket_reachable={}", is_bucket_reachable));
+        expect_success([&](LostRecordScript& volume) {
+            volume.script.set_bucket_reachable(is_bucket_reachable);
+            volume.write_sectors(0, 8, 'a');
+            volume.write_sectors(8, 8, 'b');
+            volume.destroy_record(0);
+            const Script::FaultId pause = volume.fail_over_without_replay();
+            volume.write_sectors(16, 8, 'c');
+            volume.script.injector.heal(pause);
+            volume.force_takeover();
+            volume.expect_durable_sectors("!!!!!!!!bbbbbbbbcccccccc");
+        });
+    }
+}
+
+TEST(LostRecordTest, OneCommandLosesOnlyTheSectorsWhoseLatestWriteIsLost) {
+    expect_success([](LostRecordScript& volume) {
+        volume.write_sectors(0, 24, 'a');
+        volume.write_sectors(6, 5, 'b');
+        volume.write_sectors(12, 2, 0);
+        volume.write_sectors(7, 1, 'c');
+        volume.write_sectors(20, 2, 'd');
+        for (const uint32_t first_sector : {6, 12, 20}) volume.destroy_record(first_sector);
+        volume.script.injector.heal(volume.fail_over_without_replay());
+        volume.force_takeover();
+        volume.write_sectors(9, 1, 'e');
+        volume.expect_durable_sectors("aaaaaa!c!e!a00aaaaaa!!aa");
+    });
+}
+
+TEST(LostRecordTest, StatusNamesTheVolumeBeforeAnyReadFails) {
+    expect_success([](LostRecordScript& volume) {
+        volume.script.set_bucket_reachable(false);
+        volume.write_sectors(0, 8, 'a');
+        volume.write_sectors(8, 8, 'b');
+        volume.destroy_record(0);
+        volume.script.injector.heal(volume.fail_over_without_replay());
+        volume.force_takeover();
+        volume.script.set_bucket_reachable(true);
+        volume.script.wait_for(20s);
+        EXPECT_EQ(volume.script.scenario.get_status(1).value().shards[0].redundancy.unreadable_volumes.size(), 1);
+        volume.write_sectors(0, 16, 0);
+    });
+}
+
+// No drive knows the range of the lost record any more.
+TEST(LostRecordTest, ExpectedFailureWritesBehindALostRecordSurviveARestartOfItsDrives) {
+    expect_success([](LostRecordScript& volume) {
+        volume.write_sectors(0, 1, 'a');
+        volume.destroy_record(0);
+        volume.write_sectors(1, 1, 'b');
+        volume.script.cut_power();
+        volume.script.injector.heal_all();
+        volume.script.wait_for(5s);
+        volume.force_takeover();
+        EXPECT_EQ(volume.read_sectors(2), "00");
+    });
+}
+
+}  // namespace
+}  // namespace vdarray
