@@ -33,7 +33,7 @@ void RateLimits::set_volume_limits(const Catalog& catalog) {
     auto previous_limits = std::exchange(volume_limits_, {});
     for (const auto& [id, volume] : catalog.volumes) {
         const VolumeLimit limit{volume.iops_limit, volume.bandwidth_limit};
-        if (limit != VolumeLimit{}) volume_limits_[id] = limit;
+        if (limit != VolumeLimit{} && !volume.is_deleting) volume_limits_[id] = limit;
     }
     std::erase_if(buckets_, [&](const auto& entry) {
         return entry.second.flows.empty() && !catalog.volumes.contains(entry.first.first);

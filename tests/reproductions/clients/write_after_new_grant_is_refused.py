@@ -1,0 +1,49 @@
+"""An NVMe write that is sent after a grant has succeeded fails with Invalid Namespace and Do Not Retry.
+
+Trigger: a volume of the leader is revoked and granted again through the admin API, while the follower is paused for
+0.6 s. The host then sends a write on its path to the follower, which resumes.
+
+Expected: the write succeeds, because it began under the new grant. With --control the follower is not paused.
+"""
+# expected-failure: non-strict
+import json
+import struct
+import time
+import urllib.request
+
+from clients_support import IS_CONTROL, create_volume_on_each_controller, harness, run_cluster, run_main
+import nvme_host
+
+TRIAL_COUNT, BLOCK = 3, bytes(4096)
+
+
+def change_grant(cluster, controller, verb, volume_name):
+    headers = {"Authorization": f"Bearer {cluster.get_token()}", "Content-Type": "application/json"}
+    url = f"{cluster.get_admin_url(controller)}/v1/hosts/db1/{verb}"
+    body = json.dumps({"volumes": [volume_name]}).encode()
+    harness.HTTP_OPENER.open(urllib.request.Request(url, body, headers), timeout=30).close()
+
+
+def detect_fault():
+    with run_cluster() as cluster:
+        leader_index = 0 if "leading view" in cluster.read_log("controller-0") else 1
+        follower = harness.CONTROLLERS[1 - leader_index]
+        volume = create_volume_on_each_controller(cluster)[leader_index]
+        cluster.run_cli("host", "add", "db1", "--nqn", nvme_host.HOST_NQN)
+        cluster.run_cli("host", "grant", "db1", volume["name"])
+        association, statuses = nvme_host.create_association(cluster, follower), []
+        for _ in range(TRIAL_COUNT):
+            association.write_data(volume["id"], BLOCK)
+            if not IS_CONTROL:
+                cluster.pause_nodes(follower)
+            for verb in ("revoke", "grant"):
+                change_grant(cluster, leader_index, verb, volume["name"])
+            association.io_queue.sendall(nvme_host.encode_write(volume["id"], BLOCK))
+            cluster.resume_nodes(follower)
+            statuses.append(struct.unpack("<22xH", nvme_host.receive_exactly(association.io_queue, 24))[0])
+            time.sleep(1)
+        print(f"statuses of the writes: {list(map(hex, statuses))}, expected 0x0")
+        return any(statuses)
+
+
+run_main(detect_fault)
