@@ -153,7 +153,8 @@ ByteSpan ClientConnection::consume_input(ByteSpan bytes) {
         if (++input_count_ >= kMaxInputsPerIteration && !bytes.empty()) yield_input();
     }
     is_consuming_input_ = false;
-    if (is_open_ && keeps_requests_after_close_ != has_disconnect_request(bytes)) {
+    // The end of the input after a disconnect request must not fail the detachment of a moving stream.
+    if ((is_open_ || (is_moving_ && stream_)) && keeps_requests_after_close_ != has_disconnect_request(bytes)) {
         keeps_requests_after_close_ = !keeps_requests_after_close_;
         stream_->set_half_close_allowed(keeps_requests_after_close_);
         if (has_stream_ended_) close();
@@ -307,6 +308,7 @@ void ClientConnection::fail_proof() {
 
 void ClientConnection::move_to(ConnectionPool& target, ConnectionFactory factory) {
     if (!std::exchange(is_open_, false)) return;
+    is_moving_ = true;
     spawn(transfer_stream(target, std::move(factory)));
 }
 

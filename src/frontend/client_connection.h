@@ -148,6 +148,7 @@ private:
     bool is_input_paused_ = false;
     bool is_stream_paused_ = false;
     bool is_consuming_input_ = false;
+    bool is_moving_ = false;
     bool has_peer_closed_ = false;
     Instant input_time_;
     Instant next_receive_check_time_;

@@ -7,7 +7,6 @@ the controller is stopped for 50 ms meanwhile, which makes that certain.
 Expected (docs/guarantees.md): a request that precedes a received NBD_CMD_DISC is executed. With --control each
 connection completes one read first, and so has already moved.
 """
-# expected-failure: non-strict
 # variants: --pause
 import contextlib
 import sys
