@@ -30,6 +30,7 @@ void RouterHost::submit(IoRequest request, Callback<IoResult> on_complete) {
 // Deferred, because the caller can be inside a callback of the router, and so that connections share one scan.
 void RouterHost::cancel_requests(ShardId shard, ConnectionId connection) {
     closed_connections_[shard].insert(connection);
+    if (routers_[shard]) routers_[shard]->block_connection(connection);
     if (cancellation_timer_.is_pending()) return;
     cancellation_timer_.start(0ns, [this] {
         for (auto& [id, connections] : std::exchange(closed_connections_, {})) {

@@ -8,7 +8,6 @@ acknowledges it. The close is in the paused controller's socket when it resumes.
 Expected: "a closed connection's waiting requests are dropped", so the newer data remains. With --control the client
 closes 50 ms before the pause.
 """
-# expected-failure: non-strict
 # variants: --backlog
 import os
 import socket

@@ -26,6 +26,7 @@ constexpr size_t kMaxReadsPerStep = 16;
 // the congestion window, which would then admit more. See journal/survivor-fell-behind.md.
 constexpr size_t kMaxBackloggedMutationsPerStep = 16;
 constexpr Duration kDeadlineCheckInterval = 250ms;
+constexpr Duration kStallHoldDuration = 20ms;
 
 size_t get_burst_credit_index(const FlowKey& key, bool is_log) {
     constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
@@ -242,10 +243,27 @@ void RequestScheduler::dispatch_backlogged_flows(Direction& direction, Instant n
     }
 }
 
+// During a stall, an NBD client can close its connection and write through the other controller. The hold lets the
+// network threads and other workers deliver that close before a mutation from before the stall starts.
+bool RequestScheduler::try_hold_after_stall(const RoutedRequest& request) {
+    if (request.io.writer.is_multipath || executor_.get_time() - request.arrival_time < Executor::kMinStallDuration ||
+        executor_.get_last_stall_time() == handled_stall_time_)
+        return false;
+    if (stall_timer_.is_pending()) return true;
+    stall_timer_.start(executor_.get_time() + kStallHoldDuration, [this] {
+        handled_stall_time_ = executor_.get_last_stall_time();  // Consecutive stalls must not starve the flows.
+        for (const auto& [key, flows] : std::exchange(blocked_flows_, {})) {
+            for (Flow* flow : flows) activate_flow(*flow);
+        }
+        defer_dispatch();
+    });
+    return true;
+}
+
 bool RequestScheduler::try_to_start_piece(Flow& flow) {
     const Flow::Entry& entry = flow.entries.front();
     const bool is_mutation = flow.key.is_mutation;
-    if (!flow.router->can_start_piece(flow)) {
+    if (!flow.router->can_start_piece(flow) || (is_mutation && try_hold_after_stall(*entry.request))) {
         block_flow(flow);
         return false;
     }

@@ -66,6 +66,7 @@ private:
     void dispatch_backlogged_flows(Direction& direction, Instant now);
     // If this returns false, `flow` is in `blocked_flows_`, `overlapping_flows_` or `limits_`.
     bool try_to_start_piece(Flow& flow);
+    bool try_hold_after_stall(const RoutedRequest& request);
     void resume_overlapping_flows(uint64_t arrival_number);
     void set_wake_time(Instant time);
 
@@ -85,6 +86,8 @@ private:
     bool is_dispatch_deferred_ = false;
     Instant wake_time_;  // Of `timer_`.
     Timer timer_;
+    Instant handled_stall_time_;
+    Timer stall_timer_{executor_};
     Timer deadline_timer_{executor_};  // Pending while a limit can be delaying a request with a deadline.
 };
 
