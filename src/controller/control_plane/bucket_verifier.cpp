@@ -165,7 +165,7 @@ bool BucketVerifier::is_view_decided(const Survey& survey) const {
         if (const auto reply = survey.drive_replies.find(drive); reply != survey.drive_replies.end()) {
             if (reply->second.token != survey.own_reply->token) return false;
             verified_count += reply->second.is_verified;
-        } else {
+        } else if (drive / kGroupSize < drives_.get_drive_group_count()) {  // The count can shrink during a survey.
             const DriveHeartbeat::Reply& report = drives_.get_group(drive / kGroupSize).get_report(drive % kGroupSize);
             missing_verified_count += report.local_disk.bucket_identity == BucketIdentity::kVerified;
         }
