@@ -21,7 +21,9 @@ DAMAGE_OFFSET = 20496 * KIB + 1000
 def read_block(name, index):
     try:
         return NbdClient(name, 0, timeout=0.5).read_data(4096 * index, 4096)
-    except (OSError, RuntimeError):
+    except OSError:  # A timeout or reset must not pass for an error reply.
+        return b""
+    except RuntimeError:
         return None
 
 
