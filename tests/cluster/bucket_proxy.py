@@ -1,15 +1,19 @@
-"""An HTTP proxy between an array and its object store stand-in, which injects faults per request."""
+"""An HTTP proxy between an array and its object store stand-in, which injects faults per request.
+
+All threads share the interpreter lock, and a loaded array sends hundreds of requests per second. The proxy therefore
+reuses its connections and parses HTTP itself: with http.server and http.client, it saturated on busy CPUs.
+"""
 
 import contextlib
-import http.client
 import re
+import socket
 import subprocess
 import threading
 from dataclasses import dataclass, field
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from socketserver import BaseRequestHandler, ThreadingTCPServer
 from urllib.parse import parse_qsl, urlsplit
 
-from harness import BINARY, reserve_port_block, wait_until
+from harness import BINARY, KIB, reserve_port_block, wait_until
 
 # As a fault's result: the request is held until the fault is replaced, and its connection is then closed.
 HANG = object()
@@ -48,41 +52,60 @@ def make_error_response(status, code):
     return Response(status, f"<Error><Code>{code}</Code><Message>injected</Message></Error>".encode())
 
 
-class ProxyHandler(BaseHTTPRequestHandler):
-    protocol_version = "HTTP/1.1"
-    disable_nagle_algorithm = True
+class HttpConnection:
+    """Exchanges messages whose body size is given by content-length. Header names are in lower case."""
 
-    def handle(self):
-        with contextlib.suppress(ConnectionError):
-            super().handle()
+    def __init__(self, stream_socket):
+        stream_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._socket = stream_socket
+        self._reader = stream_socket.makefile("rb", buffering=256 * KIB)
 
-    def handle_request(self):
-        headers = {name.lower(): value for name, value in self.headers.items()}
+    def send_message(self, start_line, headers, body):
+        header_lines = [f"{name}: {value}" for name, value in (headers | {"content-length": len(body)}).items()]
+        self._socket.sendall("\r\n".join([start_line, *header_lines, "", ""]).encode("latin-1") + body)
+
+    def receive_message(self):
+        """Returns the fields of the start line, the headers and the body."""
+        start_line, *header_lines = iter(self._read_line, "")
+        headers = {name.lower(): value.strip() for name, value in (line.split(":", 1) for line in header_lines)}
         size = int(headers.get("content-length", 0))
-        request = Request(self.command, self.path, headers, self.rfile.read(size))
-        response = self.server.answer_request(request) if len(request.body) == size else HANG
-        if response is HANG:
-            self.close_connection = True
-            return
-        self.send_response(response.status)
-        for name, value in (response.headers | {"Content-Length": len(response.body)}).items():
-            self.send_header(name, value)
-        self.end_headers()
-        self.wfile.write(response.body)
+        body = self._reader.read(size)
+        if len(body) < size:
+            raise ConnectionError(f"the body has {len(body)} bytes, expected {size}")
+        return start_line.split(" ", 2), headers, body
 
-    do_GET = do_PUT = do_POST = do_DELETE = handle_request
+    def close(self):
+        self._reader.close()
+        self._socket.close()
 
-    def log_message(self, *arguments):
-        pass
+    def _read_line(self):
+        line = self._reader.readline()
+        if not line.endswith(b"\r\n"):
+            raise ConnectionError("the connection closed before the end of the headers")
+        return line[:-2].decode("latin-1")
 
 
-class BucketProxy(ThreadingHTTPServer):
+class ProxyHandler(BaseRequestHandler):
+    def handle(self):
+        with contextlib.suppress(ConnectionError), contextlib.closing(HttpConnection(self.request)) as connection:
+            while True:
+                (method, target, _), headers, body = connection.receive_message()
+                response = self.server.answer_request(Request(method, target, headers, body))
+                if response is HANG:
+                    return
+                connection.send_message(f"HTTP/1.1 {response.status} Proxied", response.headers, response.body)
+
+
+class BucketProxy(ThreadingTCPServer):
+    allow_reuse_address = True
+    daemon_threads = True
     request_queue_size = 1024
 
     def __init__(self, port, stand_in_port):
         super().__init__(("127.0.0.1", port), ProxyHandler)
         self.endpoint = f"http://127.0.0.1:{port}"
         self._stand_in_port = stand_in_port
+        self._idle_connections = []
         self._fault = None
         self._fault_changed = threading.Condition()
 
@@ -101,10 +124,26 @@ class BucketProxy(ThreadingHTTPServer):
         return response or self.forward_request(request)
 
     def forward_request(self, request):
-        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self._stand_in_port)) as connection:
-            connection.request(request.method, request.target, request.body, request.headers)
-            response = connection.getresponse()
-            return Response(response.status, response.read(), dict(response.getheaders()))
+        # The pool can be empty, and the stand-in can have closed an idle connection.
+        with contextlib.suppress(IndexError, ConnectionError):
+            return self._exchange_messages(self._idle_connections.pop(), request)
+        connection = HttpConnection(socket.create_connection(("127.0.0.1", self._stand_in_port)))
+        return self._exchange_messages(connection, request)
+
+    def _exchange_messages(self, connection, request):
+        with contextlib.ExitStack() as on_error:
+            on_error.callback(connection.close)
+            request_headers = {"host": "127.0.0.1"} | request.headers
+            connection.send_message(f"{request.method} {request.target} HTTP/1.1", request_headers, request.body)
+            (_, status, _), headers, body = connection.receive_message()
+            on_error.pop_all()
+        self._idle_connections.append(connection)
+        return Response(int(status), body, headers)
+
+    def server_close(self):
+        super().server_close()
+        while self._idle_connections:
+            self._idle_connections.pop().close()
 
     def is_stand_in_ready(self):
         with contextlib.suppress(ConnectionRefusedError):
