@@ -9,9 +9,8 @@ pieces wait behind new writes.
 **Fix.** Partial. When such a connection closes, its writes send no more pieces, and a new owner applies none of them.
 
 When a link or a paused controller recovers, the abandoned write and its close usually arrive together, and the write was
-submitted before the close was read: 6 of 6 trials. After 20 ms without input, a connection now asks the kernel whether the
-close has already arrived. If so, its requests wait for `NBD_CMD_DISC`, and are dropped without it. They still run if they
-exhaust the connection's memory first.
+submitted before the close was read: 6 of 6 trials. The scheduler now [asks the kernel](close-during-pause-starts-waiting-write.md)
+whether the close has already arrived. If so, the writes wait for `NBD_CMD_DISC`, and are dropped without it.
 
 **Cost.** Such a write of over 64 KiB can be applied in part, as after a controller failure. Its pieces are copied once more,
 so that one piece does not retain the whole buffer; not measured.

@@ -5,8 +5,17 @@
   pause, a write that was waiting in the scheduler overwrites the acknowledged data.
 - Cause, from reading: `RouterHost::cancel_requests` uses a timer that runs after the scheduler's overdue timers and deferred dispatch.
   A network thread can also deliver the close later than those.
-- Fix: a close blocks its connection's pieces at once on its own worker. After the reactor was over 20 ms late, the scheduler holds
-  non-NVMe mutations that have waited 20 ms for another 20 ms, in which the other threads deliver closes.
-- Cost: one such hold after a stall, when a mutation next waits that long.
-- Limit: the hold is timed, so a close that another thread delivers later still loses. With the owner paused, 10 trials lost nothing.
-- Test: `tests/reproductions/clients/close_during_pause_starts_waiting_write.py`.
+- Failed attempt: after the reactor was over 20 ms late, the scheduler held waiting NBD writes for 20 ms. A close that another thread
+  delivered later still lost. A second model tester showed that a pause which began during a hold got none, in 11 of 15 trials.
+- The same kind, found by model developers: the requests that arrived with a close were submitted if a later one had to wait for memory
+  or for a change of worker. A close was also ignored if under 28 bytes had arrived during a wait for memory.
+- Fix: before each piece of an NBD mutation, the scheduler queries the socket through a `CloseMonitor`, on whichever worker it runs. That
+  replaces both the timed hold and the connection's list of held requests. A paused connection always watches for the close, and judges
+  its final input together with its unread input.
+- Cost: a mutex per piece, and up to one system call per millisecond and connection; not measured. Writes before `NBD_CMD_DISC` and a
+  close can wait 5 ms longer.
+- Limit: a close can go unnoticed for 1 ms. A final payload whose last 28 bytes look like `NBD_CMD_DISC` counts as one.
+- Tests: `test_a_wait_for_memory_does_not_start_the_writes_that_arrived_with_the_close`,
+  `test_a_close_is_noticed_if_less_than_a_header_arrives_during_the_pause`, `ShardRouterTest.StartsNoPieceAfterAnUndeliveredClose*`, and
+  `tests/reproductions/clients/close_during_pause_starts_waiting_write.py`. That script now waits for its set-up instead of sleeping 20 ms,
+  and holds its backlog with paused drives, so that the backlog exists at any speed.

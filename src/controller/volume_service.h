@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "controller/catalog.h"
+#include "controller/close_monitor.h"
 #include "controller/host_path.h"
 #include "io/runtime.h"
 
@@ -43,8 +44,9 @@ struct IoRequest {
     // `volume` is visible to `host` in this version of the catalog. An owner with a later version checks again.
     HostKey host;
     uint64_t catalog_version = 0;
-    std::optional<Instant> arrival_time;    // At this machine, for the reported latency. Default: at the router.
-    std::optional<Instant> limit_deadline;  // From then on, the limit of its volume does not delay it.
+    std::optional<Instant> arrival_time;          // At this machine, for the reported latency. Default: at the router.
+    std::optional<Instant> limit_deadline;        // From then on, the limit of its volume does not delay it.
+    std::shared_ptr<CloseMonitor> close_monitor;  // If set, a piece starts only while its state is kOpen.
 
     VDARRAY_FIELDS(operation, shard, volume, offset, length, writer, host, catalog_version)
 };

@@ -57,6 +57,7 @@ void ClientConnection::charge_inherited_output() {
 
 void ClientConnection::close() {
     if (!stream_) return;
+    close_monitor_->mark_closed();
     stream_.reset();
     is_open_ = false;
     timeout_timer_.cancel();
@@ -156,6 +157,7 @@ ByteSpan ClientConnection::consume_input(ByteSpan bytes) {
     // The end of the input after a disconnect request must not fail the detachment of a moving stream.
     if ((is_open_ || (is_moving_ && stream_)) && keeps_requests_after_close_ != has_disconnect_request(bytes)) {
         keeps_requests_after_close_ = !keeps_requests_after_close_;
+        close_monitor_->set_disconnect_requested(keeps_requests_after_close_);
         stream_->set_half_close_allowed(keeps_requests_after_close_);
         if (has_stream_ended_) close();
     }
@@ -309,6 +311,7 @@ void ClientConnection::fail_proof() {
 void ClientConnection::move_to(ConnectionPool& target, ConnectionFactory factory) {
     if (!std::exchange(is_open_, false)) return;
     is_moving_ = true;
+    close_monitor_->mark_closed();
     spawn(transfer_stream(target, std::move(factory)));
 }
 

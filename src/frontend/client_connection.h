@@ -29,6 +29,7 @@ Reservation make_reservation(const IoRequest& request);
 class ClientConnection : private ConnectionHandler {
 public:
     explicit ClientConnection(ConnectionContext context);
+    ~ClientConnection() override { close_monitor_->mark_closed(); }
 
     void close();
     // Also logs `reason`.
@@ -76,6 +77,10 @@ protected:
     bool has_peer_closed() const { return has_peer_closed_; }
     // Updates has_peer_closed(), and returns the time at which the last input arrived.
     Instant check_receive_state();
+    const std::shared_ptr<CloseMonitor>& get_close_monitor() const { return close_monitor_; }
+    // Returns the input that was received before the current pause took effect.
+    ByteSpan get_unread_input() const { return unread_input_.get_span(); }
+    bool should_hold_input() const { return is_input_paused_ || yield_timer_.is_pending(); }
     // True if so much output is queued that it is charged. on_output_drained follows.
     bool has_output_backlog() const { return stream_ && get_queued_output_size() > kDrainThreshold; }
 
@@ -122,7 +127,6 @@ private:
     // Returns the part of `bytes` that is left when input pauses.
     ByteSpan consume_input(ByteSpan bytes);
     bool fill_target(ByteSpan& bytes);
-    bool should_hold_input() const { return is_input_paused_ || yield_timer_.is_pending(); }
     void update_stream_pause();
     size_t get_queued_output_size() const { return has_stream_ended_ ? 0 : stream_->get_queued_bytes(); }
     void charge_inherited_output();
@@ -139,6 +143,7 @@ private:
     const ConnectionId id_;
     std::unique_ptr<Connection> stream_;  // Null once closed.
     const Address peer_address_;
+    const std::shared_ptr<CloseMonitor> close_monitor_ = std::make_shared<CloseMonitor>(*stream_);
     bool is_open_ = true;  // False once closing or moving.
 
     MutableByteSpan input_target_;

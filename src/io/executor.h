@@ -14,9 +14,6 @@ class Clock {
 public:
     virtual ~Clock() = default;
     virtual Instant get_time() const = 0;
-    // Returns the start of the latest period of over kMinStallDuration in which events were due and not collected.
-    virtual Instant get_last_stall_time() const { return {}; }
-    static constexpr Duration kMinStallDuration = 20ms;
 };
 
 class Executor : public Clock {

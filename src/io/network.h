@@ -60,7 +60,7 @@ public:
     virtual size_t get_queued_bytes() const = 0;
     // The bytes that the peer has acknowledged plus those received, or 0 if unknown. May make a system call.
     virtual uint64_t count_transferred_bytes() const { return 0; }
-    // Includes what has not been delivered yet. May make a system call.
+    // Includes what has not been delivered yet. May make a system call. Any thread may call it before detach().
     virtual ReceiveState get_receive_state() const { return {}; }
     // No on_receive call is made while paused. The peer is eventually blocked by flow control.
     virtual void set_receive_paused(bool is_paused) = 0;

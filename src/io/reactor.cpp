@@ -114,15 +114,8 @@ void Reactor::wait_for_events() {
     wake_signal_.set_sleeping(false);
 }
 
-Instant Reactor::get_last_stall_time() const {
-    return get_time() - iteration_due_time_ > kMinStallDuration ? iteration_due_time_ : last_stall_time_;
-}
-
 void Reactor::dispatch_events() {
     const Instant now = get_time();
-    iteration_due_time_ = std::clamp(timers_.get_next_deadline().value_or(now), iteration_start_time_, now);
-    iteration_start_time_ = now;
-    if (now - iteration_due_time_ > kMinStallDuration) last_stall_time_ = iteration_due_time_;
     timers_.set_time(now);
 
     bool has_event = false;

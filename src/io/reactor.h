@@ -48,7 +48,6 @@ public:
     }
 
     Instant get_time() const override { return std::chrono::steady_clock::now(); }
-    Instant get_last_stall_time() const override;
     uint64_t get_unix_time_ms() const override { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
     Duration get_cpu_time() const override;
     void consume_cpu_time(Duration duration) override;
@@ -89,9 +88,6 @@ private:
     std::unique_ptr<DescriptorPoller> poller_;
     std::unique_ptr<TcpNetwork> network_;
     bool is_stopped_ = false;
-    Instant iteration_start_time_;
-    Instant iteration_due_time_;  // Precedes the start if a timer was overdue.
-    Instant last_stall_time_;
 };
 
 }  // namespace vdarray

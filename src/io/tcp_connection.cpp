@@ -154,8 +154,10 @@ void TcpConnection::start_operations(std::optional<Instant> gate_deadline) {
     if (!close_reason_.ok() && stream_.undelivered_input.empty()) return;
     if (is_ready_to_send())
         is_gated_ && !gate_deadline ? schedule() : start_send(is_gated_ ? gate_deadline : std::nullopt);
-    const bool should_receive = (is_delivering() && stream_.undelivered_input.empty()) ||
-                                (has_peer_closed_ && is_active() && close_reason_.ok());
+    // A gated connection must notice a close during a pause, by this receive or else by the poll.
+    const bool accepts_input = is_active() && handler_ != nullptr && (!is_paused_ || is_gated_);
+    const bool should_receive =
+        (accepts_input && stream_.undelivered_input.empty()) || (has_peer_closed_ && is_active() && close_reason_.ok());
     if (should_receive && !receive_id_ && !has_input_ended_) start_receive();
     if (is_gated_ && is_active() && is_paused_ && !stream_.undelivered_input.empty()) start_failure_poll();
 }

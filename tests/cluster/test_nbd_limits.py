@@ -12,9 +12,9 @@ import time
 import nbd
 import pytest
 
-from harness import CONTROLLERS, KIB, MIB, wait_until, wait_until_stopped
+from harness import CONTROLLERS, DRIVES, KIB, MIB, wait_until, wait_until_stopped
 
-NBD_REQUEST_MAGIC, NBD_READ, NBD_WRITE, NBD_DISCONNECT = 0x25609513, 0, 1, 2
+NBD_REQUEST_MAGIC, NBD_READ, NBD_WRITE, NBD_DISCONNECT, NBD_FLUSH = 0x25609513, 0, 1, 2, 3
 OLD_DATA, NEW_DATA = b"o" * 4096, b"n" * 4096
 
 
@@ -26,8 +26,8 @@ def open_socket(cluster, name, controller=0):
     return connection
 
 
-def send_write(connection, data):
-    connection.sendall(struct.pack(">IHHQQI", NBD_REQUEST_MAGIC, 0, NBD_WRITE, 1, 0, len(data)) + data)
+def send_write(connection, data, offset=0):
+    connection.sendall(struct.pack(">IHHQQI", NBD_REQUEST_MAGIC, 0, NBD_WRITE, 1, offset, len(data)) + data)
 
 
 def send_disconnect(connection):
@@ -103,11 +103,56 @@ def test_a_write_that_arrives_with_the_close_applies_only_before_a_disconnect(ma
         send_write(connection, OLD_DATA)
         if has_disconnect_request:
             send_disconnect(connection)
-    time.sleep(0.5)  # The array looks for the close only after 20 ms without input.
+    time.sleep(0.5)  # The array looks for the close at intervals.
     cluster.resume_nodes(CONTROLLERS[0])
     wait_until(lambda: not cluster.list_volumes()["data"]["is_attached"], "the connection to close")
     cluster.write_volume("data", NEW_DATA, MIB)  # Commits after every earlier write.
     assert cluster.read_volume("data", 4 * KIB) == (OLD_DATA if has_disconnect_request else NEW_DATA)
+
+
+@pytest.mark.parametrize("has_disconnect_request", [False, True])
+def test_a_wait_for_memory_does_not_start_the_writes_that_arrived_with_the_close(make_cluster, has_disconnect_request):
+    cluster = make_cluster().start({"array.failure_timeout": "10s"})
+    cluster.create_volumes("data")
+    with open_socket(cluster, "data") as connection:
+        send_write(connection, NEW_DATA)
+        connection.recv(16)
+        cluster.pause_nodes(*DRIVES)
+        send_write(connection, bytes(32 * MIB - 8 * KIB), MIB)  # Leaves memory for one more write.
+        connection.sendall(struct.pack(">IHH20x", NBD_REQUEST_MAGIC, 0, NBD_FLUSH))
+        connection.recv(16)
+        cluster.pause_nodes(CONTROLLERS[0])
+        wait_until_stopped(cluster.get_node(0)["pid"])
+        for offset in (0, 4 * KIB):
+            send_write(connection, OLD_DATA, offset)
+        if has_disconnect_request:
+            send_disconnect(connection)
+        connection.shutdown(socket.SHUT_WR)
+        time.sleep(0.1)
+        cluster.resume_nodes(CONTROLLERS[0], *DRIVES)
+        wait_until(lambda: not cluster.list_volumes()["data"]["is_attached"], "the connection to close")
+    cluster.write_volume("data", NEW_DATA, MIB)  # Commits after every earlier write.
+    assert cluster.read_volume("data", 8 * KIB) == (OLD_DATA * 2 if has_disconnect_request else NEW_DATA + bytes(4096))
+
+
+@pytest.mark.parametrize("has_disconnect_request", [False, True])
+def test_a_close_is_noticed_if_less_than_a_header_arrives_during_the_pause(cluster, has_disconnect_request):
+    cluster.create_volumes("data")
+    cluster.run_cli("volume", "limit", "data", "--bandwidth", "128KiB")
+    with open_socket(cluster, "data") as connection:
+        send_write(connection, OLD_DATA * (32 * MIB // len(OLD_DATA)))
+        wait_until(lambda: cluster.read_volume("data", 4 * KIB, controller=1) == OLD_DATA, "the write to start")
+        final_input = struct.pack(">IHH16xI", NBD_REQUEST_MAGIC, 0, NBD_WRITE, len(NEW_DATA)) + NEW_DATA
+        if has_disconnect_request:
+            final_input += struct.pack(">IHH20x", NBD_REQUEST_MAGIC, 0, NBD_DISCONNECT)
+        connection.sendall(final_input[:-8])
+        time.sleep(0.1)
+        connection.sendall(final_input[-8:])
+        connection.shutdown(socket.SHUT_WR)
+        if has_disconnect_request:
+            cluster.run_cli("volume", "limit", "data", "--bandwidth", "0")
+        wait_until(lambda: not cluster.list_volumes()["data"]["is_attached"], "the connection to close", timeout=30)
+    assert cluster.read_volume("data", 4 * KIB) == (NEW_DATA if has_disconnect_request else OLD_DATA)
 
 
 def test_a_slow_client_gets_the_whole_reply_that_precedes_its_disconnect(cluster):

@@ -60,6 +60,11 @@ void ShardRouter::cancel_requests(const absl::flat_hash_set<ConnectionId>& conne
     }
 }
 
+void ShardRouter::block_connection(ConnectionId connection) {
+    closed_connections_.insert(connection);
+    start_removal_timer();
+}
+
 PieceId ShardRouter::get_piece_id(const Lane& lane, size_t position) const {
     return {controller_,  session_,         lane.pieces[position].parent->io.shard,
             owner_epoch_, lane.is_mutation, lane.first_number + position};

@@ -30,8 +30,8 @@ public:
     void submit(IoRequest request, Callback<IoResult> on_complete);
     // The pieces of these connections stop starting at once, but the completion of their requests can be delayed.
     void cancel_requests(const absl::flat_hash_set<ConnectionId>& connections);
-    // Starts no more pieces of `connection`. Runs no callback. cancel_requests must follow.
-    void block_connection(ConnectionId connection) { closed_connections_.insert(connection); }
+    // Starts no more pieces of `connection`. Runs no callback, and removes its waiting requests later.
+    void block_connection(ConnectionId connection);
     // Refuses the requests that a volume's limit delays, and that the owner would refuse under `catalog`.
     void refuse_revoked_requests(const Catalog& catalog, AccessCache& access);
     // Ignored unless `epoch` is higher than the current owner's.

@@ -106,8 +106,18 @@ private:
         return last.magic == kRequestMagic && last.command == Command::kDisconnect;
     }
 
+    // The writes that precede a disconnect request may start at once, because the pause can be a wait for their memory.
     bool is_final_input_needed(ByteSpan bytes) const override {
-        return bytes.size() < sizeof(Request) || has_disconnect_request(bytes);
+        std::vector<uint8_t> joined_input;
+        if (bytes.size() < sizeof(Request)) {
+            if (!should_hold_input()) return true;  // The start of a disconnect request can be in `header_`.
+            joined_input.assign(get_unread_input().begin(), get_unread_input().end());
+            joined_input.insert(joined_input.end(), bytes.begin(), bytes.end());
+            bytes = joined_input;
+        }
+        if (!has_disconnect_request(bytes)) return false;
+        get_close_monitor()->set_disconnect_requested(true);
+        return true;
     }
 
     void start_proof() override { spawn(confirm_generation()); }
@@ -127,7 +137,6 @@ private:
         if (input_ == Input::kPayload) return execute_request();
         if (header_.magic != kRequestMagic) return close_with_reason("wrong request magic");
         if (header_.command == Command::kDisconnect || should_change_worker()) {
-            submit_held_requests();
             pause_input();
             is_leaving_ = true;
             move_timer_.cancel();
@@ -139,7 +148,6 @@ private:
         error_ = validate_request();
         is_header_waiting_ = !try_start_request();
         if (!is_header_waiting_) return;
-        submit_held_requests();  // Their memory can be what this request waits for.
         pause_input();
         start_probe_timer();
     }
@@ -228,12 +236,7 @@ private:
             send_status(header_.cookie, error_, is_data_requested());
             return finish_request(reservation_);
         }
-        if (has_peer_closed()) return held_requests_.push_back(take_request());
         submit(take_request());
-    }
-
-    void submit_held_requests() {
-        for (ClientRequest& request : std::exchange(held_requests_, {})) submit(std::move(request));
     }
 
     bool has_structured_reply(IoOperation operation) const {
@@ -251,7 +254,8 @@ private:
                        .data = std::move(payload_),
                        .host = host_key_,
                        .catalog_version = export_.catalog_version,
-                       .arrival_time = header_time_},
+                       .arrival_time = header_time_,
+                       .close_monitor = is_mutation(rules_->operation) ? get_close_monitor() : nullptr},
                 .tag = header_.cookie,
                 .detail = header_.flags,
                 .must_await_overlaps = has_postponed_move_};
@@ -345,10 +349,8 @@ private:
     size_t request_count_ = 0;                // Started and not yet answered.
     bool is_leaving_ = false;                 // The connection closes or moves once the started requests are answered.
     std::list<ClientRequest> waiting_reads_;  // For memory. They count as started.
-    // Received after the client closed the stream. Unless a disconnect request follows, it has abandoned them.
-    std::vector<ClientRequest> held_requests_;
-    size_t structured_request_count_ = 0;  // The started requests whose reply is structured.
-    size_t probe_count_ = 0;               // The bytes of the next reply that are already sent.
+    size_t structured_request_count_ = 0;     // The started requests whose reply is structured.
+    size_t probe_count_ = 0;                  // The bytes of the next reply that are already sent.
     Timer probe_timer_{get_pool().get_executor()};
     bool has_postponed_move_ = false;  // Requests that cross between threads can be reordered if the shard moves again.
     Timer move_timer_{get_pool().get_executor()};

@@ -8,6 +8,23 @@
 namespace vdarray {
 namespace {
 
+// Reports `has_peer_closed`, and delivers no event.
+struct SilentConnection final : Connection {
+    ReceiveState get_receive_state() const override { return {.has_peer_closed = has_peer_closed}; }
+    void start(ConnectionHandler& /*handler*/) override {}
+    void send_copy(ByteSpan /*bytes*/) override {}
+    void send_buffer(Buffer /*buffer*/) override {}
+    size_t get_queued_bytes() const override { return 0; }
+    void set_receive_paused(bool /*is_paused*/) override {}
+    void enable_output_gate() override {}
+    void close_after_send() override {}
+    Future<std::unique_ptr<DetachedConnection>> detach() override { std::abort(); }
+    Address get_local_address() const override { return {}; }
+    Address get_peer_address() const override { return {}; }
+
+    bool has_peer_closed = false;
+};
+
 class ShardRouterTest : public testing::Test, public ShardRouter::Listener {
 protected:
     void send_piece(Piece piece) override {
@@ -226,6 +243,36 @@ TEST_F(ShardRouterTest, StopsTheStartedAnonymousWriteOfAClosedConnection) {
         EXPECT_TRUE(pieces[index].is_cancelled);
         router.complete_piece(PieceId(pieces[index].id), {});
     }
+    EXPECT_EQ(results.at(0).status, IoStatus::kCancelled);
+}
+
+TEST_F(ShardRouterTest, StartsNoPieceAfterAnUndeliveredCloseUnlessADisconnectRequestPrecedesIt) {
+    SilentConnection connection;
+    IoRequest write = make_write(1, 0, 8 * kMiB);
+    write.close_monitor = std::make_shared<CloseMonitor>(connection);
+    router.set_owner(Epoch{1});
+    submit(write);
+    simulation.run_for(1s);
+    const size_t started_count = pieces.size();
+    connection.has_peer_closed = true;
+    answer_pieces_for(10s);
+    EXPECT_EQ(pieces.size(), started_count);
+    EXPECT_TRUE(results.empty());
+    write.close_monitor->set_disconnect_requested(true);
+    answer_pieces_for(30s);
+    EXPECT_EQ(results.at(0).status, IoStatus::kOk);
+}
+
+TEST_F(ShardRouterTest, CancelsAWriteThatArrivesAfterTheCancellationOfItsConnection) {
+    const SilentConnection connection;
+    IoRequest write = make_write(1, 0, kBlockSize);
+    write.close_monitor = std::make_shared<CloseMonitor>(connection);
+    write.close_monitor->mark_closed();
+    router.set_owner(Epoch{1});
+    router.cancel_requests({write.connection});
+    submit(write);
+    simulation.run_for(1s);
+    EXPECT_TRUE(pieces.empty());
     EXPECT_EQ(results.at(0).status, IoStatus::kCancelled);
 }
 

@@ -26,7 +26,7 @@ constexpr size_t kMaxReadsPerStep = 16;
 // the congestion window, which would then admit more. See journal/survivor-fell-behind.md.
 constexpr size_t kMaxBackloggedMutationsPerStep = 16;
 constexpr Duration kDeadlineCheckInterval = 250ms;
-constexpr Duration kStallHoldDuration = 20ms;
+constexpr Duration kCloseCheckInterval = 5ms;
 
 size_t get_burst_credit_index(const FlowKey& key, bool is_log) {
     constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
@@ -243,17 +243,17 @@ void RequestScheduler::dispatch_backlogged_flows(Direction& direction, Instant n
     }
 }
 
-// During a stall, an NBD client can close its connection and write through the other controller. The hold lets the
-// network threads and other workers deliver that close before a mutation from before the stall starts.
-bool RequestScheduler::try_hold_after_stall(const RoutedRequest& request) {
-    if (request.io.writer.is_multipath || executor_.get_time() - request.arrival_time < Executor::kMinStallDuration ||
-        executor_.get_last_stall_time() == handled_stall_time_)
-        return false;
-    if (stall_timer_.is_pending()) return true;
-    stall_timer_.start(executor_.get_time() + kStallHoldDuration, [this] {
-        handled_stall_time_ = executor_.get_last_stall_time();  // Consecutive stalls must not starve the flows.
+bool RequestScheduler::try_hold_for_close(const Flow& flow) {
+    const IoRequest& request = flow.get_next_request().io;
+    if (!request.close_monitor) return false;
+    const CloseMonitor::State state = request.close_monitor->query_state(executor_.get_time());
+    if (state == CloseMonitor::State::kOpen) return false;
+    // A request that crosses between workers can arrive after the cancellation of its connection.
+    if (state == CloseMonitor::State::kClosed) flow.router->block_connection(request.connection);
+    if (close_check_timer_.is_pending()) return true;
+    close_check_timer_.start(kCloseCheckInterval, [this] {
         for (const auto& [key, flows] : std::exchange(blocked_flows_, {})) {
-            for (Flow* flow : flows) activate_flow(*flow);
+            for (Flow* blocked_flow : flows) activate_flow(*blocked_flow);
         }
         defer_dispatch();
     });
@@ -263,7 +263,7 @@ bool RequestScheduler::try_hold_after_stall(const RoutedRequest& request) {
 bool RequestScheduler::try_to_start_piece(Flow& flow) {
     const Flow::Entry& entry = flow.entries.front();
     const bool is_mutation = flow.key.is_mutation;
-    if (!flow.router->can_start_piece(flow) || (is_mutation && try_hold_after_stall(*entry.request))) {
+    if (!flow.router->can_start_piece(flow) || try_hold_for_close(flow)) {
         block_flow(flow);
         return false;
     }

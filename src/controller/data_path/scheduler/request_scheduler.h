@@ -66,7 +66,8 @@ private:
     void dispatch_backlogged_flows(Direction& direction, Instant now);
     // If this returns false, `flow` is in `blocked_flows_`, `overlapping_flows_` or `limits_`.
     bool try_to_start_piece(Flow& flow);
-    bool try_hold_after_stall(const RoutedRequest& request);
+    // Returns true if the client of the next request has closed its connection. Blocked flows are then retried soon.
+    bool try_hold_for_close(const Flow& flow);
     void resume_overlapping_flows(uint64_t arrival_number);
     void set_wake_time(Instant time);
 
@@ -76,7 +77,7 @@ private:
     std::vector<uint32_t> burst_credits_;  // In bytes, by the hash of a FlowKey.
     Direction mutations_;
     Direction reads_;
-    // These wait for a result from their shard. By router and FlowKey::is_mutation.
+    // These wait for a result from their shard, or for a CloseMonitor. By router and FlowKey::is_mutation.
     absl::flat_hash_map<std::pair<const ShardRouter*, bool>, std::vector<Flow*>> blocked_flows_;
     // These wait for an earlier mutation to start. By its arrival number.
     absl::btree_multimap<uint64_t, Flow*> overlapping_flows_;
@@ -86,8 +87,7 @@ private:
     bool is_dispatch_deferred_ = false;
     Instant wake_time_;  // Of `timer_`.
     Timer timer_;
-    Instant handled_stall_time_;
-    Timer stall_timer_{executor_};
+    Timer close_check_timer_{executor_};
     Timer deadline_timer_{executor_};  // Pending while a limit can be delaying a request with a deadline.
 };
 
