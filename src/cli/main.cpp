@@ -1,5 +1,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -46,6 +48,7 @@ int main(int argc, char** argv) {
     raise_open_file_limit();
     preallocate_descriptor_table();
     retain_freed_memory();
+    spdlog::set_default_logger(spdlog::stderr_color_mt("vdarray"));  // Standard output is for results.
 
     CLI::App app("A block storage array of two controllers, groups of seven drives and an object store.", "vdarray");
     app.set_version_flag("--version", "vdarray " VDARRAY_VERSION);
