@@ -49,4 +49,16 @@ Task<Value> retry_request(Random& random, Function start_request, int max_attemp
     }
 }
 
+// Awaits `start_read()`, which gives a Result, and repeats it while it reports damaged or truncated data. One wrong
+// response does not show that the stored object is damaged.
+template <typename Function, typename Value = AwaitedValue<std::invoke_result_t<Function>>>
+Task<Value> retry_damaged_read(Function start_read) {
+    constexpr int kMaxAttemptCount = 3;
+    for (int attempt_count = 1;; ++attempt_count) {
+        Value result = co_await start_read();
+        const bool is_damaged = absl::IsDataLoss(result.status()) || absl::IsOutOfRange(result.status());
+        if (!is_damaged || attempt_count == kMaxAttemptCount) co_return result;
+    }
+}
+
 }  // namespace vdarray

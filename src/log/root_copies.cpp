@@ -7,14 +7,9 @@
 #include "io/object_listing.h"
 
 namespace vdarray {
+namespace {
 
-Task<Status> write_root_copy(Runtime runtime, Root root, HoldId hold_id) {
-    const std::string key = format_root_copy_key({root.array_id, hold_id, root.shard, root.epoch, root.revision});
-    const Buffer object = encode_root_copy(root);
-    co_return co_await retry_request(runtime.random, [&] { return runtime.object_store.put_object(key, object); });
-}
-
-Task<Result<Root>> read_root_copy(Runtime runtime, RootCopyKey key) {
+Task<Result<Root>> download_root_copy(Runtime runtime, RootCopyKey key) {
     const std::string name = format_root_copy_key(key);
     const Result<Buffer> object =
         co_await retry_request(runtime.random, [&] { return runtime.object_store.get_object(name, std::nullopt); });
@@ -23,6 +18,18 @@ Task<Result<Root>> read_root_copy(Runtime runtime, RootCopyKey key) {
     if (!root.ok() || (root->array_id == key.array_id && root->shard == key.shard)) co_return root;
     co_return make_error(StatusCode::kDataLoss, "object {} holds the root of shard {} of array {:016x}", name,
                          root->shard, root->array_id);
+}
+
+}  // namespace
+
+Task<Status> write_root_copy(Runtime runtime, Root root, HoldId hold_id) {
+    const std::string key = format_root_copy_key({root.array_id, hold_id, root.shard, root.epoch, root.revision});
+    const Buffer object = encode_root_copy(root);
+    co_return co_await retry_request(runtime.random, [&] { return runtime.object_store.put_object(key, object); });
+}
+
+Task<Result<Root>> read_root_copy(Runtime runtime, RootCopyKey key) {
+    return retry_damaged_read([runtime, key] { return download_root_copy(runtime, key); });
 }
 
 Task<Result<std::vector<RootCopyKey>>> list_root_copies(Runtime runtime, std::string prefix) {

@@ -41,7 +41,7 @@ Task<Status> find_holds(Runtime runtime, ArraySummary& array) {
         ++summary.root_count;
         summary.root_versions[key.shard] = {key.epoch, key.revision};
         if (key.shard != kCatalogShard) continue;
-        const Result<Root> root = co_await read_root_copy(runtime, key);
+        const Result<Root> root = co_await read_newest_root_copy(runtime, key.array_id, key.hold_id, key.shard);
         if (absl::IsNotFound(root.status()) || absl::IsDataLoss(root.status())) continue;
         CO_RETURN_IF_ERROR(root.status());
         Result<Catalog> catalog = decode_catalog(root->checkpoint.state);

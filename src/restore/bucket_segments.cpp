@@ -5,6 +5,18 @@
 #include "segment/restore_source.h"
 
 namespace vdarray {
+namespace {
+
+// Gives kDataLoss if the object is absent or corrupt.
+Task<Result<Buffer>> download_valid_strip(Runtime bucket, StripKey key) {
+    const std::string name = format_object_key(key);
+    Result<Buffer> strip =
+        co_await retry_request(bucket.random, [&] { return bucket.object_store.get_object(name, std::nullopt); });
+    if (strip.ok() ? is_valid_strip(*strip, key) : !absl::IsNotFound(strip.status())) co_return strip;
+    co_return make_error(StatusCode::kDataLoss, "strip {} is absent or corrupt", name);
+}
+
+}  // namespace
 
 Task<Status> BucketSegments::add_location(StripLocation location) {
     std::vector<Task<Status>> listings;
@@ -47,11 +59,10 @@ Task<Result<std::vector<ArrayId>>> BucketSegments::find_strips(SegmentId segment
 Task<Status> BucketSegments::remove_if_corrupt(StripKey key) {
     const StripLocation location = objects_.at(key).location;
     const StripKey stored_key{location.array_id, key.drive, key.shard, key.segment};
-    const Result<Buffer> strip = co_await retry_request(runtime_.random, [&] {
-        return location.object_store->get_object(format_object_key(stored_key), std::nullopt);
-    });
-    if (!strip.ok() && !absl::IsNotFound(strip.status())) co_return strip.status();
-    if (!strip.ok() || !is_valid_strip(*strip, stored_key)) objects_.erase(key);
+    const Runtime bucket = runtime_.replace_object_store(*location.object_store);
+    const Result<Buffer> strip = co_await retry_damaged_read([&] { return download_valid_strip(bucket, stored_key); });
+    if (!absl::IsDataLoss(strip.status())) co_return strip.status();
+    objects_.erase(key);
     co_return Status();
 }
 
@@ -67,6 +78,10 @@ Task<Result<Buffer>> BucketSegments::read_ranges(StripKey key, const std::vector
 }
 
 Task<Result<Buffer>> BucketSegments::read_strip(ShardAddress shard, StripRead read) {
+    co_return co_await retry_damaged_read([&] { return read_or_rebuild_strip(shard, read); });
+}
+
+Task<Result<Buffer>> BucketSegments::read_or_rebuild_strip(const ShardAddress& shard, const StripRead& read) const {
     const SegmentKeys keys = shard.get_strip_keys(read.segment);
     ParityDecoder decoder(read.strip_index);
     Status error = make_error(StatusCode::kDataLoss, "strip {} is missing or damaged, and parity cannot rebuild it",

@@ -48,6 +48,7 @@ private:
 
     Task<Status> add_listed_strips(StripLocation location, uint16_t drive);
     Task<Status> remove_if_corrupt(StripKey key);
+    Task<Result<Buffer>> read_or_rebuild_strip(const ShardAddress& shard, const StripRead& read) const;
     Task<Result<Buffer>> read_ranges(StripKey key, const std::vector<ByteRange>& ranges) const;
 
     Runtime runtime_;

@@ -5,6 +5,8 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/catalog_edits.h"
+#include "admin/holds.h"
+#include "bench/nbd_client.h"
 #include "format/object_keys.h"
 #include "format/root_copy.h"
 #include "restore/array_restore.h"
@@ -14,6 +16,10 @@ namespace vdarray {
 namespace {
 
 constexpr uint32_t kTestShardCount = 4;
+
+Task<BlockResult> execute_request(BlockClient& client, BlockRequest request) {
+    co_return co_await client.execute(std::move(request));
+}
 
 class ArrayFormatTest : public testing::Test {
 public:
@@ -52,6 +58,48 @@ public:
             context.try_run_task(restore_array(context.client, context.config, options), 1min).value();
         if (restored.ok()) array_id = restored->catalog.array_id;
         return restored.status();
+    }
+
+    void update_catalog(const CatalogUpdate& edit) {
+        const auto update = [&](ControllerNode& node) { return node.update_catalog(edit); };
+        ASSERT_EQ(context.try_run_task(array.controllers[0].call(update), 10s).value().value().status(), Status());
+    }
+
+    void create_volume(const std::string& name) {
+        update_catalog([&](Catalog& catalog) { return create_volumes(catalog, {name}, kMiB, ""); });
+    }
+
+    void write_volume(const std::string& name) {
+        const ControllerNodeConfig& node = context.config.controllers[0];
+        const BlockClientResult client =
+            context.try_run_task(connect_nbd(context.client.network, {node.host, node.nbd_port}, name), 10s).value();
+        const BlockRequest request{
+            .operation = BlockOperation::kWrite, .length = kBlockSize, .data = Buffer::copy_from(Bytes(kBlockSize, 1))};
+        ASSERT_EQ(context.try_run_task(execute_request(*client.value(), request), 10s).value().status(), Status());
+    }
+
+    // Creates and releases a hold, and returns the objects of the bucket while it was active.
+    SimulatedBucket::Objects copy_bucket_under_hold() {
+        const uint64_t time_ms = context.client.executor.get_unix_time_ms();
+        update_catalog([&](Catalog& catalog) { return add_hold(catalog, "nightly", time_ms); });
+        context.wait_for(20s);
+        SimulatedBucket::Objects objects = bucket.objects;
+        update_catalog([](Catalog& catalog) { return release_hold(catalog, "nightly"); });
+        context.wait_for(10s);
+        return objects;
+    }
+
+    void delete_objects(const std::string& prefix) {
+        std::erase_if(bucket.objects, [&](const auto& object) { return object.first.starts_with(prefix); });
+    }
+
+    Result<RestorePoint> inspect_bucket() {
+        const auto arrays = context.try_run_task(select_arrays(context.client, {}), 1min).value();
+        RETURN_IF_ERROR(arrays.status());
+        const InspectionOptions options{.reads_data = true, .replaces_absent_root_copies = true};
+        return context
+            .try_run_task(inspect_restore_point(context.client, context.config, arrays->front(), options), 1min)
+            .value();
     }
 
     // Cancels `task` once the drives have made `write_count` writes. Returns false if it finishes first.
@@ -145,6 +193,46 @@ TEST_F(ArrayFormatTest, RestoreSurvivesFlippedBitsAndFailedRequests) {
     }
     bucket.faults = {};
     run_controllers();
+}
+
+TEST_F(ArrayFormatTest, NoSingleFaultyGetChangesTheResultOfAnInspection) {
+    using enum SimulatedBucket::RequestFault::Kind;
+    create_and_run_array();
+    create_volume("v0");
+    write_volume("v0");
+    const SimulatedBucket::Objects objects = copy_bucket_under_hold();
+    array.crash_all(CrashMode::kKill);
+    context.wait_for(10s);
+    bucket.objects = objects;
+    // The inspection then depends on the hold, and on each remaining strip.
+    delete_objects(get_shard_roots_prefix(array_id, kNoHold, 0));
+    std::erase_if(bucket.objects, [](const auto& object) {
+        return parse_object_key(object.first).value_or(StripKey{}).drive % kGroupSize >= kDataStripCount;
+    });
+    size_t get_count = 0;
+    size_t faulty_get_number = 0;
+    SimulatedBucket::RequestFault fault;
+    bucket.on_request = [&](std::string_view method, const std::string&) {
+        if (method == "GET" && ++get_count == faulty_get_number) bucket.request_faults = {fault};
+    };
+    const RestorePoint expected = inspect_bucket().value();
+    ASSERT_THAT(expected.list_volume_names(&InspectedVolume::is_unreadable), testing::IsEmpty());
+    ASSERT_GT(expected.count_missing_strips(), 0);
+    const size_t total_get_count = get_count;
+    for (const auto kind : {kNotFound, kShortObject, kWrongBytes}) {
+        fault.kind = kind;
+        for (faulty_get_number = 1; faulty_get_number <= total_get_count; ++faulty_get_number) {
+            SCOPED_TRACE(fmt::format("kind={} faulty_get_number={}", static_cast<int>(kind), faulty_get_number));
+            get_count = 0;
+            const Result<RestorePoint> point = inspect_bucket();
+            EXPECT_THAT(bucket.request_faults, testing::IsEmpty());
+            EXPECT_EQ(point.status(), Status());
+            if (!point.ok()) continue;
+            EXPECT_THAT(point->list_volume_names(&InspectedVolume::is_unreadable), testing::IsEmpty());
+            EXPECT_EQ(point->count_missing_strips(), expected.count_missing_strips());
+        }
+    }
+    bucket.on_request = nullptr;
 }
 
 TEST_F(ArrayFormatTest, OwnerRepairsADamagedOrAbsentRootCopy) {
