@@ -1,9 +1,17 @@
-# A later copy without a hold hides the last verified hold, and a restore returns older data
+# A later copy without a hold hid the last verified hold, and a restore returned older data
 
-- Script: failed_copy_hides_last_hold.py. rclone filters stand in for the busy shard's vanishing root copies.
-- Trigger: a copy runs while no hold is active, as the documented script does in a night when `array hold` fails.
-- Result: `array restore` exits 0, without a warning, with night 1 as "the newest restore point". Night 2's hold still
-  verifies, and was restored by the same command before that copy. The printed time is true.
-- Cause: `ArraySummary::find_recent_hold` drops a hold that the newest catalog copy no longer lists, although its roots
-  are later than the shard's root copy. From the code only: it also considers one hold, even if that lacks the shard.
-- Found by an independent model tester of restore. Open: no fix has been tried. The script is an expected failure.
+**Found by** an independent model tester of restore.
+
+**Symptom.** A copy ran while no hold was active, and delivered the catalog's root copy but not that of a busy shard. `array restore` then
+returned night 1 as "the newest restore point", although the hold of night 2 still verified.
+
+**Cause.** `ArraySummary::find_recent_hold` dropped a hold that the newest catalog copy no longer listed, to exclude the holds of clones. It also
+considered only one hold, even if that lacked the shard.
+
+**Fix.** `select_recent_holds` compares the held roots of each shard. An unlisted hold counts as released if the catalog's copy has used its
+id and has a later version than the hold's catalog. It is then used for the shards whose root copies are older than the hold.
+
+**Cost.** If the copy of such a hold lacks strips, the restore refuses, and needs `--hold` with an earlier one.
+
+**Test.** `restore/failed_copy_hides_last_hold.py`, `ArrayFormatTest.InspectionUsesTheLatestReleasedHoldThatHasTheShard`.
+`ArrayFormatTest.InspectionIgnoresTheHoldOfADiscardedClone` guards the exclusion of clones.

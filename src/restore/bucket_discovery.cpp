@@ -57,6 +57,26 @@ Task<Status> find_holds(Runtime runtime, ArraySummary& array) {
     co_return Status();
 }
 
+// The holds of a discarded clone have the array's id and higher epochs, and the catalog's copy does not list them.
+void select_recent_holds(ArraySummary& array, const std::map<ShardId, Root>& roots) {
+    for (const auto& [id, summary] : array.holds) {
+        if (!summary.has_catalog) continue;
+        const auto is_later_than_copy = [&](ShardId shard) {
+            return !roots.contains(shard) ||
+                   summary.hold.creation_time_ms > roots.at(shard).checkpoint.restore_point_ms;
+        };
+        const bool is_current =
+            is_later_than_copy(kCatalogShard) || (array.catalog.ok() && array.catalog->holds.contains(id));
+        const bool is_released = array.catalog.ok() && id < array.catalog->next_hold_id &&
+                                 summary.root_versions.at(kCatalogShard) <= roots.at(kCatalogShard).get_version();
+        for (const auto& [shard, version] : summary.root_versions) {
+            if (!is_current && !(is_released && is_later_than_copy(shard))) continue;
+            HoldId& recent_id = array.recent_hold_ids.try_emplace(shard, id).first->second;
+            if (version >= array.holds.at(recent_id).root_versions.at(shard)) recent_id = id;
+        }
+    }
+}
+
 // Returns nothing if the prefix has no root copy, hold or strip.
 Task<Result<std::optional<ArraySummary>>> summarize_array(Runtime runtime, ArrayId array_id, std::string bucket) {
     ArraySummary array{array_id, &runtime.object_store, std::move(bucket),
@@ -79,12 +99,9 @@ Task<Result<std::optional<ArraySummary>>> summarize_array(Runtime runtime, Array
         }
     }
     CO_RETURN_IF_ERROR(co_await find_holds(runtime, array));
-    const uint64_t catalog_time_ms =
-        roots->contains(kCatalogShard) ? roots->at(kCatalogShard).checkpoint.restore_point_ms : 0;
-    if (const HoldId id = array.find_recent_hold(catalog_time_ms); id != kNoHold) {
-        for (const auto& [shard, version] : array.holds.at(id).root_versions)
-            array.root_versions[shard] = std::max(array.root_versions[shard], version);
-    }
+    select_recent_holds(array, *roots);
+    for (const auto& [shard, id] : array.recent_hold_ids)
+        array.root_versions[shard] = std::max(array.root_versions[shard], array.holds.at(id).root_versions.at(shard));
     array.has_served |= !array.list_hold_names().empty();
     if (roots->empty() && !array.has_served) co_return std::nullopt;
     co_return array;
@@ -271,13 +288,9 @@ Status check_unselected_arrays(std::span<const ArraySummary> arrays, std::span<c
 
 }  // namespace
 
-HoldId ArraySummary::find_recent_hold(uint64_t catalog_time_ms) const {
-    HoldId recent_id = kNoHold;
-    for (const auto& [id, summary] : holds) {
-        const bool is_listed = catalog.ok() && catalog->holds.contains(id);
-        if (summary.has_catalog && (is_listed || summary.hold.creation_time_ms > catalog_time_ms)) recent_id = id;
-    }
-    return recent_id;
+HoldId ArraySummary::find_recent_hold(ShardId shard) const {
+    const auto entry = recent_hold_ids.find(shard);
+    return entry != recent_hold_ids.end() && selected_hold_id == kNoHold ? entry->second : kNoHold;
 }
 
 std::vector<std::string> ArraySummary::list_hold_names() const {

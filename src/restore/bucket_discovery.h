@@ -27,13 +27,13 @@ struct ArraySummary {
         root_versions;  // Of the root copies or, if later, of the recent hold.
     Lineage lineage;
     std::map<HoldId, HoldSummary> holds;
-    std::vector<DriveNodeConfig> drives;   // From the newest catalog, which can be that of a hold.
+    std::map<ShardId, HoldId> recent_hold_ids;  // The hold with the latest root of each shard, except those of a clone.
+    std::vector<DriveNodeConfig> drives;        // From the newest catalog, which can be that of a hold.
     std::vector<ArrayId> conflicting_ids;  // The other arrays found that have served with its host-visible identifiers.
     HoldId selected_hold_id = kNoHold;     // Otherwise a key of `holds`.
 
-    // Returns the newest hold that `catalog` lists, or that is later than its time. Any other is released, or belongs
-    // to a clone.
-    HoldId find_recent_hold(uint64_t catalog_time_ms) const;
+    // Returns kNoHold if `recent_hold_ids` lacks the shard, or if a hold is selected.
+    HoldId find_recent_hold(ShardId shard) const;
     // The qualified names of the holds that have a catalog.
     std::vector<std::string> list_hold_names() const;
 };

@@ -50,7 +50,7 @@ struct InspectionContext {
     Runtime runtime;
     Runtime bucket;  // Has the object store that holds the roots.
     HoldId hold_id = kNoHold;
-    HoldId recent_hold_id = kNoHold;  // Set only without `hold_id`.
+    const ArraySummary& array;
     const InspectionOptions& options;
     const RestorePoint& point;
 };
@@ -103,12 +103,12 @@ private:
     Task<Result<Root>> read_root() {
         Result<Root> root =
             co_await read_newest_root_copy(context_.bucket, address_.array_id, context_.hold_id, address_.shard);
-        root = co_await select_later_root(context_.bucket, std::move(root), context_.recent_hold_id);
+        const HoldId recent_hold_id = context_.array.find_recent_hold(address_.shard);
+        root = co_await select_later_root(context_.bucket, std::move(root), recent_hold_id);
         result_.is_root_copy_absent = false;
-        if (absl::IsNotFound(root.status()) && context_.recent_hold_id != kNoHold &&
+        if (absl::IsNotFound(root.status()) && recent_hold_id != kNoHold &&
             context_.options.replaces_absent_root_copies) {
-            root = co_await read_newest_root_copy(context_.bucket, address_.array_id, context_.recent_hold_id,
-                                                  address_.shard);
+            root = co_await read_newest_root_copy(context_.bucket, address_.array_id, recent_hold_id, address_.shard);
             result_.is_root_copy_absent = root.ok();
         }
         const bool is_lost = root.ok() ? root->lineage.first_epoch != address_.lineage.first_epoch
@@ -320,8 +320,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
             array.bucket, array.holds.at(hold_id).hold.get_qualified_name(), describe_arrays({&array, 1}));
     }
     Result<Root> catalog_root = co_await read_newest_root_copy(bucket, array.array_id, hold_id, kCatalogShard);
-    const uint64_t catalog_time_ms = catalog_root.ok() ? catalog_root->checkpoint.restore_point_ms : 0;
-    const HoldId recent_hold_id = hold_id == kNoHold ? array.find_recent_hold(catalog_time_ms) : kNoHold;
+    const HoldId recent_hold_id = array.find_recent_hold(kCatalogShard);
     catalog_root = co_await select_later_root(bucket, std::move(catalog_root), recent_hold_id);
     const bool uses_held_catalog =
         absl::IsNotFound(catalog_root.status()) && recent_hold_id != kNoHold && options.replaces_absent_root_copies;
@@ -343,7 +342,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     RestorePoint point{*std::move(catalog), *std::move(catalog_root), {}, array.bucket};
     if (hold_id != kNoHold) point.hold = array.holds.at(hold_id).hold;
     point.is_catalog_copy_absent = uses_held_catalog;
-    const InspectionContext context{runtime, bucket, hold_id, recent_hold_id, options, point};
+    const InspectionContext context{runtime, bucket, hold_id, array, options, point};
     for (size_t shard = 0; shard < point.catalog.shard_count;) {
         std::vector<Task<Result<InspectedShard>>> inspections;
         for (; shard < point.catalog.shard_count && inspections.size() < kConcurrentShardCount; ++shard) {

@@ -9,6 +9,7 @@
 #include "bench/nbd_client.h"
 #include "format/object_keys.h"
 #include "format/root_copy.h"
+#include "log/root_copies.h"
 #include "restore/array_restore.h"
 #include "simulation/simulated_array.h"
 
@@ -233,6 +234,48 @@ TEST_F(ArrayFormatTest, NoSingleFaultyGetChangesTheResultOfAnInspection) {
         }
     }
     bucket.on_request = nullptr;
+}
+
+TEST_F(ArrayFormatTest, InspectionUsesTheLatestReleasedHoldThatHasTheShard) {
+    create_and_run_array();
+    create_volume("v0");
+    std::vector<SimulatedBucket::Objects> copies;
+    for (int night = 0; night < 3; ++night) {
+        write_volume("v0");
+        copies.push_back(copy_bucket_under_hold());
+    }
+    array.crash_all(CrashMode::kKill);
+    context.wait_for(10s);
+    // Shard 0 has a root copy from the first night only, and the third hold lacks it.
+    bucket.objects.merge(copies[2]);
+    bucket.objects.merge(copies[1]);
+    delete_objects(get_shard_roots_prefix(array_id, kNoHold, 0));
+    delete_objects(get_shard_roots_prefix(array_id, 3, 0));
+    bucket.objects.merge(copies[0]);
+    const Root expected = context.try_run_task(read_newest_root_copy(context.client, array_id, 2, 0), 1min)->value();
+    EXPECT_EQ(inspect_bucket().value().shards[0].root.get_version(), expected.get_version());
+}
+
+TEST_F(ArrayFormatTest, InspectionIgnoresTheHoldOfADiscardedClone) {
+    create_and_run_array();
+    create_volume("v0");
+    write_volume("v0");
+    context.wait_for(20s);
+    const SimulatedBucket::Objects copy = copy_bucket_under_hold();
+    array.crash_all(CrashMode::kKill);
+    context.wait_for(10s);
+    const RestorePoint expected = inspect_bucket().value();
+    // A clone has the array's id, and takes over each shard with a higher epoch.
+    for (const auto& [key, object] : copy) {
+        if (!key.starts_with(get_holds_prefix(array_id))) continue;
+        Root root = decode_root_copy(key, object).value();
+        root.epoch = Epoch::make(root.epoch.get_counter() + 1, 0, 0);
+        ASSERT_EQ(context.try_run_task(write_root_copy(context.client, root, 1), 1min).value(), Status());
+    }
+    const RestorePoint point = inspect_bucket().value();
+    EXPECT_EQ(point.catalog_root.get_version(), expected.catalog_root.get_version());
+    for (ShardId shard = 0; shard < kTestShardCount; ++shard)
+        EXPECT_EQ(point.shards[shard].root.get_version(), expected.shards[shard].root.get_version());
 }
 
 TEST_F(ArrayFormatTest, OwnerRepairsADamagedOrAbsentRootCopy) {

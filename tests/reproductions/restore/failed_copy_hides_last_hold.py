@@ -7,7 +7,6 @@ The array is then lost, and `array restore` runs without options.
 Expected: "each shard from its root copy or from the last hold, whichever is later", or a warning that names the hold.
 --control omits the last copy.
 """
-# expected-failure: non-strict
 import json
 
 from restore_support import IS_CONTROL, MIB, Array, copy_bucket, print_result, run_main
