@@ -77,6 +77,16 @@ void select_recent_holds(ArraySummary& array, const std::map<ShardId, Root>& roo
     }
 }
 
+// The root copies of a busy shard vanish while a bucket is copied, so only a hold may show its last flush.
+void add_later_held_roots(ArraySummary& array) {
+    for (const auto& [shard, id] : array.recent_hold_ids) {
+        const HoldSummary& summary = array.holds.at(id);
+        if (summary.root_versions.at(shard) <= array.root_versions[shard]) continue;
+        array.root_versions[shard] = summary.root_versions.at(shard);
+        if (shard != kCatalogShard) array.held_flush_ms = std::max(array.held_flush_ms, summary.hold.creation_time_ms);
+    }
+}
+
 // Returns nothing if the prefix has no root copy, hold or strip.
 Task<Result<std::optional<ArraySummary>>> summarize_array(Runtime runtime, ArrayId array_id, std::string bucket) {
     ArraySummary array{array_id, &runtime.object_store, std::move(bucket),
@@ -100,8 +110,7 @@ Task<Result<std::optional<ArraySummary>>> summarize_array(Runtime runtime, Array
     }
     CO_RETURN_IF_ERROR(co_await find_holds(runtime, array));
     select_recent_holds(array, *roots);
-    for (const auto& [shard, id] : array.recent_hold_ids)
-        array.root_versions[shard] = std::max(array.root_versions[shard], array.holds.at(id).root_versions.at(shard));
+    add_later_held_roots(array);
     array.has_served |= !array.list_hold_names().empty();
     if (roots->empty() && !array.has_served) co_return std::nullopt;
     co_return array;
@@ -157,7 +166,9 @@ bool is_disposable(const ArraySummary& array, std::span<const ArraySummary> arra
     if (!array.has_served && array.catalog->restore.source_id != 0)
         return source != arrays.end() || std::ranges::any_of(arrays, is_successor);
     if (source == arrays.end()) return false;
-    return is_drill(array) && array.last_flush_ms <= std::max(array.catalog->creation_time_ms, source->last_flush_ms);
+    // The holds of the source do not count, because a hold does not prove any write.
+    return is_drill(array) && std::max(array.last_flush_ms, array.held_flush_ms) <=
+                                  std::max(array.catalog->creation_time_ms, source->last_flush_ms);
 }
 
 std::string describe_origin(const Result<Catalog>& catalog) {

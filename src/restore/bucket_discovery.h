@@ -23,6 +23,7 @@ struct ArraySummary {
     Result<Catalog> catalog;     // From the newest root copy.
     bool has_served = true;      // False if no controller has run since `array create` or `array restore`.
     uint64_t last_flush_ms = 0;  // The latest restore point of any shard. 0: unknown.
+    uint64_t held_flush_ms = 0;  // Of the last hold that has a later root of a shard than its root copy. 0: none.
     std::map<ShardId, std::tuple<Epoch, uint64_t>>
         root_versions;  // Of the root copies or, if later, of the recent hold.
     Lineage lineage;

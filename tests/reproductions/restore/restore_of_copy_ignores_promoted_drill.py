@@ -8,7 +8,6 @@ The script lists the bucket, writes to the volume, and then copies the listed ob
 Expected: the drill's data, or a refusal that asks for --array-id.
 --control does not write between the listing and the copy.
 """
-# expected-failure: non-strict
 import json
 import time
 
