@@ -1,8 +1,16 @@
-# A restore ignores an added drive group; status says healthy and "source no longer needed" while reads fail
+# A restore ignored an added drive group; status said healthy and "source no longer needed" while reads failed
 
-- Script: restore_ignores_added_drive_group.py. An rclone filter omits the catalog's root copy.
-- Trigger: the catalog in the backup predates an expansion, the shards' roots follow it, and the file lists the old
-  number of drives. The refusal says "lacks data" and advises `--accept-data-loss`, not more drives.
-- Cause, from the code: `restore_array` checks the drive count only against the catalog. `BucketSegments` lists only
-  those drives, and no drive gets a live set for the other group, so `release_source_when_copied` succeeds at once.
-- Found by an independent model tester of restore. Open: no fix has been tried. The script is an expected failure.
+**Found by** an independent model tester of restore.
+
+**Symptom.** The catalog in the backup predated an expansion, the shards' roots followed it, and the file listed the old number of drives. The
+refusal said "lacks data" and advised `--accept-data-loss`, after which every read failed and the source was released.
+
+**Cause.** `restore_array` checked the drive count only against the catalog. `BucketSegments` listed only those drives, and no drive got a
+live set for the other group, so `release_source_when_copied` succeeded at once.
+
+**Fix.** The inspection fails if a run or a live segment is in a drive group that both the catalog and the file lack, and names the number
+of drives. `--accept-data-loss` does not override this.
+
+**Cost.** None.
+
+**Test.** `restore/restore_ignores_added_drive_group.py`, which also restores to 14 drives after the refusal.

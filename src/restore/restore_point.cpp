@@ -141,11 +141,23 @@ private:
             address_.array_id, address_.shard);
     }
 
+    // The catalog's copy can predate an expansion. The strips of the added drives would be neither listed nor copied.
+    Status check_drive_group(SegmentId segment) const {
+        const size_t min_drive_count = (address_.get_drive_group(segment) + 1) * kGroupSize;
+        if (min_drive_count <= catalog_.topology.drives.size()) return {};
+        return make_error(StatusCode::kFailedPrecondition,
+                          "array {:016x} was expanded after the last copy of its catalog, and shard {} has data on "
+                          "the added drives; list at least {} drives in the configuration file",
+                          address_.array_id, address_.shard, min_drive_count);
+    }
+
     // Returns true if one of them is lost.
     Task<Result<bool>> load_new_runs(ManifestState state) {
         std::erase_if(state.runs, [this](const RunReference& run) { return loaded_runs_.contains(encode(run)); });
         std::vector<Task<Result<RunPointer>>> loads;
         loads.reserve(state.runs.size());
+        for (const RunReference& reference : state.runs)
+            CO_RETURN_IF_ERROR(check_drive_group(reference.address.segment));
         for (const RunReference& reference : state.runs) loads.push_back(load_run(reader_, reference));
         bool has_loss = false;
         for (size_t index = 0; const Result<RunPointer>& run : co_await await_all(std::move(loads))) {
@@ -196,6 +208,7 @@ private:
     Task<Status> count_missing_strips() {
         for (const RunMerger merger(reader_, runs_); const SegmentUsage& segment : merger.get_segments()) {
             if (!checked_segments_.insert(segment.id).second) continue;
+            CO_RETURN_IF_ERROR(check_drive_group(segment.id));
             const Result<std::vector<ArrayId>> array_ids = co_await segments_.find_strips(
                 segment.id, segment.stored_bytes / kDataStripCount, context_.options.reads_data);
             CO_RETURN_IF_ERROR(array_ids.status());

@@ -3,9 +3,8 @@
 Trigger: the array expands from 7 to 14 drives between a hold and its copy, which lacks the catalog's root copy.
 It is restored to 7 drives, with --accept-data-loss as advised.
 
-Expected: a refusal that asks for 14 drives. --control copies the catalog's root copy too.
+Expected: a refusal that asks for 14 drives, and a complete restore to 14. --control copies the catalog's root copy too.
 """
-# expected-failure: non-strict
 import time
 
 from restore_support import IS_CONTROL, VOLUMES, Array, copy_bucket, print_result, run_main
@@ -29,8 +28,15 @@ def detect_fault():
     result = backup.restore_array("--accept-data-loss", check=False)
     print_result("restore", result)
     if result.returncode != 0:
-        assert "drives" in result.stderr
-        return False
+        assert "14" in result.stderr and "drives" in result.stderr
+        backup.run_cli("cluster", "down")
+        larger_array = Array("larger").start_empty_bucket(drive_count=14)
+        larger_array.set_config_value("restore_source.endpoint", backup.get_endpoint())
+        backup.start_nodes("object-store")
+        larger_array.start_blank_drives()
+        larger_array.restore_array()
+        larger_array.start_controllers()
+        return bool(larger_array.find_read_failures(contents))
     backup.start_controllers()
     time.sleep(3)
     is_source_needed = backup.get_status()["restore"]["is_source_needed"]
