@@ -1,9 +1,19 @@
-# A second restore gives a new volume the namespace id and NGUID of another volume
+# A second restore gave a new volume the namespace id and NGUID of another volume
 
-- Script: second_restore_reuses_namespace_guid.py. It imports tests/cluster/nvme_host.py.
-- Trigger: restore A, create `orders`, restore A again (status: "restore again from a hold"), create `payroll`.
-- Result: both have namespace id 65538 and one NGUID. A host that reconnects and compares the NGUID overwrites `payroll`
-  with its write to `orders`. A remote host needs a grant for `payroll`. Shown with the test host, not with Linux.
-- Cause: `make_catalog` (src/restore/array_restore.cpp) adds the constant `kRestoredVolumeIdGap`, and keeps the host
-  visible id, so all restores of one point allocate the same ids.
-- Found by an independent model tester of restore. Open: no fix has been tried. The script is an expected failure.
+**Found by** an independent model tester of restore.
+
+**Symptom.** Restore A, create `orders`, restore A again, create `payroll`: both had namespace id 65538 and one NGUID. A host that reconnected
+and compared the NGUID overwrote `payroll` with its write to `orders`. Shown with the test host, not with Linux.
+
+**Cause.** `make_catalog` added a constant gap to the volume ids, and kept the host-visible id, so all restores of one point allocated the
+same ids.
+
+**Fix.** The ids start above those in every catalog, also of holds, that the buckets have with the same host-visible id. An offset that the new
+array's random id selects covers earlier restores that the buckets lack. An NGUID with the id of the creating array would be exact, but needs a
+new stored field for each volume.
+
+**Limit.** If the buckets lack the earlier restore, and each restore creates N volumes, their ids overlap with a probability of about 2N in a million.
+
+**Cost.** By calculation, the 2^26 volume ids last for about 280 successive restores, in place of 1,024.
+
+**Test.** `restore/second_restore_reuses_namespace_guid.py`, `ArrayFormatTest.RestoresOfOneArrayAllocateDifferentVolumeIds`.

@@ -6,6 +6,7 @@
 #include "controller/control_plane/array_format.h"
 #include "rpc/channel.h"
 #include "segment/restore_source.h"
+#include "store/block.h"
 
 namespace vdarray {
 namespace {
@@ -126,7 +127,6 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_dr
                 std::max<VolumeId>(catalog.next_volume_id, id + 1);  // A forced takeover skips ids.
         }
     }
-    catalog.next_volume_id += kRestoredVolumeIdGap;
     catalog.must_repeat_deletions = !catalog.recent_deletions.empty();
     catalog.inherited_host_visible_id = is_drill ? 0 : source.get_host_visible_id();
     catalog.restore = {source.array_id, is_drill, {source_ids.begin(), source_ids.end()}};
@@ -137,6 +137,15 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_dr
     catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_group_count());
     catalog.topology.original_drive_group_count = source.topology.original_drive_group_count;
     return catalog;
+}
+
+// A namespace's NGUID consists of the inherited host-visible id and the volume id. The buckets can lack an earlier
+// restore of the same source, so the random `array_id` also selects an offset within a fraction of the unused ids.
+VolumeId choose_next_volume_id(VolumeId first_unused_id, ArrayId array_id) {
+    constexpr VolumeId kOffsetRangeDivisor = 64;
+    const VolumeId min_id = first_unused_id + kRestoredVolumeIdGap;
+    const VolumeId unused_count = kMaxAddressableVolumeId - std::min(min_id, kMaxAddressableVolumeId);
+    return min_id + array_id % (unused_count / kOffsetRangeDivisor + 1);
 }
 
 std::map<ShardId, Root> make_roots(const RestorePoint& point, const Lineage& lineage) {
@@ -163,10 +172,8 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
                              "the bucket holds several arrays; choose one with --array-id:\n{}",
                              describe_arrays(*arrays));
     }
-    const ArraySummary& source = *std::ranges::max_element(*arrays, {}, count_held_roots);
-    std::vector<ArrayId> conflicting_ids = source.conflicting_ids;
-    if (options.source.array_id && !options.is_drill)
-        conflicting_ids = co_await search_conflicting_arrays(runtime, source);
+    ArraySummary source = *std::ranges::max_element(*arrays, {}, count_held_roots);
+    if (options.source.array_id && !options.is_drill) source = co_await search_conflicting_arrays(runtime, source);
     options.source.array_id = source.array_id;
     CO_RETURN_IF_ERROR(select_started_source(*started_root, options.source));
     // This can take seconds, so it precedes the inspection, whose result a running source outdates.
@@ -197,13 +204,15 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     CO_RETURN_IF_ERROR(lineage.status());
 
     Catalog catalog = make_catalog(config, *point, is_drill);
-    for (const ArrayId id : conflicting_ids) {
+    for (const ArrayId id : source.conflicting_ids) {
         if (!is_drill && id != started_root->array_id && std::ranges::count(catalog.restore.conflicting_ids, id) == 0)
             catalog.restore.conflicting_ids.push_back(id);
     }
     if (is_rule_enabled(Rule::kRestoreUnderNewId)) {
         catalog.array_id = started_root->array_id != 0 ? started_root->array_id : runtime.random.generate_id();
     }
+    catalog.next_volume_id =
+        choose_next_volume_id(std::max(catalog.next_volume_id, source.next_volume_id), catalog.array_id);
     catalog.creation_time_ms = runtime.executor.get_unix_time_ms();
     CO_RETURN_IF_ERROR(co_await formatter.store_roots(catalog, lineage->first_epoch, make_roots(*point, *lineage)));
     co_return RestoredArray{std::move(catalog), *std::move(point), is_source_running};

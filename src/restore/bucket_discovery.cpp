@@ -32,6 +32,11 @@ Task<Result<std::vector<ArrayId>>> list_array_prefixes(Runtime runtime) {
     }
 }
 
+void record_identifiers(ArraySummary& array, const Catalog& catalog) {
+    array.host_visible_id = catalog.get_host_visible_id();
+    array.next_volume_id = std::max(array.next_volume_id, catalog.next_volume_id);
+}
+
 Task<Status> find_holds(Runtime runtime, ArraySummary& array) {
     const Result<std::vector<RootCopyKey>> keys = co_await list_root_copies(runtime, get_holds_prefix(array.array_id));
     CO_RETURN_IF_ERROR(keys.status());
@@ -50,8 +55,10 @@ Task<Status> find_holds(Runtime runtime, ArraySummary& array) {
         summary.has_catalog = true;
         array.drives = catalog->topology.drives;
         held_catalog_version = catalog->version;
+        record_identifiers(array, *catalog);
     }
     if (!array.catalog.ok()) co_return Status();
+    record_identifiers(array, *array.catalog);
     if (array.catalog->version >= held_catalog_version) array.drives = array.catalog->topology.drives;
     for (const auto& [id, hold] : array.catalog->holds) array.holds[id].hold = hold;
     co_return Status();
@@ -185,10 +192,10 @@ std::string describe_origin(const Result<Catalog>& catalog) {
 void find_conflicting_arrays(std::span<ArraySummary> arrays) {
     for (ArraySummary& array : arrays) {
         for (const ArraySummary& other : arrays) {
-            if (!array.catalog.ok() || !other.catalog.ok() || !other.has_served || other.array_id == array.array_id)
+            if (array.host_visible_id == 0 || other.host_visible_id != array.host_visible_id || !other.has_served)
                 continue;
-            if (other.catalog->get_host_visible_id() == array.catalog->get_host_visible_id())
-                array.conflicting_ids.push_back(other.array_id);
+            array.next_volume_id = std::max(array.next_volume_id, other.next_volume_id);
+            if (other.array_id != array.array_id) array.conflicting_ids.push_back(other.array_id);
         }
     }
 }
@@ -337,7 +344,7 @@ Task<Result<std::vector<ArraySummary>>> select_arrays(Runtime runtime, ArraySele
                          describe_arrays(*arrays));
 }
 
-Task<std::vector<ArrayId>> search_conflicting_arrays(Runtime runtime, ArraySummary array) {
+Task<ArraySummary> search_conflicting_arrays(Runtime runtime, ArraySummary array) {
     std::vector<ArraySummary> arrays{std::move(array)};
     for (ObjectStore* object_store : get_object_stores(runtime)) {
         const Runtime bucket = runtime.replace_object_store(*object_store);
@@ -348,7 +355,7 @@ Task<std::vector<ArrayId>> search_conflicting_arrays(Runtime runtime, ArraySumma
         }
     }
     find_conflicting_arrays(arrays);
-    co_return arrays.front().conflicting_ids;
+    co_return std::move(arrays.front());
 }
 
 std::string describe_arrays(std::span<const ArraySummary> arrays) {

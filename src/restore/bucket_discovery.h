@@ -31,6 +31,8 @@ struct ArraySummary {
     std::map<ShardId, HoldId> recent_hold_ids;  // The hold with the latest root of each shard, except those of a clone.
     std::vector<DriveNodeConfig> drives;        // From the newest catalog, which can be that of a hold.
     std::vector<ArrayId> conflicting_ids;  // The other arrays found that have served with its host-visible identifiers.
+    ArrayId host_visible_id = 0;           // 0 if the bucket has no catalog of it, not even in a hold.
+    VolumeId next_volume_id = 0;           // The highest in any catalog of it or of `conflicting_ids`.
     HoldId selected_hold_id = kNoHold;     // Otherwise a key of `holds`.
 
     // Returns kNoHold if `recent_hold_ids` lacks the shard, or if a hold is selected.
@@ -48,8 +50,8 @@ struct ArraySelection {
 // never served, and a drill that has flushed nothing later than its source has. An array appears twice if both
 // buckets should have the selected restore point.
 Task<Result<std::vector<ArraySummary>>> select_arrays(Runtime runtime, ArraySelection selection);
-// Searches for the conflicting arrays of one that was selected by its id. Skips what the credentials cannot read.
-Task<std::vector<ArrayId>> search_conflicting_arrays(Runtime runtime, ArraySummary array);
+// Adds the conflicting arrays to one that was selected by its id. Skips what the credentials cannot read.
+Task<ArraySummary> search_conflicting_arrays(Runtime runtime, ArraySummary array);
 // One line for each array, with its lineage, times and holds.
 std::string describe_arrays(std::span<const ArraySummary> arrays);
 

@@ -278,6 +278,33 @@ TEST_F(ArrayFormatTest, InspectionIgnoresTheHoldOfADiscardedClone) {
         EXPECT_EQ(point.shards[shard].root.get_version(), expected.shards[shard].root.get_version());
 }
 
+TEST_F(ArrayFormatTest, RestoresOfOneArrayAllocateDifferentVolumeIds) {
+    create_and_run_array();
+    const ArrayId source_id = array_id;
+    const auto restore_and_get_next_volume_id = [&] {
+        start_blank_drives();
+        auto restore = restore_array(context.client, context.config, {{source_id}});
+        const Catalog catalog = context.try_run_task(std::move(restore), 1min).value().value().catalog;
+        array_id = catalog.array_id;
+        run_controllers();
+        return catalog.next_volume_id;
+    };
+    std::set<VolumeId> ids;
+    for (int restore_count = 0; restore_count < 4; ++restore_count) {
+        const VolumeId id = restore_and_get_next_volume_id();
+        EXPECT_GE(id, (ids.empty() ? 0 : *ids.rbegin()) + kMaxVolumeCount);
+        ids.insert(id);
+    }
+    // The bucket need not have the earlier restores.
+    for (int restore_count = 0; restore_count < 2; ++restore_count) {
+        array.crash_all(CrashMode::kKill);
+        context.wait_for(10s);
+        std::erase_if(bucket.objects,
+                      [&](const auto& object) { return !object.first.starts_with(get_array_prefix(source_id)); });
+        EXPECT_TRUE(ids.insert(restore_and_get_next_volume_id()).second);
+    }
+}
+
 TEST_F(ArrayFormatTest, OwnerRepairsADamagedOrAbsentRootCopy) {
     create_and_run_array();
     context.wait_for(1min);

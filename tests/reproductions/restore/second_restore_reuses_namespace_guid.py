@@ -6,7 +6,6 @@ as `status` advises when a source has lost objects, and volume `payroll` is crea
 Expected: `payroll` has other identifiers, so that a reconnecting host's write to `orders` cannot reach it.
 --control restores the first restored array in place of the hold.
 """
-# expected-failure: non-strict
 import json
 import sys
 from pathlib import Path
