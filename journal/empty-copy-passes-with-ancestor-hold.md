@@ -1,8 +1,17 @@
-# `verify --bucket-only --hold nightly` passes a backup that has no object of the production array
+# `verify --bucket-only --hold nightly` passed a backup that had no object of the production array
 
-- Script: empty_copy_passes_with_ancestor_hold.py; `--drill` is a second trigger.
-- Trigger: the production array is a promoted drill, or two restores away from the last array that was backed up, and
-  its first copy transfers nothing. One user and host, so this is not the known issue. `NAME@TIME` avoids it.
-- Cause: `record_hold` (src/cli/hold_commands.cpp) records only the array and its direct source, and no drill's source.
-  `check_is_last_hold` compares the ancestor's old hold with the ancestor's old record.
-- Found by an independent model tester of restore. Open: no fix has been tried. The script is an expected failure.
+**Found by** an independent model tester of restore.
+
+**Symptom.** The production array was a promoted drill, or two restores away from the last array that was backed up, and its first copy
+transferred nothing. The verification passed on the ancestor's old hold.
+
+**Cause.** `record_hold` recorded the hold only for the array and its direct source, and for no drill's source. `check_is_last_hold` compared the
+ancestor's old hold with the ancestor's old record.
+
+**Fix.** The hold is also recorded under the first array of the chain of restores, which `status` now reports as `restore.origin_array_id`.
+The verification reads that record too.
+
+**Cost.** After a drill's hold of the same name, the verification of an earlier production hold needs its qualified name. The status
+message between the controllers has a new field.
+
+**Test.** `restore/empty_copy_passes_with_ancestor_hold.py`, also with `--drill`.

@@ -160,9 +160,10 @@ Json describe_object_store(const Config& config, const ArrayStatus& status, cons
             {"seconds_until_stall", seconds ? Json(*seconds) : Json()}};
 }
 
-Json describe_restore(const RestoreRecord& restore) {
+Json describe_restore(const RestoreRecord& restore, ArrayId origin_id) {
     if (restore.source_id == 0) return nullptr;
     return {{"source_array_id", fmt::format("{:016x}", restore.source_id)},
+            {"origin_array_id", origin_id != 0 ? Json(fmt::format("{:016x}", origin_id)) : Json()},
             {"is_drill", restore.is_drill},
             {"is_source_needed", !restore.needed_source_ids.empty()}};
 }
@@ -204,7 +205,7 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         {"controllers", {describe_controller(config, status, 0), describe_controller(config, status, 1)}},
         {"logs_to_move", count_logs_to_move(status)},
         {"connect_commands", make_connect_commands(config, "")},
-        {"restore", describe_restore(catalog.restore)},
+        {"restore", describe_restore(catalog.restore, status.catalog_shard.origin_id)},
         {"holds", describe_holds(catalog)},
         {"drives", Json::array()},
         {"shards", Json::array()}};

@@ -34,13 +34,16 @@ Result<Json> wait_for_state_change(const AdminClient& client, const std::string&
                       state, format_duration(timeout));
 }
 
-// A copy can still have the hold of the array that this one has replaced.
+// A copy can still have the hold of any array that this one has replaced. All of them have the same origin.
 Status record_hold(const AdminClient& client, const Json& hold) {
     const Result<Json> status = client.call("GET", "/v1/status");
     RETURN_IF_ERROR(status.status());
     if (!status->at("array_id").is_string()) return absl::UnavailableError("the controller has not read the catalog");
-    if (const Json& restore = status->at("restore"); !restore.is_null() && !restore.at("is_drill")) {
-        RETURN_IF_ERROR(record_last_hold(restore.at("source_array_id"), hold.at("name"), hold.at("qualified_name")));
+    if (const Json& restore = status->at("restore"); !restore.is_null()) {
+        // Releases before 0.5 report only the source.
+        const Json origin_id = restore.value("origin_array_id", restore.at("source_array_id"));
+        if (!origin_id.is_string()) return absl::UnavailableError("the catalog has no owner");
+        RETURN_IF_ERROR(record_last_hold(origin_id, hold.at("name"), hold.at("qualified_name")));
     }
     return record_last_hold(status->at("array_id"), hold.at("name"), hold.at("qualified_name"));
 }

@@ -118,7 +118,9 @@ Status check_is_last_hold(std::span<const RestorePoint> points, const std::strin
     for (const RestorePoint& point : points) {
         if (!point.hold || point.hold->name != name) continue;
         verified_name = std::max(verified_name, point.hold->get_qualified_name());
-        last_name = std::max(last_name, find_last_hold(format_array_id(point.catalog.array_id), name));
+        const ArrayId array_id = point.catalog.array_id;
+        for (const ArrayId id : {array_id, point.catalog_root.lineage.get_origin_id(array_id)})
+            last_name = std::max(last_name, find_last_hold(format_array_id(id), name));
     }
     if (last_name.empty() && !verified_name.empty()) {
         return make_error(StatusCode::kFailedPrecondition,

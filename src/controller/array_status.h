@@ -70,6 +70,7 @@ struct ShardStatus {
     ShardHoldStatus holds;
     VolumeId lost_map_volume_limit = 0;  // See Lineage.
     ShardWait wait;
+    ArrayId origin_id = 0;  // See Lineage. Only the catalog shard reports it.
 
     bool is_stalled(Duration timeout) const { return !problem.empty() || wait.duration > timeout; }
     // True if the shard's load is known and a takeover would be quick.
@@ -77,7 +78,7 @@ struct ShardStatus {
 
     VDARRAY_FIELDS(shard, owner, epoch, live_member_mask, problem, outage, wait, usage, volumes, replay_remaining_bytes,
                    oldest_unflushed_age, restore_point_age, write_buffer_fill, backpressure, is_full, redundancy,
-                   has_inherited_records, lagging_member_mask, worker, load, holds, lost_map_volume_limit)
+                   has_inherited_records, lagging_member_mask, worker, load, holds, lost_map_volume_limit, origin_id)
 };
 
 constexpr size_t kBusiestVolumeCount = 10;

@@ -326,6 +326,9 @@ components:
           description: Null unless a restore made the array.
           properties:
             source_array_id: {type: string}
+            origin_array_id:
+              type: [string, "null"]
+              description: The first array of the chain of restores. Null while the catalog has no owner.
             is_drill: {type: boolean, description: Whether the volumes got new NVMe identifiers.}
             is_source_needed: {type: boolean, description: False once every live strip is under the array's prefix.}
         holds: {$ref: "#/components/schemas/Holds"}

@@ -141,6 +141,7 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
         report.shards.back().redundancy.is_root_copy_superseded = log->is_root_copy_superseded();
         report.shards.back().redundancy.checked_verification_ids = log->list_checked_verifications();
         report.shards.back().outage = log->get_outage();
+        report.shards.back().origin_id = log->get_root().lineage.origin_id;
     } else if (!catalog_problem_.empty()) {
         report.shards.push_back({.shard = kCatalogShard, .problem = catalog_problem_, .outage = catalog_outage_});
     }

@@ -7,7 +7,7 @@ drill that becomes the production array.
 Expected: the verification fails, because "the bucket has only earlier ones" (docs/recovery.md).
 --control restores only once.
 """
-# expected-failure: non-strict
+# variants: --drill
 import json
 import os
 import sys
