@@ -86,7 +86,7 @@ private:
         for (;;) {
             while (!is_server_listed_) co_await address_changed_.wait();
             const Status error = co_await run_connection();
-            if (is_handshake_refusal(error) && error != last_error_) {
+            if (is_handshake_refusal(error) && error != last_error_ && !options_.on_served_array_id) {
                 spdlog::error("cannot connect to {} at {}:{}: {}", options_.server_name, options_.address.host,
                               options_.address.port, get_message(error));
             }

@@ -58,7 +58,7 @@ Buffer FrameReader::get_receive_buffer() const {
 }
 
 Status FrameReader::validate_header() const {
-    if (header_.version != kProtocolVersion) {
+    if (is_version_restricted_ && header_.version != kProtocolVersion) {
         return make_error(StatusCode::kFailedPrecondition,
                           "the peer uses protocol version {} and this node uses version {}; check the port, and run "
                           "the same vdarray release on every node",

@@ -32,12 +32,15 @@ public:
 
     // Until this call, a frame must be small enough for the handshake.
     void allow_full_size_frames() { is_size_restricted_ = false; }
+    // For a client that only reads Hello, whose layout is the same from protocol version 5 on.
+    void allow_any_version() { is_version_restricted_ = false; }
 
 private:
     Status validate_header() const;
     bool assemble_contents(ByteSpan& input, Message& message);
 
     bool is_size_restricted_ = true;
+    bool is_version_restricted_ = true;
     FrameHeader header_;
     size_t filled_header_size_ = 0;
     bool is_assembling_ = false;

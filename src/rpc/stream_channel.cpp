@@ -48,6 +48,7 @@ StreamChannel::StreamChannel(const Runtime& runtime, ChannelRole role, const Cha
             if (const Status status = handshake_.check_peer(); !status.ok()) close(status);
         });
     }
+    if (options.on_served_array_id) reader_.allow_any_version();
     connection_->start(*this);
     send(handshake_.get_hello());
 }

@@ -177,6 +177,31 @@ TEST_F(ChannelTest, RefusesANewerVersion) {
     EXPECT_THAT(raw.received, HasSubstr(fmt::format("protocol version {}", kProtocolVersion + 1)));
 }
 
+TEST_F(ChannelTest, ReadsTheServedArrayIdOfAnotherVersion) {
+    const Address address{"server", 7001};
+    const Bytes body = encode(Hello{.server_name = options.server_name, .served_array_id = 42});
+    FrameHeader header = make_frame_header(Hello::kType, 0, body, 0);
+    header.version = kProtocolVersion - 1;
+    header.checksum = compute_crc32c(body, compute_crc32c(get_object_bytes(header).subspan(sizeof(header.checksum))));
+    const auto send_hello = [&](std::unique_ptr<Connection> connection) {
+        RawClient& raw = raw_clients.emplace_back();
+        raw.connection = std::move(connection);
+        raw.connection->start(raw);
+        raw.connection->send_copy(get_object_bytes(header));
+        raw.connection->send_copy(body);
+    };
+    const auto listener = server_process->get_runtime().network.listen(address, options.traffic_class, send_hello);
+    ASSERT_EQ(listener.status(), Status());
+    ArrayId served_array_id = 0;
+    start_client({.address = address, .on_served_array_id = [&](ArrayId id) { served_array_id = id; }});
+    simulation.run_for(100ms);
+    EXPECT_EQ(served_array_id, 42);
+
+    start_client({address, options.server_name, options.secret});
+    EXPECT_FALSE(wait_until_open(100ms));
+    EXPECT_THAT(client->get_last_error().ToString(), HasSubstr("protocol version"));
+}
+
 TEST_F(ChannelTest, RefusesRequestsAndLargeFramesBeforeAuthentication) {
     for (const FrameHeader& header :
          {make_frame_header(Echo::kType, 1, {}, 0), make_frame_header(Hello::kType, 0, {}, kMiB)}) {
