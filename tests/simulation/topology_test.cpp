@@ -1,8 +1,9 @@
 // Replacements, changes of address and expansion.
 #include <gtest/gtest.h>
 
+#include "log/drive_group.h"
 #include "simulation/extra_nodes.h"
-#include "simulation/script.h"
+#include "simulation/topology_schedules.h"
 
 namespace vdarray {
 namespace {
@@ -103,6 +104,30 @@ TEST(TopologyTest, OneOfTwoControllersThatStartTogetherJoins) {
         EXPECT_EQ(status.catalog_shard.epoch, view);
     };
     expect_no_violation({steps}, 10);
+}
+
+// A starting controller uses the drive groups of its file until it has read the catalog.
+TEST(TopologyTest, SurveyOfBucketTokensOutlivesAnAppendedDriveGroup) {
+    DirectedSchedule schedule = make_appended_drives_schedule();
+    schedule.steps = [](Script& script) {
+        // Only drives with an array id are surveyed.
+        DriveGroup group(script.context.client, script.context.config, 1, [] { return DriveHeartbeat{}; });
+        script.wait_for(1s);
+        const Root root{
+            .array_id = script.scenario.array_id, .shard = kCatalogShard, .revision = Root::kRetiredRevision};
+        for (size_t slot = 0; slot < kGroupSize; ++slot)
+            EXPECT_TRUE(script.context.try_run_task(group.call(slot, StoreRoot{root}), 1s).value().ok());
+        auto& denials = script.context.simulation.get_bucket().faults.denials;
+        for (const SimulatedDrive& drive : script.scenario.array.drives)
+            denials.push_back({.host = drive.get_host(), .is_silent = true});
+        denials.erase(denials.begin(), denials.begin() + kGroupSize);
+        for (int restart_count = 0; restart_count < 5; ++restart_count) {
+            script.injector.heal(script.crash_controller(0));
+            script.wait_for(5s);
+        }
+        denials.clear();
+    };
+    expect_no_violation(schedule);
 }
 
 TEST(TopologyTest, MovedLogsLeaveNoRecordsBehind) {
