@@ -89,6 +89,12 @@ uint64_t get_relocation_budget(const ShardSummary& shard, const PoolSpace& pool,
                     kMinRelocationBudget * shard.stored_bytes);
 }
 
+// Returns how many more blocks the upper runs can shadow than their size implies. Like discarded ones, these count as
+// live until a pass. Compressible data, such as zeros, takes far less space than the blocks that it overwrites.
+uint64_t count_excess_upper_blocks(const ShardSummary& shard) {
+    return shard.upper_entry_count - std::min(shard.upper_entry_count, shard.upper_stored_bytes / kBlockSize);
+}
+
 // True if the block map needs a full merge, whatever the garbage.
 bool is_merge_due(const CollectionInput& input) {
     const ShardSummary& shard = input.shard;
@@ -170,16 +176,20 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
         is_gain(shard.upper_stored_bytes + history.reclaimable_bytes, kMinUrgentGain)) {
         return plan;
     }
-    const bool has_discards = is_discard_significant(shard.upper_tombstone_block_count, shard.stored_bytes);
+    const uint64_t excess_block_count = count_excess_upper_blocks(shard);
+    const uint64_t discarded_block_count =
+        std::max(shard.upper_tombstone_block_count, is_pool_nearly_full(pool) ? excess_block_count : 0);
+    const bool has_discards = is_discard_significant(discarded_block_count, shard.stored_bytes);
+    const uint64_t max_shadowed_bytes = shard.upper_stored_bytes + excess_block_count * kBlockSize;
     if (is_idle && is_cooldown_over &&
-        (has_discards || is_gain(shard.upper_stored_bytes + history.idle_reclaimable_bytes, kMinOptionalGain))) {
+        (has_discards || is_gain(max_shadowed_bytes + history.idle_reclaimable_bytes, kMinOptionalGain))) {
         plan.garbage_allowance = 0;
         plan.max_relocated_bytes /= 2 * kRelocationOvercommit;  // The shards of the pool tend to become idle together.
         plan.max_victim_live_fraction = kMaxIdleVictimLiveFraction;
         return plan;
     }
     // Discarded blocks count as live until a pass, and so can be the only reason for ENOSPC.
-    if (shard.upper_tombstone_block_count > 0 && is_pool_full(pool)) return plan;
+    if (discarded_block_count > 0 && is_pool_full(pool)) return plan;
     const bool has_excess_garbage =
         history.reclaimable_bytes > (1 + kPassGarbageFraction) * kMaxGarbagePerLiveByte * shard.live_bytes;
     if (is_cooldown_over && (has_discards || has_excess_garbage || has_many_small_segments)) return plan;

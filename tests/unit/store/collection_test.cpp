@@ -21,6 +21,13 @@ protected:
     void discard_even_blocks() {
         for (uint64_t index = 0; index < kBlockCount; index += 2) discard_blocks(index, index + 1);
     }
+    void write_zero_blocks(uint64_t block_count) {
+        for (uint64_t index = 0; index < block_count; ++index) {
+            harness->write(kVolume, index * kBlockSize, Buffer::allocate_zeroed(kBlockSize));
+            block_seeds.erase(index);
+        }
+        harness->flush_records();
+    }
     bool wait_until_stored_at_most(uint64_t size, Duration timeout = 10s) {
         return simulation.run_until([&] { return storage.get_stored_bytes() <= size; }, timeout);
     }
@@ -129,6 +136,30 @@ TEST_F(Collection, SmallDiscardEndsAFullPool) {
     ASSERT_TRUE(get_store().is_full());
     discard_blocks(0, kBlockCount / 200);
     EXPECT_TRUE(simulation.run_until([this] { return !get_store().is_full(); }, 5s));
+}
+
+TEST_F(Collection, FreesTheBlocksThatZerosOverwriteInAnIdleShard) {
+    write_zero_blocks(kBlockCount / 2);
+    EXPECT_TRUE(wait_until_stored_at_most(0.55 * kDataSize));
+    EXPECT_LT(get_usage().live_bytes, 0.55 * kDataSize);
+    expect_blocks(0, kBlockCount);
+}
+
+TEST_F(Collection, CountsOverwritesWithZerosInABusyShardBeforeThePoolIsFull) {
+    harness->pool_capacity = get_usage().live_bytes / 0.76;
+    write_zero_blocks(kBlockCount / 2);
+    for (int count = 0; count < 50; ++count) {
+        write_block(0);
+        simulation.run_for(100ms);
+    }
+    EXPECT_LT(get_usage().live_bytes, 0.55 * kDataSize);
+}
+
+TEST_F(Collection, SmallOverwriteWithZerosEndsAFullPool) {
+    write_zero_blocks(kBlockCount / 200);
+    harness->pool_capacity = get_usage().live_bytes / 0.851;
+    simulation.run_for(10s);
+    EXPECT_FALSE(get_store().is_full());
 }
 
 TEST_F(Collection, DiscardEndsAFullPoolAfterAPassThatAnOutageDelayed) {
