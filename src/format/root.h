@@ -1,6 +1,7 @@
 // The root: the durable description of one shard, replicated on the log devices of its group.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <tuple>
 #include <vector>
@@ -120,8 +121,14 @@ struct Root {
     std::vector<HeldRoot> held_roots;
     std::optional<UnconfirmedRestart> unconfirmed_restart;  // Until an owner has compared it with the root copies.
     LaggingMembers lagging_members;
-    uint64_t catalog_change_time_ms = 0;  // Unix time of the catalog's last takeover or update. 0 for a data shard.
+    // Unix time of the catalog's last takeover or update. For a data shard, see get_accepted_loss_time_ms().
+    uint64_t catalog_change_time_ms = 0;
 
+    // Unix time of a data shard's last forced takeover that accepted a loss, or 0. It never decreases.
+    uint64_t get_accepted_loss_time_ms() const { return catalog_change_time_ms; }
+    void record_accepted_loss(uint64_t unix_time_ms) {
+        catalog_change_time_ms = std::max(unix_time_ms, catalog_change_time_ms + 1);
+    }
     auto get_version() const { return std::tuple(epoch, revision); }
     // The members that still count toward the failure budget.
     uint8_t get_lagging_slots() const {

@@ -36,8 +36,7 @@ ShardLog::ShardLog(const Options& options, RecoveredShard shard, Listener& liste
 }
 
 ShardLog::~ShardLog() {
-    const Sequence sequence = queue_.get_commit_sequence();
-    if (!get_root().unconfirmed_restart) takeover_.record_commit(sequence, get_root().get_assigned_epoch(sequence));
+    if (!get_root().unconfirmed_restart) takeover_.record_commit(queue_.get_commit_sequence(), get_root());
 }
 
 LogChange ShardLog::get_last_change() const {

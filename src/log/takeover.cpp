@@ -108,7 +108,11 @@ private:
         start_step();
         timeout_cause_ = make_error(StatusCode::kUnavailable, "too few drives stored the new root");
         Root root = make_successor_root(plan, promise_);
-        if (root.shard == kCatalogShard) root.catalog_change_time_ms = executor_.get_unix_time_ms();
+        if (root.shard == kCatalogShard) {
+            root.catalog_change_time_ms = executor_.get_unix_time_ms();
+        } else if (has_accepted_loss_ || plan.accepts_damage) {
+            root.record_accepted_loss(executor_.get_unix_time_ms());
+        }
         if (is_tail_repaired) open_epoch_range(root, plan.holders.get_last_sequence());
         RootWriter writer(executor_, drives_, std::move(root), make_rejection_handler());
         co_await writer.wait_until_first_root_is_committed();
@@ -139,6 +143,8 @@ private:
         RestartVerdict verdict{.is_forced = true};
         if (is_rule_enabled(Rule::kStaleLogsServeNoHost)) verdict = co_await takeover_.request_verdict(query);
         plan.root.checkpoint.may_be_outdated |= verdict.may_lack_changes;
+        // A verdict can outlast the command, and can also follow one that accepts no loss.
+        has_accepted_loss_ = verdict.may_lack_changes && executor_.get_time() < takeover_.force_deadline_;
         if (verdict.is_forced) record_forced_restart(plan.root, executor_.get_unix_time_ms());
         if (!verdict.status.ok()) {
             outcome_.set_value(verdict.status);
@@ -152,7 +158,8 @@ private:
 
     // The other controller can have accepted old log devices while this process was paused or cut off.
     Task<> verify_last_commit(const RecoveryPlan& plan) {
-        const auto [sequence, epoch] = takeover_.last_commit_;
+        const auto [sequence, epoch, accepted_loss_time_ms] = takeover_.last_commit_;
+        if (plan.root.get_accepted_loss_time_ms() > accepted_loss_time_ms) co_return;
         const Epoch assigned_epoch = plan.root.get_assigned_epoch(sequence);
         const bool is_replaced = epoch != Epoch{} && assigned_epoch != Epoch{} && assigned_epoch != epoch;
         if (sequence <= plan.holders.get_last_sequence() && !is_replaced) co_return;
@@ -227,6 +234,7 @@ private:
             co_await std::suspend_always{};
         }
         plan.root = std::move(root);
+        has_accepted_loss_ = true;
         for (const auto& [header, payload] : records) {
             plan.holders.slots[header.sequence - plan.holders.first_sequence] = holders;
             if (!header.is_write()) continue;
@@ -435,6 +443,7 @@ private:
     std::array<uint64_t, kGroupSize> connection_numbers_{};  // Of the fences.
     std::array<Member, kGroupSize> fenced_drives_;           // The senders of `reports_`, also for excluded slots.
     std::optional<RecordReader> reader_;
+    bool has_accepted_loss_ = false;
     bool has_found_lost_record_ = false;
     bool is_reading_lost_record_ = false;
     Status timeout_cause_;  // What the attempt is waiting for.

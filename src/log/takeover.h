@@ -33,8 +33,10 @@ public:
     // After an explicit operator command, restarted drives stand for members although some slots do not answer.
     // The command also accepts a loss of records that an attempt has reported.
     void force_until(Instant deadline);
-    // Later attempts refuse a log that lacks this record. `epoch` is zero if the root no longer assigns it.
-    void record_commit(Sequence sequence, Epoch epoch) { last_commit_ = {sequence, epoch}; }
+    // Later attempts refuse a log that lacks this record, unless a forced takeover has accepted a loss since `root`.
+    void record_commit(Sequence sequence, const Root& root) {
+        last_commit_ = {sequence, root.get_assigned_epoch(sequence), root.get_accepted_loss_time_ms()};
+    }
     // The drives list this record but cannot read it. Later attempts fail until they can, or the operator accepts its
     // loss.
     void record_unreadable_sequence(Sequence sequence) { unreadable_sequence_ = sequence; }
@@ -51,6 +53,12 @@ public:
 private:
     class Attempt;
 
+    struct LastCommit {
+        Sequence sequence = 0;
+        Epoch epoch;  // Zero if the root no longer assigned the sequence.
+        uint64_t accepted_loss_time_ms = 0;
+    };
+
     // Also sets `outage_` and `unaccepted_restart_`.
     Task<RestartVerdict> request_verdict(RestartQuery query);
 
@@ -65,7 +73,7 @@ private:
     Epoch highest_peer_epoch_;
     SlotMask damaged_slots_ = 0;  // Drives that could not deliver a tail record count as blank in the next attempt.
     Instant force_deadline_;
-    std::pair<Sequence, Epoch> last_commit_;
+    LastCommit last_commit_;
     Sequence unreadable_sequence_ = 0;
     bool has_reported_record_loss_ = false;
     bool is_record_loss_accepted_ = false;  // Until `force_deadline_`.

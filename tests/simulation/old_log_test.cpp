@@ -307,27 +307,22 @@ TEST(OldLogTest, ControllerThatMissedAForcedTakeoverServesItsShardsAgain) {
     }
 }
 
-TEST(OldLogTest, ExpectedFailureControllerThatMissedAForcedTakeoverServesAfterTheLeaderRestarts) {
+TEST(OldLogTest, ControllerThatMissedAForcedTakeoverServesAfterTheLeaderRestarts) {
     expect_no_violation([](OldLogScript& logs) {
         Script& script = logs.script;
-        const auto force_takeover = [&] {
-            script.scenario.array.controllers[0].post([](ControllerNode& node) { node.force_takeover(); });
-        };
         logs.save_devices(kGroupSize);
         for (int count = 0; count < 3; ++count) logs.write_to_shard(kSecondShard);
         script.wait_for(300ms);
         logs.restart_on_spare_devices({});
         const Script::FaultId pause = script.injector.pause_controller(1, ClockMode::kRunning);
         script.wait_for(kSettleTime);
-        force_takeover();
+        script.scenario.array.controllers[0].post([](ControllerNode& node) { node.force_takeover(); });
         logs.write_to_shard(kSecondShard);
         script.wait_for(2 * kSettleTime);
         script.injector.heal(script.crash_controller(0));
         script.wait_for(kSettleTime);
         script.injector.heal(pause);
         script.wait_for(30s);
-        EXPECT_THAT(script.scenario.describe_health_problem(), testing::HasSubstr("lack committed record"));
-        force_takeover();
         script.scenario.expect_recovery();
     });
 }
