@@ -20,7 +20,24 @@ that lasts as long as the outage. These writes were still dropped.
 - **Rejected.** Skipping the record would return older data without an error.
 - **Mistake on the way.** `status` named the volume only after a read had failed, because an owner looked for lost sectors only at its start.
 - **Cost.** Record operation 4, which release 0.4.0 takes for damage, and protocol version 7. The volume has a gap instead of a prefix of its writes.
-- **Open.** Drives that have restarted have no header, so the log still ends before the record. So it does if the replacements do not fit in
-  the root or the logs' reserve, which no test covers.
-- **Tests.** `tests/simulation/lost_record_test.cpp`, where `ExpectedFailureWritesBehindALostRecordSurviveARestartOfItsDrives` shows the
-  open case, and `lost_record_cannot_be_forced.py`.
+- **Tests.** `tests/simulation/lost_record_test.cpp` and `lost_record_cannot_be_forced.py`.
+
+## After a restart of the drives, and with many lost records
+
+The later writes were still dropped if the drives had restarted, or if over 1,024 records or about 250 runs of them were lost.
+
+- **Cause.** One checksum covered a fragment's header and data, so a starting drive could trust no part of a damaged one. The plan also
+  ignored the header of a single intact fragment. The replacements were sent in one append, and each run took two of the root's ranges.
+- **Fix.** Two unused bytes of the fragment hold a checksum of the record's header, and a fence reports the intact headers of lost fragments.
+  A forced plan continues beyond a lost record whose header is known, if an intact record follows. Replacements are sent in batches. If the
+  root has too few ranges, the shortest runs of intact records between lost ones are copied to the new epoch.
+- **Rejected.** Indexing damaged fragments at start-up, as a running drive has them. A drive could then be readmitted as complete.
+- **Cost.** One CRC32C of 64 bytes per encoding of a record, and a field in the fence's reply. The damaged fragments of older releases give no header.
+- **Open: every header is destroyed.** Take two runs that differ only in the lost write: it goes to sector 0 in one, and to sector 100 in the
+  other. After damage has overwritten its fragments and the drives have restarted, all devices are identical. A state that keeps the later writes
+  must then either return older data beside newer, which the volume never held, or fail every sector of the shard that they do not cover.
+  The log therefore ends before the record, which is a state that the volumes did hold.
+- **Open: full logs.** If the replacements and copies do not fit, the log also ends before the first lost record. Waiting for room would need a
+  flush, which cannot pass that record.
+- **Tests.** `LostRecordTest`, whose two `ExpectedFailure*` tests show the open cases, `lost_record_cannot_be_forced.py --restart`, and
+  `LogRecoveryTest.ReportsOnlyTheIntactHeadersOfFragmentsThatCorruptionHasDestroyed`.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/bytes.h"
 #include "drive/foreign_data.h"
 #include "drive/log_recovery.h"
 #include "drive/superblock_rebuild.h"
@@ -15,6 +16,7 @@ constexpr Duration kPositionStoreInterval = 1s;
 constexpr uint64_t kMaxUnwrittenBytes = 64 * kMiB;
 constexpr uint64_t kMaxReserveDivisor = 4;
 constexpr uint64_t kFlushThresholdDivisor = 4;
+constexpr size_t kMaxLostFragmentHeadersSize = 8 * kMiB;  // Half of the largest reply.
 
 }  // namespace
 
@@ -87,6 +89,7 @@ Task<Status> LogDevice::recover(Random& random) {
         co_await recover_ring(ring_, superblock_, [this](const RecordHeader& header, FragmentLocation location) {
             get_shard(header.shard).index.insert_fragment({header, location});
         });
+    for (const RecordHeader& header : ring.salvaged_headers) get_shard(header.shard).salvaged_headers.push_back(header);
     superblock_.boot_position = ring.head_position;
     if (!ring.damage.ok()) {
         replace_log_id(ring.damage, random);
@@ -232,6 +235,15 @@ void LogDevice::record_watermarks(const LogWatermarks& watermarks) {
 Task<> LogDevice::store_log_progress() {
     if (has_unstored_log_progress_) store_superblock();
     co_await stored_superblock_.wait_until_durable(stored_superblock_.get_generation());
+}
+
+Bytes LogDevice::encode_lost_fragment_headers(ShardId id) {
+    Bytes bytes;
+    for (const RecordHeader& header : get_shard(id).salvaged_headers) {
+        if (needs_fragment(header) && bytes.size() < kMaxLostFragmentHeadersSize)
+            std::ranges::copy(get_object_bytes(header), std::back_inserter(bytes));
+    }
+    return bytes;
 }
 
 bool LogDevice::needs_fragment(const RecordHeader& header) {

@@ -41,6 +41,8 @@ public:
     Task<> probe_writes() { return stored_superblock_.wait_until_durable(store_superblock()); }
 
     const FragmentIndex& get_index(ShardId shard) { return get_shard(shard).index; }
+    // See Fence::Reply::lost_fragment_headers.
+    Bytes encode_lost_fragment_headers(ShardId id);
     // False if the device holds the record, or if a committed root has flushed it.
     bool needs_fragment(const RecordHeader& header);
     bool has_space(uint64_t fragments_size, bool can_use_reserve) const;
@@ -78,6 +80,7 @@ private:
         MirroredValue stored_metadata;
         std::optional<MirroredValue::Generation> listing_generation;  // Of the first superblock that lists the shard.
         FragmentIndex index;
+        std::vector<RecordHeader> salvaged_headers;  // See RecoveredRing.
         std::shared_ptr<const Root> committed_root;  // The latest that was passed to trim_shard() in this boot.
         bool is_trimming = false;
     };

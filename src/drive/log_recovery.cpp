@@ -51,6 +51,7 @@ struct ScanResult {
     LogPosition durable_position = 0;  // The highest that was recorded anywhere.
     std::vector<LogWriteHeader> gaps;  // The filler for each damaged range below `head_position`.
     std::vector<std::pair<RecordHeader, FragmentLocation>> salvaged_fragments;  // Of damaged and unfinished writes.
+    std::vector<std::pair<RecordHeader, LogPosition>> salvaged_headers;         // Likewise, with the write's position.
 };
 
 Task<ScanResult> scan_ring(LogRing& ring, const Superblock& superblock, FragmentConsumer& consumer) {
@@ -71,9 +72,11 @@ Task<ScanResult> scan_ring(LogRing& ring, const Superblock& superblock, Fragment
             return FragmentLocation{position, static_cast<uint32_t>(fragment.bytes.data() - bytes.data())};
         };
         if (!header || header->size > end - position || !parse_write_fragments(*header, bytes, fragments)) {
-            for (const FragmentView& fragment : ring.salvage_fragments(position, bytes)) {
+            const SalvagedWrite salvaged = ring.salvage_fragments(position, bytes);
+            for (const FragmentView& fragment : salvaged.fragments) {
                 result.salvaged_fragments.emplace_back(fragment.header.record, get_location(fragment));
             }
+            for (const RecordHeader& record : salvaged.headers) result.salvaged_headers.emplace_back(record, position);
             position += kBlockSize;
             continue;
         }
@@ -99,7 +102,11 @@ Task<RecoveredRing> recover_ring(LogRing& ring, const Superblock& superblock, Fr
         consumer(header, location);
     };
     const ScanResult scan = co_await scan_ring(ring, superblock, add_fragment);
+    std::vector<RecordHeader> salvaged_headers;
     const auto add_salvaged_fragments = [&](LogPosition begin, LogPosition end) {
+        for (const auto& [header, position] : scan.salvaged_headers) {
+            if (position >= begin && position < end) salvaged_headers.push_back(header);
+        }
         for (const auto& [header, location] : scan.salvaged_fragments) {
             const LogPosition fragment_end = location.get_position() + get_fragment_size(header);
             if (fragment_end > begin && fragment_end <= end) add_fragment(header, location);
@@ -117,11 +124,11 @@ Task<RecoveredRing> recover_ring(LogRing& ring, const Superblock& superblock, Fr
         const Status damage =
             make_error(StatusCode::kDataLoss, "a write from position {} on is damaged, and position {} was durable",
                        first_damage, scan.durable_position);
-        co_return RecoveredRing{head_position, damage, fragment_count};
+        co_return RecoveredRing{head_position, damage, fragment_count, std::move(salvaged_headers)};
     }
     // This boot will record durable positions beyond the gaps, which the next recovery would take for corruption.
     for (const LogWriteHeader& filler : scan.gaps) co_await ring.write(filler, Buffer::allocate(kBlockSize));
-    co_return RecoveredRing{scan.head_position};
+    co_return RecoveredRing{.head_position = scan.head_position, .salvaged_headers = std::move(salvaged_headers)};
 }
 
 }  // namespace vdarray

@@ -12,6 +12,8 @@ struct RecoveredRing {
     // kDataLoss if a write that had been durable is damaged, and the superblock does not yet record that.
     Status damage;
     uint32_t intact_fragment_count = 0;  // Set with `damage`.
+    // The intact record headers in the writes that new or known corruption has damaged.
+    std::vector<RecordHeader> salvaged_headers;
 };
 
 // Passes every intact fragment from `superblock.tail_position` onward to `consumer`, except those of unfinished writes.

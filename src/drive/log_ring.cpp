@@ -75,7 +75,7 @@ std::optional<LogWriteHeader> LogRing::parse_header(LogPosition position, ByteSp
 }
 
 // Client data can imitate a fragment, so fragments are found only by following the lengths from the write's header.
-std::vector<FragmentView> LogRing::salvage_fragments(LogPosition position, ByteSpan bytes) const {
+SalvagedWrite LogRing::salvage_fragments(LogPosition position, ByteSpan bytes) const {
     constexpr int kMaxFlippedBitCount = 8;
     LogWriteHeader header;
     std::memcpy(&header, bytes.data(), sizeof(header));
@@ -85,8 +85,10 @@ std::vector<FragmentView> LogRing::salvage_fragments(LogPosition position, ByteS
     ByteSpan input = bytes.first(std::min(bytes.size(), kMaxLogWriteSize)).subspan(sizeof(header));
     if (is_header_intact) input = input.first(std::min<size_t>(input.size(), header.fragments_size));
 
-    std::vector<FragmentView> fragments;
+    SalvagedWrite salvaged;
+    auto& [fragments, headers] = salvaged;
     std::optional<size_t> count_before_damage;
+    std::optional<size_t> count_before_damaged_header;
     LogWriteHeader computed;
     while (input.size() >= sizeof(FragmentHeader)) {
         std::optional<FragmentView> fragment = parse_fragment(input);
@@ -97,12 +99,19 @@ std::vector<FragmentView> LogRing::salvage_fragments(LogPosition position, ByteS
         } else if (fragment->header.record.shard < kMaxShardCount) {
             fragments.push_back(*fragment);
         }
+        if (has_intact_record_header(fragment->header) && fragment->header.record.shard < kMaxShardCount) {
+            headers.push_back(fragment->header.record);
+        } else if (!count_before_damaged_header) {
+            count_before_damaged_header = headers.size();
+        }
         computed.add_fragment(*fragment);
     }
     // A match shows that the lengths of the damaged fragments were right.
-    if (count_before_damage && computed.fragments_checksum != header.fragments_checksum)
-        fragments.resize(*count_before_damage);
-    return fragments;
+    if (computed.fragments_checksum != header.fragments_checksum) {
+        fragments.resize(count_before_damage.value_or(fragments.size()));
+        headers.resize(count_before_damaged_header.value_or(headers.size()));
+    }
+    return salvaged;
 }
 
 }  // namespace vdarray

@@ -40,6 +40,11 @@ struct FragmentLocation {
 // Verifies the write that `header` describes at the start of `bytes`, and replaces `fragments` with its contents.
 bool parse_write_fragments(const LogWriteHeader& header, ByteSpan bytes, std::vector<FragmentView>& fragments);
 
+struct SalvagedWrite {
+    std::vector<FragmentView> fragments;  // The intact ones.
+    std::vector<RecordHeader> headers;    // The intact ones, also of damaged fragments.
+};
+
 class LogRing {
 public:
     LogRing(FailStopDisk& disk, const Superblock& superblock) : disk_(disk), superblock_(superblock) {}
@@ -52,8 +57,8 @@ public:
     // Returns the header at the start of `bytes` only if this device wrote it at `position`, in the boot that owns
     // that position.
     std::optional<LogWriteHeader> parse_header(LogPosition position, ByteSpan bytes) const;
-    // Returns the intact fragments of the write at the start of `bytes`, of which the header or a fragment is damaged.
-    std::vector<FragmentView> salvage_fragments(LogPosition position, ByteSpan bytes) const;
+    // Returns the intact parts of the write at the start of `bytes`, of which the header or a fragment is damaged.
+    SalvagedWrite salvage_fragments(LogPosition position, ByteSpan bytes) const;
 
 private:
     uint64_t get_device_offset(LogPosition position) const { return kLogRingOffset + position % get_size(); }

@@ -255,7 +255,8 @@ void LogService::handle_request(Caller caller, const Fence& request) {
     device_.update_metadata(request.promise, std::nullopt);
     Fence::Reply reply{.root = metadata.root,
                        .held = device_.get_index(shard).get_held_records(),
-                       .former_log_ids = device_.get_former_log_ids()};
+                       .former_log_ids = device_.get_former_log_ids(),
+                       .lost_fragment_headers = device_.encode_lost_fragment_headers(shard)};
     pending_replies_.spawn(reply_when_durable(std::move(caller), shard, std::move(reply)));
 }
 

@@ -178,8 +178,10 @@ struct Fence {
         std::vector<HeldRecords> held;  // Ascending. An epoch has several entries if its records lie far apart.
         // The ids that the device had before it lost fragments. It has kept every promise and root.
         std::vector<uint64_t> former_log_ids;
+        // A RecordHeader for each unflushed record whose fragment was damaged at start-up, apart from that header.
+        Bytes lost_fragment_headers;
 
-        VDARRAY_FIELDS(rejection, root, held, former_log_ids)
+        VDARRAY_FIELDS(rejection, root, held, former_log_ids, lost_fragment_headers)
     };
 
     ShardPromise promise;

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstring>
 
+#include "common/bytes.h"
 #include "common/checksum.h"
 #include "common/erasure_code.h"
 
@@ -14,6 +15,8 @@ constexpr uint8_t kFragmentVersion = 2;  // Version 1 has the same layout, and n
 uint32_t compute_fragment_checksum(ByteSpan fragment) {
     return compute_crc32c(fragment.subspan(sizeof(FragmentHeader::checksum)));
 }
+
+uint16_t compute_record_checksum(const RecordHeader& header) { return compute_crc32c(get_object_bytes(header)); }
 
 bool is_well_formed(const FragmentHeader& header) {
     const RecordHeader& record = header.record;
@@ -55,11 +58,14 @@ void encode_fragments(const Record& record, std::span<uint8_t* const, kGroupSize
     }
     get_fragment_code().compute_pieces(data_pieces, {parity_pieces.data(), parity_count}, data_size);
 
+    const uint16_t record_checksum = compute_record_checksum(record.header);
     for (size_t index = 0; index < kGroupSize; ++index) {
         uint8_t* fragment = destinations[index];
         if (fragment == nullptr) continue;
-        const FragmentHeader header{
-            .version = kFragmentVersion, .index = static_cast<uint8_t>(index), .record = record.header};
+        const FragmentHeader header{.version = kFragmentVersion,
+                                    .index = static_cast<uint8_t>(index),
+                                    .record_checksum = record_checksum,
+                                    .record = record.header};
         std::memcpy(fragment, &header, sizeof(header));
         const uint32_t checksum = compute_fragment_checksum({fragment, sizeof(header) + data_size});
         std::memcpy(fragment, &checksum, sizeof(checksum));
@@ -77,6 +83,10 @@ std::optional<FragmentView> parse_fragment(ByteSpan& input) {
     if (compute_fragment_checksum(fragment.bytes) != fragment.header.checksum) return std::nullopt;
     input = input.subspan(size);
     return fragment;
+}
+
+bool has_intact_record_header(const FragmentHeader& header) {
+    return is_well_formed(header) && header.record_checksum == compute_record_checksum(header.record);
 }
 
 std::optional<Record> decode_record(const FragmentView& first, const FragmentView& second, Buffer payload) {

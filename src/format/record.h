@@ -67,8 +67,8 @@ struct RecordRun {
 struct FragmentHeader {
     uint32_t checksum = 0;  // CRC32C of the rest of the header and the data.
     uint8_t version = 0;
-    uint8_t index = 0;  // Piece of the erasure code, and the slot that stores it.
-    uint16_t reserved = 0;
+    uint8_t index = 0;             // Piece of the erasure code, and the slot that stores it.
+    uint16_t record_checksum = 0;  // The low bits of the CRC32C of `record`. 0 before release 0.5.0.
     RecordHeader record;
 };
 static_assert(sizeof(FragmentHeader) == 72);
@@ -92,6 +92,9 @@ void encode_fragments(const Record& record, std::span<uint8_t* const, kGroupSize
 
 // Consumes one fragment from the front of `input`. Returns nullopt if it is malformed or its checksum is wrong.
 std::optional<FragmentView> parse_fragment(ByteSpan& input);
+
+// True if `header.record` is intact, even if the rest of its fragment is damaged.
+bool has_intact_record_header(const FragmentHeader& header);
 
 // Restores a record from two of its fragments into `payload`, which has the payload size of `second`. Returns nullopt
 // if they do not match its payload checksum.

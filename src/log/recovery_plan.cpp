@@ -1,5 +1,8 @@
 #include "log/recovery_plan.h"
 
+#include <cstring>
+
+#include "common/bytes.h"
 #include "common/mutation.h"
 
 namespace vdarray {
@@ -72,12 +75,12 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
 }
 
 // A fragment is the same whoever holds it, so the reports of non-members also count here.
-void find_record_holders(const FenceReports& reports, RecoveryPlan& plan) {
+void collect_record_holders(const FenceReports& reports, RecoveryPlan& plan) {
     const Root& root = plan.root;
     RecordHolders& holders = plan.holders;
     holders.first_sequence = root.checkpoint.flushed_sequence + 1;
     plan.commit_sequence = root.commit_sequence;
-    size_t reported_count = 0;  // No contiguous run is longer than this.
+    size_t reported_count = plan.salvaged_headers.size();  // No contiguous run is longer than this.
     for (const auto& report : reports) {
         if (!report) continue;
         for (const HeldRecords& held : report->reply.held) reported_count += held.records.sequences.count_values();
@@ -99,10 +102,37 @@ void find_record_holders(const FenceReports& reports, RecoveryPlan& plan) {
             });
         }
     }
-    const auto is_gap = [](SlotMask slots) { return count_slots(slots) < kDataFragmentCount; };
-    const auto gap = std::ranges::find_if(holders.slots, is_gap);
-    if (gap != holders.slots.end()) plan.next_record_holders = *gap;
-    holders.slots.erase(gap, holders.slots.end());
+}
+
+bool has_too_few_fragments(SlotMask holders) { return count_slots(holders) < kDataFragmentCount; }
+
+void keep_first_records(RecoveryPlan& plan, size_t record_count) {
+    plan.next_record_holders = record_count < plan.holders.slots.size() ? plan.holders.slots[record_count] : 0;
+    plan.holders.slots.resize(record_count);
+}
+
+void find_record_holders(const FenceReports& reports, RecoveryPlan& plan) {
+    collect_record_holders(reports, plan);
+    const std::vector<SlotMask>& slots = plan.holders.slots;
+    keep_first_records(plan, std::ranges::find_if(slots, has_too_few_fragments) - slots.begin());
+}
+
+// Their checksum is short, so a header is omitted if its copies differ.
+std::map<Sequence, RecordHeader> collect_salvaged_headers(const FenceReports& reports, const Root& root) {
+    std::map<Sequence, RecordHeader> headers;
+    std::vector<Sequence> conflicting_sequences;
+    for (const auto& report : reports) {
+        if (!report) continue;
+        const Bytes& bytes = report->reply.lost_fragment_headers;
+        for (size_t offset = 0; offset + sizeof(RecordHeader) <= bytes.size(); offset += sizeof(RecordHeader)) {
+            const auto header = load_object<RecordHeader>(ByteSpan(bytes).subspan(offset));
+            if (header.epoch != root.get_assigned_epoch(header.sequence)) continue;
+            if (std::memcmp(&headers.try_emplace(header.sequence, header).first->second, &header, sizeof(header)) != 0)
+                conflicting_sequences.push_back(header.sequence);
+        }
+    }
+    for (const Sequence sequence : conflicting_sequences) headers.erase(sequence);
+    return headers;
 }
 
 // Only an undamaged member shows that it never held a record.
@@ -113,6 +143,27 @@ bool may_have_lost_next_record(const RecoveryPlan& plan, const Root& root) {
         possible_holder_count += !root.members[slot].is_vacant() && !has_slot(non_holders, slot);
     }
     return plan.damaged_members != 0 && root.shard != kCatalogShard && possible_holder_count >= kWriteQuorum;
+}
+
+// Extends `plan.holders` to the last restorable record before which every gap is a lost record with a known header.
+void include_lost_records(const FenceReports& reports, const Root& root, RecoveryPlan& plan) {
+    const size_t first_gap_index = plan.holders.slots.size();
+    plan.salvaged_headers = collect_salvaged_headers(reports, root);
+    collect_record_holders(reports, plan);
+    size_t record_count = first_gap_index;
+    for (size_t index = first_gap_index; index < plan.holders.slots.size(); ++index) {
+        const Sequence sequence = plan.holders.first_sequence + index;
+        plan.next_record_holders = plan.holders.slots[index];
+        if (!has_too_few_fragments(plan.next_record_holders)) {
+            record_count = index + 1;
+            continue;
+        }
+        const bool has_header =
+            plan.salvaged_headers.contains(sequence) || (plan.next_record_holders != 0 && plan.damaged_members != 0);
+        if (!has_header || (sequence > plan.commit_sequence && !may_have_lost_next_record(plan, root))) break;
+    }
+    if (record_count > first_gap_index) plan.first_lost_sequence = plan.holders.first_sequence + first_gap_index;
+    keep_first_records(plan, record_count);
 }
 
 // A committed record is on kWriteQuorum drives, unless one of them has returned with an old log device. Any restarted
@@ -171,12 +222,14 @@ Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced, 
     RecoveryPlan plan{*root};
     RETURN_IF_ERROR(find_fence_quorum(reports, is_forced, plan));
     find_record_holders(reports, plan);
-    const Sequence last_sequence = plan.holders.get_last_sequence();
     const bool have_all_replied = std::ranges::all_of(reports, &std::optional<FenceReport>::has_value);
     if (is_forced && have_all_replied && (plan.damaged_members != 0 || accepts_record_loss)) {
-        plan.accepts_damage = last_sequence < plan.commit_sequence || may_have_lost_next_record(plan, *root);
-        truncate_log(plan, last_sequence);
+        include_lost_records(reports, *root, plan);
+        plan.accepts_damage =
+            plan.holders.get_last_sequence() < plan.commit_sequence || may_have_lost_next_record(plan, *root);
+        truncate_log(plan, plan.holders.get_last_sequence());
     }
+    const Sequence last_sequence = plan.holders.get_last_sequence();
     if (last_sequence < plan.commit_sequence) {
         return make_error(StatusCode::kDataLoss,
                           "committed record {} has fewer than {} fragments on the drives that answered",

@@ -1,6 +1,8 @@
 // The decision at the center of takeover, as a pure function of the drives' replies to a fence.
 #pragma once
 
+#include <map>
+
 #include "log/record_reader.h"
 #include "log/shard_outage.h"
 
@@ -29,6 +31,10 @@ struct RecoveryPlan {
     bool relies_on_all_slots = false;    // Restarted drives stand for members because every slot has replied.
     bool may_have_missed_root = false;   // The members that still run need not include one of a write quorum.
     bool accepts_damage = false;         // The operator has accepted that damaged or old devices end the log early.
+    // The first record in `holders` that has too few fragments, or 0. Only a forced plan has such records. Each has one
+    // holder, or an entry in `salvaged_headers`.
+    Sequence first_lost_sequence = 0;
+    std::map<Sequence, RecordHeader> salvaged_headers;
 };
 
 // Null if no report has a root.
@@ -41,7 +47,8 @@ SlotMask find_next_record_holders(const FenceReports& reports, const Root& root)
 // Fails, with the reason, if `reports` are not enough to block the old owner and to find every committed record.
 // With `is_forced`, restarted drives stand for members although some slots have not replied, and the log can end
 // at a record that damaged devices may have lost. If every slot has replied, even at a committed one.
-// `accepts_record_loss` extends the latter to a committed record that undamaged devices lack.
+// `accepts_record_loss` extends the latter to a committed record that undamaged devices lack. The log continues
+// beyond a record that damage has destroyed if its header is known.
 Result<RecoveryPlan> plan_recovery(const FenceReports& reports, bool is_forced, bool accepts_record_loss = false);
 
 // Drops the records after `last_sequence`, which must be in `plan.holders` or directly precede it.

@@ -13,8 +13,7 @@ namespace {
 
 constexpr int kMaxStepTimeoutFactor = 64;
 constexpr size_t kRecordsPerScanStep = 128;
-// The replacements of lost records must fit in the logs' reserve, and their ranges in the root.
-constexpr size_t kMaxReplacedRecordCount = 1024;
+// The ranges of the replaced records must fit in the root.
 constexpr size_t kMaxRangeCountWithReplacements = 500;
 
 Buffer encode_fragments_for_slot(const std::vector<Record>& records, size_t slot) {
@@ -55,6 +54,23 @@ void reassign_sequence(Root& root, Sequence sequence, Epoch epoch) {
     const auto position = root.ranges.insert(
         std::ranges::upper_bound(root.ranges, sequence, {}, &EpochRange::first_sequence), next_range);
     if (root.get_assigned_epoch(sequence) != epoch) root.ranges.insert(position, {epoch, sequence});
+}
+
+// Returns `sequences`, and the shortest gaps between them that must be added to leave at most `max_run_count` runs.
+std::vector<Sequence> merge_sequence_runs(const std::vector<Sequence>& sequences, size_t max_run_count) {
+    std::vector<std::pair<Sequence, Sequence>> gaps;  // The length and the first sequence of each.
+    for (size_t index = 1; index < sequences.size(); ++index) {
+        const Sequence first_sequence = sequences[index - 1] + 1;
+        if (first_sequence < sequences[index]) gaps.emplace_back(sequences[index] - first_sequence, first_sequence);
+    }
+    std::ranges::sort(gaps);
+    gaps.resize(gaps.size() - std::min(gaps.size(), max_run_count - 1));
+    std::vector<Sequence> merged_sequences = sequences;
+    for (const auto& [length, first_sequence] : gaps) {
+        for (Sequence offset = 0; offset < length; ++offset) merged_sequences.push_back(first_sequence + offset);
+    }
+    std::ranges::sort(merged_sequences);
+    return merged_sequences;
 }
 
 }  // namespace
@@ -99,6 +115,7 @@ private:
         RecoveryPlan plan = co_await fence_drives();
         if (is_rule_enabled(Rule::kStaleLogsChangeNoBucket)) co_await verify_restart(plan);
         co_await verify_last_commit(plan);
+        if (plan.first_lost_sequence != 0) co_await accept_record_loss(plan, plan.first_lost_sequence);
         co_await verify_unreadable_record(plan);
         is_reading_lost_record_ = false;
         const Instant fence_time = executor_.get_time();
@@ -177,9 +194,7 @@ private:
         if ((co_await find_lost_records(plan, sequence, sequence)).empty()) {
             takeover_.unreadable_sequence_ = 0;
         } else if (is_forced() && accepts_record_loss()) {
-            if (!takeover_.has_no_room_for_replacements_ && co_await replace_lost_records(plan)) co_return;
-            truncate_log(plan, sequence - 1);
-            plan.accepts_damage = true;
+            co_await accept_record_loss(plan, sequence);
         } else {
             co_await report_record_loss(
                 OutageCause::kDamagedLogs,
@@ -187,13 +202,19 @@ private:
         }
     }
 
-    // Returns the records for which all 7 drives have too few fragments. Stops beyond kMaxReplacedRecordCount.
+    Task<> accept_record_loss(RecoveryPlan& plan, Sequence lost_sequence) {
+        is_reading_lost_record_ = true;
+        if (!takeover_.has_no_room_for_replacements_) co_return co_await replace_lost_records(plan);
+        truncate_log(plan, lost_sequence - 1);
+        plan.accepts_damage = true;
+    }
+
+    // Returns the records for which all 7 drives have too few fragments.
     Task<std::vector<Sequence>> find_lost_records(const RecoveryPlan& plan, Sequence first_sequence,
                                                   Sequence last_sequence) {
         RecordReader reader(drives_, make_record_source(plan), make_rejection_handler());
         std::set<Sequence> lost_sequences;
-        for (Sequence next = first_sequence; next <= last_sequence && lost_sequences.size() <= kMaxReplacedRecordCount;
-             next += kRecordsPerScanStep) {
+        for (Sequence next = first_sequence; next <= last_sequence; next += kRecordsPerScanStep) {
             std::vector<Sequence> sequences(std::min<size_t>(last_sequence + 1 - next, kRecordsPerScanStep));
             std::iota(sequences.begin(), sequences.end(), next);
             timeout_cause_ = make_error(StatusCode::kUnavailable, "record {} could not be read", next);
@@ -211,37 +232,67 @@ private:
         co_return std::vector(lost_sequences.begin(), lost_sequences.end());
     }
 
-    // Stores a record of this epoch in place of each lost one, so that the later records can be kept. Returns false,
-    // having changed nothing, if too many are lost.
-    Task<bool> replace_lost_records(RecoveryPlan& plan) {
-        const std::vector<Sequence> sequences =
+    // Stores a record of this epoch in place of each lost one, so that the later records can be kept. If the root has
+    // too few ranges for that, also copies intact records between them to this epoch.
+    Task<> replace_lost_records(RecoveryPlan& plan) {
+        const std::vector<Sequence> lost_sequences =
             co_await find_lost_records(plan, plan.holders.first_sequence, plan.holders.get_last_sequence());
-        if (sequences.empty()) co_return true;
-        Root root = plan.root;
-        for (const Sequence sequence : sequences) reassign_sequence(root, sequence, promise_.epoch);
-        if (sequences.size() > kMaxReplacedRecordCount || root.ranges.size() > kMaxRangeCountWithReplacements)
-            co_return false;
-
-        start_step();
+        const size_t free_range_count =
+            kMaxRangeCountWithReplacements - std::min(kMaxRangeCountWithReplacements, plan.root.ranges.size());
+        const std::vector<Sequence> sequences =
+            merge_sequence_runs(lost_sequences, std::max<size_t>(free_range_count / 2, 1));
         RecordReader reader(drives_, make_record_source(plan), make_rejection_handler());
-        std::vector<Record> records = co_await reader.read_headers(sequences);
-        for (Record& record : records) record = make_replacement_record(record.header, promise_.epoch);
-        const SlotMask holders = co_await store_records(plan, records);
-        if (holders == 0) {
-            // Some drives can hold the replacements, so this epoch must not use their sequences for other records.
-            takeover_.has_no_room_for_replacements_ = true;
-            outcome_.set_value(absl::AbortedError("the logs have no room for the replacements of lost records"));
-            co_await std::suspend_always{};
+        std::vector<RecordHeader> lost_writes;
+        for (std::span remaining = sequences; !remaining.empty();) {
+            const std::span batch = remaining.first(std::min(remaining.size(), kRecordsPerScanStep));
+            remaining = remaining.subspan(batch.size());
+            start_step();
+            const std::vector<Record> records = co_await make_replacements(plan, reader, batch, lost_sequences);
+            const SlotMask holders = co_await store_records(plan, records);
+            if (holders == 0) {
+                // Some drives can hold replacements, so this epoch must not use their sequences for other records.
+                takeover_.has_no_room_for_replacements_ = true;
+                outcome_.set_value(absl::AbortedError("the logs have no room for the replacements of lost records"));
+                co_await std::suspend_always{};
+            }
+            for (const Sequence sequence : batch) {
+                reassign_sequence(plan.root, sequence, promise_.epoch);
+                plan.holders.slots[sequence - plan.holders.first_sequence] = holders;
+            }
+            for (const auto& [header, payload] : records) {
+                if (header.operation == Operation::kLostWrite) lost_writes.push_back(header);
+            }
+            has_accepted_loss_ = true;
         }
-        plan.root = std::move(root);
-        has_accepted_loss_ = true;
-        for (const auto& [header, payload] : records) {
-            plan.holders.slots[header.sequence - plan.holders.first_sequence] = holders;
-            if (!header.is_write()) continue;
+        for (const RecordHeader& header : lost_writes) {
             spdlog::error("shard {}: the forced takeover marks record {} as lost: volume={} offset={} length={}",
                           promise_.shard, header.sequence, header.volume, header.offset, uint64_t{header.length});
         }
-        co_return true;
+    }
+
+    // Returns a record of this epoch for each of `sequences`, in ascending order.
+    Task<std::vector<Record>> make_replacements(const RecoveryPlan& plan, RecordReader& reader,
+                                                std::span<const Sequence> sequences,
+                                                const std::vector<Sequence>& lost_sequences) const {
+        std::vector<Record> lost_records;
+        std::vector<Sequence> listed_sequences;
+        std::vector<Sequence> intact_sequences;
+        for (const Sequence sequence : sequences) {
+            if (!std::ranges::binary_search(lost_sequences, sequence)) {
+                intact_sequences.push_back(sequence);
+            } else if (plan.holders.get_slots(sequence) != 0) {
+                listed_sequences.push_back(sequence);
+            } else {
+                lost_records.push_back({plan.salvaged_headers.at(sequence)});
+            }
+        }
+        std::ranges::move(co_await reader.read_headers(listed_sequences), std::back_inserter(lost_records));
+        std::vector<Record> records = co_await reader.read_records(intact_sequences);
+        for (Record& record : records) record.header.epoch = promise_.epoch;
+        for (const Record& record : lost_records)
+            records.push_back(make_replacement_record(record.header, promise_.epoch));
+        std::ranges::sort(records, {}, [](const Record& record) { return record.header.sequence; });
+        co_return records;
     }
 
     // Ends the attempt.

@@ -9,6 +9,11 @@
 namespace vdarray {
 namespace {
 
+// Offsets in a fragment.
+constexpr size_t kChecksumOffset = offsetof(FragmentHeader, checksum);
+constexpr size_t kRangeOffset = offsetof(FragmentHeader, record) + offsetof(RecordHeader, offset) + 1;
+constexpr size_t kPayloadOffset = sizeof(FragmentHeader);
+
 // Accesses the volume of shard 0 outside the checked history, which allows no I/O error.
 class LostRecordScript {
 public:
@@ -41,7 +46,7 @@ public:
         return values;
     }
     // Damages every unflushed record that starts at `first_sector`. Each log write must hold one record.
-    void destroy_record(uint32_t first_sector) {
+    void destroy_record(uint32_t first_sector, size_t damage_offset = kChecksumOffset, size_t intact_count = 0) {
         size_t fragment_count = 0;
         for (SimulatedDrive& drive : script.scenario.array.drives) {
             for (const auto& [index, block] : SimulatedDevice::Contents(drive.device.contents)) {
@@ -50,8 +55,8 @@ public:
                 if (index < kLogRingOffset / kBlockSize || header.record.sequence == 0 ||
                     header.record.offset != first_sector * kSectorSize)
                     continue;
-                drive.device.flip_bit(index * kBlockSize + sizeof(LogWriteHeader));
-                ++fragment_count;
+                if (++fragment_count > intact_count)
+                    drive.device.flip_bit(index * kBlockSize + sizeof(LogWriteHeader) + damage_offset);
             }
         }
         EXPECT_GE(fragment_count, kFenceQuorum);
@@ -62,6 +67,11 @@ public:
             script.injector.pause_controller_thread(1, 1 + script.context.config.controller.worker_count);
         script.injector.crash_controller(0, CrashMode::kKill);
         return pause;
+    }
+    void restart_all_nodes() {
+        script.cut_power();
+        script.injector.heal_all();
+        script.wait_for(5s);
     }
     void force_takeover() {
         script.scenario.expect_within("advice", 20s, [this] {
@@ -163,15 +173,83 @@ TEST(LostRecordTest, StatusNamesTheVolumeBeforeAnyReadFails) {
     });
 }
 
-// No drive knows the range of the lost record any more.
-TEST(LostRecordTest, ExpectedFailureWritesBehindALostRecordSurviveARestartOfItsDrives) {
+TEST(LostRecordTest, WritesBehindALostRecordSurviveARestartOfItsDrives) {
+    for (const size_t damage_offset : {kChecksumOffset, kPayloadOffset}) {
+        SCOPED_TRACE(fmt::format("damage_offset={}", damage_offset));
+        expect_success([&](LostRecordScript& volume) {
+            volume.write_sectors(0, 1, 'a');
+            volume.write_sectors(1, 1, 'b');
+            volume.write_sectors(2, 1, 'c');
+            volume.write_sectors(3, 1, 'd');
+            for (const uint32_t first_sector : {0, 2}) volume.destroy_record(first_sector, damage_offset);
+            volume.restart_all_nodes();
+            volume.restart_all_nodes();
+            volume.force_takeover();
+            volume.expect_durable_sectors("!b!d");
+        });
+    }
+}
+
+TEST(LostRecordTest, OneIntactFragmentIdentifiesALostRecordAfterARestart) {
     expect_success([](LostRecordScript& volume) {
         volume.write_sectors(0, 1, 'a');
-        volume.destroy_record(0);
+        volume.destroy_record(0, kRangeOffset, /*intact_count=*/1);
         volume.write_sectors(1, 1, 'b');
-        volume.script.cut_power();
-        volume.script.injector.heal_all();
-        volume.script.wait_for(5s);
+        volume.restart_all_nodes();
+        volume.force_takeover();
+        volume.expect_durable_sectors("!b");
+    });
+}
+
+// No drive knows the range of the lost record any more, so only the records before it form a valid state.
+TEST(LostRecordTest, ExpectedFailureWritesBehindALostRecordSurviveTheLossOfAllItsHeaders) {
+    expect_success([](LostRecordScript& volume) {
+        volume.write_sectors(0, 1, 'a');
+        volume.destroy_record(0, kRangeOffset);
+        volume.write_sectors(1, 1, 'b');
+        volume.restart_all_nodes();
+        volume.force_takeover();
+        EXPECT_EQ(volume.read_sectors(2), "00");
+    });
+}
+
+TEST(LostRecordTest, WritesBehindManyLostRecordsAreKept) {
+    expect_success([](LostRecordScript& volume) {
+        volume.script.set_bucket_reachable(false);
+        for (int count = 0; count < 1100; ++count) volume.write_sectors(0, 1, 'a');
+        volume.write_sectors(1, 1, 'b');
+        volume.destroy_record(0);
+        volume.script.injector.heal(volume.fail_over_without_replay());
+        volume.force_takeover();
+        volume.expect_durable_sectors("!b");
+    });
+}
+
+TEST(LostRecordTest, WritesBetweenManyRunsOfLostRecordsAreKept) {
+    constexpr uint32_t kRunCount = 300;
+    expect_success([](LostRecordScript& volume) {
+        volume.script.set_bucket_reachable(false);
+        for (uint32_t sector = 1; sector <= kRunCount; ++sector) {
+            volume.write_sectors(0, 1, 'a');
+            volume.write_sectors(sector, 1, 'b');
+        }
+        volume.destroy_record(0);
+        volume.script.injector.heal(volume.fail_over_without_replay());
+        volume.force_takeover();
+        volume.expect_durable_sectors('!' + std::string(kRunCount, 'b'));
+    });
+}
+
+// The root has too few ranges for these runs, and the logs have no room for copies of the records between them.
+TEST(LostRecordTest, ExpectedFailureWritesBehindLostRecordsSurviveFullLogs) {
+    expect_success([](LostRecordScript& volume) {
+        volume.script.set_bucket_reachable(false);
+        for (int count = 0; count < 1900; ++count) {
+            volume.write_sectors(0, 1, 'a');
+            volume.write_sectors(1, 14, 'b');  // Partial blocks are not compressed.
+        }
+        volume.destroy_record(0);
+        volume.script.injector.heal(volume.fail_over_without_replay());
         volume.force_takeover();
         EXPECT_EQ(volume.read_sectors(2), "00");
     });

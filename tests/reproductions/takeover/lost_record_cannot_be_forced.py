@@ -2,35 +2,40 @@
 
 Trigger: one bit is flipped in each fragment of one unflushed record while the drives run. Both controllers restart.
 
-Expected (docs/operations.md): the command gives up that record, so every volume is readable. While the drives list the
-record, only its block gives an I/O error, and the later writes are kept.
---reverted loses the record through 5 old log devices and a power cut instead.
---control restarts the drives together with the controllers.
+Expected (docs/operations.md): the command gives up that record, so every volume is readable. Only its block gives
+an I/O error, and the later writes are kept.
+--reverted loses the record through 5 old log devices and a power cut instead, which drops the later writes.
+--restart restarts the drives together with the controllers.
+--control leaves out the damage.
 """
-# variants: --reverted
+# variants: --reverted --restart
 import os
 import shutil
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from takeover_support import CONTROLLERS, DRIVES, KIB, NbdClient, run_main, wait_until
 
 DAMAGE_OFFSET = 20496 * KIB + 1000
 
 
-def read_block(name, index):
-    try:
-        return NbdClient(name, 0, timeout=0.5).read_data(4096 * index, 4096)
-    except OSError:  # A timeout or reset must not pass for an error reply.
-        return b""
-    except RuntimeError:
-        return None
+def read_block(name, index, deadline):
+    """Returns None for an error reply, and b"" if no reply arrives before the deadline."""
+    while (timeout := deadline - time.monotonic()) > 0:
+        try:
+            return NbdClient(name, 0, timeout).read_data(4096 * index, 4096)
+        except OSError:  # A timeout or reset must not pass for an error reply.
+            time.sleep(0.1)
+        except RuntimeError:
+            return None
+    return b""
 
 
-def is_readable(name, expected_blocks):
-    if not expected_blocks:
-        return bool(read_block(name, 0))
-    return all(read_block(name, index) == block for index, block in reversed(list(enumerate(expected_blocks))))
+def find_wrong_blocks(expected_blocks, deadline):
+    """Judges the first reply for each block. The read of a lost block waits for the command, and precedes the rest."""
+    return [(name, index) for name, blocks in expected_blocks.items() for index, block in enumerate(blocks)
+            if read_block(name, index, deadline) != block]
 
 
 def detect_bug(array, is_control):
@@ -39,7 +44,9 @@ def detect_bug(array, is_control):
     names = [volume["name"] for volume in array.create_volumes(8) if volume["log_drive_group"] == 1]
     client = NbdClient(names[0], 0)
     blocks = [os.urandom(4096) for _ in range(6)]
-    expected_blocks = {} if is_reverted or is_control else {names[0]: [None, *blocks[1:]]}
+    expected_blocks = {name: [bytes(4096)] for name in names}
+    if not is_reverted:
+        expected_blocks[names[0]] = blocks if is_control else [None, *blocks[1:]]
     for drive in DRIVES[7:12] if is_reverted else []:
         shutil.copy(array.directory / drive / "log", array.work_directory / drive)
     for paused_drives in [DRIVES[12:], DRIVES[7:9]]:  # A record goes to any 5 drives. This selects them.
@@ -49,9 +56,9 @@ def detect_bug(array, is_control):
             client.write_data(4096 * index, blocks[index])
         array.resume_nodes(*paused_drives)
         array.wait_until_healthy()
-    restarted_nodes = CONTROLLERS + (DRIVES if is_reverted or is_control else [])
+    restarted_nodes = CONTROLLERS + (DRIVES if is_reverted or "--restart" in sys.argv else [])
     array.kill_nodes(*restarted_nodes)
-    for drive in DRIVES[7:12]:
+    for drive in [] if is_control else DRIVES[7:12]:
         if is_reverted:
             shutil.move(array.work_directory / drive, array.directory / drive / "log")
             continue
@@ -59,16 +66,15 @@ def detect_bug(array, is_control):
             value = os.pread(log_file.fileno(), 1, DAMAGE_OFFSET)[0]
             os.pwrite(log_file.fileno(), bytes([value ^ 1]), DAMAGE_OFFSET)
     array.start_nodes(*restarted_nodes)
-    deadline = time.monotonic() + 20
-    while time.monotonic() < deadline:
-        result = array.run_cli("controller", "force-takeover", "--accept-data-loss", check=False)
-        unreadable_names = [name for name in names if not is_readable(name, expected_blocks.get(name))]
-        if not unreadable_names:
-            return False
-        time.sleep(0.5)
+    with ThreadPoolExecutor() as executor:
+        check = executor.submit(find_wrong_blocks, expected_blocks, time.monotonic() + 60)
+        while True:
+            result = array.run_cli("controller", "force-takeover", "--accept-data-loss", check=False)
+            if wait([check], timeout=0.5).done:
+                break
     print(f"force-takeover exited with {result.returncode}: {result.stderr.strip()}")
-    print(f"unreadable: {unreadable_names}; {array.describe_status(CONTROLLERS[0])}")
-    return True
+    print(f"wrong blocks: {check.result()}; {array.describe_status(CONTROLLERS[0])}")
+    return bool(check.result())
 
 
 run_main(detect_bug)

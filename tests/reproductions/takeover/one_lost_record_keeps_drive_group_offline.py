@@ -3,8 +3,8 @@
 Trigger: after a power cut, one bit is flipped in each fragment of one record. All other records, the roots and the
 superblocks of the 7 log devices are intact. The operator runs `force-takeover --accept-data-loss`.
 
-Expected (docs/operations.md): the command "serves each log up to its first record with fewer than 2 fragments", so
-every volume is readable, and the volumes of the other shards have all their data.
+Expected (docs/operations.md): the command gives up that record, so its block gives an I/O error, and every other
+block has its data.
 --control leaves 2 fragments of the record intact.
 """
 import os
@@ -13,6 +13,14 @@ import time
 from takeover_support import CONTROLLERS, DRIVES, KIB, NbdClient, run_main
 
 RING_OFFSET, BLOCK_SIZE = 20496 * KIB, 4 * KIB
+
+
+def read_block(client, offset):
+    """Returns None for an error reply."""
+    try:
+        return client.read_data(offset, BLOCK_SIZE)
+    except RuntimeError:
+        return None
 
 
 def detect_bug(array, is_control):
@@ -46,9 +54,11 @@ def detect_bug(array, is_control):
     failures = {}
     for name, data in contents.items():
         try:
-            actual = NbdClient(name, 0, timeout=2).read_data(0, len(data))
-            if actual != data and (is_control or name != names[0]):
-                failures[name] = "wrong data"
+            client = NbdClient(name, 0, timeout=2)
+            for offset in range(0, len(data), BLOCK_SIZE):
+                is_lost = not is_control and (name, offset) == (names[0], 0)
+                if read_block(client, offset) != (None if is_lost else data[offset:offset + BLOCK_SIZE]):
+                    failures[name] = f"wrong reply at offset {offset}"
         except OSError as error:
             failures[name] = str(error)
     print(f"the record belongs to {names[0]}; read failures: {failures}")

@@ -1,4 +1,6 @@
+#include "common/bytes.h"
 #include "common/checksum.h"
+#include "drive/fragment_index.h"
 #include "drive/log_ring.h"
 #include "log_fixture.h"
 #include "support/test_data.h"
@@ -227,6 +229,47 @@ TEST_F(LogRecoveryTest, ScrubFindsCorruptionAndAFlushRemovesIt) {
     commit_root(make_root(0, kFirstEpoch, 1, 3));
     ASSERT_TRUE(restart_drive());
     EXPECT_EQ(get_counter("drive_log_reformats_total"), 0);
+}
+
+TEST_F(LogRecoveryTest, ReportsOnlyTheIntactHeadersOfFragmentsThatCorruptionHasDestroyed) {
+    commit_root(make_root(0, kFirstEpoch, 1));
+    append_separately(1, 4);
+    constexpr size_t kHeaderOffset = offsetof(FragmentHeader, record);
+    device.flip_bit(get_block_offset(0) + sizeof(LogWriteHeader) + kHeaderOffset + offsetof(RecordHeader, volume));
+    device.flip_bit(get_block_offset(1) + sizeof(LogWriteHeader) + sizeof(FragmentHeader));
+    device.flip_bit(get_block_offset(2));
+    const Buffer header = make_test_fragment(0, kFirstEpoch, 2).get_slice(kHeaderOffset, sizeof(RecordHeader));
+    for (int count = 0; count < 2; ++count) {
+        ASSERT_TRUE(restart_drive());
+        EXPECT_TRUE(std::ranges::equal(send_fence(kFirstEpoch).lost_fragment_headers, header));
+        EXPECT_THAT(get_held_sequences(), ElementsAre(3, 4));
+    }
+    commit_root(make_root(0, kFirstEpoch, 2, 4));
+    EXPECT_THAT(send_fence(kFirstEpoch).lost_fragment_headers, IsEmpty());
+}
+
+TEST(FragmentHeaderTest, RecordChecksumDetectsEveryFlippedBit) {
+    const auto header = load_object<FragmentHeader>(make_test_fragment(0, kFirstEpoch, 1));
+    ASSERT_TRUE(has_intact_record_header(header));
+    for (size_t bit = 0; bit < 8 * sizeof(RecordHeader); ++bit) {
+        FragmentHeader damaged_header = header;
+        reinterpret_cast<uint8_t*>(&damaged_header.record)[bit / 8] ^= 1U << bit % 8;
+        EXPECT_FALSE(has_intact_record_header(damaged_header)) << "bit=" << bit;
+    }
+}
+
+// The index exceeds the ring, as the fragment of a discard is smaller than its entry.
+TEST_F(LogRecoveryTest, ExpectedFailureIndexOfAFullLogIsSmallerThanTheLog) {
+    constexpr size_t kBatchSize = 1000;
+    size_t record_count = 0;
+    for (;; record_count += kBatchSize) {
+        std::vector<Buffer> fragments(kBatchSize);
+        for (size_t index = 0; index < kBatchSize; ++index)
+            fragments[index] = make_test_fragment(0, kFirstEpoch, record_count + 1 + index, 0);
+        if (call(Append{}, concatenate_buffers(fragments)).body.is_log_full) break;
+    }
+    EXPECT_GT(record_count * sizeof(IndexedFragment), send_heartbeat().log_used_bytes);
+    EXPECT_GT(send_heartbeat().log_used_bytes, 0.8 * send_heartbeat().log_capacity_bytes);
 }
 
 TEST_F(LogRecoveryTest, RefusesADeviceWithForeignData) {

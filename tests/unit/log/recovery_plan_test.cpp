@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "common/bytes.h"
+
 namespace vdarray {
 namespace {
 
@@ -64,7 +66,6 @@ TEST_F(RecoveryPlanTest, DropsALostCommittedRecordOnlyIfForcedAndEverySlotHasRep
     add_replies({0, 1, 2, 3, 4, 5});
     damage_logs({0, 1, 2, 3, 4});
     add_record(1, {0, 1, 2, 3, 4});
-    add_record(2, {5}, 1);
     add_record(3, {0, 1, 2, 3, 4}, 2);
     EXPECT_FALSE(plan_recovery(reports, true).ok());
     add_replies({6});
@@ -129,6 +130,34 @@ TEST_F(RecoveryPlanTest, WaitsForMoreDrivesWhenACommittedRecordIsMissing) {
     add_replies({5});
     add_record(1, {5});
     EXPECT_EQ(plan_recovery(reports, false)->holders.get_last_sequence(), 2);
+}
+
+TEST_F(RecoveryPlanTest, ContinuesBeyondALostRecordWithOneFragmentOnlyIfForcedAndEverySlotHasReplied) {
+    add_replies({0, 1, 2, 3, 4, 5});
+    damage_logs({0, 1, 2, 3, 4});
+    add_record(1, {0, 1, 2, 3, 4});
+    add_record(2, {5}, 1);
+    add_record(3, {0, 1, 2, 3, 4}, 2);
+    EXPECT_FALSE(plan_recovery(reports, true).ok());
+    add_replies({6});
+    EXPECT_FALSE(plan_recovery(reports, false).ok());
+    const RecoveryPlan plan = plan_recovery(reports, true).value();
+    EXPECT_EQ(plan.holders.get_last_sequence(), 3);
+    EXPECT_EQ(plan.first_lost_sequence, 2);
+    EXPECT_EQ(plan.commit_sequence, 2);
+}
+
+TEST_F(RecoveryPlanTest, UsesASalvagedHeaderOnlyIfItsEpochIsAssignedAndItsCopiesAgree) {
+    add_replies({0, 1, 2, 3, 4, 5, 6});
+    damage_logs({0, 1, 2, 3, 4});
+    add_record(2, {0, 1, 2, 3, 4}, 1);
+    const auto add_header = [&](size_t slot, const RecordHeader& header) {
+        std::ranges::copy(get_object_bytes(header), std::back_inserter(reports[slot]->reply.lost_fragment_headers));
+        return plan_recovery(reports, true)->holders.get_last_sequence();
+    };
+    EXPECT_EQ(add_header(0, {.epoch = kOldEpoch, .sequence = 1}), 0);
+    EXPECT_EQ(add_header(1, {.epoch = kOpenEpoch, .sequence = 1}), 2);
+    EXPECT_EQ(add_header(2, {.epoch = kOpenEpoch, .sequence = 1, .volume = 1}), 0);
 }
 
 TEST_F(RecoveryPlanTest, UsesTheFragmentsOfDamagedLogsButNotTheirLackOfARecord) {
