@@ -14,6 +14,7 @@ struct MemtableBuilder {
             memtables.push_back(std::make_shared<Memtable>(limits, takeover_time, takeover_time - age));
         }
         memtables.back()->index_record(header);
+        lost_sectors.update_sectors(get_record_range(header), header.operation == Operation::kLostWrite);
         if (++indexed_count == record_count) finish_last_memtable();
     }
     void finish_last_memtable() const {
@@ -25,6 +26,7 @@ struct MemtableBuilder {
     uint64_t record_count = 0;
     uint64_t indexed_count = 0;
     WriteBuffer::MemtableQueue memtables;
+    LostSectorSet lost_sectors;
 };
 
 }  // namespace
@@ -41,6 +43,11 @@ Task<> LogReplay::wait_for_headers() {
     while (!has_all_headers_) co_await progressed_.wait();
 }
 
+void LogReplay::record_overwrite(const RecordHeader& header) {
+    if (!has_all_headers_) return early_overwrites_.push_back(get_record_range(header));
+    lost_sectors_.update_sectors(get_record_range(header), /*is_lost=*/false);
+}
+
 Task<> LogReplay::load_headers(ShardId shard) {
     const Instant start_time = scope_.get_executor().get_time();
     // The log may not be usable until the constructor of the store's owner has returned.
@@ -51,6 +58,9 @@ Task<> LogReplay::load_headers(ShardId shard) {
     ASSERT_INVARIANT(builder->indexed_count == record_count_, "indexed_count={} record_count={}",
                      builder->indexed_count, record_count_);
     buffer_.add_recovered_memtables(std::exchange(builder->memtables, {}));
+    lost_sectors_ = std::move(builder->lost_sectors);
+    for (const VolumeRange& range : std::exchange(early_overwrites_, {}))
+        lost_sectors_.update_sectors(range, /*is_lost=*/false);
     has_all_headers_ = true;
     progressed_.notify_all();
     if (record_count_ == 0) co_return;

@@ -11,16 +11,16 @@ namespace {
 
 constexpr size_t kMaxBlocksPerRecord = kMaxRecordPayload / kBlockSize + 1;
 
-VolumeRange get_record_range(const RecordHeader& header) {
-    if (header.operation == Operation::kDropVolume) return {header.volume, 0, kMaxAddressableVolumeSize};
-    return {header.volume, header.offset, header.length};
-}
-
 size_t get_block_index(const RecordHeader& header, BlockKey key) {
     return key - make_block_key(header.volume, header.offset);
 }
 
 }  // namespace
+
+VolumeRange get_record_range(const RecordHeader& header) {
+    if (header.operation == Operation::kDropVolume) return {header.volume, 0, kMaxAddressableVolumeSize};
+    return {header.volume, header.offset, header.length};
+}
 
 Memtable::Memtable(Limits limits, Instant creation_time, Instant log_time)
     : limits_(limits), creation_time_(creation_time), log_time_(log_time) {

@@ -9,6 +9,8 @@
 
 namespace vdarray {
 
+VolumeRange get_record_range(const RecordHeader& header);
+
 // The evicted records that one read has fetched from the log, and those that it still needs.
 struct FetchedRecords {
     absl::flat_hash_map<Sequence, Record> records;

@@ -35,6 +35,7 @@ public:
         ASSERT_INVARIANT(record.header.sequence == applied_sequence_ + 1, "sequence={} does not follow {}",
                          record.header.sequence, applied_sequence_);
         ++applied_sequence_;
+        replay_.record_overwrite(record.header);
         buffer_.add_record(std::move(record));
     }
     Task<Result<Buffer>> read(VolumeId volume, uint64_t offset, uint32_t length) override {
@@ -72,11 +73,22 @@ public:
         if (const auto& memtables = buffer_.get_memtables(); !memtables.empty()) {
             status.oldest_unflushed_age = scope_.get_executor().get_time() - memtables.front()->get_creation_time();
         }
-        status.redundancy = publisher_.get_redundancy();
+        status.redundancy = get_redundancy();
         return status;
     }
 
 private:
+    // The publisher learns of a lost write only after a flush and a scan of the map.
+    ShardRedundancy get_redundancy() const {
+        ShardRedundancy redundancy = publisher_.get_redundancy();
+        redundancy.is_pending |= !replay_.has_all_headers();
+        std::vector<VolumeId> volumes;
+        std::ranges::set_union(redundancy.unreadable_volumes, replay_.list_volumes_with_lost_writes(),
+                               std::back_inserter(volumes));
+        redundancy.unreadable_volumes = std::move(volumes);
+        return redundancy;
+    }
+
     void resize_map_cache(uint64_t controller_stored_bytes) {
         const double share = std::min(1.0, 1.0 * manifest_.get_usage().stored_bytes / controller_stored_bytes);
         reader_.set_map_cache_size(

@@ -173,6 +173,26 @@ TEST(LostRecordTest, StatusNamesTheVolumeBeforeAnyReadFails) {
     });
 }
 
+TEST(LostRecordTest, StatusNamesTheVolumeWhileAnUnflushedLostWriteIsNotOverwritten) {
+    expect_success([](LostRecordScript& volume) {
+        const auto count_unreadable_volumes = [&] {
+            volume.script.wait_for(2s);
+            return volume.script.scenario.get_status(1).value().shards[0].redundancy.unreadable_volumes.size();
+        };
+        volume.script.set_bucket_reachable(false);
+        volume.write_sectors(0, 8, 'a');
+        volume.write_sectors(8, 8, 'b');
+        volume.destroy_record(0);
+        volume.script.injector.heal(volume.fail_over_without_replay());
+        volume.force_takeover();
+        volume.write_sectors(1, 15, 0);
+        EXPECT_EQ(count_unreadable_volumes(), 1);
+        volume.write_sectors(0, 1, 0);
+        EXPECT_EQ(count_unreadable_volumes(), 0);
+        volume.script.set_bucket_reachable(true);
+    });
+}
+
 TEST(LostRecordTest, WritesBehindALostRecordSurviveARestartOfItsDrives) {
     for (const size_t damage_offset : {kChecksumOffset, kPayloadOffset}) {
         SCOPED_TRACE(fmt::format("damage_offset={}", damage_offset));

@@ -1,0 +1,27 @@
+#include "store/lost_sector_set.h"
+
+namespace vdarray {
+
+void LostSectorSet::update_sectors(const VolumeRange& range, bool is_lost) {
+    if (range.length == 0) return;
+    const KeyRange keys = range.get_overlapped_keys();
+    if (is_lost) {
+        for (BlockKey key = keys.begin; key < keys.end; ++key) blocks_[key] |= range.get_sectors(key);
+        return;
+    }
+    for (auto block = blocks_.lower_bound(keys.begin); block != blocks_.end() && block->first < keys.end;) {
+        block->second &= ~range.get_sectors(block->first);
+        block = block->second == 0 ? blocks_.erase(block) : std::next(block);
+    }
+}
+
+std::vector<VolumeId> LostSectorSet::list_volumes() const {
+    std::vector<VolumeId> volumes;
+    for (auto block = blocks_.begin(); block != blocks_.end();
+         block = blocks_.lower_bound(make_block_key(volumes.back() + 1, 0))) {
+        volumes.push_back(get_block_volume(block->first));
+    }
+    return volumes;
+}
+
+}  // namespace vdarray
