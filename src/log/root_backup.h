@@ -30,8 +30,9 @@ public:
     // True while is_copy_absent() awaits the first upload or a verification, unless that has timed out.
     bool is_check_running() const { return is_check_pending() && runtime_.executor.get_time() < check_deadline_; }
     // True if the last listing had a foreign copy: that of a successor, or of another set of drives with this array id.
-    // Also true while such a set of drives is known to run.
-    bool is_copy_superseded() const { return is_copy_superseded_ || runtime_.is_clone_running(); }
+    bool is_copy_superseded() const { return is_copy_superseded_; }
+    // True while such a set of drives replaces the bucket tokens. It need not have served.
+    bool is_clone_running() const { return runtime_.is_clone_running(); }
     uint64_t get_copied_revision() const { return copied_revision_; }
     // Call it on any sign that the bucket has lost objects.
     void request_verification();

@@ -52,6 +52,7 @@ public:
     bool is_root_copy_superseded() const {
         return backup_.is_copy_superseded() && count_slots(get_live_members()) >= kFenceQuorum;
     }
+    bool is_clone_running() const { return backup_.is_clone_running(); }
     uint64_t get_copied_revision() const { return backup_.get_copied_revision(); }
     // The drives' verifications since whose start the root copy has been checked, successfully or not.
     std::vector<uint64_t> list_checked_verifications() const;

@@ -20,6 +20,7 @@ struct ShardRedundancy {
     std::vector<VolumeId> unreadable_volumes;
     bool is_root_copy_absent = false;                // Or damaged, or not yet uploaded by this owner.
     bool is_root_copy_superseded = false;            // A restore would use a copy of a later epoch.
+    bool is_clone_running = false;                   // See RootBackup::is_clone_running.
     std::vector<uint64_t> checked_verification_ids;  // See ShardLog::list_checked_verifications.
     uint64_t root_revision = 0;
     uint64_t copied_root_revision = 0;  // Of the same epoch.
@@ -28,8 +29,8 @@ struct ShardRedundancy {
 
     VDARRAY_FIELDS(is_pending, unsynchronized_drives, has_missing_copies, lost_strip_count, incomplete_segment_count,
                    unreadable_segment_count, is_scanning_map, may_affect_all_volumes, unreadable_volumes,
-                   is_root_copy_absent, is_root_copy_superseded, checked_verification_ids, root_revision,
-                   copied_root_revision)
+                   is_root_copy_absent, is_root_copy_superseded, is_clone_running, checked_verification_ids,
+                   root_revision, copied_root_revision)
 };
 
 }  // namespace vdarray

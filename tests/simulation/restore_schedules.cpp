@@ -46,6 +46,13 @@ bool is_healthy(Scenario& scenario) {
     return assess_health(*status.config, status).health == Health::kHealthy;
 }
 
+bool is_source_needed(Scenario& scenario) {
+    const std::optional<ArrayStatus> status = scenario.get_status(0);
+    return !status || !status->catalog || !status->catalog->restore.needed_source_ids.empty();
+}
+
+}  // namespace
+
 void copy_log_devices(const SimulatedArray& original, SimulatedArray& clone) {
     for (size_t index = 0; index < clone.drives.size(); ++index) {
         clone.drives[index].device.contents = original.drives[index].device.contents;
@@ -61,13 +68,6 @@ void start_clone(Script& script, SimulatedArray& clone) {
         controller.start();
     }
 }
-
-bool is_source_needed(Scenario& scenario) {
-    const std::optional<ArrayStatus> status = scenario.get_status(0);
-    return !status || !status->catalog || !status->catalog->restore.needed_source_ids.empty();
-}
-
-}  // namespace
 
 void restore_a_hold_after_collection(Script& script) { restore_a_hold(script, /*has_takeover=*/false); }
 

@@ -5,6 +5,10 @@
 
 namespace vdarray {
 
+void copy_log_devices(const SimulatedArray& original, SimulatedArray& clone);
+// Starts its nodes, whose controllers cannot reach the original's nodes.
+void start_clone(Script& script, SimulatedArray& clone);
+
 void restore_a_hold_after_collection(Script& script);
 void restore_a_hold_after_a_takeover_and_collection(Script& script);
 void create_a_hold_while_flush_fails(Script& script);

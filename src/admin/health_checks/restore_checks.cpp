@@ -47,16 +47,29 @@ void check_lost_maps(HealthAssessment& assessment, const Catalog& catalog) {
         "Copy what is readable, or a backup, to new volumes, and delete these.");
 }
 
-void check_foreign_root_copies(HealthAssessment& assessment, const Catalog& catalog) {
+// Only a shard whose owner has listed a foreign copy is sure to have one, and to get its own uploaded again.
+void check_clones(HealthAssessment& assessment, const Catalog& catalog) {
     const auto is_superseded = [](const ShardStatus& shard) { return shard.redundancy.is_root_copy_superseded; };
+    const auto is_clone_running = [](const ShardStatus& shard) { return shard.redundancy.is_clone_running; };
     const ArrayStatus& status = assessment.status;
-    if (!is_superseded(status.catalog_shard) && std::ranges::none_of(status.shards, is_superseded)) return;
-    assessment.add_problem(
-        Health::kDegraded,
-        "a clone of the drives has written to the bucket, and a restore can return its data" +
-            describe_affected_volumes(status, is_superseded),
-        fmt::format("Stop the clone. Then delete every object under {}; this array uploads its own again.",
-                    get_roots_prefix(catalog.array_id)));
+    std::vector<std::string> prefixes;
+    for (const ShardStatus& shard : status.shards) {
+        if (is_superseded(shard)) prefixes.push_back(get_shard_roots_prefix(catalog.array_id, kNoHold, shard.shard));
+    }
+    if (is_superseded(status.catalog_shard))
+        prefixes.push_back(get_shard_roots_prefix(catalog.array_id, kNoHold, kCatalogShard));
+    if (!prefixes.empty()) {
+        assessment.add_problem(
+            Health::kDegraded,
+            "a clone of the drives has written to the bucket, and a restore can return its data" +
+                describe_affected_volumes(status, is_superseded),
+            fmt::format("Stop the clone. Then delete every object under {}; this array uploads its own again.",
+                        fmt::join(prefixes, ", ")));
+    } else if (std::ranges::any_of(status.shards, is_clone_running)) {
+        assessment.add_problem(Health::kDegraded,
+                               "a clone of the drives is replacing the bucket tokens, so no space is reclaimed",
+                               "Stop the clone. This problem ends about 30 s later.");
+    }
 }
 
 void check_holds(HealthAssessment& assessment, const Catalog& catalog) {
@@ -107,7 +120,7 @@ void check_restore(HealthAssessment& assessment) {
     const Catalog& catalog = *assessment.status.catalog;
     check_source(assessment, catalog.restore);
     check_lost_maps(assessment, catalog);
-    check_foreign_root_copies(assessment, catalog);
+    check_clones(assessment, catalog);
     check_holds(assessment, catalog);
     check_unlisted_holds(assessment, catalog);
 }

@@ -372,6 +372,7 @@ ShardStatus ShardOwner::get_status() const {
     StoreStatus store = store_->get_status();
     store.redundancy.is_root_copy_absent = log_.is_root_copy_absent();
     store.redundancy.is_root_copy_superseded = log_.is_root_copy_superseded();
+    store.redundancy.is_clone_running = log_.is_clone_running();
     store.redundancy.root_revision = log_.get_root().revision;
     store.redundancy.copied_root_revision = log_.get_copied_revision();
     store.redundancy.checked_verification_ids = log_.list_checked_verifications();

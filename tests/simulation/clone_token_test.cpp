@@ -1,0 +1,71 @@
+// What the bucket tokens show of clones, and of duplicate controllers.
+#include <gmock/gmock.h>
+
+#include "admin/health.h"
+#include "simulation/extra_nodes.h"
+#include "simulation/recovery_drill.h"
+#include "simulation/restore_schedules.h"
+
+namespace vdarray {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+std::optional<std::string> find_violation(const std::function<void(Script&)>& steps, uint64_t seed = 1) {
+    return run_seed(seed, make_run_options({.steps = steps, .flush_age = 100ms})).violation;
+}
+
+// Returns the advice for every problem that mentions a clone.
+std::string get_clone_advice(Scenario& scenario) {
+    const std::optional<ArrayStatus> status = scenario.get_status(0);
+    std::string advice;
+    if (!status) return advice;
+    for (const Problem& problem : assess_health(*status->config, *status).problems) {
+        if (problem.description.find("clone") != std::string::npos) advice += problem.action;
+    }
+    return advice;
+}
+
+// The clone's controllers write tokens, because the original looks stopped. Returns the advice once both have run.
+std::string run_clone_during_a_pause(Script& script, bool has_every_drive) {
+    script.wait_for(5s);
+    const Config config = make_drill_config(script.context.config);
+    SimulatedArray clone(script.context, config);
+    copy_log_devices(script.scenario.array, clone);
+    for (ControllerIndex index = 0; index < kControllerCount; ++index)
+        script.injector.heal_after(script.injector.pause_controller(index, ClockMode::kFrozen), 45s);
+    script.scenario.live_data_monitor.stop_checks();
+    start_clone(script, clone);
+    if (!has_every_drive) clone.drives[0].crash(CrashMode::kKill);
+    script.wait_for(90s);  // The original lists its root copies every 30 s.
+    const std::string advice = get_clone_advice(script.scenario);
+    clone.crash_all(CrashMode::kKill);
+    script.wait_for(35s);
+    return advice;
+}
+
+TEST(CloneTokenTest, StatusAdvisesNoDeletionForACloneThatNeverServed) {
+    const auto steps = [](Script& script) {
+        const std::string advice = run_clone_during_a_pause(script, /*has_every_drive=*/false);
+        EXPECT_THAT(advice, HasSubstr("Stop the clone"));
+        EXPECT_THAT(advice, Not(HasSubstr("roots/")));
+        script.scenario.expect_recovery();
+    };
+    EXPECT_EQ(find_violation(steps), std::nullopt);
+}
+
+TEST(CloneTokenTest, DeletionOfTheAdvisedPrefixesRemovesTheRootCopiesOfAClone) {
+    const auto steps = [](Script& script) {
+        const std::string advice = run_clone_during_a_pause(script, /*has_every_drive=*/true);
+        std::erase_if(script.context.simulation.get_bucket().objects, [&](const auto& object) {
+            const std::optional<RootCopyKey> key = parse_root_copy_key(object.first);
+            return key && advice.find(get_shard_roots_prefix(key->array_id, kNoHold, key->shard)) != std::string::npos;
+        });
+        script.scenario.expect_recovery();
+    };
+    EXPECT_EQ(find_violation(steps), std::nullopt);
+}
+
+}  // namespace
+}  // namespace vdarray
