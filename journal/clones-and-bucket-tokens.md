@@ -14,12 +14,12 @@
   `ElectionAfterPowerCutTest` missed its 10 s, and `PowerCutDuringABucketOutageWaitsForTheBucket` its 4 s.
 - **Follow-up.** A tester showed that the tokens of an old clone which lacked a drive kept the original offline. The wait now ends after 35 s,
   by when a serving array has changed its catalog (`incomplete_clone_blocks_original.py`).
-- **Open.** Token uploads that take over 1 s can outlast the watch (`slow_token_uploads_admit_clone.py` expects that failure).
+- **Follow-up.** Token uploads that took over 1 s outlasted the watch, which [now depends on their time](slow-tokens-admitted-a-clone.md).
   A clone whose original has an upload in flight for the whole watch reads the same devices and tokens as an array that lost power
   before its drives stored the last token, and that array must start. So any finite watch admits some clone.
 - **Failed attempt.** A watch of 12 s. The reproduction passed, but 5 of simulator seeds 1 to 300 failed, among them 117, 132, 187 and 263:
-  restarts without a clone also reach the watch, and missed their 10 s. Adding the measured latency of a probe upload to the watch was not tried.
-- **Open.** A clone with the same addresses that starts within 5 s of the copy, which needs that failed attempt. If each array
+  restarts without a clone also reach the watch, and missed their 10 s.
+- **Open.** A clone with the same addresses that starts before the next token, about 2 s after the copy, which needs the first failed attempt. If each array
   runs only one controller, with different indexes, only root copies show the other.
 - **Tests.** In `OldLogTest`, `CloneOfARunningArrayIsRefusedByItsTokens`, `CloneDeletesNoStripOfTheResumedArrayAfterATakeover` and
   `ExpectedFailureCloneThatStartsBeforeTheNextTokensIsRefused`.

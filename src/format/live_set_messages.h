@@ -49,12 +49,19 @@ struct UpdateLiveSet {
 
 // The contents of the object at get_token_key().
 struct BucketToken {
+    static constexpr uint32_t kMaxUploadTimeMs = 15000;
+
     uint64_t history_id = 0;  // Changes when the bucket has lost the previous token.
     uint64_t serial_number = 0;
-    uint64_t nonce = 0;
+    uint32_t nonce = 0;
+    // The duration of the writer's previous upload, at most kMaxUploadTimeMs, if is_recorded(). Otherwise any higher
+    // value. Releases before 0.5 wrote a random one.
+    uint32_t upload_time_ms = UINT32_MAX;
 
+    // True if the catalog's drives had stored `serial_number` before the upload began.
+    bool is_recorded() const { return upload_time_ms <= kMaxUploadTimeMs; }
     auto operator<=>(const BucketToken&) const = default;
-    VDARRAY_FIELDS(history_id, serial_number, nonce)
+    VDARRAY_FIELDS(history_id, serial_number, nonce, upload_time_ms)
 };
 
 // Log port. The drive reads the token of `controller` from the bucket that it reaches.

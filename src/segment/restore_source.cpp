@@ -38,8 +38,8 @@ Task<Result<Buffer>> read_object_range(Runtime runtime, Lineage lineage, StripKe
     co_return result;
 }
 
-uint64_t get_serial_number(const Result<Buffer>& object) {
-    return object.ok() ? decode<BucketToken>(*object).value_or(BucketToken()).serial_number : 0;
+BucketToken decode_token(const Result<Buffer>& object) {
+    return object.ok() ? decode<BucketToken>(*object).value_or(BucketToken()) : BucketToken();
 }
 
 }  // namespace
@@ -93,6 +93,12 @@ Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id, Dura
     const auto read_token = [&](ObjectStore& object_store, const std::string& key) {
         return retry_request(runtime.random, [&] { return object_store.get_object(key, std::nullopt); });
     };
+    Duration upload_time{};  // The longest that a token has reported. Each renewal takes that much longer.
+    const auto inspect_token = [&upload_time](const Result<Buffer>& object) {
+        const BucketToken token = decode_token(object);
+        if (token.is_recorded()) upload_time = std::max<Duration>(upload_time, token.upload_time_ms * 1ms);
+        return token.serial_number;
+    };
     std::vector<Token> tokens;
     bool is_denied = false;  // Credentials need to cover the array only in the bucket that has it.
     for (ObjectStore* object_store : get_object_stores(runtime)) {
@@ -100,7 +106,7 @@ Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id, Dura
             const std::string key = get_token_key(array_id, controller);
             const Result<Buffer> value = co_await read_token(*object_store, key);
             if (value.ok()) {
-                tokens.push_back({object_store, key, get_serial_number(value)});
+                tokens.push_back({object_store, key, inspect_token(value)});
             } else if (!absl::IsNotFound(value.status())) {
                 (absl::IsPermissionDenied(value.status()) ? is_denied : has_failed) = true;
             }
@@ -109,16 +115,17 @@ Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id, Dura
     if (tokens.empty()) co_return has_failed || is_denied ? ArrayActivity::kUnknown : ArrayActivity::kStopped;
     // One renewal can be a late PUT of a controller that has stopped. It can skip serial numbers, because an earlier
     // late PUT can have replaced the token with an old one.
-    const int polls_per_renewal = static_cast<int>(renewal_timeout / kTokenPollInterval);
-    for (int poll_index = 0, poll_count = polls_per_renewal; poll_index < poll_count; ++poll_index) {
+    int awaited_count = 1;
+    for (int poll_index = 0; poll_index < awaited_count * ((renewal_timeout + upload_time) / kTokenPollInterval);
+         ++poll_index) {
         co_await sleep_for(kTokenPollInterval);
         for (Token& token : tokens) {
             const Result<Buffer> value = co_await read_token(*token.object_store, token.key);
             if (!value.ok() && !absl::IsNotFound(value.status())) co_return ArrayActivity::kUnknown;
-            const uint64_t previous_serial_number = std::exchange(token.serial_number, get_serial_number(value));
+            const uint64_t previous_serial_number = std::exchange(token.serial_number, inspect_token(value));
             if (token.serial_number > previous_serial_number) ++token.renewal_count;
             if (token.renewal_count > 1) co_return ArrayActivity::kRunning;
-            if (token.serial_number != previous_serial_number) poll_count = 2 * polls_per_renewal;
+            if (token.serial_number != previous_serial_number) awaited_count = 2;
         }
     }
     co_return has_failed ? ArrayActivity::kUnknown : ArrayActivity::kStopped;

@@ -19,7 +19,8 @@ Task<Result<Buffer>> download_source_strip(Runtime runtime, Lineage lineage, Str
 
 enum class ArrayActivity { kUnknown, kStopped, kRunning };
 // Watches the array's bucket tokens for a few seconds. Gives kStopped at once if none exists, and kUnknown if a
-// request keeps failing. The default `renewal_timeout` is longer than two intervals between renewals.
+// request keeps failing. The default `renewal_timeout` is longer than two intervals between renewals. It is
+// extended by the upload time that the tokens report.
 Task<ArrayActivity> probe_array_activity(Runtime runtime, ArrayId array_id, Duration renewal_timeout = 5s);
 
 // The bucket of [restore_source], if any, and then the array's own.

@@ -67,5 +67,55 @@ TEST(CloneTokenTest, DeletionOfTheAdvisedPrefixesRemovesTheRootCopiesOfAClone) {
     EXPECT_EQ(find_violation(steps), std::nullopt);
 }
 
+TEST(CloneTokenTest, DuplicateControllerIsNotReportedAsAClone) {
+    const auto steps = [](Script& script) {
+        script.wait_for(5s);
+        for (int count = 0; count < 2; ++count) {
+            const Script::FaultId pause = script.injector.pause_controller(0, ClockMode::kRunning);
+            const ExtraNode duplicate = start_extra_controller(script.scenario, 0);
+            script.wait_for(5s);
+            script.injector.heal(duplicate.fault);
+            script.injector.heal(pause);
+            script.wait_for(5s);
+        }
+        EXPECT_EQ(get_clone_advice(script.scenario), "");
+    };
+    for (uint64_t seed = 1; seed <= 3; ++seed) EXPECT_EQ(find_violation(steps, seed), std::nullopt) << "seed " << seed;
+}
+
+// Another endpoint name skips the wait for a change of the catalog, so only the tokens can refuse the clone.
+std::optional<std::string> start_clone_after_delay(Duration upload_delay, Duration start_delay) {
+    return find_violation([=](Script& script) {
+        Duration& token_upload_delay = script.context.simulation.get_bucket().token_upload_delay;
+        script.wait_for(16s);  // The copy then just follows a change of the catalog.
+        token_upload_delay = upload_delay;
+        start_a_clone_after(script, [&] { script.wait_for(start_delay); }, /*renames_endpoint=*/true);
+        token_upload_delay = 0s;
+    });
+}
+
+TEST(CloneTokenTest, CloneIsRefusedAfterOneTokenOfTheOriginal) {
+    EXPECT_EQ(start_clone_after_delay(/*upload_delay=*/0s, /*start_delay=*/2200ms), std::nullopt);
+}
+
+TEST(CloneTokenTest, CloneIsRefusedAlthoughTokenUploadsAreSlow) {
+    for (const Duration start_delay : {11s, 13s, 15s, 17s})
+        EXPECT_EQ(start_clone_after_delay(/*upload_delay=*/4s, start_delay), std::nullopt) << start_delay / 1s;
+}
+
+// The last token before the watch reports a fast upload, and the next one arrives after the watch.
+TEST(CloneTokenTest, ExpectedFailureCloneIsRefusedDuringTheFirstSlowTokenUpload) {
+    const auto steps = [](Script& script) {
+        const auto delay_uploads = [&] {
+            script.wait_for(4s);
+            script.context.simulation.get_bucket().token_upload_delay = 10s;
+            script.wait_for(2s);
+        };
+        script.wait_for(16s);  // The copy then just follows a change of the catalog.
+        start_a_clone_after(script, delay_uploads, /*renames_endpoint=*/true);
+    };
+    EXPECT_THAT(find_violation(steps), testing::Optional(testing::StartsWith("live copies")));
+}
+
 }  // namespace
 }  // namespace vdarray

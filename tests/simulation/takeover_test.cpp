@@ -182,6 +182,10 @@ TEST(LostRecordTest, RecordDestroyedUnderRunningDrivesIsReportedUntilItReturnsOr
             const auto steps = [&](Script& script) {
                 Scenario& scenario = script.scenario;
                 for (int count = is_last_record ? 1 : 3; count > 0; --count) script.write(script.connect(0));
+                // Drives outside the write quorum can still be writing the record.
+                const auto is_writing = [](const SimulatedDrive& drive) { return drive.device.has_pending_writes(); };
+                ASSERT_TRUE(script.context.wait_until(
+                    [&] { return std::ranges::none_of(scenario.array.drives, is_writing); }, 1s));
                 constexpr uint64_t kBlockIndex = kLogRingOffset / kBlockSize;
                 std::vector<std::pair<SimulatedDevice*, Buffer>> intact_blocks;
                 for (SimulatedDrive& drive : scenario.array.drives) {

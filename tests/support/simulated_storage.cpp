@@ -236,8 +236,9 @@ public:
             return Status();
         };
         const uint64_t bandwidth = parse_object_key(key) ? bucket_.strip_upload_bandwidth : 0;
+        const Duration delay = key.find("/tokens/") != std::string::npos ? bucket_.token_upload_delay : 0s;
         return run_request<Status>("PUT", key, store_object,
-                                   bucket_.transfers_.reserve_bandwidth(data.size(), bandwidth));
+                                   delay + bucket_.transfers_.reserve_bandwidth(data.size(), bandwidth));
     }
     Future<Result<Buffer>> get_object(std::string key, std::optional<ByteRange> range) override {
         return run_request<Result<Buffer>>(

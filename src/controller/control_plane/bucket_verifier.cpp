@@ -82,7 +82,7 @@ Task<bool> BucketVerifier::run_round(ArrayId array_id) {
     if (survey.array_view) announce_token(array_id, *survey.array_view);
     const bool are_drives_verified = send_verdicts(survey, is_current);
     if (!survey.own_reply) co_return false;
-    detect_foreign_token(survey.own_reply->token);
+    co_await detect_foreign_token(array_id, survey.own_reply->token);
 
     Result<bool> is_acceptable = survey.own_reply->token == survey.array_view;
     if (*is_acceptable && !is_current && !survey.own_reply->is_verified) {
@@ -141,16 +141,18 @@ Task<BucketVerifier::Survey> BucketVerifier::take_survey(ReadBucketToken request
     co_return survey;
 }
 
-// One later token can be from a replaced process of this controller that has resumed from a pause.
-void BucketVerifier::detect_foreign_token(const View& token) {
-    if (!token || !attempted_token_ || !is_rule_enabled(Rule::kReportForeignRootCopy)) return;
-    const Instant now = runtime_.executor.get_time();
-    const bool is_foreign = token->serial_number > highest_serial_number_;
-    has_detected_clone_ = (has_detected_clone_ || is_foreign) && now < foreign_token_expiry_time_;
-    if (is_foreign) {
+// A duplicate of this controller records its tokens on this array's drives, and a clone on its own. One unrecorded
+// token can be from a replaced process of this controller that has resumed from a pause.
+Task<> BucketVerifier::detect_foreign_token(ArrayId array_id, View token) {
+    if (!token || !attempted_token_ || !is_rule_enabled(Rule::kReportForeignRootCopy)) co_return;
+    bool is_foreign = false;
+    if (token->serial_number > highest_serial_number_) {
         highest_serial_number_ = token->serial_number;
-        foreign_token_expiry_time_ = now + kForeignTokenLifetime;
+        is_foreign = token->serial_number > (co_await clone_detector_.read_recorded_serial_numbers(array_id))[index_];
     }
+    const Instant now = runtime_.executor.get_time();
+    has_detected_clone_ = (has_detected_clone_ || is_foreign) && now < foreign_token_expiry_time_;
+    if (is_foreign) foreign_token_expiry_time_ = now + kForeignTokenLifetime;
     drives_.set_clone_detected(has_detected_clone_);
     guard_.set_clone_running(has_detected_clone_ ||
                              drives_.get_last_survey().peer.value_or(ControllerPresence{}).has_detected_clone);
@@ -315,12 +317,16 @@ Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
     }
     // The time keeps it above that of any earlier copy, also after the bucket has lost its tokens.
     token.serial_number = std::max(token.serial_number + 1, runtime_.executor.get_unix_time_ms());
-    token.nonce = runtime_.random.generate_id();
+    token.nonce = static_cast<uint32_t>(runtime_.random.generate_id());
+    const bool is_recorded = co_await clone_detector_.record_token(array_id, index_, token.serial_number);
+    token.upload_time_ms =
+        is_recorded ? std::min<uint64_t>(upload_time_ / 1ms, BucketToken::kMaxUploadTimeMs) : UINT32_MAX;
     attempted_token_ = token;
     highest_serial_number_ = std::max(highest_serial_number_, token.serial_number);
     Connections connections = get_connections();
     const std::string key = get_token_key(array_id, index_);
     bool is_written = false;
+    const Instant start_time = runtime_.executor.get_time();
     Task<> upload =
         forward_result(put_object(key, Buffer::copy_from(encode(token))), [&](bool is_ok) { is_written = is_ok; });
     if (previous) upload = await_either(std::move(upload), wait_for_token_loss(array_id));
@@ -331,7 +337,7 @@ Task<> BucketVerifier::write_next_token(ArrayId array_id, View previous) {
                       key);
     }
     written_token_ = token;
-    clone_detector_.record_token(array_id, index_, token.serial_number);
+    upload_time_ = runtime_.executor.get_time() - start_time;
     if (guard_.get_identity() == BucketIdentity::kVerified) confirmations_.spawn(confirm_token(array_id));
     connections_before_write_ = std::move(connections);
     needs_new_history_ = false;

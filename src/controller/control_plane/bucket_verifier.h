@@ -39,7 +39,7 @@ private:
     // Returns true if every connected node is verified.
     Task<bool> run_round(ArrayId array_id);
     Task<Survey> take_survey(ReadBucketToken request);
-    void detect_foreign_token(const View& token);
+    Task<> detect_foreign_token(ArrayId array_id, View token);
     bool is_view_decided(const Survey& survey) const;
     void elect_view(Survey& survey) const;
     bool is_location_known() const;
@@ -68,6 +68,7 @@ private:
     View written_token_;
     View attempted_token_;                // Its PUT failed, and can still have taken effect.
     uint64_t highest_serial_number_ = 0;  // That this process has written or read.
+    Duration upload_time_{};              // Of `written_token_`.
     Instant foreign_token_expiry_time_ = Instant::min();
     bool has_detected_clone_ = false;
     Connections connections_before_write_;

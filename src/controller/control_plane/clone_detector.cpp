@@ -9,9 +9,10 @@ namespace {
 
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kDriveReplyTimeout = 250ms;
 // Each running controller renews its token 2 s after the previous renewal has completed.
 constexpr Duration kTokenWatchTime = 3s;
-// Serial numbers count milliseconds. The drives can have missed the last token before a power cut.
+// Serial numbers count milliseconds. The drives can have missed a last token that is not BucketToken::is_recorded.
 constexpr uint64_t kMaxSerialNumberLead = kTokenWatchTime / 1ms;
 // An array that serves changes its catalog within this time, and RestartVerifier then refuses its clone.
 constexpr Duration kCatalogChangeTimeout = 35s;
@@ -40,35 +41,50 @@ Task<> CloneDetector::run_detection() {
     drives_.announce_token_writes();
 }
 
-void CloneDetector::record_token(ArrayId array_id, ControllerIndex controller, uint64_t serial_number) {
+Task<bool> CloneDetector::record_token(ArrayId array_id, ControllerIndex controller, uint64_t serial_number) {
     const LogProgressEntry entry{kCatalogDriveGroup,
                                  static_cast<uint8_t>(LogProgressEntry::kFirstTokenSource + controller),
                                  {.shard = kMaxShardCount, .revision = serial_number}};
     const ExchangeLogProgress request{.array_id = array_id, .entries = {entry}, .must_be_durable = true};
+    const Promise<> quorum;
+    // A drive of another array, or a blank one, stores nothing.
+    const auto count_reply = [quorum, entry, stored_count = std::make_shared<size_t>(0)](const auto& response) {
+        if (response.ok() && std::ranges::count(response->body.entries, entry) > 0 && ++*stored_count == kWriteQuorum)
+            quorum.set_value();
+    };
     token_records_.cancel_all();
     for (size_t slot = 0; slot < kGroupSize; ++slot)
-        token_records_.spawn(forward_result(drives_.get_catalog_group().call(slot, request), [](const auto&) {}));
+        token_records_.spawn(forward_result(drives_.get_catalog_group().call(slot, request), count_reply));
+    co_return (co_await await_with_timeout(quorum.get_future(), kDriveReplyTimeout)).has_value();
 }
 
-Task<Result<bool>> CloneDetector::has_bucket_later_token(ArrayId array_id) {
-    std::map<size_t, uint64_t> revisions_by_source;
+Task<std::array<uint64_t, kControllerCount>> CloneDetector::read_recorded_serial_numbers(ArrayId array_id) {
+    std::array<uint64_t, kControllerCount> serial_numbers{};
     const auto add_reply = [&](const auto& response) {
         if (!response.ok()) return;
-        for (const auto& [drive_group, source, progress] : response->body.entries)
-            revisions_by_source[source] = std::max(revisions_by_source[source], progress.revision);
+        for (const auto& [drive_group, source, progress] : response->body.entries) {
+            const size_t controller = source - LogProgressEntry::kFirstTokenSource;
+            if (source >= LogProgressEntry::kFirstTokenSource && controller < kControllerCount)
+                serial_numbers[controller] = std::max(serial_numbers[controller], progress.revision);
+        }
     };
     std::vector<Task<>> calls;
     calls.reserve(kGroupSize);
     for (size_t slot = 0; slot < kGroupSize; ++slot)
         calls.push_back(
             forward_result(drives_.get_catalog_group().call(slot, ExchangeLogProgress{array_id}), add_reply));
-    co_await await_with_timeout(await_all(std::move(calls)), kRetryDelay);
+    co_await await_with_timeout(await_all(std::move(calls)), kDriveReplyTimeout);
+    co_return serial_numbers;
+}
 
+Task<Result<bool>> CloneDetector::has_bucket_later_token(ArrayId array_id) {
+    const auto recorded_numbers = co_await read_recorded_serial_numbers(array_id);
     for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
         const auto token = co_await read_bucket_token(runtime_, {array_id, controller});
         CO_RETURN_IF_ERROR(token.status());
-        const uint64_t stored_number = revisions_by_source[LogProgressEntry::kFirstTokenSource + controller];
-        if (token->value_or(BucketToken()).serial_number > stored_number + kMaxSerialNumberLead) co_return true;
+        const BucketToken value = token->value_or(BucketToken());
+        if (value.serial_number > recorded_numbers[controller] + (value.is_recorded() ? 0 : kMaxSerialNumberLead))
+            co_return true;
     }
     co_return false;
 }

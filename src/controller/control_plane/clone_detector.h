@@ -1,6 +1,7 @@
 // Decides, before this set of nodes writes its first bucket token, whether it is a clone of a running array.
 //
-// The catalog's drives store the serial number of each token. Later tokens in the bucket are watched for renewals.
+// The catalog's drives store the serial number of each token before its upload. Later tokens in the bucket are watched
+// for renewals.
 #pragma once
 
 #include "controller/control_plane/drive_watcher.h"
@@ -16,7 +17,10 @@ public:
     // Of any other set of nodes with this array's id. kStopped is final.
     ArrayActivity get_other_activity() const { return other_activity_; }
     bool is_only_array() const { return other_activity_ == ArrayActivity::kStopped; }
-    void record_token(ArrayId array_id, ControllerIndex controller, uint64_t serial_number);
+    // Returns false unless a write quorum of the catalog's drives has stored `serial_number` within a short timeout.
+    Task<bool> record_token(ArrayId array_id, ControllerIndex controller, uint64_t serial_number);
+    // By controller, the highest on the drives that answer within a short timeout.
+    Task<std::array<uint64_t, kControllerCount>> read_recorded_serial_numbers(ArrayId array_id);
 
 private:
     Task<> run_detection();

@@ -4,7 +4,6 @@ Trigger: the bucket takes 3 s (--delay=SECONDS) for each PUT of a token. The dri
 later with the same addresses on another network, while the original runs and renews its tokens.
 Expected: the clone waits, and is refused. --control omits the delay. --all delays every PUT.
 """
-# expected-failure: non-strict
 import os
 import shutil
 import socket
