@@ -7,9 +7,8 @@ hold.
 
 **Fix.** `volume delete` is refused while a hold is pending. The hold's time is read within its catalog update.
 
-**Cost.** A deletion has to be repeated after the hold is active or released.
+**Cost.** A deletion has to be repeated after the hold is active or released. [A later fix](deletion-refused-during-a-hold.md) removed the refusal.
 
-**Test.** `tests/reproductions/restore/pending_hold_loses_deleted_volume.py`,
-`test_a_repeated_hold_has_the_writes_since_the_pending_one`.
+**Test.** `tests/reproductions/restore/pending_hold_loses_deleted_volume.py`.
 
 Uploading the earlier catalog would not do: a shard can drop the volume before it takes the hold.

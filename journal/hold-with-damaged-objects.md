@@ -24,6 +24,4 @@ only by `array verify --bucket-only --hold`.
 
 **Test.** The `zero_object` case of the same test, and `test_a_takeover_repeats_no_download_for_a_pending_hold`.
 
-**Open, not tried.** Allowing `volume delete` during the read needs a stored state between `pending` and `active`. Until a shard's objects are verified, a
-takeover or a repair makes it choose a later root, which would lack the volume. `test_a_volume_can_be_deleted_while_a_hold_reads_its_objects` is
-expected to fail.
+**Follow-up.** [`volume delete` now works during the read](deletion-refused-during-a-hold.md).

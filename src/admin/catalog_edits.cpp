@@ -209,14 +209,12 @@ Status change_volume(Catalog& catalog, const std::string& name, const VolumeChan
 }
 
 Status delete_volume(Catalog& catalog, VolumeId id) {
-    for (const auto& [hold_id, hold] : catalog.holds) {
-        if (hold.state != HoldState::kPending) continue;
-        return make_error(StatusCode::kFailedPrecondition,
-                          "hold {} is pending and would lose the volume; wait until `vdarray array holds` shows it as "
-                          "active, or release it",
-                          hold.name);
+    if (catalog.find_volume(id) != nullptr) {
+        Volume& volume = catalog.volumes.at(id);
+        volume.is_deleting = true;
+        volume.set_hold_id_limit(catalog.next_hold_id);
+        if (!catalog.is_kept_for_hold(volume)) volume.set_hold_id_limit(kNoHold);
     }
-    if (const auto entry = catalog.volumes.find(id); entry != catalog.volumes.end()) entry->second.is_deleting = true;
     for (auto& [name, host] : catalog.hosts) mark_revoked_volumes(host, [id](VolumeId other) { return other == id; });
     return {};
 }

@@ -9,9 +9,10 @@
 
 namespace vdarray {
 
+constexpr size_t kMaxNameLength = 63;
+
 // Names of arrays, nodes, volumes and hosts need no quoting in a URI, an NQN, a file name, a shell or a log.
 inline Status validate_name(std::string_view name, std::string_view description) {
-    constexpr size_t kMaxNameLength = 63;
     const auto is_allowed = [](char character) {
         return absl::ascii_isalnum(character) || std::string_view("._-").find(character) != std::string_view::npos;
     };

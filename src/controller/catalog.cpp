@@ -11,6 +11,9 @@
 namespace vdarray {
 namespace {
 
+// The key of Volume::client_generations that stores the hold id limit. It is not a valid client id.
+constexpr const char* kHoldIdLimitKey = "";
+
 // A catalog of version 1 has no header, and starts with its array id, which is never 0.
 struct CatalogHeader {
     static constexpr size_t kEncodedSize = 9;
@@ -133,6 +136,21 @@ size_t Catalog::compute_later_grants_size(uint64_t catalog_version) const {
 void Catalog::restore_recent_grants(const Catalog& previous) {
     recent_grants.erase(recent_grants.begin(), find_first_later_grant(recent_grants, previous.version));
     recent_grants.insert(recent_grants.begin(), previous.recent_grants.begin(), previous.recent_grants.end());
+}
+
+HoldId Volume::get_hold_id_limit() const {
+    const auto entry = client_generations.find(kHoldIdLimitKey);
+    return entry == client_generations.end() ? kNoHold : entry->second;
+}
+
+void Volume::set_hold_id_limit(HoldId limit) {
+    client_generations.erase(kHoldIdLimitKey);
+    if (limit != kNoHold) client_generations[kHoldIdLimitKey] = limit;
+}
+
+bool Catalog::is_kept_for_hold(const Volume& volume) const {
+    return std::any_of(holds.begin(), holds.lower_bound(volume.get_hold_id_limit()),
+                       [](const auto& entry) { return entry.second.state == HoldState::kPending; });
 }
 
 const Volume* Catalog::find_volume(VolumeId id) const {

@@ -28,6 +28,9 @@ struct Volume {
     bool is_deleting = false;
     std::map<std::string, uint64_t> client_generations;  // Highest generation opened by each NBD client id.
 
+    // Holds with a lower id were created before the deletion of this volume. kNoHold if none was pending then.
+    HoldId get_hold_id_limit() const;
+    void set_hold_id_limit(HoldId limit);
     VDARRAY_FIELDS(id, name, group, size_bytes, shard, iops_limit, bandwidth_limit, is_deleting, client_generations)
 };
 
@@ -167,6 +170,8 @@ struct Catalog {
     size_t compute_later_grants_size(uint64_t catalog_version) const;
     // Takes the recent grants that the stored form omits from `previous`, this or an earlier version.
     void restore_recent_grants(const Catalog& previous);
+    // True if `volume` is deleted, and must not be dropped yet because a pending hold includes it.
+    bool is_kept_for_hold(const Volume& volume) const;
     // These omit volumes that are being deleted.
     const Volume* find_volume(VolumeId id) const;
     const Volume* find_volume(std::string_view name) const;

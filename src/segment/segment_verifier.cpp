@@ -90,7 +90,8 @@ Task<Status> SegmentVerifier::download_object(StripKey key, bool repairs_damage)
     };
     const Result<uint64_t> size =
         co_await retry_request(runtime_.random, [&] { return verify_strip_object(runtime_, key); });
-    if (repairs_damage && absl::IsDataLoss(size.status())) co_return co_await rebuild_object(runtime_, key);
+    if (repairs_damage && (absl::IsDataLoss(size.status()) || absl::IsNotFound(size.status())))
+        co_return co_await rebuild_object(runtime_, key);
     co_return size.status();
 }
 

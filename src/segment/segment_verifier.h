@@ -20,7 +20,7 @@ public:
 
 private:
     Task<Status> verify_object(DriveLink& link, VerifyObject request, GroupDeadline& deadline);
-    // With `repairs_damage`, replaces an invalid object by one that is rebuilt from the rest of the segment.
+    // With `repairs_damage`, replaces an invalid or absent object by one that is rebuilt from the rest of the segment.
     Task<Status> download_object(StripKey key, bool repairs_damage);
 
     Runtime runtime_;

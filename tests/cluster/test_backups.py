@@ -132,7 +132,6 @@ def test_a_repeated_hold_has_the_writes_since_the_pending_one(make_cluster):
     cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/{1:016x}/ffff/"}])
     assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "500ms")
     wait_until(lambda: len(list_objects(cluster, f"{array_id}/holds/")) >= len(VOLUMES), "every shard has the hold")
-    assert "hold nightly is pending" in cluster.get_cli_error("volume", "delete", VOLUMES[0], "--force")
     contents = write_volumes(cluster)
     hold = cluster.run_json("array", "hold", "nightly", "--timeout", "60s")
     wait_until(lambda: cluster.run_json("array", "holds") == [hold], "the pending hold is released")

@@ -8,9 +8,9 @@ import pytest
 from checked_load import run_checked_load
 from harness import CONTROLLERS, DRIVES, OBJECT_STORE, make_credentials_environment, wait_until
 from recovery import (
-    VOLUMES, copy_bucket, get_endpoint_setting, get_problem_text, get_restore_error, list_objects, replace_nodes,
-    run_restore, select_volumes, start_blank_cluster, start_filled_cluster, verify_bucket, verify_volumes,
-    wait_until_restorable, write_volumes,
+    DATA_SIZE, VOLUMES, copy_bucket, get_endpoint_setting, get_problem_text, get_restore_error, list_objects,
+    replace_nodes, run_restore, select_volumes, start_blank_cluster, start_filled_cluster, verify_bucket,
+    verify_volumes, wait_until_restorable, write_volumes,
 )
 from slot_file import list_local_strips
 
@@ -154,24 +154,84 @@ def test_a_takeover_repeats_no_download_for_a_pending_hold(make_cluster):
     assert get_downloaded_size() - initial_size < 1.4 * stored_size  # The killed controller owned half.
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/hold-with-damaged-objects.md")
+def wait_until_holds_are_active(cluster):
+    wait_until(lambda: {hold["state"] for hold in cluster.run_json("array", "holds")} == {"active"},
+               "the holds are active")
+
+
 def test_a_volume_can_be_deleted_while_a_hold_reads_its_objects(make_cluster):
-    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster, array_id, contents = start_filled_cluster(make_cluster)
+    shard = cluster.list_volumes()[VOLUMES[0]]["shard"]
+    strip_names = {name for name in list_strip_names(cluster, array_id) if int(name.split("-")[3], 16) == shard}
     cluster.set_bucket_denials([{"operations": ["GET"], "prefix": f"{array_id}/strips/0", "effect": "hang"}])
     assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "1s")
-    result = cluster.run_cli("volume", "delete", VOLUMES[0], "--force", check=False)
-    if result.returncode != 0:
-        pytest.fail(result.stderr)
+    cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
+    assert VOLUMES[0] not in cluster.list_volumes()
+    cluster.set_bucket_denials([])
+    wait_until_holds_are_active(cluster)
+    wait_until_collected(cluster, strip_names)
+    run_restore(replace_nodes(cluster), "--hold", "nightly")
+    verify_volumes(cluster.start(), contents)
 
 
-def test_a_hold_repairs_the_damaged_objects_of_a_drive_that_is_down(make_cluster):
+@pytest.mark.parametrize("hold_name", ["first", "second"])
+def test_a_pending_hold_keeps_only_the_volumes_that_were_deleted_after_its_creation(make_cluster, hold_name):
+    cluster, array_id, contents = start_filled_cluster(make_cluster)
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/"}])
+    assert "still pending" in cluster.get_cli_error("array", "hold", "first", "--timeout", "10ms")
+    for volume in VOLUMES[:2]:
+        cluster.run_cli("volume", "delete", volume, "--force")
+    cluster.run_cli("volume", "create", VOLUMES[0], "--size", "64MiB")
+    new_data = os.urandom(DATA_SIZE)
+    cluster.write_volume(VOLUMES[0], new_data)
+    assert "still pending" in cluster.get_cli_error("array", "hold", "second", "--timeout", "10ms")
+    cluster.kill_nodes(*CONTROLLERS)  # The successors choose new roots for both holds.
+    cluster.start().wait_for_status(lambda status: "2 deleted volume" in get_problem_text(status), "they are reported")
+    cluster.set_bucket_denials([])
+    wait_until_holds_are_active(cluster)
+
+    run_restore(replace_nodes(cluster), "--hold", hold_name)
+    if hold_name == "first":
+        contents[f"{VOLUMES[0]}-{len(VOLUMES) + 1}"] = new_data
+    else:
+        contents[VOLUMES[0]] = new_data
+        del contents[VOLUMES[1]]
+    verify_volumes(cluster.start(), contents)
+    assert cluster.list_volumes().keys() == contents.keys()
+
+
+def test_a_pending_hold_is_taken_again_if_the_bucket_loses_its_roots(make_cluster):
     cluster, array_id, _ = start_filled_cluster(make_cluster)
-    cluster.kill_nodes(DRIVES[3])
+    denials = [{"operations": ["PUT"], "prefix": f"{array_id}/holds/{1:016x}/ffff/"}]
+    cluster.set_bucket_denials(denials)
+    assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "10ms")
+    qualified_name = cluster.run_json("array", "holds")[0]["qualified_name"]
+    wait_until(lambda: len(list_objects(cluster, f"{array_id}/holds/")) >= len(VOLUMES), "every shard has the hold")
+    contents = write_volumes(cluster)  # The roots of this flush record the hold.
+    cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
+    cluster.stop()
+    for path in list_objects(cluster, f"{array_id}/holds/"):
+        path.unlink()
+    cluster.start_node(OBJECT_STORE)
+    cluster.set_bucket_denials(denials)
+    cluster.start()
+    wait_until_holds_are_active(cluster)
+    run_restore(replace_nodes(cluster), "--hold", qualified_name)
+    verify_volumes(cluster.start(), contents)
+
+
+@pytest.mark.parametrize("damage_object", [zero_object, truncate_object, None])
+def test_a_hold_repairs_the_damaged_objects_of_a_drive_that_is_down(make_cluster, damage_object):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.kill_nodes(DRIVES[3], OBJECT_STORE)
     paths = list_objects(cluster, f"{array_id}/strips/0003/")
     assert paths
     for path in paths:
-        with path.open("r+b") as file:
-            file.write(bytes(path.stat().st_size))
+        if damage_object:
+            path.write_bytes(damage_object(path.read_bytes()))
+        else:
+            path.unlink()
+    cluster.start_node(OBJECT_STORE)
     cluster.run_cli("array", "hold", "nightly", "--timeout", "20s")
     assert verify_bucket(cluster, "--hold", "nightly")["is_whole"]
 

@@ -86,12 +86,14 @@ Task<> VolumeAdmin::delete_volume(VolumeWorkload& workload) {
 }
 
 Task<> VolumeAdmin::create_hold(std::string name) {
-    const CatalogSnapshot catalog = co_await update_catalog([name](Catalog& catalog) {
+    co_await update_catalog([name](Catalog& catalog) {
         const Status status = add_hold(catalog, name, 0);
         return absl::IsAlreadyExists(status) ? Status() : status;
     });
-    const HoldId id = catalog->holds.rbegin()->first;
-    while ((co_await read_catalog())->holds.at(id).state != HoldState::kActive) co_await sleep_for(kRetryDelay);
+    const auto is_active = [&](const auto& entry) {
+        return entry.second.name == name && entry.second.state == HoldState::kActive;
+    };
+    while (std::ranges::none_of((co_await read_catalog())->holds, is_active)) co_await sleep_for(kRetryDelay);
 }
 
 Task<> VolumeAdmin::release_hold(std::string name) {

@@ -1,6 +1,9 @@
 #include "controller/control_plane/hold_service.h"
 
+#include <set>
+
 #include "common/mutation.h"
+#include "common/names.h"
 #include "io/retry.h"
 #include "log/root_copies.h"
 
@@ -9,11 +12,53 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 
+// Undoes the deletions that followed the creation of hold `id`. A later volume of the same name gets its id as a
+// suffix. Returns false if there were none.
+bool revive_kept_volumes(Catalog& catalog, HoldId id) {
+    bool has_changed = false;
+    std::set<std::string> names;
+    std::vector<Volume*> duplicates;
+    for (auto& [volume_id, volume] : catalog.volumes) {
+        if (id < volume.get_hold_id_limit()) {
+            volume.is_deleting = false;
+            volume.set_hold_id_limit(kNoHold);
+            has_changed = true;
+        }
+        if (!volume.is_deleting && !names.insert(volume.name).second) duplicates.push_back(&volume);
+    }
+    for (Volume* volume : duplicates) {
+        const std::string name = volume->name;
+        for (uint64_t number = volume->id; !names.insert(volume->name).second; ++number) {
+            const std::string suffix = "-" + std::to_string(number);
+            volume->name = name.substr(0, kMaxNameLength - suffix.size()) + suffix;
+        }
+    }
+    return has_changed;
+}
+
+// Makes every shard take the pending hold `id` again, by giving it a new id. Later pending holds are renumbered too,
+// which preserves the deleted volumes that each keeps. The next release deletes the root copies under the old ids.
+Status renumber_pending_holds(Catalog& catalog, HoldId id) {
+    if (!catalog.holds.contains(id) || catalog.holds.at(id).state != HoldState::kPending) return {};
+    const HoldId offset = catalog.next_hold_id - id;
+    for (auto& [old_id, hold] : std::exchange(catalog.holds, {}))
+        catalog.holds[old_id >= id && hold.state == HoldState::kPending ? old_id + offset : old_id] = hold;
+    for (auto& [volume_id, volume] : catalog.volumes) {
+        if (const HoldId limit = volume.get_hold_id_limit(); limit > id) volume.set_hold_id_limit(limit + offset);
+    }
+    catalog.next_hold_id += offset;
+    return {};
+}
+
 Task<Status> activate_hold(Runtime runtime, CatalogService& catalog, HoldId id, HoldState state) {
-    // Only a pending hold keeps volumes from being deleted.
+    // Only a pending hold keeps deleted volumes from being dropped.
     const CatalogSnapshot snapshot = catalog.get_snapshot();
     if (!snapshot->holds.contains(id) || snapshot->holds.at(id).state != HoldState::kPending) co_return Status();
-    CO_RETURN_IF_ERROR(co_await write_root_copy(runtime, catalog.get_log()->get_root(), id));
+    Root root = catalog.get_log()->get_root();
+    Result<Catalog> held_catalog = decode_catalog(root.checkpoint.state);
+    CO_RETURN_IF_ERROR(held_catalog.status());
+    if (revive_kept_volumes(*held_catalog, id)) root.checkpoint.state = encode_catalog(*held_catalog);
+    CO_RETURN_IF_ERROR(co_await write_root_copy(runtime, std::move(root), id));
     const CatalogUpdate update = [id, state](Catalog& updated) {
         const auto hold = updated.holds.find(id);
         if (hold != updated.holds.end() && hold->second.state == HoldState::kPending) {
@@ -59,14 +104,19 @@ Task<> run_hold_service(Runtime runtime, CatalogService& catalog, std::function<
             const auto is_partial = [id](const ShardStatus& shard) {
                 return std::ranges::count(shard.holds.partial_ids, id) > 0;
             };
-            const auto has_taken_hold = [&](const ShardStatus& shard) {
-                return is_partial(shard) ||
-                       (std::ranges::count(shard.holds.taken_ids, id) > 0 &&
-                        std::ranges::count(shard.holds.damaged_ids, id) == 0) ||
+            const auto is_damaged = [&](const ShardStatus& shard) {
+                return !is_partial(shard) && std::ranges::count(shard.holds.damaged_ids, id) > 0;
+            };
+            const auto has_taken_hold = [id](const ShardStatus& shard) {
+                return std::ranges::count(shard.holds.taken_ids, id) > 0 ||
                        !is_rule_enabled(Rule::kHoldNeedsEveryShard);
             };
             if (hold.state == HoldState::kReleasing) {
                 (co_await remove_hold(runtime, catalog, id)).IgnoreError();
+            } else if (hold.state == HoldState::kPending && std::ranges::any_of(status.shards, is_damaged)) {
+                // Nothing repairs a held root, or a segment that is no longer live.
+                std::ignore =
+                    co_await catalog.update([id](Catalog& updated) { return renumber_pending_holds(updated, id); });
             } else if (hold.state == HoldState::kPending && std::ranges::all_of(status.shards, has_taken_hold)) {
                 const HoldState state =
                     std::ranges::any_of(status.shards, is_partial) ? HoldState::kPartial : HoldState::kActive;

@@ -19,6 +19,14 @@ uint64_t get_min_controller_load(const Config::Controller& settings) {
     return settings.reserve_failover_workers ? 0 : uint64_t{settings.balance_threshold} * settings.worker_count;
 }
 
+std::vector<DeletedVolume> list_droppable_volumes(const Catalog& catalog) {
+    std::vector<DeletedVolume> volumes;
+    for (const auto& [id, volume] : catalog.volumes) {
+        if (volume.is_deleting && !catalog.is_kept_for_hold(volume)) volumes.push_back({id, volume.shard});
+    }
+    return volumes;
+}
+
 }  // namespace
 
 Leadership::Leadership(const Options& options)
@@ -231,8 +239,7 @@ Task<> Leadership::move_log(ShardId shard) {
 Task<> Leadership::run_deletions() {
     while (true) {
         const CatalogSnapshot catalog = catalog_.get_snapshot();
-        if (catalog->must_repeat_deletions ||
-            std::ranges::any_of(catalog->volumes, [](const auto& entry) { return entry.second.is_deleting; })) {
+        if (catalog->must_repeat_deletions || !list_droppable_volumes(*catalog).empty()) {
             co_await delete_volumes(catalog);
         } else {
             co_await catalog_.get_changed().wait();
@@ -243,11 +250,8 @@ Task<> Leadership::run_deletions() {
 Task<> Leadership::delete_volumes(CatalogSnapshot catalog) {
     // Every owner must refuse writes to a volume before it is dropped, or they would occupy space for ever.
     while (follower_ && follower_->catalog_version < catalog->version) co_await states_changed_.wait();
-    std::vector<DeletedVolume> deletions;
+    const std::vector<DeletedVolume> deletions = list_droppable_volumes(*catalog);
     std::vector<Task<IoResult>> drops;
-    for (const auto& [id, volume] : catalog->volumes) {
-        if (volume.is_deleting) deletions.push_back({id, volume.shard});
-    }
     const auto drop_volumes = [&](const std::vector<DeletedVolume>& volumes) {
         for (const auto& [id, shard] : volumes) {
             drops.push_back(workers_.submit({.operation = IoOperation::kDropVolume, .shard = shard, .volume = id}));

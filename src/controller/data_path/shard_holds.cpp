@@ -66,8 +66,9 @@ ShardHolds::ShardHolds(const Options& options)
 void ShardHolds::apply_catalog(const Catalog& catalog) {
     has_volume_with_lost_map_ = std::any_of(
         catalog.volumes.begin(), catalog.volumes.lower_bound(options_.address.lineage.lost_map_volume_limit),
-        [this](const auto& entry) {
-            return entry.second.shard == options_.address.shard && !entry.second.is_deleting;
+        [&](const auto& entry) {
+            const Volume& volume = entry.second;
+            return volume.shard == options_.address.shard && (!volume.is_deleting || catalog.is_kept_for_hold(volume));
         });
     // The root can name a hold that this worker's catalog does not have yet.
     const auto is_released = [&](const auto& entry) {
@@ -144,25 +145,34 @@ Task<Result<bool>> ShardHolds::check_strips(Root root, ObjectCheck& check) const
     const Result<std::vector<ListedSegment>> whole_segments = co_await list_whole_segments();
     CO_RETURN_IF_ERROR(whole_segments.status());
     check.unread_ids.clear();
+    std::vector<SegmentId> unlisted_ids;
     for (const ListedSegment& segment : *segments) {
         const bool is_lost =
             redundancy.incomplete_segments && std::ranges::binary_search(*redundancy.incomplete_segments, segment.id);
-        if (is_lost ? !has_lost_data : !contains_segment(*whole_segments, segment))
-            check.invalid_ids.push_back(segment.id);
+        const bool is_unlisted = !is_lost && !contains_segment(*whole_segments, segment);
+        if (is_unlisted) unlisted_ids.push_back(segment.id);
+        if (is_unlisted || (is_lost && !has_lost_data)) check.invalid_ids.push_back(segment.id);
         if (!is_lost && !check.valid_ids.contains(segment.id)) check.unread_ids.push_back(segment.id);
         is_partial |= is_lost;
     }
     if (check.invalid_ids.empty() && !check.unread_ids.empty()) {
-        std::vector<Task<>> verifications;
-        while (verifications.size() < kConcurrentVerificationCount)
-            verifications.push_back(verify_unread_segments(check));
-        co_await await_all(std::move(verifications));
+        co_await run_verifications(check);
         // An object can have vanished during the hours since its download.
         if (check.invalid_ids.empty()) co_return co_await check_strips(std::move(root), check);
     }
     if (check.invalid_ids.empty()) co_return is_partial || has_volume_with_lost_map_;
     report_segments(std::exchange(check.invalid_ids, {}));
+    // A drive that is down ignores the report, and only a verification rebuilds its objects.
+    check.unread_ids = std::move(unlisted_ids);
+    co_await run_verifications(check);
+    check.invalid_ids.clear();
     co_return absl::NotFoundError("the bucket lacks a valid strip");
+}
+
+Task<> ShardHolds::run_verifications(ObjectCheck& check) const {
+    std::vector<Task<>> verifications;
+    while (verifications.size() < kConcurrentVerificationCount) verifications.push_back(verify_unread_segments(check));
+    co_await await_all(std::move(verifications));
 }
 
 Task<> ShardHolds::verify_unread_segments(ObjectCheck& check) const {

@@ -58,6 +58,8 @@ private:
     // Fails while a strip of `root` that is not lost is absent or damaged in the bucket. Otherwise gives
     // HeldRoot::is_partial.
     Task<Result<bool>> check_strips(Root root, ObjectCheck& check) const;
+    // Runs verify_unread_segments several times concurrently.
+    Task<> run_verifications(ObjectCheck& check) const;
     // Moves segments from `check.unread_ids` to the other two members, until enough are invalid.
     Task<> verify_unread_segments(ObjectCheck& check) const;
     // Makes the drives verify and repair these segments now.
