@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/health.h"
+#include "admin/holds.h"
 #include "bench/nbd_client.h"
 #include "drive/log_ring.h"
 #include "simulation/script.h"
@@ -141,6 +142,29 @@ TEST(LostRecordTest, ForcedTakeoverKeepsTheWritesBehindALostRecord) {
             volume.expect_durable_sectors("!!!!!!!!bbbbbbbbcccccccc");
         });
     }
+}
+
+TEST(LostRecordTest, HoldIsPartialUntilTheLostSectorsAreOverwritten) {
+    expect_success([](LostRecordScript& volume) {
+        Script& script = volume.script;
+        const auto create_hold = [&](const std::string& name) {
+            const auto update = [&](ControllerNode& node) {
+                return node.update_catalog([&](Catalog& catalog) { return add_hold(catalog, name, 0); });
+            };
+            EXPECT_TRUE(
+                script.context.try_run_task(script.scenario.array.controllers[1].call(update), 5s).value()->ok());
+            script.wait_for(20s);
+            return script.scenario.get_status(1).value().catalog->holds.rbegin()->second.state;
+        };
+        volume.write_sectors(0, 8, 'a');
+        volume.write_sectors(8, 8, 'b');
+        volume.destroy_record(0);
+        script.injector.heal(volume.fail_over_without_replay());
+        volume.force_takeover();
+        EXPECT_EQ(create_hold("first"), HoldState::kPartial);
+        volume.write_sectors(0, 16, 0);
+        EXPECT_EQ(create_hold("second"), HoldState::kActive);
+    });
 }
 
 TEST(LostRecordTest, OneCommandLosesOnlyTheSectorsWhoseLatestWriteIsLost) {

@@ -4,6 +4,7 @@
 #include "io/retry.h"
 #include "log/root_copies.h"
 #include "store/manifest.h"
+#include "store/volume_damage.h"
 
 namespace vdarray {
 namespace {
@@ -28,6 +29,16 @@ Task<Result<std::vector<ListedSegment>>> list_manifest_segments(ChunkReader read
     }
     std::ranges::sort(segments, {}, &ListedSegment::id);
     co_return segments;
+}
+
+// Gives true if a forced takeover or an earlier format version has left unreadable sectors in the block map.
+Task<Result<bool>> scan_for_lost_sectors(ChunkReader reader, Bytes encoded_state) {
+    const Result<RunList> runs = co_await load_runs(reader, decode_manifest_state(encoded_state));
+    CO_RETURN_IF_ERROR(runs.status());
+    if (!may_have_lost_sectors(*runs)) co_return false;
+    const Result<std::set<VolumeId>> volumes = co_await find_volumes_in_segments(reader, *runs, {});
+    CO_RETURN_IF_ERROR(volumes.status());
+    co_return !volumes->empty();
 }
 
 // A run's footer is written after all of its segments.
@@ -124,6 +135,7 @@ Task<> ShardHolds::take_hold(HoldId id, Entry& entry) {
         const Result<ManifestState> state = decode_manifest_state(root.checkpoint.state);
         entry.max_id = state.ok() ? get_max_segment_id(*state) : SegmentId{root.epoch, UINT64_MAX};
         is_partial = co_await check_strips(root, check);
+        if (is_partial.ok() && !*is_partial) is_partial = co_await has_lost_sectors(root.checkpoint.state);
         if (is_partial.ok() && (co_await write_root_copy(options_.runtime, root, id)).ok()) break;
         entry.max_id.reset();
         options_.store.request_orphan_sweep();
@@ -303,6 +315,12 @@ Task<Result<std::vector<ListedSegment>>> ShardHolds::read_segments(Bytes manifes
     const ChunkReader reader{*options_.background_thread.storage, options_.address};
     co_return co_await run_task_on(*options_.background_thread.tasks,
                                    [=] { return list_manifest_segments(reader, manifest_state, omits_lost_runs); });
+}
+
+Task<Result<bool>> ShardHolds::has_lost_sectors(Bytes manifest_state) const {
+    const ChunkReader reader{*options_.background_thread.storage, options_.address};
+    co_return co_await run_task_on(*options_.background_thread.tasks,
+                                   [=] { return scan_for_lost_sectors(reader, manifest_state); });
 }
 
 Task<Result<std::vector<ListedSegment>>> ShardHolds::list_whole_segments() const {

@@ -56,7 +56,7 @@ private:
 
     Task<> take_hold(HoldId id, Entry& entry);
     // Fails while a strip of `root` that is not lost is absent or damaged in the bucket. Otherwise gives
-    // HeldRoot::is_partial.
+    // true if a segment or a part of the block map is lost.
     Task<Result<bool>> check_strips(Root root, ObjectCheck& check) const;
     // Runs verify_unread_segments several times concurrently.
     Task<> run_verifications(ObjectCheck& check) const;
@@ -73,6 +73,7 @@ private:
     Task<HeldSegments> read_held_segments(HeldRoot held_root) const;
     // With `omits_lost_runs`, gives the segments that a restore uses: those above the newest lost footer.
     Task<Result<std::vector<ListedSegment>>> read_segments(Bytes manifest_state, bool omits_lost_runs = false) const;
+    Task<Result<bool>> has_lost_sectors(Bytes manifest_state) const;
     Task<Result<std::vector<ListedSegment>>> list_whole_segments() const;
 
     Options options_;
