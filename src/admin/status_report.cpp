@@ -69,6 +69,7 @@ Json describe_drive(const Config& config, size_t index, const DriveStatus& drive
         {"replacement_obstacle", health.replacement_obstacle},
         {"log_id", fmt::format("{:016x}", drive.report.member.log_id)},
         {"has_started_blank", drive.report.has_started_blank},
+        {"uptime_seconds", convert_to_seconds(drive.report.uptime)},
         {"log_used_bytes", drive.report.log_used_bytes},
         {"log_capacity_bytes", drive.report.log_capacity_bytes},
         {"disk_used_bytes", disk.used_bytes},

@@ -92,11 +92,15 @@ bool has_new_log_device(const Json& drive, const Json& old_log_id) {
 }
 
 // Follows a drive from the moment when it has started on a blank log device until it is full again.
-void follow_replacement(const AdminClient& client, const std::string& name, const Json& old_log_id) {
+void follow_replacement(const AdminClient& client, const std::string& name, Json old_log_id,
+                        std::chrono::steady_clock::time_point start_time) {
     ProgressBar progress;
     Json new_log_id;
     for (;; std::this_thread::sleep_for(4 * kPollInterval)) {
         const Result<Json> drive = get_node_status(client, "drive", name);
+        // A process that started before the command has the old device, whose id the controller may not have known.
+        const std::chrono::duration<double> elapsed_time = std::chrono::steady_clock::now() - start_time;
+        if (drive.ok() && drive->value("uptime_seconds", 0.0) > elapsed_time.count()) old_log_id = drive->at("log_id");
         if (drive.ok() && has_new_log_device(*drive, old_log_id)) new_log_id = drive->at("log_id");
         if (!drive.ok() || drive->at("state") != "up" || drive->at("log_id") != new_log_id) {
             progress.show_progress(0, drive.ok() ? "waiting for the replacement" : "waiting for a controller");
@@ -130,6 +134,7 @@ Status check_failure_budget(const Json& drive) {
 }
 
 Status replace_drive(const AdminClient& client, const ArrayTarget& target, const std::string& name) {
+    const auto start_time = std::chrono::steady_clock::now();
     const Result<Json> drive = get_settled_drive_status(client, name);
     RETURN_IF_ERROR(drive.status());
     if (const std::string obstacle = drive->at("replacement_obstacle"); !obstacle.empty()) {
@@ -144,7 +149,7 @@ Status replace_drive(const AdminClient& client, const ArrayTarget& target, const
         RETURN_IF_ERROR(stop_cluster_node(target.directory, name));
         RETURN_IF_ERROR(start_cluster_node(target.directory, name, true));
     }
-    follow_replacement(client, name, drive->at("log_id"));
+    follow_replacement(client, name, drive->at("log_id"), start_time);
     fmt::print("{} is replaced and refilled.\n", name);
     return {};
 }

@@ -228,6 +228,7 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
                                 .log_used_bytes = device_.get_used_bytes(),
                                 .log_durable_position = device_.get_writer().get_durable_position(),
                                 .has_started_blank = has_started_blank_,
+                                .uptime = now - start_time_,
                                 .is_log_hung = device_.is_hung(),
                                 .shards_to_flush = device_.get_shards_to_flush(),
                                 .local_disk = strips_.get_status()};

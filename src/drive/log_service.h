@@ -68,6 +68,7 @@ private:
     size_t slot_;
     Member member_;
     const bool has_started_blank_;
+    const Instant start_time_ = executor_.get_time();
     LogDevice& device_;
     LogMetrics& metrics_;
     StripService& strips_;

@@ -442,6 +442,7 @@ components:
         replacement_obstacle: {type: string, description: Why `drive replace` refuses it. Empty if it does not.}
         log_id: {type: string, description: Changes when the log device is blank.}
         has_started_blank: {type: boolean, description: Whether the controller has seen it start on a blank log device under this log id.}
+        uptime_seconds: {type: number, description: How long its process had run at its last heartbeat.}
         log_used_bytes: {type: integer}
         log_capacity_bytes: {type: integer}
         disk_used_bytes: {type: integer}
