@@ -31,6 +31,11 @@ public:
         is_disconnect_requested_ = is_requested;
     }
 
+    bool is_disconnect_requested() {
+        const std::scoped_lock lock(mutex_);
+        return is_disconnect_requested_;
+    }
+
     State query_state(Instant now) {
         const std::scoped_lock lock(mutex_);
         if (stream_ == nullptr) return State::kClosed;

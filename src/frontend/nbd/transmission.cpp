@@ -286,8 +286,15 @@ private:
 
     ConnectionPool& get_home_pool() const { return frontend_.get_pool(get_service().get_home_worker(export_.shard)); }
 
+    // Such a stream can be reset by any reply, and a move would then lose the requests before a disconnect request.
+    bool is_stream_ending() const {
+        CloseMonitor& monitor = *get_close_monitor();
+        return monitor.is_disconnect_requested() ||
+               monitor.query_state(get_pool().get_executor().get_time()) != CloseMonitor::State::kOpen;
+    }
+
     bool should_change_worker() const {
-        if (&get_home_pool() == &get_pool()) return false;
+        if (&get_home_pool() == &get_pool() || is_stream_ending()) return false;
         return !move_timer_.is_pending() || (request_count_ == 0 && !has_output_backlog());
     }
 
@@ -304,6 +311,7 @@ private:
         if (!is_leaving_ || request_count_ > 0) return;
         if (header_.command == Command::kDisconnect) return close_after_send();
         if (has_output_backlog()) return;  // The other worker may have no memory for it.
+        if (is_stream_ending()) return move_timer_.start(0ns, [this] { postpone_move(); });
         move_to(get_home_pool(), [&frontend = frontend_, target = export_, attachment = attachment_,
                                   header = header_](ConnectionContext context) {
             return std::make_unique<Transmission>(std::move(context), frontend, target, attachment, header);
