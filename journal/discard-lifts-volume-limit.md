@@ -5,4 +5,6 @@
 - Cause: each range waits a whole queue, so the command passes its `limit_deadline` after about 12 ranges. For
   each of the other 244, `RequestScheduler::add_request` calls `exempt_requests(volume, entry.arrival_number)`, which
   exempts every waiting NVMe request of the volume, however young.
-- Found by an independent model tester of clients. Open: no fix has been tried. The script is an expected failure.
+- Found by an independent model tester of clients.
+- Fix and cost: [all ranges are submitted at once](discard-ranges-queue-behind-writes.md). Each still counts as one request against the limit.
+- Test: the script.

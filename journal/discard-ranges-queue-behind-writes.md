@@ -6,4 +6,8 @@
 - Cause: `IoQueue::submit_range` submits one range at a time, and each goes to the end of the association's random write
   flow, so the command takes 256 times the flow's queueing delay. Later ranges have `arrival_time = nullopt`, so
   `cancel_overdue_requests` never sees the command's age. Only a volume with a limit has a deadline.
-- Found by an independent model tester of clients. Open: no fix has been tried. The script is an expected failure.
+- Found by an independent model tester of clients.
+- Fix: a command submits all its ranges at once, and completes with the first error after the last result. Discards have their own flow, so
+  that the association's writes do not wait behind the ranges.
+- Cost: a discard takes 4 KiB of the write memory budget per range. The other ranges still run after one has failed.
+- Tests: the script, and `NvmeIoTest.ADeallocationSubmitsAllRangesAtOnceAndReportsTheErrorOfAny`.

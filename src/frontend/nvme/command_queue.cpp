@@ -108,10 +108,17 @@ void CommandQueue::on_budget_available() {
     std::erase_if(commands_awaiting_budget_, [](const auto& entry) { return entry.second.empty(); });
 }
 
+Reservation CommandQueue::make_command_reservation(CommandIndex index) const {
+    const ActiveCommand& active = commands_[index];
+    const size_t extra_charge = (get_max_request_count(active.command) - 1) * Reservation{}.get_charge();
+    return {get_account(active.command), active.transfer_size + extra_charge};
+}
+
 bool CommandQueue::try_start_command(CommandIndex index) {
     ActiveCommand& active = commands_[index];
-    const bool is_overdue = get_pool().get_executor().get_time() >= get_limit_deadline(index);
-    if (!try_reserve({get_account(active.command), active.transfer_size, is_overdue})) return false;
+    Reservation reservation = make_command_reservation(index);
+    reservation.is_overdue = get_pool().get_executor().get_time() >= get_limit_deadline(index);
+    if (!try_reserve(reservation)) return false;
     if (get_direction(active.command) == Direction::kToController && active.data.size() < active.transfer_size) {
         active.data = Buffer::allocate(active.transfer_size);
         active.missing_size = active.transfer_size;
@@ -134,10 +141,9 @@ void CommandQueue::complete_command(CommandIndex index, CommandStatus status, ui
 }
 
 void CommandQueue::discard_command(CommandIndex index) {
-    ActiveCommand& active = commands_[index];
-    active.data = {};
+    commands_[index].data = {};
     free_indexes_.push_back(index);
-    release_reservation({get_account(active.command), active.transfer_size});
+    release_reservation(make_command_reservation(index));
 }
 
 void CommandQueue::complete_with_data(CommandIndex index, Buffer data) {

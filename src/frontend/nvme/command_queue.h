@@ -31,6 +31,8 @@ protected:
 
     // Only the command itself has arrived. It may now wait for memory and for its data.
     virtual void on_command_arrival(CommandIndex /*index*/) {}
+    // Returns the most requests that the command submits at once. Each is charged.
+    virtual size_t get_max_request_count(const Command& /*command*/) const { return 1; }
     // All data of the command has arrived. Must lead to complete_command, complete_with_data or close.
     virtual void execute_command(CommandIndex index) = 0;
 
@@ -63,6 +65,7 @@ private:
     void on_pdu_end(bool is_data_intact) final;
     void on_budget_available() final;
 
+    Reservation make_command_reservation(CommandIndex index) const;
     bool try_start_command(CommandIndex index);
     void finish_transfer(CommandIndex index);
     void send_completion(uint16_t command_id, CommandStatus status, uint64_t result);

@@ -72,7 +72,11 @@ private:
     struct Arrival {
         bool was_visible = false;  // The command's volume.
         bool is_revoked = false;
+        size_t open_request_count = 0;
+        CommandStatus status = CommandStatus::kSuccess;  // The first error of its requests.
     };
+
+    size_t get_max_request_count(const Command& command) const override { return get_range_count(command); }
 
     void on_command_arrival(CommandIndex index) override {
         if (index >= arrivals_.size()) arrivals_.resize(index + 1);
@@ -116,7 +120,7 @@ private:
         const bool is_global_flush =
             static_cast<IoOpcode>(command.opcode) == IoOpcode::kFlush && command.namespace_id == kAllNamespaces;
         if (status != CommandStatus::kSuccess || is_global_flush) return complete_command(index, status);
-        if (check_ranges(index) == CommandStatus::kSuccess) return submit_range(index, 0);
+        if (check_ranges(index) == CommandStatus::kSuccess) return submit_ranges(index);
         spawn(execute_with_confirmed_catalog(index));
     }
 
@@ -125,7 +129,7 @@ private:
         update_catalog(co_await wait_for_catalog());
         const CommandStatus status = check_ranges(index);
         if (status != CommandStatus::kSuccess) co_return complete_command(index, status);
-        submit_range(index, 0);
+        submit_ranges(index);
     }
 
     CommandStatus check_ranges(CommandIndex index) {
@@ -143,40 +147,45 @@ private:
         return CommandStatus::kSuccess;
     }
 
-    // Submits the first non-empty range from `range_index` on. One at a time, so a command is charged as one request.
-    void submit_range(CommandIndex index, size_t range_index) {
+    // All at once, so that the command waits in the scheduler once and not once per range.
+    void submit_ranges(CommandIndex index) {
         const Command& command = get_command(index);
         const Volume* volume = find_visible_volume(command.namespace_id);
         if (volume == nullptr) return complete_command(index, CommandStatus::kInvalidNamespace);
         const Buffer& data = get_command_data(index);
         const IoOperation operation = get_operation(command);
-        for (; has_effect(command) && range_index < get_range_count(command); ++range_index) {
+        arrivals_[index].open_request_count = 1;  // Until the loop ends, because `submit` can call on_result.
+        for (size_t range_index = 0; has_effect(command) && range_index < get_range_count(command); ++range_index) {
             const DatasetRange range = get_range(command, data, range_index);
             if (range.lba_count == 0) continue;
-            return submit(
-                {.io = {.operation = operation,
-                        .shard = volume->shard,
-                        .volume = volume->id,
-                        .offset = range.first_lba * kLbaSize,
-                        .length = uint64_t{range.lba_count} * kLbaSize,
-                        .writer = writer_,
-                        .data = operation == IoOperation::kWrite ? data : Buffer(),
-                        .host = host_key_,
-                        .catalog_version = catalog_->version,
-                        .arrival_time = range_index == 0 ? std::optional(get_arrival_time(index)) : std::nullopt,
-                        .limit_deadline = get_limit_deadline(index)},
-                 .tag = index,
-                 .detail = static_cast<uint16_t>(range_index)});
+            ++arrivals_[index].open_request_count;
+            submit({.io = {.operation = operation,
+                           .shard = volume->shard,
+                           .volume = volume->id,
+                           .offset = range.first_lba * kLbaSize,
+                           .length = uint64_t{range.lba_count} * kLbaSize,
+                           .writer = writer_,
+                           .data = operation == IoOperation::kWrite ? data : Buffer(),
+                           .host = host_key_,
+                           .catalog_version = catalog_->version,
+                           .arrival_time = get_arrival_time(index),
+                           .limit_deadline = get_limit_deadline(index)},
+                    .tag = index});
         }
-        complete_command(index, CommandStatus::kSuccess);
+        finish_request(index, CommandStatus::kSuccess);
     }
 
     void on_result(const ClientRequest& request, IoResult result) override {
         const auto index = static_cast<CommandIndex>(request.tag);
-        if (result.status != IoStatus::kOk) return complete_command(index, get_error_status(result.status));
+        if (result.status != IoStatus::kOk) return finish_request(index, get_error_status(result.status));
         if (request.io.operation == IoOperation::kRead) return complete_with_data(index, std::move(result.data));
-        if (request.detail + 1U < get_range_count(get_command(index))) return submit_range(index, request.detail + 1);
-        complete_command(index, CommandStatus::kSuccess);
+        finish_request(index, CommandStatus::kSuccess);
+    }
+
+    void finish_request(CommandIndex index, CommandStatus status) {
+        Arrival& arrival = arrivals_[index];
+        if (arrival.status == CommandStatus::kSuccess) arrival.status = status;
+        if (--arrival.open_request_count == 0) complete_command(index, arrival.status);
     }
 
     // If the association has ended, there is no answer, and the message that closes this queue is on its way.

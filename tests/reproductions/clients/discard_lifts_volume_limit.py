@@ -6,7 +6,6 @@ command that deallocates 256 ranges. No node or link is faulty.
 Expected: at most twice the limit is served in 25 s, because only a host that keeps over 15 s of work outstanding may
 exceed it. With --control the command has one range.
 """
-# expected-failure: non-strict
 import collections
 import random
 import select

@@ -7,7 +7,6 @@ or link is faulty.
 Expected: the command succeeds within 30 s, after which Linux resets the path of all its volumes. With --control the
 command has one range of the same total size.
 """
-# expected-failure: non-strict
 import os
 import random
 import select

@@ -46,6 +46,23 @@ TEST_F(NvmeIoTest, WriteZeroesAndEveryDeallocatedRangeReadAsZeros) {
     EXPECT_EQ(read_volume(0, kBlockSize), expected);
 }
 
+TEST_F(NvmeIoTest, ADeallocationSubmitsAllRangesAtOnceAndReportsTheErrorOfAny) {
+    TestQueue& queue = add_io_queue(association);
+    const std::array<DatasetRange, 3> ranges{{{0, 1, 0}, {0, 1, 8}, {0, 1, 16}}};
+    array.is_pausing_requests = true;
+    queue.send_command({.opcode = static_cast<uint8_t>(IoOpcode::kDatasetManagement),
+                        .namespace_id = volume,
+                        .dword10 = ranges.size() - 1,
+                        .dword11 = kDatasetDeallocate},
+                       get_object_bytes(ranges));
+    simulation.run_for(100ms);
+    ASSERT_EQ(array.paused_submissions.size(), ranges.size());
+    array.paused_submissions.front().on_complete({.status = IoStatus::kNoVolume});
+    array.paused_submissions.pop_front();
+    array.resume_requests();
+    EXPECT_EQ(queue.receive_result().status, kInvalidNamespace);
+}
+
 TEST_F(NvmeIoTest, InvalidCommandsFailAndKeepTheQueue) {
     const VolumeId private_volume = array.add_volume("private", kVolumeSize);
     TestQueue& queue = add_io_queue(association);

@@ -16,6 +16,7 @@ constexpr uint32_t kMaxBurstCredit = 16 * kMiB;
 constexpr uint64_t kMaxBurstOpenCost = 320 * kKiB;
 constexpr unsigned kBurstCreditIndexBitCount = 14;
 constexpr uint16_t kLargeRequestStream = 2;  // Detected streams have odd ids.
+constexpr uint16_t kZeroRangeStream = 4;     // So that writes do not wait behind the many ranges of a discard.
 // A written byte is sent 2.5 times, and is flushed later.
 constexpr uint64_t kMinMutationWindowSize = 64 * kKiB;
 constexpr uint64_t kMinReadWindowSize = 256 * kKiB;
@@ -59,6 +60,7 @@ void RequestScheduler::add_request(ShardRouter& router, std::shared_ptr<RoutedRe
     const IoRequest& io = request->io;
     StreamDetector::Stream stream = streams_.classify_request(io);
     if (stream.id == 0 && request->piece_count > 1) stream.id = kLargeRequestStream;
+    if (io.operation == IoOperation::kZeroRange) stream.id = kZeroRangeStream;
     // An NVMe host chooses a queue by CPU, so one checkpoint can use all queues of its association.
     const FlowKey key{io.writer.is_multipath ? io.writer.association : io.connection, io.volume, stream.id,
                       is_mutation(io.operation), io.shard};
