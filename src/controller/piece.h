@@ -20,20 +20,35 @@ struct PieceId {
 };
 
 struct Piece {
+    static constexpr uint64_t kConfirmed = UINT64_MAX;
+
     PieceId id;
     uint16_t open_piece_span = 0;  // Every piece below `id.number - open_piece_span` has been answered.
     bool is_retry = false;         // It was also sent to an earlier epoch, which may have applied it.
     bool is_cancelled = false;     // Its connection has closed, so this epoch must not apply it.
     bool is_cancellation = false;  // Has no request, and cancels the piece `id` if that still waits for admission.
+    bool is_confirmation = false;  // Has no request, and answers IoStatus::kNeedsConfirmation for the piece `id`.
     uint32_t data_checksum = 0;    // CRC32C of request.data.
+    uint64_t known_local_mutation_count = kConfirmed;  // See data_path/confirmation_queue.h.
     IoRequest request;
 
-    VDARRAY_FIELDS(id, open_piece_span, is_retry, is_cancelled, is_cancellation, data_checksum, request)
+    VDARRAY_FIELDS(id, open_piece_span, is_retry, is_cancelled, is_cancellation, is_confirmation, data_checksum,
+                   known_local_mutation_count, request)
 };
 
 constexpr bool is_mutation(IoOperation operation) {
     return operation == IoOperation::kWrite || operation == IoOperation::kZeroRange ||
            operation == IoOperation::kDropVolume;
+}
+
+// Includes the other router's pieces, because a client can abandon a write and repeat it through the other controller.
+inline bool overlaps_earlier_piece(const Piece& piece, std::span<const Piece> earlier_pieces) {
+    const IoRequest& request = piece.request;
+    return std::ranges::any_of(earlier_pieces, [&](const Piece& earlier_piece) {
+        const IoRequest& earlier = earlier_piece.request;
+        return earlier.volume == request.volume && earlier.offset < request.offset + request.length &&
+               request.offset < earlier.offset + earlier.length;
+    });
 }
 
 }  // namespace vdarray

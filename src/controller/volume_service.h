@@ -67,6 +67,8 @@ enum class IoStatus : uint8_t {
     kNeedsProof,
     kCancelled,  // By VolumeService::cancel_requests, or for lack of a proof. A multipath host sends it again.
     kDeferred,   // Only from an owner to a router, which keeps the piece for the next epoch.
+    // Only from an owner to a router, which confirms that the piece's connection is still open, or cancels the piece.
+    kNeedsConfirmation,
 };
 
 // Tells whether the results of two adjacent reads can be joined. See data_path/split_read.h.
@@ -88,8 +90,9 @@ struct IoResult {
     uint8_t backpressure = 0;               // For a piece of a mutation: that of the shard, in units of 1 / UINT8_MAX.
     uint64_t refusal_version =
         0;  // For a piece of a mutation. Changes with each epoch and each write that needs a proof.
+    uint64_t local_mutation_count = 0;  // For a piece of a mutation. See data_path/confirmation_queue.h.
 
-    VDARRAY_FIELDS(status, proof_token, extents, version, backpressure, refusal_version)
+    VDARRAY_FIELDS(status, proof_token, extents, version, backpressure, refusal_version, local_mutation_count)
 };
 
 using CatalogSnapshot = std::shared_ptr<const Catalog>;

@@ -273,7 +273,7 @@ void forward_a_write_after_the_session_ended(Script& script) {
     script.injector.pause_controller_thread(1, 0);
     script.wait_for(2s);
     RecordedConnection* owner_connection = script.connect(0);
-    script.write(owner_connection);
+    script.read(owner_connection);  // After a write, the forwarded one would also need a confirmation.
     forwarder_connection->mark_fenced("its session ended");
     script.start_write(forwarder_connection);
     script.read(owner_connection);

@@ -40,16 +40,6 @@ RecordHeader make_header(const Piece& piece) {
                                                                         : Operation::kDropVolume};
 }
 
-// Includes the other router's pieces, because a client can abandon a write and repeat it through the other controller.
-bool overlaps_earlier_piece(const Piece& piece, std::span<const Piece> earlier_pieces) {
-    const IoRequest& request = piece.request;
-    return std::ranges::any_of(earlier_pieces, [&](const Piece& earlier_piece) {
-        const IoRequest& earlier = earlier_piece.request;
-        return earlier.volume == request.volume && earlier.offset < request.offset + request.length &&
-               request.offset < earlier.offset + earlier.length;
-    });
-}
-
 std::vector<VolumeId> list_last_deletions(const Catalog& catalog, ShardId shard) {
     std::vector<VolumeId> ids;
     for (const DeletedVolume& volume : catalog.recent_deletions) {
@@ -127,7 +117,23 @@ void ShardOwner::apply_catalog() {
 }
 
 void ShardOwner::submit(Piece piece) {
-    if (piece.is_cancellation) return cancel_waiting_piece(piece.id);
+    const PieceId id = piece.id;
+    if (piece.is_cancellation || piece.is_confirmation) {
+        start_pieces(confirmations_.resolve_piece(id, piece.is_cancellation));
+        if (piece.is_cancellation) cancel_waiting_piece(id);
+        return;
+    }
+    using Decision = ConfirmationQueue::Decision;
+    const Decision decision = id.is_mutation ? confirmations_.add_mutation(piece) : Decision::kPass;
+    if (decision == Decision::kPass) return start_piece(std::move(piece));
+    if (decision == Decision::kHoldForConfirmation) add_early_result(id, {.status = IoStatus::kNeedsConfirmation});
+}
+
+void ShardOwner::start_pieces(std::vector<Piece> pieces) {
+    for (Piece& piece : pieces) start_piece(std::move(piece));
+}
+
+void ShardOwner::start_piece(Piece piece) {
     load_.record_piece(piece);
     if (!are_mutations_waiting()) record_mutation_progress();
     if (piece.request.operation == IoOperation::kEnforceCatalog) {
@@ -149,7 +155,11 @@ void ShardOwner::cancel_waiting_piece(const PieceId& id) {
     if (piece == waiting_pieces_.end()) return;
     waiting_pieces_.erase(piece);
     has_cancellation_since_progress_ = true;
-    early_results_.emplace_back(id, IoResult{.status = IoStatus::kCancelled});
+    add_early_result(id, {.status = IoStatus::kCancelled});
+}
+
+void ShardOwner::add_early_result(const PieceId& id, IoResult result) {
+    early_results_.emplace_back(id, std::move(result));
     early_result_added_.notify_all();
 }
 
@@ -167,6 +177,7 @@ void ShardOwner::discard_waiting_pieces(ControllerIndex controller) {
     const auto is_discarded = [controller](const Piece& piece) { return piece.id.controller == controller; };
     std::erase_if(deferred_retries_, is_discarded);
     std::erase_if(waiting_pieces_, is_discarded);
+    start_pieces(confirmations_.discard_pieces(controller));
 }
 
 void ShardOwner::admit_waiting_pieces() {
@@ -176,7 +187,9 @@ void ShardOwner::admit_waiting_pieces() {
 }
 
 void ShardOwner::report_mutation_result(const PieceId& id, IoResult result) {
-    if (result.status != IoStatus::kCancelled) record_mutation_progress();
+    if (result.status != IoStatus::kCancelled && result.status != IoStatus::kNeedsConfirmation)
+        record_mutation_progress();
+    result.local_mutation_count = confirmations_.get_local_mutation_count();
     result.refusal_version = writers_.get_refusal_version();
     result.backpressure = static_cast<uint8_t>(get_backpressure() * UINT8_MAX);
     listener_.on_piece_result(id, std::move(result));
@@ -215,8 +228,7 @@ bool ShardOwner::try_to_admit(Piece& piece) {
         }
         result = {.status = IoStatus::kNeedsProof, .proof_token = token};
     }
-    early_results_.emplace_back(piece.id, *std::move(result));
-    early_result_added_.notify_all();
+    add_early_result(piece.id, *std::move(result));
     return true;
 }
 
@@ -324,7 +336,7 @@ Task<> ShardOwner::scan_recovered_headers(HeaderConsumer consumer) {
     unrepaired_headers_ = std::move(*unrepaired_headers);
     is_replaying_headers_ = false;
     for (const RecordHeader& header : std::exchange(deferred_headers_, {})) applied_pieces_.add_record(header);
-    for (Piece& piece : std::exchange(deferred_retries_, {})) submit(std::move(piece));
+    start_pieces(std::exchange(deferred_retries_, {}));
 }
 
 Task<std::vector<Record>> ShardOwner::read_records(std::vector<Sequence> sequences) {

@@ -5,6 +5,7 @@
 
 #include "controller/data_path/access_cache.h"
 #include "controller/data_path/applied_piece_table.h"
+#include "controller/data_path/confirmation_queue.h"
 #include "controller/data_path/failed_reads.h"
 #include "controller/data_path/load_meter.h"
 #include "controller/data_path/shard_holds.h"
@@ -73,7 +74,10 @@ private:
     double get_backpressure() const;
     // Returns false, and leaves `piece` unchanged, if it has to wait.
     bool try_to_admit(Piece& piece);
+    void start_piece(Piece piece);
+    void start_pieces(std::vector<Piece> pieces);
     void cancel_waiting_piece(const PieceId& id);
+    void add_early_result(const PieceId& id, IoResult result);
     bool are_mutations_waiting() const;
     void record_mutation_progress();
     void admit_waiting_pieces();
@@ -94,6 +98,7 @@ private:
     size_t background_thread_number_;
     AppliedPieceTable applied_pieces_;
     WriterTable writers_;
+    ConfirmationQueue confirmations_;
     CrossingWriteTable crossing_writes_;
     LoadMeter load_;
     AccessCache access_;

@@ -53,11 +53,27 @@ void ShardRouter::cancel_requests(const absl::flat_hash_set<ConnectionId>& conne
         if (!piece.parent || !connections.contains(piece.parent->io.connection)) continue;
         // The owner can hold the piece for any time, and would spend its capacity on it while the retry times out.
         piece.parent->is_cancelled = true;
-        if (piece.was_sent)
-            listener_->send_piece({.id = get_piece_id(mutations_, position),
-                                   .is_cancellation = true,
-                                   .request = {.operation = IoOperation::kZeroRange}});
+        if (piece.was_sent) send_resolution(position);
     }
+}
+
+void ShardRouter::send_resolution(size_t position) {
+    OpenPiece& piece = mutations_.pieces[position];
+    piece.needs_confirmation = false;
+    listener_->send_piece({.id = get_piece_id(mutations_, position),
+                           .is_cancellation = piece.parent->is_cancelled,
+                           .is_confirmation = !piece.parent->is_cancelled,
+                           .request = {.operation = IoOperation::kZeroRange}});
+}
+
+void ShardRouter::confirm_piece(size_t position) {
+    OpenPiece& piece = mutations_.pieces[position];
+    const std::shared_ptr<CloseMonitor>& monitor = piece.parent->io.close_monitor;
+    if (piece.parent->is_cancelled || !monitor ||
+        monitor->query_state(executor_->get_time()) == CloseMonitor::State::kOpen)
+        return send_resolution(position);
+    piece.needs_confirmation = has_unconfirmed_pieces_ = true;
+    start_removal_timer();
 }
 
 void ShardRouter::block_connection(ConnectionId connection) {
@@ -71,12 +87,17 @@ PieceId ShardRouter::get_piece_id(const Lane& lane, size_t position) const {
 }
 
 void ShardRouter::start_removal_timer() {
-    if (removal_timer_ || closed_connections_.empty()) return;
+    if (removal_timer_ || (closed_connections_.empty() && !has_unconfirmed_pieces_)) return;
     removal_timer_.emplace(*executor_).start(kMaxRemovalDelay, [this] { remove_cancelled_requests(); });
 }
 
 void ShardRouter::remove_cancelled_requests() {
     removal_timer_.reset();
+    if (std::exchange(has_unconfirmed_pieces_, false)) {
+        for (size_t position = 0; position < mutations_.pieces.size(); ++position) {
+            if (mutations_.pieces[position].needs_confirmation) confirm_piece(position);
+        }
+    }
     const auto connections = std::exchange(closed_connections_, {});
     fail_waiting_pieces({.status = IoStatus::kCancelled}, [&connections](const RoutedRequest& request) {
         return connections.contains(request.io.connection);
@@ -167,6 +188,10 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
                 .is_retry = std::exchange(open_piece.was_sent, true),
                 .is_cancelled = parent.is_cancelled,
                 .request = parent.io};
+    // A write with a WriterIdentity needs a proof instead.
+    if (parent.io.close_monitor && parent.io.writer.host == 0 && !parent.is_cancelled)
+        piece.known_local_mutation_count = local_mutation_count_;
+    open_piece.needs_confirmation = false;
     IoRequest& request = piece.request;
     if (const auto [offset, length] = parent.get_piece_range(open_piece.index); length != request.length) {
         if (lane.is_mutation) request.data = request.data.get_slice(offset - request.offset, length);
@@ -184,6 +209,7 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
 void ShardRouter::set_owner(Epoch epoch) {
     if (epoch <= owner_epoch_) return;
     owner_epoch_ = epoch;
+    local_mutation_count_ = 0;
     for (Lane* lane : {&mutations_, &reads_}) {
         for (size_t position = 0; position < lane->pieces.size(); ++position) {
             if (!lane->pieces[position].parent) continue;
@@ -199,6 +225,11 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     const uint64_t position = id.number - lane.first_number;
     // An earlier owner's refusal says nothing about the copy that the current owner has.
     if (id.session != session_ || id.epoch != owner_epoch_ || position >= lane.pieces.size()) return;
+    local_mutation_count_ = std::max(local_mutation_count_, result.local_mutation_count);
+    if (result.status == IoStatus::kNeedsConfirmation) {
+        if (id.is_mutation && lane.pieces[position].parent) confirm_piece(position);
+        return;
+    }
     if (result.status == IoStatus::kDeferred) return release_charge(lane, lane.pieces[position], false);
     OpenPiece piece = std::exchange(lane.pieces[position], {});
     if (!piece.parent) return;

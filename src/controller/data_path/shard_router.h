@@ -58,6 +58,7 @@ private:
         PieceCharge charge;
         uint32_t index = 0;
         bool was_sent = false;
+        bool needs_confirmation = false;  // The owner has asked for one, and has no answer yet.
     };
     // Mutations and reads have separate lanes, so that reads continue while writes are stalled.
     struct Lane {
@@ -80,6 +81,9 @@ private:
     void release_charge(Lane& lane, OpenPiece& piece, bool should_record_latency);
     PieceId get_piece_id(const Lane& lane, size_t position) const;
     void send_piece(Lane& lane, size_t position);
+    // These take a position in `mutations_`.
+    void send_resolution(size_t position);
+    void confirm_piece(size_t position);
     static void merge_result(RoutedRequest& parent, uint32_t index, IoResult result);
     bool try_queue_next_read_round(const std::shared_ptr<RoutedRequest>& parent);
     void complete_request(RoutedRequest& request);
@@ -95,6 +99,8 @@ private:
     Lane mutations_;
     Lane reads_;
     uint8_t backpressure_ = 0;
+    uint64_t local_mutation_count_ = 0;                   // The highest that the current owner has reported.
+    bool has_unconfirmed_pieces_ = false;                 // `removal_timer_` then retries their confirmation.
     RequestScheduler::RequestList unscheduled_requests_;  // Between leave_worker and join_worker.
 
     absl::flat_hash_set<ConnectionId> closed_connections_;  // Their cancelled requests are still in the scheduler.

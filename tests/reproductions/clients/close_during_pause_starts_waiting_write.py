@@ -30,6 +30,7 @@ def run_trial(cluster, name):
     pid = cluster.get_node(1)["pid"]
     with cluster.open_volume(name, 1) as old_handle, cluster.open_volume(name, 0) as new_handle:
         if HAS_BACKLOG:
+            old_handle.pwrite(bytes(BLOCK_SIZE), 0)  # So that no piece awaits its confirmation when the pause begins.
             cluster.pause_nodes(*harness.DRIVES)
         for _ in range(WRITE_COUNT):
             old_handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"old".ljust(WRITE_SIZE, b"."))), 0)

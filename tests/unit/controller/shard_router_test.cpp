@@ -29,7 +29,8 @@ class ShardRouterTest : public testing::Test, public ShardRouter::Listener {
 protected:
     void send_piece(Piece piece) override {
         cancellation_count += piece.is_cancellation;
-        if (!piece.is_cancellation) pieces.push_back(std::move(piece));
+        confirmation_count += piece.is_confirmation;
+        if (!piece.is_cancellation && !piece.is_confirmation) pieces.push_back(std::move(piece));
     }
     void on_request_complete(const IoRequest& /*request*/, Duration /*latency*/) override {}
 
@@ -50,6 +51,7 @@ protected:
     Simulation simulation;
     size_t answered_piece_count = 0;
     size_t cancellation_count = 0;
+    size_t confirmation_count = 0;
     std::vector<Piece> pieces;
     std::vector<IoResult> results;
     RequestScheduler scheduler{simulation.get_runtime().executor};
@@ -274,6 +276,28 @@ TEST_F(ShardRouterTest, CancelsAWriteThatArrivesAfterTheCancellationOfItsConnect
     simulation.run_for(1s);
     EXPECT_TRUE(pieces.empty());
     EXPECT_EQ(results.at(0).status, IoStatus::kCancelled);
+}
+
+TEST_F(ShardRouterTest, ConfirmsAPieceOfAClosedConnectionOnlyAfterADisconnectRequest) {
+    SilentConnection connection;
+    IoRequest write = make_write(1, 0, kBlockSize);
+    write.close_monitor = std::make_shared<CloseMonitor>(connection);
+    router.set_owner(Epoch{1});
+    submit(write);
+    EXPECT_EQ(pieces.at(0).known_local_mutation_count, 0);
+    connection.has_peer_closed = true;
+    simulation.run_for(1s);
+    router.complete_piece(pieces.at(0).id, {.status = IoStatus::kNeedsConfirmation, .local_mutation_count = 7});
+    simulation.run_for(1s);
+    EXPECT_EQ(confirmation_count, 0);
+    write.close_monitor->set_disconnect_requested(true);
+    simulation.run_for(1s);
+    EXPECT_EQ(confirmation_count, 1);
+    EXPECT_TRUE(results.empty());
+    submit(write);
+    EXPECT_EQ(pieces.at(1).known_local_mutation_count, 7);
+    router.set_owner(Epoch{2});
+    EXPECT_EQ(pieces.back().known_local_mutation_count, 0);
 }
 
 TEST_F(ShardRouterTest, SlowSmallWritesDoNotStarveALargeWrite) {
