@@ -1,6 +1,7 @@
 // Shards move between workers and controllers under checked load, with and without faults.
 #include <gtest/gtest.h>
 
+#include "format/object_keys.h"
 #include "simulation/random_faults.h"
 #include "simulation/runner.h"
 
@@ -27,6 +28,11 @@ void configure_multipath_balancing(Tunables& tunables) {
 }
 
 using SeparationPredicate = bool (*)(const ShardStatus& first, const ShardStatus& second);
+
+bool have_different_workers(const ShardStatus& first, const ShardStatus& second) {
+    return first.worker != second.worker;
+}
+bool have_different_owners(const ShardStatus& first, const ShardStatus& second) { return first.owner != second.owner; }
 
 // Loads shards 0 and 4 until `is_separated` holds for them, or until `deadline`. Returns the time.
 Duration run_until_moved(Scenario& scenario, SeparationPredicate is_separated, Duration deadline) {
@@ -70,13 +76,47 @@ void check_moves(const RunContext::TunablesEditor& configure, SeparationPredicat
 }
 
 TEST(BalanceTest, BusyShardsSeparateAndFaultsDuringTheMoveAreHarmless) {
-    check_moves(configure_balancing,
-                [](const ShardStatus& first, const ShardStatus& second) { return first.worker != second.worker; });
+    check_moves(configure_balancing, have_different_workers);
 }
 
 TEST(BalanceTest, MultipathLoadChangesControllerAndFaultsDuringTheMoveAreHarmless) {
-    check_moves(configure_multipath_balancing,
-                [](const ShardStatus& first, const ShardStatus& second) { return first.owner != second.owner; });
+    check_moves(configure_multipath_balancing, have_different_owners);
+}
+
+// A move would restart the shard's part of the hold, which here waits for the upload of its root.
+void check_moves_wait_for_hold(const RunContext::TunablesEditor& configure, SeparationPredicate is_separated) {
+    const auto schedule = [&](Scenario& scenario) {
+        RunContext& context = scenario.context;
+        scenario.expect_recovery();
+        auto& denials = context.simulation.get_bucket().faults.denials;
+        for (const ShardId shard : {0, 4}) {
+            const std::string key = format_root_copy_key({scenario.array_id, /*hold_id=*/1, shard});
+            denials.push_back(
+                {.operation = ObjectOperation::kPut, .prefix = key.substr(0, key.rfind('/')), .is_silent = true});
+        }
+        TaskScope hold(context.client.executor);
+        hold.spawn(scenario.admin.create_hold("backup"));
+        context.wait_for(200ms);
+        const Duration deadline = context.get_time() + 10s;
+        EXPECT_GE(run_until_moved(scenario, is_separated, deadline) / 1ms, deadline / 1ms);
+
+        denials.clear();
+        EXPECT_TRUE(context.wait_until([&] { return hold.get_task_count() == 0; }, 30s));
+        const auto are_separated = [&] {
+            const std::vector<ShardStatus> shards = scenario.get_status(0).value().shards;
+            return is_separated(shards[0], shards[4]) ? "" : "shards 0 and 4 have not been separated";
+        };
+        scenario.expect_within("balance", 10s, are_separated);
+    };
+    EXPECT_EQ(run_seed(1, {schedule, configure}).violation, std::nullopt);
+}
+
+TEST(BalanceTest, ShardKeepsItsWorkerUntilItHasTakenAPendingHold) {
+    check_moves_wait_for_hold(configure_balancing, have_different_workers);
+}
+
+TEST(BalanceTest, ShardKeepsItsControllerUntilItHasTakenAPendingHold) {
+    check_moves_wait_for_hold(configure_multipath_balancing, have_different_owners);
 }
 
 }  // namespace

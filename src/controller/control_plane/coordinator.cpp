@@ -324,7 +324,7 @@ Task<> Coordinator::run_balancing() {
     while (true) {
         co_await sleep_for(interval);
         if (state_.view == Epoch{}) continue;
-        placement_.balance_workers(collector_.get_local_shards(), catalog_.get_snapshot()->topology);
+        placement_.balance_workers(collector_.get_local_shards(), *catalog_.get_snapshot());
         const std::optional<ControllerReport>& peer_report = collector_.get_peer_report();
         if (!leadership_ || !peer_report) continue;
         std::vector<ShardStatus> shards = collector_.get_local_shards();

@@ -146,7 +146,8 @@ void Leadership::balance_controllers(const std::vector<ShardStatus>& statuses) {
             status.owner != placements_[status.shard].owner)
             return;
         loads.push_back({status.shard, placements_[status.shard].owner, status.load->total});
-        movable_shards[status.shard] = status.load->multipath >= kMinMultipathShare * status.load->total;
+        movable_shards[status.shard] = status.load->multipath >= kMinMultipathShare * status.load->total &&
+                                       !is_taking_hold(status, *catalog_.get_snapshot());
     }
     if (loads.size() != placements_.size()) return;
     const auto filter = [&](const LoadBalancer::Shard& shard, size_t, auto) -> bool {

@@ -2,7 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bitset>
+
 namespace vdarray {
+
+bool is_taking_hold(const ShardStatus& status, const Catalog& catalog) {
+    return std::ranges::any_of(catalog.holds, [&](const auto& entry) {
+        return entry.second.state == HoldState::kPending &&
+               std::ranges::count(status.holds.taken_ids, entry.first) == 0;
+    });
+}
 
 ShardPlacement::ShardPlacement(Executor& executor, const WorkerContext& context, const WorkerPool& workers)
     : context_(context),
@@ -40,17 +49,19 @@ void ShardPlacement::clear_assignments() {
     for (Shard& shard : shards_) shard.view.reset();
 }
 
-void ShardPlacement::balance_workers(const std::vector<ShardStatus>& statuses, const Topology& topology) {
+void ShardPlacement::balance_workers(const std::vector<ShardStatus>& statuses, const Catalog& catalog) {
     if (moves_.get_task_count() > 0 || !std::ranges::all_of(statuses, &ShardStatus::is_settled)) return;
     std::vector<LoadBalancer::Shard> loads;
     loads.reserve(statuses.size());
+    std::bitset<kMaxShardCount> movable_shards;
     for (const ShardStatus& status : statuses) {
         if (status.worker != shards_[status.shard].home) return;  // The report predates a move.
-        if (follow_moved_log(status.shard, topology)) return;
+        if (follow_moved_log(status.shard, catalog.topology)) return;
         loads.push_back({status.shard, status.worker, status.load->total});
+        movable_shards[status.shard] = !is_taking_hold(status, catalog);
     }
-    const auto filter = [this](const LoadBalancer::Shard& shard, size_t target, auto placement) {
-        return can_move(shard.id, target, placement);
+    const auto filter = [&](const LoadBalancer::Shard& shard, size_t target, auto placement) {
+        return movable_shards[shard.id] && can_move(shard.id, target, placement);
     };
     for (const auto& move : balancer_.plan_moves(std::move(loads), filter, moves_.get_executor().get_time())) {
         moves_.spawn(move_shard(move.id, move.owner, shards_[move.id].drive_group_count));

@@ -9,6 +9,9 @@
 
 namespace vdarray {
 
+// Such a shard does not move for balance, because its next owner would start the hold again.
+bool is_taking_hold(const ShardStatus& status, const Catalog& catalog);
+
 class ShardPlacement {
 public:
     ShardPlacement(Executor& executor, const WorkerContext& context, const WorkerPool& workers);
@@ -21,7 +24,7 @@ public:
 
     // Starts moves that follow moved logs, or that even out the load of the workers.
     // `statuses` are those of this controller's shards.
-    void balance_workers(const std::vector<ShardStatus>& statuses, const Topology& topology);
+    void balance_workers(const std::vector<ShardStatus>& statuses, const Catalog& catalog);
 
 private:
     struct Shard {
