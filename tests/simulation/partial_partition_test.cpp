@@ -139,5 +139,42 @@ TEST(PartialPartitionTest, ControllerWithoutBucketAccessKeepsAShardUntilItsPeerC
         EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
 }
 
+// Neither controller can serve drive group 1. Controller 0 wins the election before it notices its other partition, and
+// reaches only 4 members of shard 1, because controller 1 could not flush to admit drive 6.
+TEST(PartialPartitionTest, LeaderYieldsToAPeerThatCanServeOnlyOneDriveGroup) {
+    const auto steps = [](Script& script) {
+        // Returns the epochs of the shards of drive group 0 that accept writes.
+        const auto list_epochs = [&] {
+            std::vector<uint64_t> epochs;
+            for (ControllerIndex controller = 0; controller < kControllerCount; ++controller) {
+                const ArrayStatus status = script.scenario.get_status(controller).value();
+                for (const ShardStatus& shard : status.shards) {
+                    if (shard.shard < 2 && shard.owner == controller && shard.problem.empty())
+                        epochs.push_back(shard.epoch.value);
+                }
+            }
+            return epochs;
+        };
+        script.scenario.start_load();
+        script.wait_for(1s);
+        script.partition(1, {7, 8, 9});
+        script.partition(0, {11, 12, 13});
+        script.injector.deny_controller_access(1, {.is_silent = true});
+        script.partition_controllers();
+        script.wait_for(400ms);
+        script.partition(0, {0, 1});
+        script.injector.heal(script.injector.crash_drive(6, CrashMode::kKill));
+        script.wait_for(kProgressTimeout);
+        const std::vector<uint64_t> epochs = list_epochs();
+        EXPECT_EQ(epochs.size(), 2);
+        script.wait_for(10s);
+        EXPECT_EQ(list_epochs(), epochs);
+    };
+    const RunOptions options = make_run_options(
+        {.steps = steps, .shard_count = 4, .group_count = 2, .log_size = 32 * kMiB, .has_hosts = true});
+    for (uint64_t seed = 1; seed <= 3; ++seed)
+        EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
+}
+
 }  // namespace
 }  // namespace vdarray

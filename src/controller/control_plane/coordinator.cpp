@@ -376,8 +376,10 @@ Task<> Coordinator::run_health_checks() {
         // A hand-over needs the catalog, which only the peer can acquire.
         const bool is_waiting_for_bucket = state_.is_handing_over && !catalog_problem_.empty() &&
                                            catalog_outage_.cause == OutageCause::kUnverifiedLogs;
-        const bool should_stand_by = view_ != Epoch{} && (is_isolated || is_waiting_for_bucket ||
-                                                          should_yield_to_peer() || is_catalog_stalled_by_partition());
+        const bool should_stand_by =
+            view_ != Epoch{} &&
+            (is_isolated || is_waiting_for_bucket || should_yield_to_peer() || is_catalog_stalled_by_partition() ||
+             (is_stalled_by_partition() && can_peer_acquire_served_shards()));
         if (session_state_ == SessionState::kFollowerAdmitted) slots_at_last_yield_ = {};
         standby_timer.count_interval();
         if (!should_stand_by) standby_timer.restart();
@@ -505,8 +507,11 @@ bool Coordinator::is_stalled_by_partition() const {
 bool Coordinator::should_yield_to_peer() const {
     const bool needs_election = state_.is_handing_over && !peer_state_;
     if (is_eligible(get_peer_fitness()) && !is_eligible(state_.fitness)) return true;
-    if (!needs_election) return false;
-    // A drive group that is down makes both controllers ineligible.
+    return needs_election && can_peer_acquire_served_shards();
+}
+
+// A drive group that is down makes both controllers ineligible, so their fitness does not show this.
+bool Coordinator::can_peer_acquire_served_shards() const {
     const std::vector<SlotMask> own_slots = collector_.get_reachable_slots();
     const std::vector<SlotMask> peer_slots = get_peer_reachable_slots();
     for (size_t group = 0; group < own_slots.size(); ++group) {

@@ -95,6 +95,7 @@ private:
     bool is_stalled_by_partition() const;
     bool does_peer_reach_awaited_drives(size_t drive_group, const ShardOutage& outage) const;
     bool should_yield_to_peer() const;
+    bool can_peer_acquire_served_shards() const;
     void change_state(const std::function<void(PeerState&)>& edit);
     void update_leadership();
 

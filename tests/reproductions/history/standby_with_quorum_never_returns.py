@@ -2,9 +2,8 @@
 
 Trigger: each controller lacks 3 drives of drive group 1. controller-1 lacks the bucket and its peer, controller-0 lacks
 2 drives of drive group 0, and a third one restarts. --swap exchanges the controllers; --delay restarts it after 3 s.
-Expected: controller-1 serves drive group 0. --control restarts no drive.
+Expected: a controller serves drive group 0. --control restarts no drive.
 """
-# expected-failure: non-strict
 import json
 import sys
 import time
