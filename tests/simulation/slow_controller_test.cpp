@@ -90,9 +90,10 @@ TEST(RepeatedPauseTest, ControllerThatKeepsTimingOutStaysInStandby) {
     EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 2})).violation, std::nullopt);
 }
 
-void expect_progress_violation(const std::function<void(Script&)>& steps) {
+void expect_progress_violation(const std::function<void(Script&)>& steps,
+                               RunOptions (*make_options)(std::function<void(Script&)>) = make_loaded_run_options) {
     for (uint64_t seed = 1; seed <= 20; ++seed) {
-        if (run_seed(seed, make_loaded_run_options(steps)).violation.value_or("").starts_with("progress")) return;
+        if (run_seed(seed, make_options(steps)).violation.value_or("").starts_with("progress")) return;
     }
     FAIL() << "every seed made progress in time";
 }
@@ -122,6 +123,47 @@ TEST(SlowLinkTest, ExpectedFailureHostsReconnectWhileBothControllersHaveDelayedL
         for (const char* host : {"controller-0", "controller-1"}) script.context.network.set_interface_faults(host, {});
     };
     expect_progress_violation(steps);
+}
+
+// Without flush, the load fills the logs at once.
+RunOptions make_small_log_run_options(std::function<void(Script&)> steps) {
+    const auto run_steps = [steps = std::move(steps)](Script& script) {
+        script.scenario.start_load();
+        steps(script);
+    };
+    return make_run_options({.steps = run_steps, .shard_count = 2, .log_size = 512 * kKiB, .has_hosts = true});
+}
+
+// Expected failure: see journal/late-hand-over-to-a-slow-peer.md.
+TEST(SlowLinkTest, ExpectedFailureSlowPeerReplacesAControllerWithHungBackgroundThreadsInTime) {
+    const auto steps = [](Script& script) {
+        const Config::Controller& settings = script.context.config.controller;
+        script.context.network.set_interface_faults("controller-1", {.delay = 98ms});
+        script.wait_for(4s);
+        for (size_t index = 0; index < settings.background_thread_count; ++index)
+            script.injector.pause_controller_thread(0, 1 + settings.worker_count + index);
+        const Duration fault_time = script.context.get_time();
+        script.wait_for(2s);
+        script.scenario.expect_progress(fault_time);
+        script.context.network.set_interface_faults("controller-1", {});
+    };
+    expect_progress_violation(steps, make_small_log_run_options);
+}
+
+// Expected failure: see the same file.
+TEST(SlowLinkTest, ExpectedFailureSlowControllerWithTheOnlyBucketAccessResumesWritesInTime) {
+    const auto steps = [](Script& script) {
+        for (size_t drive = 0; drive < kGroupSize - 1; ++drive)
+            script.injector.deny_drive_access(drive, {.is_silent = true});
+        script.injector.deny_controller_access(1, {});
+        script.context.network.set_interface_faults("controller-0", {.delay = 90ms});
+        script.injector.heal(script.injector.crash_controller(0, CrashMode::kKill));
+        const Duration fault_time = script.context.get_time();
+        script.wait_for(2s);
+        script.scenario.expect_progress(fault_time);
+        script.context.network.set_interface_faults("controller-0", {});
+    };
+    expect_progress_violation(steps, make_small_log_run_options);
 }
 
 // Expected failure: see journal/yield-to-a-duplicate-without-paths.md.
