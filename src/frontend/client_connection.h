@@ -81,6 +81,7 @@ protected:
     // Returns the input that was received before the current pause took effect.
     ByteSpan get_unread_input() const { return unread_input_.get_span(); }
     bool should_hold_input() const { return is_input_paused_ || yield_timer_.is_pending(); }
+    size_t get_queued_output_size() const { return has_stream_ended_ ? 0 : stream_->get_queued_bytes(); }
     // True if so much output is queued that it is charged. on_output_drained follows.
     bool has_output_backlog() const { return stream_ && get_queued_output_size() > kDrainThreshold; }
 
@@ -128,7 +129,6 @@ private:
     ByteSpan consume_input(ByteSpan bytes);
     bool fill_target(ByteSpan& bytes);
     void update_stream_pause();
-    size_t get_queued_output_size() const { return has_stream_ended_ ? 0 : stream_->get_queued_bytes(); }
     void charge_inherited_output();
     void release_sent_output();
     void release_output_charge(size_t size);

@@ -12,7 +12,8 @@ import time
 import nbd
 import pytest
 
-from harness import CONTROLLERS, DRIVES, KIB, MIB, wait_until, wait_until_stopped
+from checked_load import wait_until_sole_owner
+from harness import CONTROLLERS, DRIVES, KIB, MIB, run_command, wait_until, wait_until_stopped
 
 NBD_REQUEST_MAGIC, NBD_READ, NBD_WRITE, NBD_DISCONNECT, NBD_FLUSH = 0x25609513, 0, 1, 2, 3
 OLD_DATA, NEW_DATA = b"o" * 4096, b"n" * 4096
@@ -181,11 +182,16 @@ def run_qemu_write(qemu, size):
     return next(line for line in qemu.stdout if "wrote" in line or "write failed" in line)
 
 
+def has_half_closed_socket(port):
+    return bool(run_command("ss", "-Htn", "state", "close-wait", "dport", f"= :{port}").stdout)
+
+
 REUSED_NAME_BUG = pytest.mark.xfail(strict=False, raises=AssertionError, reason="see journal/reused-volume-name.md")
 
 
 @pytest.mark.parametrize("steps, size", [
-    ("delete", "16M"), ("delete restart", "4k"), pytest.param("restart delete", "4k", marks=REUSED_NAME_BUG),
+    ("delete", "16M"), ("delete depose", "16M"), ("delete restart", "4k"),
+    pytest.param("restart delete", "4k", marks=REUSED_NAME_BUG),
 ])
 def test_qemu_does_not_write_into_a_new_volume_of_the_same_name(cluster, steps, size):
     cluster.create_volumes("data")
@@ -198,6 +204,12 @@ def test_qemu_does_not_write_into_a_new_volume_of_the_same_name(cluster, steps, 
             if step == "delete":
                 cluster.run_cli("volume", "delete", "data", "--force")
                 cluster.create_volumes("data")
+            elif step == "depose":
+                wait_until(lambda: has_half_closed_socket(cluster.get_node(0)["nbd_port"]), "the final reply")
+                cluster.pause_nodes(CONTROLLERS[0])
+                wait_until_sole_owner(cluster, CONTROLLERS[1])
+                cluster.resume_nodes(CONTROLLERS[0])
+                cluster.wait_until_healthy()
             else:
                 cluster.kill_nodes(CONTROLLERS[0])
                 cluster.start_node(CONTROLLERS[0])

@@ -54,6 +54,10 @@ private:
     }
     void on_input() override { skip_input(SIZE_MAX); }
     void on_budget_available() override {}
+    // It outlasts a deposition, unless it has replies that a deposed controller must not send.
+    void on_reset() override {
+        if (get_queued_output_size() > 0) close();
+    }
 };
 
 class Transmission final : public ClientConnection {

@@ -1,14 +1,12 @@
 """An idle QEMU client of a deleted volume writes into the next volume of that name after its controller restarts.
 
 Trigger: QEMU is connected and idle during `volume delete --force`, so the ESHUTDOWN reply stays unread in its socket. A
-new volume gets the name and data. QEMU's controller is then restarted, or with --pause deposed, and QEMU writes 1 MiB.
+new volume gets the name and data. QEMU's controller is then restarted, and QEMU writes 1 MiB.
 
 Expected (docs/hosts.md): QEMU does not reconnect, so the new volume keeps its data. --control has no restart.
 """
 # expected-failure: non-strict
-# variants: --pause
 import subprocess
-import sys
 import time
 
 from clients_support import IS_CONTROL, harness, run_cluster, run_main
@@ -29,14 +27,8 @@ def detect_fault():
             cluster.write_volume("data", NEW_DATA)
             time.sleep(1)
             if not IS_CONTROL:
-                if "--pause" in sys.argv:
-                    cluster.pause_nodes("controller-1")
-                    time.sleep(2)
-                    cluster.resume_nodes("controller-1")
-                    time.sleep(1)
-                else:
-                    cluster.kill_nodes("controller-1")
-                    cluster.start_node("controller-1")
+                cluster.kill_nodes("controller-1")
+                cluster.start_node("controller-1")
                 cluster.wait_until_healthy()
             print(client.communicate("write -P 0x6f 0 1M\n", timeout=30)[0])
         block = cluster.read_volume("data", len(NEW_DATA))
