@@ -1,0 +1,34 @@
+"""`status --wait-until-healthy` exits 0 after shards have moved, although a hold is known to lack objects.
+
+Trigger: the bucket, with 100 ms of latency, loses objects that only a hold keeps. A controller is drained and resumed.
+Expected (P7, docs/recovery.md): `status` stays `degraded`. --control omits the drain.
+"""
+# expected-failure: non-strict
+import time
+
+from restore_support import IS_CONTROL, Array, run_main
+
+
+def detect_fault():
+    array = Array("production").start_array("injection.object_latency=100ms")
+    array.create_volumes("other", "ledger")
+    array.fill_volumes(volumes=["ledger"])
+    array.run_cli("array", "hold", "nightly")
+    owner = array.get_status()["shards"][3]["owner"]
+    held_keys = [key for key in array.list_keys() if "/strips/" in key]
+    array.run_cli("volume", "delete", "ledger", "--force")
+    time.sleep(8)
+    array.delete_keys(held_keys)
+    array.wait_for_status(lambda status: "lost objects of hold" in str(status["problems"]), "the hold is damaged", 120)
+    exit_codes = []
+    for _ in range(3):
+        if not IS_CONTROL:
+            array.run_cli("controller", "drain", owner, check=False)
+            array.run_cli("controller", "resume", owner, check=False)
+        exit_codes.append(array.run_cli("status", "--wait-until-healthy", "5s", check=False).returncode)
+        time.sleep(3)
+    print("exit codes:", exit_codes, array.describe_status())
+    return 0 in exit_codes
+
+
+run_main(detect_fault)
