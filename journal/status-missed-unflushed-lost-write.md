@@ -7,3 +7,11 @@
   pending until the headers are read.
 - **Cost.** One look-up per record in a map that is normally empty, and 24 bytes per record that commits before the headers are read.
 - **Test.** `LostRecordTest.StatusNamesTheVolumeWhileAnUnflushedLostWriteIsNotOverwritten`.
+
+## After a shard moved
+
+- **Found by** an independent model tester of the operator's tools.
+- **Symptom.** After each move, `status` was `healthy` until the new owner had scanned the block map for the flushed lost write.
+- **Fix.** The shard's redundancy is pending until that first scan ends.
+- **Cost.** `status` is `degraded` during that scan, also for a shard with runs of format 1 or 2, which do not list their lost sectors.
+- **Test.** `LostRecordTest.NewOwnerReportsNoCompleteResultBeforeItFindsAFlushedLostWrite`.

@@ -90,6 +90,8 @@ private:
         may_have_lost_sectors_ = may_have_lost_sectors_ && may_have_lost_sectors(*runs_);
         if (report.unreadable_segments.empty() && !may_have_lost_sectors_) return redundancy;
         redundancy.is_scanning_map = !has_scanned_ || report.unreadable_segments != scanned_segments_;
+        // With unreadable segments, `may_affect_all_volumes` covers the first scan.
+        redundancy.is_pending = !has_scanned_ && report.unreadable_segments.empty();
         redundancy.may_affect_all_volumes = report.is_truncated || !scanned_volumes_.ok() ||
                                             !std::ranges::includes(scanned_segments_, report.unreadable_segments);
         if (scanned_volumes_.ok()) redundancy.unreadable_volumes = {scanned_volumes_->begin(), scanned_volumes_->end()};

@@ -217,6 +217,31 @@ TEST(LostRecordTest, StatusNamesTheVolumeWhileAnUnflushedLostWriteIsNotOverwritt
     });
 }
 
+TEST(LostRecordTest, NewOwnerReportsNoCompleteResultBeforeItFindsAFlushedLostWrite) {
+    expect_success([](LostRecordScript& volume) {
+        volume.write_sectors(0, 8, 'a');
+        volume.write_sectors(8, 8, 'b');
+        volume.destroy_record(0);
+        volume.script.injector.heal(volume.fail_over_without_replay());
+        volume.force_takeover();
+        volume.script.wait_for(15s);
+        volume.script.injector.heal_all();  // The shard returns to controller 0.
+        size_t wrong_status_count = 0;
+        for (int count = 0; count < 600; ++count) {
+            volume.script.wait_for(50ms);
+            const ShardStatus shard = volume.script.scenario.get_status(1).value().shards.at(0);
+            wrong_status_count +=
+                shard.owner == 0 && !shard.redundancy.is_pending && shard.redundancy.unreadable_volumes.empty();
+        }
+        EXPECT_EQ(wrong_status_count, 0);
+        const ShardStatus shard = volume.script.scenario.get_status(1).value().shards.at(0);
+        EXPECT_EQ(shard.owner, 0);
+        EXPECT_EQ(shard.redundancy.unreadable_volumes.size(), 1);
+        volume.connect();
+        volume.write_sectors(0, 16, 0);
+    });
+}
+
 TEST(LostRecordTest, WritesBehindALostRecordSurviveARestartOfItsDrives) {
     for (const size_t damage_offset : {kChecksumOffset, kPayloadOffset}) {
         SCOPED_TRACE(fmt::format("damage_offset={}", damage_offset));
