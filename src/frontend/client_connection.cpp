@@ -75,6 +75,7 @@ void ClientConnection::close_with_reason(std::string_view reason) {
 void ClientConnection::close_after_send() {
     if (has_stream_ended_) return close();
     if (!std::exchange(is_open_, false)) return;
+    stream_->set_half_close_allowed(true);
     stream_->close_after_send();
     start_close_timer();
 }
