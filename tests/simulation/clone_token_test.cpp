@@ -20,6 +20,7 @@ std::optional<std::string> find_violation(const std::function<void(Script&)>& st
 std::string get_clone_advice(Scenario& scenario) {
     const std::optional<ArrayStatus> status = scenario.get_status(0);
     std::string advice;
+    EXPECT_TRUE(status);
     if (!status) return advice;
     for (const Problem& problem : assess_health(*status->config, *status).problems) {
         if (problem.description.find("clone") != std::string::npos) advice += problem.action;
@@ -58,10 +59,13 @@ TEST(CloneTokenTest, StatusAdvisesNoDeletionForACloneThatNeverServed) {
 TEST(CloneTokenTest, DeletionOfTheAdvisedPrefixesRemovesTheRootCopiesOfAClone) {
     const auto steps = [](Script& script) {
         const std::string advice = run_clone_during_a_pause(script, /*has_every_drive=*/true);
-        std::erase_if(script.context.simulation.get_bucket().objects, [&](const auto& object) {
-            const std::optional<RootCopyKey> key = parse_root_copy_key(object.first);
-            return key && advice.find(get_shard_roots_prefix(key->array_id, kNoHold, key->shard)) != std::string::npos;
-        });
+        const size_t deleted_count =
+            std::erase_if(script.context.simulation.get_bucket().objects, [&](const auto& object) {
+                const std::optional<RootCopyKey> key = parse_root_copy_key(object.first);
+                return key &&
+                       advice.find(get_shard_roots_prefix(key->array_id, kNoHold, key->shard)) != std::string::npos;
+            });
+        EXPECT_GT(deleted_count, 0);
         script.scenario.expect_recovery();
     };
     EXPECT_EQ(find_violation(steps), std::nullopt);

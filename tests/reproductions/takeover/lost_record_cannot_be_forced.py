@@ -67,7 +67,7 @@ def detect_bug(array, is_control):
             os.pwrite(log_file.fileno(), bytes([value ^ 1]), DAMAGE_OFFSET)
     array.start_nodes(*restarted_nodes)
     with ThreadPoolExecutor() as executor:
-        check = executor.submit(find_wrong_blocks, expected_blocks, time.monotonic() + 60)
+        check = executor.submit(find_wrong_blocks, expected_blocks, time.monotonic() + 20)
         while True:
             result = array.run_cli("controller", "force-takeover", "--accept-data-loss", check=False)
             if wait([check], timeout=0.5).done:

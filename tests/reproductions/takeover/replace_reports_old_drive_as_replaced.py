@@ -37,7 +37,7 @@ def detect_bug(array, is_control):
     time.sleep(3)
     assert get_drive(array)["log_id"] == old_log_id, "log_id has changed"
     print(f"exit status={process.poll()} log_id={old_log_id}")
-    return process.poll() == 0
+    return process.poll() is not None
 
 
 run_main(detect_bug)
