@@ -135,6 +135,7 @@ Future<std::unique_ptr<DetachedConnection>> TcpConnection::detach() {
     if (is_closed_) return make_ready_future(std::unique_ptr<DetachedConnection>());
     detachment_.emplace();
     cancel_receive();
+    if (reset_poll_id_) ring_.cancel(*reset_poll_id_);
     if (send_id_) send_ring_->cancel(*send_id_);
     defer_state_change();
     return detachment_->get_future();
@@ -177,6 +178,22 @@ void TcpConnection::start_failure_poll() {
         connection->defer_state_change();
     });
     io_uring_prep_poll_add(entry, stream_.socket.get(), POLLERR | POLLHUP | POLLRDHUP);
+}
+
+// If a reset arrives before a multishot receive has taken the last input, that receive never completes. The poll only
+// replaces it with single receives, so that the input still precedes the close.
+void TcpConnection::start_reset_poll() {
+    if (std::exchange(has_reset_poll_started_, true)) return;
+    io_uring_sqe* entry = ring_.prepare([shared = shared_](const Ring::Completion& completion) {
+        TcpConnection* connection = shared->connection;
+        if (connection == nullptr) return;
+        connection->reset_poll_id_.reset();
+        if (completion.result < 0 || (completion.result & (POLLERR | POLLHUP)) == 0) return;
+        connection->is_reset_ = true;
+        connection->cancel_receive();
+    });
+    io_uring_prep_poll_add(entry, stream_.socket.get(), POLLERR | POLLHUP);
+    reset_poll_id_ = entry->user_data;
 }
 
 void TcpConnection::start_send(std::optional<Instant> deadline) {
@@ -225,9 +242,10 @@ void TcpConnection::start_receive() {
     const size_t size = is_bulk && buffer.empty() ? kMaxBulkHeaderReceiveSize : buffer.size();
     io_uring_prep_recv(entry, stream_.socket.get(), buffer.data(), size, 0);
     if (buffer.empty()) Ring::select_receive_buffer(entry);
-    if (!is_bulk) entry->ioprio |= IORING_RECV_MULTISHOT;
+    if (!is_bulk && !is_reset_) entry->ioprio |= IORING_RECV_MULTISHOT;
     receive_id_ = entry->user_data;
     is_receive_cancelled_ = false;
+    if (is_gated_) start_reset_poll();  // A client can be idle for any time, so no send reveals its reset.
 }
 
 void TcpConnection::cancel_receive() {

@@ -71,6 +71,7 @@ private:
     int send_queued_pages();
     void start_receive();
     void start_failure_poll();
+    void start_reset_poll();
     void cancel_receive();
     void complete_send(int result);
     void complete_receive(const Ring::Completion& completion);
@@ -86,6 +87,7 @@ private:
     Ring* send_ring_ = nullptr;  // Of `send_id_`.
     std::optional<uint64_t> send_id_;
     std::optional<uint64_t> receive_id_;
+    std::optional<uint64_t> reset_poll_id_;
     std::optional<Promise<std::unique_ptr<DetachedConnection>>> detachment_;
     Status close_reason_;  // Not OK once the stream has ended or failed.
     bool is_scheduled_ = false;
@@ -93,6 +95,8 @@ private:
     bool is_gated_ = false;
     bool is_half_close_allowed_ = false;
     bool has_failure_poll_started_ = false;
+    bool has_reset_poll_started_ = false;
+    bool is_reset_ = false;
     bool has_peer_closed_ = false;  // The rest of the input is in the socket, so it is received even during a pause.
     bool has_input_ended_ = false;
     bool is_drain_awaited_ = false;

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -255,6 +256,33 @@ TEST_P(TcpNetworkTest, DestroyingAGatedConnectionDiscardsWhatTheKernelHasNotDeli
     server->set_receive_paused(false);
     reactor->run_until([&] { return server_handler.is_closed; });
     EXPECT_LT(server_handler.received.size(), accepted_size);
+}
+
+TEST_P(TcpNetworkTest, AGatedConnectionReportsAResetThatArrivesWithInput) {
+    server.reset();
+    FileDescriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
+    const sockaddr_in target{AF_INET, htons(address.port), {htonl(INADDR_LOOPBACK)}, {}};
+    ASSERT_EQ(::connect(socket.get(), reinterpret_cast<const sockaddr*>(&target), sizeof(target)), 0);
+    reactor->run_until([&] { return server != nullptr; });
+    server->enable_output_gate();
+    server->start(server_handler);
+    size_t sent_size = 0;
+    const auto fill_socket = [&] {
+        for (ssize_t size = 0; size >= 0; size = ::send(socket.get(), large_data.data(), kMiB, MSG_DONTWAIT))
+            sent_size += size;
+    };
+    // Grows the receive window beyond what a multishot receive takes per wake-up.
+    while (sent_size < 4 * large_data.size()) {
+        fill_socket();
+        reactor->run_until([&] { return server_handler.received.size() == sent_size; });
+    }
+
+    fill_socket();
+    const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
+    ASSERT_EQ(::setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof(reset_on_close)), 0);
+    socket = {};
+    reactor->run_until([&] { return server_handler.is_closed; });
+    EXPECT_THAT(server_handler.close_message, testing::HasSubstr("the connection failed"));
 }
 
 TEST_P(TcpNetworkTest, DetachmentKeepsInputAndOutput) {
