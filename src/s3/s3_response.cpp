@@ -12,6 +12,8 @@ namespace {
 
 constexpr int kPartialContent = 206;
 constexpr size_t kMaxErrorPageSize = kMiB;
+// Of a key or a continuation token. Errors quote them, and nodes exchange errors. S3 limits a key to 1 KiB.
+constexpr size_t kMaxListedTextSize = 4 * kKiB;
 
 absl::string_view get_stripped_text(ByteSpan body) {
     return absl::StripAsciiWhitespace({reinterpret_cast<const char*>(body.data()), body.size()});
@@ -130,7 +132,7 @@ Result<ListingPage> parse_listing_page(ByteSpan body, const std::string& prefix)
     const pugi::xml_node result = document.child("ListBucketResult");
     ListingPage page{.continuation_token = result.child_value("NextContinuationToken")};
     if (!is_parsed || !absl::SimpleAtob(result.child_value("IsTruncated"), &page.is_truncated) ||
-        !result.child("Error").empty()) {
+        !result.child("Error").empty() || page.continuation_token.size() > kMaxListedTextSize) {
         return make_error(StatusCode::kUnavailable, "the listing of {} bytes is malformed or incomplete", body.size());
     }
     const bool is_encoded = std::string_view(result.child_value("EncodingType")) == "url";
@@ -139,6 +141,10 @@ Result<ListingPage> parse_listing_page(ByteSpan body, const std::string& prefix)
         if (is_encoded) {
             std::ranges::replace(object.name, '+', ' ');
             object.name = decode_url_component(object.name);
+        }
+        if (object.name.size() > kMaxListedTextSize) {
+            return make_error(StatusCode::kUnavailable, "the listing has a key of {} bytes, expected at most {}",
+                              object.name.size(), kMaxListedTextSize);
         }
         page.last_key = object.name;
         if (!object.name.starts_with(prefix)) {

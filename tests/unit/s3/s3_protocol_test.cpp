@@ -301,5 +301,21 @@ TEST_F(S3ProtocolTest, CredentialsComeFromTheFileOrElseTheEnvironment) {
     for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"}) ::unsetenv(name);
 }
 
+// Nodes send these errors to each other, and a message above Channel::kMaxBodySize ends its sender.
+TEST_F(S3ProtocolTest, ListingErrorDoesNotQuoteAnOversizedKeyOrToken) {
+    const std::string text(17 * kMiB, 'b');
+    for (const std::string& page : {make_page({text}), make_page({"a" + text, "a"})}) {
+        response = page;
+        const Status status = wait_for_result(client->list_objects("a", "")).status();
+        EXPECT_FALSE(status.ok());
+        EXPECT_LT(status.message().size(), kKiB);
+    }
+    first_responses = {make_page({}, text)};
+    set_response(403, "");
+    const Status status = wait_for_result(client->list_objects("a", "")).status();
+    EXPECT_FALSE(status.ok());
+    EXPECT_LT(status.message().size(), kKiB);
+}
+
 }  // namespace
 }  // namespace vdarray
