@@ -51,7 +51,10 @@ public:
                                                  int max_attempt_count) override {
         std::map<size_t, std::vector<SegmentKeys>> keys_by_drive_group;
         for (const SegmentId& segment : segments) {
-            keys_by_drive_group[shard.get_drive_group(segment)].push_back(shard.get_strip_keys(segment));
+            // A forced takeover can accept a catalog that predates an expansion.
+            const size_t drive_group = shard.get_drive_group(segment);
+            if (connect_drive_group(drive_group))
+                keys_by_drive_group[drive_group].push_back(shard.get_strip_keys(segment));
         }
         SegmentWriter::Deletion deletion{max_attempt_count, runtime_.get_bucket_generation()};
         std::vector<Task<>> deletions;

@@ -55,6 +55,7 @@ public:
     virtual Task<Result<Buffer>> read_strip(ShardAddress shard, StripRead read) = 0;
     // Removes 1 to kDeletionBatchSize segments from the drives and the object store. Returns those of which an object
     // remains after `max_attempt_count` attempts or a denial, or when Runtime::get_bucket_generation() has changed.
+    // Skips a segment whose drive group is not in the array.
     virtual Task<std::vector<SegmentId>> delete_segments(ShardAddress shard, std::vector<SegmentId> segments,
                                                          int max_attempt_count) = 0;
     // Returns every segment with at least `min_strip_count` strips in the object store, or an error if a page failed.

@@ -280,5 +280,14 @@ TEST_F(StripCluster, ReadThatTheBucketRefusesLogsOneWarningPerInterval) {
     EXPECT_EQ(std::ranges::count_if(sink->last_formatted(), is_read_warning), 2);
 }
 
+TEST_F(StripReadTest, DeletionSkipsASegmentOfAnAbsentDriveGroup) {
+    write_segments(1000, 1);
+    const std::vector<SegmentId> segments{get_segment_id(1000), SegmentId::make(Epoch{7}, 1001, 1),
+                                          SegmentId::make(Epoch{7}, 1002, kMaxDriveGroupCount - 1)};
+    const size_t object_count = count_strip_objects();
+    EXPECT_TRUE(simulation.run_task(get_executor(), bulk_storage->delete_segments(kShard, segments, 1)).empty());
+    EXPECT_EQ(count_strip_objects(), object_count - kGroupSize);
+}
+
 }  // namespace
 }  // namespace vdarray
