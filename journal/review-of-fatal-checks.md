@@ -20,3 +20,32 @@ that this controller does not know yet. Both now check the bound, at no cost. Th
 **Earlier leads.** A failed thread start, [a piece that retains its request](piece-retained-its-request.md) and
 [rising memory](controller-memory-growth.md) are settled. A drive's fragment index is still bounded only by its log's size; the
 [attempt to bound it](takeover-of-many-small-records.md) was reverted.
+
+## Second review: the bucket, name look-ups and the code added for 0.5.0
+
+A model developer listed the checks with `git grep`, in `src` without `cli`, `bench` and `local`, which serve no array. It then read the
+code that takes in outside data and follows it (`s3`, `bucket`, `restore`, `format`, and most of `segment`, `store`, `admin`, the control
+plane and the drive's strip service), and the changes to the nodes since commit 12f246a.
+
+| Kind | Lines | Reachable |
+|---|---|---|
+| `ASSERT_INVARIANT` | 34 | The sizes of a frame and of a checkpoint |
+| `abort`, `terminate`, `on_fatal_error` | 13 | None |
+| `.at(` | 72 | The router of a shard, by a catalog's shard id |
+| `front()` and `back()` | 223 | None |
+| `.value()`, `std::get`, `std::sto*`, JSON `get`, `std::regex`, `gmtime` | 23 | None |
+| `throw` | 0 | |
+
+| Bug | Fix | Test, and its result without the fix |
+|---|---|---|
+| A restore accepted a catalog with a valid checksum and a shard id, count or drive group out of range. Each controller used it as an index or divisor. | `decode_catalog` checks them. | `RestoreRefusesACatalogWithADeletionInAnAbsentShard` (abort), `DecodingRejectsCountsAndIndexesOutOfRange` |
+| A restore accepted a manifest above the 8 KiB that an owner asserts at its next checkpoint. | `decode_manifest_state` checks the size. | `DecodingRejectsAStateAboveTheCheckpointLimit` (accepted) |
+| Deleting a segment of a drive group that the catalog lacks indexed past the drive links. | It is skipped. Its objects stay until the group is added. | `DeletionSkipsASegmentOfAnAbsentDriveGroup` (segmentation fault) |
+| Errors quoted a listed key or continuation token of any length. Nodes exchange errors, and assert that a frame is at most 16 MiB. | A listing with one above 4 KiB fails. | `ListingErrorDoesNotQuoteAnOversizedKeyOrToken` (an error of 17 MiB) |
+
+None was shown on real processes. The fixes add no work to reads or writes.
+
+**Not covered.** `grep` cannot count `operator[]` or a dereferenced optional or result, so those were checked only in the code that was read.
+In `log`, `io`, `tls`, the drive's log, the data path and the frontends, only the matching lines and the changes were read. A forger who
+computes the checksums can still supply a footer that exhausts memory, counters near their maximum, or a manifest just under 8 KiB
+that its volume index then enlarges. These were not tried.

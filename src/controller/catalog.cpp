@@ -7,6 +7,7 @@
 
 #include "common/bytes.h"
 #include "common/unix_time.h"
+#include "store/block.h"
 
 namespace vdarray {
 namespace {
@@ -41,6 +42,32 @@ HostAccess find_host_access(const Catalog& catalog, const HostKey& key, const st
 
 auto find_first_later_grant(auto& grants, uint64_t catalog_version) {
     return std::ranges::upper_bound(grants, catalog_version, {}, &RecentGrant::catalog_version);
+}
+
+bool is_topology_well_formed(const Topology& topology, size_t shard_count) {
+    if (topology.drives.empty()) return true;
+    const size_t group_count = topology.get_drive_group_count();
+    return topology.drives.size() % kGroupSize == 0 && topology.original_drive_group_count > 0 &&
+           topology.original_drive_group_count <= group_count && topology.logs.size() == shard_count &&
+           std::ranges::all_of(topology.logs, [&](const LogLocation& log) { return log.drive_group < group_count; });
+}
+
+// Checks the values that are used as indexes or divisors. A restore takes them from the bucket.
+Status validate_catalog(const Catalog& catalog) {
+    const auto make_range_error = [&](std::string_view field) {
+        return make_error(StatusCode::kDataLoss, "the catalog with shard_count={} has a value out of range in {}",
+                          catalog.shard_count, field);
+    };
+    if (catalog.shard_count == 0 || catalog.shard_count > kMaxShardCount) return make_range_error("shard_count");
+    for (const auto& [id, volume] : catalog.volumes) {
+        if (volume.id != id || id > kMaxAddressableVolumeId || volume.shard >= catalog.shard_count ||
+            volume.size_bytes > kMaxAddressableVolumeSize)
+            return make_range_error("volumes");
+    }
+    for (const DeletedVolume& volume : catalog.recent_deletions) {
+        if (volume.shard >= catalog.shard_count) return make_range_error("recent_deletions");
+    }
+    return is_topology_well_formed(catalog.topology, catalog.shard_count) ? Status() : make_range_error("topology");
 }
 
 }  // namespace
@@ -95,8 +122,12 @@ Bytes encode_catalog(const Catalog& catalog, size_t extra_grants_size) {
 Result<Catalog> decode_catalog(ByteSpan bytes) {
     const auto header = decode<CatalogHeader>(bytes.first(std::min(bytes.size(), CatalogHeader::kEncodedSize)));
     RETURN_IF_ERROR(header.status());
-    if (header->zero != 0) return decode<Catalog>(bytes, 1);
-    return decode<Catalog>(bytes.subspan(CatalogHeader::kEncodedSize), header->format_version);
+    Result<Catalog> catalog = header->zero != 0
+                                  ? decode<Catalog>(bytes, 1)
+                                  : decode<Catalog>(bytes.subspan(CatalogHeader::kEncodedSize), header->format_version);
+    RETURN_IF_ERROR(catalog.status());
+    RETURN_IF_ERROR(validate_catalog(*catalog));
+    return catalog;
 }
 
 std::string Hold::get_qualified_name() const { return name + "@" + format_unix_time(creation_time_ms); }

@@ -56,6 +56,10 @@ bool is_placeholder_shadowed(const RunList& runs) {
 
 Result<ManifestState> decode_manifest_state(ByteSpan bytes) {
     if (bytes.empty()) return ManifestState();
+    if (bytes.size() > StoreLog::kMaxCheckpointStateSize) {
+        return make_error(StatusCode::kDataLoss, "the manifest has size={}, expected at most {}", bytes.size(),
+                          StoreLog::kMaxCheckpointStateSize);
+    }
     if (!is_supported_format_version(bytes.front())) {
         return make_error(StatusCode::kDataLoss, "store format version={} is not between 1 and {}", bytes.front(),
                           kFormatVersion);

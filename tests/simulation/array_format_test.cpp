@@ -362,5 +362,20 @@ TEST_F(ArrayFormatTest, CreateAndRestoreResumeAfterAnInterruption) {
     EXPECT_GE(interruption_count, 4);
 }
 
+// Each controller would end in turn when it drops that volume.
+TEST_F(ArrayFormatTest, RestoreRefusesACatalogWithADeletionInAnAbsentShard) {
+    create_and_run_array();
+    start_blank_drives();
+    const std::string key = list_root_keys().back();
+    Root root = decode_root_copy(key, bucket.objects.at(key)).value();
+    Catalog catalog = decode_catalog(root.checkpoint.state).value();
+    catalog.recent_deletions.push_back({1, kMaxShardCount});
+    root.checkpoint.state = encode_catalog(catalog);
+    bucket.objects[key] = encode_root_copy(root);
+    const Status status = run_restore();
+    EXPECT_EQ(status.code(), StatusCode::kDataLoss);
+    if (status.ok()) run_controllers();
+}
+
 }  // namespace
 }  // namespace vdarray

@@ -6,6 +6,7 @@
 #include "store/block_codec.h"
 #include "store/bloom_filter.h"
 #include "store/chunk.h"
+#include "store/manifest.h"
 #include "store/map_page.h"
 #include "support/test_data.h"
 
@@ -116,6 +117,16 @@ TEST(Chunk, ChecksumCoversKeyAndLocation) {
         compute_identity_checksum({1, 1}, {{{{1}, 2}, 4, 4100, kBlockSize}, make_block_key(1, 0)}),
         compute_identity_checksum({1, 1}, {{{{1}, 2}, 3, 8200, kBlockSize}, make_block_key(1, 0)})};
     EXPECT_EQ(checksums.size(), 9U);
+}
+
+// An owner would end when it commits such a state again.
+TEST(ManifestState, DecodingRejectsAStateAboveTheCheckpointLimit) {
+    ManifestState state;
+    state.runs.resize(Manifest::kMaxRunCount);
+    EXPECT_EQ(decode_manifest_state(encode(state)).status(), Status());
+    state.runs.resize(2 * Manifest::kMaxRunCount);
+    ASSERT_GT(encode(state).size(), StoreLog::kMaxCheckpointStateSize);
+    EXPECT_EQ(decode_manifest_state(encode(state)).status().code(), StatusCode::kDataLoss);
 }
 
 }  // namespace
