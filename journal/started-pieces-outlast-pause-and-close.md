@@ -13,3 +13,12 @@
 - Tests: `tests/reproductions/clients/started_pieces_outlast_pause_and_close.py`, `ConfirmationQueueTest`, and
   `ShardRouterTest.ConfirmsAPieceOfAClosedConnectionOnlyAfterADisconnectRequest`.
   The mutation schedule of `RejectEndedSession` now reads through the owner instead of writing, because this rule would hide its missing check.
+
+## A retry for a new owner was not confirmed
+
+- Found by: a model reviewer of the fix, by reading. Shown only in a unit test.
+- Cause: the count starts again with each epoch. If the shard got a new epoch after the client's newer write, and the paused router read that
+  announcement before the close, its retry passed the queue.
+- Fix: the router queries the socket whenever it sends such a piece. After a close, the piece needs a confirmation at either controller.
+- Cost: one more query of the `CloseMonitor` per piece. Not measured.
+- Test: `ShardRouterTest.ANewOwnerHoldsARetryWhoseConnectionHasAnUndeliveredClose`.

@@ -21,6 +21,7 @@ struct PieceId {
 
 struct Piece {
     static constexpr uint64_t kConfirmed = UINT64_MAX;
+    static constexpr uint64_t kUnconfirmed = kConfirmed - 1;  // Needs a confirmation whatever the owner has received.
 
     PieceId id;
     uint16_t open_piece_span = 0;  // Every piece below `id.number - open_piece_span` has been answered.

@@ -6,8 +6,9 @@ ConfirmationQueue::Decision ConfirmationQueue::add_mutation(Piece& piece) {
     const VolumeId volume = piece.request.volume;
     const bool is_local = piece.id.controller == piece.id.epoch.get_controller();
     if (is_local) last_local_mutation_numbers_[volume] = ++local_mutation_count_;
-    const bool needs_confirmation = !is_local && piece.known_local_mutation_count != Piece::kConfirmed &&
-                                    piece.known_local_mutation_count < last_local_mutation_numbers_[volume];
+    const bool needs_confirmation =
+        piece.known_local_mutation_count == Piece::kUnconfirmed ||
+        (!is_local && piece.known_local_mutation_count < last_local_mutation_numbers_[volume]);
     if (!needs_confirmation) {
         if (!overlaps_earlier_piece(piece, pieces_)) return Decision::kPass;
         piece.known_local_mutation_count = Piece::kConfirmed;

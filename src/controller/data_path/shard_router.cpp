@@ -23,6 +23,10 @@ Instant get_client_arrival_time(const RoutedRequest& request) {
     return request.io.arrival_time.value_or(request.arrival_time);
 }
 
+bool is_connection_open(const RoutedRequest& request, Instant now) {
+    return !request.io.close_monitor || request.io.close_monitor->query_state(now) == CloseMonitor::State::kOpen;
+}
+
 }  // namespace
 
 ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, RequestScheduler& scheduler,
@@ -68,9 +72,7 @@ void ShardRouter::send_resolution(size_t position) {
 
 void ShardRouter::confirm_piece(size_t position) {
     OpenPiece& piece = mutations_.pieces[position];
-    const std::shared_ptr<CloseMonitor>& monitor = piece.parent->io.close_monitor;
-    if (piece.parent->is_cancelled || !monitor ||
-        monitor->query_state(executor_->get_time()) == CloseMonitor::State::kOpen)
+    if (piece.parent->is_cancelled || is_connection_open(*piece.parent, executor_->get_time()))
         return send_resolution(position);
     piece.needs_confirmation = has_unconfirmed_pieces_ = true;
     start_removal_timer();
@@ -188,9 +190,12 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
                 .is_retry = std::exchange(open_piece.was_sent, true),
                 .is_cancelled = parent.is_cancelled,
                 .request = parent.io};
-    // A write with a WriterIdentity needs a proof instead.
-    if (parent.io.close_monitor && parent.io.writer.host == 0 && !parent.is_cancelled)
-        piece.known_local_mutation_count = local_mutation_count_;
+    // A write with a WriterIdentity needs a proof instead. A new owner knows nothing of the writes that earlier owners
+    // received after a close.
+    if (parent.io.close_monitor && parent.io.writer.host == 0 && !parent.is_cancelled) {
+        piece.known_local_mutation_count =
+            is_connection_open(parent, executor_->get_time()) ? local_mutation_count_ : Piece::kUnconfirmed;
+    }
     open_piece.needs_confirmation = false;
     IoRequest& request = piece.request;
     if (const auto [offset, length] = parent.get_piece_range(open_piece.index); length != request.length) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "controller/data_path/confirmation_queue.h"
 #include "support/simulation.h"
 #include "support/test_data.h"
 
@@ -298,6 +299,22 @@ TEST_F(ShardRouterTest, ConfirmsAPieceOfAClosedConnectionOnlyAfterADisconnectReq
     EXPECT_EQ(pieces.at(1).known_local_mutation_count, 7);
     router.set_owner(Epoch{2});
     EXPECT_EQ(pieces.back().known_local_mutation_count, 0);
+}
+
+TEST_F(ShardRouterTest, ANewOwnerHoldsARetryWhoseConnectionHasAnUndeliveredClose) {
+    SilentConnection connection;
+    IoRequest write = make_write(1, 0, kBlockSize);
+    write.close_monitor = std::make_shared<CloseMonitor>(connection);
+    router.set_owner(Epoch{1});
+    submit(write);
+    router.set_owner(Epoch{2});
+    EXPECT_EQ(ConfirmationQueue().add_mutation(pieces.at(1)), ConfirmationQueue::Decision::kPass);
+    connection.has_peer_closed = true;
+    simulation.run_for(1s);
+    for (const Epoch epoch : {Epoch{3}, Epoch{uint64_t{1} << 32}}) {  // One of each controller.
+        router.set_owner(epoch);
+        EXPECT_EQ(ConfirmationQueue().add_mutation(pieces.back()), ConfirmationQueue::Decision::kHoldForConfirmation);
+    }
 }
 
 TEST_F(ShardRouterTest, SlowSmallWritesDoNotStarveALargeWrite) {
