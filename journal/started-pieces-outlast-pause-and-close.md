@@ -9,7 +9,8 @@
   `ConfirmationQueue` until the router has queried the socket again, and confirms or cancels it. Overlapping mutations wait behind it. The rule uses
   no timeout, so it also covers a slow link between the controllers.
 - Cost: new fields in protocol 7. While a volume is also written through its owner, a forwarded plain NBD write can take one more round trip between
-  the controllers. A write that overlaps it waits as long, which is up to `array.failure_timeout` if the other controller stops then. Not measured.
+  the controllers. A write that overlaps it waits as long, which is up to `array.failure_timeout` if the other controller stops then.
+  `tests/reproductions/clients/write_waits_for_paused_controller.py --long-pause` measured 9.5 s with a timeout of 10 s.
 - Tests: `tests/reproductions/clients/started_pieces_outlast_pause_and_close.py`, `ConfirmationQueueTest`, and
   `ShardRouterTest.ConfirmsAPieceOfAClosedConnectionOnlyAfterADisconnectRequest`.
   The mutation schedule of `RejectEndedSession` now reads through the owner instead of writing, because this rule would hide its missing check.

@@ -17,7 +17,7 @@ import time
 
 import nbd
 
-from clients_support import IS_CONTROL, create_volume_on_each_controller, harness, run_cluster, run_main
+from clients_support import IS_CONTROL, create_volume_on_leader, harness, run_cluster, run_main
 
 HAS_BACKLOG = "--backlog" in sys.argv
 BLOCK_SIZE, TRIAL_COUNT = 4096, 5
@@ -25,10 +25,11 @@ WRITE_SIZE, WRITE_COUNT = (64 * harness.KIB, 384) if HAS_BACKLOG else (BLOCK_SIZ
 PAUSE_SECONDS = 1.2  # Longer than the limit's interval.
 
 
-def run_trial(cluster, name):
+def run_trial(cluster, owner, name):
     """Returns the contents of the block after the controller has resumed."""
-    pid = cluster.get_node(1)["pid"]
-    with cluster.open_volume(name, 1) as old_handle, cluster.open_volume(name, 0) as new_handle:
+    router_name = harness.CONTROLLERS[1 - owner]
+    pid = cluster.get_node(router_name)["pid"]
+    with cluster.open_volume(name, 1 - owner) as old_handle, cluster.open_volume(name, owner) as new_handle:
         if HAS_BACKLOG:
             old_handle.pwrite(bytes(BLOCK_SIZE), 0)  # So that no piece awaits its confirmation when the pause begins.
             cluster.pause_nodes(*harness.DRIVES)
@@ -39,28 +40,28 @@ def run_trial(cluster, name):
             old_handle.poll(-1)
         time.sleep(0.5 if HAS_BACKLOG else 0)  # For the started pieces to reach the owner.
         if not IS_CONTROL:
-            cluster.pause_nodes("controller-1")
+            cluster.pause_nodes(router_name)
             harness.wait_until_stopped(pid)
         with socket.socket(fileno=os.dup(old_handle.aio_get_fd())) as connection:
             connection.shutdown(socket.SHUT_RDWR)
         time.sleep(0.05)
-        cluster.pause_nodes("controller-1")
+        cluster.pause_nodes(router_name)
         resume_time = time.monotonic() + PAUSE_SECONDS
         cluster.resume_nodes(*harness.DRIVES)
         new_handle.pwrite(b"new".ljust(BLOCK_SIZE, b"."), 0)
         time.sleep(max(0, resume_time - time.monotonic()))
         assert new_handle.pread(BLOCK_SIZE, 0).startswith(b"new"), "the block changed during the pause"
-        cluster.resume_nodes("controller-1")
+        cluster.resume_nodes(router_name)
         time.sleep(1)
         return bytes(new_handle.pread(BLOCK_SIZE, 0)).rstrip(b".")
 
 
 def detect_fault():
     with run_cluster({"array.failure_timeout": "10s"}) as cluster:
-        name = create_volume_on_each_controller(cluster)[0]["name"]
+        owner, name = create_volume_on_leader(cluster)
         if not HAS_BACKLOG:
             cluster.run_cli("volume", "limit", name, "--iops", 1)
-        contents = [run_trial(cluster, name) for _ in range(TRIAL_COUNT)]
+        contents = [run_trial(cluster, owner, name) for _ in range(TRIAL_COUNT)]
         print(f"the block holds {contents}, expected b'new' in each trial")
         return b"old" in contents
 

@@ -21,7 +21,14 @@ import time
 
 import nbd
 
-from clients_support import IS_CONTROL, create_volume_on_each_controller, harness, run_cluster, run_main
+from clients_support import (
+    IS_CONTROL,
+    create_volume_on_leader,
+    harness,
+    run_cluster,
+    run_main,
+    wait_until_forwarded_pieces_arrive,
+)
 
 WRITE_SIZE, QUEUE_DEPTH, TRIAL_COUNT = harness.MIB, 4, 40
 NEW_DATA = b"n" * WRITE_SIZE * QUEUE_DEPTH
@@ -51,10 +58,10 @@ def pause_process(pid, delay_seconds):
     harness.wait_until_stopped(pid)
 
 
-def run_trial(cluster, name):
-    """Returns the number of overwritten bytes."""
-    pid = cluster.get_node(1)["pid"]
-    connection = open_socket(cluster.get_nbd_uri(name, 1))
+def run_trial(cluster, owner, name, handle):
+    """Returns the number of overwritten bytes. `handle` is connected to the owner."""
+    pid = cluster.get_node(1 - owner)["pid"]
+    connection = open_socket(cluster.get_nbd_uri(name, 1 - owner))
     writer = threading.Thread(target=send_writes, args=(connection,))
     writer.start()
     if not IS_CONTROL:
@@ -66,21 +73,22 @@ def run_trial(cluster, name):
     connection.close()
     if IS_CONTROL:
         pause_process(pid, 0.1)
-    time.sleep(0.1)
-    with cluster.open_volume(name, 0) as handle:
-        handle.pwrite(NEW_DATA, 0)
-        time.sleep(0.05)
-        assert handle.pread(len(NEW_DATA), 0) == NEW_DATA, "the range changed during the pause"
-        cluster.resume_nodes("controller-1")
-        time.sleep(0.3)
-        return bytes(handle.pread(len(NEW_DATA), 0)).count(b"o")
+    # A piece that arrived after the new write would await its confirmation from the paused controller.
+    wait_until_forwarded_pieces_arrive(cluster, owner, handle)
+    handle.pwrite(NEW_DATA, 0)
+    time.sleep(0.05)
+    assert handle.pread(len(NEW_DATA), 0) == NEW_DATA, "the range changed during the pause"
+    cluster.resume_nodes(harness.CONTROLLERS[1 - owner])
+    time.sleep(0.3)
+    return bytes(handle.pread(len(NEW_DATA), 0)).count(b"o")
 
 
 def detect_fault():
     settings = {"controller.network_thread_count": 1} if "--network-threads" in sys.argv else {}
     with run_cluster(settings | {"array.failure_timeout": "10s"}) as cluster:
-        name = create_volume_on_each_controller(cluster)[0]["name"]
-        sizes = [run_trial(cluster, name) // harness.KIB for _ in range(TRIAL_COUNT)]
+        owner, name = create_volume_on_leader(cluster)
+        with cluster.open_volume(name, owner) as handle:
+            sizes = [run_trial(cluster, owner, name, handle) // harness.KIB for _ in range(TRIAL_COUNT)]
         print(f"overwritten KiB per trial: {sizes}, expected 0 in each")
         return any(sizes)
 
