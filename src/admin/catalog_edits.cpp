@@ -26,6 +26,9 @@ public:
     explicit ShardSelector(const Catalog& catalog) : volume_counts_(catalog.shard_count) {
         for (const auto& [id, volume] : catalog.volumes) {
             if (!volume.is_deleting) record_volume(volume);
+            // A restore of the hold has this volume together with the later members of its group.
+            if (!volume.group.empty() && catalog.is_kept_for_hold(volume))
+                group_shards_.try_emplace(volume.group, volume.shard);
         }
     }
 

@@ -1,5 +1,6 @@
 #include "restore/restore_point.h"
 
+#include "common/names.h"
 #include "io/retry.h"
 #include "log/root_copies.h"
 #include "restore/bucket_segments.h"
@@ -268,6 +269,27 @@ Task<Result<InspectedShard>> inspect_shard(const InspectionContext& context, Sha
     co_return co_await inspection.inspect_shard();
 }
 
+// Undoes the deletions that followed the creation of hold `id`. A later volume of the same name gets its id as a
+// suffix.
+void revive_kept_volumes(Catalog& catalog, HoldId id) {
+    std::set<std::string> names;
+    std::vector<Volume*> duplicates;
+    for (auto& [volume_id, volume] : catalog.volumes) {
+        if (id < volume.get_hold_id_limit()) {
+            volume.is_deleting = false;
+            volume.set_hold_id_limit(kNoHold);
+        }
+        if (!volume.is_deleting && !names.insert(volume.name).second) duplicates.push_back(&volume);
+    }
+    for (Volume* volume : duplicates) {
+        const std::string name = volume->name;
+        for (uint64_t number = volume->id; !names.insert(volume->name).second; ++number) {
+            const std::string suffix = "-" + std::to_string(number);
+            volume->name = name.substr(0, kMaxNameLength - suffix.size()) + suffix;
+        }
+    }
+}
+
 // A catalog that is older than a shard can lack a volume or a size, so only the writes before its commit are certain to
 // be restored. It can also list volumes whose data the shard has dropped.
 void reconcile_with_catalog(RestorePoint& point) {
@@ -345,6 +367,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     }
     Result<Catalog> catalog = decode_catalog(catalog_root->checkpoint.state);
     CO_RETURN_IF_ERROR(catalog.status());
+    if (hold_id != kNoHold) revive_kept_volumes(*catalog, hold_id);
     if (catalog->topology.drives.empty()) {
         CO_RETURN_IF_ERROR(co_await check_strip_placement(bucket, array.array_id, config.get_group_count()));
         catalog->topology =

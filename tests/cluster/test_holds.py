@@ -200,6 +200,37 @@ def test_a_pending_hold_keeps_only_the_volumes_that_were_deleted_after_its_creat
     assert cluster.list_volumes().keys() == contents.keys()
 
 
+def test_a_restore_without_hold_keeps_the_deletions_in_a_held_catalog(make_cluster):
+    cluster, array_id, contents = start_filled_cluster(make_cluster)
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/holds/"}])
+    assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "10ms")
+    cluster.run_cli("volume", "delete", VOLUMES[0], "--force")
+    cluster.run_cli("volume", "create", VOLUMES[0], "--size", "64MiB")
+    contents[VOLUMES[0]] = os.urandom(DATA_SIZE)
+    cluster.write_volume(VOLUMES[0], contents[VOLUMES[0]])
+    cluster.set_bucket_denials([])
+    wait_until_holds_are_active(cluster)
+    wait_until_restorable(cluster)
+    cluster.stop()
+    for path in list_objects(cluster, f"{array_id}/roots/ffff/"):
+        path.unlink()
+    run_restore(replace_nodes(cluster))
+    verify_volumes(cluster.start(), contents)
+    assert cluster.list_volumes().keys() == contents.keys()
+
+
+def test_a_group_keeps_its_shard_while_a_pending_hold_has_its_deleted_volumes(cluster):
+    cluster.create_volumes("ungrouped")
+    cluster.create_volumes("first", group="database")
+    shard = cluster.list_volumes()["first"]["shard"]
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{cluster.get_status()['array_id']}/holds/"}])
+    assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "10ms")
+    for volume in ["ungrouped", "first"]:
+        cluster.run_cli("volume", "delete", volume, "--force")
+    cluster.create_volumes("second", group="database")
+    assert cluster.list_volumes()["second"]["shard"] == shard
+
+
 def test_a_pending_hold_is_taken_again_if_the_bucket_loses_its_roots(make_cluster):
     cluster, array_id, _ = start_filled_cluster(make_cluster)
     denials = [{"operations": ["PUT"], "prefix": f"{array_id}/holds/{1:016x}/ffff/"}]

@@ -1,9 +1,6 @@
 #include "controller/control_plane/hold_service.h"
 
-#include <set>
-
 #include "common/mutation.h"
-#include "common/names.h"
 #include "io/retry.h"
 #include "log/root_copies.h"
 
@@ -11,30 +8,6 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-
-// Undoes the deletions that followed the creation of hold `id`. A later volume of the same name gets its id as a
-// suffix. Returns false if there were none.
-bool revive_kept_volumes(Catalog& catalog, HoldId id) {
-    bool has_changed = false;
-    std::set<std::string> names;
-    std::vector<Volume*> duplicates;
-    for (auto& [volume_id, volume] : catalog.volumes) {
-        if (id < volume.get_hold_id_limit()) {
-            volume.is_deleting = false;
-            volume.set_hold_id_limit(kNoHold);
-            has_changed = true;
-        }
-        if (!volume.is_deleting && !names.insert(volume.name).second) duplicates.push_back(&volume);
-    }
-    for (Volume* volume : duplicates) {
-        const std::string name = volume->name;
-        for (uint64_t number = volume->id; !names.insert(volume->name).second; ++number) {
-            const std::string suffix = "-" + std::to_string(number);
-            volume->name = name.substr(0, kMaxNameLength - suffix.size()) + suffix;
-        }
-    }
-    return has_changed;
-}
 
 // Makes every shard take the pending hold `id` again, by giving it a new id. Later pending holds are renumbered too,
 // which preserves the deleted volumes that each keeps. The next release deletes the root copies under the old ids.
@@ -54,11 +27,7 @@ Task<Status> activate_hold(Runtime runtime, CatalogService& catalog, HoldId id, 
     // Only a pending hold keeps deleted volumes from being dropped.
     const CatalogSnapshot snapshot = catalog.get_snapshot();
     if (!snapshot->holds.contains(id) || snapshot->holds.at(id).state != HoldState::kPending) co_return Status();
-    Root root = catalog.get_log()->get_root();
-    Result<Catalog> held_catalog = decode_catalog(root.checkpoint.state);
-    CO_RETURN_IF_ERROR(held_catalog.status());
-    if (revive_kept_volumes(*held_catalog, id)) root.checkpoint.state = encode_catalog(*held_catalog);
-    CO_RETURN_IF_ERROR(co_await write_root_copy(runtime, std::move(root), id));
+    CO_RETURN_IF_ERROR(co_await write_root_copy(runtime, catalog.get_log()->get_root(), id));
     const CatalogUpdate update = [id, state](Catalog& updated) {
         const auto hold = updated.holds.find(id);
         if (hold != updated.holds.end() && hold->second.state == HoldState::kPending) {
