@@ -2,11 +2,12 @@
 
 import os
 import shutil
+from urllib.request import Request
 
 import pytest
 
 from checked_load import run_checked_load
-from harness import CONTROLLERS, DRIVES, OBJECT_STORE, make_credentials_environment, wait_until
+from harness import CONTROLLERS, DRIVES, HTTP_OPENER, OBJECT_STORE, make_credentials_environment, wait_until
 from recovery import (
     DATA_SIZE, VOLUMES, copy_bucket, get_endpoint_setting, get_problem_text, get_restore_error, list_objects,
     replace_nodes, run_restore, select_volumes, start_blank_cluster, start_filled_cluster, verify_bucket,
@@ -249,6 +250,21 @@ def test_a_pending_hold_is_taken_again_if_the_bucket_loses_its_roots(make_cluste
     wait_until_holds_are_active(cluster)
     run_restore(replace_nodes(cluster), "--hold", qualified_name)
     verify_volumes(cluster.start(), contents)
+
+
+def test_a_hold_is_not_activated_without_a_root_that_vanished_after_its_audit(make_cluster):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    prefix = f"{array_id}/holds/{1:016x}/"
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{prefix}0001/"}])
+    assert "still pending" in cluster.get_cli_error("array", "hold", "nightly", "--timeout", "10ms")
+    (path,) = wait_until(lambda: list_objects(cluster, f"{prefix}0000/"), "shard 0 has uploaded its held root")
+    wait_until_restorable(cluster)  # Meanwhile, shard 0 audits the hold.
+    settings = cluster.get_bucket_settings()
+    url = f"{settings['endpoint']}/{settings['bucket']}/{path.name.replace('+', '/')}"
+    HTTP_OPENER.open(Request(url, method="DELETE"), timeout=10).close()
+    cluster.set_bucket_denials([])
+    wait_until_holds_are_active(cluster)
+    assert verify_bucket(cluster, "--hold", "nightly")["is_whole"]
 
 
 @pytest.mark.parametrize("damage_object", [zero_object, truncate_object, None])

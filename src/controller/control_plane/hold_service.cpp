@@ -23,11 +23,23 @@ Status renumber_pending_holds(Catalog& catalog, HoldId id) {
     return {};
 }
 
+Task<Status> restart_hold(CatalogService& catalog, HoldId id) {
+    const CatalogUpdate update = [id](Catalog& updated) { return renumber_pending_holds(updated, id); };
+    co_return (co_await catalog.update(update)).status();
+}
+
 Task<Status> activate_hold(Runtime runtime, CatalogService& catalog, HoldId id, HoldState state) {
     // Only a pending hold keeps deleted volumes from being dropped.
     const CatalogSnapshot snapshot = catalog.get_snapshot();
     if (!snapshot->holds.contains(id) || snapshot->holds.at(id).state != HoldState::kPending) co_return Status();
-    CO_RETURN_IF_ERROR(co_await write_root_copy(runtime, catalog.get_log()->get_root(), id));
+    Root catalog_root = catalog.get_log()->get_root();
+    // The last audit of a shard can be 30 s old or more.
+    Result<std::map<ShardId, Root>> roots = co_await read_newest_root_copies(runtime, snapshot->array_id, id);
+    CO_RETURN_IF_ERROR(roots.status());
+    roots->erase(kCatalogShard);
+    if (roots->size() < snapshot->shard_count && is_rule_enabled(Rule::kHoldNeedsEveryShard))
+        co_return co_await restart_hold(catalog, id);
+    CO_RETURN_IF_ERROR(co_await write_root_copy(runtime, std::move(catalog_root), id));
     const CatalogUpdate update = [id, state](Catalog& updated) {
         const auto hold = updated.holds.find(id);
         if (hold != updated.holds.end() && hold->second.state == HoldState::kPending) {
@@ -84,8 +96,7 @@ Task<> run_hold_service(Runtime runtime, CatalogService& catalog, std::function<
                 (co_await remove_hold(runtime, catalog, id)).IgnoreError();
             } else if (hold.state == HoldState::kPending && std::ranges::any_of(status.shards, is_damaged)) {
                 // Nothing repairs a held root, or a segment that is no longer live.
-                std::ignore =
-                    co_await catalog.update([id](Catalog& updated) { return renumber_pending_holds(updated, id); });
+                (co_await restart_hold(catalog, id)).IgnoreError();
             } else if (hold.state == HoldState::kPending && std::ranges::all_of(status.shards, has_taken_hold)) {
                 const HoldState state =
                     std::ranges::any_of(status.shards, is_partial) ? HoldState::kPartial : HoldState::kActive;
