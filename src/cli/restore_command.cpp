@@ -80,6 +80,8 @@ Status restore_array_from_file(const std::string& config_path, const RestoreOpti
     RETURN_IF_ERROR(config.status());
     const Result<RestoredArray> array = run_restore_array(*config, options);
     RETURN_IF_ERROR(array.status());
+    if (const Status status = array->source.check_is_newest(); !status.ok())
+        fmt::print(stderr, "warning: {}\n", get_message(status));
     const auto is_newer_than_catalog = [&](const InspectedShard& shard) {
         return shard.root.checkpoint.catalog_version > array->source.catalog.version;
     };
@@ -104,6 +106,7 @@ Status check_is_whole(const RestorePoint& point) {
         return make_error(StatusCode::kDataLoss, "volumes of array {:016x} with missing data: {}",
                           point.catalog.array_id, fmt::join(names, ", "));
     }
+    RETURN_IF_ERROR(point.check_is_newest());
     if (point.count_missing_strips() == 0) return {};
     return make_error(StatusCode::kDataLoss,
                       "array {:016x} lacks {} strip(s) but no data; volumes with missing redundancy: {}",

@@ -97,6 +97,13 @@ Status check_missing_data(const ArraySummary& source, const RestorePoint& point)
                       source.array_id, fmt::join(names, ", "), advice);
 }
 
+Status check_damaged_holds(const ArraySummary& source, const RestorePoint& point) {
+    const Status status = point.check_is_newest();
+    if (status.ok()) return {};
+    return make_error(status.code(), "{}\n{}Put a valid object back, or add --accept-data-loss to restore older data.",
+                      get_message(status), describe_holds(source));
+}
+
 Result<Lineage> make_lineage(const RestorePoint& point, const ArrayFormatter& formatter) {
     const Root& source = point.catalog_root;
     uint32_t highest_counter = source.epoch.get_counter();
@@ -199,7 +206,10 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
                              "array {:016x} did not have {} drives; list {} in the configuration file", source.array_id,
                              config.drives.size(), drive_count);
     }
-    if (!options.accepts_data_loss) CO_RETURN_IF_ERROR(check_missing_data(source, *point));
+    if (!options.accepts_data_loss) {
+        CO_RETURN_IF_ERROR(check_missing_data(source, *point));
+        CO_RETURN_IF_ERROR(check_damaged_holds(source, *point));
+    }
     const Result<Lineage> lineage = make_lineage(*point, formatter);
     CO_RETURN_IF_ERROR(lineage.status());
 

@@ -47,7 +47,8 @@ Task<Status> find_holds(Runtime runtime, ArraySummary& array) {
         summary.root_versions[key.shard] = {key.epoch, key.revision};
         if (key.shard != kCatalogShard) continue;
         const Result<Root> root = co_await read_newest_root_copy(runtime, key.array_id, key.hold_id, key.shard);
-        if (absl::IsNotFound(root.status()) || absl::IsDataLoss(root.status())) continue;
+        summary.is_catalog_corrupt = absl::IsDataLoss(root.status());
+        if (absl::IsNotFound(root.status()) || summary.is_catalog_corrupt) continue;
         CO_RETURN_IF_ERROR(root.status());
         Result<Catalog> catalog = decode_catalog(root->checkpoint.state);
         CO_RETURN_IF_ERROR(catalog.status());
@@ -309,6 +310,16 @@ Status check_unselected_arrays(std::span<const ArraySummary> arrays, std::span<c
 HoldId ArraySummary::find_recent_hold(ShardId shard) const {
     const auto entry = recent_hold_ids.find(shard);
     return entry != recent_hold_ids.end() && selected_hold_id == kNoHold ? entry->second : kNoHold;
+}
+
+HoldId ArraySummary::find_later_hold(const Root& root) const {
+    if (selected_hold_id != kNoHold) return kNoHold;
+    for (const auto& [id, summary] : holds) {
+        if (id != find_recent_hold(root.shard) && !summary.is_catalog_corrupt) continue;
+        const auto version = summary.root_versions.find(root.shard);
+        if (version != summary.root_versions.end() && version->second > root.get_version()) return id;
+    }
+    return kNoHold;
 }
 
 std::vector<std::string> ArraySummary::list_hold_names() const {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "controller/catalog.h"
-#include "format/lineage.h"
+#include "format/root.h"
 #include "io/runtime.h"
 #include "io/task.h"
 
@@ -11,6 +11,7 @@ namespace vdarray {
 struct HoldSummary {
     Hold hold;                 // Without a name if no catalog in the bucket lists it.
     bool has_catalog = false;  // False if it is pending, released or not fully copied.
+    bool is_catalog_corrupt = false;
     size_t root_count = 0;
     std::map<ShardId, std::tuple<Epoch, uint64_t>> root_versions;
 };
@@ -37,6 +38,9 @@ struct ArraySummary {
 
     // Returns kNoHold if `recent_hold_ids` lacks the shard, or if a hold is selected.
     HoldId find_recent_hold(ShardId shard) const;
+    // Returns a hold that should have provided a later root than `root`, or kNoHold. Always kNoHold if a hold is
+    // selected.
+    HoldId find_later_hold(const Root& root) const;
     // The qualified names of the holds that have a catalog.
     std::vector<std::string> list_hold_names() const;
 };

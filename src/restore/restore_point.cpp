@@ -112,9 +112,9 @@ private:
             root = co_await read_newest_root_copy(context_.bucket, address_.array_id, recent_hold_id, address_.shard);
             result_.is_root_copy_absent = root.ok();
         }
-        const bool is_lost = root.ok() ? root->lineage.first_epoch != address_.lineage.first_epoch
-                                       : absl::IsNotFound(root.status()) || absl::IsDataLoss(root.status());
-        if (!is_lost) co_return root;
+        result_.is_root_lost = root.ok() ? root->lineage.first_epoch != address_.lineage.first_epoch
+                                         : absl::IsNotFound(root.status()) || absl::IsDataLoss(root.status());
+        if (!result_.is_root_lost) co_return root;
         root = Root{.array_id = address_.array_id, .shard = address_.shard, .lineage = address_.lineage};
         root->lineage.lost_map_volume_limit = catalog_.next_volume_id;
         co_return root;
@@ -314,6 +314,16 @@ void reconcile_with_catalog(RestorePoint& point) {
 
 }  // namespace
 
+Status RestorePoint::check_is_newest() const {
+    if (damaged_hold_ids.empty()) return {};
+    std::vector<std::string> prefixes;
+    prefixes.reserve(damaged_hold_ids.size());
+    for (const HoldId id : damaged_hold_ids) prefixes.push_back(get_roots_prefix(catalog.array_id, id));
+    return make_error(StatusCode::kDataLoss,
+                      "the newest restore point of array {:016x} is unusable, because an object under {} is corrupt",
+                      catalog.array_id, fmt::join(prefixes, ", "));
+}
+
 std::vector<InspectedVolume> RestorePoint::list_volumes() const {
     std::vector<InspectedVolume> volumes;
     for (const auto& [id, volume] : catalog.volumes) {
@@ -389,6 +399,11 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
             point.shards.push_back(*std::move(result));
         }
     }
+    point.damaged_hold_ids.insert(array.find_later_hold(point.catalog_root));
+    for (const InspectedShard& shard : point.shards) {
+        if (!shard.is_root_lost) point.damaged_hold_ids.insert(array.find_later_hold(shard.root));
+    }
+    point.damaged_hold_ids.erase(kNoHold);
     reconcile_with_catalog(point);
     co_return point;
 }

@@ -13,6 +13,7 @@ struct InspectedShard {
     // Its manifest omits the newest run that is lost and all older ones, as those can hold overwritten data.
     Root root;
     bool is_root_copy_absent = false;  // `root` is that of a hold instead.
+    bool is_root_lost = false;         // `root` is a placeholder, and every volume is unreadable.
     uint64_t segment_count = 0;
     uint64_t missing_strip_count = 0;
     std::set<VolumeId> unknown_volumes;  // They have data, and the catalog is too old to list them.
@@ -35,7 +36,10 @@ struct RestorePoint {
     std::string bucket;                  // See ArraySummary.
     std::optional<Hold> hold;
     bool is_catalog_copy_absent = false;  // The catalog is that of the last hold instead.
+    std::set<HoldId> damaged_hold_ids;    // They have later roots, which are corrupt or have a corrupt catalog.
 
+    // Fails with kDataLoss unless `damaged_hold_ids` is empty.
+    Status check_is_newest() const;
     std::vector<InspectedVolume> list_volumes() const;
     std::vector<std::string> list_volume_names(bool InspectedVolume::* filter) const;
     std::set<ArrayId> list_array_ids() const;

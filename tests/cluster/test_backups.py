@@ -79,6 +79,29 @@ def test_a_restore_takes_a_shard_without_a_root_copy_from_the_last_hold(make_clu
     verify_volumes(cluster.start(), contents)
 
 
+@pytest.mark.parametrize("shard_name", ["0003", "ffff"])
+def test_a_restore_refuses_older_root_copies_if_a_later_held_root_is_corrupt(make_cluster, shard_name):
+    cluster, array_id, contents = start_filled_cluster(make_cluster)
+    cluster.run_cli("array", "hold", "first")  # Keeps the segments of old_roots.
+    wait_until_restorable(cluster)
+    cluster.stop()
+    old_roots = {path: path.read_bytes() for path in list_objects(cluster, f"{array_id}/roots/")}
+    write_volumes(cluster.start())
+    cluster.run_cli("array", "hold", "nightly")
+    cluster.stop()
+    for path in list_objects(cluster, f"{array_id}/roots/"):
+        path.unlink()
+    for path, data in old_roots.items():
+        path.write_bytes(data)
+    for path in list_objects(cluster, f"{array_id}/holds/*/{shard_name}/"):
+        path.write_bytes(bytes(path.stat().st_size))
+    assert f"{array_id}/holds/" in get_restore_error(replace_nodes(cluster))
+    assert not verify_bucket(cluster)["is_whole"]
+    assert select_volumes(run_restore(cluster, "--accept-data-loss"), "complete") == VOLUMES
+    (volume,) = [name for name, entry in cluster.start().list_volumes().items() if entry["shard"] == 3]
+    verify_volumes(cluster, {volume: contents[volume]})
+
+
 def test_a_restore_prefers_the_hold_of_a_backup_without_root_copies_to_an_older_bucket(make_cluster):
     backup, array_id, _ = start_filled_cluster(make_cluster)
     cluster = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(backup)})
