@@ -199,7 +199,8 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     const bool is_drill = options.is_drill || is_source_running;
     const bool uses_both_buckets = !is_drill || std::ranges::count_if(*arrays, count_held_roots) > 1;
     Result<RestorePoint> point = co_await inspect_restore_point(
-        runtime, config, source, {.uses_both_buckets = uses_both_buckets, .replaces_absent_root_copies = true});
+        runtime, config, source,
+        {.uses_both_buckets = uses_both_buckets, .replaces_absent_root_copies = true, .extends_volumes = true});
     CO_RETURN_IF_ERROR(point.status());
     if (const size_t drive_count = point->catalog.topology.drives.size(); drive_count > config.drives.size()) {
         co_return make_error(StatusCode::kFailedPrecondition,

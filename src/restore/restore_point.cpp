@@ -73,6 +73,7 @@ public:
         CO_RETURN_IF_ERROR(co_await load_newest_root());
         CO_RETURN_IF_ERROR(co_await check_segments());
         CO_RETURN_IF_ERROR(co_await assess_segments());
+        if (context_.options.extends_volumes) CO_RETURN_IF_ERROR(co_await find_extended_sizes());
         add_volumes_below(result_.root.lineage.lost_map_volume_limit, result_.unreadable_volumes);
         for (const RunPointer& run : runs_) {
             for (const VolumeUsage& usage : run->footer.volumes) {
@@ -246,6 +247,27 @@ private:
         co_return Status();
     }
 
+    // A volume can have grown after the catalog's copy. A later resize must not expose those blocks in place of zeros.
+    Task<Status> find_extended_sizes() {
+        const uint64_t catalog_version = result_.root.checkpoint.catalog_version;
+        if (catalog_version != 0 && catalog_version <= catalog_.version) co_return Status();
+        RunMerger merger(reader_, runs_);
+        for (const auto& [id, volume] : catalog_.volumes) {
+            if (volume.shard != address_.shard || volume.is_deleting) continue;
+            merger.set_key_range({make_block_key(id, volume.size_bytes + kBlockSize - 1), make_block_key(id + 1, 0)});
+            while (!merger.is_finished()) {
+                const Result<EntryList> entries = co_await merger.read_next_entries();
+                // assess_segments reports the volumes of a lost map.
+                if (!entries.ok()) co_return absl::IsDataLoss(entries.status()) ? Status() : entries.status();
+                for (const MapEntry& entry : *entries) {
+                    if (!entry.is_tombstone())
+                        result_.extended_sizes[id] = get_block_offset(entry.keys.end - 1) + kBlockSize;
+                }
+            }
+        }
+        co_return Status();
+    }
+
     void add_volumes_below(VolumeId limit, std::set<VolumeId>& volumes) const {
         for (const auto& [id, volume] : catalog_.volumes) {
             if (id < limit && volume.shard == address_.shard) volumes.insert(id);
@@ -294,6 +316,7 @@ void revive_kept_volumes(Catalog& catalog, HoldId id) {
 // be restored. It can also list volumes whose data the shard has dropped.
 void reconcile_with_catalog(RestorePoint& point) {
     for (InspectedShard& shard : point.shards) {
+        for (const auto& [id, size_bytes] : shard.extended_sizes) point.catalog.volumes.at(id).size_bytes = size_bytes;
         Checkpoint& checkpoint = shard.root.checkpoint;
         if (checkpoint.catalog_version <= point.catalog.version) continue;
         bool has_known_deletion = false;

@@ -16,7 +16,8 @@ struct InspectedShard {
     bool is_root_lost = false;         // `root` is a placeholder, and every volume is unreadable.
     uint64_t segment_count = 0;
     uint64_t missing_strip_count = 0;
-    std::set<VolumeId> unknown_volumes;  // They have data, and the catalog is too old to list them.
+    std::set<VolumeId> unknown_volumes;           // They have data, and the catalog is too old to list them.
+    std::map<VolumeId, uint64_t> extended_sizes;  // The end of the last block, if that is beyond the catalog's size.
     std::set<VolumeId> unreadable_volumes;
     std::set<VolumeId> degraded_volumes;  // With missing strips that parity can rebuild.
     std::set<ArrayId> array_ids;          // Of the prefixes that hold its strips.
@@ -51,6 +52,7 @@ struct InspectionOptions {
     bool finds_degraded_volumes = false;       // Reads the block map of each shard that lacks any strip.
     bool reads_data = false;                   // Verifies the checksum of every strip, besides its existence and size.
     bool replaces_absent_root_copies = false;  // With the roots of the last hold.
+    bool extends_volumes = false;              // See InspectedShard::extended_sizes.
 };
 
 Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& config, const ArraySummary& array,

@@ -174,6 +174,31 @@ def test_a_deleted_volume_is_not_restored_as_zeros_from_an_older_catalog(make_cl
     assert list(cluster.list_volumes()) == VOLUMES[1:]
 
 
+PARTIAL_LAST_BLOCK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                                       reason="see journal/resize-after-restore-exposed-writes.md")
+
+
+@pytest.mark.parametrize("old_size, write_offset", [
+    (MIB, 3 * MIB - 512), pytest.param(MIB + 512, MIB + 512, marks=PARTIAL_LAST_BLOCK)])
+def test_a_resize_adds_zeros_after_a_restore_from_an_older_catalog(make_cluster, old_size, write_offset):
+    cluster, array_id, contents = start_filled_cluster(make_cluster)
+    cluster.create_volumes("resized", size=f"{old_size}B")
+    cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the catalog is copied")
+    wait_until_restorable(cluster)
+    cluster.set_bucket_denials([{"operations": ["PUT"], "prefix": f"{array_id}/roots/ffff/"}])
+    cluster.run_cli("volume", "resize", "resized", "--size", "4MiB")
+    data = os.urandom(512)
+    cluster.write_volume("resized", data, write_offset)
+    wait_until_restorable(cluster)
+    run_restore(replace_nodes(cluster))
+    sizes = {name: volume["size_bytes"] for name, volume in cluster.start().list_volumes().items()}
+    cluster.run_cli("volume", "resize", "resized", "--size", "4MiB")
+    if any(cluster.read_volume("resized", 4 * MIB - sizes["resized"], sizes["resized"])):
+        pytest.fail(f"the range after size={sizes['resized']} is not zero")
+    assert sizes == dict.fromkeys(contents, 1024 * MIB) | {"resized": write_offset + len(data)}
+    assert cluster.read_volume("resized", len(data), write_offset) == data
+
+
 def test_a_restore_frees_the_data_of_a_volume_that_an_older_catalog_lacks(make_cluster):
     cluster, array_id, contents = start_filled_cluster(make_cluster)
     cluster.wait_for_status(lambda status: status["object_store"]["lag_seconds"] == 0, "the catalog is copied")
