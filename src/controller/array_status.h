@@ -25,12 +25,13 @@ struct ShardLoad {
 };
 
 struct ShardHoldStatus {
-    std::vector<HoldId> taken_ids;     // A committed root records these holds.
-    std::vector<HoldId> damaged_ids;   // The bucket has lost a root or a strip of these holds.
-    std::vector<HoldId> partial_ids;   // See HeldRoot.
-    std::vector<HoldId> unlisted_ids;  // See UnlistedHolds.
+    std::vector<HoldId> taken_ids;      // A committed root records these holds.
+    std::vector<HoldId> damaged_ids;    // The bucket has lost a root or a strip of these holds.
+    std::vector<HoldId> partial_ids;    // See HeldRoot.
+    std::vector<HoldId> unlisted_ids;   // See UnlistedHolds.
+    std::vector<HoldId> unaudited_ids;  // An earlier owner took these holds, and this one has not checked them yet.
 
-    VDARRAY_FIELDS(taken_ids, damaged_ids, partial_ids, unlisted_ids)
+    VDARRAY_FIELDS(taken_ids, damaged_ids, partial_ids, unlisted_ids, unaudited_ids)
 };
 
 // What the requests of an open shard wait for.

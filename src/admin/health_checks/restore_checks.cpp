@@ -84,6 +84,14 @@ void check_holds(HealthAssessment& assessment, const Catalog& catalog) {
                                                "`vdarray array release {}` and delete its volumes.",
                                                hold.name));
         }
+        const auto is_unaudited = [id](const ShardStatus& shard) {
+            return std::ranges::count(shard.holds.unaudited_ids, id) > 0;
+        };
+        if (is_hold_taken(hold.state) && std::ranges::any_of(assessment.status.shards, is_unaudited)) {
+            assessment.add_problem(Health::kDegraded,
+                                   fmt::format("new shard owners are checking the objects of hold {}", hold.name),
+                                   "Wait. If this lasts, check that the controllers can list and read the bucket.");
+        }
         const auto is_damaged = [id](const ShardStatus& shard) {
             return std::ranges::count(shard.holds.damaged_ids, id) > 0;
         };

@@ -117,12 +117,14 @@ ShardHoldStatus ShardHolds::get_status() const {
     }
     for (const auto& [id, entry] : entries_) {
         if (entry.is_damaged) status.damaged_ids.push_back(id);
+        if (!entry.is_damaged && !entry.is_audited) status.unaudited_ids.push_back(id);
     }
     return status;
 }
 
 // An earlier owner may have uploaded a root for this hold without recording it. That root has a lower key.
 Task<> ShardHolds::take_hold(HoldId id, Entry& entry) {
+    entry.is_audited = true;  // By check_strips, before the hold counts.
     const uint64_t start_time_ms = options_.runtime.executor.get_unix_time_ms();
     co_await options_.log.flush();
     // The drives upload only live strips, so each attempt chooses the current root.
@@ -244,6 +246,7 @@ Task<> ShardHolds::load_hold(HeldRoot held_root, Entry& entry) {
     }
     options_.store.request_orphan_sweep();
     entry.held_root = held_root;
+    is_audit_requested_ |= !entry.is_audited;
     if (audits_.get_task_count() == 0) audits_.spawn(run_audits());
 }
 
@@ -253,6 +256,7 @@ Task<> ShardHolds::run_audits() {
     const RootBackup& backup = options_.log.get_backup();
     while (!entries_.empty()) {
         const uint64_t request_count = backup.get_verification_request_count();
+        is_audit_requested_ = false;
         bool has_failed = !(co_await audit_holds()).ok();
         Duration interval = kMinAuditInterval;
         for (const auto& [id, entry] : entries_) {
@@ -263,7 +267,8 @@ Task<> ShardHolds::run_audits() {
         const Instant deadline = executor.get_time() + interval / (has_failed ? kAuditsPerIntervalAfterFailure : 1);
         do {
             co_await sleep_for(kAuditCheckInterval);
-        } while (executor.get_time() < deadline && backup.get_verification_request_count() == request_count);
+        } while (executor.get_time() < deadline && !is_audit_requested_ &&
+                 backup.get_verification_request_count() == request_count);
     }
 }
 
@@ -282,6 +287,7 @@ Task<Status> ShardHolds::audit_holds() {
         const bool lacks_strips = !std::ranges::all_of(*entry->second.segments, [&](const ListedSegment& segment) {
             return contains_segment(*whole_segments, segment);
         });
+        entry->second.is_audited = true;
         entry->second.is_damaged = !status.ok() || (lacks_strips && is_rule_enabled(Rule::kAuditHeldSegments));
     }
     co_return Status();

@@ -43,6 +43,7 @@ private:
         HeldRoot held_root;  // Set with `segments`.
         bool is_active = false;
         bool is_damaged = false;
+        bool is_audited = false;  // This owner has compared the hold's objects with the bucket.
         TaskScope tasks;
     };
 
@@ -79,6 +80,7 @@ private:
     Options options_;
     std::map<HoldId, Entry> entries_;
     bool has_volume_with_lost_map_ = false;  // See Lineage::lost_map_volume_limit.
+    bool is_audit_requested_ = false;
     UnlistedHolds unlisted_holds_;
     TaskScope audits_;
 };

@@ -3,10 +3,9 @@
 Trigger: the bucket, with 100 ms of latency, loses objects that only a hold keeps. A controller is drained and resumed.
 Expected (P7, docs/recovery.md): `status` stays `degraded`. --control omits the drain.
 """
-# expected-failure: non-strict
 import time
 
-from restore_support import IS_CONTROL, Array, run_main
+from restore_support import IS_CONTROL, Array, run_main, wait_until
 
 
 def detect_fault():
@@ -18,8 +17,15 @@ def detect_fault():
     held_keys = [key for key in array.list_keys() if "/strips/" in key]
     array.run_cli("volume", "delete", "ledger", "--force")
     time.sleep(8)
-    array.delete_keys(held_keys)
-    array.wait_for_status(lambda status: "lost objects of hold" in str(status["problems"]), "the hold is damaged", 120)
+
+    def damage_hold():
+        """The drives upload a strip again until collection has ended."""
+        array.delete_keys(set(held_keys) & set(array.list_keys()))
+        return "lost objects of hold" in array.describe_status()
+
+    wait_until(damage_hold, "the hold is damaged", 120, interval=1)
+    time.sleep(3)
+    wait_until(damage_hold, "the hold stays damaged", 120, interval=1)
     exit_codes = []
     for _ in range(3):
         if not IS_CONTROL:
