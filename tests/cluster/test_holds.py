@@ -116,6 +116,21 @@ def test_status_names_the_volumes_of_a_hold_that_has_lost_a_strip(make_cluster):
     cluster.wait_until_healthy()
 
 
+def test_the_advised_verification_of_a_damaged_hold_works_on_a_drill(make_cluster):
+    cluster, _, _ = start_filled_cluster(make_cluster)
+    cluster.run_cli("array", "hold", "drill")
+    array_id = run_restore(replace_nodes(cluster), "--hold", "drill", "--drill")["array_id"]
+    cluster.start().wait_until_healthy()
+    cluster.run_cli("array", "hold", "nightly")
+    cluster.stop()
+    for path in list_objects(cluster, f"{array_id}/holds/*/0000/"):
+        path.unlink()
+    status = cluster.start().wait_for_status(lambda status: "lost objects of hold" in get_problem_text(status),
+                                             "the loss is reported")
+    (action,) = [problem["action"] for problem in status["problems"] if "lost objects" in problem["description"]]
+    assert "with missing data" in cluster.get_cli_error(*action.split("`")[1].split()[1:])
+
+
 def truncate_object(data):
     return data[:len(data) // 2]
 

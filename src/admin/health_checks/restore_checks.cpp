@@ -100,9 +100,9 @@ void check_holds(HealthAssessment& assessment, const Catalog& catalog) {
             Health::kDegraded,
             fmt::format("the bucket has lost objects of hold {}{}", hold.name,
                         describe_affected_volumes(assessment.status, is_damaged)),
-            fmt::format("`vdarray array verify --bucket-only --hold {0}` shows what it can still restore. Put the "
-                        "objects back, or run `vdarray array release {0}`.",
-                        hold.name));
+            fmt::format("`vdarray array verify --bucket-only --array-id {:016x} --hold {}` shows what it can still "
+                        "restore. Put the objects back, or run `vdarray array release {}`.",
+                        catalog.array_id, hold.get_qualified_name(), hold.name));
     }
 }
 
