@@ -61,7 +61,7 @@ const NodeThread& NodeProcess::add_thread(ReactorThreadOptions options, const No
     std::unique_ptr<ObjectStore> source;
     if (const std::optional<Config::ObjectStore> settings = config_.get_source_object_store()) {
         source = object_store_thread == nullptr
-                     ? get_value_or_exit(make_s3_client(reactor, *settings, source_metrics_))
+                     ? get_value_or_exit(make_source_s3_client(reactor, *settings, source_metrics_))
                      : make_object_store_proxy(reactor, object_store_thread->runtime.executor,
                                                *object_store_thread->source_object_store);
     }

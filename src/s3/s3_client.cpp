@@ -302,17 +302,34 @@ private:
     TaskScope requests_;
 };
 
-}  // namespace
-
-Result<std::unique_ptr<ObjectStore>> make_s3_client(Reactor& reactor, const Config::ObjectStore& config,
-                                                    Metrics& metrics, Duration credentials_reload_interval) {
+Result<std::unique_ptr<ObjectStore>> make_client(Reactor& reactor, const Config::ObjectStore& config, Metrics& metrics,
+                                                 Result<S3Credentials> credentials,
+                                                 Duration credentials_reload_interval) {
     RETURN_IF_ERROR(validate_object_store(config));
-    Result<S3Credentials> credentials = load_s3_credentials(config.credentials_file);
     RETURN_IF_ERROR(credentials.status());
     Result<std::unique_ptr<HttpClient>> http_client = make_http_client(reactor.get_network(), config);
     RETURN_IF_ERROR(http_client.status());
     return std::make_unique<S3Client>(reactor, config, *std::move(http_client), std::move(*credentials),
                                       credentials_reload_interval, metrics);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ObjectStore>> make_s3_client(Reactor& reactor, const Config::ObjectStore& config,
+                                                    Metrics& metrics, Duration credentials_reload_interval) {
+    return make_client(reactor, config, metrics, load_s3_credentials(config.credentials_file),
+                       credentials_reload_interval);
+}
+
+Result<std::unique_ptr<ObjectStore>> make_source_s3_client(Reactor& reactor, const Config::ObjectStore& config,
+                                                           Metrics& metrics) {
+    Result<S3Credentials> credentials = load_s3_credentials(config.credentials_file);
+    if (absl::IsNotFound(credentials.status())) {
+        spdlog::warn("[restore_source] has no credentials: {}; remove that table if the source is no longer needed",
+                     get_message(credentials.status()));
+        credentials = S3Credentials{};
+    }
+    return make_client(reactor, config, metrics, std::move(credentials), kCredentialsReloadInterval);
 }
 
 Status check_bucket_access(const Config::ObjectStore& config) {

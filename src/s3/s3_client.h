@@ -9,10 +9,18 @@
 
 namespace vdarray {
 
+constexpr Duration kCredentialsReloadInterval = 10s;
+
 // The client runs on `reactor`, which should be a background thread's. Others use make_object_store_proxy.
 // Temporary credentials are rotated by rewriting their file, which is read again after `credentials_reload_interval`.
 Result<std::unique_ptr<ObjectStore>> make_s3_client(Reactor& reactor, const Config::ObjectStore& config,
-                                                    Metrics& metrics, Duration credentials_reload_interval = 10s);
+                                                    Metrics& metrics,
+                                                    Duration credentials_reload_interval = kCredentialsReloadInterval);
+
+// For a node's [restore_source], which may no longer be needed. While its credentials file is absent, requests are
+// unsigned, so the source fails like one that denies access.
+Result<std::unique_ptr<ObjectStore>> make_source_s3_client(Reactor& reactor, const Config::ObjectStore& config,
+                                                           Metrics& metrics);
 
 // The start-up check. Returns an error that names the fix if the settings, the credentials or the bucket are wrong.
 // An unreachable server, an expired token or a denial by policy only logs a warning, as the array must start without

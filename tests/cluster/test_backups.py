@@ -298,6 +298,23 @@ def test_a_restore_by_array_id_warns_of_a_running_sibling_restore(make_cluster):
                                     "the running sibling is reported", 30)
 
 
+def test_nodes_start_without_the_credentials_file_of_an_unneeded_source(make_cluster, tmp_path):
+    source, _, contents = start_filled_cluster(make_cluster)
+    source.run_cli("array", "hold", "nightly")
+    source.stop()
+    source.start_node(OBJECT_STORE)
+    credentials_path = tmp_path / "source-credentials"
+    credentials_path.write_text("[default]\naws_access_key_id = reader\naws_secret_access_key = test-secret\n")
+    settings = get_endpoint_setting(source) | {"credentials_file": credentials_path}
+    cluster = start_blank_cluster(make_cluster, {"restore_source": settings})
+    run_restore(cluster, "--hold", "nightly")
+    assert not cluster.start().wait_until_healthy()["restore"]["is_source_needed"]
+    cluster.stop()
+    credentials_path.unlink()
+    cluster.start().wait_until_healthy()
+    verify_volumes(cluster, contents)
+
+
 def test_the_source_is_needed_while_a_root_copy_refers_to_it(make_cluster):
     cluster, _, _ = start_filled_cluster(make_cluster)
     cluster.run_cli("array", "hold", "nightly")
