@@ -164,6 +164,9 @@ void ShardLog::follow_drive_audits() {
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         const DriveHeartbeat::Reply& report = drives_.get_report(slot);
         const std::tuple audit(report.member, report.local_disk.audit_number, report.local_disk.verification.id);
+        const StripVerification& verification = report.local_disk.verification;
+        if (verification.is_running || verification.id != std::get<2>(drive_audits_[slot]))
+            last_verification_time_ = runtime_.executor.get_time();
         if (std::exchange(drive_audits_[slot], audit) == audit) continue;
         if (is_rule_enabled(Rule::kVerifyRootCopyAfterLoss)) backup_.request_verification();
     }

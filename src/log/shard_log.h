@@ -56,6 +56,8 @@ public:
     uint64_t get_copied_revision() const { return backup_.get_copied_revision(); }
     // The drives' verifications since whose start the root copy has been checked, successfully or not.
     std::vector<uint64_t> list_checked_verifications() const;
+    // When a drive last reported a new or running verification.
+    Instant get_last_verification_time() const { return last_verification_time_; }
     SlotMask get_live_members() const { return queue_.get_voters(); }
 
     bool has_inherited_records() const { return get_root().checkpoint.flushed_sequence < last_recovered_sequence_; }
@@ -124,6 +126,7 @@ private:
     SlotMask retired_slots_ = 0;  // The root still names their members, which get no more records.
     // Each process, its last audit number and its last verification id.
     std::array<std::tuple<Member, uint64_t, uint64_t>, kGroupSize> drive_audits_;
+    Instant last_verification_time_ = Instant::min();
     RootWriter roots_;
     RecordQueue queue_;
     RecordReader reader_;

@@ -387,7 +387,12 @@ ShardStatus ShardOwner::get_status() const {
     store.redundancy.is_clone_running = log_.is_clone_running();
     store.redundancy.root_revision = log_.get_root().revision;
     store.redundancy.copied_root_revision = log_.get_copied_revision();
-    store.redundancy.checked_verification_ids = log_.list_checked_verifications();
+    // A verification waits for a retry of the failed reads, unless that is stuck.
+    constexpr Duration kReadRetryTimeout = 20s;
+    const Instant verification_time = log_.get_last_verification_time();
+    if (!failed_reads_.has_failure_before(verification_time) ||
+        verification_time + kReadRetryTimeout < executor_.get_time())
+        store.redundancy.checked_verification_ids = log_.list_checked_verifications();
     return {.shard = log_.get_root().shard,
             .owner = get_epoch().get_controller(),
             .epoch = get_epoch(),

@@ -4,7 +4,6 @@ Trigger: a restored array starts while its source lacks objects, and a client's 
 Expected (docs/operations.md, "Data is unrecoverable"): the command exits 0, because all data is whole afterwards.
 --control removes no object.
 """
-# expected-failure: non-strict
 import time
 
 from restore_support import IS_CONTROL, VOLUMES, Array, print_result, run_main, wait_until
