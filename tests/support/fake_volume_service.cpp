@@ -31,7 +31,9 @@ public:
     }
     Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override {
         CO_RETURN_IF_ERROR((co_await read_catalog()).status());
-        CO_RETURN_IF_ERROR(array_.edit_catalog(update));
+        const Status status = array_.edit_catalog(update);
+        array_.failed_update_count += !status.ok();
+        CO_RETURN_IF_ERROR(status);
         co_return array_.catalog_;
     }
     const CatalogSnapshot& get_cached_catalog() const override { return cached_catalog; }

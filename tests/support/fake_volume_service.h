@@ -50,6 +50,7 @@ public:
     std::vector<ConnectionId> cancelled_connections;  // Their requests run all the same, like those at an owner.
     std::map<VolumeId, int> attachment_counts;
     std::vector<size_t> request_counts;  // By worker.
+    size_t failed_update_count = 0;      // Of those that the frontends passed to update_catalog.
 
 private:
     friend class FakeVolumeService;

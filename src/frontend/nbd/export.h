@@ -38,7 +38,7 @@ struct Export {
 
 // Fails if the volume is gone or hidden from the host, or if the client has opened a higher generation.
 Status check_export(const Catalog& catalog, const Export& target);
-// A CatalogUpdate for an export with a client.
+// For an export with a client. Leaves `catalog` unchanged if it fails.
 Status record_generation(Catalog& catalog, const Export& target);
 bool is_generation_recorded(const Catalog& catalog, const Export& target);
 WriterIdentity make_writer_identity(const Export& target);

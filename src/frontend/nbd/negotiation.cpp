@@ -213,10 +213,15 @@ private:
     }
 
     Task<Status> store_generation(const Export& target) {
-        const CatalogUpdate update = [target](Catalog& catalog) { return record_generation(catalog, target); };
+        // Each failed update restarts its batch with a copy of the catalog, and thousands outlast the catalog's lock.
+        const auto edit_status = std::make_shared<Status>();
+        const CatalogUpdate update = [target, edit_status](Catalog& catalog) {
+            *edit_status = record_generation(catalog, target);
+            return Status();
+        };
         while (true) {
             const Result<CatalogSnapshot> updated = co_await get_service().update_catalog(update);
-            if (!absl::IsUnavailable(updated.status())) co_return updated.status();
+            if (!absl::IsUnavailable(updated.status())) co_return updated.ok() ? *edit_status : updated.status();
             co_await sleep_for(kUpdateRetryInterval);
         }
     }

@@ -106,6 +106,7 @@ TEST_F(NbdNegotiationTest, ClientIdsPerVolumeAreBounded) {
         open_client(fmt::format("data?client=c{}&generation=0", index));
     }
     EXPECT_EQ(connect_client().open_export("data?client=extra&generation=1"), OptionReply::kErrorPolicy);
+    EXPECT_EQ(array.failed_update_count, 0);  // Each would restart its batch.
     EXPECT_EQ(connect_client().open_export("data?client=c0&generation=1"), OptionReply::kAck);
 }
 
