@@ -24,7 +24,7 @@ that this controller does not know yet. Both now check the bound, at no cost. Th
 ## Second review: the bucket, name look-ups and the code added for 0.5.0
 
 A model developer listed the checks with `git grep`, in `src` without `cli`, `bench` and `local`, which serve no array. It then read the
-code that takes in outside data and follows it (`s3`, `bucket`, `restore`, `format`, and most of `segment`, `store`, `admin`, the control
+code that takes in outside data and follows it (`s3`, `bucket`, `restore`, `format`, and most of `segment`, `store`, `admin`, `frontend`, the control
 plane and the drive's strip service), and the changes to the nodes since commit 12f246a.
 
 | Kind | Lines | Reachable |
@@ -42,10 +42,11 @@ plane and the drive's strip service), and the changes to the nodes since commit 
 | A restore accepted a manifest above the 8 KiB that an owner asserts at its next checkpoint. | `decode_manifest_state` checks the size. | `DecodingRejectsAStateAboveTheCheckpointLimit` (accepted) |
 | Deleting a segment of a drive group that the catalog lacks indexed past the drive links. | It is skipped. Its objects stay until the group is added. | `DeletionSkipsASegmentOfAnAbsentDriveGroup` (segmentation fault) |
 | Errors quoted a listed key or continuation token of any length. Nodes exchange errors, and assert that a frame is at most 16 MiB. | A listing with one above 4 KiB fails. | `ListingErrorDoesNotQuoteAnOversizedKeyOrToken` (an error of 17 MiB) |
+| Each grant after an unconfirmed revocation listed its volumes again in the recent grants, which the controllers exchange in one frame. By calculation, about 500 such grants of 8,192 volumes exceed it. | A grant replaces the earlier entries of its volumes. | `GrantsAfterUnconfirmedRevocationsDoNotGrowTheCatalog` (growth in each cycle) |
 
 None was shown on real processes. The fixes add no work to reads or writes.
 
 **Not covered.** `grep` cannot count `operator[]` or a dereferenced optional or result, so those were checked only in the code that was read.
-In `log`, `io`, `tls`, the drive's log, the data path and the frontends, only the matching lines and the changes were read. A forger who
+In `log`, `io`, `tls`, the drive's log and the data path, only the matching lines and the changes were read. A forger who
 computes the checksums can still supply a footer that exhausts memory, counters near their maximum, or a manifest just under 8 KiB
 that its volume index then enlarges. These were not tried.

@@ -121,14 +121,17 @@ void mark_revoked_volumes(Host& host, absl::FunctionRef<bool(VolumeId)> is_revok
     std::ranges::sort(ids);
 }
 
-// Requests under an ended grant are refused without its entry, and the next grant adds a new one.
-void remove_ended_grants(Catalog& catalog) {
+// Requests under an ended grant are refused without its entry, and the next grant adds a new one. `new_grant` also
+// ends the earlier grants of its volumes whose revocation is unconfirmed.
+void remove_ended_grants(Catalog& catalog, const RecentGrant& new_grant) {
     for (RecentGrant& grant : std::exchange(catalog.recent_grants, {})) {
         const auto host = catalog.hosts.find(grant.host_name);
         if (host == catalog.hosts.end()) {
             if (!grant.host_name.empty()) continue;
         } else if (!grant.volumes.empty()) {
-            std::erase_if(grant.volumes, [&ids = host->second.granted_volumes](VolumeId id) {
+            std::erase_if(grant.volumes, [&, &ids = host->second.granted_volumes](VolumeId id) {
+                if (grant.host_name == new_grant.host_name && std::ranges::binary_search(new_grant.volumes, id))
+                    return true;
                 return !std::ranges::binary_search(ids, id) &&
                        !std::ranges::binary_search(ids, id | kRevokedVolumeFlag);
             });
@@ -144,7 +147,7 @@ void record_new_grants(Catalog& catalog, const std::string& host_name, const std
     RecentGrant grant{catalog.version + 1, host_name};
     std::ranges::set_difference(ids, catalog.hosts.at(host_name).granted_volumes, std::back_inserter(grant.volumes));
     if (grant.volumes.empty()) return;
-    remove_ended_grants(catalog);
+    remove_ended_grants(catalog, grant);
     catalog.recent_grants.push_back(std::move(grant));
     if (catalog.recent_grants.size() > kMaxRecentGrantCount)
         catalog.recent_grants = trim_recent_grants(catalog.recent_grants, SIZE_MAX, kMaxRecentGrantCount);

@@ -232,5 +232,28 @@ TEST_F(CatalogEditsTest, ARequestConflictsOnlyWithLaterChangesOfItsNamesOrOfForg
     EXPECT_EQ(change_names({"busy", "busy"}, catalog.version), StatusCode::kOk);
 }
 
+// The controllers exchange all recent grants in one message, whose size is limited.
+TEST_F(CatalogEditsTest, GrantsAfterUnconfirmedRevocationsDoNotGrowTheCatalog) {
+    create({"kept", "repeated"});
+    ASSERT_EQ(add_host(catalog, "db", kNqn, {}), Status());
+    const auto change_grants = [&](const std::vector<std::string>& names, bool is_granted) {
+        ASSERT_EQ(set_grants(catalog, "db", names, is_granted), Status());
+        ++catalog.version;
+    };
+    change_grants({"kept", "repeated"}, true);
+    std::set<size_t> sizes;
+    for (int cycle_index = 0; cycle_index < 3; ++cycle_index) {
+        change_grants({"repeated"}, false);
+        change_grants({"repeated"}, true);
+        sizes.insert(encode(catalog).size());
+    }
+    EXPECT_EQ(sizes.size(), 1);
+    const HostAccess access = catalog.resolve_host_access({"192.0.2.5", kNqn});
+    EXPECT_FALSE(access.is_volume_visible_since(get("kept").id, 0));
+    EXPECT_TRUE(access.is_volume_visible_since(get("kept").id, 1));
+    EXPECT_FALSE(access.is_volume_visible_since(get("repeated").id, catalog.version - 1));
+    EXPECT_TRUE(access.is_volume_visible_since(get("repeated").id, catalog.version));
+}
+
 }  // namespace
 }  // namespace vdarray
