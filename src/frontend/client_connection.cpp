@@ -274,9 +274,17 @@ void ClientConnection::submit(ClientRequest request) {
 
 void ClientConnection::submit_to_pool(ClientRequest request) {
     if (!is_open_) return;
-    if (is_request_revoked(request)) return handle_result(std::move(request), {.status = IoStatus::kNoVolume});
+    if (is_request_revoked(request)) return refuse_revoked_request(std::move(request));
     request.io.connection = id_;
     pool_.submit(*this, std::move(request));
+}
+
+// Each refusal can start the next overlapping write, and a recursion over thousands of them could exhaust the stack.
+void ClientConnection::refuse_revoked_request(ClientRequest request) {
+    revoked_requests_.push_back(std::move(request));
+    if (revoked_requests_.size() > 1) return;
+    for (; !revoked_requests_.empty(); revoked_requests_.pop_front())
+        handle_result(std::move(revoked_requests_.front()), {.status = IoStatus::kNoVolume});
 }
 
 void ClientConnection::handle_result(ClientRequest request, IoResult result) {

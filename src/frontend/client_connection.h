@@ -1,6 +1,8 @@
 // The part of a client connection that does not depend on its protocol.
 #pragma once
 
+#include <list>
+
 #include "controller/volume_service.h"
 #include "frontend/memory_budget.h"
 #include "frontend/wire.h"
@@ -133,6 +135,7 @@ private:
     void release_sent_output();
     void release_output_charge(size_t size);
     void submit_to_pool(ClientRequest request);
+    void refuse_revoked_request(ClientRequest request);
     void handle_result(ClientRequest request, IoResult result);
     void start_next_proof();
     void close_if_stalled();
@@ -172,6 +175,7 @@ private:
     WriteSequencer write_sequencer_;
     std::vector<ClientRequest> writes_in_proof_;
     std::vector<ClientRequest> writes_awaiting_proof_;
+    std::list<ClientRequest> revoked_requests_;  // Empty outside refuse_revoked_request.
 
     Timer timeout_timer_;
     Timer yield_timer_;       // Pending while the input waits for the executor's next iteration.

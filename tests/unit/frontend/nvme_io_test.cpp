@@ -90,6 +90,31 @@ TEST_F(NvmeIoTest, RevokedVolumeIsRefused) {
     EXPECT_EQ(queue.execute_command(make_write_command(), block).status, kInvalidNamespace);
 }
 
+TEST_F(NvmeIoTest, RevokedOverlappingRangesAreRefusedInOrderWithoutRecursion) {
+    constexpr uint16_t kCommandCount = 31;
+    TestQueue& queue = add_io_queue(association);
+    const std::vector<DatasetRange> ranges(256, {0, 1, 0});
+    array.is_pausing_requests = true;
+    for (uint16_t index = 0; index < kCommandCount; ++index) {
+        queue.send_command({.opcode = static_cast<uint8_t>(IoOpcode::kDatasetManagement),
+                            .command_id = index,
+                            .namespace_id = volume,
+                            .dword10 = static_cast<uint32_t>(ranges.size() - 1),
+                            .dword11 = kDatasetDeallocate},
+                           {reinterpret_cast<const uint8_t*>(ranges.data()), ranges.size() * sizeof(DatasetRange)});
+    }
+    simulation.run_for(100ms);
+    publish_catalog_edit([](Catalog& catalog) { catalog.hosts["host"].granted_volumes.clear(); });
+    simulation.run_for(100ms);
+    array.resume_requests();
+    // The result of the one submitted range is reported last. A recursion would reverse the order of the others.
+    for (uint16_t index = 1; index <= kCommandCount; ++index) {
+        const Completion completion = load_object<ResponsePdu>(queue.receive_pdu()).completion;
+        EXPECT_EQ(completion.command_id, index % kCommandCount);
+        EXPECT_NE(completion.status, 0);
+    }
+}
+
 TEST_F(NvmeIoTest, WriteWithAWrongDataDigestIsNotApplied) {
     TestQueue& queue = add_io_queue(association, kBothDigests);
     Bytes pdu = queue.encode_command(make_write_command(), block);
