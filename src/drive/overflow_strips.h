@@ -11,8 +11,7 @@
 namespace vdarray {
 
 // The strips that exceed drive.data_capacity, in memory until the local disk has space. All drives of a drive group
-// reach their capacity together, so parity cannot replace these strips. Also holds the strips of OfferStrip until
-// refill stores them. Thread-safe.
+// reach their capacity together, so parity cannot replace these strips. Thread-safe.
 class OverflowStrips {
 public:
     // One flush and one relocation of each of 32 shards, with strips of 8 MiB.

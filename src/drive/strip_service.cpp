@@ -113,8 +113,6 @@ private:
         switch (message.type) {
             case MessageType::kWriteStrip:
                 return start_request<WriteStrip>(channel, message);
-            case MessageType::kOfferStrip:
-                return start_request<OfferStrip>(channel, message);
             case MessageType::kDeleteStrips:
                 return start_request<DeleteStrips>(channel, message);
             case MessageType::kVerifyObject:
@@ -147,11 +145,6 @@ private:
     Task<Status> execute_request(WriteStrip request, Buffer strip) {
         CO_RETURN_IF_ERROR(check_key(request.key));
         co_return co_await write_server_.write_strip(request.key, std::move(strip));
-    }
-
-    Task<Status> execute_request(OfferStrip request, Buffer strip) {
-        CO_RETURN_IF_ERROR(check_key(request.key));
-        co_return write_server_.accept_strip(request.key, strip);
     }
 
     Task<Status> execute_request(DeleteStrips request, Buffer /*attachment*/) {

@@ -7,18 +7,15 @@ namespace {
 
 constexpr uint64_t kMaxActiveWriteBytes = 512 * kMiB;
 
-Status check_received_strip(const StripKey& key, ByteSpan strip) {
-    if (is_valid_strip(strip, key)) return {};
-    return make_error(StatusCode::kDataLoss, "strip {} arrived damaged", format_object_key(key));
-}
-
 }  // namespace
 
 Task<Status> StripWriteServer::write_strip(StripKey key, Buffer strip) {
     if (active_write_bytes_ >= kMaxActiveWriteBytes) {
         co_return make_error(StatusCode::kResourceExhausted, "{} bytes of strips await upload", active_write_bytes_);
     }
-    CO_RETURN_IF_ERROR(check_received_strip(key, strip));
+    if (!is_valid_strip(strip, key)) {
+        co_return make_error(StatusCode::kDataLoss, "strip {} arrived damaged", format_object_key(key));
+    }
     active_write_bytes_ += strip.size();
     const Status status = co_await store_and_upload(key, strip);
     active_write_bytes_ -= strip.size();
@@ -37,13 +34,6 @@ Task<Status> StripWriteServer::store_and_upload(StripKey key, Buffer strip) {
     CO_RETURN_IF_ERROR(co_await upload);
     metrics_.uploaded_bytes.Increment(strip.size());
     co_return Status();
-}
-
-// Refill stores the strip. This does not wait for the lock, which a download holds for as long as the bucket hangs.
-Status StripWriteServer::accept_strip(const StripKey& key, ByteSpan strip) {
-    RETURN_IF_ERROR(check_received_strip(key, strip));
-    if (!index_.is_dead(key) && !index_.get_stored_size(key)) local_strips_.add_overflow_strip(key, strip);
-    return {};
 }
 
 Task<Status> StripWriteServer::delete_strips(std::vector<StripKey> keys) {

@@ -6,8 +6,7 @@
 
 namespace vdarray {
 
-// Executes WriteStrip, OfferStrip and DeleteStrips. It repeats an upload that hangs, and leaves any failure to the
-// controller.
+// Executes WriteStrip and DeleteStrips. It repeats an upload that hangs, and leaves any failure to the controller.
 class StripWriteServer {
 public:
     StripWriteServer(const Runtime& runtime, StripIndex& index, LocalStrips& local_strips, StripMetrics& metrics)
@@ -18,7 +17,6 @@ public:
           metrics_(metrics) {}
 
     Task<Status> write_strip(StripKey key, Buffer strip);
-    Status accept_strip(const StripKey& key, ByteSpan strip);
     Task<Status> delete_strips(std::vector<StripKey> keys);
 
 private:

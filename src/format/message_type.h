@@ -36,7 +36,6 @@ enum class MessageType : uint16_t {
     kReportStrip = 50,
     kDeleteStrips = 51,
     kVerifyObject = 52,
-    kOfferStrip = 53,
 
     // format/live_set_messages.h
     kUpdateLiveSet = 64,

@@ -25,17 +25,6 @@ struct WriteStrip {
     VDARRAY_FIELDS(key)
 };
 
-// The attachment is a strip that the controller uploads. The drive serves it from memory if it has room, and stores it
-// once it is live. It never uploads it for this request.
-struct OfferStrip {
-    static constexpr MessageType kType = MessageType::kOfferStrip;
-    using Reply = StripReply;
-
-    StripKey key;
-
-    VDARRAY_FIELDS(key)
-};
-
 // The reply's attachment is the concatenation of `ranges` of the local copy, unverified.
 struct ReadStrip {
     static constexpr MessageType kType = MessageType::kReadStrip;

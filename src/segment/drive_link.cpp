@@ -29,13 +29,10 @@ DriveLink::DriveLink(Executor& executor)
       silence_timeout_(choose_silence_timeout(TrafficClass::kLowLatency)),
       close_timer_(executor) {}
 
-bool DriveLink::can_add_calls(size_t call_count, uint64_t transfer_size) const {
-    return is_connected() && pending_calls_.size() + call_count < kMaxPendingCallCount &&
-           pending_bytes_ + transfer_size < kMaxPendingBytes;
-}
-
 DriveLink::State DriveLink::get_state() const {
-    if (!can_add_calls(0, 0)) return State::kUnavailable;
+    if (!is_connected() || pending_calls_.size() >= kMaxPendingCallCount || pending_bytes_ >= kMaxPendingBytes) {
+        return State::kUnavailable;
+    }
     if (overdue_count_ == 0) return State::kResponsive;
     return executor_.get_time() - silence_start_ < silence_timeout_ ? State::kSlow : State::kUnavailable;
 }
@@ -46,13 +43,6 @@ bool DriveLink::has_recovered() const {
 
 void DriveLink::report_strip(const StripKey& key) {
     if (get_state() != State::kUnavailable) channel_->send(ReportStrip{key});
-}
-
-// The copy is needed because a short strip is a slice of a full-size buffer, which `pending_bytes_` would not count.
-void DriveLink::offer_strip(const StripKey& key, ByteSpan strip) {
-    if (!can_add_calls(1, strip.size())) return;
-    const DriveCall call(*this, OfferStrip{key}, Buffer::copy_from(strip), strip.size(),
-                         [](const std::optional<Buffer>& /*reply*/) {});
 }
 
 uint64_t DriveLink::add_call(DriveCall& call, uint64_t transfer_size, Buffer attachment) {

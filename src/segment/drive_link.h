@@ -35,9 +35,6 @@ public:
     Duration get_silence_timeout() const { return silence_timeout_; }
     uint64_t get_pending_bytes() const { return pending_bytes_; }
     void report_strip(const StripKey& key);
-    // Sends OfferStrip with a copy of `strip`, unless the link is disconnected or would reach the limit of pending
-    // calls. The call is never overdue.
-    void offer_strip(const StripKey& key, ByteSpan strip);
 
 private:
     friend class DriveCall;
@@ -49,7 +46,6 @@ private:
         bool is_overdue = false;
     };
 
-    bool can_add_calls(size_t call_count, uint64_t transfer_size) const;
     uint64_t add_call(DriveCall& call, uint64_t transfer_size, Buffer attachment);
     void mark_overdue(uint64_t request_id);
     void finish_call(uint64_t request_id, std::optional<Buffer> attachment);
@@ -81,7 +77,7 @@ public:
     // the call.
     using Handler = Callback<std::optional<Buffer>>;
 
-    // `link` must be connected and below its limits. `transfer_size` counts the attachments in both directions.
+    // The state of `link` must not be kUnavailable. `transfer_size` counts the attachments in both directions.
     template <typename Request>
     DriveCall(DriveLink& link, const Request& request, Buffer attachment, uint64_t transfer_size, Handler handler)
         : link_(link), handler_(std::move(handler)), request_id_(link.add_call(*this, transfer_size, attachment)) {

@@ -42,8 +42,6 @@ Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
 }
 
 Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, GroupDeadline& deadline) {
-    // A bypassed drive could not refill the strip during a bucket outage.
-    if (DriveLink& link = *links_[key.drive]; !link.has_recovered()) link.offer_strip(key, strip);
     if (!co_await delegate_request(key.drive, WriteStrip{key}, strip, deadline)) {
         direct_upload_count_.Increment();
         if (is_rule_enabled(Rule::kUploadAllStripsBeforeRoot)) co_await change_object(key, strip, nullptr);

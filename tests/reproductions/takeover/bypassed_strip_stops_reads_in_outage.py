@@ -4,6 +4,7 @@ Trigger: one drive is paused for 0.8 s, less than array.failure_timeout, during 
 strips. The bucket fails before the drive has refilled them. Two other drives of its drive group fail 3 s later.
 Expected (docs/outages.md): every block is readable, as only 2 drives have failed. --control omits the pause.
 """
+# expected-failure: non-strict
 import os
 import time
 
@@ -12,15 +13,12 @@ from takeover_support import CONTROLLERS, DRIVES, KIB, MIB, OBJECT_STORE, NbdCli
 READ_SIZE, WRITE_SIZE = 16 * KIB, 512 * KIB
 
 
-def detect_bug(array, is_control, silence_seconds=0):
+def detect_bug(array, is_control):
     array.start("store.flush_age=50ms")
     name = array.create_volumes(1)[0]["name"]
     client, data = NbdClient(name, 0), os.urandom(4 * MIB)
     late_drives = [] if is_control else DRIVES[:1]
     array.pause_nodes(*late_drives)
-    if silence_seconds:
-        client.write_data(0, data[:WRITE_SIZE])  # Its flush starts the timeout of the drive's connection.
-        time.sleep(silence_seconds)
     start_time = time.monotonic()
     for offset in range(0, len(data), WRITE_SIZE):
         client.write_data(offset, data[offset:offset + WRITE_SIZE])
@@ -41,5 +39,4 @@ def detect_bug(array, is_control, silence_seconds=0):
     return False
 
 
-if __name__ == "__main__":
-    run_main(detect_bug)
+run_main(detect_bug)

@@ -39,9 +39,7 @@ TEST_F(SegmentWrite, PausedDriveDelaysOneSegmentAndCatchesUpWithoutListing) {
     write_segments(0, 10);
     drives[2]->get_process().pause();
     EXPECT_LT(measure_write(10), 200ms);
-    for (uint64_t number = 11; number < 20; ++number) EXPECT_LT(measure_write(number), 20ms);
-    simulation.run_for(4s);  // The connection closes, so only the later strips need a download.
-    for (uint64_t number = 20; number < 30; ++number) EXPECT_LT(measure_write(number), 20ms);
+    for (uint64_t number = 11; number < 30; ++number) EXPECT_LT(measure_write(number), 20ms);
     delete_segments(5, 10);
     simulation.run_for(60s);
     const uint64_t disturbance_count = live_set_sender->get_disturbance_count();
@@ -53,51 +51,7 @@ TEST_F(SegmentWrite, PausedDriveDelaysOneSegmentAndCatchesUpWithoutListing) {
     EXPECT_TRUE(is_in_sync(2));
     EXPECT_EQ(count_strip_objects(), 20 * kGroupSize);
     EXPECT_EQ(drives[2]->get_counter("strip_listings_total"), kStartupListingCount);
-    EXPECT_EQ(drives[2]->get_counter("strip_refilled_bytes_total"), 10 * kStripSize);
-}
-
-TEST_F(SegmentWrite, BypassedDriveStoresItsStripsDuringABucketOutage) {
-    write_segments(0, 1);
-    drives[2]->get_process().pause();
-    write_segments(1, 10);
-    bucket.faults.is_unreachable = true;
-    drives[2]->get_process().resume();
-    simulation.run_for(3s);
-    ASSERT_EQ(directories[2]->files.size(), 11);
-    crash_drive(0);
-    crash_drive(1);
-    expect_readable(0, 11);
-}
-
-TEST_F(SegmentWrite, BypassedDriveUploadsNothingAndDropsDeletedStrips) {
-    write_segments(0, 1);
-    drives[2]->get_process().pause();
-    write_segments(1, 1);  // The late WriteStrip starts the bypass.
-    write_segments(2, 10);
-    delete_segments(2, 5);
-    size_t upload_count = 0;
-    bucket.on_request = [&](std::string_view method, const std::string& /*key*/) { upload_count += method == "PUT"; };
-    drives[2]->get_process().resume();
-    simulation.run_for(5s);
-    bucket.on_request = {};
-    EXPECT_EQ(upload_count, 1);
-    EXPECT_EQ(count_strip_objects(), 7 * kGroupSize);
-    EXPECT_TRUE(is_in_sync(2));
-    EXPECT_EQ(drives[2]->get_counter("strip_refilled_bytes_total"), 0);
-}
-
-TEST_F(SegmentWrite, StripsForABypassedDriveUseBoundedMemory) {
-    write_segments(0, 1);
-    drives[2]->get_process().pause();
-    write_segments(1, 1);
-    DriveLink& link = *bulk_storage->get_write_links()[2];
-    const Buffer strip = Buffer::allocate(8 * kMiB);
-    std::ranges::fill(strip.get_span(), 0);
-    for (int count = 0; count < 20; ++count) link.offer_strip({}, strip);
-    EXPECT_GT(link.get_pending_bytes(), 64 * kMiB);
-    EXPECT_LT(link.get_pending_bytes(), 128 * kMiB);
-    simulation.run_for(4s);
-    EXPECT_EQ(link.get_pending_bytes(), 0);
+    EXPECT_EQ(drives[2]->get_counter("strip_refilled_bytes_total"), 15 * kStripSize);
 }
 
 TEST_F(SegmentWrite, RepeatedShortPausesDoNotStallWrites) {
