@@ -73,8 +73,12 @@ void select_recent_holds(ArraySummary& array, const std::map<ShardId, Root>& roo
             return !roots.contains(shard) ||
                    summary.hold.creation_time_ms > roots.at(shard).checkpoint.restore_point_ms;
         };
-        const bool is_current =
-            is_later_than_copy(kCatalogShard) || (array.catalog.ok() && array.catalog->holds.contains(id));
+        // A pending hold that is taken again gets a new id.
+        const auto is_same_hold = [&](const auto& entry) {
+            return entry.first == id || entry.second.get_qualified_name() == summary.hold.get_qualified_name();
+        };
+        const bool is_current = is_later_than_copy(kCatalogShard) ||
+                                (array.catalog.ok() && std::ranges::any_of(array.catalog->holds, is_same_hold));
         const bool is_released = array.catalog.ok() && id < array.catalog->next_hold_id &&
                                  summary.root_versions.at(kCatalogShard) <= roots.at(kCatalogShard).get_version();
         for (const auto& [shard, version] : summary.root_versions) {
