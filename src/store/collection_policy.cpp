@@ -89,10 +89,16 @@ uint64_t get_relocation_budget(const ShardSummary& shard, const PoolSpace& pool,
                     kMinRelocationBudget * shard.stored_bytes);
 }
 
-// Returns how many more blocks the upper runs can shadow than their size implies. Like discarded ones, these count as
-// live until a pass. Compressible data, such as zeros, takes far less space than the blocks that it overwrites.
-uint64_t count_excess_upper_blocks(const ShardSummary& shard) {
-    return shard.upper_entry_count - std::min(shard.upper_entry_count, shard.upper_stored_bytes / kBlockSize);
+// Returns how much more than their own size the upper runs can shadow, in units of kBlockSize. Like discarded blocks,
+// that counts as live until a pass. Compressible data, such as zeros, takes far less space than what it overwrites.
+uint64_t count_excess_upper_blocks(const ShardSummary& shard, uint64_t shadowed_block_size) {
+    const uint64_t block_count = shard.upper_entry_count * shadowed_block_size / kBlockSize;
+    return block_count - std::min(block_count, shard.upper_stored_bytes / kBlockSize);
+}
+
+uint64_t get_mean_block_size(const ShardSummary& shard) {
+    if (shard.bottom_entry_count == 0) return kBlockSize;
+    return std::min<uint64_t>(kBlockSize, shard.live_bytes / shard.bottom_entry_count);
 }
 
 // True if the block map needs a full merge, whatever the garbage.
@@ -176,9 +182,10 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
         is_gain(shard.upper_stored_bytes + history.reclaimable_bytes, kMinUrgentGain)) {
         return plan;
     }
-    const uint64_t excess_block_count = count_excess_upper_blocks(shard);
+    const uint64_t excess_block_count = count_excess_upper_blocks(shard, kBlockSize);
     const uint64_t discarded_block_count =
-        std::max(shard.upper_tombstone_block_count, is_pool_nearly_full(pool) ? excess_block_count : 0);
+        std::max(shard.upper_tombstone_block_count,
+                 is_pool_nearly_full(pool) ? count_excess_upper_blocks(shard, get_mean_block_size(shard)) : 0);
     const bool has_discards = is_discard_significant(discarded_block_count, shard.stored_bytes);
     const uint64_t max_shadowed_bytes = shard.upper_stored_bytes + excess_block_count * kBlockSize;
     if (is_idle && is_cooldown_over &&
@@ -189,7 +196,7 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
         return plan;
     }
     // Discarded blocks count as live until a pass, and so can be the only reason for ENOSPC.
-    if (discarded_block_count > 0 && is_pool_full(pool)) return plan;
+    if (shard.upper_tombstone_block_count + excess_block_count > 0 && is_pool_full(pool)) return plan;
     const bool has_excess_garbage =
         history.reclaimable_bytes > (1 + kPassGarbageFraction) * kMaxGarbagePerLiveByte * shard.live_bytes;
     if (is_cooldown_over && (has_discards || has_excess_garbage || has_many_small_segments)) return plan;

@@ -285,6 +285,24 @@ TEST_F(SteppedCollection, CountsTheOutputOfLaterStepsAsStored) {
     EXPECT_LT(peak_stored_bytes, reported_bytes + 0.1 * kDataSize);  // The margin is for padding and the map.
 }
 
+TEST(CollectionPolicy, CompressibleOverwritesInANearlyFullPoolCountAtTheMeanBlockSize) {
+    constexpr uint64_t kLiveBytes = 1000 * kMiB;
+    const auto is_pass_due = [](uint64_t mean_block_size) {
+        const CollectionInput input{
+            .shard = {.stored_bytes = kLiveBytes + kMiB,
+                      .live_bytes = kLiveBytes,
+                      .bottom_entry_count = kLiveBytes / mean_block_size,
+                      .upper_entry_count = 10000,
+                      .upper_stored_bytes = kMiB},
+            .pool = PoolSpace::make({{100 * kGiB}}, {.stored_bytes = 77 * kGiB, .live_bytes = 77 * kGiB}),
+            .segment_block_capacity = 10000,
+            .is_cooldown_over = true};
+        return plan_collection(input).has_value();
+    };
+    EXPECT_TRUE(is_pass_due(kBlockSize));
+    EXPECT_FALSE(is_pass_due(100));
+}
+
 TEST(RelocationBudget, PassesThatStartTogetherExceedTheFreeSpaceOfALargePoolByAtMost1GiB) {
     constexpr uint64_t kShardCount = 32;
     constexpr uint64_t kShardPercent = 20 * kGiB;
