@@ -63,6 +63,8 @@ def test_bug_is_absent(script_path, options):
         result = subprocess.run(command, cwd=REPOSITORY, env=environment, stdout=log_file, stderr=log_file)
         log_file.seek(0)
         output = log_file.read()[-6000:]
+    if result.returncode == 77:  # The kernel lacks a feature that the script needs.
+        pytest.skip(output)
     if result.returncode == 1 and "FAIL" in output.splitlines():  # An uncaught exception also exits with 1.
         raise BugReproducedError(output)
     assert result.returncode == 0, f"set-up error or timeout:\n{output}"

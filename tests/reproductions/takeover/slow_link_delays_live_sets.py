@@ -2,12 +2,14 @@
 
 Trigger: the controllers reach the bulk port of one drive at 8 Mbit/s during 25 MB/s of overwrites.
 Expected (docs/storage.md): the drive gets live sets within 200 ms of a commit, so it reports no strip as
-unrecoverable. --control omits the limit. Needs root, ip and tc; uses its own network namespace.
+unrecoverable. --control omits the limit. Needs root, for a network namespace.
+Exits with 77 if the kernel lacks the htb queue or the u32 filter.
 """
 # expected-failure: non-strict
 import http.client
 import re
 import subprocess
+import sys
 import time
 
 from takeover_support import BINARY, DRIVES, run_main
@@ -26,7 +28,8 @@ def limit_bandwidth(port):
     subprocess.run(["ip", "link", "set", "lo", "mtu", "9000"], check=True)
     commands = ["qdisc add dev lo root handle 1: htb", "class add dev lo parent 1: classid 1:1 htb rate 8mbit",
                 f"filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff flowid 1:1"]
-    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+    if subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True).returncode != 0:
+        sys.exit(77)
 
 
 def detect_bug(array, is_control):
