@@ -84,3 +84,14 @@ def test_replay_of_8_gb_ends_in_time(takeover_result):
 def test_replay_of_8_gb_ends_while_the_bucket_is_paused(run_benchmark):
     figures = run_benchmark("controller-and-store:12")["controller-and-store"]["figures"]
     assert figures["left_in_log_gb"] == 0 and figures["replay_s"] <= MAX_RECOVERY_SECONDS
+
+
+@mark_known_issue("collection at 75% fill needs more than the background CPUs")
+def test_the_offered_rate_is_reached_at_75_percent_fill(run_benchmark):
+    phase = run_benchmark("fill-75:20")["fill-75"]["phase"]
+    assert phase["achieved_rate"] >= 0.99 * phase["offered_rate"]
+
+
+@mark_known_issue("the database mix saturates the busiest worker of a slow VM")
+def test_p99_of_database_commits_is_below_1_second(run_benchmark):
+    assert run_benchmark("database:6")["database"]["figures"]["commit_to_16k"] < 1e6

@@ -85,6 +85,17 @@ def test_an_abandoned_drain_that_is_delivered_after_its_reversal_is_discarded(cl
     assert cluster.get_status()["controllers"][0]["state"] == "up"
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/abandoned-drain-applied-late.md")
+def test_an_abandoned_drain_without_a_base_status_id_is_discarded_after_its_reversal(cluster):
+    request = abandon_command(cluster, "host", "remove", "db")  # `controller drain` would bypass the proxy.
+    request = request.replace(b"DELETE /v1/hosts/db", b"POST /v1/controller/drain")
+    request, header_count = re.subn(rb"Base-Status-Id: \S+\r\n", b"", request)
+    assert header_count == 1
+    cluster.run_cli("controller", "resume", CONTROLLERS[0])
+    if (response := deliver_request(cluster, request)).startswith(b"HTTP/1.1 2"):
+        pytest.fail(f"the abandoned drain was accepted: response={response}")
+
+
 def test_an_abandoned_expansion_expires(make_cluster):
     cluster = make_cluster(port_block_count=2).start()
     cluster.start(drive_count=21)

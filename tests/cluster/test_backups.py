@@ -7,7 +7,10 @@ from urllib.request import Request
 
 import pytest
 
-from harness import CONTROLLERS, HTTP_OPENER, MIB, OBJECT_STORE, make_credentials_environment, run_vdarray, wait_until
+from harness import (
+    CONTROLLERS, HTTP_OPENER, MIB, OBJECT_STORE, make_credentials_environment, run_vdarray, wait_until,
+    wait_until_stopped,
+)
 from recovery import (
     VOLUMES, copy_bucket, get_endpoint_setting, get_restore_error, list_objects, replace_nodes, run_restore,
     select_volumes, set_config_values, start_blank_cluster, start_filled_cluster, verify_bucket, verify_volumes,
@@ -285,6 +288,19 @@ def test_a_drill_of_a_stopped_source_gets_new_identifiers_without_the_option(mak
     drill = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(source)})
     source.kill_nodes(*CONTROLLERS)
     assert run_restore(drill)["is_drill"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/drill-with-production-identifiers.md")
+def test_a_drill_from_a_copy_of_an_unreachable_source_gets_new_identifiers_without_the_option(make_cluster):
+    source, _, _ = start_filled_cluster(make_cluster)
+    backup = start_blank_cluster(make_cluster, {})
+    source.run_cli("array", "hold", "nightly")
+    copy_bucket(source, backup)
+    source.pause_nodes(*source.get_nodes())
+    for node in source.get_nodes().values():
+        wait_until_stopped(node["pid"])
+    if not run_restore(backup, "--hold", "nightly")["is_drill"]:
+        pytest.fail("the restore kept the NVMe identifiers of its source")
 
 
 def test_a_restore_by_array_id_warns_of_a_running_sibling_restore(make_cluster):

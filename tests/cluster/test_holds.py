@@ -131,6 +131,28 @@ def test_the_advised_verification_of_a_damaged_hold_works_on_a_drill(make_cluste
     assert "with missing data" in cluster.get_cli_error(*action.split("`")[1].split()[1:])
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/advised-hold-verification-refused.md")
+def test_the_advised_verification_of_a_damaged_hold_works_on_a_drill_from_another_bucket(make_cluster):
+    source, _, _ = start_filled_cluster(make_cluster)
+    source.run_cli("array", "hold", "drill")
+    source.stop()
+    source.start_node(OBJECT_STORE)
+    cluster = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(source)})
+    array_id = run_restore(cluster, "--hold", "drill", "--drill")["array_id"]
+    cluster.start().wait_until_healthy()
+    cluster.run_cli("array", "hold", "nightly")
+    cluster.stop()
+    for path in list_objects(cluster, f"{array_id}/holds/*/0000/"):
+        path.unlink()
+    status = cluster.start().wait_for_status(lambda status: "lost objects of hold" in get_problem_text(status),
+                                             "the loss is reported")
+    (action,) = [problem["action"] for problem in status["problems"] if "lost objects" in problem["description"]]
+    error = cluster.get_cli_error(*action.split("`")[1].split()[1:])
+    if "use a file without [restore_source]" in error:
+        pytest.fail(f"the advised command was refused: {error}")
+    assert "with missing data" in error
+
+
 def truncate_object(data):
     return data[:len(data) // 2]
 

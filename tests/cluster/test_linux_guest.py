@@ -165,6 +165,22 @@ def test_controller_failures_cause_no_errors_and_bounded_stalls(
         assert seconds < (silence_limit if name in ["freeze", "silent link"] else stall_limit), stalls
 
 
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="see journal/host-failover-timeouts.md")
+@pytest.mark.parametrize("image", [LINUX_6_1], indirect=True)
+def test_default_timeouts_leave_a_silent_controller_within_10_seconds(cluster, guest):
+    names = ["block-0", "block-1"]
+    create_granted_volumes(cluster, *names)
+    guest.connect_paths(use_default_timeouts=True)
+    with run_block_workload(guest, [guest.wait_for_device(name) for name in names]) as measure_stall:
+        measure_stall()
+        with freeze_controller(cluster, 1):
+            guest.wait_for_path_state(1, is_live=False)
+            stall_seconds = measure_stall()
+    guest.assert_no_io_errors()
+    if stall_seconds >= 10:
+        pytest.fail(f"stall_seconds={stall_seconds}, expected under 10")
+
+
 @pytest.mark.parametrize("image", [LINUX_6_1], indirect=True)
 def test_documented_set_up_gets_both_paths_after_a_boot_without_one_controller(cluster, guest):
     create_granted_volumes(cluster, "data")

@@ -1,11 +1,12 @@
 """Stock NBD clients against an array of real processes."""
 
 import random
+import subprocess
 
 import nbd
 import pytest
 
-from harness import GIB, KIB, MIB, run_command
+from harness import CONTROLLERS, GIB, KIB, MIB, run_command, wait_until_stopped
 
 IMAGE_SIZE = 8 * MIB
 
@@ -138,3 +139,21 @@ def test_a_client_that_half_closes_after_its_disconnect_gets_every_reply(shared_
     cookies = [handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(4096)), index * 4096) for index in range(8)]
     handle.shutdown()
     assert all(handle.aio_command_completed(cookie) for cookie in cookies)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/host-failover-timeouts.md")
+def test_qemu_leaves_a_silent_controller_within_10_seconds(cluster):
+    cluster.create_volumes("data")
+    server = f"server.type=inet,server.host=127.0.0.1,server.port={cluster.get_node(0)['nbd_port']}"
+    command = ["qemu-io", "--image-opts", f"driver=nbd,{server},export=data,reconnect-delay=1"]
+    with subprocess.Popen(command, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as qemu:
+        try:
+            print("read 0 4k", file=qemu.stdin, flush=True)
+            assert any("read 4096/4096" in line for line in qemu.stdout)
+            cluster.pause_nodes(CONTROLLERS[0])
+            wait_until_stopped(cluster.get_node(0)["pid"])
+            qemu.communicate("read 0 4k\n", timeout=10)  # With one address, leaving the connection gives an error.
+        except subprocess.TimeoutExpired:
+            pytest.fail("the read has neither completed nor failed after 10 s")
+        finally:
+            qemu.kill()

@@ -219,6 +219,19 @@ def test_qemu_does_not_write_into_a_new_volume_of_the_same_name(cluster, steps, 
     assert cluster.read_volume("data", 4 * KIB) == bytes(4 * KIB)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/reused-volume-name.md")
+def test_a_client_that_reconnects_after_eshutdown_does_not_write_into_a_new_volume_of_the_same_name(cluster):
+    cluster.create_volumes("data")
+    with open_socket(cluster, "data") as connection, connection.makefile("rb") as stream:
+        cluster.run_cli("volume", "delete", "data", "--force")
+        assert struct.unpack(">4xI8x", stream.read()) == (errno.ESHUTDOWN,)
+    cluster.create_volumes("data")
+    with contextlib.suppress(nbd.Error):
+        cluster.write_volume("data", OLD_DATA)
+    if cluster.read_volume("data", 4 * KIB) == OLD_DATA:
+        pytest.fail("the client of the deleted volume wrote into the new one")
+
+
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="see journal/nbd-request-behind-memory-wait.md")
 def test_a_read_passes_a_write_that_waits_for_memory(cluster):
     cluster.create_volumes("data")

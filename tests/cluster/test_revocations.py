@@ -1,13 +1,15 @@
 """The scope of a revocation: which waiting requests it ends, and which shards it waits for."""
 
+import contextlib
 import errno
+import signal
 import socket
 import struct
 import subprocess
 
 import pytest
 
-from harness import CONTROLLERS, DRIVES, run_command, run_vdarray, wait_until_stopped
+from harness import CONTROLLERS, DRIVES, run_command, run_vdarray, wait_until, wait_until_stopped
 from linux_guest import enter_network_namespace
 from nvme_host import HOST_NQN, create_association, encode_command, encode_write, receive_exactly, receive_result
 
@@ -158,6 +160,45 @@ def test_a_revocation_ends_nbd_streams_and_qemu_does_not_resume_after_the_next_g
             assert "write failed" in qemu.communicate("write -P 1 0 4k\n", 90)[0]
         assert struct.unpack(">4xI8x", final_bytes) == (errno.ESHUTDOWN,)
         assert cluster.read_volume("data", 4096) == bytes(4096)
+
+
+def get_send_queue_size(port):
+    lines = run_command("ss", "-Htn", "state", "established", "sport", f"= :{port}").stdout.splitlines()
+    return sum(int(line.split()[1]) for line in lines)
+
+
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="see journal/qemu-resumed-after-revocation.md")
+@pytest.mark.parametrize("client_state", ["disconnected", "unsent-replies"])
+def test_a_revoked_qemu_without_a_final_reply_does_not_write_into_a_new_volume(isolated_network, cluster, client_state):
+    port = cluster.get_node(0)["nbd_port"]
+    # Every new connection gets a source address that needs a grant.
+    run_command("ip", "address", "add", "192.0.2.5", "dev", "lo")
+    run_command(*"ip route replace table local local 127.0.0.1 dev lo src 192.0.2.5".split())
+    cluster.create_volumes("data")
+    cluster.run_cli("host", "add", "db", "--address", "192.0.2.5")
+    cluster.run_cli("host", "grant", "db", "data")
+    cluster.write_volume("data", OLD_DATA * 4096)
+    server = f"server.type=inet,server.host=127.0.0.1,server.port={port}"
+    command = ["qemu-io", "--image-opts", f"driver=nbd,{server},export=data,reconnect-delay=60"]
+    steps = ["read 0 4k" if client_state == "disconnected" else "aio_read 0 16M", f"sigraise {signal.SIGSTOP:d}"]
+    command += [f"--cmd={step}" for step in [*steps, "write -P 1 0 4k"]]
+    with subprocess.Popen(command) as qemu, contextlib.ExitStack() as stack:
+        stack.callback(qemu.kill)
+        wait_until_stopped(qemu.pid)
+        if client_state == "disconnected":
+            cluster.kill_nodes(CONTROLLERS[0])
+            cluster.start_node(CONTROLLERS[0])
+            cluster.wait_until_healthy()
+        else:
+            wait_until(lambda: get_send_queue_size(port) > 4096, "the reply fills the socket")
+        cluster.run_cli("host", "revoke", "db", "data")
+        cluster.run_cli("volume", "delete", "data", "--force")
+        cluster.create_volumes("data")
+        cluster.run_cli("host", "grant", "db", "data")
+        qemu.send_signal(signal.SIGCONT)
+        qemu.wait(90)
+    if any(cluster.read_volume("data", 4096)):
+        pytest.fail("the client of the revoked volume wrote into the new one")
 
 
 def test_a_revocation_ends_a_write_that_waits_behind_a_limit(cluster):

@@ -305,6 +305,74 @@ TEST_F(ArrayFormatTest, RestoresOfOneArrayAllocateDifferentVolumeIds) {
     }
 }
 
+// Its ids are random, but congruent modulo `modulus`.
+class CongruentRandom final : public Random {
+public:
+    explicit CongruentRandom(uint64_t modulus) : step_(2 * modulus) {}
+
+    uint64_t generate_uint64() override { return source_.generate_uint64() / step_ * step_; }
+
+private:
+    SeededRandom source_{1};
+    uint64_t step_;  // Even, because generate_id sets the lowest bit.
+};
+
+// Expected failure: see journal/second-restore-reuses-namespace-guid.md.
+TEST_F(ArrayFormatTest, ExpectedFailureRestoresWithCongruentArrayIdsAllocateDifferentNamespaceGuids) {
+    create_and_run_array();
+    array.crash_all(CrashMode::kKill);
+    context.wait_for(10s);
+    const SimulatedBucket::Objects source_objects = bucket.objects;
+    // The number of offsets in choose_next_volume_id, for a source without volumes.
+    CongruentRandom random((kMaxAddressableVolumeId - Catalog().next_volume_id - (1U << 16)) / 64 + 1);
+    const Runtime& client = context.client;
+    const Runtime runtime{client.executor, client.network, client.object_store, random, client.metrics};
+    const auto restore_source = [&] {
+        start_blank_drives();
+        bucket.objects = source_objects;
+        return context.try_run_task(restore_array(runtime, context.config, {}), 1min).value().value().catalog;
+    };
+    const Catalog first = restore_source();
+    const Catalog second = restore_source();
+    ASSERT_NE(first.array_id, second.array_id);
+    EXPECT_EQ(std::pair(first.get_host_visible_id(), first.next_volume_id),
+              std::pair(second.get_host_visible_id(), second.next_volume_id));
+}
+
+// Expected failure: see journal/deletion-refused-during-a-hold.md.
+TEST_F(ArrayFormatTest, ExpectedFailureVolumeIsDeletedFromAFullCatalogDuringAPendingHold) {
+    create_and_run_array();
+    const auto try_update = [&](const CatalogUpdate& edit) {
+        const auto update = [&](ControllerNode& node) { return node.update_catalog(edit); };
+        return context.try_run_task(array.controllers[0].call(update), 10s).value().value().status().code();
+    };
+    std::vector<std::string> names(1500);
+    for (size_t index = 0; index < names.size(); ++index) names[index] = fmt::format("volume-{}", index);
+    update_catalog([&](Catalog& catalog) { return create_volumes(catalog, names, kMiB, ""); });
+    bucket.faults.denials.push_back({.operation = ObjectOperation::kPut, .prefix = get_holds_prefix(array_id)});
+    update_catalog([](Catalog& catalog) { return add_hold(catalog, "nightly", 1); });
+
+    // NBD generations of 60 bytes each fill the catalog, and the length of one more client id takes the remainder.
+    update_catalog([](Catalog& catalog) {
+        auto volume = catalog.volumes.begin();
+        auto& first_generations = volume->second.client_generations;
+        const size_t free_size = kMaxCatalogRootSize - 4 * kKiB - encode_catalog(catalog).size() - 13;
+        first_generations[std::string(1 + free_size % 60, 'a')] = 1;
+        for (size_t index = 0; index < free_size / 60; ++index) {
+            if (index % 32 == 0) ++volume;
+            volume->second.client_generations[fmt::format("{:048}", index)] = 1;
+        }
+        return Status();
+    });
+    const auto delete_last_volume = [&](Catalog& catalog) {
+        return delete_volume(catalog, get_volume(catalog, names.back()).value()->id);
+    };
+    ASSERT_EQ(try_update(delete_last_volume), StatusCode::kResourceExhausted)
+        << "the bug is fixed: expect kOk, and remove the known issue";
+    update_catalog([](Catalog& catalog) { return release_hold(catalog, "nightly"); });
+    EXPECT_EQ(try_update(delete_last_volume), StatusCode::kOk);
+}
+
 TEST_F(ArrayFormatTest, OwnerRepairsADamagedOrAbsentRootCopy) {
     create_and_run_array();
     context.wait_for(1min);

@@ -87,6 +87,45 @@ TEST(CloneTokenTest, DuplicateControllerIsNotReportedAsAClone) {
     for (uint64_t seed = 1; seed <= 3; ++seed) EXPECT_EQ(find_violation(steps, seed), std::nullopt) << "seed " << seed;
 }
 
+// Expected failure: see journal/duplicate-controller-looked-like-a-clone.md.
+TEST(CloneTokenTest, ExpectedFailureDuplicateControllerOnOtherCatalogDrivesIsNotReportedAsAClone) {
+    const auto steps = [](Script& script) {
+        script.wait_for(5s);
+        script.partition(1, {0, 1, 2, 3});
+        const ExtraNode duplicate = start_extra_controller(script.scenario, 1);
+        for (const size_t drive : {4, 5, 6})
+            script.context.network.partition_hosts(duplicate.node.get_host(), script.context.config.drives[drive].host);
+        script.wait_for(15s);
+        EXPECT_THAT(get_clone_advice(script.scenario), HasSubstr("Stop the clone"))
+            << "the bug is fixed: expect no advice, and remove the known issue";
+        script.injector.heal(duplicate.fault);
+    };
+    const RunOptions options = make_run_options({.steps = steps, .shard_count = 2, .group_count = 2});
+    EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
+}
+
+// Expected failure: see journal/clone-that-starts-at-once.md.
+TEST(CloneTokenTest, ExpectedFailureCloneOfAStoppedArrayIsRefused) {
+    bool is_clone_accepted = false;
+    const auto steps = [&](Script& script) {
+        const Config config = make_drill_config(script.context.config);
+        SimulatedArray clone(script.context, config);
+        script.wait_for(5s);
+        script.cut_power();
+        copy_log_devices(script.scenario.array, clone);
+        script.scenario.live_data_monitor.stop_checks();
+        start_clone(script, clone);
+        script.wait_for(50s);
+        const auto read_catalog = [](ControllerNode& node) { return node.read_catalog(); };
+        is_clone_accepted =
+            script.context.try_run_task(clone.controllers[0].call(read_catalog), 30s).value().value().ok();
+        clone.crash_all(CrashMode::kKill);
+    };
+    // The original is then the one that is refused.
+    EXPECT_THAT(find_violation(steps), testing::Optional(testing::StartsWith("progress")));
+    EXPECT_TRUE(is_clone_accepted) << "the bug is fixed: expect false and no violation, and remove the known issue";
+}
+
 // Another endpoint name skips the wait for a change of the catalog, so only the tokens can refuse the clone.
 std::optional<std::string> start_clone_after_delay(Duration upload_delay, Duration start_delay) {
     return find_violation([=](Script& script) {

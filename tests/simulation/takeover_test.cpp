@@ -252,6 +252,32 @@ TEST(DepositionTest, ExpectedFailurePauseWithinOneRoundTripAcknowledgesNothing) 
     expect_reply_after_short_pause(45ms, 28ms, true);
 }
 
+// Expected failure, likewise. The answers to the last check of the view are in flight during the pause.
+TEST(DepositionTest, ExpectedFailurePauseOfUnder10MillisecondsAcknowledgesNothing) {
+    const auto steps = [](Script& script) {
+        RecordedConnection* connection = script.connect(1, 1);
+        script.write(connection);
+        script.set_log_latency(50us);
+        for (const auto& drive : script.context.config.drives)
+            script.context.network.set_extra_delay(drive.host, "controller-1", 2ms);
+        script.submit_write(connection);
+        script.wait_for(1500us);
+        script.injector.heal_after(script.injector.pause_controller(1, ClockMode::kRunning), 9ms);
+        script.context.network.reset_connections("controller-0", "controller-1");
+        script.wait_for(7ms);
+        const auto replies = script.context.try_run_task(script.scenario.observer.query_shard(1), 1ms).value();
+        const auto is_fenced = [](const QueryShard::Reply& reply) { return reply.promise.epoch.get_controller() == 0; };
+        ASSERT_GE(std::ranges::count_if(replies, is_fenced), kFenceQuorum);
+        // The worker resumes before the control thread.
+        script.scenario.array.controllers[1].get_process().get_thread(1).executor.resume();
+        ASSERT_FALSE(is_last_request_complete(script, 1));
+        script.wait_for(1s);
+        EXPECT_TRUE(is_last_request_complete(script, 1))
+            << "the bug is fixed: expect false, and remove the known issue";
+    };
+    expect_success({.steps = steps, .shard_count = 2});
+}
+
 TEST(DepositionTest, ControllerThatHadNoFaultKeepsItsClients) {
     const auto steps = [](Script& script) {
         RecordedConnection* connection = script.connect(1);

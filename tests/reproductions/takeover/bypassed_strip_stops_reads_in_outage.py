@@ -3,12 +3,15 @@
 Trigger: one drive is paused for 0.8 s, less than array.failure_timeout, during flushes. The controller uploads its
 strips. The bucket fails before the drive has refilled them. Two other drives of its drive group fail 3 s later.
 Expected (docs/outages.md): every block is readable, as only 2 drives have failed. --control omits the pause.
+--disconnected starts the writes only after the controllers have reported the paused drive as down.
 """
 # expected-failure: non-strict
+# variants: --disconnected
 import os
+import sys
 import time
 
-from takeover_support import CONTROLLERS, DRIVES, KIB, MIB, OBJECT_STORE, NbdClient, run_main
+from takeover_support import CONTROLLERS, DRIVES, KIB, MIB, OBJECT_STORE, NbdClient, run_main, wait_until
 
 READ_SIZE, WRITE_SIZE = 16 * KIB, 512 * KIB
 
@@ -19,6 +22,8 @@ def detect_bug(array, is_control):
     client, data = NbdClient(name, 0), os.urandom(4 * MIB)
     late_drives = [] if is_control else DRIVES[:1]
     array.pause_nodes(*late_drives)
+    if late_drives and "--disconnected" in sys.argv:
+        wait_until(lambda: " is down" in array.describe_status(CONTROLLERS[0]), 60, "the paused drive is not down")
     start_time = time.monotonic()
     for offset in range(0, len(data), WRITE_SIZE):
         client.write_data(offset, data[offset:offset + WRITE_SIZE])

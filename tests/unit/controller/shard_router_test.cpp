@@ -266,6 +266,25 @@ TEST_F(ShardRouterTest, StartsNoPieceAfterAnUndeliveredCloseUnlessADisconnectReq
     EXPECT_EQ(results.at(0).status, IoStatus::kOk);
 }
 
+// Expected failure: see journal/close-during-pause-starts-waiting-write.md.
+TEST_F(ShardRouterTest, ExpectedFailureStartsNoWriteWithinAMillisecondOfAnUndeliveredClose) {
+    SilentConnection connection;
+    const auto close_monitor = std::make_shared<CloseMonitor>(connection);
+    const auto submit_write = [&](uint64_t offset) {
+        IoRequest write = make_write(1, offset, kBlockSize);
+        write.close_monitor = close_monitor;
+        submit(write);
+        simulation.run_for(600us);
+    };
+    router.set_owner(Epoch{1});
+    submit_write(0);
+    ASSERT_EQ(pieces.size(), 1);
+    connection.has_peer_closed = true;
+    submit_write(kMiB);
+    submit_write(2 * kMiB);  // Over 1 ms after the last query of the socket, so it does not start.
+    EXPECT_EQ(pieces.size(), 2) << "if the bug is fixed: expect 1, and remove the known issue";
+}
+
 TEST_F(ShardRouterTest, CancelsAWriteThatArrivesAfterTheCancellationOfItsConnection) {
     const SilentConnection connection;
     IoRequest write = make_write(1, 0, kBlockSize);
@@ -359,6 +378,21 @@ TEST_F(ShardRouterTest, ARequestPassesTheVolumeLimitAtItsDeadlineAndIsChargedAft
     answer_pieces_for(38s);
     EXPECT_NEAR(pieces.size(), 2 * 96, 5);
     EXPECT_EQ(std::ranges::count(results, IoStatus::kOk, &IoResult::status), results.size());
+}
+
+// Expected failure: see journal/rate-limit-reset-the-path.md.
+TEST_F(ShardRouterTest, ExpectedFailureABacklogOfOver15SecondsKeepsTheVolumeLimit) {
+    constexpr size_t kIopsLimit = 2;
+    scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .iops_limit = kIopsLimit}}}});
+    router.set_owner(Epoch{1});
+    for (size_t index = 0; index < 100; ++index) {
+        IoRequest write = make_write(1, index * kMiB, kBlockSize);
+        write.writer = {.host = 1, .association = 1, .is_multipath = true};
+        write.limit_deadline = simulation.get_runtime().executor.get_time() + 15s;
+        submit(write);
+    }
+    answer_pieces_for(20s);
+    EXPECT_GT(pieces.size(), 21 * kIopsLimit) << "the bug is fixed: invert this check, and remove the known issue";
 }
 
 TEST_F(ShardRouterTest, AWriteWithoutADeadlinePassesTheVolumeLimitIfItHoldsAnOverdueOne) {

@@ -1,4 +1,5 @@
 // Flush and collection above a run whose pages or footer are unreadable.
+#include "store/manifest.h"
 #include "store_fixture.h"
 
 namespace vdarray {
@@ -87,6 +88,18 @@ TEST_P(UnreadableRun, ExpectedFailureRunsOfOver256VolumesAreReleasedWithTheirLas
     storage.segments.erase(std::prev(storage.segments.end()));
     harness->crash_owners();
     for (VolumeId id = 1; id <= kVolumeCount; ++id) harness->apply_record(Operation::kDropVolume, id, 0, 0);
+    EXPECT_FALSE(simulation.run_until([this] { return storage.segments.empty(); }, 5min));
+}
+
+// Expected failure, likewise. A checkpoint of format version 2 has no index of the volumes.
+TEST_P(UnreadableRun, ExpectedFailureRunsBelowAFooterLostBeforeTheUpgradeAreReleasedWithTheirLastVolume) {
+    Bytes& encoded_state = harness->get_durable_state().checkpoint.state;
+    ManifestState state = decode_manifest_state(encoded_state).value();
+    ASSERT_TRUE(state.volumes);
+    state.volumes = ManifestState().volumes;
+    encoded_state = encode(state);
+    harness->crash_owners();
+    harness->apply_record(Operation::kDropVolume, kVolume, 0, 0);
     EXPECT_FALSE(simulation.run_until([this] { return storage.segments.empty(); }, 5min));
 }
 
