@@ -26,5 +26,5 @@ cannot tell B from a reply that the network delayed.
 
 **Cost.** A reply that is over 10 ms old waits for one more round trip. Not measured by itself.
 
-**Tests.** In `DepositionTest`, `ShortPauseBeforeTheCommitAcknowledgesNothing`, `ShortPauseDuringTheLastCheckAcknowledgesNothing` and
-`ExpectedFailurePauseWithinOneRoundTripAcknowledgesNothing`.
+**Tests.** In `DepositionTest`, `ShortPauseBeforeTheCommitAcknowledgesNothing`, `ShortPauseDuringTheLastCheckAcknowledgesNothing`,
+`ExpectedFailurePauseWithinOneRoundTripAcknowledgesNothing` and `ExpectedFailurePauseOfUnder10MillisecondsAcknowledgesNothing`.

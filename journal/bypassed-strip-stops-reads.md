@@ -10,4 +10,4 @@
 - **What a fix needs.** Those strips on a connection of their own, and a rebuild for a drive that was disconnected.
   Drives have no connections to each other. The owner would have to learn which strips a drive lacks, rebuild them, and send them
   in a request that stores a strip without uploading it.
-- **Test.** `bypassed_strip_stops_reads_in_outage.py`, an expected failure.
+- **Test.** `bypassed_strip_stops_reads_in_outage.py`, an expected failure, also with `--disconnected`.

@@ -21,3 +21,4 @@
 - **Tests.** `OldLogTest.ResumedArrayAndItsCloneDeleteNoStripOfEachOther`,
   `OldLogTest.CloneIsRefusedHoweverSoonItStarts`. A paused original looks stopped: `CloneOfAPausedArrayIsNotRefused`
   expects that failure.
+- **Expected failure.** `CloneTokenTest.ExpectedFailureCloneOfAStoppedArrayIsRefused`, for a stopped original.

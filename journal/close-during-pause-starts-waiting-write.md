@@ -19,3 +19,4 @@
   `test_a_close_is_noticed_if_less_than_a_header_arrives_during_the_pause`, `ShardRouterTest.StartsNoPieceAfterAnUndeliveredClose*`, and
   `tests/reproductions/clients/close_during_pause_starts_waiting_write.py`. That script now waits for its set-up instead of sleeping 20 ms,
   and holds its backlog with paused drives, so that the backlog exists at any speed.
+- Expected failure: `ShardRouterTest.ExpectedFailureStartsNoWriteWithinAMillisecondOfAnUndeliveredClose` shows the limit of 1 ms.

@@ -9,3 +9,4 @@
   fail only if NBD generations have used up the catalog's reserve. The hold id is stored among those generations, so that the format is unchanged.
 - **Tests.** `test_a_volume_can_be_deleted_while_a_hold_reads_its_objects`,
   `test_a_pending_hold_keeps_only_the_volumes_that_were_deleted_after_its_creation`, `pending_hold_loses_deleted_volume.py`.
+- **Expected failure.** `ArrayFormatTest.ExpectedFailureVolumeIsDeletedFromAFullCatalogDuringAPendingHold`. No fix has been tried.

@@ -17,3 +17,4 @@ controller runs, so the drill needs no secret of production.
 command runs on the same objects. In one the source is destroyed, and hosts need its identifiers. In the other it
 returns tomorrow, and they must differ. The restore has the same inputs in both, so only `--drill` can decide.
 `test_a_drill_of_a_stopped_source_gets_new_identifiers_without_the_option` is expected to fail.
+So is `test_a_drill_from_a_copy_of_an_unreachable_source_gets_new_identifiers_without_the_option`.

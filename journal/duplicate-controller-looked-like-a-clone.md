@@ -8,3 +8,5 @@
 - **Cost.** One request to each of those drives per unexpected token.
 - **Limit.** A duplicate that reaches none of the catalog's drives that answer the other process still looks like a clone.
 - **Test.** `CloneTokenTest.DuplicateControllerIsNotReportedAsAClone`.
+- **Expected failure.** `CloneTokenTest.ExpectedFailureDuplicateControllerOnOtherCatalogDrivesIsNotReportedAsAClone` shows the limit. No fix has been
+  tried.

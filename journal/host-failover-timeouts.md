@@ -54,6 +54,9 @@ The 10 s target with default timeouts is therefore **missed on Linux 6.1**, and 
 tested. The 6.1 case checks data and errors, holds a kill and every return to 10 s, and holds silence to the host's own
 15 s.
 
+`test_default_timeouts_leave_a_silent_controller_within_10_seconds` is the expected failure for that target.
+`test_qemu_leaves_a_silent_controller_within_10_seconds` is that for a stock NBD client, which keeps waiting on the silent connection.
+
 ## Every run
 
 The longest request in seconds. The machine's load average was 50 to 80 on 32 cores.

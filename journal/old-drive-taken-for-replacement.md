@@ -9,3 +9,5 @@
 - **Cost.** One more field in each heartbeat. The mistake remains possible for a paused VM whose clock has run for less time since its
   drive was formatted than the command has.
 - **Test.** `tests/reproductions/takeover/replace_reports_old_drive_as_replaced.py`.
+- **Expected failure.** `test_a_newly_formatted_drive_whose_clock_was_paused_is_no_replacement`. `SIGSTOP` stops no clock, so a proxy subtracts the
+  pause from the reported uptime. Without that subtraction the command keeps waiting. No fix has been tried.

@@ -11,3 +11,6 @@ unsent replies is still reset, so that the revoked host does not receive that da
 **Cost.** After a mistaken revocation, QEMU has to open the disk again. The socket remains until the client closes it.
 
 **Test.** `test_a_revocation_ends_nbd_streams_and_qemu_does_not_resume_after_the_next_grant`.
+
+**Expected failure.** `test_a_revoked_qemu_without_a_final_reply_does_not_write_into_a_new_volume`, for a client that was disconnected, and for one
+with unsent replies.

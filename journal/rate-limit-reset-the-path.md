@@ -27,3 +27,5 @@ In one run, a Linux 6.1 guest wrote 100 MiB with `dd` to a volume limited to 1 M
 **Behind an NBD write.** An independent model tester showed that an NVMe write still waited for 41 s behind a limited NBD write that it
 overlapped. An overdue write with such an overlap now lets all earlier mutations of its volume pass, on the same debt
 (`ShardRouterTest.AWriteWithoutADeadlinePassesTheVolumeLimitIfItHoldsAnOverdueOne`).
+
+**Expected failure.** `ShardRouterTest.ExpectedFailureABacklogOfOver15SecondsKeepsTheVolumeLimit` shows the excess over the limit.

@@ -9,3 +9,5 @@
 - **Cost.** An id that corruption chooses has 47 random bits instead of 63. The command still needs the flag if the controller had never
   seen the old drive, and in about 3 of 65,536 replacements, whose bits are equal or 0.
 - **Test.** `test_replacement_that_restarts_between_two_polls_is_recognized`.
+- **Expected failure.** `test_replacement_is_recognized_if_it_and_the_controllers_restart_between_two_polls`, for a drive that the controller had
+  never seen.

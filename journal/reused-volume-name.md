@@ -20,3 +20,6 @@ the connection.
 same bytes from the same address as a QEMU that was started for the new volume. The first must be refused and the second
 served. Reserving the name for some time does not help, because QEMU retries without limit. A remote host reaches the new
 volume only once it is granted.
+
+**Expected failures.** The case `restart delete` of `test_qemu_does_not_write_into_a_new_volume_of_the_same_name`, and
+`test_a_client_that_reconnects_after_eshutdown_does_not_write_into_a_new_volume_of_the_same_name`.

@@ -17,3 +17,6 @@ new stored field for each volume.
 **Cost.** By calculation, the 2^26 volume ids last for about 280 successive restores, in place of 1,024.
 
 **Test.** `restore/second_restore_reuses_namespace_guid.py`, `ArrayFormatTest.RestoresOfOneArrayAllocateDifferentVolumeIds`.
+
+**Expected failure.** `ArrayFormatTest.ExpectedFailureRestoresWithCongruentArrayIdsAllocateDifferentNamespaceGuids` shows the limit, with two array
+ids that select the same offset. The exact NGUID has not been tried.
