@@ -7,6 +7,6 @@
   compressible overwrite had this effect, until such blocks reached 5% of the map and 64 segments.
 - **Fix.** An idle shard counts 4 KiB per unmerged block. Once the pool is nearly full, the difference counts as a discard in any shard.
 - **Second fix.** An independent model tester found that this made a busy shard of compressible data run a pass after every flush: 24 in 25 s.
-  Until the pool is full, such a shard now counts its mean block size in place of 4 KiB.
+  Such a shard now counts its mean block size in place of 4 KiB, [while that cannot fill the pool](mean-block-size-caused-enospc.md).
 - **Cost.** More passes for compressible writes on idle shards and in a nearly full pool (not measured).
 - **Tests.** `Collection.*Zeros*`, and `CollectionPolicy.CompressibleOverwrites*`.

@@ -183,9 +183,12 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
         return plan;
     }
     const uint64_t excess_block_count = count_excess_upper_blocks(shard, kBlockSize);
+    // The mean can be too low, so the upper bound applies once the error could cause ENOSPC.
+    const uint64_t shadowed_block_size =
+        excess_block_count * kBlockSize >= share * get_bytes_until_full(pool) ? kBlockSize : get_mean_block_size(shard);
     const uint64_t discarded_block_count =
         std::max(shard.upper_tombstone_block_count,
-                 is_pool_nearly_full(pool) ? count_excess_upper_blocks(shard, get_mean_block_size(shard)) : 0);
+                 is_pool_nearly_full(pool) ? count_excess_upper_blocks(shard, shadowed_block_size) : 0);
     const bool has_discards = is_discard_significant(discarded_block_count, shard.stored_bytes);
     const uint64_t max_shadowed_bytes = shard.upper_stored_bytes + excess_block_count * kBlockSize;
     if (is_idle && is_cooldown_over &&

@@ -74,6 +74,10 @@ bool is_pool_full(const PoolSpace& pool) {
     return get_fraction(pool.usage.live_bytes, pool.capacity_bytes) >= kFullLiveFraction;
 }
 
+double get_bytes_until_full(const PoolSpace& pool) {
+    return std::max(0.0, kFullLiveFraction * pool.capacity_bytes - pool.usage.live_bytes);
+}
+
 double get_max_live_fraction(const PoolSpace& pool) {
     const SpaceUsage& usage = pool.usage;
     return get_fraction(usage.live_bytes + usage.unmerged_bytes + usage.unflushed_bytes, pool.capacity_bytes);

@@ -63,6 +63,8 @@ double get_fill_spread(const PoolSpace& pool);
 
 // While true, writes are refused.
 bool is_pool_full(const PoolSpace& pool);
+// Returns how far SpaceUsage::live_bytes can grow before is_pool_full().
+double get_bytes_until_full(const PoolSpace& pool);
 // Returns the live fraction if every write since the last passes was new data. It follows each write, whereas
 // SpaceUsage::live_bytes jumps with each pass.
 double get_max_live_fraction(const PoolSpace& pool);

@@ -303,6 +303,27 @@ TEST(CollectionPolicy, CompressibleOverwritesInANearlyFullPoolCountAtTheMeanBloc
     EXPECT_FALSE(is_pass_due(100));
 }
 
+TEST(CollectionPolicy, CompressibleOverwritesStartAPassBeforeTheyCanFillThePool) {
+    const auto is_pass_due = [](uint64_t overwritten_bytes) {
+        constexpr uint64_t kLiveBytes = 81 * kGiB;
+        constexpr uint64_t kStoredBlockSize = 256;
+        const uint64_t upper_entry_count = overwritten_bytes / kBlockSize;
+        const uint64_t stored_bytes = kLiveBytes + upper_entry_count * kStoredBlockSize;
+        const CollectionInput input{
+            .shard = {.stored_bytes = stored_bytes,
+                      .live_bytes = kLiveBytes,
+                      .bottom_entry_count = kLiveBytes / kStoredBlockSize,
+                      .upper_entry_count = upper_entry_count,
+                      .upper_stored_bytes = stored_bytes - kLiveBytes},
+            .pool = PoolSpace::make({{100 * kGiB}}, {.stored_bytes = stored_bytes, .live_bytes = kLiveBytes}),
+            .segment_block_capacity = 10000,
+            .is_cooldown_over = true};
+        return plan_collection(input).has_value();
+    };
+    EXPECT_TRUE(is_pass_due(5 * kGiB));
+    EXPECT_FALSE(is_pass_due(3 * kGiB));
+}
+
 TEST(RelocationBudget, PassesThatStartTogetherExceedTheFreeSpaceOfALargePoolByAtMost1GiB) {
     constexpr uint64_t kShardCount = 32;
     constexpr uint64_t kShardPercent = 20 * kGiB;
