@@ -5,6 +5,15 @@
 - **Cause.** The shard's block map has blocks beyond the size in the older catalog.
 - **Fix.** The restore extends such a volume to the end of its last block. Discarding the blocks would destroy the data of a file system that had been grown.
 - **Cost.** For each shard that is newer than the catalog, the restore reads the part of the block map at the end of each volume.
-- **Still open.** If the old size is not a multiple of 4 KiB, and no later block was written, a resize exposes up to 3,584 bytes in the last block. The
-  block map does not show which of its sectors were written. No fix has been tried.
-- **Test.** `test_a_resize_adds_zeros_after_a_restore_from_an_older_catalog`. Its second case is an expected failure.
+- **Test.** `test_a_resize_adds_zeros_after_a_restore_from_an_older_catalog`.
+
+## An old size that is not a multiple of 4 KiB
+
+- **Symptom.** If no later block was written, a resize still exposed up to 3,584 bytes.
+- **Cause.** The scan began after the block that contains the old end, as the block map does not show which of its sectors were written.
+- **Fix.** The restore reads that block, and extends the volume to its last nonzero sector. Rounding up without the read was rejected, because it
+  would change the size of volumes that never grew.
+- **Cost.** One ranged GET for each such volume.
+- **Limit.** Sectors that the bucket has lost extend nothing, and reads of them fail. If their objects are put back after a restore with
+  `--accept-data-loss`, a resize can expose them.
+- **Test.** The second and third cases of the same test fail without the fix. The fourth checks that data below the old end changes no size.

@@ -5,6 +5,7 @@
 #include "log/root_copies.h"
 #include "restore/bucket_segments.h"
 #include "segment/restore_source.h"
+#include "store/block_codec.h"
 #include "store/manifest.h"
 #include "store/volume_damage.h"
 
@@ -45,6 +46,23 @@ Task<Result<Root>> select_later_root(Runtime bucket, Result<Root> root, HoldId h
     Result<Root> held_root = co_await read_newest_root_copy(bucket, root->array_id, hold_id, root->shard);
     if (absl::IsNotFound(held_root.status()) || absl::IsDataLoss(held_root.status())) co_return root;
     co_return held_root.ok() && held_root->get_version() <= root->get_version() ? root : held_root;
+}
+
+// Returns the length of the block of `entry` up to the end of its last sector that is readable and not zero.
+Task<Result<size_t>> read_nonzero_length(const ChunkReader& reader, const RunMerger& merger, MapEntry entry) {
+    std::vector<ChunkLocation> locations{entry.location};
+    if (entry.is_incomplete())
+        std::ranges::copy(merger.get_incomplete_block(entry.keys.begin).older_chunks, std::back_inserter(locations));
+    BlockImage image;
+    for (const auto& [segment_index, offset, length, strip_index] : locations) {
+        const ChunkAddress address{merger.get_segments()[segment_index].id, strip_index, offset, length};
+        const Status status = co_await fill_from_chunk(reader, {address, entry.keys.begin}, image);
+        if (absl::IsDataLoss(status)) break;  // Reads of the missing sectors fail.
+        CO_RETURN_IF_ERROR(status);
+    }
+    size_t length = image.data.size();
+    while (length > 0 && image.data.data()[length - 1] == 0) --length;
+    co_return round_up(length, kSectorSize);
 }
 
 struct InspectionContext {
@@ -254,14 +272,18 @@ private:
         RunMerger merger(reader_, runs_);
         for (const auto& [id, volume] : catalog_.volumes) {
             if (volume.shard != address_.shard || volume.is_deleting) continue;
-            merger.set_key_range({make_block_key(id, volume.size_bytes + kBlockSize - 1), make_block_key(id + 1, 0)});
+            merger.set_key_range({make_block_key(id, volume.size_bytes), make_block_key(id + 1, 0)});
             while (!merger.is_finished()) {
                 const Result<EntryList> entries = co_await merger.read_next_entries();
                 // assess_segments reports the volumes of a lost map.
                 if (!entries.ok()) co_return absl::IsDataLoss(entries.status()) ? Status() : entries.status();
                 for (const MapEntry& entry : *entries) {
-                    if (!entry.is_tombstone())
-                        result_.extended_sizes[id] = get_block_offset(entry.keys.end - 1) + kBlockSize;
+                    if (entry.is_tombstone()) continue;
+                    const uint64_t offset = get_block_offset(entry.keys.begin);
+                    Result<size_t> length = kBlockSize;
+                    if (offset < volume.size_bytes) length = co_await read_nonzero_length(reader_, merger, entry);
+                    CO_RETURN_IF_ERROR(length.status());
+                    if (offset + *length > volume.size_bytes) result_.extended_sizes[id] = offset + *length;
                 }
             }
         }

@@ -17,7 +17,7 @@ struct InspectedShard {
     uint64_t segment_count = 0;
     uint64_t missing_strip_count = 0;
     std::set<VolumeId> unknown_volumes;           // They have data, and the catalog is too old to list them.
-    std::map<VolumeId, uint64_t> extended_sizes;  // The end of the last block, if that is beyond the catalog's size.
+    std::map<VolumeId, uint64_t> extended_sizes;  // The end of the data, if that is beyond the catalog's size.
     std::set<VolumeId> unreadable_volumes;
     std::set<VolumeId> degraded_volumes;  // With missing strips that parity can rebuild.
     std::set<ArrayId> array_ids;          // Of the prefixes that hold its strips.

@@ -177,12 +177,8 @@ def test_a_deleted_volume_is_not_restored_as_zeros_from_an_older_catalog(make_cl
     assert list(cluster.list_volumes()) == VOLUMES[1:]
 
 
-PARTIAL_LAST_BLOCK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                                       reason="see journal/resize-after-restore-exposed-writes.md")
-
-
 @pytest.mark.parametrize("old_size, write_offset", [
-    (MIB, 3 * MIB - 512), pytest.param(MIB + 512, MIB + 512, marks=PARTIAL_LAST_BLOCK)])
+    (MIB, 3 * MIB - 512), (MIB + 512, MIB + 512), (MIB + 512, MIB + 3584), (MIB + 512, MIB)])
 def test_a_resize_adds_zeros_after_a_restore_from_an_older_catalog(make_cluster, old_size, write_offset):
     cluster, array_id, contents = start_filled_cluster(make_cluster)
     cluster.create_volumes("resized", size=f"{old_size}B")
