@@ -4,6 +4,6 @@
   `array hold` exited with 0, and `verify --bucket-only --hold` reported missing data.
 - **Cause.** The leader relied on the owners' audits, which are at least 30 s apart.
 - **Fix.** The leader reads every held root before it activates a hold, and makes the shards take the hold again if one is absent or corrupt.
-  A strip that is lost after its shard's last audit is still found only by the next one, and `status` then names the hold.
+  [Lost strips](hold-activated-without-lost-strips.md) needed another fix.
 - **Cost.** One listing and one GET per shard for each hold.
 - **Test.** `test_a_hold_is_not_activated_without_a_root_that_vanished_after_its_audit`.

@@ -29,9 +29,10 @@ struct ShardHoldStatus {
     std::vector<HoldId> damaged_ids;    // The bucket has lost a root or a strip of these holds.
     std::vector<HoldId> partial_ids;    // See HeldRoot.
     std::vector<HoldId> unlisted_ids;   // See UnlistedHolds.
-    std::vector<HoldId> unaudited_ids;  // An earlier owner took these holds, and this one has not checked them yet.
+    std::vector<HoldId> unaudited_ids;  // This owner has not checked these holds since every shard took them.
+    std::vector<HoldId> waiting_ids;    // Those of `unaudited_ids` whose audit waits for the root of another shard.
 
-    VDARRAY_FIELDS(taken_ids, damaged_ids, partial_ids, unlisted_ids, unaudited_ids)
+    VDARRAY_FIELDS(taken_ids, damaged_ids, partial_ids, unlisted_ids, unaudited_ids, waiting_ids)
 };
 
 // What the requests of an open shard wait for.

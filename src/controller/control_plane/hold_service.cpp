@@ -28,17 +28,18 @@ Task<Status> restart_hold(CatalogService& catalog, HoldId id) {
     co_return (co_await catalog.update(update)).status();
 }
 
-Task<Status> activate_hold(Runtime runtime, CatalogService& catalog, HoldId id, HoldState state) {
+Task<Status> activate_hold(Runtime runtime, CatalogService& catalog, HoldId id, HoldState state, bool is_audited) {
     // Only a pending hold keeps deleted volumes from being dropped.
     const CatalogSnapshot snapshot = catalog.get_snapshot();
     if (!snapshot->holds.contains(id) || snapshot->holds.at(id).state != HoldState::kPending) co_return Status();
     Root catalog_root = catalog.get_log()->get_root();
-    // The last audit of a shard can be 30 s old or more.
+    // This precedes the audits, which wait for every root.
     Result<std::map<ShardId, Root>> roots = co_await read_newest_root_copies(runtime, snapshot->array_id, id);
     CO_RETURN_IF_ERROR(roots.status());
     roots->erase(kCatalogShard);
     if (roots->size() < snapshot->shard_count && is_rule_enabled(Rule::kHoldNeedsEveryShard))
         co_return co_await restart_hold(catalog, id);
+    if (!is_audited && is_rule_enabled(Rule::kHoldNeedsEveryShard)) co_return Status();
     CO_RETURN_IF_ERROR(co_await write_root_copy(runtime, std::move(catalog_root), id));
     const CatalogUpdate update = [id, state](Catalog& updated) {
         const auto hold = updated.holds.find(id);
@@ -92,6 +93,9 @@ Task<> run_hold_service(Runtime runtime, CatalogService& catalog, std::function<
                 return std::ranges::count(shard.holds.taken_ids, id) > 0 ||
                        !is_rule_enabled(Rule::kHoldNeedsEveryShard);
             };
+            const auto is_unaudited = [id](const ShardStatus& shard) {
+                return std::ranges::count(shard.holds.unaudited_ids, id) > 0;
+            };
             if (hold.state == HoldState::kReleasing) {
                 (co_await remove_hold(runtime, catalog, id)).IgnoreError();
             } else if (hold.state == HoldState::kPending && std::ranges::any_of(status.shards, is_damaged)) {
@@ -100,7 +104,8 @@ Task<> run_hold_service(Runtime runtime, CatalogService& catalog, std::function<
             } else if (hold.state == HoldState::kPending && std::ranges::all_of(status.shards, has_taken_hold)) {
                 const HoldState state =
                     std::ranges::any_of(status.shards, is_partial) ? HoldState::kPartial : HoldState::kActive;
-                (co_await activate_hold(runtime, catalog, id, state)).IgnoreError();
+                const bool is_audited = std::ranges::none_of(status.shards, is_unaudited);
+                (co_await activate_hold(runtime, catalog, id, state, is_audited)).IgnoreError();
             }
         }
         co_await sleep_for(kPollInterval);

@@ -8,8 +8,9 @@ namespace vdarray {
 
 bool is_taking_hold(const ShardStatus& status, const Catalog& catalog) {
     return std::ranges::any_of(catalog.holds, [&](const auto& entry) {
-        return entry.second.state == HoldState::kPending &&
-               std::ranges::count(status.holds.taken_ids, entry.first) == 0;
+        const auto has_id = [&](const std::vector<HoldId>& ids) { return std::ranges::count(ids, entry.first) > 0; };
+        const bool is_auditing = has_id(status.holds.unaudited_ids) && !has_id(status.holds.waiting_ids);
+        return entry.second.state == HoldState::kPending && (!has_id(status.holds.taken_ids) || is_auditing);
     });
 }
 

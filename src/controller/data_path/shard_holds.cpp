@@ -117,14 +117,15 @@ ShardHoldStatus ShardHolds::get_status() const {
     }
     for (const auto& [id, entry] : entries_) {
         if (entry.is_damaged) status.damaged_ids.push_back(id);
-        if (!entry.is_damaged && !entry.is_audited) status.unaudited_ids.push_back(id);
+        if (entry.is_damaged || entry.is_audited) continue;
+        status.unaudited_ids.push_back(id);
+        if (!entry.has_all_roots.value_or(true)) status.waiting_ids.push_back(id);
     }
     return status;
 }
 
 // An earlier owner may have uploaded a root for this hold without recording it. That root has a lower key.
 Task<> ShardHolds::take_hold(HoldId id, Entry& entry) {
-    entry.is_audited = true;  // By check_strips, before the hold counts.
     const uint64_t start_time_ms = options_.runtime.executor.get_unix_time_ms();
     co_await options_.log.flush();
     // The drives upload only live strips, so each attempt chooses the current root.
@@ -246,8 +247,24 @@ Task<> ShardHolds::load_hold(HeldRoot held_root, Entry& entry) {
     }
     options_.store.request_orphan_sweep();
     entry.held_root = held_root;
-    is_audit_requested_ |= !entry.is_audited;
+    is_audit_requested_ |= entry.is_active;
     if (audits_.get_task_count() == 0) audits_.spawn(run_audits());
+    if (!entry.is_active) co_await request_final_audit(entry);
+}
+
+// The last shard can take a pending hold hours after this one. The leader waits for an audit that starts afterwards.
+Task<> ShardHolds::request_final_audit(Entry& entry) {
+    const std::string prefix = get_roots_prefix(options_.address.array_id, entry.held_root.hold_id);
+    for (Backoff backoff(options_.runtime.random); !entry.is_active; co_await backoff.wait()) {
+        const Result<std::vector<RootCopyKey>> keys = co_await list_root_copies(options_.runtime, prefix);
+        if (!keys.ok()) continue;
+        std::set<ShardId> shards;
+        for (const RootCopyKey& key : *keys) shards.insert(key.shard);
+        shards.erase(kCatalogShard);
+        entry.has_all_roots = shards.size() >= options_.shard_count;
+        if (*entry.has_all_roots) break;
+    }
+    is_audit_requested_ = true;
 }
 
 // The drives know only live segments, so no other check would notice the loss of a held one.
@@ -274,8 +291,10 @@ Task<> ShardHolds::run_audits() {
 
 Task<Status> ShardHolds::audit_holds() {
     std::vector<HeldRoot> held_roots;
+    std::set<HoldId> complete_ids;  // Every shard has uploaded its root before this audit.
     for (const auto& [id, entry] : entries_) {
         if (entry.segments) held_roots.push_back(entry.held_root);
+        if (entry.is_active || entry.has_all_roots.value_or(false)) complete_ids.insert(id);
     }
     const Result<std::vector<ListedSegment>> whole_segments = co_await list_whole_segments();
     CO_RETURN_IF_ERROR(whole_segments.status());
@@ -287,7 +306,7 @@ Task<Status> ShardHolds::audit_holds() {
         const bool lacks_strips = !std::ranges::all_of(*entry->second.segments, [&](const ListedSegment& segment) {
             return contains_segment(*whole_segments, segment);
         });
-        entry->second.is_audited = true;
+        entry->second.is_audited |= complete_ids.contains(held_root.hold_id);
         entry->second.is_damaged = !status.ok() || (lacks_strips && is_rule_enabled(Rule::kAuditHeldSegments));
     }
     co_return Status();

@@ -43,7 +43,9 @@ private:
         HeldRoot held_root;  // Set with `segments`.
         bool is_active = false;
         bool is_damaged = false;
-        bool is_audited = false;  // This owner has compared the hold's objects with the bucket.
+        std::optional<bool> has_all_roots;  // In the last listing of a pending hold's prefix.
+        // This owner has compared the hold's objects with the bucket after every shard had uploaded its root.
+        bool is_audited = false;
         TaskScope tasks;
     };
 
@@ -67,6 +69,7 @@ private:
     void report_segments(std::vector<SegmentId> segments) const;
     Task<> recover_hold(HoldId id, Entry& entry);
     Task<> load_hold(HeldRoot held_root, Entry& entry);
+    Task<> request_final_audit(Entry& entry);
     Task<> run_audits();
     Task<Status> audit_holds();
     Task<Status> check_held_roots(HeldRoot held_root) const;

@@ -1,0 +1,59 @@
+// Objects that the bucket loses while a hold is pending.
+#include <gtest/gtest.h>
+
+#include "format/object_keys.h"
+#include "simulation/restore_checks.h"
+#include "simulation/script.h"
+
+namespace vdarray {
+namespace {
+
+// Shard 0 takes and audits the hold, and collects its held segments, while shard 1 cannot upload its root.
+void lose_held_strips_after_audit(Script& script, bool crashes_controller) {
+    Scenario& scenario = script.scenario;
+    RunContext& context = script.context;
+    SimulatedBucket& bucket = context.simulation.get_bucket();
+    RecordedConnection* connection = script.connect(0);
+    script.write(connection);
+    const Instant hold_time(context.get_time());
+    const std::string root_key = format_root_copy_key({scenario.array_id, /*hold_id=*/1, /*shard=*/1});
+    bucket.faults.denials.push_back(
+        {.operation = ObjectOperation::kPut, .prefix = root_key.substr(0, root_key.rfind('/')), .is_silent = true});
+    TaskScope hold(context.client.executor);
+    hold.spawn(scenario.admin.create_hold("backup"));
+    script.wait_for(2s);
+    ASSERT_EQ(scenario.get_status(0).value().shards[0].holds.taken_ids, std::vector<HoldId>{1});
+    std::vector<StripKey> held_keys;
+    for (const auto& [name, data] : bucket.objects) {
+        if (const std::optional<StripKey> key = parse_object_key(name)) held_keys.push_back(*key);
+    }
+    ASSERT_FALSE(held_keys.empty());
+
+    const auto is_live = [&](const StripKey& key) { return scenario.array.drives[key.drive].has_valid_strip(key); };
+    for (int count = 0; count < 100 && std::ranges::any_of(held_keys, is_live); ++count) {
+        script.write(connection);
+        script.wait_for(200ms);
+    }
+    ASSERT_TRUE(std::ranges::none_of(held_keys, is_live));
+    for (const StripKey& key : held_keys) ASSERT_EQ(bucket.objects.erase(format_object_key(key)), 1);
+    bucket.faults.denials.clear();
+    if (crashes_controller) script.crash_controller(0);
+
+    ASSERT_TRUE(context.wait_until([&] { return hold.get_task_count() == 0; }, 20s));
+    script.injector.heal_all();
+    expect_restore(scenario, {{scenario.array_id, "backup"}}, hold_time);
+}
+
+TEST(HoldTest, PendingHoldIsTakenAgainIfTheBucketLosesStripsAfterAnAudit) {
+    for (const bool crashes_controller : {false, true}) {
+        const auto steps = [&](Script& script) { lose_held_strips_after_audit(script, crashes_controller); };
+        const RunOptions options = make_run_options({.steps = steps, .shard_count = 2, .flush_age = 100ms});
+        for (uint64_t seed = 1; seed <= 3; ++seed) {
+            EXPECT_EQ(run_seed(seed, options).violation, std::nullopt)
+                << "seed=" << seed << " crashes_controller=" << crashes_controller;
+        }
+    }
+}
+
+}  // namespace
+}  // namespace vdarray
