@@ -18,3 +18,5 @@ Two late PUTs in ascending order still cause a refusal, which a repetition of th
 **Two late PUTs cannot be told apart.** In one run the source died, and the network delivers its last two tokens during the polling. In
 the other it runs, writes those two, and is then cut off from the bucket and from the restore. The restore reads the same bytes at the
 same times. A higher count only moves the pair, and takes more running sources for stopped, which is the worse error.
+Seed 6678 of `e4128fc` is this case: controller 0's token is written 1.3 s and 2.9 s after every node was destroyed.
+`TwoLateTokenUploadsMakeAStoppedSourceLookRunning` shows it as an expected failure.

@@ -8,6 +8,7 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kRepairTimeout = 30s;
+constexpr Duration kRootCopyDelay = 3s;  // Until then, the newest root copy can refer to a dropped segment.
 
 std::vector<std::string> list_data_keys(const BucketDamage::Objects& objects) {
     std::vector<std::string> keys;
@@ -78,6 +79,22 @@ void BucketDamage::expect_repair() {
         }
         return "";
     });
+}
+
+void BucketDamage::wait_for_uncommitted_segments() {
+    const auto are_repaired_or_dropped = [this] {
+        return std::ranges::none_of(lost_objects_, [this](const auto& object) {
+            const std::optional<StripKey> key = parse_object_key(object.first);
+            return key && scenario_.live_data_monitor.may_be_live(*key) && !bucket_.objects.contains(object.first);
+        });
+    };
+    if (are_repaired_or_dropped()) return;
+    // The timeout is no violation, because a segment of an abandoned flush needs no repair.
+    RunContext& context = scenario_.context;
+    const Duration deadline = context.get_time() + kRepairTimeout;
+    while (!are_repaired_or_dropped() && context.get_time() < deadline) context.wait_for(100ms);
+    expect_repair();
+    context.wait_for(kRootCopyDelay);
 }
 
 }  // namespace vdarray

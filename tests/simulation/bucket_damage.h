@@ -27,6 +27,9 @@ public:
 
     // If objects were lost, requires that every live strip and root copy returns.
     void expect_repair();
+    // A running flush can still commit a segment whose objects were lost. Waits until each such segment is repaired or
+    // dropped, and then repeats expect_repair. Does nothing if there is no such segment.
+    void wait_for_uncommitted_segments();
 
 private:
     Scenario& scenario_;

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "simulation/bucket_damage.h"
 #include "simulation/bucket_schedules.h"
 #include "simulation/extra_nodes.h"
 #include "simulation/restore_checks.h"
@@ -67,6 +68,43 @@ TEST(BucketDamageTest, EmptiedBucketIsARestorePointOnceTheArrayIsHealthy) {
         expect_no_violation(
             [&](Script& script) { lose_the_array_once_an_emptied_bucket_is_healthy(script, pauses_controllers); });
     }
+}
+
+// The bucket loses 6 objects of a segment while its flush waits for the seventh. Returns once a root copy refers to it.
+void lose_objects_of_running_flush(Script& script, BucketDamage& damage) {
+    SimulatedBucket& bucket = script.context.simulation.get_bucket();
+    script.wait_for(6s);  // The drives have just listed their prefixes.
+    bucket.faults.denials.push_back(
+        {.operation = ObjectOperation::kPut, .prefix = get_drive_prefix(script.scenario.array_id, kGroupSize - 1)});
+    script.write(script.connect(0));
+    script.wait_for(500ms);
+    BucketDamage::Objects objects = bucket.objects;
+    EXPECT_EQ(std::erase_if(objects, [](const auto& object) { return parse_object_key(object.first).has_value(); }),
+              kGroupSize - 1);
+    damage.replace_objects(std::move(objects));
+    damage.expect_repair();  // No manifest has the segment yet.
+    bucket.faults.denials.clear();
+    const std::string end_key = get_key_after_prefix(get_shard_roots_prefix(script.scenario.array_id, kNoHold, 0));
+    const auto get_newest_root_key = [&] { return std::prev(bucket.objects.lower_bound(end_key))->first; };
+    const std::string previous_key = get_newest_root_key();
+    EXPECT_TRUE(script.context.wait_until([&] { return get_newest_root_key() != previous_key; }, 10s));
+}
+
+TEST(BucketDamageTest, ObjectsLostDuringTheirFlushAreRepairedAfterItsCommit) {
+    expect_no_violation([](Script& script) {
+        BucketDamage damage(script.scenario);
+        lose_objects_of_running_flush(script, damage);
+        damage.wait_for_uncommitted_segments();
+        expect_restore(script.scenario, /*is_flushed=*/true);
+    });
+}
+
+TEST(BucketDamageTest, RestoreIsRefusedUntilObjectsLostDuringTheirFlushAreRepaired) {
+    expect_no_violation([](Script& script) {
+        BucketDamage damage(script.scenario);
+        lose_objects_of_running_flush(script, damage);
+        EXPECT_EQ(try_restore(script.scenario, {}).code(), StatusCode::kDataLoss);
+    });
 }
 
 TEST(BucketDamageTest, UploadsThatWentToAnotherBucketAreRepeated) {

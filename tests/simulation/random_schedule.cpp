@@ -132,6 +132,7 @@ void run_final_checks(Scenario& scenario, RandomFaults& faults) {
     if (context.config.store.flush_age <= 10s && context.random.generate_bool(0.08))
         revert_drive_group(scenario, faults);
     if (context.random.generate_bool(0.1)) {
+        faults.get_bucket_damage().wait_for_uncommitted_segments();
         wait_for_fault_time(scenario);
         scenario.stop_load();
         return expect_restore(scenario, /*is_flushed=*/false);
