@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "bench/nbd_client.h"
 #include "simulation/bucket_access_schedules.h"
 #include "simulation/extra_nodes.h"
 #include "simulation/slow_controller_schedules.h"
@@ -123,6 +124,46 @@ TEST(SlowLinkTest, ExpectedFailureHostsReconnectWhileBothControllersHaveDelayedL
         for (const char* host : {"controller-0", "controller-1"}) script.context.network.set_interface_faults(host, {});
     };
     expect_progress_violation(steps);
+}
+
+Task<> measure_handshake(RunContext& context, int client_index, std::string export_name,
+                         std::vector<Duration>& durations) {
+    co_await sleep_for(client_index * 200ms);
+    const ControllerNodeConfig& node = context.config.controllers[client_index % kControllerCount];
+    const Duration start_time = context.get_time();
+    const BlockClientResult client =
+        co_await connect_nbd(context.client.network, {node.host, node.nbd_port}, export_name);
+    EXPECT_TRUE(client.ok()) << client.status();
+    durations.push_back(context.get_time() - start_time);
+}
+
+// Starts `client_count` NBD handshakes with generations, 200 ms apart and through alternating controllers.
+Duration measure_longest_handshake(Script& script, int client_count) {
+    RunContext& context = script.context;
+    const std::string& volume_name = script.scenario.get_permanent_workloads().front()->get_record().volume.name;
+    std::vector<Duration> durations;
+    TaskScope tasks(context.client.executor);
+    for (int index = 0; index < client_count; ++index) {
+        const std::string client_name = fmt::format("client{}-{}", client_count, index);
+        tasks.spawn(
+            measure_handshake(context, index, make_fencing_export_name(volume_name, client_name, 1), durations));
+    }
+    EXPECT_TRUE(context.wait_until([&] { return std::ssize(durations) == client_count; }, kProgressTimeout));
+    return durations.empty() ? kProgressTimeout : std::ranges::max(durations);
+}
+
+// Expected failure: see journal/concurrent-handshakes-with-a-slow-leader.md.
+TEST(SlowLinkTest, ExpectedFailureConcurrentHandshakesWithASlowLeaderFinishInTime) {
+    const auto steps = [](Script& script) {
+        constexpr Duration kHostConnectTimeout = 1500ms;
+        script.injector.deny_controller_access(1, {});
+        script.wait_for(5s);
+        script.context.network.set_interface_faults("controller-0", {.delay = 81ms});
+        EXPECT_LT(measure_longest_handshake(script, 1) / 1ms, kHostConnectTimeout / 1ms);
+        EXPECT_GT(measure_longest_handshake(script, 8) / 1ms, kHostConnectTimeout / 1ms);
+        script.context.network.set_interface_faults("controller-0", {});
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({steps})).violation, std::nullopt);
 }
 
 // Without flush, the load fills the logs at once.
