@@ -105,6 +105,7 @@ private:
             }
             if (reader_) takeover_.damaged_slots_ = reader_->get_damaged_slots();
             takeover_.outage_ = classify_timeout();
+            takeover_.insufficient_fence_ = find_insufficient_fence();
             takeover_.has_reported_record_loss_ |= takeover_.outage_.cause == OutageCause::kOutdatedLogs;
             outcome_.set_value(make_timeout_error());
         });
@@ -460,6 +461,25 @@ private:
         return {can_force ? OutageCause::kDamagedLogs : OutageCause::kLostLogs, 0, can_force};
     }
 
+    std::optional<InsufficientFence> find_insufficient_fence() const {
+        const Root* root = find_highest_root(reports_);
+        if (root == nullptr || get_silent_slots() == 0 || make_plan().ok()) return std::nullopt;
+        InsufficientFence fence{promise_.epoch};
+        size_t member_count = 0;
+        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            if (!reports_[slot]) continue;
+            fence.drives[slot] = fenced_drives_[slot];
+            if (fenced_drives_[slot] == root->members[slot]) {
+                ++member_count;
+            } else {
+                fence.non_member_slots |= get_slot_bit(slot);
+            }
+        }
+        if (member_count >= kFenceQuorum || member_count + count_slots(fence.non_member_slots) < kFenceQuorum)
+            return std::nullopt;
+        return fence;
+    }
+
     Result<RecoveryPlan> make_plan() const { return plan_recovery(reports_, is_forced(), accepts_record_loss()); }
 
     // The reports of excluded slots omit their fragments.
@@ -516,6 +536,7 @@ Task<RestartVerdict> Takeover::request_verdict(RestartQuery query) {
 }
 
 Task<Result<RecoveredShard>> Takeover::try_to_acquire(DriveGroup& drives, ArrayId array_id, std::optional<Epoch> view) {
+    insufficient_fence_.reset();
     if (std::exchange(last_view_, view) != view) unaccepted_restart_.reset();
     // Another fence of the same drives would only write another promise.
     if (unaccepted_restart_ && unaccepted_restart_->drives == make_restart_query(drives, array_id, shard_).drives) {
@@ -525,6 +546,19 @@ Task<Result<RecoveredShard>> Takeover::try_to_acquire(DriveGroup& drives, ArrayI
     const Epoch epoch = Epoch::make(++highest_counter_, controller_.index, controller_.boot_id);
     Attempt attempt(co_await GetExecutor{}, *this, drives, array_id, {shard_, epoch, view.value_or(epoch)});
     co_return co_await attempt.run();
+}
+
+bool Takeover::lacks_catalog_members(const DriveGroup& drives) const {
+    if (!insufficient_fence_) return false;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (!has_slot(drives.get_responding_slots(), slot)) continue;
+        const auto& report = drives.get_report(slot);
+        if (report.member != insufficient_fence_->drives[slot]) return false;
+        // An owner sends its root to a drive that it admits.
+        if (has_slot(insufficient_fence_->non_member_slots, slot) && report.catalog_epoch > insufficient_fence_->epoch)
+            return false;
+    }
+    return true;
 }
 
 void Takeover::force_until(Instant deadline) {

@@ -45,6 +45,9 @@ public:
 
     // Why the last attempt that timed out did so.
     const ShardOutage& get_outage() const { return outage_; }
+    // True if the last attempt reached too few members, and no other controller can have admitted any of the drives
+    // that respond now. Only for the catalog, whose epoch the drives report.
+    bool lacks_catalog_members(const DriveGroup& drives) const;
     // The highest view that a drive has reported in a rejection.
     Epoch get_highest_view() const { return highest_view_; }
     // The highest epoch that this instance did not choose, in any root that an attempt has seen.
@@ -59,6 +62,13 @@ private:
         uint64_t accepted_loss_time_ms = 0;
     };
 
+    // An attempt that fenced kFenceQuorum or more drives, of which too few were members.
+    struct InsufficientFence {
+        Epoch epoch;
+        std::array<Member, kGroupSize> drives;  // Vacant for a silent drive.
+        SlotMask non_member_slots = 0;
+    };
+
     // Also sets `outage_` and `unaccepted_restart_`.
     Task<RestartVerdict> request_verdict(RestartQuery query);
 
@@ -66,8 +76,9 @@ private:
     ControllerIdentity controller_;
     ShardId shard_;
     RestartCheck check_restart_;
-    std::optional<RestartQuery> unaccepted_restart_;  // It ended the last attempt.
-    std::optional<Epoch> last_view_;                  // Of the last attempt.
+    std::optional<RestartQuery> unaccepted_restart_;       // It ended the last attempt.
+    std::optional<Epoch> last_view_;                       // Of the last attempt.
+    std::optional<InsufficientFence> insufficient_fence_;  // Of the last attempt.
     uint32_t highest_counter_ = 0;
     Epoch highest_view_;
     Epoch highest_peer_epoch_;

@@ -176,5 +176,106 @@ TEST(PartialPartitionTest, LeaderYieldsToAPeerThatCanServeOnlyOneDriveGroup) {
         EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
 }
 
+// Controller 0 reaches 6 drives of drive group 0 but 4 members. Controller 1 reaches 5 members, and lacks drive
+// group 1.
+TEST(PartialPartitionTest, ControllerWithFiveCatalogMembersLeadsAlthoughItsPeerReachesMoreDrives) {
+    const auto steps = [](Script& script) {
+        script.partition(0, {3});
+        script.partition(1, {1, 2, 11, 12, 13});
+        const Script::FaultId crash = script.crash_controller(0);
+        script.restart_drives({1, 2});
+        script.injector.heal(crash);
+        script.wait_for(15s);
+        script.scenario.start_load();
+        script.scenario.expect_progress();
+    };
+    const RunOptions options =
+        make_run_options({.steps = steps, .shard_count = 4, .group_count = 2, .has_hosts = true});
+    EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
+}
+
+// Expected failure: see journal/hand-over-repeats-without-peer-link.md.
+TEST(PartialPartitionTest, ExpectedFailureLeaderWithoutBucketOrPeerLinkKeepsShardsThatItsPeerCannotAcquire) {
+    const auto steps = [](Script& script) {
+        script.partition(0, {0, 3});
+        script.wait_for(2s);
+        script.partition(1, {1});
+        script.partition_controllers();
+        script.injector.deny_controller_access(1, {});
+        script.restart_drives({1});
+        script.wait_for(1s);
+        script.restart_drives({4});
+        script.wait_for(15s);
+        std::set<Epoch> views;
+        for (int count = 0; count < 30; ++count) {
+            const ShardStatus catalog_shard = script.scenario.get_status(1).value().catalog_shard;
+            if (catalog_shard.owner) views.insert(catalog_shard.epoch);
+            script.wait_for(1s);
+        }
+        EXPECT_GT(views.size(), 2);
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 2})).violation, std::nullopt);
+}
+
+// The leader lacks drive group 1. Its peer reaches 5 drives of each drive group, but drive 1 is no member of the
+// catalog. The parameters are the leader's index, whether the controllers reach each other, and whether the leader also
+// reaches only 5 drives of drive group 0.
+class BlockedPeerTest : public testing::TestWithParam<std::tuple<int, bool, bool>> {
+protected:
+    // Returns the partitions of the leader from drive 1, and of its peer from drive 0.
+    std::array<Script::FaultId, 2> inject_faults(Script& script) const {
+        if (leader_ == 1) {
+            script.injector.heal_after(script.crash_controller(0), 2s);
+            script.wait_for(3s);
+            script.scenario.expect_recovery();
+        }
+        const Script::FaultId peer_partition = script.partition(1 - leader_, {0});
+        script.partition(1 - leader_, {3});
+        script.wait_for(3s);
+        const Script::FaultId leader_partition = script.partition(leader_, {1});
+        script.partition(leader_, {11, 12, 13});
+        if (!std::get<1>(GetParam())) script.partition_controllers();
+        if (std::get<2>(GetParam())) script.partition(leader_, {5});
+        script.restart_drives({1});
+        script.wait_for(12s);
+        return {leader_partition, peer_partition};
+    }
+
+    static void run_steps(const std::function<void(Script&)>& steps) {
+        const RunOptions options =
+            make_run_options({.steps = steps, .shard_count = 4, .group_count = 2, .has_hosts = true});
+        for (uint64_t seed = 1; seed <= 2; ++seed)
+            EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
+    }
+
+    const ControllerIndex leader_ = std::get<0>(GetParam());
+};
+
+INSTANTIATE_TEST_SUITE_P(Partitions, BlockedPeerTest,
+                         testing::Combine(testing::Values(0, 1), testing::Bool(), testing::Bool()));
+
+TEST_P(BlockedPeerTest, LeaderKeepsItsView) {
+    run_steps([&](Script& script) {
+        const auto get_status = [&] { return script.scenario.get_status(leader_).value(); };
+        inject_faults(script);
+        const ShardStatus catalog_shard = get_status().catalog_shard;
+        ASSERT_EQ(catalog_shard.owner, leader_);
+        script.wait_for(20s);
+        EXPECT_EQ(get_status().catalog_shard.epoch, catalog_shard.epoch);
+        EXPECT_EQ(get_status().shards.at(0).owner, leader_);
+        EXPECT_EQ(get_status().shards.at(0).problem, "");
+    });
+}
+
+TEST_P(BlockedPeerTest, PeerTakesOverOnceItReachesFiveMembers) {
+    for (const size_t partition_index : {0, 1}) {
+        run_steps([&](Script& script) {
+            script.injector.heal(inject_faults(script)[partition_index]);
+            script.scenario.start_load();
+            script.scenario.expect_progress();
+        });
+    }
+}
+
 }  // namespace
 }  // namespace vdarray

@@ -117,7 +117,8 @@ Task<> Coordinator::run_election_round(Instant start_time) {
     }
     switch (choose_action({index_, is_eligible(state_.fitness) && !state_.is_handing_over, view_, survey, has_waited,
                            count_reachable_drives(drives_.get_presence().reachable_slots, kCatalogDriveGroup),
-                           drives_.has_recent_fault(), state_.is_handing_over})) {
+                           drives_.has_recent_fault(), state_.is_handing_over,
+                           is_eligible(fitness_.get_partial_fitness())})) {
         case ElectionChoice::kStandBy:
             co_return enter_standby();
         case ElectionChoice::kLead:
@@ -358,7 +359,8 @@ Task<> Coordinator::run_health_checks() {
         const DriveSurvey survey = drives_.get_last_survey();
         apply_survey(survey);
         stop_if_logs_are_stale();
-        assess_fitness(/*may_serve=*/now >= ineligible_until && stale_log_problem_.empty());
+        assess_fitness(/*may_serve=*/now >= ineligible_until && stale_log_problem_.empty() &&
+                       !is_unable_to_replace_peer());
         const bool has_controller_failed = now - previous_time > config_.array.failure_timeout / 2 ||
                                            !is_eligible(state_.fitness) || !survey.peer ||
                                            !is_eligible(survey.peer->fitness);
@@ -453,6 +455,14 @@ bool Coordinator::does_peer_reach_awaited_drives(size_t drive_group, const Shard
     return outage.cause == OutageCause::kSilentDrives &&
            count_reachable_drives(peer_slots, drive_group) >= kFenceQuorum &&
            (peer_slots[drive_group] & outage.silent_slots & ~collector_.get_reachable_slots()[drive_group]) != 0;
+}
+
+// The peer would yield to an eligible controller, whose takeover would fail again. A connected, eligible leader does
+// not yield, and only an eligible controller follows it.
+bool Coordinator::is_unable_to_replace_peer() const {
+    if (peer_state_ && is_eligible(peer_state_->fitness)) return false;
+    return drives_.get_last_survey().peer.value_or(ControllerPresence{}).is_active &&
+           catalog_takeover_.lacks_catalog_members(drives_.get_catalog_group());
 }
 
 // A fence quorum of responding drives is not enough if some of them are blank or have restarted.

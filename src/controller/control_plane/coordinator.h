@@ -91,6 +91,7 @@ private:
     void assess_fitness(bool may_serve);
     Fitness get_peer_fitness() const;
     std::vector<SlotMask> get_peer_reachable_slots() const;
+    bool is_unable_to_replace_peer() const;
     bool is_catalog_stalled_by_partition() const;
     bool is_stalled_by_partition() const;
     bool does_peer_reach_awaited_drives(size_t drive_group, const ShardOutage& outage) const;

@@ -17,11 +17,15 @@ struct ElectionInput {
     size_t catalog_drive_count = 0;    // The reachable drives of that drive group, as the peer is told.
     bool has_recent_fault = false;     // See ControllerPresence.
     bool is_handing_over = false;
+    bool is_partly_eligible = false;  // See ControllerPresence::partial_fitness.
 };
 
 // For two controllers that are both eligible, or both ineligible.
 inline bool is_preferred_leader(const ElectionInput& input, const ControllerPresence& peer) {
     if (input.is_handing_over != peer.is_handing_over) return peer.is_handing_over;
+    // The numbers of drives do not show that a controller reaches too few members.
+    if (!input.is_eligible && input.is_partly_eligible != is_eligible(peer.partial_fitness))
+        return input.is_partly_eligible;
     const size_t peer_count = count_reachable_drives(peer.reachable_slots, kCatalogDriveGroup);
     if (!input.is_eligible && input.catalog_drive_count != peer_count) return input.catalog_drive_count > peer_count;
     // The other controller will reset its clients, so it should be the one whose fault ended the session.

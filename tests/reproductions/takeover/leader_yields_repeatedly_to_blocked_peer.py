@@ -7,7 +7,6 @@ each group and so is eligible, but only 4 members of the catalog.
 Expected (LOG5): one stable owner, so the volumes of drive group 0 keep their connections and take writes.
 --control does not restart drive-01.
 """
-# expected-failure: non-strict
 import threading
 import time
 
