@@ -11,6 +11,7 @@ namespace vdarray {
 namespace {
 
 constexpr int kPartialContent = 206;
+constexpr size_t kMaxErrorMessageSize = 768;
 constexpr size_t kMaxErrorPageSize = kMiB;
 // Of a key or a continuation token. Errors quote them, and nodes exchange errors. S3 limits a key to 1 KiB.
 constexpr size_t kMaxListedTextSize = 4 * kKiB;
@@ -94,7 +95,8 @@ Status check_response(ObjectOperation operation, const HttpResponse& response) {
                                    : fmt::format("{:.64} ({:.256})", error_code, error.child_value("Message"));
     std::string message =
         fmt::format("HTTP {} {}{}", response.status_code, detail, describe_remedy(response, error_code));
-    // The message reaches logs and JSON documents.
+    // The message reaches logs, JSON documents and other nodes. A precision of fmt limits code points, not bytes.
+    message.resize(std::min(message.size(), kMaxErrorMessageSize));
     std::ranges::replace_if(message, [](char character) { return !absl::ascii_isprint(character); }, '?');
     return {classify_error(operation, response.status_code, error_code), message};
 }

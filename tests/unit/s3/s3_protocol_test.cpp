@@ -302,6 +302,14 @@ TEST_F(S3ProtocolTest, CredentialsComeFromTheFileOrElseTheEnvironment) {
 }
 
 // Nodes send these errors to each other, and a message above Channel::kMaxBodySize ends its sender.
+TEST_F(S3ProtocolTest, ErrorDoesNotQuoteAnOversizedTextOfInvalidUtf8) {
+    const std::string text(400 * kKiB, '\x80');
+    set_response(500, "<Error><Code>" + text + "</Code><Message>" + text + "</Message></Error>");
+    const Status status = wait_for_result(client->list_objects("a", "")).status();
+    EXPECT_FALSE(status.ok());
+    EXPECT_LT(status.message().size(), kKiB);
+}
+
 TEST_F(S3ProtocolTest, ListingErrorDoesNotQuoteAnOversizedKeyOrToken) {
     const std::string text(17 * kMiB, 'b');
     for (const std::string& page : {make_page({text}), make_page({"a" + text, "a"})}) {
