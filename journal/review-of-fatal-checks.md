@@ -50,3 +50,23 @@ None was shown on real processes. The fixes add no work to reads or writes.
 In `log`, `io`, `tls`, the drive's log and the data path, only the matching lines and the changes were read. A forger who
 computes the checksums can still supply a footer that exhausts memory, counters near their maximum, or a manifest just under 8 KiB
 that its volume index then enlarges. These were not tried.
+
+## Third review: indexes, spans, optionals, divisions and allocation sizes
+
+A model developer read every source file and header of `format`, `segment`, `store`, `drive`, `s3`, `frontend` and `admin`, and followed root
+copies, errors and API arguments into parts of `log`, `restore` and `controller`. It found [an oversized error](oversized-object-store-error.md).
+The store, NBD, NVMe and log device fuzzers ran for up to 13 minutes each, and the drive request fuzzer for 5. They found
+[an unaligned position](unaligned-durable-position.md).
+
+| Valid object in the wrong place | Check |
+|---|---|
+| A strip | Its trailer names the array, drive, shard and segment. A rebuild skips siblings of another size. |
+| A chunk | Its checksum includes the origin array and its address. Footers, partitions and pages are also validated on load. |
+| A root copy | Its array and shard must match the key. |
+
+**Left, by reading; none was tried.**
+
+- A root copy's epoch and revision are not compared with its key, so a shard's older root that is stored under a later key is taken for valid.
+  A key with the highest epoch counter, once `force-takeover` accepts it, leaves no higher epoch.
+- A response can have 1 GiB, and a drive runs 64 repairs at once. Many strips that are replaced with such objects can exhaust its memory.
+- The forgeries at the end of the second review remain.

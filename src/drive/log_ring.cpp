@@ -70,7 +70,8 @@ std::optional<LogWriteHeader> LogRing::parse_header(LogPosition position, ByteSp
     }
     const bool is_well_formed = is_supported_format_version(header.version) && header.size % kBlockSize == 0 &&
                                 header.get_stored_size() <= std::min<size_t>(header.size, kMaxLogWriteSize) &&
-                                header.size <= get_size() && header.durable_position <= position;
+                                header.size <= get_size() && header.durable_position <= position &&
+                                header.durable_position % kBlockSize == 0;
     return is_well_formed ? std::optional(header) : std::nullopt;
 }
 

@@ -78,6 +78,21 @@ TEST_F(LogRecoveryTest, KeepsTheLogIdAndChangesTheBootId) {
     EXPECT_NE(after.boot_id, before.boot_id);
 }
 
+TEST_F(LogRecoveryTest, IgnoresAWriteHeaderWithAnUnalignedDurablePosition) {
+    append_separately(1, 3);
+    crash_drive();
+    device.contents.erase(get_block_offset(1) / kBlockSize);
+    auto& block = device.contents.at(get_block_offset(2) / kBlockSize);
+    auto header = load_object<LogWriteHeader>(block);
+    header.durable_position = kBlockSize + kSectorSize;
+    ++header.fragments_checksum;
+    header.checksum = compute_crc32c(get_object_bytes(header).subspan(sizeof(header.checksum)));
+    std::ranges::copy(get_object_bytes(header), block.data());
+    ASSERT_TRUE(start_drive());
+    append_records(4, 4);
+    EXPECT_THAT(get_held_sequences(), ElementsAre(1, 4));
+}
+
 TEST_F(LogRecoveryTest, ScansPastAnUnfinishedWriteInEveryLaterBoot) {
     start_slow_append(1);
     append_records(2, 2);
