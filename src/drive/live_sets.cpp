@@ -30,6 +30,7 @@ Result<LiveSets::Difference> LiveSets::apply_update(const UpdateLiveSet& update)
 }
 
 LiveSets::Difference LiveSets::apply_pending_changes(ShardSet& set, SegmentId floor, bool is_partial) {
+    if (!set.is_replacement_pending) ++set.update_count;
     Difference difference;
     if (std::exchange(set.is_replacement_pending, false)) {
         std::ranges::sort(set.pending_changes, {}, &LiveSetChange::segment);
@@ -68,6 +69,11 @@ bool LiveSets::is_dead(const StripKey& key) const {
     const ShardSet& set = position->second;
     if (!set.floor || set.strips.contains(key.segment)) return false;
     return key.segment < *set.floor || !is_rule_enabled(Rule::kDropOnlyBelowSegmentFloor);
+}
+
+uint64_t LiveSets::get_update_count(ShardId shard) const {
+    const auto set = shards_.find(shard);
+    return set == shards_.end() ? 0 : set->second.update_count;
 }
 
 std::map<ShardId, SegmentId> LiveSets::get_floors() const {

@@ -30,6 +30,8 @@ public:
     // True once every shard's set has arrived.
     bool is_complete() const { return received_count_ > 0 && received_count_ >= shard_count_; }
     std::map<ShardId, SegmentId> get_floors() const;
+    // Returns the number of whole updates that have continued a stream of `shard`, including those without a change.
+    uint64_t get_update_count(ShardId shard) const;
     const Lineage& get_lineage() const { return lineage_; }
 
     // Returns a generation that includes the strips that are live now, and no strip that becomes live later.
@@ -46,6 +48,7 @@ private:
         Epoch epoch;
         uint64_t stream_id = 0;
         uint64_t next_message_index = 0;
+        uint64_t update_count = 0;
         std::vector<LiveSetChange> pending_changes;
         bool is_replacement_pending = false;  // `pending_changes` start from an empty set.
         std::optional<SegmentId> floor;       // Absent until a whole set has arrived.

@@ -101,9 +101,12 @@ bool StripIndex::mark_object_absent(const StripKey& key) {
     return is_live(key) && absent_objects_.insert(key).second;
 }
 
-uint32_t StripIndex::mark_lost(const StripKey& key) {
+StripIndex::LostStrip* StripIndex::mark_lost(const StripKey& key, Instant now) {
     mark_object_absent(key);
-    return is_live(key) ? ++lost_[key] : 0;
+    if (!is_live(key)) return nullptr;
+    LostStrip& strip = lost_.try_emplace(key, LostStrip{now, live_sets_.get_update_count(key.shard)}).first->second;
+    ++strip.failure_count;
+    return &strip;
 }
 
 void StripIndex::clear_object_marks(const StripKey& key) {
@@ -175,7 +178,7 @@ void StripIndex::add_uncommitted_suspects(ArrayId array_id, uint16_t drive) {
 }
 
 void StripIndex::add_lost_suspects() {
-    for (const auto& [key, failure_count] : lost_) add_suspect(key, Verification::kBothCopies);
+    for (const auto& [key, strip] : lost_) add_suspect(key, Verification::kBothCopies);
 }
 
 std::vector<StripEntry> StripIndex::list_strips(bool includes_stored) const {

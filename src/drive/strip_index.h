@@ -21,6 +21,13 @@ class StripIndex {
 public:
     enum class Verification { kLocalCopy, kBothCopies };
 
+    struct LostStrip {
+        Instant first_failure_time;
+        uint64_t live_set_update_count = 0;  // Of its shard, at `first_failure_time`.
+        uint32_t failure_count = 0;          // Consecutive repairs that found no source.
+        bool is_reported = false;
+    };
+
     class [[nodiscard]] Lock {
     public:
         Lock(StripIndex& index, const StripKey& key) : index_(index), key_(key) { index.locked_.insert(key); }
@@ -60,8 +67,8 @@ public:
 
     // Returns true if the strip is live and the mark is new.
     bool mark_object_absent(const StripKey& key);
-    // Returns the number of consecutive repairs that found no source, or 0 unless the strip is live.
-    uint32_t mark_lost(const StripKey& key);
+    // Counts a repair that found no source. Returns null unless the strip is live. Any change invalidates the result.
+    LostStrip* mark_lost(const StripKey& key, Instant now);
     void clear_object_marks(const StripKey& key);
     bool is_upload_due(const StripKey& key) const { return absent_objects_.contains(key) && !is_lost(key); }
     bool is_lost(const StripKey& key) const { return lost_.contains(key); }
@@ -126,7 +133,7 @@ private:
     absl::btree_map<StripKey, StoredStrip> stored_;
     absl::btree_map<StripKey, uint32_t> missing_;
     absl::btree_set<StripKey> absent_objects_;  // Includes damaged objects and `lost_`.
-    absl::btree_map<StripKey, uint32_t> lost_;
+    absl::btree_map<StripKey, LostStrip> lost_;
     absl::btree_set<StripKey> damaged_;
     absl::btree_set<StripKey> pending_removals_;
     SuspectMap suspects_;

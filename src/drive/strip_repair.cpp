@@ -13,6 +13,10 @@ namespace {
 
 // A repair also fails while the segment is being deleted, or before the other drives have uploaded their strips again.
 constexpr uint32_t kFailureCountForError = 4;
+// A delayed live set can name a deleted segment. An owner continues a stream only after the drive's reply, so the
+// second such update that arrives after a failed repair is newer than that failure.
+constexpr uint64_t kLiveSetUpdateCountForError = 2;
+constexpr Duration kLiveSetUpdateTimeout = 1min;
 constexpr size_t kMaxFailingObjectCount = 65536;
 
 bool is_absent_or_damaged(const Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
@@ -128,7 +132,12 @@ Task<Status> StripRepair::restore_object(StripKey key, Result<Buffer> local_copy
 // A damaged local copy is kept, because reads can still use its undamaged blocks.
 void StripRepair::record_loss(const StripKey& key, bool has_local_copy, const Status& error) {
     if (!has_local_copy) index_.erase(key);
-    if (index_.mark_lost(key) != kFailureCountForError) return;
+    const Instant now = runtime_.executor.get_time();
+    StripIndex::LostStrip* strip = index_.mark_lost(key, now);
+    if (strip == nullptr || strip->is_reported || strip->failure_count < kFailureCountForError) return;
+    const uint64_t update_count = index_.get_live_sets().get_update_count(key.shard) - strip->live_set_update_count;
+    if (update_count < kLiveSetUpdateCountForError && now - strip->first_failure_time < kLiveSetUpdateTimeout) return;
+    strip->is_reported = true;
     metrics_.unrecoverable_count.Increment();
     spdlog::error("cannot repair strip {}, retrying: it has no valid copy, and {}", format_object_key(key),
                   get_message(error));

@@ -1,11 +1,10 @@
 """Strips queue ahead of the live sets of a drive with a slow link, which then reports deleted strips as unrecoverable.
 
 Trigger: the controllers reach the bulk port of one drive at 8 Mbit/s during 25 MB/s of overwrites.
-Expected (docs/storage.md): the drive gets live sets within 200 ms of a commit, so it reports no strip as
+Expected (docs/storage.md): the drive waits for a newer live set, so it reports no strip as
 unrecoverable. --control omits the limit. Needs root, for a network namespace.
 Exits with 77 if the kernel lacks the htb queue or the u32 filter.
 """
-# expected-failure: non-strict
 import http.client
 import re
 import subprocess

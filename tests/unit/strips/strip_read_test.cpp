@@ -244,6 +244,40 @@ TEST_F(StripReadTest, ReportsDataLossWhenNoSourceIsValid) {
     EXPECT_TRUE(simulation.run_task(get_executor(), start_read(0, 0, {{0, kBlockSize}})).ok());
 }
 
+// No drive receives a live set after segment 0 has lost its objects and the local copy of its first strip.
+class StaleLiveSetTest : public StripReadTest {
+public:
+    StaleLiveSetTest() {
+        simulation.run_for(2s);
+        live_set_sender.reset();
+        for (const StripKey& key : keys) {
+            if (key != keys[0]) crash_drive(key.drive);
+            bucket.objects.erase(format_object_key(key));
+        }
+        directories[keys[0].drive]->files.erase(format_file_name(keys[0]));
+        simulation.run_for(30s);
+    }
+
+    uint64_t get_lost_count() { return drives[keys[0].drive]->get_service().get_status().lost_strip_count; }
+    double get_unrecoverable_count() { return drives[keys[0].drive]->get_counter("strip_unrecoverable_total"); }
+};
+
+TEST_F(StaleLiveSetTest, DeletedStripIsNotCountedAsUnrecoverable) {
+    ASSERT_EQ(get_lost_count(), 1);
+    restart_controller();
+    commit_changes({{get_segment_id(0), 0}});
+    simulation.run_for(90s);
+    EXPECT_EQ(get_lost_count(), 0);
+    EXPECT_EQ(get_unrecoverable_count(), 0);
+}
+
+TEST_F(StaleLiveSetTest, LostStripIsCountedOnceWithoutAnOwner) {
+    simulation.run_for(60s);
+    EXPECT_EQ(get_unrecoverable_count(), 1);
+    simulation.run_for(60s);
+    EXPECT_EQ(get_unrecoverable_count(), 1);
+}
+
 TEST_F(StripReadTest, DeletedSegmentIsNotFoundAndIsNotRecreated) {
     delete_segments(0, 1);
     EXPECT_TRUE(absl::IsNotFound(read_block(0, 0)));
