@@ -30,6 +30,12 @@ struct WriterIdentity {
 
 using ConnectionId = uint64_t;  // Unique within a controller, and kept when the connection moves between workers.
 
+// The sequential stream to which the scheduler has assigned a request.
+struct RequestStream {
+    uint16_t id = 0;      // 0 if the request continues no stream.
+    bool is_log = false;  // Its writes rewrite the end of their predecessors.
+};
+
 // The frontend has checked that the range is non-empty, sector-aligned and inside the volume, and that a read or write
 // is at most kMaxTransferSize. A completed write is durable, so flush and FUA need no request.
 struct IoRequest {
@@ -47,6 +53,7 @@ struct IoRequest {
     std::optional<Instant> arrival_time;          // At this machine, for the reported latency. Default: at the router.
     std::optional<Instant> limit_deadline;        // From then on, the limit of its volume does not delay it.
     std::shared_ptr<CloseMonitor> close_monitor;  // If set, a piece starts only while its state is kOpen.
+    std::optional<RequestStream> stream;          // For a resubmitted write: IoResult::stream of its refusal.
 
     VDARRAY_FIELDS(operation, shard, volume, offset, length, writer, host, catalog_version)
 };
@@ -91,6 +98,7 @@ struct IoResult {
     uint64_t refusal_version =
         0;  // For a piece of a mutation. Changes with each epoch and each write that needs a proof.
     uint64_t local_mutation_count = 0;  // For a piece of a mutation. See data_path/confirmation_queue.h.
+    RequestStream stream;               // For kNeedsProof. Set by the router.
 
     VDARRAY_FIELDS(status, proof_token, extents, version, backpressure, refusal_version, local_mutation_count)
 };

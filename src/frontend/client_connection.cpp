@@ -294,6 +294,7 @@ void ClientConnection::handle_result(ClientRequest request, IoResult result) {
             submit_to_pool(std::move(write));
         return on_result(request, std::move(result));
     }
+    request.io.stream = result.stream;
     if (!write_sequencer_.handle_refusal(request)) return;
     request.io.writer.proof_token = result.proof_token;
     writes_awaiting_proof_.push_back(std::move(request));

@@ -37,6 +37,7 @@ bool WriteSequencer::handle_refusal(ClientRequest& write) {
     write.io.writer.expected_refusal_version = 0;
     if (entry.empty()) return true;
     entry.mapped()->io.writer.expected_refusal_version = entry.mapped()->submission_number = 0;
+    entry.mapped()->io.stream = write.io.stream;
     --writes.submitted_count;
     --writes.outdated_count;
     ++writes.unsubmitted_count;

@@ -24,6 +24,7 @@ struct RoutedRequest {
     uint32_t piece_count = 0;
     uint32_t next_piece_index = 0;
     uint32_t completed_count = 0;
+    RequestStream stream;
     bool is_cancelled = false;
     std::vector<bool> applied_pieces;       // For a write of several pieces.
     std::unique_ptr<SplitRead> split_read;  // For a read of several pieces. The counts are of its round.

@@ -245,15 +245,16 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
 
     // The owner would refuse the association's whole backlog at the scheduler's rate, and the proven writes queue
-    // behind it. The refusal of a conditional write says nothing about the others.
-    if (result.status == IoStatus::kNeedsProof && has_backlog &&
-        piece.parent->io.writer.expected_refusal_version == 0) {
+    // behind it. The refusal of a conditional write shows only that its expected_refusal_version can no longer match.
+    if (result.status == IoStatus::kNeedsProof && has_backlog) {
         const IoRequest& refused = piece.parent->io;
+        const uint64_t outdated_version = refused.writer.expected_refusal_version;
         fail_waiting_pieces(result, [&](const RoutedRequest& request) {
             return is_mutation(request.io.operation) && request.io.volume == refused.volume &&
                    request.io.writer.host == refused.writer.host &&
                    request.io.writer.association == refused.writer.association &&
-                   request.io.writer.proof_token != result.proof_token;
+                   (outdated_version == 0 ? request.io.writer.proof_token != result.proof_token
+                                          : request.io.writer.expected_refusal_version == outdated_version);
         });
     }
     merge_result(*piece.parent, piece.index, std::move(result));
@@ -286,6 +287,7 @@ bool ShardRouter::try_queue_next_read_round(const std::shared_ptr<RoutedRequest>
 
 void ShardRouter::complete_request(RoutedRequest& request) {
     if (request.result.status == IoStatus::kNeedsProof) {
+        request.result.stream = request.stream;
         suspend_partial_write(request);
     } else if (request.result.status != IoStatus::kCancelled) {
         listener_->on_request_complete(request.io, executor_->get_time() - get_client_arrival_time(request));

@@ -6,7 +6,6 @@ conditional write separately, after it has waited for the limit, and the proven 
 
 Expected (P5): writes are acknowledged again within 10 s. With --control the writes are spread over 100 GiB.
 """
-# expected-failure: non-strict
 import random
 import time
 

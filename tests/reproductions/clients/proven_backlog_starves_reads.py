@@ -7,7 +7,6 @@ rewrite of a log's last block, so each write becomes a flow of its own, and the 
 
 Expected (RD6, P5): no read or commit waits for 10 s. With --control the writer has no generation, and needs no proof.
 """
-# expected-failure: non-strict
 # variants: --nvme
 import concurrent.futures
 import random

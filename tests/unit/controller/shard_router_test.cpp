@@ -232,6 +232,51 @@ TEST_F(ShardRouterTest, OneRefusalReturnsAnUnlimitedBacklogExceptItsProvenWrites
     EXPECT_EQ(pieces.back().request.writer.proof_token, 7);
 }
 
+TEST_F(ShardRouterTest, RefusalOfAConditionalWriteReturnsOnlyTheBacklogWithItsCondition) {
+    scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .iops_limit = 10}}}});
+    router.set_owner(Epoch{1});
+    const std::vector<std::pair<uint64_t, uint64_t>> writers{{10, 5}, {10, 0}, {10, 5}, {10, 6}, {11, 5}, {10, 5}};
+    for (const auto& [association, version] : writers) {
+        IoRequest write = make_write(1, 0, 32 * kKiB);
+        write.writer = {.host = 1, .association = association, .expected_refusal_version = version};
+        submit(write);
+    }
+    ASSERT_EQ(pieces.size(), 1);
+    router.complete_piece(PieceId(pieces[0].id), {.status = IoStatus::kNeedsProof, .proof_token = 7});
+    ASSERT_EQ(results.size(), 3);
+    for (const IoResult& result : results) EXPECT_EQ(result.proof_token, 7);
+    answer_pieces_for(1s);
+    ASSERT_EQ(pieces.size(), 4);
+    EXPECT_EQ(pieces[1].request.writer.expected_refusal_version, 0);
+    EXPECT_EQ(pieces[2].request.writer.expected_refusal_version, 6);
+    EXPECT_EQ(pieces[3].request.writer.association, 11);
+}
+
+TEST_F(ShardRouterTest, ResubmittedCommitPassesTheResubmittedBacklogOfItsConnection) {
+    scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .iops_limit = 10}}}});
+    router.set_owner(Epoch{1});
+    std::vector<IoRequest> writes;
+    for (uint64_t offset = kMiB; offset <= 100 * kMiB; offset += kMiB)
+        writes.push_back(make_write(1, offset, 8 * kKiB));
+    submit(make_write(1, 0, 8 * kKiB));
+    answer_pieces_for(1s);
+    writes.push_back(make_write(1, 4 * kKiB, 8 * kKiB));
+    for (IoRequest& write : writes) {
+        write.writer = {.host = 1, .association = 10};
+        submit(write);
+    }
+    router.complete_piece(PieceId(pieces.at(1).id), {.status = IoStatus::kNeedsProof, .proof_token = 7});
+    ASSERT_EQ(results.size(), 1 + writes.size());
+    std::ranges::rotate(writes, writes.begin() + 1);  // The started write completes after the waiting ones.
+    for (size_t index = 0; index < writes.size(); ++index) {
+        writes[index].stream = results[1 + index].stream;
+        submit(writes[index]);
+    }
+    EXPECT_EQ(scheduler.get_flow_count(), 2);
+    answer_pieces_for(500ms);
+    EXPECT_TRUE(std::ranges::any_of(pieces, [](const Piece& piece) { return piece.request.offset == 4 * kKiB; }));
+}
+
 TEST_F(ShardRouterTest, StopsTheStartedAnonymousWriteOfAClosedConnection) {
     router.set_owner(Epoch{1});
     IoRequest write = make_write(1, 0, 8 * kMiB);

@@ -99,6 +99,17 @@ TEST_F(WriteSequencerTest, OverlappingWritesKeepTheirOrderThroughRefusalsAndEpoc
     EXPECT_GT(sent_count, 10000);
 }
 
+TEST_F(WriteSequencerTest, RefusedConditionalWriteKeepsItsStream) {
+    send_write(0, 1);
+    finish_writes();
+    send_write(0, 1);
+    send_write(0, 1);
+    submitted_writes.at(1).io.stream = RequestStream{.id = 3};
+    ASSERT_FALSE(sequencer.handle_refusal(submitted_writes[1]));
+    const auto started_writes = sequencer.finish_request(submitted_writes[0], owner->get_refusal_version());
+    EXPECT_EQ(started_writes.at(0).io.stream.value_or(RequestStream{}).id, 3);
+}
+
 // Returns the CPU time of random writes, of which about a tenth overlap one of the `queue_depth` unfinished ones.
 double measure_cpu_time(size_t queue_depth, bool has_large_writes) {
     SeededRandom random{1};

@@ -58,7 +58,9 @@ void RequestScheduler::set_volume_limits(const Catalog& catalog) {
 
 void RequestScheduler::add_request(ShardRouter& router, std::shared_ptr<RoutedRequest> request) {
     const IoRequest& io = request->io;
-    StreamDetector::Stream stream = streams_.classify_request(io);
+    // A resubmitted write overlaps its first submission, so the detector would classify each one as a new log.
+    StreamDetector::Stream stream = io.stream ? *io.stream : streams_.classify_request(io);
+    request->stream = stream;
     if (stream.id == 0 && request->piece_count > 1) stream.id = kLargeRequestStream;
     if (io.operation == IoOperation::kZeroRange) stream.id = kZeroRangeStream;
     // An NVMe host chooses a queue by CPU, so one checkpoint can use all queues of its association.

@@ -8,10 +8,7 @@ namespace vdarray {
 
 class StreamDetector {
 public:
-    struct Stream {
-        uint16_t id = 0;      // 0 if the request continues no stream.
-        bool is_log = false;  // Its writes rewrite the end of their predecessors.
-    };
+    using Stream = RequestStream;
 
     // Also records where `request` ends.
     Stream classify_request(const IoRequest& request);
