@@ -16,9 +16,17 @@ void set_api_action(CLI::App& command, std::function<Status(const AdminClient&, 
 
 void set_api_request(CLI::App& command, std::function<Result<Json>(const AdminClient&)> request,
                      std::function<void(const Json&)> print_result) {
+    set_api_request(
+        command,
+        [request = std::move(request)](const AdminClient& client, const ArrayTarget&) { return request(client); },
+        std::move(print_result));
+}
+
+void set_api_request(CLI::App& command, std::function<Result<Json>(const AdminClient&, const ArrayTarget&)> request,
+                     std::function<void(const Json&)> print_result) {
     const auto is_json = add_flag(command, "--json", "Print the result as JSON");
-    set_api_action(command, [=](const AdminClient& client, const ArrayTarget&) {
-        const Result<Json> result = request(client);
+    set_api_action(command, [=](const AdminClient& client, const ArrayTarget& target) {
+        const Result<Json> result = request(client, target);
         if (result.ok() && *is_json) fmt::print("{}\n", format_json(*result));
         if (result.ok() && !*is_json) print_result(*result);
         return result.status();

@@ -10,6 +10,8 @@ void set_api_action(CLI::App& command, std::function<Status(const AdminClient&, 
 // Also adds --json, which prints the result of `request` as it is, in place of calling `print_result`.
 void set_api_request(CLI::App& command, std::function<Result<Json>(const AdminClient&)> request,
                      std::function<void(const Json&)> print_result);
+void set_api_request(CLI::App& command, std::function<Result<Json>(const AdminClient&, const ArrayTarget&)> request,
+                     std::function<void(const Json&)> print_result);
 
 // Calls /v1/KINDs/NAME followed by `suffix`. A valid `name` needs no percent-encoding.
 Result<Json> call_resource(const AdminClient& client, const std::string& method, const std::string& kind,

@@ -13,6 +13,11 @@ constexpr Duration kPollInterval = 50ms;
 // Within this time a takeover has finished, or has reported what it waits for.
 constexpr Duration kTakeoverReportTimeout = 6s;
 
+Result<Json> make_node_result(const Status& status, const std::string& name) {
+    RETURN_IF_ERROR(status);
+    return Json{{"name", name}};
+}
+
 // `role` is "controller" or "drive".
 Result<Json> get_node_status(const AdminClient& client, const std::string& role, const std::string& name) {
     const Result<Json> status = client.get_status();
@@ -59,7 +64,7 @@ Status drain_controller(const AdminClient& client, const std::string& name, bool
                       format_cell(node->at("state")));
 }
 
-Status force_takeover(const AdminClient& client) {
+Result<Json> force_takeover(const AdminClient& client) {
     Result<Json> status;
     const auto is_decided = [&] {
         status = client.get_status();
@@ -68,14 +73,15 @@ Status force_takeover(const AdminClient& client) {
     wait_until(is_decided, kTakeoverReportTimeout, kPollInterval);
     RETURN_IF_ERROR(status.status());
     Status result = make_error(StatusCode::kUnavailable, "no controller accepted the request; start one and repeat it");
+    Json names = Json::array();
     for (const Json& node : status->at("controllers")) {
         const Status reply =
             client.restrict_to(node.at("admin_url")).call("POST", "/v1/controller/force-takeover").status();
         if (!result.ok() && !absl::IsUnavailable(reply)) result = reply;
-        if (!reply.ok()) continue;
-        fmt::print("{} proceeds with 5 drives per group, and without the bucket.\n", format_cell(node.at("name")));
+        if (reply.ok()) names.push_back(node.at("name"));
     }
-    return result;
+    RETURN_IF_ERROR(result);
+    return Json{{"controllers", names}};
 }
 
 uint64_t get_log_device_bits(const Json& log_id) {
@@ -150,7 +156,6 @@ Status replace_drive(const AdminClient& client, const ArrayTarget& target, const
         RETURN_IF_ERROR(start_cluster_node(target.directory, name, true));
     }
     follow_replacement(client, name, drive->at("log_id"), start_time);
-    fmt::print("{} is replaced and refilled.\n", name);
     return {};
 }
 
@@ -160,44 +165,53 @@ void add_controller_maintenance_commands(CLI::App& group) {
     CLI::App& drain = *group.add_subcommand("drain", "Move a controller's shards to its peer, so that it can stop");
     const CLI::Option* force_flag =
         drain.add_flag("--force")->description("Drain it although an NVMe host has no path to its peer");
-    set_api_action(drain, [force_flag, name = add_value<std::string>(drain, "name", "NAME", "Name of the controller")](
-                              const AdminClient& client, const ArrayTarget&) {
-        RETURN_IF_ERROR(drain_controller(client, *name, force_flag->as<bool>()));
+    const auto name = add_value<std::string>(drain, "name", "NAME", "Name of the controller");
+    const auto request_drain = [force_flag, name](const AdminClient& client) {
+        return make_node_result(drain_controller(client, *name, force_flag->as<bool>()), *name);
+    };
+    set_api_request(drain, request_drain, [name](const Json&) {
         fmt::print("{0} is drained and can stop. A restart or `vdarray controller resume {0}` returns its shards.\n",
                    *name);
-        return Status();
     });
 
     CLI::App& resume = *group.add_subcommand("resume", "Cancel a drain");
-    set_api_action(resume, [name = add_value<std::string>(resume, "name", "NAME", "Name of the controller")](
-                               const AdminClient& client, const ArrayTarget&) {
+    const auto request_resume = [name = add_value<std::string>(resume, "name", "NAME", "Name of the controller")](
+                                    const AdminClient& client) -> Result<Json> {
         const Result<AdminClient> controller = connect_to_controller(client, *name);
         RETURN_IF_ERROR(controller.status());
-        return controller->call("POST", "/v1/controller/resume").status();
-    });
+        return make_node_result(controller->call("POST", "/v1/controller/resume").status(), *name);
+    };
+    set_api_request(resume, request_resume, [](const Json&) {});
 
     CLI::App& force = *group.add_subcommand(
         "force-takeover", "Serve with 5 restarted drives of 7, without the bucket, or from old or damaged log devices");
     force.add_flag("--accept-data-loss")
         ->description("Acknowledged writes are lost if a log device is an old copy, and from a destroyed record on")
         ->required();
-    set_api_action(force, [](const AdminClient& client, const ArrayTarget&) { return force_takeover(client); });
+    set_api_request(force, force_takeover, [](const Json& result) {
+        for (const Json& controller : result.at("controllers")) {
+            fmt::print("{} proceeds with 5 drives per group, and without the bucket.\n", format_cell(controller));
+        }
+    });
 }
 
 void add_drive_maintenance_commands(CLI::App& group) {
     CLI::App& check = *group.add_subcommand("can-stop", "Succeed if stopping a drive stays within the failure budget");
-    set_api_action(check, [name = add_value<std::string>(check, "name", "NAME", "Name of the drive")](
-                              const AdminClient& client, const ArrayTarget&) {
-        const Result<Json> drive = get_settled_drive_status(client, *name);
-        return drive.ok() ? check_failure_budget(*drive) : drive.status();
-    });
+    const auto request_check =
+        [name = add_value<std::string>(check, "name", "NAME", "Name of the drive")](const AdminClient& client) {
+            const Result<Json> drive = get_settled_drive_status(client, *name);
+            return make_node_result(drive.ok() ? check_failure_budget(*drive) : drive.status(), *name);
+        };
+    set_api_request(check, request_check, [](const Json&) {});
 
     CLI::App& replace = *group.add_subcommand(
         "replace", "Check the failure budget, then follow a drive's replacement. With --directory, also carry it out");
-    set_api_action(replace, [name = add_value<std::string>(replace, "name", "NAME", "Name of the drive")](
-                                const AdminClient& client, const ArrayTarget& target) {
-        return replace_drive(client, target, *name);
-    });
+    const auto name = add_value<std::string>(replace, "name", "NAME", "Name of the drive");
+    const auto request_replacement = [name](const AdminClient& client, const ArrayTarget& target) {
+        return make_node_result(replace_drive(client, target, *name), *name);
+    };
+    set_api_request(replace, request_replacement,
+                    [name](const Json&) { fmt::print("{} is replaced and refilled.\n", *name); });
 }
 
 }  // namespace vdarray

@@ -92,14 +92,14 @@ Status write_archive(const BundleFiles& files, const fs::path& output_path) {
                         content_directory.filename()});
 }
 
-Status write_support_bundle(const AdminClient& client, const ArrayTarget& target, const std::string& output_path) {
+Result<Json> write_support_bundle(const AdminClient& client, const ArrayTarget& target,
+                                  const std::string& output_path) {
     const Result<Json> status = client.get_status();
     if (client.get_endpoints().drive_urls.empty()) RETURN_IF_ERROR(status.status());
     BundleFiles files = collect_api_files(client, status);
     if (!target.directory.empty()) files.merge(collect_local_files(target.directory));
     RETURN_IF_ERROR(write_archive(files, output_path));
-    fmt::print("Wrote {}. It holds names and addresses, but no secrets or volume data.\n", output_path);
-    return {};
+    return Json{{"path", output_path}};
 }
 
 }  // namespace
@@ -108,8 +108,11 @@ void add_support_bundle_command(CLI::App& app) {
     CLI::App& command = *app.add_subcommand("support-bundle", "Collect status, logs, metrics and configuration");
     const auto path = add_value<std::string>(command, "--output", "FILE", "The archive [vdarray-support-TIME.tar.gz]");
     *path = fmt::format("vdarray-support-{:%Y%m%dT%H%M%SZ}.tar.gz", fmt::gmtime(std::time(nullptr)));
-    set_api_action(command, [path](const AdminClient& client, const ArrayTarget& target) {
+    const auto request = [path](const AdminClient& client, const ArrayTarget& target) {
         return write_support_bundle(client, target, *path);
+    };
+    set_api_request(command, request, [path](const Json&) {
+        fmt::print("Wrote {}. It holds names and addresses, but no secrets or volume data.\n", *path);
     });
 }
 

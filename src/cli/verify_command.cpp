@@ -82,18 +82,20 @@ void add_adopt_bucket_command(CLI::App& group) {
     CLI::App& command = *group.add_subcommand(
         "adopt-bucket", "Accept the empty bucket that every node reaches, and upload the data to it");
     const auto is_forced = add_flag(command, "--force", "Adopt it although the local disks lack data");
-    set_api_action(command, [is_forced](const AdminClient& client, const ArrayTarget& /*target*/) {
+    const auto request = [is_forced](const AdminClient& client) -> Result<Json> {
         const Result<Json> result =
             client.call("POST", fmt::format("/v1/array/adopt-bucket?force={}", *is_forced), Json::object());
         RETURN_IF_ERROR(result.status());
+        return Json{{"holds_in_previous_bucket", client.call("GET", "/v1/holds").value_or(Json::array())}};
+    };
+    set_api_request(command, request, [](const Json& result) {
         fmt::print("The drives upload their strips; `vdarray status` shows the progress.\n");
-        for (const Json& hold : client.call("GET", "/v1/holds").value_or(Json::array())) {
+        for (const Json& hold : result.at("holds_in_previous_bucket")) {
             fmt::print(
                 "Hold {0} stays in the previous bucket. Copy that bucket's objects, or run `vdarray array release "
                 "{0}`.\n",
                 hold.at("name").get<std::string>());
         }
-        return Status();
     });
 }
 

@@ -206,7 +206,7 @@ def test_array_at_another_empty_bucket_stores_nothing_until_it_is_adopted(cluste
         status = wait_for_problem(cluster, "is not the array's")
         assert any("`vdarray array adopt-bucket`" in problem["action"] for problem in status["problems"])
         assert read_objects(other_directory) == {}
-        cluster.run_cli("array", "adopt-bucket")
+        assert cluster.run_json("array", "adopt-bucket") == {"holds_in_previous_bucket": []}
         wait_until_repaired(cluster, other_directory)
         check_generations(cluster, 1)
 

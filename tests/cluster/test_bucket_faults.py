@@ -205,6 +205,8 @@ def test_adopt_bucket_forces_no_takeover_while_the_bucket_is_only_unreachable(pr
     cluster.wait_for_status(lambda status: status["can_force_takeover"], "the array waits for the bucket")
     wait_until(lambda: "no node has reached" in cluster.get_cli_error("array", "adopt-bucket"), "it is refused")
     assert not cluster.get_status()["is_serving"]
+    names = cluster.run_json("controller", "force-takeover", "--accept-data-loss")["controllers"]
+    assert names and set(names) <= set(CONTROLLERS)
 
 
 def test_a_hold_repairs_an_absent_strip_before_its_drive_lists_it(proxy, cluster, tmp_path):

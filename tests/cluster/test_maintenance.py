@@ -222,3 +222,14 @@ def test_restore_rebuilds_the_array_from_the_bucket_alone(make_cluster):
     cluster.wait_until_healthy()
     cluster.stop()
     verify_volumes(cluster.start(), contents)
+
+
+def test_maintenance_commands_print_json(cluster, tmp_path):
+    for command in ["can-stop", "replace"]:
+        assert cluster.run_json("drive", command, DRIVES[0]) == {"name": DRIVES[0]}
+    cluster.wait_until_healthy()
+    for command in ["drain", "resume"]:
+        assert cluster.run_json("controller", command, CONTROLLERS[1]) == {"name": CONTROLLERS[1]}
+    bundle_path = tmp_path / "bundle.tar.gz"
+    assert cluster.run_json("support-bundle", "--output", bundle_path) == {"path": str(bundle_path)}
+    assert bundle_path.exists()
