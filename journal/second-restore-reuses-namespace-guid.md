@@ -19,4 +19,9 @@ new stored field for each volume.
 **Test.** `restore/second_restore_reuses_namespace_guid.py`, `ArrayFormatTest.RestoresOfOneArrayAllocateDifferentVolumeIds`.
 
 **Expected failure.** `ArrayFormatTest.ExpectedFailureRestoresWithCongruentArrayIdsAllocateDifferentNamespaceGuids` shows the limit, with two array
-ids that select the same offset. The exact NGUID has not been tried.
+ids that select the same offset.
+
+**Failed attempt.** Without a stored field, volumes with an id above the restore's gap got the current array's id in their NGUID. Such a volume's
+NGUID then changed at the next restore, on real processes from `38f4ef81…` to `f87d34a7…`, although a restore must keep the identifiers.
+The upgrade of a restored array would change them too. The catalog therefore has to store which array created each range of volume ids. That was not built,
+because release 0.5.0 keeps format 3. Within that format, restores that cannot see each other choose among 2^26 ids, so some overlap.

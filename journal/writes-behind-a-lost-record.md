@@ -38,6 +38,15 @@ The later writes were still dropped if the drives had restarted, or if over 1,02
   must then either return older data beside newer, which the volume never held, or fail every sector of the shard that they do not cover.
   The log therefore ends before the record, which is a state that the volumes did hold.
 - **Open: full logs.** If the replacements and copies do not fit, the log also ends before the first lost record. Waiting for room would need a
-  flush, which cannot pass that record.
+  flush, which cannot pass that record. Replacements can already use the log's reserve. Three changes were built, run on the test's 1,900 runs
+  of lost records, and removed:
+  - A limit of 4,000 ranges in place of 500, so that nothing is copied. The shard served no read afterwards. 3,800 ranges of 16 bytes exceed
+    the 28 KiB that the log device's layout gives a root.
+  - A limit of 1,700. The test's later write survived, because fewer records were copied. That only moves the threshold, and leaves 1,472 bytes
+    for the rest of the root and the ranges of later takeovers. The drives refuse a larger root, so the shard could stay offline.
+    From 512 ranges on, the shard also has full backpressure until its next flush.
+  - Lost-write records, which have no payload, in place of the copies. The test's last write survived, but the intact records between lost ones
+    were destroyed: `WritesBetweenManyRunsOfLostRecordsAreKept` failed with I/O errors on acknowledged sectors. As a fallback after a refusal
+    it was not built: by then the copies have filled the logs.
 - **Tests.** `LostRecordTest`, whose two `ExpectedFailure*` tests show the open cases, `lost_record_cannot_be_forced.py --restart`, and
   `LogRecoveryTest.ReportsOnlyTheIntactHeadersOfFragmentsThatCorruptionHasDestroyed`.
