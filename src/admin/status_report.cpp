@@ -70,6 +70,7 @@ Json describe_drive(const Config& config, size_t index, const DriveStatus& drive
         {"log_id", fmt::format("{:016x}", drive.report.member.log_id)},
         {"has_started_blank", drive.report.has_started_blank},
         {"uptime_seconds", convert_to_seconds(drive.report.uptime)},
+        {"first_view", drive.report.first_view.get_counter()},
         {"log_used_bytes", drive.report.log_used_bytes},
         {"log_capacity_bytes", drive.report.log_capacity_bytes},
         {"disk_used_bytes", disk.used_bytes},
@@ -80,6 +81,16 @@ Json describe_drive(const Config& config, size_t index, const DriveStatus& drive
         {"object_store", describe_bucket_access(drive.is_responding ? drive.report.object_store : ObjectStoreStatus{})},
         {"repaired_strip_count", disk.repaired_strip_count},
         {"admin_url", get_admin_url(config, config.drives[index])}};
+}
+
+Epoch get_latest_view(const ArrayStatus& status) {
+    Epoch view;
+    for (const DriveStatus& drive : status.drives) {
+        for (const std::optional<ObservedPresence>& observed : drive.report.controllers) {
+            if (observed && drive.is_responding) view = std::max(view, observed->presence.last_view);
+        }
+    }
+    return view;
 }
 
 Json describe_shard(const Config& config, const ShardStatus& shard) {
@@ -195,6 +206,7 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         {"is_serving", is_serving(status.controllers[reporter].state)},
         {"slow_failover_hosts", report.slow_failover_hosts},
         {"is_redundant", report.is_redundant},
+        {"view", get_latest_view(status).get_counter()},
         {"can_force_takeover", report.can_force_takeover},
         {"problems", describe_problems(report)},
         {"tolerable_failures",

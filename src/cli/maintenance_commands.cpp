@@ -99,14 +99,18 @@ bool has_new_log_device(const Json& drive, const Json& old_log_id) {
 
 // Follows a drive from the moment when it has started on a blank log device until it is full again.
 void follow_replacement(const AdminClient& client, const std::string& name, Json old_log_id,
-                        std::chrono::steady_clock::time_point start_time) {
+                        std::chrono::steady_clock::time_point start_time, uint32_t start_view) {
     ProgressBar progress;
     Json new_log_id;
+    const bool is_old_device_unknown = get_log_device_bits(old_log_id) == 0;
     for (;; std::this_thread::sleep_for(4 * kPollInterval)) {
         const Result<Json> drive = get_node_status(client, "drive", name);
         // A process that started before the command has the old device, whose id the controller may not have known.
         const std::chrono::duration<double> elapsed_time = std::chrono::steady_clock::now() - start_time;
         if (drive.ok() && drive->value("uptime_seconds", 0.0) > elapsed_time.count()) old_log_id = drive->at("log_id");
+        // The uptime omits a pause of the VM, but a controller's restart has ended the view that the old process knew.
+        const uint32_t first_view = drive.ok() ? drive->value("first_view", 0U) : 0;
+        if (is_old_device_unknown && first_view != 0 && first_view < start_view) old_log_id = drive->at("log_id");
         if (drive.ok() && has_new_log_device(*drive, old_log_id)) new_log_id = drive->at("log_id");
         if (!drive.ok() || drive->at("state") != "up" || drive->at("log_id") != new_log_id) {
             progress.show_progress(0, drive.ok() ? "waiting for the replacement" : "waiting for a controller");
@@ -146,6 +150,8 @@ Status replace_drive(const AdminClient& client, const ArrayTarget& target, const
     if (const std::string obstacle = drive->at("replacement_obstacle"); !obstacle.empty()) {
         return make_error(StatusCode::kFailedPrecondition, "{}; `vdarray status` shows the next action", obstacle);
     }
+    const Result<Json> status = client.get_status();
+    RETURN_IF_ERROR(status.status());
     if (target.directory.empty()) {
         fmt::print(stderr,
                    "{0} can be replaced. Stop it, then start {0} with a blank log device.\n"
@@ -155,7 +161,7 @@ Status replace_drive(const AdminClient& client, const ArrayTarget& target, const
         RETURN_IF_ERROR(stop_cluster_node(target.directory, name));
         RETURN_IF_ERROR(start_cluster_node(target.directory, name, true));
     }
-    follow_replacement(client, name, drive->at("log_id"), start_time);
+    follow_replacement(client, name, drive->at("log_id"), start_time, status->value("view", 0U));
     return {};
 }
 

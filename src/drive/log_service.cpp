@@ -220,6 +220,7 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
     if (request.presence) {
         presences_[request.controller] = {*request.presence, now, caller.channel.get()};
         directory_.renew_claim(caller.channel->get_peer(), request.presence->last_view, now);
+        if (first_view_ == Epoch{} && request.presence->is_active) first_view_ = request.presence->last_view;
     }
     DriveHeartbeat::Reply reply{.member = member_,
                                 .array_id = device_.get_array_id(),
@@ -229,6 +230,7 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
                                 .log_durable_position = device_.get_writer().get_durable_position(),
                                 .has_started_blank = has_started_blank_,
                                 .uptime = now - start_time_,
+                                .first_view = first_view_,
                                 .is_log_hung = device_.is_hung(),
                                 .shards_to_flush = device_.get_shards_to_flush(),
                                 .local_disk = strips_.get_status()};

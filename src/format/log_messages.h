@@ -90,6 +90,7 @@ struct DriveHeartbeat {
         uint64_t log_durable_position = 0;
         bool has_started_blank = false;        // This process found no array id on its log device.
         Duration uptime{};                     // Of this process.
+        Epoch first_view;                      // The first that an active controller sent to this process.
         bool is_log_hung = false;              // See FailStopDisk::is_hung.
         std::vector<ShardId> shards_to_flush;  // Those that pin the oldest log space, once the log is filling.
         std::vector<NodeRefusal> refusals;     // Only for a request with a presence.
@@ -99,8 +100,8 @@ struct DriveHeartbeat {
         ObjectStoreStatus object_store;
 
         VDARRAY_FIELDS(member, array_id, catalog_epoch, log_capacity_bytes, log_used_bytes, log_durable_position,
-                       has_started_blank, uptime, is_log_hung, shards_to_flush, refusals, controllers, local_disk,
-                       object_store)
+                       has_started_blank, uptime, first_view, is_log_hung, shards_to_flush, refusals, controllers,
+                       local_disk, object_store)
     };
 
     ControllerIndex controller = 0;

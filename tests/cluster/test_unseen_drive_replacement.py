@@ -1,4 +1,4 @@
-"""The open bugs of `drive replace` for a drive that the controllers have never seen."""
+"""`drive replace` for a drive that the controllers have never seen."""
 
 import contextlib
 import http.server
@@ -16,9 +16,9 @@ from harness import BINARY, CONTROLLERS, HTTP_OPENER
 DRIVE_INDEX, DRIVE_NAME = 1, "drive-01"
 
 
-def restart_controllers(cluster):
-    cluster.kill_nodes(*CONTROLLERS)
-    for name in CONTROLLERS:
+def restart_controllers(cluster, names=CONTROLLERS):
+    cluster.kill_nodes(*names)
+    for name in names:
         cluster.start_node(name)
 
 
@@ -39,13 +39,13 @@ def run_replace_command(cluster, endpoint):
 
 
 @contextlib.contextmanager
-def run_status_proxy(cluster):
+def run_status_proxy(cluster, controller):
     """Yields a server that subtracts its pause_seconds from the drive's uptime, because SIGSTOP stops no clock."""
 
     class StatusHandler(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
             headers = {"Authorization": self.headers["Authorization"]}
-            with HTTP_OPENER.open(Request(cluster.get_admin_url(0) + self.path, headers=headers), timeout=30) as reply:
+            with HTTP_OPENER.open(Request(cluster.get_admin_url(controller) + self.path, headers=headers), timeout=30) as reply:
                 status = json.load(reply)
             drive = status["drives"][DRIVE_INDEX]
             drive["uptime_seconds"] = max(0.0, drive["uptime_seconds"] - server.pause_seconds)
@@ -84,16 +84,16 @@ def test_replacement_is_recognized_if_it_and_the_controllers_restart_between_two
         assert process.returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/old-drive-taken-for-replacement.md")
-def test_a_newly_formatted_drive_whose_clock_was_paused_is_no_replacement(cluster):
+@pytest.mark.parametrize("restarted_controllers", [CONTROLLERS, CONTROLLERS[1:]], ids=["both", "one"])
+def test_a_newly_formatted_drive_whose_clock_was_paused_is_no_replacement(cluster, restarted_controllers):
     cluster.kill_nodes(DRIVE_NAME)
     start_time = time.monotonic()
     cluster.start_node(DRIVE_NAME, wipe=True)
     cluster.wait_until_healthy()
     cluster.pause_nodes(DRIVE_NAME)
     pause_time = time.monotonic()
-    restart_controllers(cluster)
-    with run_status_proxy(cluster) as proxy:
+    restart_controllers(cluster, restarted_controllers)
+    with run_status_proxy(cluster, restarted_controllers[0]) as proxy:
         with run_replace_command(cluster, f"http://127.0.0.1:{proxy.server_port}") as process:
             time.sleep(pause_time - start_time + 1)  # The command has now run for longer than the drive.
             assert process.poll() is None

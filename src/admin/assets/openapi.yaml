@@ -342,6 +342,7 @@ components:
           items: {type: string}
           description: NVMe hosts whose keep-alive timeout is too long for a failover within 10 s.
         is_redundant: {type: boolean, description: Whether nothing but a lack of capacity makes the array unhealthy.}
+        view: {type: integer, description: Increases when a controller becomes the leader or declares its peer failed.}
         can_force_takeover: {type: boolean, description: Whether a forced takeover would bring a shard back.}
         problems:
           type: array
@@ -443,6 +444,7 @@ components:
         log_id: {type: string, description: Changes when the log device is blank.}
         has_started_blank: {type: boolean, description: Whether the controller has seen it start on a blank log device under this log id.}
         uptime_seconds: {type: number, description: How long its process had run at its last heartbeat.}
+        first_view: {type: integer, description: The first `view` in which its process answered a controller. 0 if none.}
         log_used_bytes: {type: integer}
         log_capacity_bytes: {type: integer}
         disk_used_bytes: {type: integer}
