@@ -36,22 +36,17 @@ public:
         return is_disconnect_requested_;
     }
 
-    State query_state(Instant now) {
+    // No result is reused, however recent: a write that follows the close can have reached the caller since then.
+    State query_state(Instant /*now*/) {
         const std::scoped_lock lock(mutex_);
         if (stream_ == nullptr) return State::kClosed;
-        if (is_disconnect_requested_ || now < next_query_time_) return State::kOpen;
-        if (stream_->get_receive_state().has_peer_closed) return State::kPeerClosed;
-        next_query_time_ = now + kQueryInterval;
-        return State::kOpen;
+        return !is_disconnect_requested_ && stream_->is_closed_by_peer() ? State::kPeerClosed : State::kOpen;
     }
 
 private:
-    static constexpr Duration kQueryInterval = 1ms;  // Bounds the system calls of a busy connection.
-
     std::mutex mutex_;
     const Connection* stream_;
     bool is_disconnect_requested_ = false;
-    Instant next_query_time_;
 };
 
 }  // namespace vdarray

@@ -181,11 +181,30 @@ void ClientConnection::update_stream_pause() {
 }
 
 void ClientConnection::send_bytes(ByteSpan bytes) {
-    if (is_open_ && !bytes.empty()) stream_->send_copy(bytes);
+    if (!is_open_ || bytes.empty()) return;
+    output_offset_ += bytes.size();
+    stream_->send_copy(bytes);
 }
 
 void ClientConnection::send_buffer(Buffer buffer) {
-    if (is_open_) stream_->send_buffer(std::move(buffer));
+    if (!is_open_) return;
+    output_offset_ += buffer.size();
+    stream_->send_buffer(std::move(buffer));
+}
+
+void ClientConnection::mark_output_boundary() {
+    if (!has_output_backlog()) return output_boundaries_.clear();
+    output_boundaries_.push_back(output_offset_);
+    const size_t max_distance = get_queued_output_size() - kDrainThreshold;
+    while (output_offset_ - output_boundaries_.front() > max_distance) output_boundaries_.pop_front();
+}
+
+bool ClientConnection::try_truncate_output(size_t max_size) {
+    if (!has_output_backlog()) return true;
+    mark_output_boundary();
+    const size_t kept_size = get_queued_output_size() - (output_offset_ - output_boundaries_.front());
+    output_boundaries_.clear();
+    return kept_size <= max_size && stream_->try_truncate_output(kept_size);
 }
 
 bool ClientConnection::try_reserve(const Reservation& reservation) {

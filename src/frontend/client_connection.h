@@ -90,6 +90,11 @@ protected:
     void send_bytes(ByteSpan bytes);
     void send_object(const auto& object) { send_bytes(get_object_bytes(object)); }
     void send_buffer(Buffer buffer);
+    // Records that a message starts with the next byte of output.
+    void mark_output_boundary();
+    // Discards the output from the first marked boundary that is at least kDrainThreshold bytes into the queue.
+    // Returns false if over `max_size` bytes remain.
+    bool try_truncate_output(size_t max_size);
     // Stops input and further output, and closes once the queued output is sent.
     void close_after_send();
     // See Connection::shut_down_output.
@@ -160,6 +165,9 @@ private:
     bool has_peer_closed_ = false;
     Instant input_time_;
     Instant next_receive_check_time_;
+
+    uint64_t output_offset_ = 0;             // Counts the bytes that this object has queued.
+    std::list<uint64_t> output_boundaries_;  // Values of `output_offset_` within a backlog, in ascending order.
 
     ChargeTable charges_;                                         // Of reservations.
     std::list<std::pair<BudgetAccount, size_t>> output_charges_;  // Of the queued output, oldest first.

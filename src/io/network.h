@@ -58,10 +58,14 @@ public:
         for (const Buffer& buffer : buffers) send_buffer(buffer);
     }
     virtual size_t get_queued_bytes() const = 0;
+    // Keeps only the first `kept_size` queued bytes. Fails if the transport may be sending later ones.
+    virtual bool try_truncate_output(size_t /*kept_size*/) { return false; }
     // The bytes that the peer has acknowledged plus those received, or 0 if unknown. May make a system call.
     virtual uint64_t count_transferred_bytes() const { return 0; }
     // Includes what has not been delivered yet. May make a system call. Any thread may call it before detach().
     virtual ReceiveState get_receive_state() const { return {}; }
+    // Equals get_receive_state().has_peer_closed, but never waits for another thread's use of the socket.
+    virtual bool is_closed_by_peer() const { return get_receive_state().has_peer_closed; }
     // No on_receive call is made while paused. The peer is eventually blocked by flow control.
     virtual void set_receive_paused(bool is_paused) = 0;
     // Subjects this connection's output to Network::set_output_gate. Destroying it without close_after_send then also

@@ -67,4 +67,15 @@ void OutputQueue::consume(size_t size) {
     if (size_ == 0) copy_offset_ = 0;
 }
 
+void OutputQueue::truncate_to_size(size_t size) {
+    while (size_ > size) {
+        MutableByteSpan& last_bytes = segments_.back().bytes;
+        const size_t removed_size = std::min(size_ - size, last_bytes.size());
+        size_ -= removed_size;
+        last_bytes = last_bytes.first(last_bytes.size() - removed_size);
+        if (last_bytes.empty()) segments_.pop_back();
+    }
+    if (size_ == 0) copy_offset_ = 0;
+}
+
 }  // namespace vdarray

@@ -23,6 +23,7 @@ public:
     // Returns true if bytes of the other kind follow.
     bool gather(std::vector<iovec>& vectors, size_t size_limit) const;
     void consume(size_t size);
+    void truncate_to_size(size_t size);
 
 private:
     struct Segment {

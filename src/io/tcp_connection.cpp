@@ -108,6 +108,11 @@ uint64_t TcpConnection::count_transferred_bytes() const { return count_transferr
 
 ReceiveState TcpConnection::get_receive_state() const { return get_socket_receive_state(stream_.socket.get()); }
 
+bool TcpConnection::is_closed_by_peer() const {
+    pollfd descriptor{.fd = stream_.socket.get(), .events = POLLRDHUP};
+    return ::poll(&descriptor, 1, 0) != 0 && get_receive_state().has_peer_closed;
+}
+
 // The receive is cancelled only if input arrives during the pause, so a short pause costs nothing.
 void TcpConnection::set_receive_paused(bool is_paused) {
     if (std::exchange(is_paused_, is_paused) && !is_paused) defer_state_change();
@@ -129,6 +134,12 @@ void TcpConnection::close_after_send() {
 void TcpConnection::shut_down_output() {
     should_shut_down_output_ = true;
     defer_state_change();
+}
+
+bool TcpConnection::try_truncate_output(size_t kept_size) {
+    if (kept_size < get_send_size_limit(stream_.traffic_class)) return false;
+    stream_.output.truncate_to_size(kept_size);
+    return true;
 }
 
 Future<std::unique_ptr<DetachedConnection>> TcpConnection::detach() {

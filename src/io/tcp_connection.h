@@ -37,11 +37,13 @@ public:
     size_t get_queued_bytes() const override { return stream_.output.get_size(); }
     uint64_t count_transferred_bytes() const override;
     ReceiveState get_receive_state() const override;
+    bool is_closed_by_peer() const override;
     void set_receive_paused(bool is_paused) override;
     void enable_output_gate() override { is_gated_ = true; }
     void set_half_close_allowed(bool is_allowed) override;
     void close_after_send() override;
     void shut_down_output() override;
+    bool try_truncate_output(size_t kept_size) override;
     Future<std::unique_ptr<DetachedConnection>> detach() override;
     Address get_local_address() const override { return stream_.local_address; }
     Address get_peer_address() const override { return stream_.peer_address; }

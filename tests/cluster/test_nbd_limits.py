@@ -156,17 +156,18 @@ def test_a_close_is_noticed_if_less_than_a_header_arrives_during_the_pause(clust
     assert cluster.read_volume("data", 4 * KIB) == (NEW_DATA if has_disconnect_request else OLD_DATA)
 
 
-def test_a_slow_client_gets_the_whole_reply_that_precedes_its_disconnect(cluster):
+@pytest.mark.parametrize("read_flags, chunk_count", [(0, 128), (nbd.CMD_FLAG_DF, 1)])
+def test_a_slow_client_gets_the_whole_reply_that_precedes_its_disconnect(cluster, read_flags, chunk_count):
     cluster.create_volumes("data")
     with open_socket(cluster, "data") as connection, connection.makefile("rb") as stream:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 128 * KIB)
-        for command, length in [(NBD_READ, 32 * MIB), (NBD_DISCONNECT, 0)]:
-            connection.sendall(struct.pack(">IHH16xI", NBD_REQUEST_MAGIC, 0, command, length))
+        for flags, command, length in [(read_flags, NBD_READ, 32 * MIB), (0, NBD_DISCONNECT, 0)]:
+            connection.sendall(struct.pack(">IHH16xI", NBD_REQUEST_MAGIC, flags, command, length))
         received_size = 0
         while chunk := stream.read(256 * KIB):
             received_size += len(chunk)
             time.sleep(0.25 if received_size < 7 * MIB else 0)  # 7 s in all. The close timeout is 5 s.
-    assert received_size == 28 + 32 * MIB  # With the header of a structured reply.
+    assert received_size == 28 * chunk_count + 32 * MIB  # With the header of each chunk.
 
 
 def test_deletion_ends_the_connection(cluster):

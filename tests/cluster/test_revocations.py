@@ -167,8 +167,39 @@ def get_send_queue_size(port):
     return sum(int(line.split()[1]) for line in lines)
 
 
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="see journal/qemu-resumed-after-revocation.md")
-@pytest.mark.parametrize("client_state", ["disconnected", "unsent-replies"])
+@pytest.mark.parametrize("is_structured, read_size", [(True, 32 << 20), (False, 64 << 10), pytest.param(
+    False, 32 << 20, marks=pytest.mark.xfail(
+        strict=True, raises=ConnectionResetError, reason="see journal/qemu-resumed-after-revocation.md"))])
+def test_a_revocation_replaces_unsent_replies_with_a_final_reply(isolated_network, cluster, is_structured, read_size):
+    port = cluster.get_node(0)["nbd_port"]
+    run_command("ip", "address", "add", "192.0.2.5", "dev", "lo")
+    cluster.create_volumes("data")
+    cluster.run_cli("host", "add", "db", "--address", "192.0.2.5")
+    cluster.run_cli("host", "grant", "db", "data")
+    connection = socket.create_connection(("127.0.0.1", port), 30, ("192.0.2.5", 0))
+    with connection, connection.makefile("rb") as stream:
+        structured_option = struct.pack(">8sII", b"IHAVEOPT", 8, 0) if is_structured else b""
+        connection.sendall(struct.pack(">I", 3) + structured_option + b"IHAVEOPT" + struct.pack(">II4s", 1, 4, b"data"))
+        stream.read(48 if is_structured else 28)
+        connection.sendall(struct.pack(">I20xI", 0x25609513, read_size) * ((32 << 20) // read_size))
+        wait_until(lambda: get_send_queue_size(port) > 4096, "the replies fill the socket")
+        cluster.run_cli("host", "revoke", "db", "data")
+        wait_until(lambda: not cluster.list_volumes()["data"]["is_attached"], "the connection ends")
+        output = stream.read()
+    if is_structured:
+        messages = [struct.pack(">IHH8xIQ", 0x668e33ef, 0, 1, 8 + (256 << 10), offset) + bytes(256 << 10)
+                    for offset in range(0, 32 << 20, 256 << 10)]
+    else:
+        messages = [struct.pack(">I12x", 0x67446698) + bytes(read_size)] * ((32 << 20) // read_size)
+    message_count = len(output) // len(messages[0])
+    assert message_count < len(messages)
+    has_whole_messages = output[:-16] == b"".join(messages[:message_count])
+    assert has_whole_messages
+    assert struct.unpack(">4xI8x", output[-16:]) == (errno.ESHUTDOWN,)
+
+
+@pytest.mark.parametrize("client_state", ["unsent-replies", pytest.param("disconnected", marks=pytest.mark.xfail(
+    strict=False, raises=pytest.fail.Exception, reason="see journal/qemu-resumed-after-revocation.md"))])
 def test_a_revoked_qemu_without_a_final_reply_does_not_write_into_a_new_volume(isolated_network, cluster, client_state):
     port = cluster.get_node(0)["nbd_port"]
     # Every new connection gets a source address that needs a grant.

@@ -13,6 +13,9 @@ constexpr size_t kMaxProbeCount = 7;
 constexpr Duration kFirstProbeDelay = 1s;  // Doubles with each probe.
 constexpr Duration kMoveTimeout = 1500ms;  // For the started requests to end before a change of worker.
 constexpr Duration kMoveRetryInterval = 30s;
+// A revocation can end a structured read reply only between two chunks.
+constexpr size_t kMaxChunkDataSize = 256 * kKiB;
+constexpr size_t kMaxOutputSizeAfterRevocation = kMiB;
 
 struct CommandRules {
     IoOperation operation;
@@ -94,12 +97,20 @@ private:
     void close_if_invalid(const Catalog& catalog) {
         const Status status = check_export(catalog, export_);
         if (status.ok()) return;
-        // A revoked host must not receive a backlog of read data, which precedes any further reply.
-        if (!absl::IsNotFound(status) || (has_output_backlog() && catalog.find_volume(export_.volume) != nullptr))
+        if (!absl::IsNotFound(status) || (catalog.find_volume(export_.volume) != nullptr && !try_discard_backlog()))
             return close_with_reason(get_message(status));
         send_simple_reply({.error = Error::kShutdown, .cookie = UINT64_MAX});
         move_to(get_pool(),
                 [](ConnectionContext context) { return std::make_unique<DeletedExport>(std::move(context)); });
+    }
+
+    // A revoked host must not receive a backlog of read data, which precedes any further reply.
+    bool try_discard_backlog() {
+        if (!has_output_backlog()) return true;
+        const size_t queued_size = get_queued_output_size();
+        if (!is_open() || !try_truncate_output(kMaxOutputSizeAfterRevocation)) return false;
+        if (get_queued_output_size() < queued_size) probe_count_ = 0;  // The probes were the last bytes.
+        return true;
     }
 
     // A payload that ends like a disconnect request only delays the close until it has been consumed.
@@ -331,12 +342,19 @@ private:
     }
 
     void send_read_data(const ClientRequest& request, Buffer data) {
-        if (export_.has_structured_replies) {
-            send_chunk_start(request.tag, ChunkType::kOffsetData, BigEndian(request.io.offset), data.size());
-        } else {
+        if (!export_.has_structured_replies) {
             send_simple_reply({.cookie = request.tag});
+            send_buffer(std::move(data));
+            return mark_output_boundary();
         }
-        send_buffer(std::move(data));
+        const size_t max_size = (request.detail & kCommandDontFragment) != 0 ? data.size() : kMaxChunkDataSize;
+        for (size_t offset = 0; offset < data.size(); offset += max_size) {
+            const size_t size = std::min(max_size, data.size() - offset);
+            send_chunk_start(request.tag, ChunkType::kOffsetData, BigEndian(request.io.offset + offset), size,
+                             offset + size == data.size() ? kChunkDone : 0);
+            send_buffer(data.get_slice(offset, size));
+            mark_output_boundary();
+        }
     }
 
     void send_block_status(const ClientRequest& request, std::span<const AllocationExtent> extents) {
@@ -348,8 +366,10 @@ private:
         }
     }
 
-    void send_chunk_start(uint64_t cookie, ChunkType type, const auto& fields, size_t remaining_size) {
-        send_object(StructuredReply{.type = type, .cookie = cookie, .length = sizeof(fields) + remaining_size});
+    void send_chunk_start(uint64_t cookie, ChunkType type, const auto& fields, size_t remaining_size,
+                          uint16_t flags = kChunkDone) {
+        send_object(
+            StructuredReply{.flags = flags, .type = type, .cookie = cookie, .length = sizeof(fields) + remaining_size});
         send_object(fields);
     }
 

@@ -311,8 +311,7 @@ TEST_F(ShardRouterTest, StartsNoPieceAfterAnUndeliveredCloseUnlessADisconnectReq
     EXPECT_EQ(results.at(0).status, IoStatus::kOk);
 }
 
-// Expected failure: see journal/close-during-pause-starts-waiting-write.md.
-TEST_F(ShardRouterTest, ExpectedFailureStartsNoWriteWithinAMillisecondOfAnUndeliveredClose) {
+TEST_F(ShardRouterTest, StartsNoWriteWithinAMillisecondOfAnUndeliveredClose) {
     SilentConnection connection;
     const auto close_monitor = std::make_shared<CloseMonitor>(connection);
     const auto submit_write = [&](uint64_t offset) {
@@ -326,8 +325,8 @@ TEST_F(ShardRouterTest, ExpectedFailureStartsNoWriteWithinAMillisecondOfAnUndeli
     ASSERT_EQ(pieces.size(), 1);
     connection.has_peer_closed = true;
     submit_write(kMiB);
-    submit_write(2 * kMiB);  // Over 1 ms after the last query of the socket, so it does not start.
-    EXPECT_EQ(pieces.size(), 2) << "if the bug is fixed: expect 1, and remove the known issue";
+    submit_write(2 * kMiB);
+    EXPECT_EQ(pieces.size(), 1);
 }
 
 TEST_F(ShardRouterTest, CancelsAWriteThatArrivesAfterTheCancellationOfItsConnection) {
