@@ -45,7 +45,8 @@ def run_status_proxy(cluster, controller):
     class StatusHandler(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
             headers = {"Authorization": self.headers["Authorization"]}
-            with HTTP_OPENER.open(Request(cluster.get_admin_url(controller) + self.path, headers=headers), timeout=30) as reply:
+            request = Request(cluster.get_admin_url(controller) + self.path, headers=headers)
+            with HTTP_OPENER.open(request, timeout=30) as reply:
                 status = json.load(reply)
             drive = status["drives"][DRIVE_INDEX]
             drive["uptime_seconds"] = max(0.0, drive["uptime_seconds"] - server.pause_seconds)
