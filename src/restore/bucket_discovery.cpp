@@ -1,5 +1,7 @@
 #include "restore/bucket_discovery.h"
 
+#include <spdlog/spdlog.h>
+
 #include <charconv>
 
 #include "common/unix_time.h"
@@ -37,54 +39,155 @@ void record_identifiers(ArraySummary& array, const Catalog& catalog) {
     array.next_volume_id = std::max(array.next_volume_id, catalog.next_volume_id);
 }
 
+CatalogPosition make_catalog_position(const Root& root, const Catalog& catalog) {
+    const uint64_t time_ms = std::max(root.catalog_change_time_ms, root.checkpoint.restore_point_ms);
+    return {root.get_version(), root.members, catalog.version, catalog.next_hold_id, catalog.holds, time_ms};
+}
+
+void record_hold(HoldSummary& summary, const Hold& hold) {
+    if (summary.has_catalog && summary.hold.get_qualified_name() != hold.get_qualified_name())
+        summary.colliding_hold = summary.hold;
+    summary.hold = hold;
+}
+
+// A hold's catalog follows its shards' roots, so a root of a later view is from another hold with the same id.
+Task<Status> find_foreign_root(Runtime runtime, RootCopyKey key, HoldSummary& summary) {
+    if (!summary.has_catalog || summary.colliding_hold) co_return Status();
+    const Result<Root> root = co_await read_newest_root_copy(runtime, key.array_id, key.hold_id, key.shard);
+    if (absl::IsNotFound(root.status()) || absl::IsDataLoss(root.status())) co_return Status();
+    CO_RETURN_IF_ERROR(root.status());
+    if (root->view > std::get<Epoch>(summary.position.root_version)) summary.colliding_hold = Hold{};
+    co_return Status();
+}
+
 Task<Status> find_holds(Runtime runtime, ArraySummary& array) {
     const Result<std::vector<RootCopyKey>> keys = co_await list_root_copies(runtime, get_holds_prefix(array.array_id));
     CO_RETURN_IF_ERROR(keys.status());
     uint64_t held_catalog_version = 0;
+    std::vector<RootCopyKey> repeated_keys;  // The hold has an earlier root of the same shard.
     for (const RootCopyKey& key : *keys) {
         HoldSummary& summary = array.holds[key.hold_id];
         ++summary.root_count;
+        if (key.shard != kCatalogShard && summary.root_versions.contains(key.shard)) repeated_keys.push_back(key);
         summary.root_versions[key.shard] = {key.epoch, key.revision};
         if (key.shard != kCatalogShard) continue;
-        const Result<Root> root = co_await read_newest_root_copy(runtime, key.array_id, key.hold_id, key.shard);
+        Result<Root> root = co_await read_root_copy(runtime, key);
+        if (absl::IsNotFound(root.status()))  // Only a listing confirms that the catalog is absent.
+            root = co_await read_newest_root_copy(runtime, key.array_id, key.hold_id, key.shard);
         summary.is_catalog_corrupt = absl::IsDataLoss(root.status());
-        if (absl::IsNotFound(root.status()) || summary.is_catalog_corrupt) continue;
+        if (absl::IsNotFound(root.status()) || summary.is_catalog_corrupt) {
+            summary.has_catalog = false;  // A restore reads only the last key.
+            continue;
+        }
         CO_RETURN_IF_ERROR(root.status());
         Result<Catalog> catalog = decode_catalog(root->checkpoint.state);
         CO_RETURN_IF_ERROR(catalog.status());
-        summary.hold = catalog->holds[key.hold_id];
+        record_hold(summary, catalog->holds[key.hold_id]);
+        const CatalogPosition previous = std::exchange(summary.position, make_catalog_position(*root, *catalog));
+        summary.position.change_time_ms = std::max(summary.position.change_time_ms, previous.change_time_ms);
         summary.has_catalog = true;
         array.drives = catalog->topology.drives;
         held_catalog_version = catalog->version;
         record_identifiers(array, *catalog);
     }
+    for (const RootCopyKey& key : repeated_keys)
+        CO_RETURN_IF_ERROR(co_await find_foreign_root(runtime, key, array.holds.at(key.hold_id)));
     if (!array.catalog.ok()) co_return Status();
     record_identifiers(array, *array.catalog);
     if (array.catalog->version >= held_catalog_version) array.drives = array.catalog->topology.drives;
-    for (const auto& [id, hold] : array.catalog->holds) array.holds[id].hold = hold;
+    for (const auto& [id, hold] : array.catalog->holds) record_hold(array.holds[id], hold);
     co_return Status();
 }
 
-// The holds of a discarded clone have the array's id and higher epochs, and the catalog's copy does not list them.
-void select_recent_holds(ArraySummary& array, const std::map<ShardId, Root>& roots) {
+// Every drive restarts on a copy of its log device, so two histories have no majority of drive processes in common.
+bool has_common_majority(const std::array<Member, kGroupSize>& first, const std::array<Member, kGroupSize>& second) {
+    size_t common_count = 0;
+    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        if (!first[slot].is_vacant() && first[slot] == second[slot]) ++common_count;
+    }
+    return common_count > kGroupSize / 2;
+}
+
+HoldHistory classify_hold(HoldId id, const HoldSummary& summary, const CatalogPosition& copy,
+                          const std::map<ShardId, Root>& roots) {
+    if (summary.colliding_hold) return HoldHistory::kUnknown;
+    const CatalogPosition& held = summary.position;
+    // A pending hold that is taken again gets a higher id.
+    const bool is_listed = std::ranges::any_of(copy.holds, [&](const auto& entry) {
+        return entry.second.get_qualified_name() == summary.hold.get_qualified_name() &&
+               (entry.first == id || (entry.first < id && entry.second.state == HoldState::kPending));
+    });
+    if (is_listed && roots.contains(kCatalogShard)) return HoldHistory::kSame;
+    // In one history, an unlisted hold was either created after `copy` or released before it.
+    const bool is_ordered = held.root_version > copy.root_version
+                                ? id >= copy.next_hold_id && held.catalog_version > copy.catalog_version
+                                : id < copy.next_hold_id && held.catalog_version < copy.catalog_version;
+    if (!is_listed && !is_ordered) return HoldHistory::kDiverged;
+    const Epoch held_view = std::get<Epoch>(held.root_version);
+    HoldHistory history = HoldHistory::kUnknown;
+    for (const auto& [shard, version] : summary.root_versions) {
+        if (!roots.contains(shard)) continue;
+        const Root& root = roots.at(shard);
+        // In one history, a root of a later view follows the held root.
+        if (root.view > held_view && root.get_version() < version) return HoldHistory::kDiverged;
+        if (root.view == held_view || has_common_majority(root.members, held.members)) history = HoldHistory::kSame;
+    }
+    return history;
+}
+
+// Without the catalog's copy, the holds are compared with the latest held catalog.
+void classify_holds(ArraySummary& array, const std::map<ShardId, Root>& roots) {
+    CatalogPosition copy;
     for (const auto& [id, summary] : array.holds) {
+        if (summary.has_catalog && summary.position.root_version > copy.root_version) copy = summary.position;
+    }
+    if (array.catalog.ok()) copy = make_catalog_position(roots.at(kCatalogShard), *array.catalog);
+    for (auto& [id, summary] : array.holds) {
         if (!summary.has_catalog) continue;
-        const auto is_later_than_copy = [&](ShardId shard) {
-            return !roots.contains(shard) ||
-                   summary.hold.creation_time_ms > roots.at(shard).checkpoint.restore_point_ms;
-        };
-        // A pending hold that is taken again gets a new id.
-        const auto is_same_hold = [&](const auto& entry) {
-            return entry.first == id || entry.second.get_qualified_name() == summary.hold.get_qualified_name();
-        };
-        const bool is_current = is_later_than_copy(kCatalogShard) ||
-                                (array.catalog.ok() && std::ranges::any_of(array.catalog->holds, is_same_hold));
-        const bool is_released = array.catalog.ok() && id < array.catalog->next_hold_id &&
-                                 summary.root_versions.at(kCatalogShard) <= roots.at(kCatalogShard).get_version();
+        summary.history = classify_hold(id, summary, copy, roots);
+        summary.has_later_version = summary.position.root_version > copy.root_version;
+        summary.has_later_time = summary.position.change_time_ms > copy.change_time_ms;
+    }
+}
+
+void select_recent_holds(ArraySummary& array) {
+    for (const auto& [id, summary] : array.holds) {
+        if (!summary.has_catalog || summary.history == HoldHistory::kDiverged) continue;
         for (const auto& [shard, version] : summary.root_versions) {
-            if (!is_current && !(is_released && is_later_than_copy(shard))) continue;
             HoldId& recent_id = array.recent_hold_ids.try_emplace(shard, id).first->second;
             if (version >= array.holds.at(recent_id).root_versions.at(shard)) recent_id = id;
+        }
+    }
+}
+
+// True if the hold follows the catalog's copy, and every hold of a lower version, by its time too.
+bool has_consistent_time(const ArraySummary& array, const HoldSummary& summary) {
+    return summary.has_later_version && summary.has_later_time &&
+           std::ranges::none_of(array.holds, [&](const auto& entry) {
+               const CatalogPosition& other = entry.second.position;
+               return other.root_version < summary.position.root_version &&
+                      other.change_time_ms > summary.position.change_time_ms;
+           });
+}
+
+// A clock never selects a root. It can only cause a refusal.
+void find_ambiguous_holds(ArraySummary& array, const std::map<ShardId, Root>& roots) {
+    for (const auto& [id, summary] : array.holds) {
+        bool is_used = false;
+        bool has_later_root = false;
+        for (const auto& [shard, version] : summary.root_versions) {
+            is_used |= array.find_recent_hold(shard) == id;
+            has_later_root |= roots.contains(shard) && version > roots.at(shard).get_version();
+        }
+        const bool is_unproven =
+            summary.history == HoldHistory::kUnknown && is_used && (has_later_root || summary.colliding_hold);
+        // A backup keeps the root copies of a discarded history, and they can have the highest epochs.
+        const bool may_be_current =
+            (summary.history == HoldHistory::kDiverged || summary.colliding_hold) && summary.has_later_time;
+        if (may_be_current || (is_unproven && !has_consistent_time(array, summary))) {
+            array.ambiguous_hold_ids.push_back(id);
+        } else if (is_unproven) {
+            array.unproven_hold_ids.push_back(id);
         }
     }
 }
@@ -121,7 +224,9 @@ Task<Result<std::optional<ArraySummary>>> summarize_array(Runtime runtime, Array
         }
     }
     CO_RETURN_IF_ERROR(co_await find_holds(runtime, array));
-    select_recent_holds(array, *roots);
+    classify_holds(array, *roots);
+    select_recent_holds(array);
+    find_ambiguous_holds(array, *roots);
     add_later_held_roots(array);
     array.has_served |= !array.list_hold_names().empty();
     if (roots->empty() && !array.has_served) co_return std::nullopt;
@@ -243,9 +348,11 @@ std::optional<std::pair<HoldId, Hold>> find_newest_hold(std::span<const ArraySum
     for (const ArraySummary& array : arrays) {
         if (array.array_id != array_id) continue;
         for (const auto& [id, summary] : array.holds) {
-            if (summary.hold.name != name && summary.hold.get_qualified_name() != name) continue;
-            matches[id] = summary.hold;
-            has_catalog |= summary.has_catalog;
+            for (const Hold& hold : {summary.colliding_hold.value_or(summary.hold), summary.hold}) {
+                if (hold.name != name && hold.get_qualified_name() != name) continue;
+                matches[id] = hold;
+                has_catalog |= summary.has_catalog;
+            }
         }
     }
     if (!has_catalog) return std::nullopt;
@@ -260,11 +367,12 @@ std::vector<ArraySummary> select_holds(std::span<const ArraySummary> arrays, con
         if (!newest) continue;
         const auto& [id, hold] = *newest;
         if (std::ranges::none_of(array.holds, [&](const auto& entry) {
-                return entry.first <= id && entry.second.hold.name == hold.name;
+                return (entry.first <= id && entry.second.hold.name == hold.name) ||
+                       (entry.first == id && entry.second.colliding_hold);
             }))
             continue;
         array.selected_hold_id = id;
-        array.holds[id].hold = hold;
+        record_hold(array.holds[id], hold);
         selected.push_back(std::move(array));
     }
     return selected;
@@ -307,6 +415,58 @@ Status check_unselected_arrays(std::span<const ArraySummary> arrays, std::span<c
                           hold_name, array.array_id, describe_arrays(arrays));
     }
     return {};
+}
+
+Status check_ambiguous_holds(const ArraySummary& array, std::span<const ArraySummary> arrays) {
+    for (const HoldId id : array.unproven_hold_ids) {
+        spdlog::warn(
+            "the newest restore point uses hold {}, and the drives restarted between the root copies and that "
+            "hold; if it is from a discarded clone, move the objects under {} out of the bucket, and repeat "
+            "this command",
+            array.holds.at(id).hold.get_qualified_name(), get_roots_prefix(array.array_id, id));
+    }
+    if (array.ambiguous_hold_ids.empty()) return {};
+    std::vector<std::string> holds;
+    holds.reserve(array.ambiguous_hold_ids.size());
+    for (const HoldId id : array.ambiguous_hold_ids) {
+        holds.push_back(fmt::format("{} under {}", array.holds.at(id).hold.get_qualified_name(),
+                                    get_roots_prefix(array.array_id, id)));
+    }
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the newest restore point is ambiguous: either hold {} or the root copies under {} can be from "
+                      "a discarded clone, or from before a revert to snapshots; select a hold with --hold NAME@TIME, "
+                      "or move the hold's objects out of the bucket to select the root copies:\n{}",
+                      fmt::join(holds, ", "), get_roots_prefix(array.array_id), describe_arrays(arrays));
+}
+
+Status check_selected_hold(const ArraySummary& array, const std::string& name, std::span<const ArraySummary> arrays) {
+    const HoldSummary& selected = array.holds.at(array.selected_hold_id);
+    if (selected.colliding_hold) {
+        const Hold& other = *selected.colliding_hold;
+        return make_error(StatusCode::kFailedPrecondition,
+                          "hold {} and {} both use prefix {} in the bucket of [{}], because one is from a clone, or "
+                          "from before a revert to snapshots; select another hold, or delete that prefix and copy the "
+                          "hold again:\n{}",
+                          selected.hold.get_qualified_name(),
+                          other.name.empty() ? "a hold without a catalog" : other.get_qualified_name(),
+                          get_roots_prefix(array.array_id, array.selected_hold_id), array.bucket,
+                          describe_arrays(arrays));
+    }
+    if (selected.hold.name != name || !selected.has_catalog) return {};
+    // Ids order only the holds of one history.
+    const auto may_be_newer = [&](const auto& entry) {
+        const HoldSummary& other = entry.second;
+        return other.hold.name == name && other.hold.creation_time_ms > selected.hold.creation_time_ms &&
+               (selected.history != HoldHistory::kSame || other.history == HoldHistory::kDiverged);
+    };
+    const bool may_be_discarded =
+        selected.history == HoldHistory::kDiverged ||
+        (selected.history == HoldHistory::kUnknown && selected.has_later_version && !selected.has_later_time);
+    if (!may_be_discarded && std::ranges::none_of(array.holds, may_be_newer)) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "hold name {} is ambiguous: {} can be from a discarded clone, or from before a revert to "
+                      "snapshots; select a hold with --hold NAME@TIME:\n{}",
+                      name, selected.hold.get_qualified_name(), describe_arrays(arrays));
 }
 
 }  // namespace
@@ -353,6 +513,10 @@ Task<Result<std::vector<ArraySummary>>> select_arrays(Runtime runtime, ArraySele
     if (selected->empty()) {
         co_return make_error(StatusCode::kNotFound, "no array in the bucket has an active hold {:?}:\n{}",
                              selection.hold_name, describe_arrays(*arrays));
+    }
+    for (const ArraySummary& array : *selected) {
+        CO_RETURN_IF_ERROR(selection.hold_name.empty() ? check_ambiguous_holds(array, *arrays)
+                                                       : check_selected_hold(array, selection.hold_name, *arrays));
     }
     if (selection.array_id || !std::ranges::all_of(*selected, is_drill)) co_return selected;
     co_return make_error(StatusCode::kInvalidArgument, "only a drill was found; to use it, add --array-id:\n{}",

@@ -8,12 +8,31 @@
 
 namespace vdarray {
 
+// How a hold relates to the root copies. A clone, or a revert to snapshots, starts another history of one array id.
+enum class HoldHistory : uint8_t { kUnknown, kSame, kDiverged };
+
+// What a root of the catalog shows of its history.
+struct CatalogPosition {
+    std::tuple<Epoch, uint64_t> root_version;
+    std::array<Member, kGroupSize> members;
+    uint64_t catalog_version = 0;
+    HoldId next_hold_id = kNoHold;
+    std::map<HoldId, Hold> holds;
+    uint64_t change_time_ms = 0;
+};
+
 struct HoldSummary {
     Hold hold;                 // Without a name if no catalog in the bucket lists it.
     bool has_catalog = false;  // False if it is pending, released or not fully copied.
     bool is_catalog_corrupt = false;
     size_t root_count = 0;
     std::map<ShardId, std::tuple<Epoch, uint64_t>> root_versions;
+    CatalogPosition position;  // Of its last catalog, with the latest time of any.
+    HoldHistory history = HoldHistory::kUnknown;
+    // These compare its catalog with the catalog's root copy.
+    bool has_later_version = false;
+    bool has_later_time = false;
+    std::optional<Hold> colliding_hold;  // Another history's hold with this id. Their roots cannot be told apart.
 };
 
 // What one bucket has of one array.
@@ -30,6 +49,8 @@ struct ArraySummary {
     Lineage lineage;
     std::map<HoldId, HoldSummary> holds;
     std::map<ShardId, HoldId> recent_hold_ids;  // The hold with the latest root of each shard, except those of a clone.
+    std::vector<HoldId> ambiguous_hold_ids;     // Either these or the root copies can be from a discarded history.
+    std::vector<HoldId> unproven_hold_ids;      // Recent holds of unknown history whose versions and times agree.
     std::vector<DriveNodeConfig> drives;        // From the newest catalog, which can be that of a hold.
     std::vector<ArrayId> conflicting_ids;  // The other arrays found that have served with its host-visible identifiers.
     ArrayId host_visible_id = 0;           // 0 if the bucket has no catalog of it, not even in a hold.

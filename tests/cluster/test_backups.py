@@ -105,6 +105,22 @@ def test_a_restore_refuses_older_root_copies_if_a_later_held_root_is_corrupt(mak
     verify_volumes(cluster, {volume: contents[volume]})
 
 
+def test_a_restore_names_a_later_hold_that_a_restart_separates_from_the_root_copies(make_cluster):
+    cluster, array_id, _ = start_filled_cluster(make_cluster)
+    cluster.stop()
+    old_roots = {path: path.read_bytes() for path in list_objects(cluster, f"{array_id}/roots/")}
+    contents = write_volumes(cluster.start())
+    hold_name = cluster.run_json("array", "hold", "nightly")["qualified_name"]
+    cluster.stop()
+    for path in list_objects(cluster, f"{array_id}/roots/"):
+        path.unlink()
+    for path, data in old_roots.items():
+        path.write_bytes(data)
+    replace_nodes(cluster)
+    assert hold_name in run_vdarray("array", "restore", "--config", cluster.config_path).stderr
+    verify_volumes(cluster.start(), contents)
+
+
 def test_a_restore_prefers_the_hold_of_a_backup_without_root_copies_to_an_older_bucket(make_cluster):
     backup, array_id, _ = start_filled_cluster(make_cluster)
     cluster = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(backup)})

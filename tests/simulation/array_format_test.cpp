@@ -94,8 +94,8 @@ public:
         std::erase_if(bucket.objects, [&](const auto& object) { return object.first.starts_with(prefix); });
     }
 
-    Result<RestorePoint> inspect_bucket() {
-        const auto arrays = context.try_run_task(select_arrays(context.client, {}), 1min).value();
+    Result<RestorePoint> inspect_bucket(const std::string& hold_name = "") {
+        const auto arrays = context.try_run_task(select_arrays(context.client, {.hold_name = hold_name}), 1min).value();
         RETURN_IF_ERROR(arrays.status());
         const InspectionOptions options{.reads_data = true, .replaces_absent_root_copies = true};
         return context
@@ -276,6 +276,151 @@ TEST_F(ArrayFormatTest, InspectionIgnoresTheHoldOfADiscardedClone) {
     EXPECT_EQ(point.catalog_root.get_version(), expected.catalog_root.get_version());
     for (ShardId shard = 0; shard < kTestShardCount; ++shard)
         EXPECT_EQ(point.shards[shard].root.get_version(), expected.shards[shard].root.get_version());
+}
+
+TEST_F(ArrayFormatTest, InspectionUsesALaterHoldAlthoughTheRootCopiesHaveLaterTimes) {
+    create_and_run_array();
+    create_volume("v0");
+    const SimulatedBucket::Objects first_copy = copy_bucket_under_hold();
+    write_volume("v0");
+    const SimulatedBucket::Objects second_copy = copy_bucket_under_hold();
+    array.crash_all(CrashMode::kKill);
+    context.wait_for(10s);
+    bucket.objects = second_copy;
+    delete_objects(get_roots_prefix(array_id));
+    for (const auto& [key, object] : first_copy) {
+        if (!key.starts_with(get_roots_prefix(array_id))) continue;
+        Root root = decode_root_copy(key, object).value();
+        root.checkpoint.restore_point_ms += 24h / 1ms;
+        bucket.objects[key] = encode_root_copy(root);
+    }
+    const Root expected = context.try_run_task(read_newest_root_copy(context.client, array_id, 2, 0), 1min)->value();
+    EXPECT_EQ(inspect_bucket().value().shards[0].root.get_version(), expected.get_version());
+}
+
+// The array runs again after a clone of its drives has created hold 1, with higher epochs, and has been discarded.
+class DiscardedCloneTest : public ArrayFormatTest {
+public:
+    DiscardedCloneTest() {
+        create_and_run_array();
+        create_volume("v0");
+        context.wait_for(10s);
+        array.crash_all(CrashMode::kKill);
+        std::vector<decltype(array.drives[0].device.contents)> snapshots;
+        snapshots.reserve(array.drives.size());
+        for (const SimulatedDrive& drive : array.drives) snapshots.push_back(drive.device.contents);
+        restart_all_nodes();
+        restart_all_nodes();
+        clone_objects = copy_bucket_under_hold();
+        array.crash_all(CrashMode::kKill);
+        context.wait_for(10s);
+        bucket.objects = clone_objects;
+        delete_objects(get_roots_prefix(array_id));
+        for (size_t index = 0; SimulatedDrive & drive : array.drives) drive.device.contents = snapshots[index++];
+        restart_all_nodes();
+        write_volume("v0");
+    }
+
+    void restart_all_nodes() {
+        array.crash_all(CrashMode::kKill);
+        for (SimulatedDrive& drive : array.drives) drive.start();
+        run_controllers();
+        context.wait_for(10s);
+    }
+
+    // Returns the qualified name.
+    std::string create_hold_and_stop_nodes() {
+        const Hold hold{"nightly", context.client.executor.get_unix_time_ms()};
+        update_catalog([&](Catalog& catalog) { return add_hold(catalog, hold.name, hold.creation_time_ms); });
+        context.wait_for(20s);
+        array.crash_all(CrashMode::kKill);
+        context.wait_for(10s);
+        return hold.get_qualified_name();
+    }
+
+    void expect_refusal(const std::string& hold_name, const std::string& expected_text) {
+        EXPECT_THAT(inspect_bucket(hold_name).status().ToString(), testing::HasSubstr(expected_text));
+    }
+
+    SimulatedBucket::Objects clone_objects;
+};
+
+TEST_F(DiscardedCloneTest, NewHoldSkipsTheIdOfTheClonesHold) {
+    const std::string qualified_name = create_hold_and_stop_nodes();
+    const Root expected =
+        context.try_run_task(read_newest_root_copy(context.client, array_id, kNoHold, 0), 1min)->value();
+    for (const std::string& name : {qualified_name, std::string("nightly"), std::string()}) {
+        const Result<RestorePoint> point = inspect_bucket(name);
+        ASSERT_EQ(point.status(), Status());
+        EXPECT_EQ(point->shards[0].root.epoch, expected.epoch);
+    }
+    for (const auto& [key, object] : bucket.objects)
+        EXPECT_TRUE(!key.starts_with(get_roots_prefix(array_id, 1)) || clone_objects.contains(key)) << key;
+}
+
+TEST_F(DiscardedCloneTest, InspectionRefusesAHoldOfUnknownHistory) {
+    array.crash_all(CrashMode::kKill);
+    expect_refusal("", get_roots_prefix(array_id, 1));
+    expect_refusal("nightly", "hold name nightly is ambiguous");
+}
+
+TEST_F(DiscardedCloneTest, InspectionRefusesABackupWithTwoHoldsOfOneId) {
+    delete_objects(get_holds_prefix(array_id));
+    const std::string qualified_name = create_hold_and_stop_nodes();
+    bucket.objects.merge(clone_objects);
+    expect_refusal(qualified_name, "both use prefix " + get_roots_prefix(array_id, 1));
+    expect_refusal("", get_roots_prefix(array_id, 1));
+}
+
+TEST_F(DiscardedCloneTest, InspectionRefusesTheClonesRootCopiesInABackupWithALaterHold) {
+    const std::string qualified_name = create_hold_and_stop_nodes();
+    bucket.objects.merge(clone_objects);
+    expect_refusal("", "either hold " + qualified_name);
+    EXPECT_EQ(inspect_bucket(qualified_name).status(), Status());
+}
+
+TEST_F(DiscardedCloneTest, HoldIsTakenAgainIfTheClonesHoldAppearsBeforeItsActivation) {
+    delete_objects(get_holds_prefix(array_id));
+    const std::string prefix = get_roots_prefix(array_id, 1);
+    std::erase_if(clone_objects, [&](const auto& object) { return !object.first.starts_with(prefix); });
+    size_t put_count = 0;
+    bucket.on_request = [&](std::string_view method, const std::string& key) {
+        if (method == "PUT" && key.starts_with(prefix) && ++put_count == kTestShardCount)
+            bucket.objects.merge(clone_objects);
+    };
+    EXPECT_EQ(inspect_bucket(create_hold_and_stop_nodes()).status(), Status());
+    EXPECT_TRUE(clone_objects.empty());
+    bucket.on_request = nullptr;
+}
+
+// Expected failure: see journal/restore-used-hold-of-discarded-clone.md.
+TEST_F(DiscardedCloneTest, ExpectedFailureInspectionRefusesTheHoldOfACloneWhoseClockWasAhead) {
+    array.crash_all(CrashMode::kKill);
+    Root root = context.try_run_task(read_newest_root_copy(context.client, array_id, 1, kCatalogShard), 1min)->value();
+    root.checkpoint.restore_point_ms += 24h / 1ms;
+    ASSERT_EQ(context.try_run_task(write_root_copy(context.client, root, 1), 1min).value(), Status());
+    EXPECT_EQ(inspect_bucket().value().catalog_root.epoch, root.epoch);
+}
+
+TEST_F(DiscardedCloneTest, InspectionRefusesABackupWithACollidingHoldWithoutACatalog) {
+    Root root = context.try_run_task(read_newest_root_copy(context.client, array_id, 1, 0), 1min)->value();
+    delete_objects(get_holds_prefix(array_id));
+    const std::string qualified_name = create_hold_and_stop_nodes();
+    const std::string prefix = get_shard_roots_prefix(array_id, 1, kCatalogShard);
+    std::erase_if(clone_objects, [&](const auto& object) {
+        return object.first.starts_with(prefix) || object.first.starts_with(get_roots_prefix(array_id));
+    });
+    bucket.objects.merge(clone_objects);
+    expect_refusal(qualified_name, "a hold without a catalog");
+
+    // Expected failure: the clone's root is used if its view is not later than the hold's catalog. See
+    // journal/restore-used-hold-of-discarded-clone.md.
+    std::erase_if(bucket.objects, [&](const auto& object) {
+        return parse_root_copy_key(object.first) && decode_root_copy(object.first, object.second)->view == root.view;
+    });
+    root.view = Epoch::make(1, 0, 0);
+    ASSERT_EQ(context.try_run_task(write_root_copy(context.client, root, 1), 1min).value(), Status());
+    EXPECT_EQ(inspect_bucket(qualified_name).value().shards[0].root.epoch, root.epoch);
 }
 
 TEST_F(ArrayFormatTest, RestoresOfOneArrayAllocateDifferentVolumeIds) {

@@ -36,6 +36,9 @@ Task<Status> activate_hold(Runtime runtime, CatalogService& catalog, HoldId id, 
     // This precedes the audits, which wait for every root.
     Result<std::map<ShardId, Root>> roots = co_await read_newest_root_copies(runtime, snapshot->array_id, id);
     CO_RETURN_IF_ERROR(roots.status());
+    // A clone that was made while the hold was pending can have completed it.
+    if (roots->contains(kCatalogShard) && roots->at(kCatalogShard).epoch > catalog_root.epoch)
+        co_return co_await restart_hold(catalog, id);
     roots->erase(kCatalogShard);
     if (roots->size() < snapshot->shard_count && is_rule_enabled(Rule::kHoldNeedsEveryShard))
         co_return co_await restart_hold(catalog, id);

@@ -57,14 +57,16 @@ bool contains_segment(std::span<const ListedSegment> listed, const ListedSegment
 
 ShardHolds::ShardHolds(const Options& options)
     : options_(options),
-      unlisted_holds_(
-          {.runtime = options.runtime,
-           .address = options.address,
-           .shard_count = options.shard_count,
-           .is_listed =
-               [this](HoldId id) { return entries_.contains(id) || !is_rule_enabled(Rule::kSuccessorKeepsHolds); },
-           .read_segments = std::bind_front(&ShardHolds::read_held_segments, this),
-           .on_segments_released = [this] { options_.store.request_orphan_sweep(); }}),
+      unlisted_holds_({.runtime = options.runtime,
+                       .address = options.address,
+                       .shard_count = options.shard_count,
+                       .is_listed =
+                           [this](HoldId id) {
+                               return (entries_.contains(id) && !entries_.at(id).may_collide) ||
+                                      !is_rule_enabled(Rule::kSuccessorKeepsHolds);
+                           },
+                       .read_segments = std::bind_front(&ShardHolds::read_held_segments, this),
+                       .on_segments_released = [this] { options_.store.request_orphan_sweep(); }}),
       audits_(options.runtime.executor) {
     if (!is_rule_enabled(Rule::kSuccessorKeepsHolds)) return;
     for (const HeldRoot& held_root : options_.log.get_root().held_roots) {
@@ -93,6 +95,7 @@ void ShardHolds::apply_catalog(const Catalog& catalog) {
         const bool is_pending = hold.state == HoldState::kPending;
         if (!entries_.contains(id) && (is_pending || is_rule_enabled(Rule::kSuccessorKeepsHolds))) {
             Entry& entry = entries_.try_emplace(id, options_.runtime.executor).first->second;
+            entry.may_collide = is_pending;
             if (is_pending) entry.tasks.spawn(take_hold(id, entry));
             if (is_hold_taken(hold.state)) entry.tasks.spawn(recover_hold(id, entry));
         }
@@ -124,10 +127,27 @@ ShardHoldStatus ShardHolds::get_status() const {
     return status;
 }
 
+// A discarded clone, or the array before a revert to snapshots, can have used `id`. A restore reads the last key of
+// each shard, so the two holds would be mixed. This hold's own catalog is uploaded only after this shard's root.
+Task<bool> ShardHolds::is_hold_id_used(HoldId id) const {
+    const std::string prefix = get_roots_prefix(options_.address.array_id, id);
+    for (Backoff backoff(options_.runtime.random);; co_await backoff.wait()) {
+        const Result<std::vector<RootCopyKey>> keys = co_await list_root_copies_with_hedging(options_.runtime, prefix);
+        if (!keys.ok()) continue;
+        co_return std::ranges::any_of(*keys, [this](const RootCopyKey& key) {
+            return key.shard == kCatalogShard ||
+                   (key.shard == options_.address.shard && key.epoch > options_.log.get_root().epoch);
+        });
+    }
+}
+
 // An earlier owner may have uploaded a root for this hold without recording it. That root has a lower key.
 Task<> ShardHolds::take_hold(HoldId id, Entry& entry) {
     const uint64_t start_time_ms = options_.runtime.executor.get_unix_time_ms();
     co_await options_.log.flush();
+    entry.may_collide = co_await is_hold_id_used(id);
+    entry.is_damaged = entry.may_collide;  // The leader then gives the hold a new id.
+    if (entry.is_damaged) co_return;
     // The drives upload only live strips, so each attempt chooses the current root.
     Root root;
     Result<bool> is_partial;

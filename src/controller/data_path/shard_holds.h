@@ -43,6 +43,7 @@ private:
         HeldRoot held_root;  // Set with `segments`.
         bool is_active = false;
         bool is_damaged = false;
+        bool may_collide = false;  // The bucket can have another hold with this id, which UnlistedHolds must keep.
         std::optional<bool> has_all_roots;  // In the last listing of a pending hold's prefix.
         // This owner has compared the hold's objects with the bucket after every shard had uploaded its root.
         bool is_audited = false;
@@ -57,6 +58,7 @@ private:
         std::vector<SegmentId> invalid_ids;
     };
 
+    Task<bool> is_hold_id_used(HoldId id) const;
     Task<> take_hold(HoldId id, Entry& entry);
     // Fails while a strip of `root` that is not lost is absent or damaged in the bucket. Otherwise gives
     // true if a segment or a part of the block map is lost.
