@@ -12,3 +12,6 @@
 - **Not changed.** A flush does not list its objects again before it commits. A loss just after that listing would have the same result.
 - **Tests.** `BucketDamageTest.ObjectsLostDuringTheirFlushAreRepairedAfterItsCommit`, and the same schedule without the wait,
   `RestoreIsRefusedUntilObjectsLostDuringTheirFlushAreRepaired`.
+- **Review.** A second model found that the wait, of up to 63 s, also follows a rollback or an emptied bucket. Tokens show those, so the drives must repair
+  at once, and the wait could hide a regression in `StripIndex::add_uncommitted_suspects`. `RolledBackObjectsOfARunningFlushAreRepairedBeforeItsCommit`
+  now requires that repair. All 6 of its runs fail without the call.

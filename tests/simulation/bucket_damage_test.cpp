@@ -107,6 +107,33 @@ TEST(BucketDamageTest, RestoreIsRefusedUntilObjectsLostDuringTheirFlushAreRepair
     });
 }
 
+// The tokens show this loss, so the drives must not wait for a live set. See StripIndex::add_uncommitted_suspects.
+TEST(BucketDamageTest, RolledBackObjectsOfARunningFlushAreRepairedBeforeItsCommit) {
+    for (const bool empties_bucket : {false, true}) {
+        SCOPED_TRACE(fmt::format("empties_bucket={}", empties_bucket));
+        expect_no_violation([&](Script& script) {
+            SimulatedBucket& bucket = script.context.simulation.get_bucket();
+            BucketDamage damage(script.scenario);
+            script.wait_for(3s);
+            if (!empties_bucket) damage.save_copy();
+            script.wait_for(10s);
+            bucket.faults.denials.push_back({.operation = ObjectOperation::kPut,
+                                             .prefix = get_drive_prefix(script.scenario.array_id, kGroupSize - 1)});
+            script.write(script.connect(0));
+            script.wait_for(500ms);
+            std::vector<std::string> strip_keys;
+            for (const auto& [key, data] : bucket.objects) {
+                if (parse_object_key(key)) strip_keys.push_back(key);
+            }
+            ASSERT_EQ(strip_keys.size(), kGroupSize - 1);
+            damage.replace_objects(damage.get_saved_copy());
+            const auto is_stored = [&](const std::string& key) { return bucket.objects.contains(key); };
+            EXPECT_TRUE(script.context.wait_until([&] { return std::ranges::all_of(strip_keys, is_stored); }, 15s));
+            bucket.faults.denials.clear();
+        });
+    }
+}
+
 TEST(BucketDamageTest, UploadsThatWentToAnotherBucketAreRepeated) {
     std::vector<std::string> drives;
     for (const DriveNodeConfig& drive : make_base_config(1).drives) drives.push_back(drive.host);
