@@ -10,6 +10,6 @@
   which could [keep the hold pending](balancing-starved-a-hold.md), but still move one that waits for other shards.
 - **Cost.** One more listing of each shard's strips per hold. A waiting owner sends a LIST every 1 to 2 s, and the leader rereads the held roots every
   100 ms during the final audits. The shard's status message has one more field.
-- **Limit.** No check is atomic with the activation. A loss after a shard's final listing is reported by `status`, like one just after the activation.
+- **Limit.** No check is [atomic with the activation](delayed-activation-outlived-its-audits.md). A loss after a shard's final listing is reported by `status`, like one just after the activation.
 - **Rejected.** A check by the leader would need the block maps, and ranged reads do not pass its relay through the follower.
 - **Test.** `HoldTest.PendingHoldIsTakenAgainIfTheBucketLosesStripsAfterAnAudit`. Its three runs without a takeover fail without the fix.

@@ -1,4 +1,4 @@
-// Objects that the bucket loses while a hold is pending.
+// Objects that the bucket loses or refuses while a hold is pending.
 #include <gtest/gtest.h>
 
 #include "format/object_keys.h"
@@ -8,8 +8,15 @@
 namespace vdarray {
 namespace {
 
+void expect_no_violation(const std::function<void(Script&)>& steps) {
+    const RunOptions options = make_run_options({.steps = steps, .shard_count = 2, .flush_age = 100ms});
+    for (uint64_t seed = 1; seed <= 3; ++seed)
+        EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed=" << seed;
+}
+
 // Shard 0 takes and audits the hold, and collects its held segments, while shard 1 cannot upload its root.
-void lose_held_strips_after_audit(Script& script, bool crashes_controller) {
+// With `has_unrecorded_root`, the hold's prefix has a root of shard 1, as if from an earlier owner.
+void lose_held_strips_after_audit(Script& script, bool crashes_controller, bool has_unrecorded_root = false) {
     Scenario& scenario = script.scenario;
     RunContext& context = script.context;
     SimulatedBucket& bucket = context.simulation.get_bucket();
@@ -19,6 +26,7 @@ void lose_held_strips_after_audit(Script& script, bool crashes_controller) {
     const std::string root_key = format_root_copy_key({scenario.array_id, /*hold_id=*/1, /*shard=*/1});
     bucket.faults.denials.push_back(
         {.operation = ObjectOperation::kPut, .prefix = root_key.substr(0, root_key.rfind('/')), .is_silent = true});
+    if (has_unrecorded_root) bucket.objects[root_key] = bucket.objects.begin()->second;  // Only its key is read.
     TaskScope hold(context.client.executor);
     hold.spawn(scenario.admin.create_hold("backup"));
     script.wait_for(2s);
@@ -36,6 +44,7 @@ void lose_held_strips_after_audit(Script& script, bool crashes_controller) {
     }
     ASSERT_TRUE(std::ranges::none_of(held_keys, is_live));
     for (const StripKey& key : held_keys) ASSERT_EQ(bucket.objects.erase(format_object_key(key)), 1);
+    if (has_unrecorded_root) script.wait_for(15s);  // The periodic audit is not yet due.
     bucket.faults.denials.clear();
     if (crashes_controller) script.crash_controller(0);
 
@@ -53,6 +62,52 @@ TEST(HoldTest, PendingHoldIsTakenAgainIfTheBucketLosesStripsAfterAnAudit) {
                 << "seed=" << seed << " crashes_controller=" << crashes_controller;
         }
     }
+}
+
+TEST(HoldTest, AuditsRepeatIfAnUnrecordedRootStartedThemEarly) {
+    expect_no_violation([](Script& script) {
+        lose_held_strips_after_audit(script, /*crashes_controller=*/false, /*has_unrecorded_root=*/true);
+    });
+}
+
+TEST(HoldTest, UnreadableCatalogOfAnEarlierHoldDoesNotBlockANewHold) {
+    expect_no_violation([](Script& script) {
+        TaskScope hold(script.context.client.executor);
+        const auto is_finished = [&] { return hold.get_task_count() == 0; };
+        script.write(script.connect(0));
+        hold.spawn(script.scenario.admin.create_hold("monthly"));
+        ASSERT_TRUE(script.context.wait_until(is_finished, 10s));
+        script.context.simulation.get_bucket().faults.denials.push_back(
+            {.operation = ObjectOperation::kGet,
+             .prefix = get_shard_roots_prefix(script.scenario.array_id, /*hold_id=*/1, kCatalogShard)});
+        hold.spawn(script.scenario.admin.create_hold("nightly"));
+        EXPECT_TRUE(script.context.wait_until(is_finished, 10s));
+        script.context.simulation.get_bucket().faults.denials.clear();
+    });
+}
+
+// The periodic retry takes a tenth of the audit interval: 3 s here, and 8 minutes for a shard of 5 TB.
+TEST(HoldTest, FailedFinalAuditIsRepeatedBeforeThePeriodicRetry) {
+    expect_no_violation([](Script& script) {
+        Scenario& scenario = script.scenario;
+        auto& denials = script.context.simulation.get_bucket().faults.denials;
+        const auto get_hold_status = [&] { return scenario.get_status(0).value().shards[0].holds; };
+        const auto get_prefix = [&](ShardId shard) {
+            return get_shard_roots_prefix(scenario.array_id, /*hold_id=*/1, shard);
+        };
+        script.write(script.connect(0));
+        denials = {{.operation = ObjectOperation::kPut, .prefix = get_prefix(1)}};
+        TaskScope hold(script.context.client.executor);
+        hold.spawn(scenario.admin.create_hold("backup"));
+        for (int count = 0; count < 200 && get_hold_status().waiting_ids.empty(); ++count) script.wait_for(20ms);
+        ASSERT_EQ(get_hold_status().waiting_ids, std::vector<HoldId>{1});
+        denials = {{.operation = ObjectOperation::kGet, .prefix = get_prefix(0)}};
+        for (int count = 0; count < 200 && !get_hold_status().waiting_ids.empty(); ++count) script.wait_for(20ms);
+        script.wait_for(500ms);
+        ASSERT_EQ(get_hold_status().unaudited_ids, std::vector<HoldId>{1});
+        denials.clear();
+        EXPECT_TRUE(script.context.wait_until([&] { return hold.get_task_count() == 0; }, 2s));
+    });
 }
 
 }  // namespace

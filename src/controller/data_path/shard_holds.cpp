@@ -10,6 +10,7 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kAuditCheckInterval = 100ms;
+constexpr Duration kInitialFinalAuditInterval = 1s;  // Doubles up to kMinAuditInterval.
 constexpr Duration kMinAuditInterval = 30s;
 constexpr Duration kAuditIntervalPerSegment = 40ms;  // 80 minutes for a shard of 5 TB, like a drive's listing.
 constexpr size_t kMaxReportedSegmentCount = 4;       // A drive that finds an object absent lists its whole prefix.
@@ -284,7 +285,13 @@ Task<> ShardHolds::request_final_audit(Entry& entry) {
         entry.has_all_roots = shards.size() >= options_.shard_count;
         if (*entry.has_all_roots) break;
     }
-    is_audit_requested_ = true;
+    // An audit can fail, and the activation can be delayed for any time after one that succeeds.
+    Duration delay = kInitialFinalAuditInterval;
+    do {
+        is_audit_requested_ = true;
+        co_await sleep_for(delay);
+        delay = std::min(2 * delay, kMinAuditInterval);
+    } while (!entry.is_active);
 }
 
 // The drives know only live segments, so no other check would notice the loss of a held one.
@@ -318,9 +325,13 @@ Task<Status> ShardHolds::audit_holds() {
     }
     const Result<std::vector<ListedSegment>> whole_segments = co_await list_whole_segments();
     CO_RETURN_IF_ERROR(whole_segments.status());
+    Status first_error;  // An unreadable root of one hold does not prevent the audit of the others.
     for (const HeldRoot& held_root : held_roots) {
         const Status status = co_await check_held_roots(held_root);
-        if (!status.ok() && !is_damage(status)) co_return status;
+        if (!status.ok() && !is_damage(status)) {
+            first_error.Update(status);
+            continue;
+        }
         const auto entry = entries_.find(held_root.hold_id);
         if (entry == entries_.end()) continue;
         const bool lacks_strips = !std::ranges::all_of(*entry->second.segments, [&](const ListedSegment& segment) {
@@ -329,7 +340,7 @@ Task<Status> ShardHolds::audit_holds() {
         entry->second.is_audited |= complete_ids.contains(held_root.hold_id);
         entry->second.is_damaged = !status.ok() || (lacks_strips && is_rule_enabled(Rule::kAuditHeldSegments));
     }
-    co_return Status();
+    co_return first_error;
 }
 
 // The owner of shard 0 also checks the hold's catalog, which exists once the hold is active.
