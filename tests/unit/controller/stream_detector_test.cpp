@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace vdarray {
 namespace {
 
@@ -27,6 +29,41 @@ TEST_F(StreamDetectorTest, FollowsALogThroughRandomWrites) {
                 classify_write(random.generate_below(kGiB) * kBlockSize, kBlockSize);
         }
         EXPECT_GE(log_count, 995) << "block_size=" << block_size;
+    }
+}
+
+TEST_F(StreamDetectorTest, RewrittenPagesShareFewStreams) {
+    std::set<uint16_t> stream_ids;
+    size_t log_count = 0;
+    for (int checkpoint = 0; checkpoint < 100; ++checkpoint) {
+        for (uint64_t page = 0; page < 2000; ++page) {
+            const auto stream = classify_write(page * kMiB, 8 * kKiB);
+            stream_ids.insert(stream.id);
+            log_count += stream.is_log;
+        }
+    }
+    EXPECT_LE(stream_ids.size(), 8);
+    EXPECT_EQ(log_count, 0);
+}
+
+TEST_F(StreamDetectorTest, CommitsWithinOnePageAreSeparateFromNewAndRewrittenPages) {
+    for (int commit = 0; commit < 10; ++commit) classify_write(0, 8 * kKiB);
+    for (int checkpoint = 0; checkpoint < 3; ++checkpoint) {
+        std::set<uint16_t> stream_ids{0};
+        for (uint64_t page = 1; page < 500; ++page) stream_ids.insert(classify_write(page * kMiB, 8 * kKiB).id);
+        EXPECT_FALSE(stream_ids.contains(classify_write(0, 8 * kKiB).id)) << "checkpoint=" << checkpoint;
+    }
+}
+
+TEST_F(StreamDetectorTest, FollowsALogThatRewritesWholePages) {
+    for (const VolumeId commits_per_page : {2, 3, 100}) {
+        classify_write(0, 8 * kKiB, commits_per_page);
+        for (uint64_t commit = 1; commit < 1000; ++commit) {
+            const uint64_t page = commit / commits_per_page;
+            const auto stream = classify_write(page * 8 * kKiB, 8 * kKiB, commits_per_page);
+            ASSERT_TRUE(stream.id != 0 && (stream.is_log || page < 2))
+                << "commits_per_page=" << commits_per_page << " commit=" << commit;
+        }
     }
 }
 
