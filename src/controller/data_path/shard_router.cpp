@@ -257,6 +257,8 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
                                           : request.io.writer.expected_refusal_version == outdated_version);
         });
     }
+    // Otherwise each waiting flow would use a turn of the volume's limit for its refusal, before any proven write.
+    if (result.status == IoStatus::kNeedsProof) scheduler_->refund_piece(*piece.parent, piece.index);
     merge_result(*piece.parent, piece.index, std::move(result));
     const bool is_complete =
         ++piece.parent->completed_count == piece.parent->piece_count && !try_queue_next_read_round(piece.parent);

@@ -252,6 +252,31 @@ TEST_F(ShardRouterTest, RefusalOfAConditionalWriteReturnsOnlyTheBacklogWithItsCo
     EXPECT_EQ(pieces[3].request.writer.association, 11);
 }
 
+TEST_F(ShardRouterTest, OnlyAcceptedWritesCountAgainstTheVolumeLimit) {
+    constexpr size_t kConnectionCount = 100;
+    scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .iops_limit = 10}}}});
+    router.set_owner(Epoch{1});
+    const auto submit_writes = [this](uint64_t proof_token) {
+        for (uint64_t connection = 1; connection <= kConnectionCount; ++connection) {
+            IoRequest write = make_write(1, connection * kMiB, 8 * kKiB);
+            write.connection = connection;
+            write.writer = {.host = 1, .association = connection, .proof_token = proof_token};
+            submit(write);
+        }
+    };
+    submit_writes(0);
+    while (answered_piece_count < pieces.size()) {
+        router.complete_piece(PieceId(pieces[answered_piece_count++].id),
+                              {.status = IoStatus::kNeedsProof, .proof_token = 7});
+        simulation.run_for(1ms);
+    }
+    ASSERT_EQ(results.size(), kConnectionCount);
+    submit_writes(7);
+    answer_pieces_for(1s);
+    EXPECT_GE(pieces.size(), kConnectionCount + 10);
+    EXPECT_LE(pieces.size(), kConnectionCount + 11);
+}
+
 TEST_F(ShardRouterTest, ResubmittedCommitPassesTheResubmittedBacklogOfItsConnection) {
     scheduler.set_volume_limits({.volumes = {{1, {.id = 1, .iops_limit = 10}}}});
     router.set_owner(Epoch{1});

@@ -23,6 +23,10 @@ double compute_seconds(double amount, uint64_t limit_per_second) {
 
 Duration convert_seconds(double seconds) { return Duration(std::llround(seconds * std::nano::den)); }
 
+double get_piece_data_size(const RoutedRequest& request, uint32_t piece_index) {
+    return get_data_size(request.io) == 0 ? 0 : request.get_piece_range(piece_index).length;
+}
+
 }  // namespace
 
 double compute_limiting_backpressure(double bytes_per_second) {
@@ -106,19 +110,35 @@ void RateLimits::charge_piece(Kind kind, TokenBucket& bucket, Flow& flow) {
     flow.passed_limit_count = kind == Kind::kAdministrator ? 2 : 1;
 }
 
+void RateLimits::refund_piece(const RoutedRequest& request, uint32_t piece_index) {
+    const auto entry = buckets_.find({request.io.volume, Kind::kAdministrator});
+    if (entry == buckets_.end()) return;
+    TokenBucket& bucket = entry->second;
+    const Duration duration = compute_volume_limit_duration(request, piece_index);
+    const Duration repayment = std::min(bucket.debt, duration);
+    bucket.debt -= repayment;
+    bucket.next_admission_time -= duration - repayment;
+    if (!bucket.flows.empty()) start_timer(Kind::kAdministrator, bucket);
+}
+
 Duration RateLimits::compute_piece_duration(Kind kind, const Flow& flow) const {
     const RoutedRequest& request = flow.get_next_request();
-    const uint64_t request_size = get_data_size(request.io);
-    const double size = request_size == 0 ? 0 : request.get_piece_range(request.next_piece_index).length;
     if (kind != Kind::kAdministrator) {
+        const double size = get_piece_data_size(request, request.next_piece_index);
         double backpressure = flow.router->get_backpressure();
         if (kind == Kind::kSparseBackpressure)
             backpressure = (backpressure - kMinSparseBackpressure) / (1 - kMinSparseBackpressure);
         const double rate = kMaxBytesPerSecond * std::exp2(-kRateHalvingCount * backpressure);
         return std::min(convert_seconds(std::max<double>(size, kSectorSize) / rate), kMaxBackpressureDelay);
     }
-    const auto limit = volume_limits_.find(flow.key.volume);
+    return compute_volume_limit_duration(request, request.next_piece_index);
+}
+
+Duration RateLimits::compute_volume_limit_duration(const RoutedRequest& request, uint32_t piece_index) const {
+    const auto limit = volume_limits_.find(request.io.volume);
     if (limit == volume_limits_.end()) return 0ns;
+    const uint64_t request_size = get_data_size(request.io);
+    const double size = get_piece_data_size(request, piece_index);
     return convert_seconds(std::max(compute_seconds(request_size == 0 ? 1 : size / request_size, limit->second.iops),
                                     compute_seconds(size, limit->second.bandwidth)));
 }
@@ -134,7 +154,8 @@ void RateLimits::release_flows(Kind kind, TokenBucket& bucket) {
 }
 
 void RateLimits::start_timer(Kind kind, TokenBucket& bucket) {
-    bucket.timer.start(bucket.next_admission_time, [this, kind, &bucket] { release_flows(kind, bucket); });
+    bucket.timer.start(std::max(bucket.next_admission_time, executor_.get_time()),
+                       [this, kind, &bucket] { release_flows(kind, bucket); });
 }
 
 void RateLimits::remove_flows(absl::FunctionRef<bool(const Flow*)> should_remove) {

@@ -19,6 +19,8 @@ public:
     // Charges the next piece of `flow`, once. If a limit delays it, keeps the flow and returns false. The flows that
     // wait for one limit take turns by piece.
     bool try_to_admit(Flow& flow);
+    // Returns the charge of a refused piece to the administrator's limit. Flows are released in a timer callback.
+    void refund_piece(const RoutedRequest& request, uint32_t piece_index);
     bool is_limited(const Flow& flow) const;
     bool has_volume_limit(VolumeId volume) const { return volume_limits_.contains(volume); }
     // Lets the requests of `volume` that have an IoRequest::limit_deadline pass the administrator's limit, up to
@@ -52,6 +54,7 @@ private:
     bool try_to_pass(Kind kind, Flow& flow);
     void charge_piece(Kind kind, TokenBucket& bucket, Flow& flow);
     Duration compute_piece_duration(Kind kind, const Flow& flow) const;
+    Duration compute_volume_limit_duration(const RoutedRequest& request, uint32_t piece_index) const;
     void start_timer(Kind kind, TokenBucket& bucket);
     void release_flows(Kind kind, TokenBucket& bucket);
 

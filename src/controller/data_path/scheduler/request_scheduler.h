@@ -34,6 +34,7 @@ public:
     RequestList remove_requests(const ShardRouter& router, absl::FunctionRef<bool(const RoutedRequest&)> should_remove);
     // Call resume_flows afterwards.
     void release_charge(const PieceCharge& charge, bool should_record_latency);
+    void refund_piece(const RoutedRequest& request, uint32_t index) { limits_.refund_piece(request, index); }
     // The router may have room again. Pieces start in a deferred callback.
     void resume_flows(const ShardRouter& router, bool is_mutation);
 
