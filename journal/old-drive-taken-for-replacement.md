@@ -15,7 +15,8 @@
 - **Fix.** Heartbeats also carry the first view that an active controller sent to the process. A restart of either controller begins a new view.
   If the old device is unknown, the command takes a process that knew an earlier view than the command's first for the old drive.
 - **Cost.** One more field in each heartbeat, and two in the status. If the first controller to reach a real replacement still
-  reports such an earlier view, the command keeps waiting.
+  reports such an earlier view, the command keeps waiting. An independent model tester showed this, in the expected failure
+  `replace_waits_after_deposed_controller_resumes.py`. The fix stays, because a false success is worse than a wait that can be interrupted.
 - **What remains.** The view is unchanged if the controller never reached the old drive, and no controller has restarted since that drive started.
   This case is from reading, and has no test.
 - **Test.** `test_a_newly_formatted_drive_whose_clock_was_paused_is_no_replacement`. `SIGSTOP` stops no clock, so a proxy subtracts the

@@ -97,14 +97,15 @@ private:
     void close_if_invalid(const Catalog& catalog) {
         const Status status = check_export(catalog, export_);
         if (status.ok()) return;
-        if (!absl::IsNotFound(status) || (catalog.find_volume(export_.volume) != nullptr && !try_discard_backlog()))
+        if (!absl::IsNotFound(status) || (!try_discard_backlog() && catalog.find_volume(export_.volume) != nullptr))
             return close_with_reason(get_message(status));
         send_simple_reply({.error = Error::kShutdown, .cookie = UINT64_MAX});
         move_to(get_pool(),
                 [](ConnectionContext context) { return std::make_unique<DeletedExport>(std::move(context)); });
     }
 
-    // A revoked host must not receive a backlog of read data, which precedes any further reply.
+    // A revoked host must not receive a backlog of read data, which precedes any further reply. The backlog of a
+    // deleted volume could exceed the memory of DeletedExport, which would reset the connection.
     bool try_discard_backlog() {
         if (!has_output_backlog()) return true;
         const size_t queued_size = get_queued_output_size();
@@ -364,6 +365,7 @@ private:
         for (const AllocationExtent& extent : extents) {
             send_object(BlockDescriptor{extent.length, extent.is_allocated ? 0 : kStateHole | kStateZero});
         }
+        mark_output_boundary();
     }
 
     void send_chunk_start(uint64_t cookie, ChunkType type, const auto& fields, size_t remaining_size,
