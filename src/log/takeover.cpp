@@ -86,11 +86,24 @@ public:
           excluded_slots_(std::exchange(takeover.damaged_slots_, 0)),
           step_timeout_factor_(std::exchange(takeover.step_timeout_factor_, 1)),
           step_timer_(executor),
-          tasks_(executor) {}
+          tasks_(executor) {
+        takeover_.running_attempt_ = self_;
+    }
 
     Task<Result<RecoveredShard>> run() {
         tasks_.spawn(forward_result(recover(), [this](RecoveredShard shard) { outcome_.set_value(std::move(shard)); }));
         co_return co_await outcome_.get_future();
+    }
+
+    std::optional<Failure> find_repeated_failure() const {
+        const SlotMask fenced_slots = kAllSlots & ~get_silent_slots();
+        if (fenced_drives_ != takeover_.drives_at_last_timeout_ || fenced_slots != drives_.get_responding_slots() ||
+            fenced_slots != drives_.get_live_members(fenced_drives_) || make_plan().ok()) {
+            return std::nullopt;
+        }
+        const ShardOutage outage = classify_timeout();
+        if (outage.cause != OutageCause::kSilentDrives) return std::nullopt;
+        return Failure{std::string(get_message(make_timeout_error())), outage};
     }
 
 private:
@@ -105,6 +118,7 @@ private:
             }
             if (reader_) takeover_.damaged_slots_ = reader_->get_damaged_slots();
             takeover_.outage_ = classify_timeout();
+            takeover_.drives_at_last_timeout_ = fenced_drives_;
             takeover_.insufficient_fence_ = find_insufficient_fence();
             takeover_.has_reported_record_loss_ |= takeover_.outage_.cause == OutageCause::kOutdatedLogs;
             outcome_.set_value(make_timeout_error());
@@ -521,6 +535,7 @@ private:
     Condition progress_;
     Promise<Result<RecoveredShard>> outcome_;
     int step_timeout_factor_;
+    std::shared_ptr<const Attempt*> self_ = std::make_shared<const Attempt*>(this);
     Timer step_timer_;
     TaskScope tasks_;
 };
@@ -548,8 +563,13 @@ Task<Result<RecoveredShard>> Takeover::try_to_acquire(DriveGroup& drives, ArrayI
     co_return co_await attempt.run();
 }
 
+std::optional<Takeover::Failure> Takeover::find_repeated_failure() const {
+    const auto attempt = running_attempt_.lock();
+    return attempt ? (*attempt)->find_repeated_failure() : std::nullopt;
+}
+
 bool Takeover::lacks_catalog_members(const DriveGroup& drives) const {
-    if (!insufficient_fence_) return false;
+    if (!insufficient_fence_ || insufficient_fence_->is_quorum_lowered) return false;
     for (size_t slot = 0; slot < kGroupSize; ++slot) {
         if (!has_slot(drives.get_responding_slots(), slot)) continue;
         const auto& report = drives.get_report(slot);
@@ -559,6 +579,20 @@ bool Takeover::lacks_catalog_members(const DriveGroup& drives) const {
             return false;
     }
     return true;
+}
+
+Task<> Takeover::check_vacant_slots(DriveGroup& drives) {
+    bool is_quorum_lowered = false;
+    for (size_t slot = 0; slot < kGroupSize && insufficient_fence_ && !is_quorum_lowered; ++slot) {
+        const auto response =
+            co_await await_with_timeout(drives.call(slot, QueryShard{shard_}), config_.array.failure_timeout);
+        if (!insufficient_fence_ || !response || !response->ok()) continue;
+        const std::optional<Root>& root = (*response)->body.root;
+        is_quorum_lowered = root && root->epoch > insufficient_fence_->epoch &&
+                            std::ranges::any_of(root->members, &Member::is_vacant) &&
+                            count_slots(drives.get_live_members(root->members)) >= kFenceQuorum - 1;
+    }
+    if (insufficient_fence_) insufficient_fence_->is_quorum_lowered = is_quorum_lowered;
 }
 
 void Takeover::force_until(Instant deadline) {

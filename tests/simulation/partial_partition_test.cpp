@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "admin/health.h"
 #include "simulation/script.h"
 
 namespace vdarray {
@@ -275,6 +276,100 @@ TEST_P(BlockedPeerTest, PeerTakesOverOnceItReachesFiveMembers) {
             script.scenario.expect_progress();
         });
     }
+}
+
+// The leader needs 5 members without drive 0.
+class VacantSlotTest : public BlockedPeerTest {};
+
+INSTANTIATE_TEST_SUITE_P(Partitions, VacantSlotTest,
+                         testing::Combine(testing::Values(0, 1), testing::Bool(), testing::Values(false)));
+
+TEST_P(VacantSlotTest, BlockedPeerTakesOverWithFourMembers) {
+    run_steps([&](Script& script) {
+        const auto get_status = [&](ControllerIndex index) { return script.scenario.get_status(index).value(); };
+        inject_faults(script);
+        // Drive 0 restarts, and fails again while the leader commits the root that vacates its slot.
+        script.set_log_latency(300ms);
+        const Member old_member = get_status(leader_).drives[0].report.member;
+        script.restart_drives({0});
+        for (int count = 0; count < 500 && get_status(leader_).drives[0].report.member == old_member; ++count)
+            script.wait_for(10ms);
+        script.wait_for(850ms);
+        script.injector.crash_drive(0, CrashMode::kKill);
+        script.set_log_latency(1ms);
+        script.wait_for(20s);
+        // With the peer link, the blocked controller follows and serves drive group 1, so the leader need not yield.
+        EXPECT_EQ(get_status(1 - leader_).catalog_shard.owner, std::get<1>(GetParam()) ? leader_ : 1 - leader_);
+        script.scenario.start_load();
+        script.scenario.expect_progress();
+    });
+}
+
+// After a power cut drive 6 stays down, and controller 0 lacks drive 1, so the controllers alternate as candidates.
+// The parameter is whether they reach each other.
+class AlternatingCandidatesTest : public testing::TestWithParam<bool> {
+protected:
+    // `steps` receives the crash of drive 6.
+    static void run_steps(const std::function<void(Script&, Script::FaultId)>& steps) {
+        const auto all_steps = [&](Script& script) {
+            script.write(script.connect(0));
+            const std::vector<Script::FaultId> crashes = script.cut_power();
+            script.partition(0, {1});
+            if (!GetParam()) script.partition_controllers();
+            for (size_t index = 0; index < crashes.size(); ++index) {
+                if (index != 6) script.injector.heal(crashes[index]);
+            }
+            script.wait_for(10s);
+            steps(script, crashes[6]);
+        };
+        for (uint64_t seed = 1; seed <= 5; ++seed)
+            EXPECT_EQ(run_seed(seed, make_run_options({all_steps})).violation, std::nullopt) << "seed " << seed;
+    }
+
+    static bool is_force_advised(Script& script, ControllerIndex controller) {
+        const ArrayStatus status = script.scenario.get_status(controller).value();
+        return assess_health(*status.config, status).can_force_takeover;
+    }
+};
+
+INSTANTIATE_TEST_SUITE_P(PeerLink, AlternatingCandidatesTest, testing::Bool());
+
+TEST_P(AlternatingCandidatesTest, ForcedTakeoverIsAdvisedAndRestoresService) {
+    run_steps([](Script& script, Script::FaultId /*crash*/) {
+        int advice_count = 0;
+        for (int count = 0; count < 40; ++count) {
+            advice_count += is_force_advised(script, 0) || (!GetParam() && is_force_advised(script, 1));
+            script.wait_for(300ms);
+        }
+        ASSERT_GE(advice_count, 36);
+        for (int count = 0; count < 60 && !is_force_advised(script, 0); ++count) script.wait_for(100ms);
+        const ControllerIndex controller = is_force_advised(script, 0) ? 0 : 1;
+        script.scenario.array.controllers[controller].post([](ControllerNode& node) { node.force_takeover(); });
+        script.wait_for(10s);
+        const auto is_serving = [&](ControllerIndex index) {
+            const ArrayStatus status = script.scenario.get_status(index).value();
+            return !status.shards.empty() && status.shards[0].owner && status.shards[0].problem.empty();
+        };
+        EXPECT_TRUE(is_serving(0) || is_serving(1));
+        EXPECT_FALSE(is_force_advised(script, 0) || is_force_advised(script, 1));
+    });
+}
+
+// Controller 0 sees no change in its drives.
+TEST_P(AlternatingCandidatesTest, AdviceEndsOnceThePeerAcquiresTheCatalog) {
+    run_steps([](Script& script, Script::FaultId crash) {
+        const auto has_owner = [&] { return script.scenario.get_status(1).value().catalog_shard.owner.has_value(); };
+        script.partition(0, {6});
+        script.injector.heal(crash);
+        for (int count = 0; count < 100 && !has_owner(); ++count) script.wait_for(100ms);
+        ASSERT_TRUE(has_owner());
+        script.wait_for(1s);
+        script.crash_controller(1);
+        for (int count = 0; count < 1000; ++count) {
+            ASSERT_FALSE(is_force_advised(script, 0));
+            script.wait_for(2ms);
+        }
+    });
 }
 
 }  // namespace

@@ -43,6 +43,7 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       tasks_(runtime.executor) {
     tasks_.spawn(run_roles());
     tasks_.spawn(run_health_checks());
+    tasks_.spawn(run_vacant_slot_checks());
     tasks_.spawn(run_balancing());
     tasks_.spawn(run_fill_measurement());
     tasks_.spawn(announce_catalog_versions());
@@ -392,6 +393,13 @@ Task<> Coordinator::run_health_checks() {
             slots_at_last_yield_ = {collector_.get_reachable_slots(), get_peer_reachable_slots()};
         }
         on_view_superseded(view_);
+    }
+}
+
+Task<> Coordinator::run_vacant_slot_checks() {
+    while (true) {
+        co_await sleep_for(config_.array.failure_timeout);
+        if (!state_.is_active()) co_await catalog_takeover_.check_vacant_slots(drives_.get_catalog_group());
     }
 }
 

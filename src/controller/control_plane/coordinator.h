@@ -87,6 +87,7 @@ private:
     Task<> run_fill_measurement();
     Task<> run_balancing();
     Task<> run_health_checks();
+    Task<> run_vacant_slot_checks();
     void stop_if_logs_are_stale();
     void assess_fitness(bool may_serve);
     Fitness get_peer_fitness() const;

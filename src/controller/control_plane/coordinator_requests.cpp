@@ -144,6 +144,9 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
         report.shards.back().origin_id = log->get_root().lineage.origin_id;
     } else if (!catalog_problem_.empty()) {
         report.shards.push_back({.shard = kCatalogShard, .problem = catalog_problem_, .outage = catalog_outage_});
+    } else if (const auto failure = catalog_takeover_.find_repeated_failure()) {
+        // Controllers that alternate as candidates clear catalog_problem_ during each other's attempts.
+        report.shards.push_back({.shard = kCatalogShard, .problem = failure->problem, .outage = failure->outage});
     }
     co_return report;
 }
