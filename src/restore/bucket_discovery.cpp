@@ -160,9 +160,22 @@ void select_recent_holds(ArraySummary& array) {
     }
 }
 
-// True if the hold follows the catalog's copy, and every hold of a lower version, by its time too.
-bool has_consistent_time(const ArraySummary& array, const HoldSummary& summary) {
-    return summary.has_later_version && summary.has_later_time &&
+// True if a root copy of a lower version than the held root was written after the hold.
+bool precedes_replaced_root(const HoldSummary& summary, const std::map<ShardId, Root>& roots) {
+    return std::ranges::any_of(summary.root_versions, [&](const auto& entry) {
+        if (!roots.contains(entry.first)) return false;
+        const Root& root = roots.at(entry.first);
+        if (root.get_version() >= entry.second) return false;
+        // The hold has other drive processes, so it cannot lie between two root copies that have the same ones.
+        return root.checkpoint.restore_point_ms > summary.position.change_time_ms ||
+               (roots.contains(kCatalogShard) && has_common_majority(root.members, roots.at(kCatalogShard).members));
+    });
+}
+
+// True if times and versions agree on the hold's order relative to the root copies and every hold of a lower version.
+bool has_consistent_time(const ArraySummary& array, const HoldSummary& summary, const std::map<ShardId, Root>& roots) {
+    if (!summary.has_later_version && (summary.colliding_hold || precedes_replaced_root(summary, roots))) return false;
+    return summary.has_later_version == summary.has_later_time &&
            std::ranges::none_of(array.holds, [&](const auto& entry) {
                const CatalogPosition& other = entry.second.position;
                return other.root_version < summary.position.root_version &&
@@ -184,7 +197,7 @@ void find_ambiguous_holds(ArraySummary& array, const std::map<ShardId, Root>& ro
         // A backup keeps the root copies of a discarded history, and they can have the highest epochs.
         const bool may_be_current =
             (summary.history == HoldHistory::kDiverged || summary.colliding_hold) && summary.has_later_time;
-        if (may_be_current || (is_unproven && !has_consistent_time(array, summary))) {
+        if (may_be_current || (is_unproven && !has_consistent_time(array, summary, roots))) {
             array.ambiguous_hold_ids.push_back(id);
         } else if (is_unproven) {
             array.unproven_hold_ids.push_back(id);

@@ -364,6 +364,25 @@ TEST_F(DiscardedCloneTest, InspectionRefusesAHoldOfUnknownHistory) {
     expect_refusal("nightly", "hold name nightly is ambiguous");
 }
 
+TEST_F(DiscardedCloneTest, InspectionWithoutTheCatalogsCopyRefusesAHoldThatPrecedesAFlush) {
+    context.wait_for(1min);
+    array.crash_all(CrashMode::kKill);
+    context.wait_for(10s);
+    delete_objects(get_shard_roots_prefix(array_id, kNoHold, kCatalogShard));
+    expect_refusal("", get_roots_prefix(array_id, 1));
+
+    // Expected failure: without a later flush, the clone's hold is used. See
+    // journal/restore-refused-backup-after-power-cut.md.
+    for (auto& [key, object] : bucket.objects) {
+        if (!key.starts_with(get_roots_prefix(array_id))) continue;
+        Root root = decode_root_copy(key, object).value();
+        root.checkpoint.restore_point_ms = 1;
+        object = encode_root_copy(root);
+    }
+    const Root held = context.try_run_task(read_newest_root_copy(context.client, array_id, 1, 0), 1min)->value();
+    EXPECT_EQ(inspect_bucket().value().shards[0].root.epoch, held.epoch);
+}
+
 TEST_F(DiscardedCloneTest, InspectionRefusesABackupWithTwoHoldsOfOneId) {
     delete_objects(get_holds_prefix(array_id));
     const std::string qualified_name = create_hold_and_stop_nodes();
