@@ -108,6 +108,18 @@ bool has_common_majority(const std::array<Member, kGroupSize>& first, const std:
     return common_count > kGroupSize / 2;
 }
 
+bool contains_hold(const CatalogPosition& position, const Hold& hold) {
+    return std::ranges::any_of(position.holds, [&](const auto& entry) {
+        return entry.second.get_qualified_name() == hold.get_qualified_name();
+    });
+}
+
+// True if the hold has a later time than `position`, which neither lists it nor has its drive processes.
+bool may_be_from_later_history(const HoldSummary& summary, const CatalogPosition& position) {
+    return summary.has_catalog && summary.position.change_time_ms > position.change_time_ms &&
+           !contains_hold(position, summary.hold) && !has_common_majority(summary.position.members, position.members);
+}
+
 HoldHistory classify_hold(HoldId id, const HoldSummary& summary, const CatalogPosition& copy,
                           const std::map<ShardId, Root>& roots) {
     if (summary.colliding_hold) return HoldHistory::kUnknown;
@@ -147,6 +159,7 @@ void classify_holds(ArraySummary& array, const std::map<ShardId, Root>& roots) {
         summary.history = classify_hold(id, summary, copy, roots);
         summary.has_later_version = summary.position.root_version > copy.root_version;
         summary.has_later_time = summary.position.change_time_ms > copy.change_time_ms;
+        summary.may_follow_revert = !summary.has_later_version && may_be_from_later_history(summary, copy);
     }
 }
 
@@ -183,21 +196,38 @@ bool has_consistent_time(const ArraySummary& array, const HoldSummary& summary, 
            });
 }
 
+// In one history, a hold that was created after the catalog of `summary` has no lower version of any shard.
+bool has_contradicting_hold(const ArraySummary& array, const HoldSummary& summary, ShardId shard) {
+    return std::ranges::any_of(array.holds, [&](const auto& entry) {
+        const HoldSummary& other = entry.second;
+        return other.has_catalog && other.history != HoldHistory::kDiverged &&
+               other.position.root_version > summary.position.root_version &&
+               !contains_hold(summary.position, other.hold) && !contains_hold(other.position, summary.hold) &&
+               !has_common_majority(summary.position.members, other.position.members) &&
+               other.root_versions.contains(shard) && other.root_versions.at(shard) < summary.root_versions.at(shard);
+    });
+}
+
 // A clock never selects a root. It can only cause a refusal.
 void find_ambiguous_holds(ArraySummary& array, const std::map<ShardId, Root>& roots) {
     for (const auto& [id, summary] : array.holds) {
         bool is_used = false;
         bool has_later_root = false;
+        bool is_contradicted = false;
         for (const auto& [shard, version] : summary.root_versions) {
             is_used |= array.find_recent_hold(shard) == id;
             has_later_root |= roots.contains(shard) && version > roots.at(shard).get_version();
+            const bool provides_root = array.find_recent_hold(shard) == id &&
+                                       (!roots.contains(shard) || version >= roots.at(shard).get_version());
+            is_contradicted |= provides_root && has_contradicting_hold(array, summary, shard);
         }
         const bool is_unproven =
             summary.history == HoldHistory::kUnknown && is_used && (has_later_root || summary.colliding_hold);
         // A backup keeps the root copies of a discarded history, and they can have the highest epochs.
         const bool may_be_current =
             (summary.history == HoldHistory::kDiverged || summary.colliding_hold) && summary.has_later_time;
-        if (may_be_current || (is_unproven && !has_consistent_time(array, summary, roots))) {
+        if (may_be_current || summary.may_follow_revert || is_contradicted ||
+            (is_unproven && !has_consistent_time(array, summary, roots))) {
             array.ambiguous_hold_ids.push_back(id);
         } else if (is_unproven) {
             array.unproven_hold_ids.push_back(id);
@@ -456,13 +486,20 @@ Status check_selected_hold(const ArraySummary& array, const std::string& name, s
     const HoldSummary& selected = array.holds.at(array.selected_hold_id);
     if (selected.colliding_hold) {
         const Hold& other = *selected.colliding_hold;
+        // A discarded catalog copy can have the highest key, and would cause the collision again.
+        const std::string root_copy_advice =
+            array.catalog.ok() && array.catalog->holds.contains(array.selected_hold_id)
+                ? fmt::format(
+                      "; before that copy, also delete {} in the backup, because its catalog lists that hold id",
+                      get_roots_prefix(array.array_id))
+                : "";
         return make_error(StatusCode::kFailedPrecondition,
                           "hold {} and {} both use prefix {} in the bucket of [{}], because one is from a clone, or "
                           "from before a revert to snapshots; select another hold, or delete that prefix and copy the "
-                          "hold again:\n{}",
+                          "hold again{}:\n{}",
                           selected.hold.get_qualified_name(),
                           other.name.empty() ? "a hold without a catalog" : other.get_qualified_name(),
-                          get_roots_prefix(array.array_id, array.selected_hold_id), array.bucket,
+                          get_roots_prefix(array.array_id, array.selected_hold_id), array.bucket, root_copy_advice,
                           describe_arrays(arrays));
     }
     if (selected.hold.name != name || !selected.has_catalog) return {};
@@ -470,7 +507,8 @@ Status check_selected_hold(const ArraySummary& array, const std::string& name, s
     const auto may_be_newer = [&](const auto& entry) {
         const HoldSummary& other = entry.second;
         return other.hold.name == name && other.hold.creation_time_ms > selected.hold.creation_time_ms &&
-               (selected.history != HoldHistory::kSame || other.history == HoldHistory::kDiverged);
+               (selected.history != HoldHistory::kSame || other.history == HoldHistory::kDiverged ||
+                other.may_follow_revert);
     };
     const bool may_be_discarded =
         selected.history == HoldHistory::kDiverged ||

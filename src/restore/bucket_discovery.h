@@ -32,6 +32,7 @@ struct HoldSummary {
     // These compare its catalog with the catalog's root copy.
     bool has_later_version = false;
     bool has_later_time = false;
+    bool may_follow_revert = false;      // It has the later time, but not the later version.
     std::optional<Hold> colliding_hold;  // Another history's hold with this id. Their roots cannot be told apart.
 };
 
