@@ -17,7 +17,9 @@ CLUSTERS_KEY = pytest.StashKey()
 
 def pytest_configure():
     # Nodes run in their own sessions, so only the fixtures' clean-up stops them.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # execnet sometimes starts a worker on another thread, which cannot set a signal handler.
+    if threading.current_thread() is threading.main_thread():
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
 @pytest.hookimpl(hookwrapper=True)
