@@ -61,3 +61,17 @@ Commit 2157a8f, alternated with 0.2.0 on one VM by the method of [Performance](.
 | CPUs stolen | 0.18, 0.71, 0.14 | 2.15, 1.85, 2.09 |
 | `controller-killed`: replay, s | 11.1, 10.4, 11.0 | 12.4, 13.6, 13.2 |
 | Longest write, s | 4.1, 1.4, 1.6 | 5.4, 6.3, 9.2 |
+
+Commit 510703c, a later build, by the same method:
+
+| | 0.2.0 | 510703c |
+|---|---|---|
+| `reference`: thousand writes/s | 250, 242, 250 | 250, 236, 242 |
+| p50, ms | 0.77, 1.5, 0.76 | 0.96, 1.7, 1.7 |
+| p99, ms | 2.5, 1,425, 3.5 | 5.2, 1,909, 1,286 |
+| CPUs stolen | 0.19, 0.37, 0.04 | 0.14, 0.12, 0.57 |
+| `controller-killed`: stall, s | 0.9, 0.9, 0.4 | 0.5, 0.6, 0.7 |
+| Replay, s | 12.0, 13.5, 10.5 | 11.3, 11.0, 12.8 |
+| Thousand writes/s in the worst second from 3 s on | 215, 157, 197 | 194, 158, 178 |
+| Longest write, with its wait in the load generator, s | 9.2, 11.3, 5.8 | 6.0, 9.6, 9.3 |
+| CPUs stolen | 0.54, 0.13, 0.01 | 0.09, 0.04, 0.31 |
