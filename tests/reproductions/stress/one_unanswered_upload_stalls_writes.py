@@ -11,6 +11,7 @@ import signal
 import sys
 import threading
 import time
+from concurrent.futures import ProcessPoolExecutor
 
 from field import (
     MIB,
@@ -60,7 +61,24 @@ def sample_log_fills(log_fills, stop_event):
         )
 
 
+def measure_latencies():
+    handle, latencies, start_time = open_volume(VOLUMES[0]), [], time.monotonic()
+    while time.monotonic() < start_time + FAULT_DURATION:
+        send_time = time.monotonic()
+        write_data(handle, os.urandom(WRITE_SIZE), len(latencies) * WRITE_SIZE, timeout=60)
+        latencies.append(time.monotonic() - send_time)
+        time.sleep(max(0, start_time + len(latencies) * WRITE_INTERVAL - time.monotonic()))
+    return latencies
+
+
 def detect_fault():
+    # The client needs its own interpreter lock, which the proxy's threads would otherwise hold.
+    with ProcessPoolExecutor(1) as executor:
+        executor.submit(int).result()  # Forks before the proxy has threads and sockets.
+        return run_writes(executor)
+
+
+def run_writes(executor):
     fault = BucketFault()
     start_array("controller.write_buffer_size=32MiB", "log.device_size=128MiB")
     run_cli("cluster", "down")
@@ -83,12 +101,7 @@ def detect_fault():
         fault.outage_end_time = time.monotonic() + FAULT_DURATION
     elif "--control" not in sys.argv:
         fault.key_part = f"/strips/0003/{shard:04x}"
-    handle, latencies, start_time = open_volume(VOLUMES[0]), [], time.monotonic()
-    while time.monotonic() < start_time + FAULT_DURATION:
-        send_time = time.monotonic()
-        write_data(handle, os.urandom(WRITE_SIZE), len(latencies) * WRITE_SIZE, timeout=60)
-        latencies.append(time.monotonic() - send_time)
-        time.sleep(max(0, start_time + len(latencies) * WRITE_INTERVAL - time.monotonic()))
+    latencies = executor.submit(measure_latencies).result()
     stop_event.set()
     for writer in writers:
         writer.stop_event.set()
