@@ -317,3 +317,22 @@ alone, and includes its client's timeout of 1 to 3 s. **The 2 s goal was not met
   group, and the actions that `status` advises. Nor was the build without log sync repeated, which must fail the check.
 - A disk with a volatile cache. At a power loss these VMs drop unsynced buffered writes but keep direct writes, and the object
   store's disk lost nothing. Only the simulator covers that.
+
+## Versions 0.3 and 0.4
+
+An independent model tester recorded this run of version 0.3.0 on one shared 32-core VM, and checked it with a checker of its own. That checker
+detected planted corruption, false zeros, stale reads, lost writes and discards, torn writes, and a stall. A 15-minute run of 0.4.0 had no data
+violation in 3,247,190 operations with 596 faults, and one untraced read stall of 21.2 s in a bucket outage.
+
+| | |
+|---|---|
+| Duration and fill | 31 min, at a median of 74.5% live data |
+| Operations | 3,695,908, a third of them over NVMe/TCP. They include 523,543 sector writes, 179,414 unaligned 64 KiB writes and 125,593 discards. |
+| Faults | 1,014: kills, pauses, power cuts, wipes, old and corrupt logs, disk damage, partial partitions and bucket outages |
+| Data violations, I/O errors | 0, 0 |
+
+| Stalls of over 10 s | Length | Cause |
+|---|---|---|
+| 13, of writes | 14.5 to 43.3 s | Full logs without the bucket |
+| 3, of reads and writes | 14.3 to 19.3 s | A power cut during a bucket outage |
+| 1, of reads | 39.9 s | [Overfilled local disks](full-disks-stopped-reads.md) during a bucket outage |
