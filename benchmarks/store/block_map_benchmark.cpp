@@ -56,8 +56,8 @@ public:
             simulation_, storage_,
             StoreSettings{.strip_size = kStripSize, .write_buffer_size = 256 * kMiB, .map_cache_size = kMapCacheSize},
             checkpoint);
-        harness_->pool_capacity = decode<ManifestState>(checkpoint.state)->stored_bytes / kStoredFraction;
-        if (update_fraction == 0) return measure_pass(decode<ManifestState>(checkpoint.state)->stored_bytes);
+        harness_->pool_capacity = decode_manifest_state(checkpoint.state)->stored_bytes / kStoredFraction;
+        if (update_fraction == 0) return measure_pass(decode_manifest_state(checkpoint.state)->stored_bytes);
         measure_updates(std::max<uint64_t>(update_fraction * get_entry_count(), kMinUpdateCount), write_rate);
         measure_reads(read_count);
         const long peak_kib = get_peak_resident_kib();
@@ -109,9 +109,9 @@ private:
         std::vector<SegmentUsage> released_segments;
         const RunPointer run = writer.finish_run(released_segments);
         co_await writer.wait_until_written();
-        co_return Checkpoint{.state = encode(ManifestState{.stored_bytes = run->usage.stored_bytes,
-                                                           .live_bytes = run->usage.live_bytes,
-                                                           .runs = {run->reference}})};
+        co_return Checkpoint{.state = encode_manifest_state(ManifestState{.stored_bytes = run->usage.stored_bytes,
+                                                                          .live_bytes = run->usage.live_bytes,
+                                                                          .runs = {run->reference}})};
     }
 
     void write_random_blocks(size_t count) {
@@ -164,7 +164,7 @@ private:
         harness_->flush_records();
         const double relocated_bytes = harness_->get_counter("store_segment_bytes_total", {{"cause", "collection"}});
         const uint64_t final_bytes =
-            decode<ManifestState>(harness_->get_durable_state().checkpoint.state)->stored_bytes;
+            decode_manifest_state(harness_->get_durable_state().checkpoint.state)->stored_bytes;
         const double freed_bytes = map_fraction_ * (initial_bytes + relocated_bytes - final_bytes) - relocated_bytes;
         fmt::print(
             "pass: frees {:.1f} GB in {:.0f} s of simulated I/O and {:.0f} s of CPU: {:.0f} writes/s, peak memory {} "
@@ -200,7 +200,7 @@ private:
         harness_->flush_records();
         const double cold_count = count_map_reads(read_count);
         const double warm_count = count_map_reads(read_count);
-        const size_t run_count = decode<ManifestState>(harness_->get_durable_state().checkpoint.state)->runs.size();
+        const size_t run_count = decode_manifest_state(harness_->get_durable_state().checkpoint.state)->runs.size();
         fmt::print("map reads per look-up in {} runs: {:.2f} while warming, {:.2f} warm\n", run_count,
                    cold_count / read_count, warm_count / read_count);
     }
@@ -218,7 +218,7 @@ private:
         constexpr size_t kKeyCount = 2000;
         constexpr size_t kRoundCount = 200;
         const ChunkReader reader{storage_, {.array_id = 1}};
-        const Result<ManifestState> state = decode<ManifestState>(harness_->get_durable_state().checkpoint.state);
+        const Result<ManifestState> state = decode_manifest_state(harness_->get_durable_state().checkpoint.state);
         RunList runs;
         for (const RunReference& reference : state->runs) runs.push_back(*co_await load_run(reader, reference));
         const StoreMetrics metrics(simulation_.get_runtime().metrics);

@@ -36,7 +36,7 @@ struct OpenSegment {
 
     SegmentData data{kMiB};
     size_t block_count = 0;
-    std::deque<std::array<Buffer, kGroupSize>> uploads;
+    std::deque<std::array<Buffer, kDriveGroupSize>> uploads;
 };
 
 double measure_compression(bool is_compressible) {

@@ -46,7 +46,7 @@ Task<> PayloadFreeStorage::write_segment(ShardAddress shard, SegmentId id, Segme
     }
     segment.file_end = file_size_;
     stored_bytes_ += segment.size;
-    co_await wait_for_object_store(strip_size, kGroupSize);
+    co_await wait_for_object_store(strip_size, kDriveGroupSize);
 }
 
 std::map<uint32_t, PayloadFreeStorage::MapExtent> PayloadFreeStorage::store_map_extents(ByteSpan strip) {
@@ -97,7 +97,7 @@ Task<Result<Buffer>> PayloadFreeStorage::read_strip(ShardAddress shard, StripRea
 
 Task<std::vector<SegmentId>> PayloadFreeStorage::delete_segments(ShardAddress shard, std::vector<SegmentId> ids,
                                                                  int /*max_attempt_count*/) {
-    co_await wait_for_object_store(0, kGroupSize);
+    co_await wait_for_object_store(0, kDriveGroupSize);
     for (const SegmentId& id : ids) {
         const auto node = segments_.extract({shard.shard, id});
         if (node.empty()) continue;

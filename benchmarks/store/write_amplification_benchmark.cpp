@@ -57,7 +57,7 @@ public:
         fmt::print("write amplification {:.2f} (flush {:.2f}, collection {:.2f}, map {:.3f}), {:.0f} PUTs per GB, ",
                    stored_bytes / user_bytes, get_increase(&Totals::flush_bytes) / user_bytes,
                    get_increase(&Totals::collection_bytes) / user_bytes, get_increase(&Totals::map_bytes) / user_bytes,
-                   kGroupSize * get_increase(&Totals::segment_count) * 1e9 / user_bytes);
+                   kDriveGroupSize * get_increase(&Totals::segment_count) * 1e9 / user_bytes);
         fmt::print("drive groups differ by at most {:.1f} points, ", 100 * samples.peak_fill_spread);
         fmt::print("disk use mean {:.1f}% peak {:.1f}%, unflushed peak {} MiB, backpressure in {:.2f}% of the time\n",
                    100 * samples.stored_sum / samples.tick_count / capacity_, 100.0 * samples.peak_stored / capacity_,

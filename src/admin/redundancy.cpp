@@ -91,14 +91,14 @@ RedundancySummary summarize_redundancy(const Config& config, const ArrayStatus& 
 }
 
 Status check_local_disks_suffice(const ArrayStatus& status) {
-    std::vector<size_t> incomplete_counts(status.drives.size() / kGroupSize);
+    std::vector<size_t> incomplete_counts(status.drives.size() / kDriveGroupSize);
     for (size_t index = 0; index < status.drives.size(); ++index) {
         const DriveStatus& drive = status.drives[index];
         if (drive.is_responding && drive.report.local_disk.is_complete) continue;
-        if (++incomplete_counts[index / kGroupSize] <= kGroupSize - kDataStripCount) continue;
+        if (++incomplete_counts[index / kDriveGroupSize] <= kDriveGroupSize - kDataStripCount) continue;
         return make_error(StatusCode::kFailedPrecondition,
                           "more than {} drives of drive group {} lack valid strips or live sets, or are down",
-                          kGroupSize - kDataStripCount, index / kGroupSize);
+                          kDriveGroupSize - kDataStripCount, index / kDriveGroupSize);
     }
     for (const ShardStatus& shard : status.shards) {
         if (shard.owner && !shard.redundancy.is_pending) continue;

@@ -18,12 +18,12 @@ double get_limiting_backpressure(const ShardStatus& shard) {
 }
 
 // Absent if the group receives no writes.
-std::optional<uint64_t> estimate_seconds_until_logs_fill(const ArrayStatus& status, size_t group) {
+std::optional<uint64_t> estimate_seconds_until_logs_fill(const ArrayStatus& status, size_t drive_group) {
     constexpr double kLogBytesPerWrittenByte = (kWriteQuorum + 1.0) / kDataFragmentCount;
     double write_rate = 0;
     double backpressure = 1;
     for (const ShardStatus& shard : status.shards) {
-        if (shard.log_drive_group != group || get_write_rate(shard) == 0) continue;
+        if (shard.log_drive_group != drive_group || get_write_rate(shard) == 0) continue;
         write_rate += get_write_rate(shard);
         backpressure = std::min(backpressure, get_limiting_backpressure(shard));
     }
@@ -31,7 +31,7 @@ std::optional<uint64_t> estimate_seconds_until_logs_fill(const ArrayStatus& stat
     const double usable_fraction = std::lerp(kSlowdownLogFill, kStallLogFill, backpressure);
     uint64_t free_bytes = 0;
     double fill_rate = 0;
-    for (const DriveStatus& drive : std::span(status.drives).subspan(group * kGroupSize, kGroupSize)) {
+    for (const DriveStatus& drive : std::span(status.drives).subspan(drive_group * kDriveGroupSize, kDriveGroupSize)) {
         if (!drive.is_responding) continue;
         fill_rate += drive.log_fill_rate;
         free_bytes +=
@@ -45,8 +45,8 @@ std::optional<uint64_t> estimate_seconds_until_logs_fill(const ArrayStatus& stat
 std::optional<uint64_t> estimate_seconds_until_stall(const Config& config, const ArrayStatus& status) {
     if (std::ranges::any_of(status.shards, [](const ShardStatus& shard) { return shard.backpressure >= 1; })) return 0;
     std::optional<uint64_t> limit;
-    for (size_t group = 0; group < config.get_group_count(); ++group) {
-        const std::optional<uint64_t> seconds = estimate_seconds_until_logs_fill(status, group);
+    for (size_t drive_group = 0; drive_group < config.get_drive_group_count(); ++drive_group) {
+        const std::optional<uint64_t> seconds = estimate_seconds_until_logs_fill(status, drive_group);
         if (seconds && (!limit || seconds < limit)) limit = seconds;
     }
     return limit;

@@ -63,7 +63,7 @@ Json describe_drive(const Config& config, size_t index, const DriveStatus& drive
         {"name", config.drives[index].name},
         {"state", drive.is_responding ? "up" : "down"},
         {"activity", get_activity(drive, health)},
-        {"group", index / kGroupSize},
+        {"group", index / kDriveGroupSize},
         {"is_member", health.is_member},
         {"can_stop", health.can_stop},
         {"replacement_obstacle", health.replacement_obstacle},

@@ -10,7 +10,7 @@
 
 namespace vdarray {
 
-constexpr size_t kMaxDriveCount = 32 * kGroupSize;
+constexpr size_t kMaxDriveCount = 32 * kDriveGroupSize;
 
 struct Address {
     std::string host;
@@ -172,9 +172,9 @@ struct Config {
         return source;
     }
 
-    size_t get_group_count() const { return drives.size() / kGroupSize; }
+    size_t get_drive_group_count() const { return drives.size() / kDriveGroupSize; }
     // The bytes of data that one group holds, without parity.
-    uint64_t get_group_capacity() const { return drive.data_capacity * kDataStripCount; }
+    uint64_t get_drive_group_capacity() const { return drive.data_capacity * kDataStripCount; }
 };
 
 // Calls `visitor` with each controller, then each drive.

@@ -66,21 +66,22 @@ Status validate_drive_paths(const Config& config) {
 // record. If that exceeded the window, takeover could need more than the log device reserves for repair.
 Status validate_log_size(const Config& config) {
     constexpr uint64_t kMinLogSizePerShard = uint64_t{16} * kMaxRecordPayload / kDataFragmentCount;
-    const uint64_t shards_per_group = divide_rounding_up(config.array.shard_count, config.get_group_count());
-    const uint64_t min_size = shards_per_group * kMinLogSizePerShard;
+    const uint64_t shards_per_drive_group =
+        divide_rounding_up(config.array.shard_count, config.get_drive_group_count());
+    const uint64_t min_size = shards_per_drive_group * kMinLogSizePerShard;
     return require(
         config.log.device_size >= min_size,
         "log.device_size {} is too small for {} shards per group; raise it to {}, or lower array.shard_count",
-        format_size(config.log.device_size), shards_per_group, format_size(min_size));
+        format_size(config.log.device_size), shards_per_drive_group, format_size(min_size));
 }
 
 Status validate_nodes(const Config& config) {
     RETURN_IF_ERROR(require(config.controllers.size() == kControllerCount,
                             "found {} [[controllers]] tables; an array has exactly {}", config.controllers.size(),
                             kControllerCount));
-    RETURN_IF_ERROR(require(!config.drives.empty() && config.drives.size() % kGroupSize == 0,
+    RETURN_IF_ERROR(require(!config.drives.empty() && config.drives.size() % kDriveGroupSize == 0,
                             "found {} [[drives]] tables; list drives in whole groups of {}", config.drives.size(),
-                            kGroupSize));
+                            kDriveGroupSize));
     RETURN_IF_ERROR(require(config.drives.size() <= kMaxDriveCount, "found {} [[drives]] tables; the limit is {}",
                             config.drives.size(), kMaxDriveCount));
     Status status;

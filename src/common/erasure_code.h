@@ -7,8 +7,8 @@
 
 namespace vdarray {
 
-// A systematic Reed-Solomon code with kGroupSize equal-length pieces. Pieces below `data_count` are the data, and any
-// `data_count` pieces restore every other piece. Immutable, so threads can share an instance.
+// A systematic Reed-Solomon code with kDriveGroupSize equal-length pieces. Pieces below `data_count` are the data, and
+// any `data_count` pieces restore every other piece. Immutable, so threads can share an instance.
 class ErasureCode {
 public:
     struct Piece {
@@ -29,7 +29,7 @@ private:
     size_t data_count_;
     std::vector<uint8_t> generator_;
     // Indexed by the bit mask of the input pieces. Holds one row of `data_count` tables per output piece.
-    std::array<std::vector<uint8_t>, 1U << kGroupSize> tables_;
+    std::array<std::vector<uint8_t>, 1U << kDriveGroupSize> tables_;
 };
 
 const ErasureCode& get_fragment_code();  // kDataFragmentCount data pieces.

@@ -12,6 +12,13 @@
     void visit_fields(auto&& visitor) { visitor(__VA_ARGS__); } \
     void visit_fields(auto&& visitor) const { visitor(__VA_ARGS__); }
 
+// Like VDARRAY_FIELDS, but from format version 4 a decoder skips the members that it does not know, and keeps the
+// defaults of those that the input lacks. A member's tag is its index in the list, so only append to it, and replace a
+// deleted member with kRemovedField.
+#define VDARRAY_TAGGED_FIELDS(...)                                  \
+    [[maybe_unused]] static constexpr bool kHasTaggedFields = true; \
+    VDARRAY_FIELDS(__VA_ARGS__)
+
 namespace vdarray {
 
 using std::size_t;
@@ -36,14 +43,15 @@ constexpr uint32_t kMaxRecordPayload = 64 * kKiB;  // A write of up to this size
 constexpr uint32_t kMaxTransferSize = 32 * kMiB;
 
 constexpr size_t kControllerCount = 2;
-constexpr size_t kGroupSize = 7;  // Drive `index` is slot `index % kGroupSize` of group `index / kGroupSize`.
+constexpr size_t kDriveGroupSize =
+    7;  // Drive `index` is slot `index % kDriveGroupSize` of group `index / kDriveGroupSize`.
 constexpr size_t kDataFragmentCount = 2;
 constexpr size_t kWriteQuorum = 4;
 constexpr size_t kFenceQuorum = 5;
 constexpr size_t kDataStripCount = 5;
 
 // The version of every stored format that this release writes. It reads all earlier ones.
-constexpr uint8_t kFormatVersion = 3;
+constexpr uint8_t kFormatVersion = 4;
 constexpr bool is_supported_format_version(uint32_t version) { return version >= 1 && version <= kFormatVersion; }
 
 // In VDARRAY_FIELDS, precedes the members that a format version added. They keep their defaults when older data is
@@ -53,6 +61,13 @@ struct SinceVersion {
 };
 constexpr SinceVersion kSinceVersion2{2};
 constexpr SinceVersion kSinceVersion3{3};
+constexpr SinceVersion kSinceVersion4{4};
+
+// In VDARRAY_TAGGED_FIELDS, reserves the tag of a deleted member of type T. Its stored value is ignored.
+template <typename T>
+struct RemovedField {};
+template <typename T>
+constexpr RemovedField<T> kRemovedField;
 
 using ArrayId = uint64_t;   // 0 on a blank drive.
 using VolumeId = uint32_t;  // Starts at 1 and is never reused.
@@ -64,8 +79,8 @@ constexpr size_t kMaxShardCount = 256;
 constexpr ShardId kCatalogShard = 0xffff;
 
 // Consecutive pairs of shards share a group, so that each controller owns shards of every group.
-constexpr size_t get_shard_group(ShardId shard, size_t group_count) {
-    return shard == kCatalogShard ? 0 : shard / kControllerCount % group_count;
+constexpr size_t get_shard_drive_group(ShardId shard, size_t drive_group_count) {
+    return shard == kCatalogShard ? 0 : shard / kControllerCount % drive_group_count;
 }
 
 // One ownership period of a shard: counter (31 bits), controller (1 bit), controller boot id (32 bits).
@@ -110,7 +125,7 @@ struct SegmentId {
 // `original_drive_group_count` is the number of drive groups that the array was created with.
 constexpr size_t get_segment_drive_group(ShardId shard, SegmentId segment, size_t original_drive_group_count) {
     return segment.has_drive_group() ? segment.number % kMaxDriveGroupCount
-                                     : get_shard_group(shard, original_drive_group_count);
+                                     : get_shard_drive_group(shard, original_drive_group_count);
 }
 
 // A range of a volume, as reported by block status.

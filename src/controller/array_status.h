@@ -21,7 +21,7 @@ struct ShardLoad {
     uint64_t write_bytes = 0;           // Per second.
     uint32_t written_volume_count = 0;  // An estimate, and at most 61.
 
-    VDARRAY_FIELDS(total, multipath, write_bytes, written_volume_count)
+    VDARRAY_TAGGED_FIELDS(total, multipath, write_bytes, written_volume_count)
 };
 
 struct ShardHoldStatus {
@@ -32,7 +32,7 @@ struct ShardHoldStatus {
     std::vector<HoldId> unaudited_ids;  // This owner has not checked these holds since every shard took them.
     std::vector<HoldId> waiting_ids;    // Those of `unaudited_ids` whose audit waits for the root of another shard.
 
-    VDARRAY_FIELDS(taken_ids, damaged_ids, partial_ids, unlisted_ids, unaudited_ids, waiting_ids)
+    VDARRAY_TAGGED_FIELDS(taken_ids, damaged_ids, partial_ids, unlisted_ids, unaudited_ids, waiting_ids)
 };
 
 // What the requests of an open shard wait for.
@@ -43,7 +43,7 @@ struct ShardWait {
     WaitCause cause = WaitCause::kLogWrites;
     uint8_t slots = 0;  // For kLogWrites, the drives that have not stored the oldest record.
 
-    VDARRAY_FIELDS(duration, cause, slots)
+    VDARRAY_TAGGED_FIELDS(duration, cause, slots)
 };
 
 struct ShardStatus {
@@ -78,9 +78,10 @@ struct ShardStatus {
     // True if the shard's load is known and a takeover would be quick.
     bool is_settled() const { return load && problem.empty() && !has_inherited_records; }
 
-    VDARRAY_FIELDS(shard, owner, epoch, live_member_mask, problem, outage, wait, usage, volumes, replay_remaining_bytes,
-                   oldest_unflushed_age, restore_point_age, write_buffer_fill, backpressure, is_full, redundancy,
-                   has_inherited_records, lagging_member_mask, worker, load, holds, lost_map_volume_limit, origin_id)
+    VDARRAY_TAGGED_FIELDS(shard, owner, epoch, live_member_mask, problem, outage, wait, usage, volumes,
+                          replay_remaining_bytes, oldest_unflushed_age, restore_point_age, write_buffer_fill,
+                          backpressure, is_full, redundancy, has_inherited_records, lagging_member_mask, worker, load,
+                          holds, lost_map_volume_limit, origin_id)
 };
 
 constexpr size_t kBusiestVolumeCount = 10;
@@ -95,7 +96,7 @@ struct TrafficStatus {
     Duration write_p99{};
     std::map<VolumeId, uint64_t> volume_request_counts;  // Of the kBusiestVolumeCount busiest volumes.
 
-    VDARRAY_FIELDS(read_count, write_count, read_bytes, write_bytes, read_p99, write_p99, volume_request_counts)
+    VDARRAY_TAGGED_FIELDS(read_count, write_count, read_bytes, write_bytes, read_p99, write_p99, volume_request_counts)
 };
 
 struct ControllerStatus {
@@ -112,8 +113,8 @@ struct ControllerStatus {
     // By drive group, the slots that answer the control thread and every worker that uses them.
     std::vector<uint8_t> reachable_slots;
 
-    VDARRAY_FIELDS(state, is_leader, bucket_identity, host_paths, reachable_slots, traffic, attached_volumes, fitness,
-                   late_percentage, failback_delay, object_store)
+    VDARRAY_TAGGED_FIELDS(state, is_leader, bucket_identity, host_paths, reachable_slots, traffic, attached_volumes,
+                          fitness, late_percentage, failback_delay, object_store)
 };
 
 struct DriveStatus {

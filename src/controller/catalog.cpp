@@ -46,10 +46,11 @@ auto find_first_later_grant(auto& grants, uint64_t catalog_version) {
 
 bool is_topology_well_formed(const Topology& topology, size_t shard_count) {
     if (topology.drives.empty()) return true;
-    const size_t group_count = topology.get_drive_group_count();
-    return topology.drives.size() % kGroupSize == 0 && topology.original_drive_group_count > 0 &&
-           topology.original_drive_group_count <= group_count && topology.logs.size() == shard_count &&
-           std::ranges::all_of(topology.logs, [&](const LogLocation& log) { return log.drive_group < group_count; });
+    const size_t drive_group_count = topology.get_drive_group_count();
+    return topology.drives.size() % kDriveGroupSize == 0 && topology.original_drive_group_count > 0 &&
+           topology.original_drive_group_count <= drive_group_count && topology.logs.size() == shard_count &&
+           std::ranges::all_of(topology.logs,
+                               [&](const LogLocation& log) { return log.drive_group < drive_group_count; });
 }
 
 // Checks the values that are used as indexes or divisors. A restore takes them from the bucket.
@@ -107,15 +108,10 @@ std::vector<RecentGrant> trim_recent_grants(std::span<const RecentGrant> grants,
 Bytes encode_catalog(const Catalog& catalog, size_t extra_grants_size) {
     Bytes bytes;
     Encoder encoder(bytes);
-    const auto encode_field = [&]<typename Field>(const Field& field) {
-        if constexpr (std::same_as<Field, std::vector<RecentGrant>>) {
-            encoder(trim_recent_grants(field, kMaxStoredGrantsSize + extra_grants_size, SIZE_MAX));
-        } else {
-            encoder(field);
-        }
-    };
-    encoder(CatalogHeader{});
-    catalog.visit_fields([&](const auto&... fields) { (encode_field(fields), ...); });
+    Catalog stored = catalog;
+    stored.recent_grants =
+        trim_recent_grants(catalog.recent_grants, kMaxStoredGrantsSize + extra_grants_size, SIZE_MAX);
+    encoder(CatalogHeader{}, stored);
     return bytes;
 }
 

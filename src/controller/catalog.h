@@ -31,7 +31,8 @@ struct Volume {
     // Holds with a lower id were created before the deletion of this volume. kNoHold if none was pending then.
     HoldId get_hold_id_limit() const;
     void set_hold_id_limit(HoldId limit);
-    VDARRAY_FIELDS(id, name, group, size_bytes, shard, iops_limit, bandwidth_limit, is_deleting, client_generations)
+    VDARRAY_TAGGED_FIELDS(id, name, group, size_bytes, shard, iops_limit, bandwidth_limit, is_deleting,
+                          client_generations)
 };
 
 struct DeletedVolume {
@@ -50,7 +51,7 @@ struct Host {
     std::vector<std::string> addresses;     // IP addresses that identify the host to NBD.
     std::vector<VolumeId> granted_volumes;  // Sorted.
 
-    VDARRAY_FIELDS(nqn, addresses, granted_volumes)
+    VDARRAY_TAGGED_FIELDS(nqn, addresses, granted_volumes)
 };
 
 // One update's new grants to a host. After trim_recent_grants, an empty `volumes` stands for all volumes, and an empty
@@ -123,7 +124,7 @@ struct Hold {
 
     // NAME@CREATION_TIME. A name can be reused, and a copy of the bucket keeps released holds.
     std::string get_qualified_name() const;
-    VDARRAY_FIELDS(name, creation_time_ms, state)
+    VDARRAY_TAGGED_FIELDS(name, creation_time_ms, state)
 };
 
 // Describes the restore that made the array. The default value is that of an array made by `array create`.
@@ -134,7 +135,7 @@ struct RestoreRecord {
     std::vector<ArrayId> needed_source_ids;
     std::vector<ArrayId> conflicting_ids;  // See Catalog::list_conflicting_arrays.
 
-    VDARRAY_FIELDS(source_id, is_drill, needed_source_ids, kSinceVersion3, conflicting_ids)
+    VDARRAY_TAGGED_FIELDS(source_id, is_drill, needed_source_ids, kSinceVersion3, conflicting_ids)
 };
 
 struct Catalog {
@@ -181,10 +182,10 @@ struct Catalog {
     // Can search all hosts, so use resolve_host_access for several volumes.
     bool is_volume_visible(const Volume& volume, const HostIdentity& identity) const;
 
-    VDARRAY_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts, recent_deletions,
-                   must_repeat_deletions, kSinceVersion2, inherited_host_visible_id, topology, bucket_locations,
-                   creation_time_ms, restore, next_hold_id, holds, kSinceVersion3, name_changes, min_base_version,
-                   recent_grants)
+    VDARRAY_TAGGED_FIELDS(array_id, version, shard_count, next_volume_id, volumes, hosts, recent_deletions,
+                          must_repeat_deletions, kSinceVersion2, inherited_host_visible_id, topology, bucket_locations,
+                          creation_time_ms, restore, next_hold_id, holds, kSinceVersion3, name_changes,
+                          min_base_version, recent_grants)
 };
 
 // The endpoint and bucket, as Catalog::bucket_locations stores them.

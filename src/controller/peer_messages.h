@@ -43,7 +43,8 @@ struct PeerState {
     bool is_active() const { return role != ControllerRole::kStandby; }
     bool is_leader() const { return role == ControllerRole::kLeader; }
     bool operator==(const PeerState&) const = default;
-    VDARRAY_FIELDS(role, fitness, is_handing_over, is_draining, view, catalog_version, array_id, drive_group_count)
+    VDARRAY_TAGGED_FIELDS(role, fitness, is_handing_over, is_draining, view, catalog_version, array_id,
+                          drive_group_count)
 };
 
 struct ControllerReport {
@@ -51,7 +52,7 @@ struct ControllerReport {
     std::vector<ShardStatus> shards;  // Those assigned to the controller, including the catalog on the leader.
     bool is_balanced = false;         // Set by the leader.
 
-    VDARRAY_FIELDS(controller, shards, is_balanced)
+    VDARRAY_TAGGED_FIELDS(controller, shards, is_balanced)
 };
 
 struct GetReport : EmptyReply {
@@ -66,14 +67,14 @@ struct ReadCatalog {
         std::optional<Catalog> catalog;  // Absent if it still has `known_version`.
         uint64_t lock_id = 0;            // For `should_lock`.
 
-        VDARRAY_FIELDS(catalog, lock_id)
+        VDARRAY_TAGGED_FIELDS(catalog, lock_id)
     };
 
     Epoch view;
     uint64_t known_version = 0;
     bool should_lock = false;  // Acquires the update lock. See CatalogService.
 
-    VDARRAY_FIELDS(view, known_version, should_lock)
+    VDARRAY_TAGGED_FIELDS(view, known_version, should_lock)
 };
 
 // To the leader. Releases the update lock. Fails if `lock_id` has expired.
@@ -85,7 +86,7 @@ struct ReplaceCatalog {
     uint64_t lock_id = 0;
     std::optional<Catalog> catalog;  // Absent if the update changes nothing.
 
-    VDARRAY_FIELDS(view, lock_id, catalog)
+    VDARRAY_TAGGED_FIELDS(view, lock_id, catalog)
 };
 
 // To the follower. Answered once it has that catalog.
@@ -97,7 +98,7 @@ struct AcquireShard {
     ShardId shard = 0;
     uint64_t catalog_version = 0;  // It names the drive groups of the log and the segments.
 
-    VDARRAY_FIELDS(view, shard, catalog_version)
+    VDARRAY_TAGGED_FIELDS(view, shard, catalog_version)
 };
 
 enum class ReleaseMode : uint8_t {
@@ -115,7 +116,7 @@ struct ReleaseShard {
     ShardId shard = 0;
     ReleaseMode mode = ReleaseMode::kImmediate;
 
-    VDARRAY_FIELDS(view, shard, mode)
+    VDARRAY_TAGGED_FIELDS(view, shard, mode)
 };
 
 // The receiver makes the request to the bucket, and returns its result or error.
@@ -126,7 +127,7 @@ struct RelayObjectRequest {
         std::map<std::string, uint64_t> listed_sizes;  // By key.
         bool is_truncated = false;
 
-        VDARRAY_FIELDS(data, listed_sizes, is_truncated)
+        VDARRAY_TAGGED_FIELDS(data, listed_sizes, is_truncated)
     };
 
     ObjectOperation operation = ObjectOperation::kGet;
@@ -134,7 +135,7 @@ struct RelayObjectRequest {
     std::string start_after;
     Bytes data;
 
-    VDARRAY_FIELDS(operation, key, start_after, data)
+    VDARRAY_TAGGED_FIELDS(operation, key, start_after, data)
 };
 
 enum class ForceMode : uint8_t {
@@ -148,7 +149,7 @@ struct ForceTakeover {
 
     ForceMode mode = ForceMode::kAcceptDataLoss;
 
-    VDARRAY_FIELDS(mode)
+    VDARRAY_TAGGED_FIELDS(mode)
 };
 
 // The remaining messages use a worker's connection. The receiver ignores them unless `view` is its session's.
@@ -158,7 +159,7 @@ struct ShardAnnouncement {
     Epoch view;
     ShardEpoch owner;
 
-    VDARRAY_FIELDS(view, owner)
+    VDARRAY_TAGGED_FIELDS(view, owner)
 };
 
 // The attachment is the data of a write.

@@ -13,16 +13,17 @@ DriveGroupCapacity get_drive_group_capacity(const Config& config, std::span<cons
         responding_count += drive.is_responding;
     }
     // No drive has answered since this controller started, or the drive group has not been formatted.
-    if (capacities.empty()) return {stored_bytes == 0 ? 0 : std::max(stored_bytes, config.get_group_capacity()), false};
+    if (capacities.empty())
+        return {stored_bytes == 0 ? 0 : std::max(stored_bytes, config.get_drive_group_capacity()), false};
     return {kDataStripCount * std::ranges::min(capacities), responding_count >= kDataStripCount};
 }
 
 }  // namespace
 
 PoolSpace make_pool_space(const Config& config, std::span<const DriveStatus> drives, SpaceUsage usage) {
-    std::vector<DriveGroupCapacity> drive_groups(drives.size() / kGroupSize);
+    std::vector<DriveGroupCapacity> drive_groups(drives.size() / kDriveGroupSize);
     for (size_t index = 0; index < drive_groups.size(); ++index) {
-        drive_groups[index] = get_drive_group_capacity(config, drives.subspan(index * kGroupSize, kGroupSize),
+        drive_groups[index] = get_drive_group_capacity(config, drives.subspan(index * kDriveGroupSize, kDriveGroupSize),
                                                        usage.drive_group_bytes.get_bytes(index));
     }
     PoolSpace pool = PoolSpace::make(std::move(drive_groups), std::move(usage));

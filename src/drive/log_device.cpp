@@ -220,7 +220,7 @@ void LogDevice::record_watermarks(const LogWatermarks& watermarks) {
             return entry.second.metadata.root && entry.second.metadata.root->members[slot] == member;
         });
     };
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         const LogWatermark& watermark = watermarks[slot];
         LogWatermark& stored = superblock_.watermarks[slot];
         if (watermark.member == stored.member && watermark.position <= stored.position) continue;

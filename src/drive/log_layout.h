@@ -55,9 +55,9 @@ struct Superblock {
     ArrayId array_id = 0;                  // For a device that has lost every root.
     LogWatermarks watermarks;              // Of this drive's group.
 
-    VDARRAY_FIELDS(log_id, drive_index, ring_size, ring_key, boot_number, boot_position, tail_position,
-                   durable_position, shards, kSinceVersion3, lock_id, log_progress, damage_end_position,
-                   intact_fragment_count, former_log_ids, array_id, watermarks)
+    VDARRAY_TAGGED_FIELDS(log_id, drive_index, ring_size, ring_key, boot_number, boot_position, tail_position,
+                          durable_position, shards, kSinceVersion3, lock_id, log_progress, damage_end_position,
+                          intact_fragment_count, former_log_ids, array_id, watermarks)
 };
 
 // The members of the superblock that cannot be derived from the ring.
@@ -67,7 +67,7 @@ struct LogIdentity {
     uint64_t ring_size = 0;
     uint64_t ring_key = 0;
 
-    VDARRAY_FIELDS(log_id, drive_index, ring_size, ring_key)
+    VDARRAY_TAGGED_FIELDS(log_id, drive_index, ring_size, ring_key)
 };
 
 // The contents of a shard's region.
@@ -76,7 +76,7 @@ struct ShardMetadata {
     std::optional<Root> root;
     LogIdentity log;
 
-    VDARRAY_FIELDS(promise, root, kSinceVersion3, log)
+    VDARRAY_TAGGED_FIELDS(promise, root, kSinceVersion3, log)
 };
 
 }  // namespace vdarray

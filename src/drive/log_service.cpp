@@ -49,7 +49,7 @@ LogService::LogService(const Runtime& runtime, size_t drive_index, LogDevice& de
                        StripService& strips, DriveBucketAccess& bucket_access)
     : executor_(runtime.executor),
       directory_(*runtime.directory),
-      slot_(drive_index % kGroupSize),
+      slot_(drive_index % kDriveGroupSize),
       member_{device.get_log_id(), runtime.random.generate_id()},
       has_started_blank_(device.get_array_id() == 0),
       device_(device),

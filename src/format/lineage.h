@@ -24,7 +24,7 @@ struct Lineage {
     bool is_inherited(const SegmentId& segment) const { return segment.epoch < first_epoch; }
 
     bool operator==(const Lineage&) const = default;
-    VDARRAY_FIELDS(origin_id, first_epoch, source_ids, lost_map_volume_limit)
+    VDARRAY_TAGGED_FIELDS(origin_id, first_epoch, source_ids, lost_map_volume_limit)
 };
 
 }  // namespace vdarray

@@ -39,7 +39,7 @@ struct LogWatermark {
 
     VDARRAY_FIELDS(member, position)
 };
-using LogWatermarks = std::array<LogWatermark, kGroupSize>;
+using LogWatermarks = std::array<LogWatermark, kDriveGroupSize>;
 
 // This many fit in a superblock that lists every shard. Beyond it, a drive drops the least recently changed entry.
 constexpr size_t kMaxLogProgressEntryCount = 112;

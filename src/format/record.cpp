@@ -21,7 +21,7 @@ uint16_t compute_record_checksum(const RecordHeader& header) { return compute_cr
 bool is_well_formed(const FragmentHeader& header) {
     const RecordHeader& record = header.record;
     return header.version >= (record.is_compressed() ? 2 : 1) && header.version <= kFragmentVersion &&
-           header.index < kGroupSize && record.operation >= Operation::kWrite &&
+           header.index < kDriveGroupSize && record.operation >= Operation::kWrite &&
            record.operation <= Operation::kLostWrite && (!record.is_write() || record.length <= kMaxRecordPayload) &&
            record.get_payload_size() <= record.get_data_size() && record.offset % kSectorSize == 0 &&
            record.length % kSectorSize == 0 && record.sequence > 0 && record.commit_distance <= record.sequence &&
@@ -42,12 +42,12 @@ Record make_replacement_record(RecordHeader header, Epoch epoch) {
     return {header};
 }
 
-void encode_fragments(const Record& record, std::span<uint8_t* const, kGroupSize> destinations) {
+void encode_fragments(const Record& record, std::span<uint8_t* const, kDriveGroupSize> destinations) {
     const size_t data_size = record.payload.size() / kDataFragmentCount;
     const auto data_pieces = split_payload(record.payload);
-    std::array<ErasureCode::Piece, kGroupSize> parity_pieces;
+    std::array<ErasureCode::Piece, kDriveGroupSize> parity_pieces;
     size_t parity_count = 0;
-    for (size_t index = 0; index < kGroupSize && data_size > 0; ++index) {
+    for (size_t index = 0; index < kDriveGroupSize && data_size > 0; ++index) {
         if (destinations[index] == nullptr) continue;
         uint8_t* data = destinations[index] + sizeof(FragmentHeader);
         if (index < kDataFragmentCount) {
@@ -59,7 +59,7 @@ void encode_fragments(const Record& record, std::span<uint8_t* const, kGroupSize
     get_fragment_code().compute_pieces(data_pieces, {parity_pieces.data(), parity_count}, data_size);
 
     const uint16_t record_checksum = compute_record_checksum(record.header);
-    for (size_t index = 0; index < kGroupSize; ++index) {
+    for (size_t index = 0; index < kDriveGroupSize; ++index) {
         uint8_t* fragment = destinations[index];
         if (fragment == nullptr) continue;
         const FragmentHeader header{.version = kFragmentVersion,

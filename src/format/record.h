@@ -88,7 +88,7 @@ inline size_t get_fragment_size(const RecordHeader& header) {
 Record make_replacement_record(RecordHeader header, Epoch epoch);
 
 // Writes fragment `index` of `record` to `destinations[index]` for each non-null destination.
-void encode_fragments(const Record& record, std::span<uint8_t* const, kGroupSize> destinations);
+void encode_fragments(const Record& record, std::span<uint8_t* const, kDriveGroupSize> destinations);
 
 // Consumes one fragment from the front of `input`. Returns nullopt if it is malformed or its checksum is wrong.
 std::optional<FragmentView> parse_fragment(ByteSpan& input);

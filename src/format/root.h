@@ -65,8 +65,8 @@ struct Checkpoint {
     std::vector<VolumeId> deleted_volumes;
     bool may_be_outdated = false;  // A forced takeover has accepted it, although a later one may have existed.
 
-    VDARRAY_FIELDS(flushed_sequence, segment_floor, state, kSinceVersion2, restore_point_ms, kSinceVersion3,
-                   catalog_version, deleted_volumes, may_be_outdated)
+    VDARRAY_TAGGED_FIELDS(flushed_sequence, segment_floor, state, kSinceVersion2, restore_point_ms, kSinceVersion3,
+                          catalog_version, deleted_volumes, may_be_outdated)
 };
 
 // Names the earlier root of the shard that a hold keeps in the bucket.
@@ -76,7 +76,7 @@ struct HeldRoot {
     uint64_t revision = 0;
     bool is_partial = false;  // The shard had already lost some of that root's data.
 
-    VDARRAY_FIELDS(hold_id, epoch, revision, kSinceVersion3, is_partial)
+    VDARRAY_TAGGED_FIELDS(hold_id, epoch, revision, kSinceVersion3, is_partial)
 };
 
 // A takeover from so many restarted drives that all of its sources can be old copies. See log/stale_log_check.h.
@@ -90,7 +90,7 @@ struct UnconfirmedRestart {
     uint64_t unix_time_ms = 0;
     bool is_forced = false;  // By the operator. Format version 2 recorded every such takeover.
 
-    VDARRAY_FIELDS(epoch, revision, flushed_sequence, state_checksum, unix_time_ms, kSinceVersion3, is_forced)
+    VDARRAY_TAGGED_FIELDS(epoch, revision, flushed_sequence, state_checksum, unix_time_ms, kSinceVersion3, is_forced)
 };
 
 // Restarted drives that became members although they lack records that too few others hold.
@@ -110,7 +110,7 @@ struct Root {
     Epoch epoch;
     uint64_t revision = 0;
     Epoch view;  // The catalog epoch under which the owner acquired the shard.
-    std::array<Member, kGroupSize> members;
+    std::array<Member, kDriveGroupSize> members;
     std::vector<EpochRange> ranges;  // Ascending. The last range has no end.
     Sequence commit_sequence = 0;
     std::array<AppliedPieces, kControllerCount> applied_pieces;
@@ -143,9 +143,9 @@ struct Root {
         return {};
     }
 
-    VDARRAY_FIELDS(array_id, shard, epoch, revision, view, members, ranges, commit_sequence, applied_pieces, checkpoint,
-                   kSinceVersion2, lineage, oldest_uncopied_change_ms, held_roots, unconfirmed_restart, kSinceVersion3,
-                   lagging_members, catalog_change_time_ms)
+    VDARRAY_TAGGED_FIELDS(array_id, shard, epoch, revision, view, members, ranges, commit_sequence, applied_pieces,
+                          checkpoint, kSinceVersion2, lineage, oldest_uncopied_change_ms, held_roots,
+                          unconfirmed_restart, kSinceVersion3, lagging_members, catalog_change_time_ms)
 };
 
 }  // namespace vdarray

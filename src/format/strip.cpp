@@ -41,7 +41,9 @@ StripTrailer make_trailer(const StripKey& key, size_t payload_size, uint32_t pay
 }
 
 // The slot of strip 0. It varies by segment so that every drive holds an equal share of data and parity.
-size_t get_first_slot(ShardId shard, SegmentId segment) { return (segment.number % kGroupSize + shard) % kGroupSize; }
+size_t get_first_slot(ShardId shard, SegmentId segment) {
+    return (segment.number % kDriveGroupSize + shard) % kDriveGroupSize;
+}
 
 }  // namespace
 
@@ -59,22 +61,23 @@ bool is_valid_strip(ByteSpan strip, const StripKey& key) {
     return trailer == make_trailer(key, payload.size(), compute_crc32c(payload));
 }
 
-SegmentKeys get_segment_keys(ArrayId array_id, size_t group, ShardId shard, SegmentId segment) {
+SegmentKeys get_segment_keys(ArrayId array_id, size_t drive_group, ShardId shard, SegmentId segment) {
     const size_t first_slot = get_first_slot(shard, segment);
     SegmentKeys keys;
-    for (size_t index = 0; index < kGroupSize; ++index) {
-        const auto drive = static_cast<uint16_t>(group * kGroupSize + (first_slot + index) % kGroupSize);
+    for (size_t index = 0; index < kDriveGroupSize; ++index) {
+        const auto drive =
+            static_cast<uint16_t>(drive_group * kDriveGroupSize + (first_slot + index) % kDriveGroupSize);
         keys[index] = {array_id, drive, shard, segment};
     }
     return keys;
 }
 
 SegmentKeys get_segment_keys(const StripKey& key) {
-    return get_segment_keys(key.array_id, key.drive / kGroupSize, key.shard, key.segment);
+    return get_segment_keys(key.array_id, key.drive / kDriveGroupSize, key.shard, key.segment);
 }
 
 size_t get_strip_index(const StripKey& key) {
-    return (key.drive + kGroupSize - get_first_slot(key.shard, key.segment)) % kGroupSize;
+    return (key.drive + kDriveGroupSize - get_first_slot(key.shard, key.segment)) % kDriveGroupSize;
 }
 
 }  // namespace vdarray

@@ -17,9 +17,9 @@ void write_strip_trailer(MutableByteSpan strip, const StripKey& key, uint32_t pa
 bool is_valid_strip(ByteSpan strip, const StripKey& key);
 
 // Indexed by strip index: kDataStripCount data strips, then the parity strips.
-using SegmentKeys = std::array<StripKey, kGroupSize>;
+using SegmentKeys = std::array<StripKey, kDriveGroupSize>;
 
-SegmentKeys get_segment_keys(ArrayId array_id, size_t group, ShardId shard, SegmentId segment);
+SegmentKeys get_segment_keys(ArrayId array_id, size_t drive_group, ShardId shard, SegmentId segment);
 // Returns the keys of the segment that contains the strip `key`.
 SegmentKeys get_segment_keys(const StripKey& key);
 size_t get_strip_index(const StripKey& key);

@@ -18,7 +18,7 @@ constexpr size_t count_drive_groups_per_controller(size_t drive_group_count) {
 constexpr size_t choose_log_drive_group(ShardId shard, size_t drive_group_count) {
     const size_t count = count_drive_groups_per_controller(drive_group_count);
     if (shard == kCatalogShard) return kCatalogDriveGroup;
-    return (shard % kControllerCount * count + get_shard_group(shard, count)) % drive_group_count;
+    return (shard % kControllerCount * count + get_shard_drive_group(shard, count)) % drive_group_count;
 }
 
 struct LogLocation {
@@ -35,7 +35,7 @@ struct Topology {
     std::vector<DriveNodeConfig> drives;  // Empty in a catalog of format version 1.
     std::vector<LogLocation> logs;        // By shard id.
 
-    size_t get_drive_group_count() const { return drives.size() / kGroupSize; }
+    size_t get_drive_group_count() const { return drives.size() / kDriveGroupSize; }
     size_t get_log_drive_group(ShardId shard) const {
         return shard == kCatalogShard ? kCatalogDriveGroup : logs[shard].drive_group;
     }
@@ -45,15 +45,15 @@ struct Topology {
         return is_expanded ? choose_log_drive_group(shard, get_drive_group_count()) : get_log_drive_group(shard);
     }
 
-    VDARRAY_FIELDS(original_drive_group_count, drives, logs)
+    VDARRAY_TAGGED_FIELDS(original_drive_group_count, drives, logs)
 };
 
 // The topology of an array that was created on the first `drive_group_count` drive groups of `config`. The logs of
-// format version 1 are at get_shard_group.
+// format version 1 are at get_shard_drive_group.
 inline Topology make_initial_topology(const Config& config, size_t shard_count, size_t drive_group_count,
                                       size_t (*get_log_drive_group)(ShardId, size_t) = choose_log_drive_group) {
     Topology topology{static_cast<uint32_t>(drive_group_count), config.drives};
-    topology.drives.resize(drive_group_count * kGroupSize);
+    topology.drives.resize(drive_group_count * kDriveGroupSize);
     for (size_t shard = 0; shard < shard_count; ++shard) {
         topology.logs.push_back({static_cast<uint8_t>(get_log_drive_group(shard, drive_group_count))});
     }

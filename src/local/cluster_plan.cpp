@@ -32,7 +32,7 @@ void update_nodes(ClusterPlan& plan, uint16_t s3_port) {
         nodes.push_back({.name = node.name,
                          .role = NodeRole::kDrive,
                          .admin_port = node.admin_port,
-                         .group = index / kGroupSize,
+                         .group = index / kDriveGroupSize,
                          .log_path = plan.directory / node.log_path,
                          .data_directory = plan.directory / node.data_directory});
     }
@@ -147,7 +147,7 @@ Status add_drives(ClusterPlan& plan, size_t drive_count) {
     const uint16_t base_port = plan.config.controllers.front().nbd_port;
     // Release 0.1.0 gave the whole first port block to an array of one drive group, so the next group's ports are
     // taken.
-    const size_t skipped_count = assign_ports(expanded, base_port) == get_s3_port(plan) ? 0 : kGroupSize;
+    const size_t skipped_count = assign_ports(expanded, base_port) == get_s3_port(plan) ? 0 : kDriveGroupSize;
     expanded.drives.insert(expanded.drives.begin(), skipped_count, {});
     RETURN_IF_ERROR(check_base_port(expanded, base_port));
     assign_ports(expanded, base_port);

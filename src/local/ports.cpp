@@ -11,7 +11,7 @@ namespace {
 
 constexpr uint16_t kDefaultBasePort = 10809;
 constexpr uint16_t kFirstEphemeralPort = 32768;
-constexpr size_t kFirstBlockDriveCount = 2 * kGroupSize;
+constexpr size_t kFirstBlockDriveCount = 2 * kDriveGroupSize;
 constexpr size_t kPortsPerDrive = 3;
 
 // Calls bind or connect on a new socket. Returns errno, or 0 for success.

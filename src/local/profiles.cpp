@@ -90,7 +90,8 @@ Config make_local_config(const Profile& profile, size_t drive_count) {
 }
 
 std::vector<int> assign_cpus(Config& config, const std::vector<int>& cpus) {
-    constexpr size_t kMaxDriveCpuCount = kGroupSize;  // The drives that share a CPU are then in different drive groups.
+    constexpr size_t kMaxDriveCpuCount =
+        kDriveGroupSize;  // The drives that share a CPU are then in different drive groups.
     constexpr size_t kMaxClientCpuCount = 5;
     // For the drives' log threads, the clients and the background threads together.
     constexpr size_t kMinRemainingCpuCount = 12;

@@ -6,7 +6,7 @@
 
 namespace vdarray {
 
-constexpr size_t kDefaultDriveCount = 2 * kGroupSize;
+constexpr size_t kDefaultDriveCount = 2 * kDriveGroupSize;
 
 struct Profile {
     std::string name;

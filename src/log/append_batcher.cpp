@@ -97,13 +97,13 @@ void AppendBatcher::send_batch() {
         batch_time_ = previous_batch_time;  // An empty batch must not delay the next request.
         return;
     }
-    std::array<Buffer, kGroupSize> fragments = encode_planned_records();
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    std::array<Buffer, kDriveGroupSize> fragments = encode_planned_records();
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         send_requests(slot, std::move(fragments[slot]));
         send_probe(slot);
     }
     has_urgent_check_ = false;
-    rotation_ = (rotation_ + kSendCount) % kGroupSize;
+    rotation_ = (rotation_ + kSendCount) % kDriveGroupSize;
     if (size_limit) start_batch_timer(executor_.get_time());
 }
 
@@ -121,11 +121,11 @@ Duration AppendBatcher::get_silence(const Target& target) const {
 
 // Drives of about equal latency take turns, which spreads the load and the log space. Slow drives come last.
 void AppendBatcher::rank_slots() {
-    std::array<Duration, kGroupSize> latencies;
+    std::array<Duration, kDriveGroupSize> latencies;
     latencies.fill(Duration::max());
     ranking_.clear();
-    for (size_t step = 0; step < kGroupSize; ++step) {
-        const size_t slot = (rotation_ + step) % kGroupSize;
+    for (size_t step = 0; step < kDriveGroupSize; ++step) {
+        const size_t slot = (rotation_ + step) % kDriveGroupSize;
         const Target& target = targets_[slot];
         if (drives_.get_channel(slot) == nullptr || target.unanswered_size > kMaxUnansweredSize ||
             target.requests.size() > kMaxTrackedRequestCount) {
@@ -134,7 +134,7 @@ void AppendBatcher::rank_slots() {
         latencies[slot] = std::max(target.mean_latency, get_silence(target));
         ranking_.push_back(slot);
     }
-    std::array<Duration, kGroupSize> sorted = latencies;
+    std::array<Duration, kDriveGroupSize> sorted = latencies;
     std::ranges::sort(sorted);
     const Duration typical_latency = std::min(sorted[kWriteQuorum - 1], kMaxResendCheckInterval);
     resend_delay_ = 2 * typical_latency + kLatencySlack;
@@ -144,7 +144,7 @@ void AppendBatcher::rank_slots() {
         if (latencies[slot] / 2 > lag_threshold) lagging_slots_ |= get_slot_bit(slot);
     }
     silent_slots_ = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if ((get_silence(targets_[slot]) - kLatencySlack) / 2 >= sorted[kWriteQuorum - 1])
             silent_slots_ |= get_slot_bit(slot);
     }
@@ -152,7 +152,7 @@ void AppendBatcher::rank_slots() {
     const Duration slow_threshold = typical_latency + typical_latency / 8 + kLatencySlack;
     std::ranges::sort(ranking_, {}, [&](size_t slot) {
         return std::tuple(has_slot(silent_slots_, slot), std::max(latencies[slot], slow_threshold),
-                          (slot + kGroupSize - rotation_) % kGroupSize);
+                          (slot + kDriveGroupSize - rotation_) % kDriveGroupSize);
     });
 }
 
@@ -177,7 +177,7 @@ void AppendBatcher::add_record(const Record& record, SlotMask slots) {
     if (slots == 0) return;
     planned_records_.push_back({&record, slots});
     const RecordHeader& header = record.header;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (!has_slot(slots, slot)) continue;
         Request& request = targets_[slot].next_append;
         request.size += get_fragment_size(header);
@@ -191,27 +191,27 @@ void AppendBatcher::add_record(const Record& record, SlotMask slots) {
 
 void AppendBatcher::add_epoch_check(ShardEpoch owner, uint64_t round, SlotMask slots, bool is_urgent) {
     has_urgent_check_ |= is_urgent;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (has_slot(slots, slot)) targets_[slot].next_check.runs.push_back({owner, round});
     }
 }
 
 void AppendBatcher::add_device_probe(ShardEpoch owner, Sequence last_sequence, SlotMask slots) {
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (has_slot(slots, slot)) targets_[slot].next_probe.runs.push_back({owner, last_sequence});
     }
 }
 
-std::array<Buffer, kGroupSize> AppendBatcher::encode_planned_records() {
-    std::array<Buffer, kGroupSize> buffers;
-    std::array<uint8_t*, kGroupSize> cursors{};
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+std::array<Buffer, kDriveGroupSize> AppendBatcher::encode_planned_records() {
+    std::array<Buffer, kDriveGroupSize> buffers;
+    std::array<uint8_t*, kDriveGroupSize> cursors{};
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         buffers[slot] = Buffer::allocate(targets_[slot].next_append.size);
         cursors[slot] = buffers[slot].data();
     }
     for (const auto& [record, slots] : planned_records_) {
-        std::array<uint8_t*, kGroupSize> destinations{};
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        std::array<uint8_t*, kDriveGroupSize> destinations{};
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (!has_slot(slots, slot)) continue;
             destinations[slot] = cursors[slot];
             cursors[slot] += get_fragment_size(record->header);

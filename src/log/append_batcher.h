@@ -93,7 +93,7 @@ private:
     std::optional<size_t> find_size_limit() const;
     Duration get_silence(const Target& target) const;
     void rank_slots();
-    std::array<Buffer, kGroupSize> encode_planned_records();
+    std::array<Buffer, kDriveGroupSize> encode_planned_records();
     void send_requests(size_t slot, Buffer fragments);
     void send_probe(size_t slot);
     uint64_t track_request(Target& target, Request& request);
@@ -105,13 +105,13 @@ private:
     DriveGroup& drives_;
     Duration batch_interval_;
     std::vector<RecordQueue*> queues_;
-    std::array<Target, kGroupSize> targets_;
+    std::array<Target, kDriveGroupSize> targets_;
     SlotMask full_slots_ = 0;
     SlotMask lagging_slots_ = 0;
     SlotMask silent_slots_ = 0;
 
     Instant batch_time_;
-    absl::InlinedVector<uint8_t, kGroupSize> ranking_;
+    absl::InlinedVector<uint8_t, kDriveGroupSize> ranking_;
     size_t rotation_ = 0;
     Duration resend_delay_{};
     Instant resend_budget_time_;  // The budget is what has accrued since this time.

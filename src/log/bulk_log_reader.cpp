@@ -35,7 +35,7 @@ BulkLogReader::Connections::Connections(const Runtime& runtime, const Config& co
       connect_deadline(runtime.executor.get_time() + kConnectTimeout) {}
 
 std::vector<SlotMask> BulkLogReader::get_unreachable_slots() const {
-    std::vector<SlotMask> slots(kMaxDriveCount / kGroupSize);
+    std::vector<SlotMask> slots(kMaxDriveCount / kDriveGroupSize);
     for (const auto& [group, connections] : connections_) slots[group] = connections.drives.get_unreachable_slots();
     return slots;
 }

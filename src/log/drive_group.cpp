@@ -11,32 +11,33 @@ constexpr uint64_t kProbeRequestId = DriveLink::kFirstRequestId - 1;
 
 class DriveGroup::Link final : public ChannelHandler {
 public:
-    Link(const Runtime& runtime, DriveGroup& group, size_t slot, ChannelHandler* shared_link)
-        : group_(group),
+    Link(const Runtime& runtime, DriveGroup& drive_group, size_t slot, ChannelHandler* shared_link)
+        : drive_group_(drive_group),
           slot_(slot),
           shared_link_(shared_link),
-          silence_(group.config_.array),
-          absence_(group.config_.array, group.config_.array.failure_timeout / 2) {
-        client = make_channel_client(
-            runtime,
-            make_drive_channel_options(runtime, group.config_, group.first_drive_ + slot, TrafficClass::kLowLatency),
-            *this);
+          silence_(drive_group.config_.array),
+          absence_(drive_group.config_.array, drive_group.config_.array.failure_timeout / 2) {
+        client =
+            make_channel_client(runtime,
+                                make_drive_channel_options(runtime, drive_group.config_,
+                                                           drive_group.first_drive_ + slot, TrafficClass::kLowLatency),
+                                *this);
     }
 
     void send_heartbeat() {
         Channel* channel = client->get_channel();
         if (channel == nullptr) return;
-        heartbeat_deadlines_.push_back(get_time() + get_lateness_threshold(group_.config_.array));
-        channel->send(group_.make_heartbeat_());
+        heartbeat_deadlines_.push_back(get_time() + get_lateness_threshold(drive_group_.config_.array));
+        channel->send(drive_group_.make_heartbeat_());
     }
 
     bool take_lateness() { return std::exchange(had_late_reply_, false) || is_heartbeat_overdue(); }
 
-    bool is_unreachable() const { return !has_slot(group_.responding_slots_, slot_) && absence_.has_expired(); }
+    bool is_unreachable() const { return !has_slot(drive_group_.responding_slots_, slot_) && absence_.has_expired(); }
 
     void check_silence() {
         absence_.count_interval();
-        if (has_slot(group_.responding_slots_, slot_)) absence_.restart();
+        if (has_slot(drive_group_.responding_slots_, slot_)) absence_.restart();
         Channel* channel = client->get_channel();
         silence_.count_interval();
         if (channel == nullptr || !silence_.has_expired()) return;
@@ -59,27 +60,27 @@ public:
         } else if (message.type != MessageType::kReply) {
             channel.close(make_error(StatusCode::kUnavailable, "the drive refused a log request"));
         } else if (message.request_id != 0) {
-            if (group_.observer_ != nullptr) group_.observer_->on_reply(slot_, channel, message);
+            if (drive_group_.observer_ != nullptr) drive_group_.observer_->on_reply(slot_, channel, message);
         } else if (auto reply = channel.parse_body<DriveHeartbeat::Reply>(message)) {
             had_late_reply_ |= is_heartbeat_overdue();
             if (!heartbeat_deadlines_.empty()) heartbeat_deadlines_.pop_front();
             // `drive replace` can miss the first process on a blank device.
             reply->has_started_blank |= report.has_started_blank && reply->member.log_id == report.member.log_id;
             report = *std::move(reply);
-            if (!has_slot(group_.responding_slots_, slot_)) group_.changed_.notify_all();
-            group_.responding_slots_ |= get_slot_bit(slot_);
-            if (group_.observer_ != nullptr) group_.observer_->on_report(slot_);
-            group_.updated_.notify_all();
+            if (!has_slot(drive_group_.responding_slots_, slot_)) drive_group_.changed_.notify_all();
+            drive_group_.responding_slots_ |= get_slot_bit(slot_);
+            if (drive_group_.observer_ != nullptr) drive_group_.observer_->on_report(slot_);
+            drive_group_.updated_.notify_all();
         }
     }
 
     void on_close(Channel& channel, const Status& reason) override {
         if (shared_link_ != nullptr) shared_link_->on_close(channel, reason);
         heartbeat_deadlines_.clear();
-        group_.responding_slots_ &= ~get_slot_bit(slot_);
-        if (group_.observer_ != nullptr) group_.observer_->on_disconnect(slot_);
-        group_.changed_.notify_all();
-        group_.updated_.notify_all();
+        drive_group_.responding_slots_ &= ~get_slot_bit(slot_);
+        if (drive_group_.observer_ != nullptr) drive_group_.observer_->on_disconnect(slot_);
+        drive_group_.changed_.notify_all();
+        drive_group_.updated_.notify_all();
     }
 
     DriveHeartbeat::Reply report;
@@ -87,12 +88,12 @@ public:
     std::unique_ptr<ChannelClient> client;
 
 private:
-    Instant get_time() const { return group_.tasks_.get_executor().get_time(); }
+    Instant get_time() const { return drive_group_.tasks_.get_executor().get_time(); }
     bool is_heartbeat_overdue() const {
         return !heartbeat_deadlines_.empty() && get_time() > heartbeat_deadlines_.front();
     }
 
-    DriveGroup& group_;
+    DriveGroup& drive_group_;
     size_t slot_;
     ChannelHandler* shared_link_;
     FailureTimer silence_;
@@ -101,13 +102,13 @@ private:
     bool had_late_reply_ = false;
 };
 
-DriveGroup::DriveGroup(const Runtime& runtime, const Config& config, size_t group_index,
+DriveGroup::DriveGroup(const Runtime& runtime, const Config& config, size_t drive_group_index,
                        std::function<DriveHeartbeat()> make_heartbeat, const DriveLinks* shared_links)
     : config_(config),
-      first_drive_(group_index * kGroupSize),
+      first_drive_(drive_group_index * kDriveGroupSize),
       make_heartbeat_(std::move(make_heartbeat)),
       tasks_(runtime.executor) {
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         DriveLink* shared_link = shared_links == nullptr ? nullptr : (*shared_links)[first_drive_ + slot].get();
         links_[slot] = std::make_unique<Link>(runtime, *this, slot, shared_link);
     }
@@ -129,22 +130,22 @@ void DriveGroup::send_heartbeats() {
 }
 
 void DriveGroup::collect_late_drives(std::set<size_t>& drives) {
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (links_[slot]->take_lateness()) drives.insert(first_drive_ + slot);
     }
 }
 
 SlotMask DriveGroup::get_unreachable_slots() const {
     SlotMask slots = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (links_[slot]->is_unreachable()) slots |= get_slot_bit(slot);
     }
     return slots;
 }
 
-SlotMask DriveGroup::get_live_members(const std::array<Member, kGroupSize>& members) const {
+SlotMask DriveGroup::get_live_members(const std::array<Member, kDriveGroupSize>& members) const {
     SlotMask slots = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (links_[slot]->report.member == members[slot]) slots |= get_slot_bit(slot);
     }
     return slots & responding_slots_;
@@ -152,7 +153,7 @@ SlotMask DriveGroup::get_live_members(const std::array<Member, kGroupSize>& memb
 
 SlotMask DriveGroup::get_slots_of_array(ArrayId array_id) const {
     SlotMask slots = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         const ArrayId reported_id = links_[slot]->report.array_id;
         if (reported_id == array_id || reported_id == 0) slots |= get_slot_bit(slot);
     }
@@ -171,7 +172,7 @@ Channel* DriveGroup::get_channel(size_t slot) const {
 
 std::string DriveGroup::get_drive_names(SlotMask slots) const {
     std::string names;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (has_slot(slots, slot)) names += (names.empty() ? "" : ", ") + links_[slot]->client->get_server_name();
     }
     return names;

@@ -12,7 +12,7 @@ namespace vdarray {
 
 // Bit `slot` stands for that slot of a group.
 using SlotMask = uint8_t;
-constexpr SlotMask kAllSlots = (1U << kGroupSize) - 1;
+constexpr SlotMask kAllSlots = (1U << kDriveGroupSize) - 1;
 constexpr SlotMask get_slot_bit(size_t slot) { return 1U << slot; }
 constexpr bool has_slot(SlotMask mask, size_t slot) { return (mask >> slot & 1) != 0; }
 constexpr size_t count_slots(SlotMask mask) { return std::popcount(mask); }
@@ -35,7 +35,7 @@ public:
     };
 
     // The group's part of `shared_links`, if given, shares the connections, and must outlive this object.
-    DriveGroup(const Runtime& runtime, const Config& config, size_t group_index,
+    DriveGroup(const Runtime& runtime, const Config& config, size_t drive_group_index,
                std::function<DriveHeartbeat()> make_heartbeat, const DriveLinks* shared_links = nullptr);
     ~DriveGroup();
 
@@ -44,12 +44,12 @@ public:
     // Adds the index of each drive for which a heartbeat has been late at some time since the previous call.
     void collect_late_drives(std::set<size_t>& drives);
 
-    size_t get_index() const { return first_drive_ / kGroupSize; }
+    size_t get_index() const { return first_drive_ / kDriveGroupSize; }
     SlotMask get_responding_slots() const { return responding_slots_; }
     // Unlike the complement of that, excludes connections that are only just being opened.
     SlotMask get_unreachable_slots() const;
     // The responding slots whose drive is the member that `members` names.
-    SlotMask get_live_members(const std::array<Member, kGroupSize>& members) const;
+    SlotMask get_live_members(const std::array<Member, kDriveGroupSize>& members) const;
     // The responding slots whose drive is blank or belongs to `array_id`.
     SlotMask get_slots_of_array(ArrayId array_id) const;
     // The last one received, or a default value.
@@ -87,7 +87,7 @@ private:
     SlotMask responding_slots_ = 0;
     Condition changed_;
     Condition updated_;
-    std::array<std::unique_ptr<Link>, kGroupSize> links_;
+    std::array<std::unique_ptr<Link>, kDriveGroupSize> links_;
     TaskScope tasks_;
 };
 

@@ -89,7 +89,7 @@ void RecordQueue::plan_resends(SlotMask candidates) {
             // This needs no budget, because silent drives are the last to get new records.
             slots = batcher_.choose_slots(unused_slots, AppendBatcher::kSendCount - expected_count);
         } else if (is_overdue) {
-            slots = batcher_.choose_slots(unused_slots & ~batcher_.get_lagging_slots(), kGroupSize);
+            slots = batcher_.choose_slots(unused_slots & ~batcher_.get_lagging_slots(), kDriveGroupSize);
             const size_t size = count_slots(slots) * get_fragment_size(pending.record.header);
             if (slots != 0 && !batcher_.take_resend_budget(size)) continue;
         }
@@ -127,7 +127,7 @@ void RecordQueue::plan_epoch_check() {
         return batcher_.schedule_batch_at(check_time_ + check_interval_);
     check_time_ = now;
     if (is_overdue) repeat_time_ = now;
-    const SlotMask slots = batcher_.choose_slots(voters_, is_overdue ? kGroupSize : AppendBatcher::kSendCount);
+    const SlotMask slots = batcher_.choose_slots(voters_, is_overdue ? kDriveGroupSize : AppendBatcher::kSendCount);
     batcher_.add_epoch_check(owner_, ++sent_round_, slots, is_overdue);
 }
 
@@ -135,7 +135,7 @@ void RecordQueue::plan_epoch_check() {
 void RecordQueue::plan_full_log_check() {
     const SlotMask unchecked_slots = voters_ & batcher_.get_full_slots() & ~checked_full_slots_;
     if (records_.empty() || unchecked_slots == 0) return;
-    const SlotMask slots = batcher_.choose_slots(unchecked_slots, kGroupSize);
+    const SlotMask slots = batcher_.choose_slots(unchecked_slots, kDriveGroupSize);
     checked_full_slots_ |= slots;
     const Sequence last_sequence = records_.back().record.header.sequence;
     batcher_.add_device_probe(owner_, last_sequence, slots);

@@ -87,7 +87,7 @@ private:
     Listener& listener_;
     ShardEpoch owner_;
     size_t window_size_;
-    std::array<Member, kGroupSize> members_;
+    std::array<Member, kDriveGroupSize> members_;
     SlotMask voters_ = 0;
 
     Sequence commit_sequence_;
@@ -102,9 +102,9 @@ private:
     Duration check_interval_{};
     Instant check_time_;   // Of the last round for the waiters.
     Instant repeat_time_;  // Of the last overdue round.
-    std::array<uint64_t, kGroupSize> confirmed_rounds_{};
-    std::array<Sequence, kGroupSize> probed_sequences_{};  // The last record that preceded an answered probe.
-    SlotMask checked_full_slots_ = 0;                      // Those that were sent a probe after the last append.
+    std::array<uint64_t, kDriveGroupSize> confirmed_rounds_{};
+    std::array<Sequence, kDriveGroupSize> probed_sequences_{};  // The last record that preceded an answered probe.
+    SlotMask checked_full_slots_ = 0;                           // Those that were sent a probe after the last append.
 };
 
 }  // namespace vdarray

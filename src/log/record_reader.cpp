@@ -20,14 +20,14 @@ constexpr size_t kConcurrentHeaderFetchCount = 8;
 SlotMask choose_slots(SlotMask candidates, size_t count, size_t rotation) {
     const size_t candidate_count = count_slots(candidates);
     if (candidate_count <= count) return candidates;
-    const auto rotate = [&](size_t shift) { return (candidates | candidates << kGroupSize) >> shift & kAllSlots; };
+    const auto rotate = [&](size_t shift) { return (candidates | candidates << kDriveGroupSize) >> shift & kAllSlots; };
     size_t first_slot = 0;
-    for (size_t slot = 1; slot < kGroupSize; ++slot) {
+    for (size_t slot = 1; slot < kDriveGroupSize; ++slot) {
         if (rotate(slot) < rotate(first_slot)) first_slot = slot;
     }
     SlotMask chosen = 0;
-    for (size_t step = 0, rank = rotation * count; step < kGroupSize; ++step) {
-        const size_t slot = (first_slot + step) % kGroupSize;
+    for (size_t step = 0, rank = rotation * count; step < kDriveGroupSize; ++step) {
+        const size_t slot = (first_slot + step) % kDriveGroupSize;
         if (has_slot(candidates, slot) && rank++ % candidate_count < count) chosen |= get_slot_bit(slot);
     }
     return chosen;
@@ -105,7 +105,7 @@ struct RecordReader::Fetch {
     std::vector<Record> records{sequences.size()};
     size_t missing_count = sequences.size();
     std::vector<Buffer> attachments;
-    std::array<size_t, kGroupSize> request_counts{};
+    std::array<size_t, kDriveGroupSize> request_counts{};
     Condition answered;
 };
 
@@ -155,9 +155,9 @@ template <typename Request>
 Task<std::vector<Record>> RecordReader::fetch_records(Fetch fetch, size_t copy_count) {
     TaskScope requests(co_await GetExecutor{});
     for (bool is_first_pass = true; fetch.missing_count > 0; is_first_pass = false) {
-        auto plan = plan_requests(fetch, is_first_pass ? copy_count : kGroupSize);
+        auto plan = plan_requests(fetch, is_first_pass ? copy_count : kDriveGroupSize);
         if (!is_first_pass && !is_rule_enabled(Rule::kReadFromOtherHolders)) plan = {};
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             for (RecordSet& records : plan[slot])
                 requests.spawn(fetch_from_drive<Request>(fetch, slot, std::move(records)));
         }
@@ -171,23 +171,23 @@ Task<std::vector<Record>> RecordReader::fetch_records(Fetch fetch, size_t copy_c
     co_return std::move(fetch.records);
 }
 
-// With `copy_count` equal to kGroupSize, also asks the drives that are not known holders.
-std::array<std::vector<RecordSet>, kGroupSize> RecordReader::plan_requests(const Fetch& fetch, size_t copy_count) {
+// With `copy_count` equal to kDriveGroupSize, also asks the drives that are not known holders.
+std::array<std::vector<RecordSet>, kDriveGroupSize> RecordReader::plan_requests(const Fetch& fetch, size_t copy_count) {
     SlotMask idle_slots = drives_.get_responding_slots();
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (fetch.request_counts[slot] > 0) idle_slots &= ~get_slot_bit(slot);
     }
-    std::array<std::vector<RecordSet>, kGroupSize> plan;
+    std::array<std::vector<RecordSet>, kDriveGroupSize> plan;
     std::array<SlotMask, kAllSlots + 1> choices{};
     for (size_t index = 0; index < fetch.sequences.size(); ++index) {
         if (fetch.entries[index].is_complete) continue;
         const Sequence sequence = fetch.sequences[index];
-        const SlotMask holders = copy_count == kGroupSize ? kAllSlots : holders_.get_slots(sequence);
+        const SlotMask holders = copy_count == kDriveGroupSize ? kAllSlots : holders_.get_slots(sequence);
         const SlotMask candidates = holders & idle_slots & ~fetch.entries[index].received_slots;
         const Epoch epoch = root_.get_assigned_epoch(sequence);
         SlotMask& chosen = choices[candidates];
         if (chosen == 0) chosen = choose_slots(candidates, copy_count, fetch.rotation);
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (!has_slot(chosen, slot)) continue;
             if (plan[slot].empty() || plan[slot].back().epoch != epoch) plan[slot].push_back({epoch, {sequence}});
             plan[slot].back().sequences.insert(sequence);

@@ -67,7 +67,7 @@ private:
     Task<std::vector<Record>> fetch_records(Fetch fetch, size_t copy_count);
     template <typename Request>
     Task<> fetch_from_drive(Fetch& fetch, size_t slot, RecordSet records);
-    std::array<std::vector<RecordSet>, kGroupSize> plan_requests(const Fetch& fetch, size_t copy_count);
+    std::array<std::vector<RecordSet>, kDriveGroupSize> plan_requests(const Fetch& fetch, size_t copy_count);
 
     DriveGroup& drives_;
     ShardEpoch reader_;

@@ -14,7 +14,7 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
     SlotMask restarted = 0;
     SlotMask vacant = 0;
     SlotMask damaged = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         const Member& member = plan.root.members[slot];
         if (member.is_vacant()) vacant |= get_slot_bit(slot);
         if (!reports[slot]) continue;
@@ -56,18 +56,18 @@ Status find_fence_quorum(const FenceReports& reports, bool is_forced, RecoveryPl
         return make_error(
             StatusCode::kUnavailable,
             "takeover needs all {} drives, at least {} of them with intact log devices, and has {} such devices",
-            kGroupSize, needed_count, intact_count);
+            kDriveGroupSize, needed_count, intact_count);
     }
     if (replied != kAllSlots && !is_forced && is_rule_enabled(Rule::kRestartedMembersNeedAllSlots)) {
         return make_error(StatusCode::kUnavailable,
                           "{} drives have restarted, and one may have an old log device, so all {} drives must answer",
-                          count_slots(restarted), kGroupSize);
+                          count_slots(restarted), kDriveGroupSize);
     }
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (has_slot(restarted, slot)) plan.root.members[slot] = reports[slot]->member;
     }
-    plan.may_have_missed_fence = count_slots(plan.replied_members) <= kGroupSize - kFenceQuorum;
-    plan.may_have_missed_root = count_slots(plan.replied_members) <= kGroupSize - kWriteQuorum;
+    plan.may_have_missed_fence = count_slots(plan.replied_members) <= kDriveGroupSize - kFenceQuorum;
+    plan.may_have_missed_root = count_slots(plan.replied_members) <= kDriveGroupSize - kWriteQuorum;
     plan.replied_members |= restarted;
     plan.restarted_members = restarted;
     plan.relies_on_all_slots = replied == kAllSlots;
@@ -85,7 +85,7 @@ void collect_record_holders(const FenceReports& reports, RecoveryPlan& plan) {
         if (!report) continue;
         for (const HeldRecords& held : report->reply.held) reported_count += held.records.sequences.count_values();
     }
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (!reports[slot]) continue;
         for (const HeldRecords& held : reports[slot]->reply.held) {
             const Epoch epoch = held.records.epoch;
@@ -139,7 +139,7 @@ std::map<Sequence, RecordHeader> collect_salvaged_headers(const FenceReports& re
 bool may_have_lost_next_record(const RecoveryPlan& plan, const Root& root) {
     const SlotMask non_holders = plan.replied_members & ~plan.damaged_members & ~plan.next_record_holders;
     size_t possible_holder_count = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         possible_holder_count += !root.members[slot].is_vacant() && !has_slot(non_holders, slot);
     }
     return plan.damaged_members != 0 && root.shard != kCatalogShard && possible_holder_count >= kWriteQuorum;
@@ -170,7 +170,7 @@ void include_lost_records(const FenceReports& reports, const Root& root, Recover
 // drive that lacks the record can be that one. A former member already counts as failed until the record is flushed.
 void record_lagging_members(RecoveryPlan& plan) {
     SlotMask former_members = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (!plan.root.members[slot].is_vacant()) former_members |= get_slot_bit(slot) & ~plan.replied_members;
     }
     LaggingMembers& lagging = plan.root.lagging_members;
@@ -251,7 +251,7 @@ SlotMask find_complete_logs(const FenceReports& reports, const Root& root, const
     if (plan.holders.get_last_sequence() < committed.get_last_sequence()) return 0;
     SlotMask complete_logs = 0;
     SlotMask member_devices = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (!reports[slot]) continue;
         complete_logs |= get_slot_bit(slot);
         if (reports[slot]->member.log_id == root.members[slot].log_id) member_devices |= get_slot_bit(slot);

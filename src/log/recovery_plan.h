@@ -13,7 +13,7 @@ struct FenceReport {
     Fence::Reply reply;
 };
 
-using FenceReports = std::array<std::optional<FenceReport>, kGroupSize>;
+using FenceReports = std::array<std::optional<FenceReport>, kDriveGroupSize>;
 
 struct RecoveryPlan {
     // The highest root, with the boot ids of the restarted drives that stand for members.

@@ -17,7 +17,7 @@ RootWriter::RootWriter(Executor& executor, DriveGroup& drives, Root first_root,
       commit_time_(executor.get_time()),
       latest_{std::move(first_root)},
       tasks_(executor) {
-    for (size_t slot = 0; slot < kGroupSize; ++slot) tasks_.spawn(run_replica(slot));
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) tasks_.spawn(run_replica(slot));
     tasks_.spawn(run_updates());
     tasks_.spawn(relay_notifications(drives_.get_changed(), progress_));
 }
@@ -38,7 +38,7 @@ Task<> RootWriter::run_updates() {
         committed_ = latest_.root;
         commit_time_ = tasks_.get_executor().get_time();
         committed_revision_ = committed_.revision;
-        for (size_t slot = 0; slot < kGroupSize; ++slot) announce_commit(slot);
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) announce_commit(slot);
         committed_condition_.notify_all();
         promise.set_value();
 
@@ -54,7 +54,7 @@ Task<> RootWriter::run_updates() {
 bool RootWriter::has_quorum() const {
     size_t stored_count = 0;
     size_t vote_count = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         const Replica& replica = replicas_[slot];
         if (replica.stored_revision != latest_.root.revision) continue;
         ++stored_count;
@@ -73,7 +73,7 @@ Task<bool> RootWriter::confirm_members() {
     size_t reply_count = 0;
     const Promise<bool> outcome;
     TaskScope calls(co_await GetExecutor{});
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (!has_slot(members, slot)) continue;
         calls.spawn(forward_result(drives_.call(slot, ConfirmEpochs{}), [&](const auto& response) {
             reply_count += response.ok();

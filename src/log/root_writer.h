@@ -55,7 +55,7 @@ private:
     StoreRoot latest_;
     uint64_t committed_revision_ = 0;
     std::deque<Update> updates_;
-    std::array<Replica, kGroupSize> replicas_;
+    std::array<Replica, kDriveGroupSize> replicas_;
     Condition progress_;
     Condition committed_condition_;
     TaskScope tasks_;

@@ -161,7 +161,7 @@ Task<> ShardLog::wait_for_other_tail_holders() {
 
 // Whatever took a drive's objects can have taken the root copy.
 void ShardLog::follow_drive_audits() {
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         const DriveHeartbeat::Reply& report = drives_.get_report(slot);
         const std::tuple audit(report.member, report.local_disk.audit_number, report.local_disk.verification.id);
         const StripVerification& verification = report.local_disk.verification;
@@ -188,11 +188,11 @@ Task<> ShardLog::run_drive_monitor() {
         co_await drives_.get_updated().wait();
         const SlotMask former_members = get_candidate_slots() | get_vacant_slots() | retired_slots_;
         bool is_flush_requested = false;
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             is_flush_requested |= has_slot(drives_.get_responding_slots(), slot) &&
                                   std::ranges::count(drives_.get_report(slot).shards_to_flush, get_root().shard) > 0;
         }
-        if (kGroupSize - count_slots(former_members) < kWriteQuorum) lost_.set_value();
+        if (kDriveGroupSize - count_slots(former_members) < kWriteQuorum) lost_.set_value();
         if (is_flush_requested) listener_.on_flush_request();
     }
 }
@@ -200,9 +200,9 @@ Task<> ShardLog::run_drive_monitor() {
 // A record needs kWriteQuorum members with room, so the fullest members do not count.
 double ShardLog::compute_backpressure() const {
     if (get_root().ranges.size() >= kMaxRangeCount) return 1;
-    std::array<double, kGroupSize> fills;
+    std::array<double, kDriveGroupSize> fills;
     fills.fill(1);
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         const DriveHeartbeat::Reply& report = drives_.get_report(slot);
         if (!has_slot(queue_.get_voters(), slot) || report.log_capacity_bytes == 0) continue;
         fills[slot] = static_cast<double>(report.log_used_bytes) / static_cast<double>(report.log_capacity_bytes);
@@ -220,8 +220,9 @@ std::string ShardLog::describe_stall() const {
         return fmt::format("writes need {} members; waiting for the admission of {}", kFenceQuorum,
                            drives_.get_drive_names(kAllSlots & ~voters & ~outage.silent_slots));
     }
-    const std::string condition =
-        can_admit_drives() ? fmt::format("writes need {} of {} drives", kFenceQuorum, kGroupSize) : kTakeoverCondition;
+    const std::string condition = can_admit_drives()
+                                      ? fmt::format("writes need {} of {} drives", kFenceQuorum, kDriveGroupSize)
+                                      : kTakeoverCondition;
     return fmt::format("{}; waiting for {}", condition, drives_.get_drive_names(outage.silent_slots));
 }
 
@@ -238,7 +239,7 @@ bool ShardLog::can_admit_drives() const { return count_slots(queue_.get_voters()
 
 SlotMask ShardLog::get_vacant_slots() const {
     SlotMask slots = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (get_root().members[slot].is_vacant()) slots |= get_slot_bit(slot);
     }
     return slots;
@@ -268,7 +269,7 @@ Task<> ShardLog::run_member_replacement() {
 // One flush serves all of `slots`.
 Task<> ShardLog::replace_members(SlotMask slots) {
     retired_slots_ = slots;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (has_slot(slots, slot)) queue_.set_member(slot, {});
     }
     if (is_rule_enabled(Rule::kFlushBeforeReplacingMember)) co_await flush_or_readmit();
@@ -297,7 +298,7 @@ Task<> ShardLog::flush_or_readmit() {
 void ShardLog::reinstate_returned_members() {
     const SlotMask returned_slots = retired_slots_ & drives_.get_live_members(get_root().members);
     retired_slots_ &= ~returned_slots;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (has_slot(returned_slots, slot)) queue_.set_member(slot, get_root().members[slot]);
     }
 }
@@ -306,7 +307,7 @@ void ShardLog::reinstate_returned_members() {
 // the other.
 Task<> ShardLog::readmit_complete_logs() {
     const FenceReports reports = co_await repeat_fence();
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (!has_slot(get_candidate_slots(), slot) || !reports[slot] ||
             reports[slot]->member != drives_.get_report(slot).member)
             continue;
@@ -323,7 +324,7 @@ Task<FenceReports> ShardLog::repeat_fence() {
     const Fence fence{{get_root().shard, get_root().epoch, get_root().view}};
     FenceReports reports;
     std::vector<Task<>> calls;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (!has_slot(drives_.get_slots_of_array(get_root().array_id), slot)) continue;
         const auto store_report = [this, &reports, slot, member = drives_.get_report(slot).member,
                                    connection_number = drives_.get_connection_number(slot)](auto response) {

@@ -125,7 +125,7 @@ private:
     double backpressure_ = 0;
     SlotMask retired_slots_ = 0;  // The root still names their members, which get no more records.
     // Each process, its last audit number and its last verification id.
-    std::array<std::tuple<Member, uint64_t, uint64_t>, kGroupSize> drive_audits_;
+    std::array<std::tuple<Member, uint64_t, uint64_t>, kDriveGroupSize> drive_audits_;
     Instant last_verification_time_ = Instant::min();
     RootWriter roots_;
     RecordQueue queue_;

@@ -7,7 +7,7 @@ namespace vdarray {
 namespace {
 
 // Within the failure budget, this many drives keep a committed root or a later one.
-constexpr size_t kMinRootHolderCount = kWriteQuorum + kFenceQuorum - kGroupSize;
+constexpr size_t kMinRootHolderCount = kWriteQuorum + kFenceQuorum - kDriveGroupSize;
 
 // What the log devices held before any takeover that was not compared with the bucket.
 UnconfirmedRestart get_state_at_restart(const Root& root) {
@@ -24,8 +24,8 @@ size_t count_root_holders(const FenceReports& reports, Epoch epoch, uint64_t rev
 }
 
 LogComparison classify_absence(const FenceReports& reports, bool is_forced) {
-    return count_reports(reports) >= (is_forced ? kFenceQuorum : kGroupSize) ? LogComparison::kOld
-                                                                             : LogComparison::kUnknown;
+    return count_reports(reports) >= (is_forced ? kFenceQuorum : kDriveGroupSize) ? LogComparison::kOld
+                                                                                  : LogComparison::kUnknown;
 }
 
 }  // namespace
@@ -39,7 +39,7 @@ bool RestartQuery::includes_drives_of(const RestartQuery& other) const {
 
 RestartQuery make_restart_query(const DriveGroup& drives, ArrayId array_id, ShardId shard) {
     RestartQuery query{array_id, drives.get_index(), shard};
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (has_slot(drives.get_slots_of_array(array_id), slot)) query.drives[slot] = drives.get_report(slot).member;
     }
     return query;
@@ -47,7 +47,7 @@ RestartQuery make_restart_query(const DriveGroup& drives, ArrayId array_id, Shar
 
 LogWatermarks get_watermarks(const DriveGroup& drives) {
     LogWatermarks watermarks;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         watermarks[slot] = {drives.get_report(slot).member, drives.get_report(slot).log_durable_position};
     }
     return watermarks;
@@ -97,7 +97,7 @@ std::optional<size_t> find_only_holder(const FenceReports& reports, const LogPro
     if (root == nullptr) return std::nullopt;
     const bool lacks_record = find_last_restorable_sequence(reports, *root) < progress.commit_sequence;
     const SlotMask record_holders = find_next_record_holders(reports, *root);
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (lacks_record ? has_slot(record_holders, slot)
                          : holds_root(reports[slot], progress.epoch, progress.revision))
             return slot;
@@ -107,7 +107,7 @@ std::optional<size_t> find_only_holder(const FenceReports& reports, const LogPro
 
 SlotMask find_reverted_devices(const Root& root, const LogWatermarks& devices, const LogWatermarks& watermarks) {
     SlotMask slots = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         const auto& [member, position] = watermarks[slot];
         if (member == root.members[slot] && member != devices[slot].member &&
             member.log_id == devices[slot].member.log_id && devices[slot].position < position)
@@ -120,7 +120,7 @@ bool may_have_reverted_record(const FenceReports& reports, const Root& root, Slo
     // A damaged last write also leaves a device short of its watermark, so the mutation must remove this check too.
     if (reverted_slots == 0 || !is_rule_enabled(Rule::kCorruptDeviceIsBlank)) return false;
     SlotMask possible_holders = reverted_slots | find_next_record_holders(reports, root);
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         const Member& member = root.members[slot];
         if (reports[slot] && !member.is_vacant() && reports[slot]->member.log_id != member.log_id)
             possible_holders |= get_slot_bit(slot);

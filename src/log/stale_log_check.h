@@ -14,7 +14,7 @@ struct RestartQuery {
     ArrayId array_id = 0;
     size_t drive_group = 0;
     ShardId shard = 0;
-    std::array<Member, kGroupSize> drives;  // Vacant for a drive that has not answered.
+    std::array<Member, kDriveGroupSize> drives;  // Vacant for a drive that has not answered.
 
     bool includes_drives_of(const RestartQuery& other) const;
 };

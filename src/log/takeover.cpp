@@ -20,7 +20,7 @@ Buffer encode_fragments_for_slot(const std::vector<Record>& records, size_t slot
     size_t size = 0;
     for (const Record& record : records) size += get_fragment_size(record.header);
     Buffer fragments = Buffer::allocate(size);
-    std::array<uint8_t*, kGroupSize> destinations{};
+    std::array<uint8_t*, kDriveGroupSize> destinations{};
     destinations[slot] = fragments.data();
     for (const Record& record : records) {
         encode_fragments(record, destinations);
@@ -169,7 +169,7 @@ private:
         if (promise_.shard != kCatalogShard && !is_rule_enabled(Rule::kConfirmViewWithRestartedMembers)) co_return;
         step_timer_.cancel();
         RestartQuery query{array_id_, drives_.get_index(), promise_.shard};
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (reports_[slot]) query.drives[slot] = fenced_drives_[slot];
         }
         RestartVerdict verdict{.is_forced = true};
@@ -325,11 +325,11 @@ private:
     // A reply can come from a drive that has since been lost and replaced, and then says nothing about its slot. If the
     // same drives answer twice, all of them were running at one moment after the first round.
     Task<RecoveryPlan> fence_drives() {
-        std::array<Member, kGroupSize> previous_drives;
+        std::array<Member, kDriveGroupSize> previous_drives;
         while (true) {
             RecoveryPlan plan = co_await run_fence_round();
             if (!plan.relies_on_all_slots) co_return plan;
-            std::array<Member, kGroupSize> drives;
+            std::array<Member, kDriveGroupSize> drives;
             std::ranges::transform(reports_, drives.begin(), [](const auto& report) { return report->member; });
             if (std::exchange(previous_drives, drives) == drives) co_return plan;
             reports_ = {};
@@ -338,7 +338,7 @@ private:
 
     Task<RecoveryPlan> run_fence_round() {
         start_step();
-        for (size_t slot = 0; slot < kGroupSize; ++slot) tasks_.spawn(fence_drive(slot));
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) tasks_.spawn(fence_drive(slot));
         while (true) {
             Result<RecoveryPlan> plan = make_plan();
             if (plan.ok()) co_return *std::move(plan);
@@ -395,7 +395,7 @@ private:
         reader_.emplace(drives_, make_record_source(plan), make_rejection_handler());
         reader_->set_loss_handler([this](Sequence sequence) {
             // Within the failure budget, the next attempt takes the damaged devices for blank ones.
-            if (count_slots(reader_->get_damaged_slots()) <= kGroupSize - kFenceQuorum) return;
+            if (count_slots(reader_->get_damaged_slots()) <= kDriveGroupSize - kFenceQuorum) return;
             if (!std::exchange(has_found_lost_record_, true)) takeover_.record_unreadable_sequence(sequence);
             outcome_.set_value(make_error(StatusCode::kAborted, "record {} could not be read", sequence));
         });
@@ -414,7 +414,7 @@ private:
             make_error(StatusCode::kUnavailable, "fewer than {} members stored the last records", kWriteQuorum);
         const SlotMask members = drives_.get_live_members(plan.root.members) & ~excluded_slots_;
         const auto replies = std::make_shared<RepairReplies>();
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (has_slot(members, slot))
                 tasks_.spawn(repair_drive(slot, encode_fragments_for_slot(records, slot), replies));
         }
@@ -445,7 +445,7 @@ private:
 
     SlotMask get_silent_slots() const {
         SlotMask slots = 0;
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (!reports_[slot]) slots |= get_slot_bit(slot);
         }
         return slots;
@@ -455,7 +455,7 @@ private:
         const SlotMask responding_slots = drives_.get_slots_of_array(array_id_);
         if (count_slots(responding_slots) < kFenceQuorum || (reader_ && reader_->get_damaged_slots() != 0))
             return false;
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (reports_[slot] && connection_numbers_[slot] != drives_.get_connection_number(slot)) return false;
         }
         return (get_silent_slots() & responding_slots) != 0 || make_plan().ok();
@@ -480,7 +480,7 @@ private:
         if (root == nullptr || get_silent_slots() == 0 || make_plan().ok()) return std::nullopt;
         InsufficientFence fence{promise_.epoch};
         size_t member_count = 0;
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (!reports_[slot]) continue;
             fence.drives[slot] = fenced_drives_[slot];
             if (fenced_drives_[slot] == root->members[slot]) {
@@ -509,7 +509,7 @@ private:
     Status make_timeout_error() const {
         const SlotMask silent_slots = get_silent_slots();
         SlotMask blank_slots = 0;
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (reports_[slot] && !reports_[slot]->reply.root) blank_slots |= get_slot_bit(slot);
         }
         std::string message(get_message(timeout_cause_));
@@ -525,8 +525,8 @@ private:
     ShardPromise promise_;
     SlotMask excluded_slots_;
     FenceReports reports_;
-    std::array<uint64_t, kGroupSize> connection_numbers_{};  // Of the fences.
-    std::array<Member, kGroupSize> fenced_drives_;           // The senders of `reports_`, also for excluded slots.
+    std::array<uint64_t, kDriveGroupSize> connection_numbers_{};  // Of the fences.
+    std::array<Member, kDriveGroupSize> fenced_drives_;           // The senders of `reports_`, also for excluded slots.
     std::optional<RecordReader> reader_;
     bool has_accepted_loss_ = false;
     bool has_found_lost_record_ = false;
@@ -570,7 +570,7 @@ std::optional<Takeover::Failure> Takeover::find_repeated_failure() const {
 
 bool Takeover::lacks_catalog_members(const DriveGroup& drives) const {
     if (!insufficient_fence_ || insufficient_fence_->is_quorum_lowered) return false;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (!has_slot(drives.get_responding_slots(), slot)) continue;
         const auto& report = drives.get_report(slot);
         if (report.member != insufficient_fence_->drives[slot]) return false;
@@ -583,7 +583,7 @@ bool Takeover::lacks_catalog_members(const DriveGroup& drives) const {
 
 Task<> Takeover::check_vacant_slots(DriveGroup& drives) {
     bool is_quorum_lowered = false;
-    for (size_t slot = 0; slot < kGroupSize && insufficient_fence_ && !is_quorum_lowered; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize && insufficient_fence_ && !is_quorum_lowered; ++slot) {
         const auto response =
             co_await await_with_timeout(drives.call(slot, QueryShard{shard_}), config_.array.failure_timeout);
         if (!insufficient_fence_ || !response || !response->ok()) continue;

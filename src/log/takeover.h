@@ -75,7 +75,7 @@ private:
     // An attempt that fenced kFenceQuorum or more drives, of which too few were members.
     struct InsufficientFence {
         Epoch epoch;
-        std::array<Member, kGroupSize> drives;  // Vacant for a silent drive.
+        std::array<Member, kDriveGroupSize> drives;  // Vacant for a silent drive.
         SlotMask non_member_slots = 0;
         bool is_quorum_lowered = false;  // By the last check_vacant_slots.
     };
@@ -91,7 +91,7 @@ private:
     std::optional<Epoch> last_view_;                       // Of the last attempt.
     std::optional<InsufficientFence> insufficient_fence_;  // Of the last attempt.
     std::weak_ptr<const Attempt*> running_attempt_;
-    std::optional<std::array<Member, kGroupSize>> drives_at_last_timeout_;  // Vacant for a silent drive.
+    std::optional<std::array<Member, kDriveGroupSize>> drives_at_last_timeout_;  // Vacant for a silent drive.
     uint32_t highest_counter_ = 0;
     Epoch highest_view_;
     Epoch highest_peer_epoch_;

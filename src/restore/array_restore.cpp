@@ -141,7 +141,7 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_dr
     catalog.holds.clear();
     catalog.bucket_locations.fill(get_bucket_location(config));
     // The logs are empty, so they start where those of a new array do.
-    catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_group_count());
+    catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_drive_group_count());
     catalog.topology.original_drive_group_count = source.topology.original_drive_group_count;
     return catalog;
 }

@@ -100,12 +100,13 @@ Task<Status> find_holds(Runtime runtime, ArraySummary& array) {
 }
 
 // Every drive restarts on a copy of its log device, so two histories have no majority of drive processes in common.
-bool has_common_majority(const std::array<Member, kGroupSize>& first, const std::array<Member, kGroupSize>& second) {
+bool has_common_majority(const std::array<Member, kDriveGroupSize>& first,
+                         const std::array<Member, kDriveGroupSize>& second) {
     size_t common_count = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (!first[slot].is_vacant() && first[slot] == second[slot]) ++common_count;
     }
-    return common_count > kGroupSize / 2;
+    return common_count > kDriveGroupSize / 2;
 }
 
 bool contains_hold(const CatalogPosition& position, const Hold& hold) {

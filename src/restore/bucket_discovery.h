@@ -14,7 +14,7 @@ enum class HoldHistory : uint8_t { kUnknown, kSame, kDiverged };
 // What a root of the catalog shows of its history.
 struct CatalogPosition {
     std::tuple<Epoch, uint64_t> root_version;
-    std::array<Member, kGroupSize> members;
+    std::array<Member, kDriveGroupSize> members;
     uint64_t catalog_version = 0;
     HoldId next_hold_id = kNoHold;
     std::map<HoldId, Hold> holds;

@@ -86,8 +86,8 @@ Task<Result<Buffer>> BucketSegments::read_or_rebuild_strip(const ShardAddress& s
     ParityDecoder decoder(read.strip_index);
     Status error = make_error(StatusCode::kDataLoss, "strip {} is missing or damaged, and parity cannot rebuild it",
                               format_object_key(keys[read.strip_index]));
-    for (size_t distance = 0; distance < kGroupSize; ++distance) {
-        const size_t index = (read.strip_index + distance) % kGroupSize;
+    for (size_t distance = 0; distance < kDriveGroupSize; ++distance) {
+        const size_t index = (read.strip_index + distance) % kDriveGroupSize;
         Result<Buffer> bytes = co_await read_ranges(keys[index], read.ranges);
         if (!bytes.ok()) {
             if (!absl::IsNotFound(bytes.status()) && !absl::IsOutOfRange(bytes.status())) error = bytes.status();

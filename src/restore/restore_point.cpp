@@ -27,11 +27,11 @@ Task<Status> check_strip_placement(Runtime runtime, ArrayId array_id, size_t dri
         start_after = page->objects.front().name;
         const std::optional<StripKey> key = parse_object_key(start_after);
         if (!key || key->segment.has_drive_group()) continue;
-        if (key->drive / kGroupSize != get_segment_drive_group(key->shard, key->segment, drive_group_count)) {
+        if (key->drive / kDriveGroupSize != get_segment_drive_group(key->shard, key->segment, drive_group_count)) {
             co_return make_error(StatusCode::kFailedPrecondition,
                                  "array {:016x} did not have {} drives, as the bucket holds shard {} under drive index "
                                  "{}; list as many drives as that array had",
-                                 array_id, drive_group_count * kGroupSize, key->shard, key->drive);
+                                 array_id, drive_group_count * kDriveGroupSize, key->shard, key->drive);
         }
         // The drives of a drive group hold the same shards, so one of them is enough.
         const bool is_new_shard = checked_shards.insert(key->shard).second;
@@ -163,7 +163,7 @@ private:
 
     // The catalog's copy can predate an expansion. The strips of the added drives would be neither listed nor copied.
     Status check_drive_group(SegmentId segment) const {
-        const size_t min_drive_count = (address_.get_drive_group(segment) + 1) * kGroupSize;
+        const size_t min_drive_count = (address_.get_drive_group(segment) + 1) * kDriveGroupSize;
         if (min_drive_count <= catalog_.topology.drives.size()) return {};
         return make_error(StatusCode::kFailedPrecondition,
                           "array {:016x} was expanded after the last copy of its catalog, and shard {} has data on "
@@ -197,7 +197,7 @@ private:
             std::erase_if(runs_, [](const RunPointer& run) { return run->is_partial(); });
             ManifestState readable_state;
             for (const RunPointer& run : runs_) readable_state.runs.push_back(run->reference);
-            root.checkpoint.state = encode(readable_state);
+            root.checkpoint.state = encode_manifest_state(readable_state);
             root.lineage.lost_map_volume_limit = catalog_.next_volume_id;
         }
         result_.root = std::move(root);
@@ -233,7 +233,8 @@ private:
                 segment.id, segment.stored_bytes / kDataStripCount, context_.options.reads_data);
             CO_RETURN_IF_ERROR(array_ids.status());
             result_.array_ids.insert(array_ids->begin(), array_ids->end());
-            if (array_ids->size() < kGroupSize) missing_strip_counts_[segment.id] = kGroupSize - array_ids->size();
+            if (array_ids->size() < kDriveGroupSize)
+                missing_strip_counts_[segment.id] = kDriveGroupSize - array_ids->size();
         }
         co_return Status();
     }
@@ -246,7 +247,8 @@ private:
             const auto missing = missing_strip_counts_.find(segment.id);
             if (missing == missing_strip_counts_.end()) continue;
             result_.missing_strip_count += missing->second;
-            (kGroupSize - missing->second < kDataStripCount ? lost_segments : degraded_segments).insert(segment.id);
+            (kDriveGroupSize - missing->second < kDataStripCount ? lost_segments : degraded_segments)
+                .insert(segment.id);
         }
         if (context_.options.finds_degraded_volumes && !degraded_segments.empty())
             CO_RETURN_IF_ERROR(co_await find_volumes(degraded_segments, result_.degraded_volumes));
@@ -424,9 +426,9 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     CO_RETURN_IF_ERROR(catalog.status());
     if (hold_id != kNoHold) revive_kept_volumes(*catalog, hold_id);
     if (catalog->topology.drives.empty()) {
-        CO_RETURN_IF_ERROR(co_await check_strip_placement(bucket, array.array_id, config.get_group_count()));
+        CO_RETURN_IF_ERROR(co_await check_strip_placement(bucket, array.array_id, config.get_drive_group_count()));
         catalog->topology =
-            make_initial_topology(config, catalog->shard_count, config.get_group_count(), get_shard_group);
+            make_initial_topology(config, catalog->shard_count, config.get_drive_group_count(), get_shard_drive_group);
     }
     // A shard's root copy can refer to added drive groups that the catalog's copy does not have yet.
     if (config.drives.size() > catalog->topology.drives.size()) catalog->topology.drives = config.drives;

@@ -5,7 +5,7 @@
 
 namespace vdarray {
 
-constexpr uint16_t kProtocolVersion = 7;
+constexpr uint16_t kProtocolVersion = 8;
 
 // Sent as it is laid out in memory. `version` keeps its offset in every protocol version.
 struct FrameHeader {

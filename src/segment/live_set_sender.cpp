@@ -61,7 +61,8 @@ std::vector<LiveSetChange> LiveSetSender::take_changes(size_t drive) {
     Stream& stream = streams_[drive];
     std::vector<LiveSetChange> changes;
     for (const auto& [segment, strip_size] : stream.is_open ? stream.unsent_changes : segments_) {
-        if (options_.shard.get_drive_group(segment) == drive / kGroupSize) changes.push_back({segment, strip_size});
+        if (options_.shard.get_drive_group(segment) == drive / kDriveGroupSize)
+            changes.push_back({segment, strip_size});
     }
     stream.is_open = true;
     stream.unsent_changes.clear();
@@ -112,7 +113,7 @@ LiveSetReport LiveSetSender::get_report() const {
         const std::optional<UpdateLiveSet::Reply>& reply = streams_[drive].reply;
         if (!reply) {
             report.unsynchronized_drives.push_back(drive);
-            ++silent_counts[drive / kGroupSize];
+            ++silent_counts[drive / kDriveGroupSize];
             continue;
         }
         report.has_missing_copies |= reply->has_missing_copies;
@@ -127,7 +128,7 @@ LiveSetReport LiveSetSender::get_report() const {
     for (const auto& [segment, lost_count] : lost_counts) {
         report.incomplete_segments.push_back(segment);
         const size_t unavailable_count = lost_count + silent_counts[options_.shard.get_drive_group(segment)];
-        if (unavailable_count > kGroupSize - kDataStripCount) report.unreadable_segments.insert(segment);
+        if (unavailable_count > kDriveGroupSize - kDataStripCount) report.unreadable_segments.insert(segment);
     }
     return report;
 }

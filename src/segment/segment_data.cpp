@@ -30,8 +30,8 @@ void SegmentData::append_bytes(size_t strip_index, ByteSpan bytes) {
 void SegmentData::encode_up_to(size_t end_offset) {
     while (encoded_size_ < end_offset) {
         const size_t length = std::min(kEncodingUnit, end_offset - encoded_size_);
-        std::array<ErasureCode::Piece, kGroupSize> pieces;
-        for (size_t index = 0; index < kGroupSize; ++index)
+        std::array<ErasureCode::Piece, kDriveGroupSize> pieces;
+        for (size_t index = 0; index < kDriveGroupSize; ++index)
             pieces[index] = {index, strips_[index].data() + encoded_size_};
         const std::span<const ErasureCode::Piece> all_pieces(pieces);
         get_strip_code().compute_pieces(all_pieces.first(kDataStripCount), all_pieces.subspan(kDataStripCount), length);
@@ -40,13 +40,13 @@ void SegmentData::encode_up_to(size_t end_offset) {
     }
 }
 
-std::array<Buffer, kGroupSize> SegmentData::finish_strips(const SegmentKeys& keys) && {
+std::array<Buffer, kDriveGroupSize> SegmentData::finish_strips(const SegmentKeys& keys) && {
     const size_t payload_size = std::ranges::max(sizes_);
     for (size_t index = 0; index < kDataStripCount; ++index) {
         std::fill_n(strips_[index].data() + sizes_[index], payload_size - sizes_[index], 0);
     }
     encode_up_to(payload_size);
-    for (size_t index = 0; index < kGroupSize; ++index) {
+    for (size_t index = 0; index < kDriveGroupSize; ++index) {
         strips_[index] = strips_[index].get_slice(0, payload_size + kStripTrailerSize);
         write_strip_trailer(strips_[index].get_span(), keys[index], checksums_[index]);
     }

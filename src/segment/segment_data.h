@@ -19,15 +19,15 @@ public:
     const Sizes& get_sizes() const { return sizes_; }
     ByteSpan get_strip(size_t strip_index) const { return {strips_[strip_index].data(), sizes_[strip_index]}; }
     // Pads the data strips with zeros to a common size, and returns all the strips in their stored form.
-    std::array<Buffer, kGroupSize> finish_strips(const SegmentKeys& keys) &&;
+    std::array<Buffer, kDriveGroupSize> finish_strips(const SegmentKeys& keys) &&;
 
 private:
     void encode_up_to(size_t end_offset);
 
-    std::array<Buffer, kGroupSize> strips_;  // Each has room for its trailer.
+    std::array<Buffer, kDriveGroupSize> strips_;  // Each has room for its trailer.
     Sizes sizes_{};
     size_t encoded_size_ = 0;
-    std::array<uint32_t, kGroupSize> checksums_{};  // Of the first `encoded_size_` bytes.
+    std::array<uint32_t, kDriveGroupSize> checksums_{};  // Of the first `encoded_size_` bytes.
 };
 
 }  // namespace vdarray

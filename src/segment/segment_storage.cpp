@@ -106,10 +106,10 @@ private:
     // Returns false if the array has no such drive group. A running job can place a segment on a new one before this
     // thread has been notified of it.
     bool connect_drive_group(size_t drive_group) {
-        if (drive_group * kGroupSize >= links_.size() && runtime_.directory != nullptr) {
+        if (drive_group * kDriveGroupSize >= links_.size() && runtime_.directory != nullptr) {
             add_links(runtime_.directory->get_drive_count());
         }
-        return drive_group * kGroupSize < links_.size();
+        return drive_group * kDriveGroupSize < links_.size();
     }
 
     Task<Result<Buffer>> reject_read(StripKey key) const {
@@ -140,7 +140,7 @@ private:
             CO_RETURN_IF_ERROR(page.status());
             for (const FileEntry& object : *page) {
                 const std::optional<StripKey> key = parse_object_key(object.name);
-                if (!key || shard.get_drive_group(key->segment) != drive / kGroupSize) continue;
+                if (!key || shard.get_drive_group(key->segment) != drive / kDriveGroupSize) continue;
                 ListedStrips& strips = strip_counts[key->segment];
                 strips = {strips.count + 1, std::min(strips.min_size, object.size)};
             }

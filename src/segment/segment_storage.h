@@ -47,7 +47,7 @@ public:
 
     virtual ~SegmentStorage() = default;
 
-    // Returns once all kGroupSize strips are in the object store. Retries until then.
+    // Returns once all kDriveGroupSize strips are in the object store. Retries until then.
     virtual Task<> write_segment(ShardAddress shard, SegmentId segment, SegmentData data) = 0;
     // Returns bytes that passed `read.is_valid`: from the strip's drive, else rebuilt from other drives, else from the
     // object store. Retries transient failures. Gives kNotFound if the segment has been deleted, and kDataLoss if no
@@ -60,7 +60,7 @@ public:
                                                          int max_attempt_count) = 0;
     // Returns every segment with at least `min_strip_count` strips in the object store, or an error if a page failed.
     virtual Task<Result<std::vector<ListedSegment>>> list_segments(ShardAddress shard, size_t min_strip_count) = 0;
-    // Succeeds if all kGroupSize objects of the segment had valid checksums after the creation of `hold_id`.
+    // Succeeds if all kDriveGroupSize objects of the segment had valid checksums after the creation of `hold_id`.
     virtual Task<Status> verify_objects(ShardAddress /*shard*/, SegmentId /*segment*/, HoldId /*hold_id*/) {
         co_return absl::UnimplementedError("this storage cannot verify objects");
     }

@@ -10,9 +10,9 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kMinDriveTimeout = 2s;  // Each drive paces its downloads at a rate of its own.
-constexpr size_t kMaxDownloadCount = kGroupSize;
+constexpr size_t kMaxDownloadCount = kDriveGroupSize;
 
-Task<bool> verify_on_drive(DriveLink& link, VerifyObject request, GroupDeadline& deadline) {
+Task<bool> verify_on_drive(DriveLink& link, VerifyObject request, DriveGroupDeadline& deadline) {
     if (link.get_state() == DriveLink::State::kUnavailable) co_return false;
     const Promise<bool> outcome;
     const Promise<bool> timely_outcome;
@@ -63,8 +63,8 @@ Task<Result<uint64_t>> verify_strip_object(Runtime runtime, StripKey key) {
 }
 
 Task<Status> SegmentVerifier::verify_objects(const DriveLinks& links, SegmentKeys keys, HoldId hold_id) {
-    const PeakLatencies no_peaks(runtime_.executor, kGroupSize);
-    GroupDeadline deadline(runtime_.executor, no_peaks, /*group=*/0);
+    const PeakLatencies no_peaks(runtime_.executor, kDriveGroupSize);
+    DriveGroupDeadline deadline(runtime_.executor, no_peaks, /*group=*/0);
     std::vector<Task<Status>> verifications;
     verifications.reserve(keys.size());
     for (const StripKey& key : keys)
@@ -73,7 +73,7 @@ Task<Status> SegmentVerifier::verify_objects(const DriveLinks& links, SegmentKey
     co_return Status();
 }
 
-Task<Status> SegmentVerifier::verify_object(DriveLink& link, VerifyObject request, GroupDeadline& deadline) {
+Task<Status> SegmentVerifier::verify_object(DriveLink& link, VerifyObject request, DriveGroupDeadline& deadline) {
     Status status;
     if (!co_await verify_on_drive(link, request, deadline))
         status = co_await download_object(request.key, /*repairs_damage=*/!link.is_connected());

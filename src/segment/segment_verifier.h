@@ -2,8 +2,8 @@
 
 #include "format/strip.h"
 #include "io/async.h"
+#include "segment/drive_group_deadline.h"
 #include "segment/drive_link.h"
-#include "segment/group_deadline.h"
 
 namespace vdarray {
 
@@ -19,7 +19,7 @@ public:
     Task<Status> verify_objects(const DriveLinks& links, SegmentKeys keys, HoldId hold_id);
 
 private:
-    Task<Status> verify_object(DriveLink& link, VerifyObject request, GroupDeadline& deadline);
+    Task<Status> verify_object(DriveLink& link, VerifyObject request, DriveGroupDeadline& deadline);
     // With `repairs_damage`, replaces an invalid or absent object by one that is rebuilt from the rest of the segment.
     Task<Status> download_object(StripKey key, bool repairs_damage);
 

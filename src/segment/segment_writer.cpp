@@ -12,7 +12,7 @@ namespace {
 constexpr int kFailureCountForOutage = 3;  // Single failures are normal for an object store.
 // In an outage, the other uploads wait in order. If all were retried, they would share the link when it ends, and no
 // segment would be complete until nearly all are.
-constexpr size_t kMaxOutageUploadCount = 2 * kGroupSize;
+constexpr size_t kMaxOutageUploadCount = 2 * kDriveGroupSize;
 // A drive waits for a hung deletion until object_store.request_timeout, while its segments count as stored.
 constexpr Duration kDeletionRepeatInterval = 3s;
 constexpr int kMaxDeletionRepetitionCount = 4;
@@ -30,18 +30,18 @@ SegmentWriter::SegmentWriter(const Runtime& runtime)
                                                "Failed uploads and deletions that the controller retried")) {}
 
 Task<> SegmentWriter::write_segment(SegmentKeys keys, SegmentData data) {
-    std::array<Buffer, kGroupSize> strips = std::move(data).finish_strips(keys);
-    written_bytes_.Increment(strips[0].size() * kGroupSize);
-    GroupDeadline deadline(runtime_.executor, peak_latencies_, keys[0].drive / kGroupSize);
+    std::array<Buffer, kDriveGroupSize> strips = std::move(data).finish_strips(keys);
+    written_bytes_.Increment(strips[0].size() * kDriveGroupSize);
+    DriveGroupDeadline deadline(runtime_.executor, peak_latencies_, keys[0].drive / kDriveGroupSize);
     std::vector<Task<>> writes;
-    writes.reserve(kGroupSize);
-    for (size_t index = 0; index < kGroupSize; ++index) {
+    writes.reserve(kDriveGroupSize);
+    for (size_t index = 0; index < kDriveGroupSize; ++index) {
         writes.push_back(write_strip(keys[index], std::move(strips[index]), deadline));
     }
     co_await await_all(std::move(writes));
 }
 
-Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, GroupDeadline& deadline) {
+Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, DriveGroupDeadline& deadline) {
     if (!co_await delegate_request(key.drive, WriteStrip{key}, strip, deadline)) {
         direct_upload_count_.Increment();
         if (is_rule_enabled(Rule::kUploadAllStripsBeforeRoot)) co_await change_object(key, strip, nullptr);
@@ -52,18 +52,18 @@ Task<> SegmentWriter::write_strip(StripKey key, Buffer strip, GroupDeadline& dea
 Task<> SegmentWriter::delete_segments(std::vector<SegmentKeys> segments, Deletion& deletion) {
     ASSERT_INVARIANT(!segments.empty() && segments.size() <= SegmentStorage::kDeletionBatchSize, "segment_count={}",
                      segments.size());
-    std::array<DeleteStrips, kGroupSize> requests;
+    std::array<DeleteStrips, kDriveGroupSize> requests;
     for (const SegmentKeys& keys : segments) {
-        for (const StripKey& key : keys) requests[key.drive % kGroupSize].keys.push_back(key);
+        for (const StripKey& key : keys) requests[key.drive % kDriveGroupSize].keys.push_back(key);
     }
-    GroupDeadline deadline(runtime_.executor, peak_latencies_, segments[0][0].drive / kGroupSize);
+    DriveGroupDeadline deadline(runtime_.executor, peak_latencies_, segments[0][0].drive / kDriveGroupSize);
     std::vector<Task<>> deletions;
-    deletions.reserve(kGroupSize);
+    deletions.reserve(kDriveGroupSize);
     for (DeleteStrips& request : requests) deletions.push_back(delete_strips(std::move(request), deadline, deletion));
     co_await await_all(std::move(deletions));
 }
 
-Task<> SegmentWriter::delete_strips(DeleteStrips request, GroupDeadline& deadline, Deletion& deletion) {
+Task<> SegmentWriter::delete_strips(DeleteStrips request, DriveGroupDeadline& deadline, Deletion& deletion) {
     const size_t drive = request.keys.front().drive;
     const Promise<bool> outcome;
     {
@@ -97,7 +97,8 @@ Task<> SegmentWriter::repeat_deletion(const DeleteStrips& request, const Deletio
 }
 
 template <typename Request>
-Task<bool> SegmentWriter::delegate_request(size_t drive, Request request, Buffer attachment, GroupDeadline& deadline) {
+Task<bool> SegmentWriter::delegate_request(size_t drive, Request request, Buffer attachment,
+                                           DriveGroupDeadline& deadline) {
     DriveLink& link = *links_[drive];
     if (!link.has_recovered()) co_return false;
     const Promise<bool> outcome;

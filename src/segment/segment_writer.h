@@ -5,7 +5,7 @@
 #include "common/throttle.h"
 #include "format/strip.h"
 #include "io/async.h"
-#include "segment/group_deadline.h"
+#include "segment/drive_group_deadline.h"
 #include "segment/segment_storage.h"
 
 namespace vdarray {
@@ -32,12 +32,12 @@ public:
     const DriveLinks& get_links() const { return links_; }
 
 private:
-    Task<> write_strip(StripKey key, Buffer strip, GroupDeadline& deadline);
-    Task<> delete_strips(DeleteStrips request, GroupDeadline& deadline, Deletion& deletion);
+    Task<> write_strip(StripKey key, Buffer strip, DriveGroupDeadline& deadline);
+    Task<> delete_strips(DeleteStrips request, DriveGroupDeadline& deadline, Deletion& deletion);
     // Sets `outcome` to true if one of the repetitions deletes every object.
     Task<> repeat_deletion(const DeleteStrips& request, const Deletion& deletion, Promise<bool> outcome);
     template <typename Request>
-    Task<bool> delegate_request(size_t drive, Request request, Buffer attachment, GroupDeadline& deadline);
+    Task<bool> delegate_request(size_t drive, Request request, Buffer attachment, DriveGroupDeadline& deadline);
     // Uploads `strip` and retries until it succeeds or, with `deletion`, deletes the object.
     Task<> change_object(StripKey key, Buffer strip, Deletion* deletion);
 

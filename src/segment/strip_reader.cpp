@@ -72,7 +72,7 @@ private:
     // False under general overload, when a rebuild would only multiply the load.
     bool is_rebuild_faster() const {
         size_t responsive_count = 0;
-        for (size_t index = 0; index < kGroupSize; ++index) {
+        for (size_t index = 0; index < kDriveGroupSize; ++index) {
             responsive_count += index != read_.strip_index && is_responsive(index);
         }
         return responsive_count >= kDataStripCount;
@@ -94,14 +94,15 @@ private:
     // Asks only 5 at first, if that many are responsive. A read that is late already asks all 6.
     Task<> read_other_drives(Duration timeout) {
         const bool has_choice = pending_count_ == 0 && is_rebuild_faster();
-        for (size_t index = 0, count = 0; index < kGroupSize && (!has_choice || count < kDataStripCount); ++index) {
+        for (size_t index = 0, count = 0; index < kDriveGroupSize && (!has_choice || count < kDataStripCount);
+             ++index) {
             if (index == read_.strip_index || (has_choice && !is_responsive(index))) continue;
             start_drive_read(index);
             ++count;
         }
         if (can_drives_succeed()) co_await wait_for_pieces();
         if (result_) co_return;
-        for (size_t index = 0; index < kGroupSize; ++index) {
+        for (size_t index = 0; index < kDriveGroupSize; ++index) {
             if (!calls_[index]) start_drive_read(index);
         }
         if (can_drives_succeed()) co_await wait_for_pieces();
@@ -132,7 +133,7 @@ private:
         if (result_ || (is_hedge && !can_hedge())) co_return;
         reader_.object_hedge_count_ += is_hedge;
         const absl::Cleanup finish_hedge = [&reader = reader_, is_hedge] { reader.object_hedge_count_ -= is_hedge; };
-        for (size_t index = 0; index < kGroupSize; ++index) {
+        for (size_t index = 0; index < kDriveGroupSize; ++index) {
             if (index != read_.strip_index) start_object_read(index);
         }
         co_await wait_for_objects();
@@ -154,7 +155,7 @@ private:
     }
 
     void retry_drives() {
-        for (size_t index = 0; index < kGroupSize; ++index) {
+        for (size_t index = 0; index < kDriveGroupSize; ++index) {
             if (calls_[index] && calls_[index]->is_pending()) {
                 calls_[index]->mark_overdue();
             } else if (!received_strips_[index]) {
@@ -244,14 +245,14 @@ private:
     std::optional<Buffer> result_;
     size_t pending_count_ = 0;  // Of `calls_`.
     size_t piece_count_ = 0;
-    std::bitset<kGroupSize> answered_drives_;  // By strip index.
-    std::bitset<kGroupSize> received_strips_;
+    std::bitset<kDriveGroupSize> answered_drives_;  // By strip index.
+    std::bitset<kDriveGroupSize> received_strips_;
     Instant own_start_time_;
     bool is_object_absent_ = false;
     Status object_error_;
     std::optional<Promise<>> wakeup_;
     Timer timer_;
-    std::array<std::optional<DriveCall>, kGroupSize> calls_;
+    std::array<std::optional<DriveCall>, kDriveGroupSize> calls_;
     TaskScope object_reads_;
 };
 

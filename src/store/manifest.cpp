@@ -54,6 +54,12 @@ bool is_placeholder_shadowed(const RunList& runs) {
 
 }  // namespace
 
+Bytes encode_manifest_state(const ManifestState& state, uint8_t format_version) {
+    Bytes bytes;
+    Encoder(bytes, format_version)(format_version, state);
+    return bytes;
+}
+
 Result<ManifestState> decode_manifest_state(ByteSpan bytes) {
     if (bytes.empty()) return ManifestState();
     if (bytes.size() > StoreLog::kMaxCheckpointStateSize) {
@@ -64,7 +70,7 @@ Result<ManifestState> decode_manifest_state(ByteSpan bytes) {
         return make_error(StatusCode::kDataLoss, "store format version={} is not between 1 and {}", bytes.front(),
                           kFormatVersion);
     }
-    return decode<ManifestState>(bytes, bytes.front());
+    return decode<ManifestState>(bytes.subspan(1), bytes.front());
 }
 
 Task<Result<RunList>> load_runs(const ChunkReader& reader, const Result<ManifestState>& state, bool omits_lost_runs) {
@@ -98,7 +104,7 @@ Task<> Manifest::open_runs(Bytes encoded_state) {
     const Result<ManifestState> state = decode_manifest_state(encoded_state);
     if (!state.ok()) co_return record_open_failure(state.status());
     state_ = *state;
-    if (state_.version == 1)
+    if (!encoded_state.empty() && encoded_state.front() == 1)
         state_.drive_group_bytes.add_bytes(jobs_.get_address().get_drive_group({}), state_.stored_bytes);
     std::span<const RunReference> references = state->runs;
     RunList runs;
@@ -260,7 +266,7 @@ Task<> Manifest::commit_checkpoints() {
         const uint64_t number = requested_commit_number_;
         const SegmentId floor = get_segment_floor();
         std::shared_ptr<const RunList> runs = runs_;
-        co_await log_.commit_checkpoint({flushed_sequence_, floor, encode(state_), restore_point_ms_});
+        co_await log_.commit_checkpoint({flushed_sequence_, floor, encode_manifest_state(state_), restore_point_ms_});
         completed_commit_number_ = number;
         if (runs) committed_runs_ = std::move(runs);
         committed_floor_ = floor;

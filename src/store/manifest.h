@@ -10,16 +10,17 @@ namespace vdarray {
 
 // The contents of Checkpoint::state.
 struct ManifestState {
-    uint8_t version = kFormatVersion;
     uint64_t stored_bytes = 0;
     uint64_t live_bytes = 0;
     std::vector<RunReference> runs;  // From newest to oldest.
     DriveGroupBytes drive_group_bytes;
     VolumeIndex volumes;  // Shows when the runs below an unreadable footer are no longer needed.
 
-    VDARRAY_FIELDS(version, stored_bytes, live_bytes, runs, kSinceVersion2, drive_group_bytes, kSinceVersion3, volumes)
+    VDARRAY_TAGGED_FIELDS(stored_bytes, live_bytes, runs, kSinceVersion2, drive_group_bytes, kSinceVersion3, volumes)
 };
 
+// The stored form starts with the format version.
+Bytes encode_manifest_state(const ManifestState& state, uint8_t format_version = kFormatVersion);
 Result<ManifestState> decode_manifest_state(ByteSpan bytes);
 // With `omits_lost_runs`, the result ends above the newest run whose footer is absent or damaged, and then has no
 // partial run.

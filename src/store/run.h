@@ -107,8 +107,8 @@ struct RunFooter {
         return {segments[location.segment_index].id, location.strip_index, location.offset, location.length};
     }
 
-    VDARRAY_FIELDS(tier, entry_count, tombstone_block_count, segments, partitions, kSinceVersion2, volumes, progress,
-                   kSinceVersion3, incomplete_blocks, input_run_count)
+    VDARRAY_TAGGED_FIELDS(tier, entry_count, tombstone_block_count, segments, partitions, kSinceVersion2, volumes,
+                          progress, kSinceVersion3, incomplete_blocks, input_run_count)
 };
 
 // A footer that exceeds one chunk is split, and the list of its chunks is stored in the same way, `depth` times over.

@@ -111,8 +111,8 @@ def test_confirmed_commits_survive_the_loss_of_a_controller_and_two_drives(image
     register_guest(cluster)
     create_granted_volumes(cluster, "ledger", size="4GiB")
     volume = cluster.list_volumes()["ledger"]
-    log_group = volume["shard"] // len(CONTROLLERS) % 2
-    lost_drives = [name for name in DRIVES if cluster.get_node(name)["group"] == log_group][:2]
+    log_drive_group = volume["shard"] // len(CONTROLLERS) % 2
+    lost_drives = [name for name in DRIVES if cluster.get_node(name)["group"] == log_drive_group][:2]
     database = Database(image, cluster.base_port + 99)
 
     with AttachedGuest(image, cluster) as guest:

@@ -34,7 +34,7 @@ def start_write(handle, data, offset=0):
     return handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), offset)
 
 
-def create_group_volume(cluster):
+def create_volume_on_drive_group(cluster):
     """Returns the name of a volume whose log is on the drives of group 1, which do not hold the catalog."""
     cluster.create_volumes(*(f"data{index}" for index in range(8)))
     return next(name for name, volume in cluster.list_volumes().items() if volume["shard"] // 2 % 2 == 1)
@@ -140,7 +140,7 @@ def test_crashes_during_takeover_are_harmless(make_cluster):
             wait_until_balanced(cluster)
 
 
-@pytest.mark.parametrize("dead_drives", [DRIVES[:3], DRIVES[7:10]], ids=["catalog_group", "other_group"])
+@pytest.mark.parametrize("dead_drives", [DRIVES[:3], DRIVES[7:10]], ids=["catalog_drive_group", "other_drive_group"])
 def test_load_stalls_with_three_dead_drives_and_resumes_unaided(cluster, dead_drives):
     with run_checked_load(cluster, max_latency_seconds=None) as load:
         cluster.kill_nodes(*dead_drives)
@@ -153,7 +153,7 @@ def test_load_stalls_with_three_dead_drives_and_resumes_unaided(cluster, dead_dr
 
 
 def test_no_write_is_acknowledged_with_three_dead_drives(cluster):
-    volume = create_group_volume(cluster)
+    volume = create_volume_on_drive_group(cluster)
     with cluster.open_volume(volume) as handle:
         cluster.kill_nodes(*DRIVES[7:10])
         cluster.wait_for_health("stalled")
@@ -165,7 +165,7 @@ def test_no_write_is_acknowledged_with_three_dead_drives(cluster):
 
 
 def test_shard_stays_offline_with_too_few_intact_logs(cluster):
-    volume = create_group_volume(cluster)
+    volume = create_volume_on_drive_group(cluster)
     cluster.write_volume(volume, NEW_DATA)
     lost_drives = DRIVES[7:11]
     cluster.kill_nodes(*CONTROLLERS, *lost_drives)

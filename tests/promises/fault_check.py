@@ -69,9 +69,9 @@ def check_observed_depositions(writes, faults, result):
                                   and write.connect_time < fault.start_time < write.send_time]
 
 
-def check_failure_budget(writes, faults, group_index, result):
+def check_failure_budget(writes, faults, drive_group_index, result):
     """P4: no write is both sent and acknowledged while 3 or more drives of its group are out."""
-    for start_time, end_time in find_outages(faults, DRIVE_GROUPS[group_index], 3):
+    for start_time, end_time in find_outages(faults, DRIVE_GROUPS[drive_group_index], 3):
         selected_writes = select_writes(writes, start_time, end_time)
         result.counts["writes sent beyond the budget"] += len(selected_writes)
         summary = f"at least 3 drives were out from {start_time:.3f} to {end_time:.3f}"
@@ -92,11 +92,11 @@ def find_restart_waits(faults, group):
             if start_time < return_time and exit_time < end_time]
 
 
-def find_permitted_stalls(faults, group_index):
+def find_permitted_stalls(faults, drive_group_index):
     """Returns the sorted intervals in which a volume with its log on that drive group need not be served."""
     intervals = find_outages(faults, CONTROLLERS, 2)
     intervals += [(fault.start_time, fault.end_time) for fault in faults if fault.kind == FULL_LOGS_KIND]
-    for index in {CATALOG_GROUP_INDEX, group_index}:
+    for index in {CATALOG_GROUP_INDEX, drive_group_index}:
         intervals += find_outages(faults, DRIVE_GROUPS[index], 3) + find_restart_waits(faults, DRIVE_GROUPS[index])
     return sorted(intervals)
 
@@ -141,7 +141,7 @@ def check_final_reads(operations, start_time, result):
                 break
 
 
-def check_faults(operations, faults, group_index):
+def check_faults(operations, faults, drive_group_index):
     result = FaultResult()
     writes = sorted((operation for operation in operations if operation.kind != "read"),
                     key=lambda write: write.send_time)
@@ -149,8 +149,8 @@ def check_faults(operations, faults, group_index):
                           for operation in operations if operation.error]
     check_deposed_controllers(writes, faults, result)
     check_observed_depositions(writes, faults, result)
-    check_failure_budget(writes, faults, group_index, result)
+    check_failure_budget(writes, faults, drive_group_index, result)
     time_range = (writes[0].send_time, max([writes[-1].send_time, *(fault.end_time for fault in faults)]))
-    check_stalls(operations, faults, find_permitted_stalls(faults, group_index), time_range, result)
+    check_stalls(operations, faults, find_permitted_stalls(faults, drive_group_index), time_range, result)
     check_final_reads(operations, time_range[1], result)
     return result

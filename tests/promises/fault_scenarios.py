@@ -31,7 +31,7 @@ def pause_controllers_briefly(array, random):
         time.sleep(random.uniform(0, 1))
 
 
-def fail_two_drives_per_group(array, random):
+def fail_two_drives_per_drive_group(array, random):
     array.inject_faults(choose_drive_faults(random, DRIVE_FAULT_KINDS))
     time.sleep(random.uniform(0, 4))
 
@@ -133,7 +133,7 @@ SCENARIOS = [
     fail_controller_during_failback,
     pause_controllers_briefly,
     fail_object_store_and_nodes,
-    fail_two_drives_per_group,
+    fail_two_drives_per_drive_group,
     kill_controller,
     restart_drained_controller,
     hang_single_bucket_requests,

@@ -18,10 +18,10 @@ def create_faults(kind, nodes):
     return [Fault("test", kind, node, 9.5, 29.5) for node in nodes]
 
 
-def get_violation_kinds(writes, faults, group_index=0, read_times=None):
+def get_violation_kinds(writes, faults, drive_group_index=0, read_times=None):
     """Without read_times, each write has a read with the same times."""
     reads = [dataclasses.replace(write, kind="read") for write in (create_writes(read_times) if read_times else writes)]
-    return {violation.kind for violation in check_faults(writes + reads, faults, group_index).violations}
+    return {violation.kind for violation in check_faults(writes + reads, faults, drive_group_index).violations}
 
 
 @pytest.mark.parametrize("latency, expected_kinds", [
@@ -80,7 +80,7 @@ def test_reply_after_a_deposition_during_a_short_pause(send_time, connect_time, 
     assert get_violation_kinds(operations, faults) == expected_kinds
 
 
-@pytest.mark.parametrize("faults, group_index, expected_kinds", [
+@pytest.mark.parametrize("faults, drive_group_index, expected_kinds", [
     (create_faults("kill", [OBJECT_STORE]), 0, {"stall"}),
     (create_faults("kill", [OBJECT_STORE]) + [Fault("test", FULL_LOGS_KIND, OBJECT_STORE, 15, 29.5)], 0, set()),
     (create_faults("kill", DRIVE_GROUPS[0][:3]), 1, set()),
@@ -88,8 +88,8 @@ def test_reply_after_a_deposition_during_a_short_pause(send_time, connect_time, 
     (create_faults("kill", DRIVE_GROUPS[1][:3]), 0, {"stall"}),
     ([Fault("test", "kill", name, 25, 29.5) for name in CONTROLLERS], 0, {"stall"}),
 ])
-def test_scope_of_a_permitted_stall(faults, group_index, expected_kinds):
-    assert get_violation_kinds(create_writes([*range(10), *range(30, 40)]), faults, group_index) == expected_kinds
+def test_scope_of_a_permitted_stall(faults, drive_group_index, expected_kinds):
+    assert get_violation_kinds(create_writes([*range(10), *range(30, 40)]), faults, drive_group_index) == expected_kinds
 
 
 @pytest.mark.parametrize("kind, drive_count, expected_kinds", [

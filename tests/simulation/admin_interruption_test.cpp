@@ -79,7 +79,7 @@ void sweep_interruptions(AdminOperation operation) {
     using enum Interruption;
     for (const Interruption interruption : {kLeaderCrash, kFollowerCrash, kDriveRestart, kQuorumLoss}) {
         size_t run_count = 0;
-        for (uint64_t event_count = 1;; event_count += kGroupSize + event_count / 8, ++run_count) {
+        for (uint64_t event_count = 1;; event_count += kDriveGroupSize + event_count / 8, ++run_count) {
             SCOPED_TRACE(fmt::format("interruption {} after {} events", static_cast<int>(interruption), event_count));
             if (!run_interrupted_operation(operation, interruption, event_count) || testing::Test::HasFailure()) break;
         }

@@ -34,7 +34,7 @@ public:
             script_.write(script_.connect(0, shard));
         }
         FaultInjector& injector = script_.injector;
-        for (size_t index = state_.first_drive; index < state_.first_drive + kGroupSize; ++index) {
+        for (size_t index = state_.first_drive; index < state_.first_drive + kDriveGroupSize; ++index) {
             const DriveFault fault = get_fault(index);
             if (fault == DriveFault::kRestarted) script_.restart_drives({index});
             if (fault == DriveFault::kPaused) drive_faults_[index] = injector.pause_drive(index, ClockMode::kRunning);
@@ -138,9 +138,9 @@ private:
     HealthReport report_;
 };
 
-// Appends every multiset of kGroupSize faults that starts with `prefix`.
+// Appends every multiset of kDriveGroupSize faults that starts with `prefix`.
 void append_fault_combinations(const std::vector<DriveFault>& prefix, std::vector<std::vector<DriveFault>>& output) {
-    if (prefix.size() == kGroupSize) return output.push_back(prefix);
+    if (prefix.size() == kDriveGroupSize) return output.push_back(prefix);
     const int first_fault = prefix.empty() ? 0 : static_cast<int>(prefix.back());
     for (int fault = first_fault; fault <= static_cast<int>(DriveFault::kRestarted); ++fault) {
         std::vector<DriveFault> extended = prefix;
@@ -158,7 +158,7 @@ TEST_P(AdviceTest, FollowingStatusEndsEveryOutageOfADriveGroup) {
     std::mt19937 random(static_cast<int>(GetParam()));
     for (size_t seed = 0; seed < combinations.size() && !HasFailure(); ++seed) {
         const size_t drive_group = random() % 4 == 0 ? 1 : 0;
-        FaultState state{combinations[seed], GetParam(), drive_group * kGroupSize,
+        FaultState state{combinations[seed], GetParam(), drive_group * kDriveGroupSize,
                          static_cast<Preference>(random() % 2)};
         std::ranges::shuffle(state.drives, random);
         std::string faults;
@@ -170,7 +170,7 @@ TEST_P(AdviceTest, FollowingStatusEndsEveryOutageOfADriveGroup) {
             simulated_operator.follow_advice();
         };
         const DirectedSchedule schedule{
-            .steps = steps, .shard_count = drive_group == 0 ? 2U : 4U, .group_count = drive_group + 1};
+            .steps = steps, .shard_count = drive_group == 0 ? 2U : 4U, .drive_group_count = drive_group + 1};
         EXPECT_EQ(run_seed(seed, make_run_options(schedule)).violation, std::nullopt);
     }
 }

@@ -208,7 +208,7 @@ TEST_F(ArrayFormatTest, NoSingleFaultyGetChangesTheResultOfAnInspection) {
     // The inspection then depends on the hold, and on each remaining strip.
     delete_objects(get_shard_roots_prefix(array_id, kNoHold, 0));
     std::erase_if(bucket.objects, [](const auto& object) {
-        return parse_object_key(object.first).value_or(StripKey{}).drive % kGroupSize >= kDataStripCount;
+        return parse_object_key(object.first).value_or(StripKey{}).drive % kDriveGroupSize >= kDataStripCount;
     });
     size_t get_count = 0;
     size_t faulty_get_number = 0;

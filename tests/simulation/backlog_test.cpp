@@ -58,7 +58,7 @@ void run_backlog_steps(const std::function<void(Script&, BacklogLoad&)>& steps) 
     options.schedule = [&](Scenario& scenario) {
         Script script(scenario);
         script.context.simulation.get_bucket().strip_upload_bandwidth =
-            kUploadRate * kBlockSize * kGroupSize / kDataStripCount;
+            kUploadRate * kBlockSize * kDriveGroupSize / kDataStripCount;
         BacklogLoad load(script);
         steps(script, load);
     };

@@ -62,20 +62,20 @@ TEST(HandOverTest, ShardsOfAWorkingDriveGroupMoveWhileAnotherOneIsDown) {
     for (const size_t failed_count : {3, 7}) {
         const auto steps = [failed_count](Script& script) {
             for (size_t slot = 0; slot < failed_count; ++slot)
-                script.injector.crash_drive(kGroupSize + slot, CrashMode::kPowerLoss);
+                script.injector.crash_drive(kDriveGroupSize + slot, CrashMode::kPowerLoss);
             script.wait_for(3s);
             for (const ControllerIndex controller : {0, 1}) {
                 const Script::FaultId denial = script.injector.deny_controller_access(controller, {.is_silent = true});
                 script.wait_for(8s);
                 const ArrayStatus status = script.scenario.get_status(0).value();
                 for (const ShardStatus& shard : status.shards) {
-                    const bool can_move = script.context.get_group(shard.shard) == 0;
+                    const bool can_move = script.context.get_drive_group(shard.shard) == 0;
                     EXPECT_EQ(shard.owner, can_move ? 1 - controller : shard.shard % 2) << "shard " << shard.shard;
                 }
                 script.injector.heal(denial);
             }
         };
-        EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 4, .group_count = 2})).violation,
+        EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 4, .drive_group_count = 2})).violation,
                   std::nullopt);
     }
 }
@@ -84,8 +84,8 @@ TEST(HandOverTest, PartitionedPeerTakesOverWhileADriveGroupIsDown) {
     const auto steps = [](Script& script) {
         script.partition_controllers();
         expect_sole_owner(script, 0, 10s);
-        for (size_t slot = 0; slot < kGroupSize; ++slot)
-            script.injector.crash_drive(kGroupSize + slot, CrashMode::kPowerLoss);
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot)
+            script.injector.crash_drive(kDriveGroupSize + slot, CrashMode::kPowerLoss);
         script.wait_for(3s);
         for (const ControllerIndex controller : {0, 1}) {
             const auto get_shard = [&] { return script.scenario.get_status(1 - controller).value().shards.at(0); };
@@ -99,7 +99,7 @@ TEST(HandOverTest, PartitionedPeerTakesOverWhileADriveGroupIsDown) {
             script.injector.heal(denial);
         }
     };
-    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 4, .group_count = 2})).violation,
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 4, .drive_group_count = 2})).violation,
               std::nullopt);
 }
 
@@ -115,7 +115,7 @@ TEST(HandOverTest, ControllerWithoutPeerLinkDoesNotYieldToTooFewMembers) {
             script.partition_controllers();
             script.partition(0, {0, 3});
             for (size_t slot = 0; slot < paused_count; ++slot)
-                script.injector.pause_drive(kGroupSize + slot, ClockMode::kRunning);
+                script.injector.pause_drive(kDriveGroupSize + slot, ClockMode::kRunning);
             script.injector.deny_controller_access(1, {.is_silent = true});
             script.injector.deny_drive_access(5, {.is_silent = true});
             script.restart_drives({5});
@@ -126,7 +126,7 @@ TEST(HandOverTest, ControllerWithoutPeerLinkDoesNotYieldToTooFewMembers) {
             EXPECT_EQ(get_shard().epoch, epoch) << "paused_count=" << paused_count;
         };
         const RunOptions options = make_run_options(
-            {.steps = steps, .shard_count = 4, .group_count = paused_count == 0 ? 1U : 2U, .has_hosts = true});
+            {.steps = steps, .shard_count = 4, .drive_group_count = paused_count == 0 ? 1U : 2U, .has_hosts = true});
         EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
     }
 }
@@ -146,7 +146,7 @@ void expect_timely_flushes(const std::function<void(Script&)>& inject_faults) {
         script.wait_for(8s);
         EXPECT_EQ(script.scenario.get_status(0).value().shards[0].usage.unflushed_bytes, 0);
     };
-    const DirectedSchedule schedule{.steps = steps, .shard_count = 4, .group_count = 2, .flush_age = 50ms};
+    const DirectedSchedule schedule{.steps = steps, .shard_count = 4, .drive_group_count = 2, .flush_age = 50ms};
     EXPECT_EQ(run_seed(1, make_run_options(schedule)).violation, std::nullopt);
 }
 
@@ -158,7 +158,7 @@ TEST(FlushBypassTest, DrivesWithoutAccessAreBypassedWhileAnotherDriveGroupIsDown
     expect_timely_flushes([](Script& script) {
         for (const size_t drive : {7, 8, 9}) script.injector.crash_drive(drive, CrashMode::kPowerLoss);
         script.wait_for(5s);
-        for (size_t drive = 0; drive < kGroupSize; ++drive)
+        for (size_t drive = 0; drive < kDriveGroupSize; ++drive)
             script.injector.deny_drive_access(drive, {.is_silent = true});
     });
 }

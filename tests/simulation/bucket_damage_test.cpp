@@ -11,7 +11,8 @@ namespace vdarray {
 namespace {
 
 void expect_no_violation(const std::function<void(Script&)>& steps, size_t drive_group_count = 1) {
-    const RunOptions options = make_run_options({.steps = steps, .group_count = drive_group_count, .flush_age = 100ms});
+    const RunOptions options =
+        make_run_options({.steps = steps, .drive_group_count = drive_group_count, .flush_age = 100ms});
     for (uint64_t seed = 1; seed <= 3; ++seed)
         EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
 }
@@ -74,13 +75,13 @@ TEST(BucketDamageTest, EmptiedBucketIsARestorePointOnceTheArrayIsHealthy) {
 void lose_objects_of_running_flush(Script& script, BucketDamage& damage) {
     SimulatedBucket& bucket = script.context.simulation.get_bucket();
     script.wait_for(6s);  // The drives have just listed their prefixes.
-    bucket.faults.denials.push_back(
-        {.operation = ObjectOperation::kPut, .prefix = get_drive_prefix(script.scenario.array_id, kGroupSize - 1)});
+    bucket.faults.denials.push_back({.operation = ObjectOperation::kPut,
+                                     .prefix = get_drive_prefix(script.scenario.array_id, kDriveGroupSize - 1)});
     script.write(script.connect(0));
     script.wait_for(500ms);
     BucketDamage::Objects objects = bucket.objects;
     EXPECT_EQ(std::erase_if(objects, [](const auto& object) { return parse_object_key(object.first).has_value(); }),
-              kGroupSize - 1);
+              kDriveGroupSize - 1);
     damage.replace_objects(std::move(objects));
     damage.expect_repair();  // No manifest has the segment yet.
     bucket.faults.denials.clear();
@@ -117,15 +118,16 @@ TEST(BucketDamageTest, RolledBackObjectsOfARunningFlushAreRepairedBeforeItsCommi
             script.wait_for(3s);
             if (!empties_bucket) damage.save_copy();
             script.wait_for(10s);
-            bucket.faults.denials.push_back({.operation = ObjectOperation::kPut,
-                                             .prefix = get_drive_prefix(script.scenario.array_id, kGroupSize - 1)});
+            bucket.faults.denials.push_back(
+                {.operation = ObjectOperation::kPut,
+                 .prefix = get_drive_prefix(script.scenario.array_id, kDriveGroupSize - 1)});
             script.write(script.connect(0));
             script.wait_for(500ms);
             std::vector<std::string> strip_keys;
             for (const auto& [key, data] : bucket.objects) {
                 if (parse_object_key(key)) strip_keys.push_back(key);
             }
-            ASSERT_EQ(strip_keys.size(), kGroupSize - 1);
+            ASSERT_EQ(strip_keys.size(), kDriveGroupSize - 1);
             damage.replace_objects(damage.get_saved_copy());
             const auto is_stored = [&](const std::string& key) { return bucket.objects.contains(key); };
             EXPECT_TRUE(script.context.wait_until([&] { return std::ranges::all_of(strip_keys, is_stored); }, 15s));

@@ -19,8 +19,8 @@ bool has_unavailable_segment(Scenario& scenario, ShardId shard) {
 }
 
 bool has_full_log(Scenario& scenario, ShardId shard) {
-    const size_t first_drive = scenario.context.get_group(shard) * kGroupSize;
-    for (size_t drive = first_drive; drive < first_drive + kGroupSize; ++drive) {
+    const size_t first_drive = scenario.context.get_drive_group(shard) * kDriveGroupSize;
+    for (size_t drive = first_drive; drive < first_drive + kDriveGroupSize; ++drive) {
         Metrics& metrics = scenario.array.drives[drive].get_process().get_metrics();
         if (metrics.get_gauge("drive_log_used_bytes", "").Value() >
             kThrottledLogFill * metrics.get_gauge("drive_log_capacity_bytes", "").Value())
@@ -36,7 +36,7 @@ bool is_pool_overfull(Scenario& scenario) {
         uint64_t stored_bytes = 0;
         for (const ShardStatus& shard : status.shards) stored_bytes += shard.usage.stored_bytes;
         if (stored_bytes >
-            status.drives.size() / kGroupSize * kDataStripCount * scenario.context.config.drive.data_capacity)
+            status.drives.size() / kDriveGroupSize * kDataStripCount * scenario.context.config.drive.data_capacity)
             return true;
     }
     return false;

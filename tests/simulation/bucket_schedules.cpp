@@ -102,11 +102,11 @@ void restart_every_node_at_another_endpoint(Script& script) {
 
 void restart_every_drive_on_old_disks(Script& script, OldDiskOptions options) {
     write_and_flush(script);
-    for (size_t drive = 0; drive < kGroupSize; ++drive) script.injector.save_log_device(drive);
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) script.injector.save_log_device(drive);
     write_and_flush(script, 1);
     script.wait_for(3s);
     script.scenario.live_data_monitor.stop_checks();
-    for (size_t drive = 0; drive < kGroupSize; ++drive)
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive)
         script.injector.crash_drive(drive, CrashMode::kKill, LogDamage::kOld);
     for (size_t index = 0; index < options.restarted_controller_count; ++index) script.crash_controller(index);
     script.wait_for(1s);
@@ -159,7 +159,7 @@ void reroute_running_nodes(Script& script, const std::vector<std::string>& hosts
     script.wait_for(duration);
     bucket.other_buckets.clear();
     // Only the periodic listing finds the uploads of a change that no token showed.
-    const bool is_every_node = hosts.size() == kGroupSize + kControllerCount;
+    const bool is_every_node = hosts.size() == kDriveGroupSize + kControllerCount;
     if (duration < 5s || is_every_node) script.wait_for(6s);
     expect_whole_bucket_once_healthy(script);
 }

@@ -70,7 +70,7 @@ TEST(BucketWaitTest, FlushResumesInAnEmptiedBucketWhileATokenUploadHangs) {
 TEST(BucketWaitTest, TakeoverNeedsNoBucketOnceThePeerHasAcceptedTheRestartedDrives) {
     const auto steps = [](Script& script) {
         std::vector<Script::FaultId> faults = script.cut_power();
-        const Script::FaultId first_controller_crash = faults.at(kGroupSize);
+        const Script::FaultId first_controller_crash = faults.at(kDriveGroupSize);
         std::erase(faults, first_controller_crash);
         script.injector.deny_controller_access(1, {});
         for (const Script::FaultId fault : faults) script.injector.heal(fault);
@@ -87,19 +87,19 @@ TEST(BucketWaitTest, TakeoverNeedsNoBucketOnceThePeerHasAcceptedTheRestartedDriv
 
 // The peer is in standby, so it does not compete with a controller that has clients.
 TEST(BucketWaitTest, LeaderWithoutBucketAccessYieldsWhenADriveGroupRestarts) {
-    for (const size_t first_drive : {size_t{0}, kGroupSize}) {
+    for (const size_t first_drive : {size_t{0}, kDriveGroupSize}) {
         SCOPED_TRACE(first_drive);
         const auto steps = [&](Script& script) {
             const Script::FaultId crash = script.injector.crash_controller(1, CrashMode::kKill);
             script.wait_for(2s);
             script.injector.deny_controller_access(0, {});
-            for (size_t slot = 0; slot < kGroupSize; ++slot) script.restart_drives({first_drive + slot});
+            for (size_t slot = 0; slot < kDriveGroupSize; ++slot) script.restart_drives({first_drive + slot});
             script.wait_for(2s);
             script.injector.heal(crash);
             script.scenario.start_load();
             script.scenario.expect_progress();
         };
-        expect_no_violation({.steps = steps, .shard_count = 4, .group_count = 2, .has_hosts = true});
+        expect_no_violation({.steps = steps, .shard_count = 4, .drive_group_count = 2, .has_hosts = true});
     }
 }
 

@@ -302,7 +302,7 @@ TEST_P(ElectionAfterPowerCutTest, ControllerThatReachesAllCatalogDrivesLeadsDesp
     };
     const RunOptions options = make_run_options({.steps = steps,
                                                  .shard_count = 4,
-                                                 .group_count = 2,
+                                                 .drive_group_count = 2,
                                                  .added_drive_group_count = is_expanded ? 1U : 0U,
                                                  .has_hosts = true});
     for (uint64_t seed = 1; seed <= 3; ++seed)

@@ -100,7 +100,7 @@ TEST(CloneTokenTest, ExpectedFailureDuplicateControllerOnOtherCatalogDrivesIsNot
             << "the bug is fixed: expect no advice, and remove the known issue";
         script.injector.heal(duplicate.fault);
     };
-    const RunOptions options = make_run_options({.steps = steps, .shard_count = 2, .group_count = 2});
+    const RunOptions options = make_run_options({.steps = steps, .shard_count = 2, .drive_group_count = 2});
     EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
 }
 

@@ -66,7 +66,7 @@ TEST(DirectedTest, RecordThatFindsTheLogsFullCommitsInTheReserve) {
             script.write(connection);
         } while (history.get_operations().back().is_completed);
         size_t overfull_count = 0;
-        for (size_t drive = 0; drive < kGroupSize; ++drive) {
+        for (size_t drive = 0; drive < kDriveGroupSize; ++drive) {
             const auto report = script.context.try_run_task(script.scenario.observer.query_report(drive), 1s)->value();
             overfull_count += report.log_used_bytes > report.log_capacity_bytes;
         }
@@ -129,7 +129,7 @@ TEST(DirectedTest, PowerCutAtEveryStepOfTakeoverIsHarmless) {
     for (; !has_finished && !HasFailure(); ++step_count) {
         EXPECT_EQ(run_seed(1, make_run_options({steps})).violation, std::nullopt) << "step_count " << step_count;
     }
-    EXPECT_GT(step_count, 4 * kGroupSize);
+    EXPECT_GT(step_count, 4 * kDriveGroupSize);
 }
 
 }  // namespace

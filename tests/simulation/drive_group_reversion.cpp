@@ -11,7 +11,7 @@ constexpr Duration kMaxFaultDuration = 6s;
 // Stops the drives from `first_drive` on, and exchanges their log devices with `devices`.
 std::vector<FaultInjector::FaultId> exchange_log_devices(Scenario& scenario, size_t first_drive,
                                                          std::span<SimulatedDevice::Contents> devices) {
-    spdlog::warn("exchanging the log devices of drive group {}", first_drive / kGroupSize);
+    spdlog::warn("exchanging the log devices of drive group {}", first_drive / kDriveGroupSize);
     std::vector<FaultInjector::FaultId> crashes;
     for (size_t slot = 0; slot < devices.size(); ++slot) {
         crashes.push_back(scenario.injector.crash_drive(first_drive + slot, CrashMode::kKill));
@@ -26,9 +26,10 @@ void revert_drive_group(Scenario& scenario, RandomFaults& faults) {
     RunContext& context = scenario.context;
     SimulationRandom& random = context.random;
     FaultInjector& injector = scenario.injector;
-    const size_t first_drive = context.get_group(random.generate_below(context.config.array.shard_count)) * kGroupSize;
-    std::array<SimulatedDevice::Contents, kGroupSize> devices;
-    for (size_t slot = 0; slot < kGroupSize; ++slot)
+    const size_t first_drive =
+        context.get_drive_group(random.generate_below(context.config.array.shard_count)) * kDriveGroupSize;
+    std::array<SimulatedDevice::Contents, kDriveGroupSize> devices;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot)
         devices[slot] = scenario.array.drives[first_drive + slot].device.contents;
     scenario.expect_progress();
     // Otherwise only the running controllers know of the later state, so they must stay reachable.

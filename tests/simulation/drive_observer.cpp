@@ -32,9 +32,9 @@ Task<std::optional<Member>> DriveObserver::query_member(size_t drive) {
 
 Task<DriveObserver::SlotReplies> DriveObserver::query_slots(QueryShard request) {
     std::vector<Task<std::optional<QueryShard::Reply>>> calls;
-    calls.reserve(kGroupSize);
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        calls.push_back(call_drive(context_.get_group(request.shard) * kGroupSize + slot, request));
+    calls.reserve(kDriveGroupSize);
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        calls.push_back(call_drive(context_.get_drive_group(request.shard) * kDriveGroupSize + slot, request));
     }
     co_return co_await await_all(std::move(calls));
 }
@@ -50,11 +50,11 @@ Task<std::vector<QueryShard::Reply>> DriveObserver::query_shard(ShardId shard) {
 Task<> DriveObserver::create_empty_shard(ShardId shard) {
     const std::vector<QueryShard::Reply> catalog_replies = co_await query_shard(kCatalogShard);
     Root root{.array_id = catalog_replies.at(0).root.value().array_id, .shard = shard, .revision = 1};
-    const size_t first_drive = context_.get_group(shard) * kGroupSize;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    const size_t first_drive = context_.get_drive_group(shard) * kDriveGroupSize;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         root.members[slot] = (co_await query_member(first_drive + slot)).value();
     }
-    for (size_t slot = 0; slot < kGroupSize; ++slot) co_await call_drive(first_drive + slot, StoreRoot{root});
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) co_await call_drive(first_drive + slot, StoreRoot{root});
 }
 
 }  // namespace vdarray

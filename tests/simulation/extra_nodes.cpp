@@ -30,7 +30,7 @@ ConfigEdit choose_wrong_setting(SimulationRandom& random) {
 // It uses none of the budget, so the usual checks fail if it takes the slot of a drive.
 FaultInjector::FaultId start_disagreeing_drive(Scenario& scenario, size_t index) {
     const ConfigEdit swap_names = [index](Config& config) {
-        std::swap(config.drives[index].name, config.drives[(index + 1) % kGroupSize].name);
+        std::swap(config.drives[index].name, config.drives[(index + 1) % kDriveGroupSize].name);
     };
     SimulationRandom& random = scenario.context.random;
     const ExtraNode extra = start_extra_drive(scenario, index, false,

@@ -15,7 +15,7 @@ const auto has_lost_log = [](const auto& drive) { return drive.log_loss != LogLo
 // True if the drive lacks a committed, unflushed record that fewer than kWriteQuorum drives hold.
 bool lacks_underreplicated_record(size_t slot, const Root& root, const DriveObserver::SlotReplies& replies) {
     std::map<Sequence, SlotMask> holders;
-    for (size_t holder = 0; holder < kGroupSize; ++holder) {
+    for (size_t holder = 0; holder < kDriveGroupSize; ++holder) {
         if (!replies[holder]) continue;
         for (const HeldRecords& held : replies[holder]->held) {
             held.records.sequences.visit_values([&](Sequence sequence) {
@@ -33,11 +33,12 @@ bool lacks_underreplicated_record(size_t slot, const Root& root, const DriveObse
 
 FailureBudget::FailureBudget(RunContext& context, DriveObserver& observer)
     : context_(context), observer_(observer), drives_(context.config.drives.size()), tasks_(context.client.executor) {
-    for (size_t group = 0; group < context.config.get_group_count(); ++group) tasks_.spawn(track_recovery(group));
+    for (size_t drive_group = 0; drive_group < context.config.get_drive_group_count(); ++drive_group)
+        tasks_.spawn(track_recovery(drive_group));
 }
 
-std::span<const FailureBudget::DriveState> FailureBudget::get_group(size_t group) const {
-    return std::span(drives_).subspan(group * kGroupSize, kGroupSize);
+std::span<const FailureBudget::DriveState> FailureBudget::get_drive_group(size_t drive_group) const {
+    return std::span(drives_).subspan(drive_group * kDriveGroupSize, kDriveGroupSize);
 }
 
 bool FailureBudget::can_fail_controller(ControllerIndex controller) const {
@@ -46,17 +47,18 @@ bool FailureBudget::can_fail_controller(ControllerIndex controller) const {
 
 bool FailureBudget::can_fail_drive(size_t drive) const {
     if (context_.tunables.fault_scope != FaultScope::kWithinBudget) return true;
-    const auto failed_count = std::ranges::count(get_group(drive / kGroupSize), true, &DriveState::is_failed);
+    const auto failed_count =
+        std::ranges::count(get_drive_group(drive / kDriveGroupSize), true, &DriveState::is_failed);
     return failed_count + (drives_[drive].is_failed ? 0 : 1) <= kMaxFailedDriveCount;
 }
 
 bool FailureBudget::can_lose_log(size_t drive, LogLoss loss) const {
-    const auto group = get_group(drive / kGroupSize);
-    const auto lost_count = std::ranges::count_if(group, has_lost_log) + (has_lost_log(drives_[drive]) ? 0 : 1);
+    const auto drive_group = get_drive_group(drive / kDriveGroupSize);
+    const auto lost_count = std::ranges::count_if(drive_group, has_lost_log) + (has_lost_log(drives_[drive]) ? 0 : 1);
     if (loss == LogLoss::kNone || lost_count <= kMaxFailedDriveCount) return true;
     // With a third lost log, no protocol can tell an old device from a current one.
     return context_.tunables.fault_scope == FaultScope::kDataLoss && loss == LogLoss::kDetectable &&
-           std::ranges::count(group, LogLoss::kUndetectable, &DriveState::log_loss) == 0;
+           std::ranges::count(drive_group, LogLoss::kUndetectable, &DriveState::log_loss) == 0;
 }
 
 void FailureBudget::begin_drive_fault(size_t drive) {
@@ -74,24 +76,26 @@ void FailureBudget::end_drive_fault(size_t drive) {
 
 bool FailureBudget::is_progress_required() const {
     if (are_both_controllers_failed() || is_data_loss_possible()) return false;
-    for (size_t group = 0; group < context_.config.get_group_count(); ++group) {
-        const auto failed_count = std::ranges::count(get_group(group), true, &DriveState::is_failed);
-        const bool are_all_present = std::ranges::count(get_group(group), 0, &DriveState::fault_count) == kGroupSize;
+    for (size_t drive_group = 0; drive_group < context_.config.get_drive_group_count(); ++drive_group) {
+        const auto failed_count = std::ranges::count(get_drive_group(drive_group), true, &DriveState::is_failed);
+        const bool are_all_present =
+            std::ranges::count(get_drive_group(drive_group), 0, &DriveState::fault_count) == kDriveGroupSize;
         if (failed_count > kMaxFailedDriveCount && !are_all_present) return false;
     }
     return true;
 }
 
 bool FailureBudget::has_excess_drive_failures() const {
-    for (size_t group = 0; group < context_.config.get_group_count(); ++group) {
-        if (std::ranges::count(get_group(group), true, &DriveState::is_failed) > kMaxFailedDriveCount) return true;
+    for (size_t drive_group = 0; drive_group < context_.config.get_drive_group_count(); ++drive_group) {
+        if (std::ranges::count(get_drive_group(drive_group), true, &DriveState::is_failed) > kMaxFailedDriveCount)
+            return true;
     }
     return false;
 }
 
 bool FailureBudget::is_data_loss_possible() const {
-    for (size_t group = 0; group < context_.config.get_group_count(); ++group) {
-        if (std::ranges::count_if(get_group(group), has_lost_log) > kMaxFailedDriveCount) return true;
+    for (size_t drive_group = 0; drive_group < context_.config.get_drive_group_count(); ++drive_group) {
+        if (std::ranges::count_if(get_drive_group(drive_group), has_lost_log) > kMaxFailedDriveCount) return true;
     }
     return false;
 }
@@ -104,14 +108,14 @@ std::vector<size_t> FailureBudget::list_failed_drives() const {
     return indexes;
 }
 
-Task<> FailureBudget::track_recovery(size_t group) {
+Task<> FailureBudget::track_recovery(size_t drive_group) {
     while (true) {
         co_await sleep_for(kRecoveryPollInterval);
-        co_await update_recovery(group);
+        co_await update_recovery(drive_group);
     }
 }
 
-Task<> FailureBudget::update_recovery(size_t group) {
+Task<> FailureBudget::update_recovery(size_t drive_group) {
     struct Candidate {
         size_t drive;
         uint64_t fault_serial;
@@ -119,7 +123,7 @@ Task<> FailureBudget::update_recovery(size_t group) {
         bool has_recovered = true;
     };
     std::vector<Candidate> candidates;
-    for (size_t drive = group * kGroupSize; drive < (group + 1) * kGroupSize; ++drive) {
+    for (size_t drive = drive_group * kDriveGroupSize; drive < (drive_group + 1) * kDriveGroupSize; ++drive) {
         if (!drives_[drive].is_failed || drives_[drive].fault_count > 0) continue;
         const uint64_t fault_serial = drives_[drive].fault_serial;
         if (const auto member = co_await observer_.query_member(drive))
@@ -129,7 +133,7 @@ Task<> FailureBudget::update_recovery(size_t group) {
 
     for (uint32_t index = 0; index <= context_.config.array.shard_count; ++index) {
         const ShardId shard = index == context_.config.array.shard_count ? kCatalogShard : index;
-        if (context_.get_group(shard) != group) continue;
+        if (context_.get_drive_group(shard) != drive_group) continue;
         const DriveObserver::SlotReplies replies = co_await observer_.query_slots({shard, /*lists_records=*/true});
         for (Candidate& candidate : candidates) {
             candidate.has_recovered &= drives_[candidate.drive].fault_serial == candidate.fault_serial &&
@@ -146,7 +150,7 @@ Task<> FailureBudget::update_recovery(size_t group) {
 }
 
 bool FailureBudget::has_recovered(size_t drive, Member member, const DriveObserver::SlotReplies& replies) const {
-    const size_t slot = drive % kGroupSize;
+    const size_t slot = drive % kDriveGroupSize;
     const Root* newest_root = nullptr;
     for (const auto& reply : replies) {
         if (reply && reply->root &&

@@ -49,9 +49,9 @@ private:
         LogLoss log_loss = LogLoss::kNone;
     };
 
-    std::span<const DriveState> get_group(size_t group) const;
-    Task<> track_recovery(size_t group);
-    Task<> update_recovery(size_t group);
+    std::span<const DriveState> get_drive_group(size_t drive_group) const;
+    Task<> track_recovery(size_t drive_group);
+    Task<> update_recovery(size_t drive_group);
     bool has_recovered(size_t drive, Member member, const DriveObserver::SlotReplies& replies) const;
 
     RunContext& context_;

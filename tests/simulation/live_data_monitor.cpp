@@ -14,7 +14,7 @@ constexpr int kMaxHealthySampleCount = 14;
 // Reads the strips of one shard from the archive.
 class ArchiveStorage final : public SegmentStorage {
 public:
-    using Archive = std::map<std::pair<ShardId, SegmentId>, std::array<Buffer, kGroupSize>>;
+    using Archive = std::map<std::pair<ShardId, SegmentId>, std::array<Buffer, kDriveGroupSize>>;
 
     explicit ArchiveStorage(const Archive& archive) : archive_(archive) {}
 
@@ -94,13 +94,13 @@ Task<std::optional<std::vector<SegmentKeys>>> LiveDataMonitor::read_live_segment
         if (reply.root) roots.push_back(*std::move(reply.root));
     }
     // Of the 4 holders of a committed root, 2 can have an old device, so at most 1 may be silent.
-    if (roots.size() < kGroupSize - 1) co_return std::nullopt;
+    if (roots.size() < kDriveGroupSize - 1) co_return std::nullopt;
     const Root root = std::ranges::max(roots, {}, &Root::get_version);
     std::vector<SegmentKeys> segments;
     if (root.checkpoint.state.empty()) co_return segments;
     ArchiveStorage storage(archive_);
-    const ChunkReader reader{storage, {root.array_id, shard, context_.config.get_group_count(), root.lineage}};
-    const ManifestState state = decode<ManifestState>(root.checkpoint.state, root.checkpoint.state.front()).value();
+    const ChunkReader reader{storage, {root.array_id, shard, context_.config.get_drive_group_count(), root.lineage}};
+    const ManifestState state = decode_manifest_state(root.checkpoint.state).value();
     for (const RunReference& reference : state.runs) {
         const Result<RunPointer> run = co_await load_run(reader, reference);
         if (!run.ok()) co_return std::nullopt;

@@ -19,7 +19,7 @@ class OldLogScript {
 public:
     explicit OldLogScript(Script& script) : script(script) { script.wait_for(kSettleTime); }
 
-    void save_devices(size_t first_drive, size_t count = kGroupSize) {
+    void save_devices(size_t first_drive, size_t count = kDriveGroupSize) {
         for (size_t drive = first_drive; drive < first_drive + count; ++drive) {
             spare_devices_[drive] = script.scenario.array.drives[drive].device.contents;
         }
@@ -68,7 +68,7 @@ public:
         for (const auto& [key, data] : script.context.simulation.get_bucket().objects) {
             const std::optional<RootCopyKey> copy = parse_root_copy_key(key);
             if (parse_object_key(key) ||
-                (copy && spare_devices_.contains(script.context.get_group(copy->shard) * kGroupSize)))
+                (copy && spare_devices_.contains(script.context.get_drive_group(copy->shard) * kDriveGroupSize)))
                 keys.push_back(key);
         }
         return keys;
@@ -109,17 +109,17 @@ void expect_no_violation(const std::function<void(OldLogScript&)>& steps, Durati
         steps(old_logs);
     };
     const RunOptions options =
-        make_run_options({.steps = run_steps, .shard_count = 4, .group_count = 2, .flush_age = flush_age});
+        make_run_options({.steps = run_steps, .shard_count = 4, .drive_group_count = 2, .flush_age = flush_age});
     for (uint64_t seed = 1; seed <= 3; ++seed)
         EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
 }
 
 TEST(OldLogTest, OneFlushedShardRefusesEveryRevertedDriveGroupBeforeAnyChangeOfTheBucket) {
-    for (const size_t first_drive : {kGroupSize, size_t{0}}) {
+    for (const size_t first_drive : {kDriveGroupSize, size_t{0}}) {
         SCOPED_TRACE(fmt::format("first_drive={}", first_drive));
         expect_no_violation([&](OldLogScript& logs) {
             logs.write_to_shard(kSecondShard);
-            logs.save_devices(first_drive, 2 * kGroupSize - first_drive);
+            logs.save_devices(first_drive, 2 * kDriveGroupSize - first_drive);
             logs.write_to_shard(kFirstShard);
             logs.script.wait_for(kSettleTime);
             logs.write_to_shard(kSecondShard);
@@ -140,7 +140,7 @@ TEST(OldLogTest, EitherRunningControllerRefusesTheDriveGroupDurably) {
     for (const std::vector<ControllerIndex>& restarted_controllers : {std::vector<ControllerIndex>{}, {0}}) {
         SCOPED_TRACE(fmt::format("restarted_controller_count={}", restarted_controllers.size()));
         const auto steps = [&](OldLogScript& logs) {
-            logs.save_devices(kGroupSize);
+            logs.save_devices(kDriveGroupSize);
             logs.write_to_shard(kSecondShard);  // Only controller 1 knows of this write.
             logs.restart_on_spare_devices(restarted_controllers);
             logs.expect_no_service();
@@ -154,7 +154,7 @@ TEST(OldLogTest, EitherRunningControllerRefusesTheDriveGroupDurably) {
 
 TEST(OldLogTest, AnotherDriveGroupRevealsUnflushedWrites) {
     const auto steps = [](OldLogScript& logs) {
-        logs.save_devices(kGroupSize);
+        logs.save_devices(kDriveGroupSize);
         logs.write_to_shard(kSecondShard);
         logs.script.wait_for(3s);
         logs.script.cut_power();
@@ -183,12 +183,12 @@ TEST(OldLogTest, RevertOfEveryNodeWithoutALaterFlushIsNotDetected) {
 
 TEST(OldLogTest, RefusalLastsUntilAtMostTwoOldDevicesRemain) {
     const auto steps = [](OldLogScript& logs) {
-        logs.save_devices(kGroupSize);
+        logs.save_devices(kDriveGroupSize);
         logs.write_to_shard(kSecondShard);
         logs.restart_on_spare_devices({});
         for (size_t slot = 0; slot < kFenceQuorum; ++slot) {
             logs.expect_no_service();
-            logs.exchange_device(kGroupSize + slot);
+            logs.exchange_device(kDriveGroupSize + slot);
             logs.restart_all_nodes();
         }
         logs.script.scenario.expect_recovery();
@@ -217,7 +217,7 @@ TEST(OldLogTest, VerdictWaitsForTheEvidenceOfADisconnectedPeer) {
     const auto steps = [](OldLogScript& logs) {
         logs.write_to_shard(1);
         logs.script.wait_for(kSettleTime);
-        logs.save_devices(0, 2 * kGroupSize);
+        logs.save_devices(0, 2 * kDriveGroupSize);
         logs.write_to_shard(1);  // Only controller 1 knows of this write.
         logs.restart_on_spare_devices({});
         logs.script.injector.heal_after(logs.script.partition_controllers(), 1s);
@@ -234,7 +234,7 @@ TEST(OldLogTest, VerdictWaitsForTheEvidenceOfADisconnectedPeer) {
 void write_after_saving_all_devices(OldLogScript& logs) {
     logs.write_to_shard(1);
     logs.script.wait_for(kSettleTime);
-    logs.save_devices(0, 2 * kGroupSize);
+    logs.save_devices(0, 2 * kDriveGroupSize);
     logs.write_to_shard(1);
 }
 
@@ -271,7 +271,7 @@ TEST(OldLogTest, ExpectedFailureOldDevicesAreNotServedWhileTheOnlyEvidenceIsPaus
         script.read(logs.connect_to_shard(0, 1));
         script.scenario.check_histories();
     };
-    EXPECT_THAT(run_seed(1, make_run_options({.steps = steps, .shard_count = 4, .group_count = 2})).violation,
+    EXPECT_THAT(run_seed(1, make_run_options({.steps = steps, .shard_count = 4, .drive_group_count = 2})).violation,
                 testing::Optional(testing::HasSubstr("linearizab")));
 }
 
@@ -291,7 +291,7 @@ TEST(OldLogTest, ResumedControllerRefusesALogThatLacksItsRecordUntilItIsForced) 
 TEST(OldLogTest, ControllerThatMissedAForcedTakeoverServesItsShardsAgain) {
     for (const bool receives_late_command : {false, true}) {
         expect_no_violation([&](OldLogScript& logs) {
-            logs.save_devices(kGroupSize);
+            logs.save_devices(kDriveGroupSize);
             logs.write_to_shard(kSecondShard);
             logs.script.wait_for(300ms);
             logs.restart_on_spare_devices({});
@@ -310,7 +310,7 @@ TEST(OldLogTest, ControllerThatMissedAForcedTakeoverServesItsShardsAgain) {
 TEST(OldLogTest, ControllerThatMissedAForcedTakeoverServesAfterTheLeaderRestarts) {
     expect_no_violation([](OldLogScript& logs) {
         Script& script = logs.script;
-        logs.save_devices(kGroupSize);
+        logs.save_devices(kDriveGroupSize);
         for (int count = 0; count < 3; ++count) logs.write_to_shard(kSecondShard);
         script.wait_for(300ms);
         logs.restart_on_spare_devices({});
@@ -349,7 +349,7 @@ TEST(OldLogTest, StoredEvidenceIsTheLatestChangeOfAnyShard) {
         for (const ShardId shard : {kFirstShard, kSecondShard}) logs.write_to_shard(shard);
         script.wait_for(kSettleTime);
         logs.write_to_shard(kSecondShard);
-        logs.save_devices(kGroupSize);
+        logs.save_devices(kDriveGroupSize);
         logs.write_to_shard(kFirstShard);
         script.wait_for(3s);
         script.cut_power();
@@ -366,8 +366,8 @@ TEST(OldLogTest, SuccessorConfirmsAForcedRestartWithoutTheOtherDriveGroup) {
         logs.save_devices(0);  // Selects the root copies for list_data_objects().
         script.set_bucket_reachable(false);
         logs.restart_all_nodes();
-        for (size_t slot = 0; slot < kGroupSize; ++slot)
-            script.injector.crash_drive(kGroupSize + slot, CrashMode::kKill);
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot)
+            script.injector.crash_drive(kDriveGroupSize + slot, CrashMode::kKill);
         script.wait_for(kSettleTime);
         logs.force_takeover();
         script.wait_for(20s);
@@ -387,8 +387,8 @@ TEST(OldLogTest, VerdictWaitsForAnotherDriveGroup) {
         logs.script.wait_for(3s);
         logs.script.cut_power();
         logs.restart_on_spare_devices({});
-        for (size_t slot = 0; slot < kGroupSize; ++slot)
-            logs.script.injector.crash_drive(kGroupSize + slot, CrashMode::kKill);
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot)
+            logs.script.injector.crash_drive(kDriveGroupSize + slot, CrashMode::kKill);
         logs.script.wait_for(kSettleTime);
         EXPECT_TRUE(logs.get_health().can_force_takeover);
         logs.script.injector.heal_all();
@@ -458,7 +458,7 @@ TEST(OldLogTest, ExpectedFailureCloneThatStartsBeforeTheNextTokensIsRefused) {
 
 TEST(OldLogTest, ForcedTakeoverAcceptsDevicesThatLackNoFlushedData) {
     expect_no_violation([](OldLogScript& logs) {
-        logs.save_devices(kGroupSize);
+        logs.save_devices(kDriveGroupSize);
         for (int count = 0; count < 3; ++count) {
             logs.script.injector.heal(logs.script.crash_controller(1));
             logs.script.wait_for(kSettleTime);
@@ -533,7 +533,7 @@ TEST(OldLogTest, OnlyTheFirstTakeoverOfABucketOutageMustBeForced) {
 
 TEST(OldLogTest, ForcedOldDevicesAreRefusedOnceTheBucketReturns) {
     expect_no_violation([](OldLogScript& logs) {
-        logs.save_devices(kGroupSize);
+        logs.save_devices(kDriveGroupSize);
         logs.write_to_shard(kFirstShard);
         logs.script.wait_for(kSettleTime);
         const std::vector<std::string> keys = logs.list_data_objects();

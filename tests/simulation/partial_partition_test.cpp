@@ -85,7 +85,7 @@ TEST(PartialPartitionTest, LeadershipSettlesIfBothControllersReachTooFewMembers)
         script.wait_for(30s);
         EXPECT_EQ(get_view(), view);
     };
-    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 4, .group_count = 2})).violation,
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps, .shard_count = 4, .drive_group_count = 2})).violation,
               std::nullopt);
 }
 
@@ -172,7 +172,7 @@ TEST(PartialPartitionTest, LeaderYieldsToAPeerThatCanServeOnlyOneDriveGroup) {
         EXPECT_EQ(list_epochs(), epochs);
     };
     const RunOptions options = make_run_options(
-        {.steps = steps, .shard_count = 4, .group_count = 2, .log_size = 32 * kMiB, .has_hosts = true});
+        {.steps = steps, .shard_count = 4, .drive_group_count = 2, .log_size = 32 * kMiB, .has_hosts = true});
     for (uint64_t seed = 1; seed <= 3; ++seed)
         EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
 }
@@ -191,7 +191,7 @@ TEST(PartialPartitionTest, ControllerWithFiveCatalogMembersLeadsAlthoughItsPeerR
         script.scenario.expect_progress();
     };
     const RunOptions options =
-        make_run_options({.steps = steps, .shard_count = 4, .group_count = 2, .has_hosts = true});
+        make_run_options({.steps = steps, .shard_count = 4, .drive_group_count = 2, .has_hosts = true});
     EXPECT_EQ(run_seed(1, options).violation, std::nullopt);
 }
 
@@ -244,7 +244,7 @@ protected:
 
     static void run_steps(const std::function<void(Script&)>& steps) {
         const RunOptions options =
-            make_run_options({.steps = steps, .shard_count = 4, .group_count = 2, .has_hosts = true});
+            make_run_options({.steps = steps, .shard_count = 4, .drive_group_count = 2, .has_hosts = true});
         for (uint64_t seed = 1; seed <= 2; ++seed)
             EXPECT_EQ(run_seed(seed, options).violation, std::nullopt) << "seed " << seed;
     }

@@ -207,12 +207,12 @@ TEST(RegressionTest, LeaderKeepsItsViewAfterAStallAtStartUp) {
     expect_no_violation({[](Script& script) {
         const std::vector<Script::FaultId> faults = script.cut_power();
         // Controller 0 starts first, and its takeover waits for drive 6.
-        script.injector.heal(faults[kGroupSize]);
+        script.injector.heal(faults[kDriveGroupSize]);
         script.partition(0, {6});
         script.wait_for(300ms);
-        for (size_t drive = 0; drive < kGroupSize; ++drive) script.injector.heal(faults[drive]);
+        for (size_t drive = 0; drive < kDriveGroupSize; ++drive) script.injector.heal(faults[drive]);
         script.wait_for(500ms);
-        script.injector.heal(faults[kGroupSize + 1]);
+        script.injector.heal(faults[kDriveGroupSize + 1]);
         script.wait_for(500ms);
         script.injector.heal_all();
         script.scenario.expect_stable_ownership();

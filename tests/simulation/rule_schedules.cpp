@@ -42,7 +42,7 @@ void cut_power_during_a_write(Script& script) {
 
 void cut_power_after_failed_writes(Script& script) {
     RecordedConnection* connection = script.connect(0);
-    for (size_t drive = 0; drive < kGroupSize; ++drive) script.injector.fail_log_writes(drive);
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) script.injector.fail_log_writes(drive);
     script.start_write(connection);
     script.cut_power();
 }
@@ -144,10 +144,10 @@ void write_with_three_drives_down(Script& script) {
     script.write(connection);
 }
 
-void lose_every_log_of_the_second_group(Script& script) {
+void lose_every_log_of_the_second_drive_group(Script& script) {
     script.write(script.connect(0, 2));
     std::map<size_t, LogDamage> damage;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) damage[kGroupSize + slot] = kBlank;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) damage[kDriveGroupSize + slot] = kBlank;
     std::vector<Script::FaultId> faults = script.cut_power(damage);
     faults.resize(script.scenario.array.drives.size());
     for (const Script::FaultId fault : faults) script.injector.heal(fault);
@@ -229,7 +229,7 @@ void lose_two_holders_after_an_uncommitted_checkpoint(Script& script) {
     // This record shows that the first one committed, so that takeover does not repair it.
     script.write(script.connect(0), 1);
     const auto& objects = script.context.simulation.get_bucket().objects;
-    script.context.wait_until([&] { return std::ranges::count_if(objects, is_strip) == kGroupSize; },
+    script.context.wait_until([&] { return std::ranges::count_if(objects, is_strip) == kDriveGroupSize; },
                               Script::kStepTimeout);
     script.partition(0, {2, 3, 4, 5, 6}, kOutbound);
     script.wait_for(100ms);
@@ -341,7 +341,7 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(StallBeyondFailureBudget), "stall beyond the budget", {write_with_three_drives_down}),
         make_directed(RULE(CommitOnFenceQuorum), "stall beyond the budget", {write_with_three_hung_log_devices}),
         make_directed(RULE(TakeoverNeverCreatesShard), linearizability,
-                      {.steps = lose_every_log_of_the_second_group, .shard_count = 4, .group_count = 2}),
+                      {.steps = lose_every_log_of_the_second_drive_group, .shard_count = 4, .drive_group_count = 2}),
         make_random(RULE(FenceQuorum), linearizability),
         make_directed(RULE(TakeoverOnFenceQuorumOfSlots), linearizability,
                       {complete_a_superseded_takeover_on_old_devices}),

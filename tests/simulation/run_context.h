@@ -20,10 +20,10 @@ public:
 
     Duration get_time() const { return simulation.get_elapsed_time(); }
     // The drive group that holds the shard's log now.
-    size_t get_group(ShardId shard) const {
+    size_t get_drive_group(ShardId shard) const {
         const CatalogSnapshot catalog = get_catalog();
         if (catalog) return catalog->topology.get_log_drive_group(shard);
-        return choose_log_drive_group(shard, config.get_group_count() - tunables.added_drive_group_count);
+        return choose_log_drive_group(shard, config.get_drive_group_count() - tunables.added_drive_group_count);
     }
 
     // Ends the run at its next wait. `check` names the property that failed. The first violation is kept.

@@ -52,7 +52,7 @@ void Scenario::check_object_change(const std::string& key, const Buffer* data) {
 void Scenario::start() {
     for (SimulatedDrive& drive : array.drives) drive.start();
     Config initial_config = context.config;
-    initial_config.drives.resize(array.drives.size() - context.tunables.added_drive_group_count * kGroupSize);
+    initial_config.drives.resize(array.drives.size() - context.tunables.added_drive_group_count * kDriveGroupSize);
     array.controllers[1].own_config = initial_config;
     const auto id = context.try_run_task(create_array(context.client, initial_config), kProgressTimeout);
     if (!id || !id->ok()) context.abort_run("create", id ? id->status().ToString() : "timeout");

@@ -12,7 +12,7 @@ constexpr Duration kReconnectTime = 500ms;
 
 void configure(Tunables& tunables, const DirectedSchedule& schedule) {
     const LatencyModel latency{.minimum = 20us, .maximum = 50us};
-    tunables = {.config = make_base_config(schedule.group_count),
+    tunables = {.config = make_base_config(schedule.drive_group_count),
                 .network = {.latency = latency},
                 .disk_latency = latency,
                 .bucket_latency = {.minimum = 2ms, .maximum = 3ms},
@@ -67,7 +67,7 @@ void Script::read(RecordedConnection* connection, size_t range_index) {
 
 void Script::write_only_to(RecordedConnection* connection, const Drives& drives) {
     Drives others;
-    for (size_t index = 0; index < kGroupSize; ++index) {
+    for (size_t index = 0; index < kDriveGroupSize; ++index) {
         if (std::ranges::count(drives, index) == 0) others.push_back(index);
     }
     const FaultId fault = partition(0, others, LinkDirection::kOutbound);

@@ -55,7 +55,7 @@ private:
 struct DirectedSchedule {
     std::function<void(Script&)> steps;
     uint32_t shard_count = 1;
-    size_t group_count = 1;
+    size_t drive_group_count = 1;
     size_t added_drive_group_count = 0;  // See Tunables.
     Duration flush_age = 1h;
     std::optional<uint64_t> log_size;

@@ -54,7 +54,8 @@ RunOptions make_loaded_run_options(std::function<void(Script&)> steps) {
         steps(script);
         script.scenario.expect_recovery();
     };
-    RunOptions options = make_run_options({.steps = run_steps, .shard_count = 4, .group_count = 2, .flush_age = 1s});
+    RunOptions options =
+        make_run_options({.steps = run_steps, .shard_count = 4, .drive_group_count = 2, .flush_age = 1s});
     options.edit_tunables = [configure = options.edit_tunables](Tunables& tunables) {
         configure(tunables);
         tunables.workload = {.active_size = 2 * kMiB,

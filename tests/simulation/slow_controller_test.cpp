@@ -194,7 +194,7 @@ TEST(SlowLinkTest, ExpectedFailureSlowPeerReplacesAControllerWithHungBackgroundT
 // Expected failure: see the same file.
 TEST(SlowLinkTest, ExpectedFailureSlowControllerWithTheOnlyBucketAccessResumesWritesInTime) {
     const auto steps = [](Script& script) {
-        for (size_t drive = 0; drive < kGroupSize - 1; ++drive)
+        for (size_t drive = 0; drive < kDriveGroupSize - 1; ++drive)
             script.injector.deny_drive_access(drive, {.is_silent = true});
         script.injector.deny_controller_access(1, {});
         script.context.network.set_interface_faults("controller-0", {.delay = 90ms});

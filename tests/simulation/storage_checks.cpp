@@ -36,7 +36,7 @@ std::string describe_unflushed_or_orphaned_data(Scenario& scenario) {
     std::vector<uint64_t> bucket_sizes(status->shards.size());
     for (const auto& [id, segment] : summarize_segments(scenario)) {
         bucket_sizes.at(id.first) += segment.data_size;
-        if (segment.strip_count == kGroupSize) continue;
+        if (segment.strip_count == kDriveGroupSize) continue;
         return fmt::format("segment {}-{} of shard {} has {} strips", id.second.epoch.get_counter(), id.second.number,
                            id.first, segment.strip_count);
     }

@@ -33,7 +33,9 @@ bool is_last_request_complete(const Script& script, size_t volume_index) {
     return workload.get_record().history.get_operations().back().is_completed;
 }
 
-DirectedSchedule make_two_rack_schedule() { return {.steps = separate_two_racks, .shard_count = 4, .group_count = 2}; }
+DirectedSchedule make_two_rack_schedule() {
+    return {.steps = separate_two_racks, .shard_count = 4, .drive_group_count = 2};
+}
 
 void write_with_three_hung_log_devices(Script& script) {
     RecordedConnection* connection = script.connect(0);

@@ -120,7 +120,7 @@ TEST(ProgressTest, EachControllerServesTheDriveGroupThatItReaches) {
                 script.wait_for(4s);
                 expect_stable_service(script);
             };
-            expect_success({.steps = steps, .shard_count = 4, .group_count = 2});
+            expect_success({.steps = steps, .shard_count = 4, .drive_group_count = 2});
         }
     }
 }
@@ -354,7 +354,7 @@ TEST(ProgressTest, DrivesThatAwaitAnExpansionDoNotDecideTheElection) {
         script.injector.heal(isolation);
         script.scenario.read_back_volumes();
     };
-    expect_success({.steps = steps, .shard_count = 2, .group_count = 2, .added_drive_group_count = 1});
+    expect_success({.steps = steps, .shard_count = 2, .drive_group_count = 2, .added_drive_group_count = 1});
 }
 
 TEST(ProgressTest, TakeoverThatNeedsAllDrivesGoesToTheControllerThatReachesThem) {
@@ -368,7 +368,7 @@ TEST(ProgressTest, TakeoverThatNeedsAllDrivesGoesToTheControllerThatReachesThem)
             script.wait_for(7s);
             expect_stable_service(script);
         };
-        expect_success({.steps = steps, .shard_count = 4, .group_count = 2});
+        expect_success({.steps = steps, .shard_count = 4, .drive_group_count = 2});
     }
 }
 

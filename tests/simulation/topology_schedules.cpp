@@ -13,8 +13,11 @@ Task<> assign_to_another_array(Runtime runtime, const Config& config, size_t dri
 }
 
 DirectedSchedule make_expansion_schedule(std::function<void(Script&)> steps) {
-    return {
-        .steps = std::move(steps), .shard_count = 4, .group_count = 2, .added_drive_group_count = 1, .has_hosts = true};
+    return {.steps = std::move(steps),
+            .shard_count = 4,
+            .drive_group_count = 2,
+            .added_drive_group_count = 1,
+            .has_hosts = true};
 }
 
 void expand_while_flushes_are_slow(Script& script) {
@@ -32,8 +35,8 @@ void expand_while_flushes_are_slow(Script& script) {
 
 void cut_power_while_the_target_stores_a_root(Script& script) {
     script.write(script.connect(0, 2));
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        script.scenario.array.drives[kGroupSize + slot].device.latency = {.minimum = 100s, .maximum = 100s};
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        script.scenario.array.drives[kDriveGroupSize + slot].device.latency = {.minimum = 100s, .maximum = 100s};
     }
     script.scenario.start_expansion();
     script.wait_for(2s);
@@ -47,13 +50,13 @@ void resume_an_owner_whose_log_has_moved(Script& script) {
     FaultInjector& injector = script.injector;
     RecordedConnection* connection = script.connect(0, kShard);
     script.write(connection);
-    for (size_t slot = 0; slot < kGroupSize; ++slot) injector.save_log_device(kGroupSize + slot);
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) injector.save_log_device(kDriveGroupSize + slot);
     const Script::FaultId pause = injector.pause_controller(0, ClockMode::kFrozen);
     script.scenario.start_expansion();
-    script.context.wait_until([&] { return script.context.get_group(kShard) == 0; }, 20s);
+    script.context.wait_until([&] { return script.context.get_drive_group(kShard) == 0; }, 20s);
     script.write(script.connect(1, kShard));
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        script.restart_drives({kGroupSize + slot}, LogDamage::kOld);
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        script.restart_drives({kDriveGroupSize + slot}, LogDamage::kOld);
         script.context.wait_until([&] { return script.scenario.budget.list_failed_drives().empty(); }, 10s);
     }
     // Otherwise, the root copies would stop the owner too.
@@ -119,8 +122,10 @@ DirectedSchedule make_stalled_target_expansion_schedule() {
 }
 
 DirectedSchedule make_forgotten_promises_schedule() {
-    return {
-        .steps = resume_an_owner_whose_log_has_moved, .shard_count = 8, .group_count = 3, .added_drive_group_count = 1};
+    return {.steps = resume_an_owner_whose_log_has_moved,
+            .shard_count = 8,
+            .drive_group_count = 3,
+            .added_drive_group_count = 1};
 }
 
 }  // namespace vdarray

@@ -69,7 +69,7 @@ TEST(TopologyTest, NewLeaderServesAShardBeforeItMovesItsLog) {
         expect_owner(kShard, 300ms);
         script.set_log_latency(50us);
     };
-    expect_no_violation({.steps = steps, .shard_count = 4, .group_count = 2, .added_drive_group_count = 1});
+    expect_no_violation({.steps = steps, .shard_count = 4, .drive_group_count = 2, .added_drive_group_count = 1});
 }
 
 TEST(TopologyTest, MemberThatReturnsDuringItsReplacementVotesAgain) {
@@ -115,12 +115,12 @@ TEST(TopologyTest, SurveyOfBucketTokensOutlivesAnAppendedDriveGroup) {
         script.wait_for(1s);
         const Root root{
             .array_id = script.scenario.array_id, .shard = kCatalogShard, .revision = Root::kRetiredRevision};
-        for (size_t slot = 0; slot < kGroupSize; ++slot)
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot)
             EXPECT_TRUE(script.context.try_run_task(group.call(slot, StoreRoot{root}), 1s).value().ok());
         auto& denials = script.context.simulation.get_bucket().faults.denials;
         for (const SimulatedDrive& drive : script.scenario.array.drives)
             denials.push_back({.host = drive.get_host(), .is_silent = true});
-        denials.erase(denials.begin(), denials.begin() + kGroupSize);
+        denials.erase(denials.begin(), denials.begin() + kDriveGroupSize);
         for (int restart_count = 0; restart_count < 5; ++restart_count) {
             script.injector.heal(script.crash_controller(0));
             script.wait_for(5s);
@@ -135,7 +135,7 @@ TEST(TopologyTest, MovedLogsLeaveNoRecordsBehind) {
         script.write_only_to(script.connect(0, 2), {0, 1, 2, 3, 4});
         const Script::FaultId crash = script.injector.crash_drive(0, CrashMode::kKill);
         script.scenario.start_expansion();
-        script.context.wait_until([&] { return script.context.get_group(2) == 1; }, 10s);
+        script.context.wait_until([&] { return script.context.get_drive_group(2) == 1; }, 10s);
         script.injector.heal(crash);
         script.scenario.expect_recovery();
         // Drive 0 now receives every record, and its log wraps.
@@ -149,7 +149,7 @@ TEST(TopologyTest, MovedLogsLeaveNoRecordsBehind) {
         EXPECT_LT(report.log_used_bytes, report.log_capacity_bytes / 2);
     };
     expect_no_violation(
-        {.steps = steps, .shard_count = 4, .group_count = 2, .added_drive_group_count = 1, .log_size = kMiB});
+        {.steps = steps, .shard_count = 4, .drive_group_count = 2, .added_drive_group_count = 1, .log_size = kMiB});
 }
 
 // The seed decides the step of the expansion, and which controller and drives fail.
@@ -162,7 +162,7 @@ TEST(TopologyTest, ExpansionSurvivesFailuresAtAnyStep) {
         const auto get_version = [&] { return scenario.array.get_catalog()->version; };
         const uint64_t version = get_version() + random.generate_below(3);
         script.context.wait_until([&] { return get_version() >= version; }, 10s);
-        const SimulatedDevice& device = scenario.array.drives[random.choose_from<size_t>({0, kGroupSize})].device;
+        const SimulatedDevice& device = scenario.array.drives[random.choose_from<size_t>({0, kDriveGroupSize})].device;
         const uint64_t write_count = device.get_write_count() + random.generate_below(12);
         script.context.wait_until([&] { return device.get_write_count() >= write_count; }, 1s);
         scenario.wait_for_events(random.generate_below(100));
@@ -180,10 +180,11 @@ TEST(TopologyTest, ExpansionSurvivesFailuresAtAnyStep) {
         scenario.expect_progress();
         script.injector.heal_all();
         scenario.expect_recovery();
-        EXPECT_EQ(script.context.get_group(3), 1);
+        EXPECT_EQ(script.context.get_drive_group(3), 1);
     };
     expect_no_violation(
-        {.steps = steps, .shard_count = 4, .group_count = 2, .added_drive_group_count = 1, .has_hosts = true}, 60);
+        {.steps = steps, .shard_count = 4, .drive_group_count = 2, .added_drive_group_count = 1, .has_hosts = true},
+        60);
 }
 
 }  // namespace

@@ -4,22 +4,22 @@ namespace vdarray {
 namespace {
 
 Config generate_config(SimulationRandom& random, const WorkloadOptions& workload) {
-    const size_t group_count = random.choose_from({1, 1, 1, 2});
-    Config config = make_base_config(group_count);
-    config.array.shard_count = group_count == 2 ? 4 : random.choose_from({1, 2, 2, 3, 4});
+    const size_t drive_group_count = random.choose_from({1, 1, 1, 2});
+    Config config = make_base_config(drive_group_count);
+    config.array.shard_count = drive_group_count == 2 ? 4 : random.choose_from({1, 2, 2, 3, 4});
     config.controller.worker_count = random.choose_from({1, 2, 2, 3});
     config.controller.balance_threshold = random.choose_from({0, 1, 1});
     config.controller.background_thread_count = random.choose_from({1, 1, 2});
     config.controller.write_buffer_size = random.choose_from({256 * kKiB, kMiB, 8 * kMiB});
     config.controller.map_cache_size = random.choose_from({16 * kKiB, kMiB});
     // The reserve, a quarter of the smallest log, has room for the largest record of every shard.
-    const uint64_t min_log_size = 256 * kKiB * std::max<uint64_t>(2, config.array.shard_count / group_count);
+    const uint64_t min_log_size = 256 * kKiB * std::max<uint64_t>(2, config.array.shard_count / drive_group_count);
     config.log.device_size = random.choose_from({min_log_size, min_log_size, 2 * kMiB, 8 * kMiB});
     config.log.batch_interval = random.choose_from<Duration>({0us, 60us, 500us});
     config.store.collection_step_size = 2 * config.controller.map_cache_size;
     config.store.strip_size = random.choose_from({16 * kKiB, 32 * kKiB, 128 * kKiB});
     // At the smallest capacity, the volumes fill half of a group, apart from a few segments in flight per shard.
-    const uint64_t volume_count = config.array.shard_count / group_count + 1;
+    const uint64_t volume_count = config.array.shard_count / drive_group_count + 1;
     const uint64_t min_capacity =
         volume_count * (2 * workload.active_size / kDataStripCount + 2 * config.store.strip_size);
     config.drive.data_capacity = min_capacity * random.choose_from({1, 1, 3, 1000});
@@ -43,13 +43,13 @@ WorkloadOptions generate_workload_options(SimulationRandom& random) {
 
 }  // namespace
 
-Config make_base_config(size_t group_count) {
+Config make_base_config(size_t drive_group_count) {
     Config config;
     for (size_t index = 0; index < kControllerCount; ++index) {
         ControllerNodeConfig& node = config.controllers.emplace_back();
         node.name = node.host = fmt::format("controller-{}", index);
     }
-    for (size_t index = 0; index < group_count * kGroupSize; ++index) {
+    for (size_t index = 0; index < drive_group_count * kDriveGroupSize; ++index) {
         DriveNodeConfig& node = config.drives.emplace_back();
         node.name = node.host = fmt::format("drive-{:02}", index);
     }
@@ -90,7 +90,7 @@ Tunables generate_tunables(SimulationRandom& random) {
     if (random.generate_bool(0.25)) {
         tunables.added_drive_group_count = random.choose_from({1, 1, 2});
         Config& config = tunables.config;
-        config.drives = make_base_config(config.get_group_count() + tunables.added_drive_group_count).drives;
+        config.drives = make_base_config(config.get_drive_group_count() + tunables.added_drive_group_count).drives;
     }
     return tunables;
 }

@@ -42,7 +42,7 @@ struct Tunables {
 };
 
 // Two controllers with one worker each, and sizes that are small but cause no backpressure.
-Config make_base_config(size_t group_count);
+Config make_base_config(size_t drive_group_count);
 Tunables generate_tunables(SimulationRandom& random);
 // Makes each round of random faults start during a bucket outage that has overflowed the write buffers.
 void add_bucket_outages(Tunables& tunables);

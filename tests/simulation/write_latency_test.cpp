@@ -19,7 +19,8 @@ public:
         script.wait_for(3s);
         for (ShardId shard = 0; shard < kShardCount; ++shard) {
             RecordedConnection* connection = script.connect(0, shard);
-            if (context_.get_group(connection->get_volume().shard) == drive_group) connections_.push_back(connection);
+            if (context_.get_drive_group(connection->get_volume().shard) == drive_group)
+                connections_.push_back(connection);
         }
         tasks_.spawn(run_arrivals());
         script.wait_for(20ms);
@@ -53,7 +54,7 @@ private:
 };
 
 void run_steps(const std::function<void(Script&)>& steps) {
-    RunOptions options = make_run_options({.shard_count = kShardCount, .group_count = 2, .log_size = 256 * kMiB});
+    RunOptions options = make_run_options({.shard_count = kShardCount, .drive_group_count = 2, .log_size = 256 * kMiB});
     options.schedule = [&](Scenario& scenario) {
         Script script(scenario);
         steps(script);
@@ -71,8 +72,8 @@ void run_steps(const std::function<void(Script&)>& steps) {
 // Both directions between controller 0 and the drives of `drive_group`.
 uint64_t count_packets(RunContext& context, size_t drive_group) {
     uint64_t packet_count = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        const std::string& drive = context.config.drives[drive_group * kGroupSize + slot].host;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        const std::string& drive = context.config.drives[drive_group * kDriveGroupSize + slot].host;
         packet_count += context.network.count_packets("controller-0", drive);
         packet_count += context.network.count_packets(drive, "controller-0");
     }
@@ -89,7 +90,7 @@ void pause_drive(Script& script, size_t drive, Duration duration) {
 TEST(WriteLatencyTest, PausedDriveDelaysNoWriteAfterShortPausesOfTheOthers) {
     run_steps([](Script& script) {
         WriteLoad load(script, 0);
-        for (size_t index = 0; index < 70; ++index) pause_drive(script, index % kGroupSize, 2ms);
+        for (size_t index = 0; index < 70; ++index) pause_drive(script, index % kDriveGroupSize, 2ms);
         pause_drive(script, 0, 200ms);
         script.wait_for(20ms);
         EXPECT_LE(load.take_latencies().back() / 1us, 3000);

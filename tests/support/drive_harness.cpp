@@ -14,7 +14,7 @@ Buffer make_test_fragment(ShardId shard, Epoch epoch, Sequence sequence, size_t 
                               .shard = shard,
                               .commit_distance = 1};
     Buffer fragment = Buffer::allocate(get_fragment_size(header));
-    const std::array<uint8_t*, kGroupSize> destinations{fragment.data()};
+    const std::array<uint8_t*, kDriveGroupSize> destinations{fragment.data()};
     encode_fragments({header, payload}, destinations);
     return fragment;
 }
@@ -31,7 +31,7 @@ DriveHarness::DriveHarness(uint64_t ring_size, uint64_t seed)
       directory_(simulation.add_directory()) {
     config_.array.secret = "secret";
     config_.controllers.resize(kControllerCount);
-    config_.drives.resize(kGroupSize);
+    config_.drives.resize(kDriveGroupSize);
     for (DriveNodeConfig& drive : config_.drives) drive.name = drive.host = "drive";
 }
 

@@ -9,19 +9,22 @@ void HealthAssessment::add_problem(Health health, std::string description, std::
     report.problems.insert(position, {health, std::move(description), std::move(action)});
 }
 
-std::vector<const ShardStatus*> HealthAssessment::list_drive_group_shards(size_t group) const {
+std::vector<const ShardStatus*> HealthAssessment::list_drive_group_shards(size_t drive_group) const {
     std::vector<const ShardStatus*> shards;
-    if (group == get_shard_group(kCatalogShard, config.get_group_count())) shards = {&status.catalog_shard};
+    if (drive_group == get_shard_drive_group(kCatalogShard, config.get_drive_group_count()))
+        shards = {&status.catalog_shard};
     for (const ShardStatus& shard : status.shards) {
-        if (shard.log_drive_group == group) shards.push_back(&shard);
+        if (shard.log_drive_group == drive_group) shards.push_back(&shard);
     }
     return shards;
 }
 
-uint8_t HealthAssessment::get_cut_slots(size_t controller, size_t group) const {
+uint8_t HealthAssessment::get_cut_slots(size_t controller, size_t drive_group) const {
     const std::vector<uint8_t>& own_slots = status.controllers[controller].reachable_slots;
     const std::vector<uint8_t>& peer_slots = status.controllers[1 - controller].reachable_slots;
-    return group < std::min(own_slots.size(), peer_slots.size()) ? peer_slots[group] & ~own_slots[group] : 0;
+    return drive_group < std::min(own_slots.size(), peer_slots.size())
+               ? peer_slots[drive_group] & ~own_slots[drive_group]
+               : 0;
 }
 
 std::string format_volume_names(std::span<const std::string> names) {

@@ -19,9 +19,9 @@ struct HealthAssessment {
     // `action` must work in the state that `status` describes.
     void add_problem(Health health, std::string description, std::string action);
     // The shards whose logs are on the drive group, including the catalog shard.
-    std::vector<const ShardStatus*> list_drive_group_shards(size_t group) const;
+    std::vector<const ShardStatus*> list_drive_group_shards(size_t drive_group) const;
     // The slots of the drive group that only the peer of `controller` reaches.
-    uint8_t get_cut_slots(size_t controller, size_t group) const;
+    uint8_t get_cut_slots(size_t controller, size_t drive_group) const;
 };
 
 // The end of a description that names volumes, or nothing if `names` is empty.

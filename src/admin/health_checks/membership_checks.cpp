@@ -14,8 +14,8 @@ void check_drive(HealthAssessment& assessment, size_t index, size_t member_count
     const std::string& name = assessment.config.drives[index].name;
     if (drive.is_refused) return;
     const auto is_cut_off = [&](size_t controller) {
-        return std::bitset<kGroupSize>(assessment.get_cut_slots(controller, index / kGroupSize))
-            .test(index % kGroupSize);
+        return std::bitset<kDriveGroupSize>(assessment.get_cut_slots(controller, index / kDriveGroupSize))
+            .test(index % kDriveGroupSize);
     };
     if (is_cut_off(0) || is_cut_off(1)) return;  // See check_progress.
     if (!drive.is_responding) {
@@ -60,36 +60,36 @@ bool can_read_every_strip(const ArrayStatus& status, size_t index) {
 }
 
 std::span<const DriveStatus> get_group_drives(const HealthAssessment& assessment, size_t index) {
-    return std::span(assessment.status.drives).subspan(index / kGroupSize * kGroupSize, kGroupSize);
+    return std::span(assessment.status.drives).subspan(index / kDriveGroupSize * kDriveGroupSize, kDriveGroupSize);
 }
 
 // Whether the drives of the drive group that satisfy `predicate`, other than `index`, suffice to decode a segment.
 bool has_enough_other_drives(const HealthAssessment& assessment, size_t index,
                              bool (*predicate)(const ArrayStatus&, size_t)) {
     size_t count = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        const size_t other_index = index / kGroupSize * kGroupSize + slot;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        const size_t other_index = index / kDriveGroupSize * kDriveGroupSize + slot;
         count += other_index != index && predicate(assessment.status, other_index);
     }
     return count >= kDataStripCount;
 }
 
 std::string find_stop_obstacle(const HealthAssessment& assessment, size_t index, bool has_spare_member) {
-    const size_t group = index / kGroupSize;
+    const size_t drive_group = index / kDriveGroupSize;
     const std::string& name = assessment.config.drives[index].name;
     if (!has_spare_member) {
         return fmt::format("without {}, drive group {} would exceed the failure budget of 2 drives, or is not serving",
-                           name, group);
+                           name, drive_group);
     }
     if (!assessment.status.drives[index].is_responding ||
         has_enough_other_drives(assessment, index, can_read_every_strip))
         return "";
     return fmt::format("without {}, fewer than {} drives of drive group {} could read all their strips", name,
-                       kDataStripCount, group);
+                       kDataStripCount, drive_group);
 }
 
 std::string find_replacement_obstacle(const HealthAssessment& assessment, size_t index) {
-    const size_t group = index / kGroupSize;
+    const size_t drive_group = index / kDriveGroupSize;
     const std::string& name = assessment.config.drives[index].name;
     // Replacing a failed drive restores redundancy, so it does not wait for drives that have only just started.
     const auto is_verified = [](const DriveStatus& drive) {
@@ -100,14 +100,14 @@ std::string find_replacement_obstacle(const HealthAssessment& assessment, size_t
     for (const DriveStatus& drive : get_group_drives(assessment, index)) {
         if (!drive.is_responding) continue;
         if (drive.report.local_disk.absent_object_count > 0)
-            return fmt::format("the bucket lacks strips of drive group {}, so {} may hold their last copies", group,
-                               name);
+            return fmt::format("the bucket lacks strips of drive group {}, so {} may hold their last copies",
+                               drive_group, name);
         if (drive.report.local_disk.bucket_identity == BucketIdentity::kMismatched ||
             (needs_every_drive && !reaches_array_bucket(drive))) {
             return fmt::format(
                 "not every drive of drive group {} reaches the array's bucket, so {} may hold the last copies of "
                 "strips",
-                group, name);
+                drive_group, name);
         }
     }
     // An absent object can go unnoticed for a long time, so the other local disks must suffice by themselves.
@@ -115,35 +115,35 @@ std::string find_replacement_obstacle(const HealthAssessment& assessment, size_t
         has_enough_other_drives(assessment, index, has_every_local_strip))
         return "";
     return fmt::format("without {}, fewer than {} local disks of drive group {} would be known to be complete", name,
-                       kDataStripCount, group);
+                       kDataStripCount, drive_group);
 }
 
-void check_members(HealthAssessment& assessment, size_t group) {
-    std::bitset<kGroupSize> members;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        const DriveStatus& drive = assessment.status.drives[group * kGroupSize + slot];
+void check_members(HealthAssessment& assessment, size_t drive_group) {
+    std::bitset<kDriveGroupSize> members;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        const DriveStatus& drive = assessment.status.drives[drive_group * kDriveGroupSize + slot];
         members[slot] = drive.is_responding && !drive.report.is_log_hung;
     }
-    std::bitset<kGroupSize> lagging_members;
-    bool is_group_owned = !assessment.status.shards.empty();
+    std::bitset<kDriveGroupSize> lagging_members;
+    bool is_drive_group_owned = !assessment.status.shards.empty();
     // A shard without an owner admits no drive, and has a problem of its own.
-    std::bitset<kGroupSize> known_members = is_group_owned ? members : 0;
-    for (const ShardStatus* shard : assessment.list_drive_group_shards(group)) {
+    std::bitset<kDriveGroupSize> known_members = is_drive_group_owned ? members : 0;
+    for (const ShardStatus* shard : assessment.list_drive_group_shards(drive_group)) {
         if (shard->shard != kCatalogShard) known_members &= shard->live_member_mask;
         if (shard->owner) members &= shard->live_member_mask;
         lagging_members |= shard->lagging_member_mask;
-        is_group_owned &= shard->owner.has_value();
+        is_drive_group_owned &= shard->owner.has_value();
     }
     const size_t voter_count = members.count();
     members &= ~lagging_members;
     const size_t spare_count = std::max(members.count(), kFenceQuorum) - kFenceQuorum;
     assessment.report.tolerable_drive_failures =
-        std::min(assessment.report.tolerable_drive_failures, is_group_owned ? spare_count : 0);
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        const size_t index = group * kGroupSize + slot;
+        std::min(assessment.report.tolerable_drive_failures, is_drive_group_owned ? spare_count : 0);
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        const size_t index = drive_group * kDriveGroupSize + slot;
         const size_t other_count = members.count() - members[slot];
         const std::string obstacle =
-            find_stop_obstacle(assessment, index, is_group_owned && other_count >= kFenceQuorum);
+            find_stop_obstacle(assessment, index, is_drive_group_owned && other_count >= kFenceQuorum);
         assessment.report.drives[index] = {members[slot] && known_members[slot], obstacle.empty()};
         assessment.report.drives[index].replacement_obstacle =
             obstacle.empty() ? find_replacement_obstacle(assessment, index) : obstacle;
@@ -154,8 +154,9 @@ void check_members(HealthAssessment& assessment, size_t group) {
 }  // namespace
 
 void check_membership(HealthAssessment& assessment) {
-    assessment.report.tolerable_drive_failures = kGroupSize - kFenceQuorum;
-    for (size_t group = 0; group < assessment.config.get_group_count(); ++group) check_members(assessment, group);
+    assessment.report.tolerable_drive_failures = kDriveGroupSize - kFenceQuorum;
+    for (size_t drive_group = 0; drive_group < assessment.config.get_drive_group_count(); ++drive_group)
+        check_members(assessment, drive_group);
 }
 
 }  // namespace vdarray

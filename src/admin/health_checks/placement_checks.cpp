@@ -21,11 +21,11 @@ void check_node_placement(HealthAssessment& assessment) {
     if (are_controllers_together) add_warning("both controllers", config.controllers[0].host);
     std::map<std::pair<size_t, std::string>, size_t> drive_counts;
     for (size_t index = 0; index < config.drives.size(); ++index)
-        ++drive_counts[{index / kGroupSize, config.drives[index].host}];
+        ++drive_counts[{index / kDriveGroupSize, config.drives[index].host}];
     for (const auto& [location, count] : drive_counts) {
-        const auto& [group, host] = location;
-        if (count > kGroupSize - kFenceQuorum)
-            add_warning(fmt::format("{} drives of drive group {}", count, group), host);
+        const auto& [drive_group, host] = location;
+        if (count > kDriveGroupSize - kFenceQuorum)
+            add_warning(fmt::format("{} drives of drive group {}", count, drive_group), host);
     }
 }
 

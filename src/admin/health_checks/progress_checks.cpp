@@ -9,10 +9,10 @@ namespace {
 
 std::string format_drive_names(const HealthAssessment& assessment, size_t group, SlotMask slots) {
     // The peer can know of an expansion before this controller does.
-    if (group >= assessment.config.get_group_count()) return fmt::format("drives of drive group {}", group);
+    if (group >= assessment.config.get_drive_group_count()) return fmt::format("drives of drive group {}", group);
     std::vector<std::string_view> names;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        if (has_slot(slots, slot)) names.emplace_back(assessment.config.drives[group * kGroupSize + slot].name);
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        if (has_slot(slots, slot)) names.emplace_back(assessment.config.drives[group * kDriveGroupSize + slot].name);
     }
     return fmt::to_string(fmt::join(names, ", "));
 }
@@ -38,7 +38,7 @@ std::pair<std::string, std::string> describe_wait(const HealthAssessment& assess
 }
 
 void check_links(HealthAssessment& assessment, size_t index) {
-    for (size_t group = 0; group < assessment.config.get_group_count(); ++group) {
+    for (size_t group = 0; group < assessment.config.get_drive_group_count(); ++group) {
         const SlotMask slots = assessment.get_cut_slots(index, group);
         if (slots == 0) continue;
         assessment.add_problem(

@@ -23,7 +23,7 @@ bool is_moving_shards(const HealthAssessment& assessment) {
 std::string get_outage_reason(const HealthAssessment& assessment, const ShardStatus& shard) {
     if (!shard.problem.empty()) return shard.problem;
     if (!shard.owner) return is_moving_shards(assessment) ? "" : "takeover has not finished";
-    if (std::bitset<kGroupSize>(shard.live_member_mask).count() < kFenceQuorum) {
+    if (std::bitset<kDriveGroupSize>(shard.live_member_mask).count() < kFenceQuorum) {
         return "more than 2 drives of the group have failed";
     }
     return "";
@@ -32,9 +32,9 @@ std::string get_outage_reason(const HealthAssessment& assessment, const ShardSta
 // Empty if the drives have returned since the last attempt at takeover, or if only this controller reaches them.
 std::vector<std::string> list_awaited_drives(const HealthAssessment& assessment, const ShardStatus& shard) {
     std::vector<std::string> names;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        const size_t index = shard.log_drive_group * kGroupSize + slot;
-        if (index < assessment.status.drives.size() && std::bitset<kGroupSize>(shard.outage.silent_slots)[slot] &&
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        const size_t index = shard.log_drive_group * kDriveGroupSize + slot;
+        if (index < assessment.status.drives.size() && std::bitset<kDriveGroupSize>(shard.outage.silent_slots)[slot] &&
             !assessment.status.drives[index].is_responding) {
             names.push_back(assessment.config.drives[index].name);
         }

@@ -10,24 +10,24 @@ namespace {
 constexpr Duration kDriveTimeout = 30s;
 constexpr Epoch kCreationEpoch = Epoch::make(1, 0, 0);
 
-Task<Status> wait_for_drives(DriveGroup& group) {
+Task<Status> wait_for_drives(DriveGroup& drive_group) {
     const Executor& executor = co_await GetExecutor{};
     const Instant deadline = executor.get_time() + kDriveTimeout;
-    while (group.get_responding_slots() != kAllSlots && executor.get_time() < deadline) {
-        co_await group.get_changed().wait_for(deadline - executor.get_time());
+    while (drive_group.get_responding_slots() != kAllSlots && executor.get_time() < deadline) {
+        co_await drive_group.get_changed().wait_for(deadline - executor.get_time());
     }
-    const SlotMask silent_slots = kAllSlots & ~group.get_responding_slots();
+    const SlotMask silent_slots = kAllSlots & ~drive_group.get_responding_slots();
     if (silent_slots == 0) co_return Status();
     co_return make_error(StatusCode::kUnavailable, "every drive must be running, and {} did not respond: {}",
-                         group.get_drive_names(silent_slots),
-                         get_message(group.get_last_error(std::countr_zero(silent_slots))));
+                         drive_group.get_drive_names(silent_slots),
+                         get_message(drive_group.get_last_error(std::countr_zero(silent_slots))));
 }
 
 // Controllers start as soon as a drive has the catalog, so their fence of that root is no error.
-Task<Status> store_root(DriveGroup& group, Root root) {
+Task<Status> store_root(DriveGroup& drive_group, Root root) {
     std::vector<Task<Result<Response<StoreRoot::Reply>>>> calls;
-    calls.reserve(kGroupSize);
-    for (size_t slot = 0; slot < kGroupSize; ++slot) calls.push_back(group.call(slot, StoreRoot{root}));
+    calls.reserve(kDriveGroupSize);
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) calls.push_back(drive_group.call(slot, StoreRoot{root}));
     const bool is_final_root = root.shard == kCatalogShard && root.revision != Root::kRetiredRevision;
     for (const auto& response : co_await await_all(std::move(calls))) {
         CO_RETURN_IF_ERROR(response.status());
@@ -42,18 +42,18 @@ Task<Status> store_root(DriveGroup& group, Root root) {
 }  // namespace
 
 ArrayFormatter::ArrayFormatter(const Runtime& runtime, const Config& config) : runtime_(runtime) {
-    for (size_t index = 0; index < config.get_group_count(); ++index) {
-        groups_.push_back(std::make_unique<DriveGroup>(runtime, config, index, [] { return DriveHeartbeat{}; }));
+    for (size_t index = 0; index < config.get_drive_group_count(); ++index) {
+        drive_groups_.push_back(std::make_unique<DriveGroup>(runtime, config, index, [] { return DriveHeartbeat{}; }));
     }
 }
 
 Task<Result<Root>> ArrayFormatter::inspect_drives() {
     ArrayId array_id = 0;
-    for (size_t index = 0; index < groups_.size(); ++index) {
-        DriveGroup& group = *groups_[index];
-        CO_RETURN_IF_ERROR(co_await wait_for_drives(group));
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
-            const ArrayId drive_array_id = group.get_report(slot).array_id;
+    for (size_t index = 0; index < drive_groups_.size(); ++index) {
+        DriveGroup& drive_group = *drive_groups_[index];
+        CO_RETURN_IF_ERROR(co_await wait_for_drives(drive_group));
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+            const ArrayId drive_array_id = drive_group.get_report(slot).array_id;
             if (drive_array_id == 0) continue;
             Result<bool> is_used = co_await has_been_in_service(index, slot);
             if (is_used.ok() && !*is_used && array_id == 0) is_used = co_await has_served_elsewhere(drive_array_id);
@@ -61,7 +61,7 @@ Task<Result<Root>> ArrayFormatter::inspect_drives() {
             if (*is_used || (array_id != 0 && array_id != drive_array_id)) {
                 co_return make_error(StatusCode::kAlreadyExists,
                                      "{} belongs to array {:016x}; every drive must be blank",
-                                     group.get_drive_names(get_slot_bit(slot)), drive_array_id);
+                                     drive_group.get_drive_names(get_slot_bit(slot)), drive_array_id);
             }
             array_id = drive_array_id;
         }
@@ -69,12 +69,12 @@ Task<Result<Root>> ArrayFormatter::inspect_drives() {
     co_return newest_root_;
 }
 
-Task<Result<bool>> ArrayFormatter::has_been_in_service(size_t group_index, size_t slot) {
+Task<Result<bool>> ArrayFormatter::has_been_in_service(size_t drive_group_index, size_t slot) {
     Epoch highest_view;
     Epoch first_epoch;
     for (size_t index = 0; index <= kMaxShardCount; ++index) {
         const ShardId shard = index == kMaxShardCount ? kCatalogShard : index;
-        const auto response = co_await groups_[group_index]->call(slot, QueryShard{shard});
+        const auto response = co_await drive_groups_[drive_group_index]->call(slot, QueryShard{shard});
         CO_RETURN_IF_ERROR(response.status());
         highest_view = std::max(highest_view, response->body.promise.view);
         const std::optional<Root>& root = response->body.root;
@@ -102,8 +102,8 @@ Task<Result<bool>> ArrayFormatter::has_served_elsewhere(ArrayId array_id) {
 }
 
 bool ArrayFormatter::is_first_group_formatted() const {
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        if (groups_.front()->get_report(slot).array_id == 0) return false;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        if (drive_groups_.front()->get_report(slot).array_id == 0) return false;
     }
     return true;
 }
@@ -125,7 +125,7 @@ Task<Status> ArrayFormatter::retire_catalog(Epoch epoch) {
                         .epoch = retired_epoch,
                         .revision = Root::kRetiredRevision,
                         .lineage = newest_root_.lineage};
-        CO_RETURN_IF_ERROR(co_await store_root(*groups_.front(), root));
+        CO_RETURN_IF_ERROR(co_await store_root(*drive_groups_.front(), root));
     }
     co_return Status();
 }
@@ -138,15 +138,15 @@ Task<Status> ArrayFormatter::store_roots(Catalog catalog, Epoch epoch, std::map<
     roots[kCatalogShard].checkpoint.restore_point_ms = catalog.creation_time_ms;
     roots[kCatalogShard].checkpoint.state = encode_catalog(catalog);
     for (auto& [shard, root] : roots) {
-        DriveGroup& group = *groups_[catalog.topology.get_log_drive_group(shard)];
+        DriveGroup& drive_group = *drive_groups_[catalog.topology.get_log_drive_group(shard)];
         root.array_id = catalog.array_id;
         root.shard = shard;
         root.epoch = epoch;
         root.revision = is_restore ? 1 : newest_root_.revision + 1;
         root.commit_sequence = root.checkpoint.flushed_sequence;
-        for (size_t slot = 0; slot < kGroupSize; ++slot) root.members[slot] = group.get_report(slot).member;
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) root.members[slot] = drive_group.get_report(slot).member;
         if (shard == kCatalogShard) CO_RETURN_IF_ERROR(co_await write_objects(roots));
-        CO_RETURN_IF_ERROR(co_await store_root(group, root));
+        CO_RETURN_IF_ERROR(co_await store_root(drive_group, root));
     }
     co_return Status();
 }
@@ -174,7 +174,7 @@ Task<Result<ArrayId>> create_array(Runtime runtime, const Config& config) {
         co_return make_error(StatusCode::kAlreadyExists, "the drives hold the restored array {:016x}", started_id);
     }
     Catalog catalog{started_id != 0 ? started_id : runtime.random.generate_id(), 1, config.array.shard_count};
-    catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_group_count());
+    catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_drive_group_count());
     catalog.bucket_locations.fill(get_bucket_location(config));
     catalog.creation_time_ms = runtime.executor.get_unix_time_ms();
     std::map<ShardId, Root> roots;

@@ -21,13 +21,13 @@ public:
     Task<Status> store_roots(Catalog catalog, Epoch epoch, std::map<ShardId, Root> roots);
 
 private:
-    Task<Result<bool>> has_been_in_service(size_t group_index, size_t slot);
+    Task<Result<bool>> has_been_in_service(size_t drive_group_index, size_t slot);
     Task<Result<bool>> has_served_elsewhere(ArrayId array_id);
     Task<Status> retire_catalog(Epoch epoch);
     Task<Status> write_objects(const std::map<ShardId, Root>& roots);
 
     Runtime runtime_;
-    std::vector<std::unique_ptr<DriveGroup>> groups_;
+    std::vector<std::unique_ptr<DriveGroup>> drive_groups_;
     Root newest_root_;
 };
 

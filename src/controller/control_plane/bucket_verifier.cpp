@@ -35,11 +35,11 @@ BucketVerifier::BucketVerifier(const Runtime& runtime, const Config& config, Con
 
 BucketVerifier::Connections BucketVerifier::get_connections() const {
     Connections connections;
-    for (size_t drive = 0; drive < drives_.get_drive_group_count() * kGroupSize; ++drive) {
-        const DriveGroup& group = drives_.get_group(drive / kGroupSize);
-        const size_t slot = drive % kGroupSize;
-        if (!has_slot(group.get_responding_slots(), slot) || group.get_report(slot).array_id == 0) continue;
-        connections[drive] = group.get_connection_number(slot);
+    for (size_t drive = 0; drive < drives_.get_drive_group_count() * kDriveGroupSize; ++drive) {
+        const DriveGroup& drive_group = drives_.get_drive_group(drive / kDriveGroupSize);
+        const size_t slot = drive % kDriveGroupSize;
+        if (!has_slot(drive_group.get_responding_slots(), slot) || drive_group.get_report(slot).array_id == 0) continue;
+        connections[drive] = drive_group.get_connection_number(slot);
     }
     return connections;
 }
@@ -122,11 +122,12 @@ Task<BucketVerifier::Survey> BucketVerifier::take_survey(ReadBucketToken request
         quorum.set_value();  // Also after an error, because the calls to the drives have no timeout.
     }));
     for (const auto& [drive, connection] : survey.connections) {
-        DriveGroup& group = drives_.get_group(drive / kGroupSize);
-        requests.spawn(forward_result(group.call(drive % kGroupSize, request), [&, drive](const auto& response) {
-            if (response.ok()) survey.drive_replies[drive] = response->body;
-            finish_request();
-        }));
+        DriveGroup& drive_group = drives_.get_drive_group(drive / kDriveGroupSize);
+        requests.spawn(
+            forward_result(drive_group.call(drive % kDriveGroupSize, request), [&, drive](const auto& response) {
+                if (response.ok()) survey.drive_replies[drive] = response->body;
+                finish_request();
+            }));
     }
     co_await quorum.get_future();
     const Duration elapsed = runtime_.executor.get_time() - start_time;
@@ -167,8 +168,10 @@ bool BucketVerifier::is_view_decided(const Survey& survey) const {
         if (const auto reply = survey.drive_replies.find(drive); reply != survey.drive_replies.end()) {
             if (reply->second.token != survey.own_reply->token) return false;
             verified_count += reply->second.is_verified;
-        } else if (drive / kGroupSize < drives_.get_drive_group_count()) {  // The count can shrink during a survey.
-            const DriveHeartbeat::Reply& report = drives_.get_group(drive / kGroupSize).get_report(drive % kGroupSize);
+        } else if (drive / kDriveGroupSize <
+                   drives_.get_drive_group_count()) {  // The count can shrink during a survey.
+            const DriveHeartbeat::Reply& report =
+                drives_.get_drive_group(drive / kDriveGroupSize).get_report(drive % kDriveGroupSize);
             missing_verified_count += report.local_disk.bucket_identity == BucketIdentity::kVerified;
         }
     }
@@ -221,11 +224,11 @@ Task<> BucketVerifier::update_known_locations(ArrayId array_id) {
     if (guard_.get_identity() == BucketIdentity::kVerified) co_return;
     // A drive with a hung log device never replies, so a quorum of roots ends the wait.
     std::vector<Root> roots;
-    size_t open_count = kGroupSize;
+    size_t open_count = kDriveGroupSize;
     const Promise<> completion;
     TaskScope queries(runtime_.executor);
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        auto query = drives_.get_catalog_group().call(slot, QueryShard{kCatalogShard});
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        auto query = drives_.get_catalog_drive_group().call(slot, QueryShard{kCatalogShard});
         queries.spawn(forward_result(std::move(query), [&](const auto& response) {
             if (response.ok() && response->body.root && response->body.root->array_id == array_id) {
                 roots.push_back(*response->body.root);
@@ -259,7 +262,7 @@ void BucketVerifier::announce_token(ArrayId array_id, const BucketToken& token) 
     announced_serial_number_ = token.serial_number;
     guard_.set_expected_token(message);
     for (const auto& [drive, connection] : get_connections()) {
-        if (Channel* channel = drives_.get_group(drive / kGroupSize).get_channel(drive % kGroupSize))
+        if (Channel* channel = drives_.get_drive_group(drive / kDriveGroupSize).get_channel(drive % kDriveGroupSize))
             channel->send(message);
     }
 }
@@ -270,7 +273,7 @@ bool BucketVerifier::send_verdicts(const Survey& survey, bool is_current) {
     for (const auto& [drive, reply] : survey.drive_replies) {
         const uint64_t connection = survey.connections.at(drive);
         if (!connections.contains(drive) || connections[drive] != connection) continue;
-        Channel* channel = drives_.get_group(drive / kGroupSize).get_channel(drive % kGroupSize);
+        Channel* channel = drives_.get_drive_group(drive / kDriveGroupSize).get_channel(drive % kDriveGroupSize);
         if (channel == nullptr) continue;
         const bool is_token_fresh =
             connections_before_write_.contains(drive) && connections_before_write_[drive] == connection;

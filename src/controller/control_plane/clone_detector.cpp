@@ -36,7 +36,7 @@ Task<> CloneDetector::run_detection() {
     if (is_rule_enabled(Rule::kReportForeignRootCopy) && is_rule_enabled(Rule::kAdvanceIdleCatalog) &&
         is_rule_enabled(Rule::kRestoreUnderNewId))
         co_await await_either(await_either(wait_for_earlier_detection(), wait_for_unchanged_tokens()),
-                              wait_for_catalog_comparison(drives_.get_catalog_group()));
+                              wait_for_catalog_comparison(drives_.get_catalog_drive_group()));
     other_activity_ = ArrayActivity::kStopped;
     drives_.announce_token_writes();
 }
@@ -53,8 +53,8 @@ Task<bool> CloneDetector::record_token(ArrayId array_id, ControllerIndex control
             quorum.set_value();
     };
     token_records_.cancel_all();
-    for (size_t slot = 0; slot < kGroupSize; ++slot)
-        token_records_.spawn(forward_result(drives_.get_catalog_group().call(slot, request), count_reply));
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot)
+        token_records_.spawn(forward_result(drives_.get_catalog_drive_group().call(slot, request), count_reply));
     co_return (co_await await_with_timeout(quorum.get_future(), kDriveReplyTimeout)).has_value();
 }
 
@@ -69,10 +69,10 @@ Task<std::array<uint64_t, kControllerCount>> CloneDetector::read_recorded_serial
         }
     };
     std::vector<Task<>> calls;
-    calls.reserve(kGroupSize);
-    for (size_t slot = 0; slot < kGroupSize; ++slot)
+    calls.reserve(kDriveGroupSize);
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot)
         calls.push_back(
-            forward_result(drives_.get_catalog_group().call(slot, ExchangeLogProgress{array_id}), add_reply));
+            forward_result(drives_.get_catalog_drive_group().call(slot, ExchangeLogProgress{array_id}), add_reply));
     co_await await_with_timeout(await_all(std::move(calls)), kDriveReplyTimeout);
     co_return serial_numbers;
 }

@@ -27,8 +27,8 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       peer_(runtime, config_, *this),
       catalog_store_(runtime, peer_),
       catalog_takeover_(config_, context.controller, kCatalogShard, std::bind_front(&Coordinator::check_restart, this)),
-      catalog_(runtime.replace_object_store(catalog_store_), config_, drives_.get_catalog_group(), catalog_takeover_,
-               peer_, workers_, std::bind_front(&Coordinator::apply_catalog, this)),
+      catalog_(runtime.replace_object_store(catalog_store_), config_, drives_.get_catalog_drive_group(),
+               catalog_takeover_, peer_, workers_, std::bind_front(&Coordinator::apply_catalog, this)),
       registry_(runtime, config_, drives_, catalog_),
       log_mover_(config_, context.controller, drives_, catalog_),
       collector_(runtime, config_, peer_, workers_, drives_, catalog_.get_snapshot()),
@@ -84,10 +84,10 @@ Task<> Coordinator::run_roles() {
 // This process must never serve again, and would keep the restored array's controller out as a duplicate.
 Task<> Coordinator::stand_by_until_restore() {
     enter_standby();
-    const DriveGroup& group = drives_.get_catalog_group();
+    const DriveGroup& drive_group = drives_.get_catalog_drive_group();
     const ArrayId array_id = restarts_.get_refused_array_id();
     while (check_array_id().ok() &&
-           count_slots(group.get_responding_slots() & ~group.get_slots_of_array(array_id)) < kFenceQuorum) {
+           count_slots(drive_group.get_responding_slots() & ~drive_group.get_slots_of_array(array_id)) < kFenceQuorum) {
         co_await sleep_for(config_.array.heartbeat_interval);
     }
     on_fatal_error_(make_error(
@@ -102,12 +102,12 @@ Task<> Coordinator::run_election_round(Instant start_time) {
     const Duration elapsed = runtime_.executor.get_time() - start_time;
     const bool has_waited = elapsed > 2 * config_.array.failure_timeout;
     if (!survey.has_catalog_quorum || survey.catalog_epoch == Epoch{}) {
-        const DriveGroup& group = drives_.get_catalog_group();
-        const SlotMask silent_slots = kAllSlots & ~group.get_responding_slots();
+        const DriveGroup& drive_group = drives_.get_catalog_drive_group();
+        const SlotMask silent_slots = kAllSlots & ~drive_group.get_responding_slots();
         if (silent_slots != 0) {
             catalog_outage_ = {OutageCause::kSilentDrives, silent_slots};
             catalog_problem_ =
-                fmt::format("{}; waiting for {}", kTakeoverCondition, group.get_drive_names(silent_slots));
+                fmt::format("{}; waiting for {}", kTakeoverCondition, drive_group.get_drive_names(silent_slots));
         } else if (survey.is_complete) {
             catalog_outage_ = {OutageCause::kNoArray};
             catalog_problem_ = "the log devices hold no catalog";
@@ -138,9 +138,9 @@ Task<> Coordinator::run_election_round(Instant start_time) {
 // not reach the new array.
 Status Coordinator::check_array_id() const {
     size_t foreign_count = 0;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         foreign_count += drives_.find_process(slot) == nullptr &&
-                         absl::IsPermissionDenied(drives_.get_catalog_group().get_last_error(slot));
+                         absl::IsPermissionDenied(drives_.get_catalog_drive_group().get_last_error(slot));
     }
     if (!catalog_.get_snapshot() || foreign_count < kFenceQuorum) return {};
     return make_error(StatusCode::kFailedPrecondition,
@@ -152,7 +152,7 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     change_state([](PeerState& state) { state.role = ControllerRole::kCandidate; });
     catalog_takeover_.record_promise({.epoch = survey.catalog_epoch});
     Result<RecoveredShard> shard =
-        co_await catalog_takeover_.try_to_acquire(drives_.get_catalog_group(), survey.array_id, std::nullopt);
+        co_await catalog_takeover_.try_to_acquire(drives_.get_catalog_drive_group(), survey.array_id, std::nullopt);
     Result<Catalog> catalog = shard.ok() ? co_await load_catalog(shard->root) : shard.status();
     if (!catalog.ok()) {
         if (!absl::IsAborted(catalog.status())) {
@@ -191,11 +191,12 @@ Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
     if (!catalog.ok()) {
         on_fatal_error_(catalog.status());
     } else if (catalog->topology.drives.empty()) {
-        auto topology = co_await discover_topology(config_, drives_.get_catalog_group(), root, catalog->shard_count);
+        auto topology =
+            co_await discover_topology(config_, drives_.get_catalog_drive_group(), root, catalog->shard_count);
         CO_RETURN_IF_ERROR(topology.status());
         catalog->topology = *std::move(topology);
     } else if (!is_rule_enabled(Rule::kUseStoredTopology)) {
-        catalog->topology = make_initial_topology(config_, catalog->shard_count, config_.get_group_count());
+        catalog->topology = make_initial_topology(config_, catalog->shard_count, config_.get_drive_group_count());
     }
     co_return catalog;
 }
@@ -339,8 +340,9 @@ Task<> Coordinator::run_balancing() {
         const std::vector<DriveStatus> drives = drives_.get_statuses();
         for (ControllerReport& report : reports) {
             std::vector<SlotMask>& slots = report.controller.reachable_slots;
-            for (size_t drive = 0; drive < std::min(drives.size(), slots.size() * kGroupSize); ++drive) {
-                if (drives[drive].report.is_log_hung) slots[drive / kGroupSize] &= ~get_slot_bit(drive % kGroupSize);
+            for (size_t drive = 0; drive < std::min(drives.size(), slots.size() * kDriveGroupSize); ++drive) {
+                if (drives[drive].report.is_log_hung)
+                    slots[drive / kDriveGroupSize] &= ~get_slot_bit(drive % kDriveGroupSize);
             }
         }
         leadership_->resolve_stalls(reports, interval);
@@ -375,7 +377,7 @@ Task<> Coordinator::run_health_checks() {
 
         // Such a controller can confirm no reply, and may not learn of a new view.
         const bool is_isolated =
-            count_slots(drives_.get_catalog_group().get_responding_slots()) < kWriteQuorum && !peer_state_;
+            count_slots(drives_.get_catalog_drive_group().get_responding_slots()) < kWriteQuorum && !peer_state_;
         // A hand-over needs the catalog, which only the peer can acquire.
         const bool is_waiting_for_bucket = state_.is_handing_over && !catalog_problem_.empty() &&
                                            catalog_outage_.cause == OutageCause::kUnverifiedLogs;
@@ -399,7 +401,7 @@ Task<> Coordinator::run_health_checks() {
 Task<> Coordinator::run_vacant_slot_checks() {
     while (true) {
         co_await sleep_for(config_.array.failure_timeout);
-        if (!state_.is_active()) co_await catalog_takeover_.check_vacant_slots(drives_.get_catalog_group());
+        if (!state_.is_active()) co_await catalog_takeover_.check_vacant_slots(drives_.get_catalog_drive_group());
     }
 }
 
@@ -470,7 +472,7 @@ bool Coordinator::does_peer_reach_awaited_drives(size_t drive_group, const Shard
 bool Coordinator::is_unable_to_replace_peer() const {
     if (peer_state_ && is_eligible(peer_state_->fitness)) return false;
     return drives_.get_last_survey().peer.value_or(ControllerPresence{}).is_active &&
-           catalog_takeover_.lacks_catalog_members(drives_.get_catalog_group());
+           catalog_takeover_.lacks_catalog_members(drives_.get_catalog_drive_group());
 }
 
 // A fence quorum of responding drives is not enough if some of them are blank or have restarted.
@@ -502,18 +504,18 @@ bool Coordinator::is_stalled_by_partition() const {
     const std::vector<SlotMask> own_slots = collector_.get_reachable_slots();
     const std::vector<SlotMask> peer_slots = get_peer_reachable_slots();
     int peer_advantage = 0;
-    for (size_t group = 0; group < std::min(own_slots.size(), peer_slots.size()); ++group) {
-        peer_advantage += std::popcount(peer_slots[group]) - std::popcount(own_slots[group]);
+    for (size_t drive_group = 0; drive_group < std::min(own_slots.size(), peer_slots.size()); ++drive_group) {
+        peer_advantage += std::popcount(peer_slots[drive_group]) - std::popcount(own_slots[drive_group]);
     }
     const auto can_only_peer_acquire = [&](const ShardStatus& shard) {
-        const size_t group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
-        return !shard.problem.empty() && count_reachable_drives(peer_slots, group) == kGroupSize &&
-               count_reachable_drives(own_slots, group) < kGroupSize;
+        const size_t drive_group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
+        return !shard.problem.empty() && count_reachable_drives(peer_slots, drive_group) == kDriveGroupSize &&
+               count_reachable_drives(own_slots, drive_group) < kDriveGroupSize;
     };
     // The peer's drives can be insufficient too, so it gets one attempt per partition.
     const auto may_peer_acquire = [&](const ShardStatus& shard) {
-        const size_t group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
-        return !shard.problem.empty() && does_peer_reach_awaited_drives(group, shard.outage) &&
+        const size_t drive_group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
+        return !shard.problem.empty() && does_peer_reach_awaited_drives(drive_group, shard.outage) &&
                slots_at_last_yield_ != std::pair(own_slots, peer_slots);
     };
     if (std::ranges::any_of(collector_.get_local_shards(), may_peer_acquire)) return true;
@@ -532,15 +534,17 @@ bool Coordinator::should_yield_to_peer() const {
 bool Coordinator::can_peer_acquire_served_shards() const {
     const std::vector<SlotMask> own_slots = collector_.get_reachable_slots();
     const std::vector<SlotMask> peer_slots = get_peer_reachable_slots();
-    for (size_t group = 0; group < own_slots.size(); ++group) {
-        if (count_slots(own_slots[group]) >= kFenceQuorum && count_reachable_drives(peer_slots, group) < kFenceQuorum)
+    for (size_t drive_group = 0; drive_group < own_slots.size(); ++drive_group) {
+        if (count_slots(own_slots[drive_group]) >= kFenceQuorum &&
+            count_reachable_drives(peer_slots, drive_group) < kFenceQuorum)
             return false;
     }
     // A drive that only the peer reaches may be a member.
     return std::ranges::all_of(collector_.get_local_shards(), [&](const ShardStatus& shard) {
-        const size_t group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
-        return !shard.problem.empty() || count_reachable_drives(own_slots, group) < kFenceQuorum ||
-               count_slots(peer_slots[group] & (shard.live_member_mask | ~own_slots[group])) >= kFenceQuorum;
+        const size_t drive_group = catalog_.get_snapshot()->topology.get_log_drive_group(shard.shard);
+        return !shard.problem.empty() || count_reachable_drives(own_slots, drive_group) < kFenceQuorum ||
+               count_slots(peer_slots[drive_group] & (shard.live_member_mask | ~own_slots[drive_group])) >=
+                   kFenceQuorum;
     });
 }
 

@@ -160,8 +160,8 @@ Task<> Coordinator::run_fill_measurement() {
 
 Task<uint64_t> Coordinator::start_verification(bool is_quick) {
     const VerifyStrips request{runtime_.random.generate_id(), is_quick};
-    for (size_t drive = 0; drive < drives_.get_drive_group_count() * kGroupSize; ++drive) {
-        Channel* channel = drives_.get_group(drive / kGroupSize).get_channel(drive % kGroupSize);
+    for (size_t drive = 0; drive < drives_.get_drive_group_count() * kDriveGroupSize; ++drive) {
+        Channel* channel = drives_.get_drive_group(drive / kDriveGroupSize).get_channel(drive % kDriveGroupSize);
         if (channel != nullptr) channel->send(request);
     }
     const auto is_starting = [&](const DriveStatus& drive) {

@@ -103,7 +103,7 @@ void DriveRegistry::apply_catalog(const Catalog& catalog) {
         // All addresses may have changed while the array was stopped, so the members that supplied the catalog keep the
         // file's. Any other process there can be a duplicate or a replaced drive, and must announce itself.
         const SlotMask members = catalog_.get_log() != nullptr ? catalog_.get_log()->get_live_members() : 0;
-        for (size_t index = 0; index < kGroupSize; ++index) {
+        for (size_t index = 0; index < kDriveGroupSize; ++index) {
             if (has_slot(members, index)) moved_drives_.emplace(index, config_.drives[index]);
         }
         watch_start_time_ = runtime_.executor.get_time();
@@ -179,13 +179,13 @@ Status DriveRegistry::handle_announcement(const NodeIdentity& drive, const Annou
 // The drives of an earlier array announce themselves too, so only those of the file decide which array this is.
 bool DriveRegistry::is_array_confirmed(ArrayId array_id) const {
     size_t confirmation_count = 0;
-    for (size_t index = 0; index < kGroupSize; ++index) {
+    for (size_t index = 0; index < kDriveGroupSize; ++index) {
         const NodeIdentity* process = drives_.find_process(index);
         confirmation_count +=
             process != nullptr && process->array_id != 0 && (array_id == 0 || process->array_id == array_id);
     }
     // The file must locate kFenceQuorum drives, of which as many as the failure budget can be blank.
-    return confirmation_count >= kFenceQuorum - (kGroupSize - kFenceQuorum);
+    return confirmation_count >= kFenceQuorum - (kDriveGroupSize - kFenceQuorum);
 }
 
 Status DriveRegistry::check_announced_drive(const NodeIdentity& drive, const Config& config) {
@@ -253,7 +253,7 @@ Task<Status> DriveRegistry::probe_new_drives(Config config, size_t first_drive_g
     Runtime runtime = runtime_;
     runtime.directory = directory.get();
     const Instant deadline = runtime.executor.get_time() + 3 * config.array.failure_timeout;
-    for (size_t index = first_drive_group * kGroupSize; index < config.drives.size(); ++index) {
+    for (size_t index = first_drive_group * kDriveGroupSize; index < config.drives.size(); ++index) {
         for (const TrafficClass traffic_class : {TrafficClass::kLowLatency, TrafficClass::kBulk}) {
             const ChannelOptions options = make_drive_channel_options(runtime, config, index, traffic_class);
             while (true) {
@@ -275,14 +275,15 @@ Task<Status> DriveRegistry::probe_new_drives(Config config, size_t first_drive_g
             }
         }
     }
-    co_return co_await check_new_drive_buckets(runtime, config, first_drive_group * kGroupSize);
+    co_return co_await check_new_drive_buckets(runtime, config, first_drive_group * kDriveGroupSize);
 }
 
 Status check_expansion(const Topology& topology, const std::vector<DriveNodeConfig>& drives) {
-    if (drives.size() < topology.drives.size() || drives.size() % kGroupSize != 0 || drives.size() > kMaxDriveCount) {
+    if (drives.size() < topology.drives.size() || drives.size() % kDriveGroupSize != 0 ||
+        drives.size() > kMaxDriveCount) {
         return make_error(StatusCode::kInvalidArgument,
                           "{} drives are listed; list the array's {}, then whole drive groups of {}, up to {} drives",
-                          drives.size(), topology.drives.size(), kGroupSize, kMaxDriveCount);
+                          drives.size(), topology.drives.size(), kDriveGroupSize, kMaxDriveCount);
     }
     std::set<std::string> names;
     for (size_t index = 0; index < drives.size(); ++index) {

@@ -6,7 +6,7 @@ namespace vdarray {
 
 DriveWatcher::DriveWatcher(const Runtime& runtime, const Config& config, ControllerIndex controller)
     : runtime_(runtime), config_(config), controller_(controller) {
-    set_drive_group_count(config.get_group_count());
+    set_drive_group_count(config.get_drive_group_count());
     tasks_.spawn(run_contact_monitor());
 }
 
@@ -16,7 +16,7 @@ bool DriveWatcher::is_contact_overdue() const {
 
 Task<> DriveWatcher::run_contact_monitor() {
     while (true) {
-        co_await get_catalog_group().get_updated().wait();
+        co_await get_catalog_drive_group().get_updated().wait();
         const Instant now = runtime_.executor.get_time();
         if (presence_.is_active && is_contact_overdue()) fault_expiry_time_ = now + 2 * config_.array.failure_timeout;
         contact_time_ = now;
@@ -28,27 +28,27 @@ bool DriveWatcher::has_recent_fault() const {
 }
 
 void DriveWatcher::set_drive_group_count(size_t count) {
-    while (groups_.size() < count) {
-        groups_.push_back(
-            std::make_unique<DriveGroup>(runtime_, config_, groups_.size(), [this] { return make_heartbeat(); }));
+    while (drive_groups_.size() < count) {
+        drive_groups_.push_back(
+            std::make_unique<DriveGroup>(runtime_, config_, drive_groups_.size(), [this] { return make_heartbeat(); }));
     }
-    groups_.resize(count);
+    drive_groups_.resize(count);
 }
 
 const NodeIdentity* DriveWatcher::find_process(size_t drive) const {
-    if (drive / kGroupSize >= groups_.size()) return nullptr;
-    const Channel* channel = get_group(drive / kGroupSize).get_channel(drive % kGroupSize);
+    if (drive / kDriveGroupSize >= drive_groups_.size()) return nullptr;
+    const Channel* channel = get_drive_group(drive / kDriveGroupSize).get_channel(drive % kDriveGroupSize);
     return channel == nullptr ? nullptr : &channel->get_peer();
 }
 
 void DriveWatcher::record_refusal_to_start(size_t drive, std::string cause) {
-    refusals_to_start_[drive] = {std::move(cause),
-                                 get_group(drive / kGroupSize).get_connection_number(drive % kGroupSize)};
+    refusals_to_start_[drive] = {
+        std::move(cause), get_drive_group(drive / kDriveGroupSize).get_connection_number(drive % kDriveGroupSize)};
 }
 
 void DriveWatcher::set_presence(ControllerPresence presence) {
     presence_ = presence;
-    get_catalog_group().send_heartbeats();
+    get_catalog_drive_group().send_heartbeats();
 }
 
 DriveHeartbeat DriveWatcher::make_heartbeat() const {
@@ -62,10 +62,10 @@ DriveHeartbeat DriveWatcher::make_heartbeat() const {
 }
 
 DriveSurvey DriveWatcher::get_last_survey() const {
-    const DriveGroup& group = get_catalog_group();
+    const DriveGroup& drive_group = get_catalog_drive_group();
     Reports reports;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        if (has_slot(group.get_responding_slots(), slot)) reports[slot] = group.get_report(slot);
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        if (has_slot(drive_group.get_responding_slots(), slot)) reports[slot] = drive_group.get_report(slot);
     }
     return make_survey(reports);
 }
@@ -76,9 +76,9 @@ Task<DriveSurvey> DriveWatcher::take_survey() {
     const Promise<> quorum;
     const Promise<> completion;
     TaskScope requests(co_await GetExecutor{});
-    size_t open_count = kGroupSize;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        requests.spawn(forward_result(get_catalog_group().call(slot, make_heartbeat()), [&, slot](auto response) {
+    size_t open_count = kDriveGroupSize;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        requests.spawn(forward_result(get_catalog_drive_group().call(slot, make_heartbeat()), [&, slot](auto response) {
             if (response.ok()) reports[slot] = std::move(response->body);
             reply_count += response.ok();
             if (--open_count == 0) completion.set_value();
@@ -114,7 +114,7 @@ DriveSurvey DriveWatcher::make_survey(const Reports& reports) const {
         survey.peer = peer->presence;
     }
     if (survey.peer) survey.peer->lateness.late_percentage = find_highest_peer_lateness();
-    survey.is_complete = reply_count == kGroupSize;
+    survey.is_complete = reply_count == kDriveGroupSize;
     survey.has_catalog_quorum = reply_count >= kFenceQuorum;
     return survey;
 }
@@ -122,10 +122,11 @@ DriveSurvey DriveWatcher::make_survey(const Reports& reports) const {
 // On lossy links a presence with a low age can have been on its way for seconds, and predate the loss.
 uint8_t DriveWatcher::find_highest_peer_lateness() const {
     uint8_t percentage = 0;
-    for (const auto& group : groups_) {
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
-            const std::optional<ObservedPresence>& peer = group->get_report(slot).controllers[1 - controller_];
-            if (has_slot(group->get_responding_slots(), slot) && peer && peer->age < config_.array.failure_timeout)
+    for (const auto& drive_group : drive_groups_) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+            const std::optional<ObservedPresence>& peer = drive_group->get_report(slot).controllers[1 - controller_];
+            if (has_slot(drive_group->get_responding_slots(), slot) && peer &&
+                peer->age < config_.array.failure_timeout)
                 percentage = std::max(percentage, peer->presence.lateness.late_percentage);
         }
     }
@@ -134,17 +135,17 @@ uint8_t DriveWatcher::find_highest_peer_lateness() const {
 
 std::vector<DriveStatus> DriveWatcher::get_statuses() const {
     std::vector<DriveStatus> statuses;
-    for (const auto& group : groups_) {
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
-            const bool is_responding = has_slot(group->get_responding_slots(), slot);
+    for (const auto& drive_group : drive_groups_) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+            const bool is_responding = has_slot(drive_group->get_responding_slots(), slot);
             statuses.push_back({is_responding,
-                                std::string(is_responding ? "" : get_message(group->get_last_error(slot))),
-                                group->get_report(slot)});
+                                std::string(is_responding ? "" : get_message(drive_group->get_last_error(slot))),
+                                drive_group->get_report(slot)});
             DriveStatus& status = statuses.back();
-            status.is_refused = !is_responding && is_handshake_refusal(group->get_last_error(slot));
+            status.is_refused = !is_responding && is_handshake_refusal(drive_group->get_last_error(slot));
             const auto refusal = refusals_to_start_.find(statuses.size() - 1);
             if (!is_responding && !status.is_refused && refusal != refusals_to_start_.end() &&
-                refusal->second.connection_number == group->get_connection_number(slot)) {
+                refusal->second.connection_number == drive_group->get_connection_number(slot)) {
                 status.is_refused = true;
                 status.problem = refusal->second.cause;
             }

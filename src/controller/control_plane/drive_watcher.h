@@ -21,9 +21,9 @@ class DriveWatcher {
 public:
     DriveWatcher(const Runtime& runtime, const Config& config, ControllerIndex controller);
 
-    size_t get_drive_group_count() const { return groups_.size(); }
-    DriveGroup& get_group(size_t index) const { return *groups_[index]; }
-    DriveGroup& get_catalog_group() const { return get_group(kCatalogDriveGroup); }
+    size_t get_drive_group_count() const { return drive_groups_.size(); }
+    DriveGroup& get_drive_group(size_t index) const { return *drive_groups_[index]; }
+    DriveGroup& get_catalog_drive_group() const { return get_drive_group(kCatalogDriveGroup); }
     // Until this is called, the drive groups are those of the configuration file.
     void set_drive_group_count(size_t count);
     // Null unless the drive responds.
@@ -48,7 +48,7 @@ public:
     std::vector<DriveStatus> get_statuses() const;
 
 private:
-    using Reports = std::array<std::optional<DriveHeartbeat::Reply>, kGroupSize>;
+    using Reports = std::array<std::optional<DriveHeartbeat::Reply>, kDriveGroupSize>;
 
     bool is_contact_overdue() const;
     Task<> run_contact_monitor();
@@ -68,7 +68,7 @@ private:
     ControllerPresence presence_;
     bool may_write_tokens_ = false;
     bool has_detected_clone_ = false;
-    std::vector<std::unique_ptr<DriveGroup>> groups_;
+    std::vector<std::unique_ptr<DriveGroup>> drive_groups_;
     Instant contact_time_ = runtime_.executor.get_time();  // With any drive of the catalog's drive group.
     Instant fault_expiry_time_ = Instant::min();
     TaskScope tasks_{runtime_.executor};

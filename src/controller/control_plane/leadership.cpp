@@ -40,7 +40,7 @@ Leadership::Leadership(const Options& options)
       get_status_(options.get_status),
       balancer_(kControllerCount, get_min_controller_load(options.config.controller)),
       failure_timeout_(options.config.array.failure_timeout),
-      stall_resolvers_(kMaxDriveCount / kGroupSize, StallResolver(failure_timeout_)),
+      stall_resolvers_(kMaxDriveCount / kDriveGroupSize, StallResolver(failure_timeout_)),
       placements_(catalog_.get_snapshot()->shard_count),
       tasks_(options.executor) {
     for (size_t shard = 0; shard < placements_.size(); ++shard) {

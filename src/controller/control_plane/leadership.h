@@ -72,7 +72,7 @@ private:
     Duration failure_timeout_;
     std::vector<StallResolver> stall_resolvers_;  // By drive group.
     // By controller: the drive groups in which it reaches a fence quorum.
-    std::array<std::bitset<kMaxDriveCount / kGroupSize>, kControllerCount> reachable_drive_groups_;
+    std::array<std::bitset<kMaxDriveCount / kDriveGroupSize>, kControllerCount> reachable_drive_groups_;
     PeerState leader_;
     std::optional<PeerState> follower_;
     std::vector<Placement> placements_;

@@ -14,8 +14,8 @@ bool LogMover::should_move(ShardId shard) const {
     const Catalog& catalog = *catalog_.get_snapshot();
     const size_t source = catalog.topology.get_log_drive_group(shard);
     const size_t target = catalog.topology.get_target_drive_group(shard);
-    return source != target && drives_.get_group(target).get_slots_of_array(catalog.array_id) == kAllSlots &&
-           count_slots(drives_.get_group(source).get_responding_slots()) >= kFenceQuorum &&
+    return source != target && drives_.get_drive_group(target).get_slots_of_array(catalog.array_id) == kAllSlots &&
+           count_slots(drives_.get_drive_group(source).get_responding_slots()) >= kFenceQuorum &&
            catalog_.get_log()->describe_stall().empty();
 }
 
@@ -26,7 +26,7 @@ Task<Status> LogMover::move_log(ShardId shard, Epoch view) {
     if (!fenced->holders.slots.empty() && is_rule_enabled(Rule::kFlushBeforeLogMove)) {
         co_return make_error(StatusCode::kAborted, "{} records were not flushed in time", fenced->holders.slots.size());
     }
-    const Status stored = co_await store_root_on_target(fenced->root, drives_.get_group(target));
+    const Status stored = co_await store_root_on_target(fenced->root, drives_.get_drive_group(target));
     if (!stored.ok() && is_rule_enabled(Rule::kStoreRootBeforeLogMove)) co_return stored;
 
     const LogLocation location{static_cast<uint8_t>(target), fenced->root.epoch};
@@ -44,7 +44,7 @@ Task<Status> LogMover::move_log(ShardId shard, Epoch view) {
 Task<Result<RecoveredShard>> LogMover::fence_source(ShardId shard, Epoch view) {
     constexpr int kMaxAttemptCount = 3;
     const CatalogSnapshot catalog = catalog_.get_snapshot();
-    DriveGroup& source = drives_.get_group(catalog->topology.get_log_drive_group(shard));
+    DriveGroup& source = drives_.get_drive_group(catalog->topology.get_log_drive_group(shard));
     Takeover& takeover = takeovers_.try_emplace(shard, config_, controller_, shard).first->second;
     for (int attempt_count = 1;; ++attempt_count) {
         Result<RecoveredShard> fenced = co_await takeover.try_to_acquire(source, catalog->array_id, view);
@@ -56,10 +56,10 @@ Task<Result<RecoveredShard>> LogMover::fence_source(ShardId shard, Epoch view) {
 // meanwhile, so the timeout is short at first, and grows until a slow drive meets it.
 Task<Status> LogMover::store_root_on_target(Root root, DriveGroup& target) {
     ++root.revision;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) root.members[slot] = target.get_report(slot).member;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) root.members[slot] = target.get_report(slot).member;
     std::vector<Task<Result<Response<StoreRoot::Reply>>>> calls;
-    calls.reserve(kGroupSize);
-    for (size_t slot = 0; slot < kGroupSize; ++slot) calls.push_back(target.call(slot, StoreRoot{root}));
+    calls.reserve(kDriveGroupSize);
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) calls.push_back(target.call(slot, StoreRoot{root}));
     const Duration timeout = config_.array.failure_timeout * store_timeout_factor_ / 4;
     const auto responses = co_await await_with_timeout(await_all(std::move(calls)), timeout);
     if (!responses) {
@@ -79,8 +79,9 @@ Task<> LogMover::run_retirements() {
         co_await sleep_for(config_.array.heartbeat_interval);
         std::vector<Task<>> retirements;
         for (size_t index = 0; index < catalog_.get_snapshot()->topology.drives.size(); ++index) {
-            for (const ShardId shard : list_shards_to_retire(index / kGroupSize, index % kGroupSize)) {
-                retirements.push_back(retire_shard(shard, drives_.get_group(index / kGroupSize), index % kGroupSize));
+            for (const ShardId shard : list_shards_to_retire(index / kDriveGroupSize, index % kDriveGroupSize)) {
+                retirements.push_back(
+                    retire_shard(shard, drives_.get_drive_group(index / kDriveGroupSize), index % kDriveGroupSize));
             }
         }
         if (retirements.empty()) continue;
@@ -89,7 +90,7 @@ Task<> LogMover::run_retirements() {
 }
 
 std::vector<ShardId> LogMover::list_shards_to_retire(size_t drive_group, size_t slot) const {
-    const DriveGroup& drives = drives_.get_group(drive_group);
+    const DriveGroup& drives = drives_.get_drive_group(drive_group);
     if (!has_slot(drives.get_responding_slots(), slot)) return {};
     const std::vector<LogLocation>& logs = catalog_.get_snapshot()->topology.logs;
     const DriveHeartbeat::Reply& report = drives.get_report(slot);

@@ -53,15 +53,15 @@ Task<StoredLogProgress> LogProgressTracker::exchange_with_drives(ExchangeLogProg
                                                                  std::set<size_t> excluded_drives) const {
     StoredLogProgress stored;
     std::vector<Task<>> calls;
-    calls.reserve(drives_.get_drive_group_count() * kGroupSize);
-    for (size_t drive = 0; drive < drives_.get_drive_group_count() * kGroupSize; ++drive) {
+    calls.reserve(drives_.get_drive_group_count() * kDriveGroupSize);
+    for (size_t drive = 0; drive < drives_.get_drive_group_count() * kDriveGroupSize; ++drive) {
         if (excluded_drives.contains(drive)) continue;
         const auto add_reply = [&stored, drive](const auto& response) {
             if (response.ok()) stored[drive] = response->body;
         };
-        DriveGroup& group = drives_.get_group(drive / kGroupSize);
+        DriveGroup& group = drives_.get_drive_group(drive / kDriveGroupSize);
         request.watermarks = get_watermarks(group);
-        calls.push_back(forward_result(group.call(drive % kGroupSize, request), add_reply));
+        calls.push_back(forward_result(group.call(drive % kDriveGroupSize, request), add_reply));
     }
     co_await await_with_timeout(await_all(std::move(calls)), config_.array.failure_timeout);
     co_return stored;

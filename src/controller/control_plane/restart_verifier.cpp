@@ -17,7 +17,7 @@ constexpr Duration kPeerEvidenceDelay = 1500ms;
 constexpr Duration kCloneListingInterval = 5s;
 // CloneDetector needs less, unless its requests fail.
 constexpr Duration kTokenWatchTimeout = 7s;
-constexpr size_t kMaxLostLogCount = kGroupSize - kFenceQuorum;
+constexpr size_t kMaxLostLogCount = kDriveGroupSize - kFenceQuorum;
 // Within this time after a catalog root, a running array has copied a later one to the bucket.
 constexpr std::chrono::milliseconds kCloneDetectionPeriod = 35s;
 
@@ -35,12 +35,12 @@ std::vector<LogProgress> list_refused_devices(size_t drive_group, const std::map
                                               const StoredLogProgress& stored) {
     std::vector<LogProgress> refusals;
     for (const auto& [drive, reply] : stored) {
-        if (drive / kGroupSize != drive_group) continue;
+        if (drive / kDriveGroupSize != drive_group) continue;
         for (const auto& [entry_group, source, progress] : reply.entries) {
             if (entry_group != drive_group || source != LogProgressEntry::kRefusalSource ||
                 !shards.contains(progress.shard))
                 continue;
-            const std::optional<FenceReport>& report = shards.at(progress.shard)[drive % kGroupSize];
+            const std::optional<FenceReport>& report = shards.at(progress.shard)[drive % kDriveGroupSize];
             if (report && report->reply.root && report->reply.root->epoch <= progress.epoch)
                 refusals.push_back(progress);
         }
@@ -51,7 +51,7 @@ std::vector<LogProgress> list_refused_devices(size_t drive_group, const std::map
 // True if a drive sees two controller processes that have never been in a view, and so have no evidence.
 bool are_both_controllers_new(const DriveGroup& drives) {
     const auto is_new = [](const auto& observed) { return observed && observed->presence.last_view == Epoch{}; };
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (has_slot(drives.get_responding_slots(), slot) &&
             std::ranges::all_of(drives.get_report(slot).controllers, is_new))
             return true;
@@ -107,8 +107,8 @@ Task<RestartVerdict> RestartVerifier::check_restart(RestartQuery query) {
     if (!is_checked()) {
         // Forced takeovers of several shards can have fenced different subsets of the drives.
         RestartQuery group_query =
-            make_restart_query(options_.drives.get_group(query.drive_group), query.array_id, query.shard);
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+            make_restart_query(options_.drives.get_drive_group(query.drive_group), query.array_id, query.shard);
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (!query.drives[slot].is_vacant()) group_query.drives[slot] = query.drives[slot];
         }
         checks_.erase(query.drive_group);
@@ -188,7 +188,7 @@ Task<> RestartVerifier::run_comparisons(Check& check) {
 // A clone that has just been made is still current. On the original's network, its drives need other addresses.
 Duration RestartVerifier::compute_clone_detection_delay(const Topology& topology, const Root& catalog_root) const {
     size_t moved_count = 0;
-    for (size_t drive = 0; drive < kGroupSize; ++drive) {
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) {
         const NodeIdentity* process = options_.drives.find_process(drive);
         moved_count += process != nullptr && process->address != format_node_address(topology.drives[drive]);
     }
@@ -262,7 +262,7 @@ Task<RestartVerifier::Findings> RestartVerifier::compare_group(Check& check) {
     GroupReports shards =
         co_await query_shards(query.drive_group, query.array_id, list_group_shards(topology, query.drive_group));
     for (auto& [shard, reports] : shards) {
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (reports[slot] && reports[slot]->member != query.drives[slot]) reports[slot].reset();
         }
         if (copies.contains(shard)) co_await compare_with_copy(check, copies.at(shard), reports, findings);
@@ -292,22 +292,23 @@ void RestartVerifier::connect_unlisted_drives(const Topology& topology) const {
 // A blank drive has no evidence, but a drive group that has just been added has only blank ones.
 bool RestartVerifier::have_other_groups_answered(const RestartQuery& query, const Topology& topology,
                                                  const StoredLogProgress& stored) const {
-    const size_t group_count = topology.get_drive_group_count();
+    const size_t drive_group_count = topology.get_drive_group_count();
     size_t reply_count = 0;
     size_t formatted_count = 0;
     for (const auto& [drive, reply] : stored) {
-        const size_t group = drive / kGroupSize;
-        if (group == query.drive_group || group >= group_count) continue;
+        const size_t group = drive / kDriveGroupSize;
+        if (group == query.drive_group || group >= drive_group_count) continue;
         ++reply_count;
-        formatted_count += options_.drives.get_group(group).get_report(drive % kGroupSize).array_id == query.array_id;
+        formatted_count +=
+            options_.drives.get_drive_group(group).get_report(drive % kDriveGroupSize).array_id == query.array_id;
     }
-    return formatted_count > kMaxLostLogCount || reply_count >= (group_count - 1) * kFenceQuorum;
+    return formatted_count > kMaxLostLogCount || reply_count >= (drive_group_count - 1) * kFenceQuorum;
 }
 
 // Two current devices can satisfy every sample of the progress, while most other records have too few fragments.
 std::set<size_t> RestartVerifier::compare_with_watermarks(size_t drive_group, const GroupReports& shards,
                                                           const StoredLogProgress& stored, Findings& findings) const {
-    const DriveGroup& drives = options_.drives.get_group(drive_group);
+    const DriveGroup& drives = options_.drives.get_drive_group(drive_group);
     const LogWatermarks devices = get_watermarks(drives);
     SlotMask running_members = 0;
     SlotMask refused_slots = 0;
@@ -317,15 +318,15 @@ std::set<size_t> RestartVerifier::compare_with_watermarks(size_t drive_group, co
         running_members |= drives.get_live_members(root->members);
         SlotMask reverted_slots = 0;
         for (const auto& [drive, reply] : stored) {
-            if (drive / kGroupSize == drive_group)
+            if (drive / kDriveGroupSize == drive_group)
                 reverted_slots |= find_reverted_devices(*root, devices, reply.watermarks);
         }
         if (may_have_reverted_record(reports, *root, reverted_slots)) refused_slots |= reverted_slots;
     }
     if (refused_slots != 0) findings.missing_data = "the last writes of " + drives.get_drive_names(refused_slots);
     std::set<size_t> current_drives;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        const size_t drive = drive_group * kGroupSize + slot;
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        const size_t drive = drive_group * kDriveGroupSize + slot;
         findings.is_complete &= stored.contains(drive) || !has_slot(drives.get_responding_slots(), slot);
         if (refused_slots != 0 ? !has_slot(refused_slots, slot) : has_slot(running_members, slot))
             current_drives.insert(drive);
@@ -359,7 +360,7 @@ Task<> RestartVerifier::compare_with_evidence(Check& check, const GroupReports& 
         if (is_refusal_stored) co_return;
         // Of 3 current devices, which would prolong the refusal, at least one was sent the missing root or record.
         const std::optional<size_t> holder = find_only_holder(shards.at(missing_progress->shard), *missing_progress);
-        if (holder && current_drives.empty()) current_drives.insert(query.drive_group * kGroupSize + *holder);
+        if (holder && current_drives.empty()) current_drives.insert(query.drive_group * kDriveGroupSize + *holder);
         ExchangeLogProgress request{.array_id = query.array_id, .must_be_durable = true};
         request.entries.push_back(
             {static_cast<uint8_t>(query.drive_group), LogProgressEntry::kRefusalSource, *missing_progress});
@@ -376,7 +377,8 @@ Task<std::set<LogProgress>> RestartVerifier::collect_controller_progress(Check& 
     const auto replies = co_await await_all(std::move(calls));
     const Duration elapsed = options_.runtime.executor.get_time() - check.start_time;
     // The verdict on any other drive group follows that on the catalog's, where the peer has stored its sample.
-    if (check.query.drive_group == kCatalogDriveGroup && !are_both_controllers_new(options_.drives.get_catalog_group()))
+    if (check.query.drive_group == kCatalogDriveGroup &&
+        !are_both_controllers_new(options_.drives.get_catalog_drive_group()))
         findings.is_complete &= replies.back().ok() || elapsed >= kPeerEvidenceDelay;
     std::set<LogProgress> evidence;
     for (const Result<GetLogProgress::Reply>& reply : replies) {
@@ -404,7 +406,7 @@ Task<Result<CatalogSnapshot>> RestartVerifier::read_catalog(const RestartQuery& 
         Root restarted_root = *root;
         restarted_root.members = query.drives;
         const Result<Topology> topology = co_await discover_topology(
-            options_.config, options_.drives.get_catalog_group(), restarted_root, catalog->shard_count);
+            options_.config, options_.drives.get_catalog_drive_group(), restarted_root, catalog->shard_count);
         CO_RETURN_IF_ERROR(topology.status());
         catalog->topology = *topology;
     }
@@ -414,12 +416,12 @@ Task<Result<CatalogSnapshot>> RestartVerifier::read_catalog(const RestartQuery& 
 // A reply that is overdue is absent from the result, and the next round asks again.
 Task<RestartVerifier::GroupReports> RestartVerifier::query_shards(size_t drive_group, ArrayId array_id,
                                                                   std::vector<ShardId> shards) const {
-    DriveGroup& drives = options_.drives.get_group(drive_group);
+    DriveGroup& drives = options_.drives.get_drive_group(drive_group);
     GroupReports reports;
     std::vector<Task<>> calls;
     for (const ShardId shard : shards) {
         FenceReports& shard_reports = reports[shard];
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (!has_slot(drives.get_slots_of_array(array_id), slot)) continue;
             const auto store_report = [&report = shard_reports[slot],
                                        member = drives.get_report(slot).member](auto response) {
@@ -464,7 +466,7 @@ Task<> RestartVerifier::compare_other_groups(Check& check, std::map<ShardId, Roo
     }
     for (const GroupReports& shards : co_await await_all(std::move(queries))) {
         for (const auto& [shard, reports] : shards) {
-            if (!copies.contains(shard) || count_roots(reports) < kGroupSize) continue;
+            if (!copies.contains(shard) || count_roots(reports) < kDriveGroupSize) continue;
             Findings other_findings;
             co_await compare_with_copy(check, copies.at(shard), reports, other_findings);
             findings.is_complete &= other_findings.is_complete;

@@ -21,7 +21,7 @@ ShardPlacement::ShardPlacement(Executor& executor, const WorkerContext& context,
       moves_(executor) {
     for (size_t shard = 0; shard < shards_.size(); ++shard) {
         shards_[shard] = {.home = context.get_initial_home(shard),
-                          .drive_group_count = context.config.get_group_count()};
+                          .drive_group_count = context.config.get_drive_group_count()};
     }
 }
 

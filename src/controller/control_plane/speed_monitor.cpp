@@ -13,7 +13,7 @@ namespace {
 constexpr int kStepsPerInterval = 5;
 constexpr size_t kMinPausesPerWindow = 5;
 constexpr Duration kPauseLifetime = 30s;
-constexpr size_t kIgnoredDriveCount = kGroupSize - kFenceQuorum;
+constexpr size_t kIgnoredDriveCount = kDriveGroupSize - kFenceQuorum;
 // Above this ShardLoad::total, late workers can be the effect of the load.
 constexpr uint64_t kHighLoad = 2000;
 constexpr double kBusyCpuShare = 0.3;
@@ -56,7 +56,7 @@ Task<> SpeedMonitor::run_sampling() {
         start_time += interval_count * timing_.heartbeat_interval;
 
         for (size_t index = 0; index < options_.drives.get_drive_group_count(); ++index) {
-            options_.drives.get_group(index).collect_late_drives(current_sample_.late_drives);
+            options_.drives.get_drive_group(index).collect_late_drives(current_sample_.late_drives);
         }
         for (const ShardStatus& shard : options_.collector.get_local_shards()) {
             current_sample_.unflushed_bytes += shard.usage.unflushed_bytes;
@@ -154,7 +154,7 @@ std::set<size_t> SpeedMonitor::find_worst_drives() const {
     std::map<size_t, size_t> counts_by_drive_group;
     std::set<size_t> worst_drives;
     for (const auto& [count, drive] : drives_by_count) {
-        if (counts_by_drive_group[drive / kGroupSize]++ < kIgnoredDriveCount) worst_drives.insert(drive);
+        if (counts_by_drive_group[drive / kDriveGroupSize]++ < kIgnoredDriveCount) worst_drives.insert(drive);
     }
     return worst_drives;
 }
@@ -193,14 +193,14 @@ Task<> SpeedMonitor::run_load_tests() {
 // Waits for every reply, so that tests do not accumulate on a slow link. A silent drive's connection is closed.
 Task<bool> SpeedMonitor::test_bandwidth() {
     const size_t drive_group_count = options_.drives.get_drive_group_count();
-    const Buffer payload = Buffer::allocate_zeroed(kEchoSize / (drive_group_count * kGroupSize));
+    const Buffer payload = Buffer::allocate_zeroed(kEchoSize / (drive_group_count * kDriveGroupSize));
     const Instant deadline = options_.executor.get_time() + kEchoTimeout;
     std::vector<size_t> timely_counts(drive_group_count);
     std::vector<Task<>> calls;
     for (size_t index = 0; index < drive_group_count; ++index) {
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             calls.push_back(forward_result(
-                options_.drives.get_group(index).call(slot, Echo{}, payload), [&, index](const auto& response) {
+                options_.drives.get_drive_group(index).call(slot, Echo{}, payload), [&, index](const auto& response) {
                     timely_counts[index] += response.ok() && options_.executor.get_time() <= deadline;
                 }));
         }

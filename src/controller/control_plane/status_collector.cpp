@@ -122,7 +122,7 @@ Task<> StatusCollector::refresh_local_report() {
 std::vector<SlotMask> StatusCollector::get_reachable_slots() const {
     std::vector<SlotMask> slots(drives_.get_drive_group_count());
     for (size_t group = 0; group < slots.size(); ++group) {
-        slots[group] = drives_.get_group(group).get_responding_slots();
+        slots[group] = drives_.get_drive_group(group).get_responding_slots();
         for (const std::vector<SlotMask>& unreachable : unreachable_slots_) slots[group] &= ~unreachable[group];
         for (const auto& [index, unreachable] : log_reader_unreachable_slots_) slots[group] &= ~unreachable[group];
     }
@@ -145,10 +145,10 @@ Task<> StatusCollector::refresh_peer_report() {
 void StatusCollector::record_members(const std::vector<ShardStatus>& shards) {
     for (const ShardStatus& shard : shards) {
         if (!shard.owner || !catalog_ || shard.shard >= catalog_->shard_count) continue;
-        const DriveGroup& group = drives_.get_group(catalog_->topology.get_log_drive_group(shard.shard));
-        std::array<Member, kGroupSize>& members = last_members_[shard.shard];
+        const DriveGroup& group = drives_.get_drive_group(catalog_->topology.get_log_drive_group(shard.shard));
+        std::array<Member, kDriveGroupSize>& members = last_members_[shard.shard];
         const SlotMask slots = shard.live_member_mask & ~shard.lagging_member_mask;
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             members[slot] = has_slot(slots, slot) ? group.get_report(slot).member : Member{};
         }
     }
@@ -156,7 +156,7 @@ void StatusCollector::record_members(const std::vector<ShardStatus>& shards) {
 
 SlotMask StatusCollector::find_last_members(ShardId shard, size_t drive_group) const {
     const auto entry = last_members_.find(shard);
-    return entry == last_members_.end() ? 0 : drives_.get_group(drive_group).get_live_members(entry->second);
+    return entry == last_members_.end() ? 0 : drives_.get_drive_group(drive_group).get_live_members(entry->second);
 }
 
 void StatusCollector::record_restore_points(const std::vector<ShardStatus>& shards) {

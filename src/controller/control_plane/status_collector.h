@@ -51,7 +51,7 @@ private:
     const WorkerPool& workers_;
     const DriveWatcher& drives_;
     const CatalogSnapshot& catalog_;
-    std::map<ShardId, std::array<Member, kGroupSize>> last_members_;
+    std::map<ShardId, std::array<Member, kDriveGroupSize>> last_members_;
     ControllerReport local_report_;
     std::vector<std::vector<SlotMask>> unreachable_slots_;                  // By worker and drive group.
     std::map<size_t, std::vector<SlotMask>> log_reader_unreachable_slots_;  // By background thread and drive group.

@@ -29,7 +29,7 @@ Task<Result<size_t>> count_drive_groups(DriveGroup& drives, size_t slot, size_t 
 Task<Result<Topology>> discover_topology(const Config& config, DriveGroup& catalog_drives, const Root& catalog_root,
                                          size_t shard_count) {
     std::vector<Task<Result<size_t>>> queries;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (has_slot(catalog_drives.get_live_members(catalog_root.members), slot)) {
             queries.push_back(count_drive_groups(catalog_drives, slot, shard_count));
         }
@@ -43,12 +43,12 @@ Task<Result<Topology>> discover_topology(const Config& config, DriveGroup& catal
                              counts.size(), kWriteQuorum);
     }
     const size_t drive_group_count = std::ranges::min(counts);
-    if (drive_group_count > config.get_group_count()) {
+    if (drive_group_count > config.get_drive_group_count()) {
         co_return make_error(StatusCode::kFailedPrecondition,
                              "the array has {} drives, and the configuration file lists {}",
-                             drive_group_count * kGroupSize, config.drives.size());
+                             drive_group_count * kDriveGroupSize, config.drives.size());
     }
-    co_return make_initial_topology(config, shard_count, drive_group_count, get_shard_group);
+    co_return make_initial_topology(config, shard_count, drive_group_count, get_shard_drive_group);
 }
 
 }  // namespace vdarray

@@ -382,7 +382,7 @@ Task<Result<bool>> ShardHolds::has_lost_sectors(Bytes manifest_state) const {
 Task<Result<std::vector<ListedSegment>>> ShardHolds::list_whole_segments() const {
     co_return co_await run_task_on(*options_.background_thread.tasks,
                                    [storage = options_.background_thread.storage, address = options_.address] {
-                                       return storage->list_segments(address, /*min_strip_count=*/kGroupSize);
+                                       return storage->list_segments(address, /*min_strip_count=*/kDriveGroupSize);
                                    });
 }
 

@@ -33,11 +33,11 @@ ShardHost::ShardHost(const Options& options)
       shared_links_(make_shared_links(options.runtime.executor, kMaxDriveCount)),
       storage_(make_segment_storage(options.runtime, options.config, TrafficClass::kLowLatency, &shared_links_)),
       write_cache_(options.runtime.executor),
-      groups_(kMaxDriveCount / kGroupSize) {}
+      drive_groups_(kMaxDriveCount / kDriveGroupSize) {}
 
-ShardHost::Group& ShardHost::get_group(size_t index) {
-    if (!groups_[index]) groups_[index] = std::make_unique<Group>(options_, index, shared_links_);
-    return *groups_[index];
+ShardHost::Group& ShardHost::get_drive_group(size_t index) {
+    if (!drive_groups_[index]) drive_groups_[index] = std::make_unique<Group>(options_, index, shared_links_);
+    return *drive_groups_[index];
 }
 
 ShardHost::Shard& ShardHost::get_shard(ShardId id) {
@@ -48,9 +48,9 @@ ShardHost::Shard& ShardHost::get_shard(ShardId id) {
 
 void ShardHost::acquire(ShardId id, Epoch view, size_t log_drive_group) {
     Shard& shard = get_shard(id);
-    if (Group& group = get_group(log_drive_group); shard.group != &group) {
+    if (Group& drive_group = get_drive_group(log_drive_group); shard.drive_group != &drive_group) {
         release_without_flush(id);
-        shard.group = &group;
+        shard.drive_group = &drive_group;
     }
     shard.view = view;
     shard.takeover.force_until(force_deadline_);
@@ -62,7 +62,7 @@ Task<> ShardHost::run_ownership(Shard& shard) {
     shard.problem.clear();
     while (shard.takeover.get_highest_view() <= shard.view) {
         Result<RecoveredShard> recovered =
-            co_await shard.takeover.try_to_acquire(shard.group->drives, options_.catalog->array_id, shard.view);
+            co_await shard.takeover.try_to_acquire(shard.drive_group->drives, options_.catalog->array_id, shard.view);
         if (recovered.ok()) {
             // Nobody renews the promises on a drive group that a log has left, so in time all its drives can forget
             // them.
@@ -85,7 +85,7 @@ Task<> ShardHost::run_ownership(Shard& shard) {
 
 Task<> ShardHost::serve_until_lost(Shard& shard, RecoveredShard recovered) {
     shard.owner = std::make_unique<ShardOwner>(
-        ShardOwner::Options{options_.runtime, options_.config, shard.group->batcher, shard.takeover, *storage_,
+        ShardOwner::Options{options_.runtime, options_.config, shard.drive_group->batcher, shard.takeover, *storage_,
                             write_cache_, options_.background_threads, options_.catalog, options_.listener},
         std::move(recovered));
     options_.listener.on_shard_open({shard.id, shard.owner->get_epoch()});
@@ -158,16 +158,16 @@ std::vector<LogChange> ShardHost::list_log_progress() const {
 
 std::set<size_t> ShardHost::take_late_drives() {
     std::set<size_t> drives;
-    for (const auto& group : groups_) {
-        if (group) group->drives.collect_late_drives(drives);
+    for (const auto& drive_group : drive_groups_) {
+        if (drive_group) drive_group->drives.collect_late_drives(drives);
     }
     return drives;
 }
 
 std::vector<SlotMask> ShardHost::get_unreachable_slots() const {
-    std::vector<SlotMask> slots(groups_.size());
-    for (const auto& group : groups_) {
-        if (group) slots[group->drives.get_index()] = group->drives.get_unreachable_slots();
+    std::vector<SlotMask> slots(drive_groups_.size());
+    for (const auto& drive_group : drive_groups_) {
+        if (drive_group) slots[drive_group->drives.get_index()] = drive_group->drives.get_unreachable_slots();
     }
     return slots;
 }

@@ -34,11 +34,11 @@ public:
     // Starts to acquire `shard`. If it is already assigned here, only records `view` for later attempts.
     void acquire(ShardId shard, Epoch view, size_t log_drive_group);
     // These two make a later acquire() quicker.
-    void connect_drives(size_t drive_group) { get_group(drive_group); }
+    void connect_drives(size_t drive_group) { get_drive_group(drive_group); }
     void record_epoch(ShardEpoch last_owner) {
         get_shard(last_owner.shard).takeover.record_promise({.epoch = last_owner.epoch});
     }
-    AppendBatcher& get_batcher(size_t drive_group) { return get_group(drive_group).batcher; }
+    AppendBatcher& get_batcher(size_t drive_group) { return get_drive_group(drive_group).batcher; }
     // Leaves the next owner little to replay. Also returns if the shard closes.
     Task<> flush(ShardId shard);
     // Closes the shard.
@@ -72,7 +72,7 @@ private:
         Shard(const Options& options, ShardId id);
 
         ShardId id;
-        Group* group = nullptr;  // That of the last assignment.
+        Group* drive_group = nullptr;  // That of the last assignment.
         Takeover takeover;
         Epoch view;
         std::string problem;
@@ -83,7 +83,7 @@ private:
         TaskScope ownership;  // Has a task while the shard is assigned here.
     };
 
-    Group& get_group(size_t index);
+    Group& get_drive_group(size_t index);
     Shard& get_shard(ShardId id);
     Task<> run_ownership(Shard& shard);
     Task<> serve_until_lost(Shard& shard, RecoveredShard recovered);
@@ -91,10 +91,10 @@ private:
 
     Options options_;
     Instant force_deadline_;
-    DriveLinks shared_links_;  // For strip reads on the connections of `groups_`.
+    DriveLinks shared_links_;  // For strip reads on the connections of `drive_groups_`.
     std::unique_ptr<SegmentStorage> storage_;
     WriteCache write_cache_;
-    std::vector<std::unique_ptr<Group>> groups_;
+    std::vector<std::unique_ptr<Group>> drive_groups_;
     std::vector<std::unique_ptr<Shard>> shards_;  // By shard id. Null if never assigned here.
 };
 

@@ -16,13 +16,13 @@ constexpr Duration kAdmissionRetryInterval = 5ms;
 // controller's log.device_size.
 size_t compute_window_size(const Config& config, const Catalog& catalog, const DriveGroup& drives) {
     uint64_t reserve = config.log.device_size / 16;
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
         if (const uint64_t capacity = drives.get_report(slot).log_capacity_bytes)
             reserve = std::min(reserve, capacity / 4);
     }
-    const size_t shards_per_group =
+    const size_t shards_per_drive_group =
         divide_rounding_up(catalog.shard_count, catalog.topology.original_drive_group_count);
-    return std::min<size_t>(kMaxUncommittedFragmentBytes, reserve / shards_per_group);
+    return std::min<size_t>(kMaxUncommittedFragmentBytes, reserve / shards_per_drive_group);
 }
 
 RecordHeader make_header(const Piece& piece) {

@@ -87,18 +87,18 @@ Task<> ViewGate::run_indirect_confirmations() {
 
 // A drive that has restarted can have forgotten a fence. Its process counts once the view has outlasted its start.
 Task<> ViewGate::run_drive_admission() {
-    std::array<Member, kGroupSize> admitted;
+    std::array<Member, kDriveGroupSize> admitted;
     while (true) {
         while (drives_.get_live_members(admitted) == drives_.get_responding_slots()) {
             co_await drives_.get_changed().wait();
         }
-        std::array<Member, kGroupSize> processes;
-        for (size_t slot = 0; slot < kGroupSize; ++slot) processes[slot] = drives_.get_report(slot).member;
+        std::array<Member, kDriveGroupSize> processes;
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) processes[slot] = drives_.get_report(slot).member;
         if (!co_await confirm_view_()) {
             co_await sleep_for(timing_.heartbeat_interval / 10);
             continue;
         }
-        for (size_t slot = 0; slot < kGroupSize; ++slot) {
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
             if (admitted[slot] != processes[slot]) queue_.set_member(slot, processes[slot]);
         }
         admitted = processes;

@@ -36,15 +36,15 @@ struct WorkerContext {
     }
     size_t get_worker_set_size() const { return config.controller.worker_count / get_worker_set_count(); }
     size_t get_worker_set(size_t worker_index) const { return worker_index / get_worker_set_size(); }
-    size_t get_initial_home(ShardId shard) const { return get_default_home(shard, config.get_group_count()); }
-    // A worker gets shards of as few groups as possible, because it sends a batch to each of them.
+    size_t get_initial_home(ShardId shard) const { return get_default_home(shard, config.get_drive_group_count()); }
+    // A worker gets shards of as few drive groups as possible, because it sends a batch to each of them.
     size_t get_default_home(ShardId shard, size_t drive_group_count) const {
-        const size_t group_count = count_drive_groups_per_controller(drive_group_count);
+        const size_t owned_drive_group_count = count_drive_groups_per_controller(drive_group_count);
         const size_t set_size = get_worker_set_size();
-        const size_t first_worker = get_shard_group(shard, group_count) % set_size;
-        const size_t worker_count = divide_rounding_up(set_size - first_worker, group_count);
-        const size_t round_robin_index = shard / (kControllerCount * group_count) % worker_count;
-        return shard % get_worker_set_count() * set_size + first_worker + round_robin_index * group_count;
+        const size_t first_worker = get_shard_drive_group(shard, owned_drive_group_count) % set_size;
+        const size_t worker_count = divide_rounding_up(set_size - first_worker, owned_drive_group_count);
+        const size_t round_robin_index = shard / (kControllerCount * owned_drive_group_count) % worker_count;
+        return shard % get_worker_set_count() * set_size + first_worker + round_robin_index * owned_drive_group_count;
     }
 };
 

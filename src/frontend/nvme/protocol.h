@@ -247,7 +247,7 @@ enum class AnaState : uint8_t { kOptimized = 1, kNonOptimized = 2 };
 // The ANA log is this header and then, for each group, an AnaGroup and its 32-bit namespace ids.
 struct AnaLogHeader {
     uint64_t change_count = 0;
-    uint16_t group_count = 0;
+    uint16_t drive_group_count = 0;
     std::array<uint8_t, 6> reserved{};
 };
 

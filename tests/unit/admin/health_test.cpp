@@ -22,7 +22,7 @@ protected:
         status.catalog_shard = {.shard = kCatalogShard, .owner = 0, .live_member_mask = 0x7f};
         for (ShardId shard = 0; shard < 4; ++shard) {
             status.shards.push_back({.shard = shard, .owner = shard % 2, .live_member_mask = 0x7f});
-            status.shards.back().log_drive_group = get_shard_group(shard, 2);
+            status.shards.back().log_drive_group = get_shard_drive_group(shard, 2);
         }
         status.is_balanced = true;
     }
@@ -30,8 +30,8 @@ protected:
     void fail_drive(size_t index) {
         status.drives[index].is_responding = false;
         for (ShardStatus& shard : status.shards) {
-            if (get_shard_group(shard.shard, 2) == index / kGroupSize)
-                shard.live_member_mask &= ~(1 << index % kGroupSize);
+            if (get_shard_drive_group(shard.shard, 2) == index / kDriveGroupSize)
+                shard.live_member_mask &= ~(1 << index % kDriveGroupSize);
         }
     }
     HealthReport get_report() const { return assess_health(config, status); }
@@ -179,7 +179,7 @@ TEST_F(HealthTest, SecondsUntilStallAreThoseOfTheFirstLogsToFill) {
     for (ShardId shard = 4; shard < 32; ++shard) status.shards.push_back({.shard = shard, .owner = shard % 2});
     EXPECT_EQ(get_seconds_until_stall(), nullptr);
     status.shards[3].load = {.write_bytes = kMiB};
-    for (size_t index = kGroupSize; index < 2 * kGroupSize; ++index)
+    for (size_t index = kDriveGroupSize; index < 2 * kDriveGroupSize; ++index)
         status.drives[index].report.log_used_bytes = 946 * kMiB;  // This rate is throttled from 952 MiB.
     EXPECT_EQ(get_seconds_until_stall(), 16);  // Its group has 40 MiB of log left, and a byte takes 2.5 of them.
     for (DriveStatus& drive : status.drives) drive.log_fill_rate = kMiB;

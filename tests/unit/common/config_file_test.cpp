@@ -103,7 +103,7 @@ TEST(ConfigFileTest, EndpointNeedsAHostAndNoUserInformation) {
 
 TEST(ConfigFileTest, LogDeviceMustHoldARepairReserveForEachShard) {
     Config config = make_valid_config();
-    config.drives.resize(kGroupSize);
+    config.drives.resize(kDriveGroupSize);
     config.array.shard_count = 256;
     config.log.device_size = 32 * kMiB;
     EXPECT_THAT(get_message(validate_config(config)), AllOf(HasSubstr("256 shards"), HasSubstr("raise it to 128MiB")));

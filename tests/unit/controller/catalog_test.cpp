@@ -36,7 +36,7 @@ TEST(CatalogTest, DecodingRejectsCountsAndIndexesOutOfRange) {
                         .shard_count = 2,
                         .volumes = {{1, {.id = 1, .size_bytes = kMaxAddressableVolumeSize, .shard = 1}}},
                         .recent_deletions = {{2, 1}},
-                        .topology = {1, std::vector<DriveNodeConfig>(kGroupSize), std::vector<LogLocation>(2)}};
+                        .topology = {1, std::vector<DriveNodeConfig>(kDriveGroupSize), std::vector<LogLocation>(2)}};
     ASSERT_EQ(decode_catalog(encode_catalog(valid)).status(), Status());
     const std::vector<void (*)(Catalog&)> edits{
         [](Catalog& catalog) { catalog = {.array_id = 1}; },

@@ -154,6 +154,8 @@ TEST_F(LogServiceTest, StoresRootsUpToTheSizeLimit) {
          {std::pair<ShardId, size_t>(kMaxShardCount - 1, kMaxDataRootSize), {kCatalogShard, kMaxCatalogRootSize}}) {
         Root root = make_root(shard, kFirstEpoch, 1);
         root.checkpoint.state.resize(limit - encode(root).size(), 0xab);
+        while (encode(root).size() > limit) root.checkpoint.state.pop_back();  // The field sizes have grown too.
+        ASSERT_EQ(encode(root).size(), limit);
         call(StoreRoot{root});
         ASSERT_TRUE(restart_drive());
         EXPECT_EQ(encode(*call(QueryShard{shard}).body.root), encode(root));

@@ -14,10 +14,10 @@ Record make_record(size_t size) {
     return {{.sequence = 1, .length = size, .payload_checksum = compute_crc32c(payload)}, payload};
 }
 
-std::array<Buffer, kGroupSize> make_fragments(const Record& record) {
-    std::array<Buffer, kGroupSize> fragments;
-    std::array<uint8_t*, kGroupSize> destinations{};
-    for (size_t index = 0; index < kGroupSize; ++index) {
+std::array<Buffer, kDriveGroupSize> make_fragments(const Record& record) {
+    std::array<Buffer, kDriveGroupSize> fragments;
+    std::array<uint8_t*, kDriveGroupSize> destinations{};
+    for (size_t index = 0; index < kDriveGroupSize; ++index) {
         fragments[index] = Buffer::allocate(get_fragment_size(record.header));
         destinations[index] = fragments[index].data();
     }
@@ -31,8 +31,8 @@ TEST(RecordTest, AnyTwoFragmentsRestoreThePayload) {
     for (const size_t size : {0U, kSectorSize, kBlockSize, kMaxRecordPayload}) {
         const Record record = make_record(size);
         const auto fragments = make_fragments(record);
-        for (size_t first = 0; first < kGroupSize; ++first) {
-            for (size_t second = 0; second < kGroupSize; ++second) {
+        for (size_t first = 0; first < kDriveGroupSize; ++first) {
+            for (size_t second = 0; second < kDriveGroupSize; ++second) {
                 const auto decoded = decode_record(*parse_buffer(fragments[first]), *parse_buffer(fragments[second]),
                                                    Buffer::allocate(record.payload.size()));
                 ASSERT_EQ(decoded.has_value(), first != second);

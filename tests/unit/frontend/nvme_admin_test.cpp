@@ -44,17 +44,17 @@ TEST_F(NvmeAdminTest, IdentifyShowsOnlyGrantedVolumes) {
 
 TEST_F(NvmeAdminTest, OwnershipChangeSendsANoticeAndUpdatesTheAnaLog) {
     TestQueue& admin = create_association().admin;
-    const auto read_group_of_volume = [&] {
+    const auto read_drive_group_of_volume = [&] {
         return load_field<AnaGroup>(admin.read_log_page(LogPage::kAna, 4096), sizeof(AnaLogHeader) + sizeof(AnaGroup));
     };
-    EXPECT_EQ(read_group_of_volume().state, AnaState::kNonOptimized);
-    EXPECT_EQ(read_group_of_volume().namespace_count, 1);
+    EXPECT_EQ(read_drive_group_of_volume().state, AnaState::kNonOptimized);
+    EXPECT_EQ(read_drive_group_of_volume().namespace_count, 1);
     array.local_shard_mask = 0b1111;
     array.notify_topology_change();
     simulation.run_for(10ms);
     admin.send_event_request();
     EXPECT_EQ(admin.receive_result().value, kAnaNotice);
-    EXPECT_EQ(read_group_of_volume().state, AnaState::kOptimized);
+    EXPECT_EQ(read_drive_group_of_volume().state, AnaState::kOptimized);
 }
 
 TEST_F(NvmeAdminTest, NewResizedAndDeletedVolumesAreReported) {

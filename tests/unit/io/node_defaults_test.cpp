@@ -13,7 +13,7 @@ class NodeDefaultsTest : public testing::Test {
 protected:
     NodeDefaultsTest() {
         config.controllers.resize(kControllerCount);
-        config.drives.resize(kGroupSize);
+        config.drives.resize(kDriveGroupSize);
         size_t node_count = 0;
         visit_nodes(config, [&](NodeConfig& node) { node.host = "node-" + std::to_string(node_count++); });
     }

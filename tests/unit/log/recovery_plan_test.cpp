@@ -13,7 +13,7 @@ constexpr Epoch kOpenEpoch = Epoch::make(2, 0, 0);
 class RecoveryPlanTest : public testing::Test {
 protected:
     RecoveryPlanTest() {
-        for (size_t slot = 0; slot < kGroupSize; ++slot) root.members[slot] = {slot + 1, 1};
+        for (size_t slot = 0; slot < kDriveGroupSize; ++slot) root.members[slot] = {slot + 1, 1};
     }
 
     void add_replies(std::initializer_list<size_t> slots) {
@@ -96,7 +96,7 @@ TEST_F(RecoveryPlanTest, FillsVacantSlotsOnlyIfAllSlotsAnswerAndAtMostTwoLogsAre
 }
 
 TEST_F(RecoveryPlanTest, FindsNoShardOnBlankDrives) {
-    for (size_t slot = 0; slot < kGroupSize; ++slot) reports[slot] = FenceReport{{100 + slot, 1}};
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) reports[slot] = FenceReport{{100 + slot, 1}};
     EXPECT_EQ(plan_recovery(reports, true).status().code(), StatusCode::kNotFound);
 }
 

@@ -123,10 +123,10 @@ TEST(Chunk, ChecksumCoversKeyAndLocation) {
 TEST(ManifestState, DecodingRejectsAStateAboveTheCheckpointLimit) {
     ManifestState state;
     state.runs.resize(Manifest::kMaxRunCount);
-    EXPECT_EQ(decode_manifest_state(encode(state)).status(), Status());
+    EXPECT_EQ(decode_manifest_state(encode_manifest_state(state)).status(), Status());
     state.runs.resize(2 * Manifest::kMaxRunCount);
-    ASSERT_GT(encode(state).size(), StoreLog::kMaxCheckpointStateSize);
-    EXPECT_EQ(decode_manifest_state(encode(state)).status().code(), StatusCode::kDataLoss);
+    ASSERT_GT(encode_manifest_state(state).size(), StoreLog::kMaxCheckpointStateSize);
+    EXPECT_EQ(decode_manifest_state(encode_manifest_state(state)).status().code(), StatusCode::kDataLoss);
 }
 
 }  // namespace

@@ -97,7 +97,7 @@ TEST_P(UnreadableRun, ExpectedFailureRunsBelowAFooterLostBeforeTheUpgradeAreRele
     ManifestState state = decode_manifest_state(encoded_state).value();
     ASSERT_TRUE(state.volumes);
     state.volumes = ManifestState().volumes;
-    encoded_state = encode(state);
+    encoded_state = encode_manifest_state(state);
     harness->crash_owners();
     harness->apply_record(Operation::kDropVolume, kVolume, 0, 0);
     EXPECT_FALSE(simulation.run_until([this] { return storage.segments.empty(); }, 5min));

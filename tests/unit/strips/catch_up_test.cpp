@@ -28,8 +28,8 @@ protected:
         for (size_t drive = 0; drive < drive_count; ++drive) set_fault(drive, false);
         simulation.run_for(30s);
         EXPECT_EQ(writes.get_task_count(), 0);
-        EXPECT_EQ(count_strip_objects(), 2 * kSegmentCount * kGroupSize);
-        for (size_t drive = 0; drive < kGroupSize; ++drive) EXPECT_TRUE(is_in_sync(drive)) << "drive " << drive;
+        EXPECT_EQ(count_strip_objects(), 2 * kSegmentCount * kDriveGroupSize);
+        for (size_t drive = 0; drive < kDriveGroupSize; ++drive) EXPECT_TRUE(is_in_sync(drive)) << "drive " << drive;
         // This also rejects a repeated download. A strip that waited in a connection needs none.
         EXPECT_THAT(downloaded_keys_, testing::IsSubsetOf(missed_keys));
     }

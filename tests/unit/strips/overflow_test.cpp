@@ -9,7 +9,7 @@ namespace {
 class CapacityOverflow : public StripCluster {
 public:
     void restart_drives() {
-        for (size_t drive = 0; drive < kGroupSize; ++drive) {
+        for (size_t drive = 0; drive < kDriveGroupSize; ++drive) {
             crash_drive(drive);
             start_drive(drive);
         }
@@ -44,7 +44,7 @@ TEST_F(CapacityOverflow, StripsInMemoryRepairTheBucket) {
     overfill_drives();
     std::erase_if(bucket.objects, [](const auto& object) { return parse_object_key(object.first).has_value(); });
     simulation.run_for(15s);
-    EXPECT_EQ(count_strip_objects(), 5 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 5 * kDriveGroupSize);
     restart_drives();
     expect_readable(0, 5);
 }

@@ -26,7 +26,7 @@ public:
     }
 
     void inject_fault() {
-        const size_t drive = random_.generate_below(kGroupSize);
+        const size_t drive = random_.generate_below(kDriveGroupSize);
         if (!drives[drive]) return start_drive(drive);
         switch (random_.generate_below(8)) {
             case 0:
@@ -52,7 +52,7 @@ public:
         bucket.faults = {};
         bucket.latency.spike_probability = 0;
         config.drive.scrub_interval = 5s;
-        for (size_t drive = 0; drive < kGroupSize; ++drive)
+        for (size_t drive = 0; drive < kDriveGroupSize; ++drive)
             drives[drive] ? set_paused(drive, false) : start_drive(drive);
         ASSERT_TRUE(simulation.run_until([&] { return tasks_->get_task_count() == 0; }));
     }
@@ -78,7 +78,7 @@ private:
     SeededRandom random_{GetParam()};
     std::set<uint64_t> live_segments_;
     uint64_t next_number_ = 0;
-    std::array<bool, kGroupSize> is_paused_{};
+    std::array<bool, kDriveGroupSize> is_paused_{};
     std::optional<TaskScope> tasks_;
 };
 
@@ -95,7 +95,7 @@ TEST_P(RandomFaults, LiveSegmentsStayReadableAndEveryDriveConverges) {
     delete_orphans();
     simulation.run_for(20s);
     EXPECT_TRUE(wait_until_in_sync());
-    EXPECT_EQ(count_strip_objects(), get_live_segments().size() * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), get_live_segments().size() * kDriveGroupSize);
     for (const uint64_t number : get_live_segments()) expect_readable(number, 1);
 }
 

@@ -176,7 +176,7 @@ TEST_F(Refill, ConcurrentWritesDeletionsAndFailuresLoseNothing) {
     }
     simulation.run_for(10s);
     ASSERT_TRUE(wait_until_in_sync());
-    EXPECT_EQ(count_strip_objects(), 100 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 100 * kDriveGroupSize);
     crash_drive(2);
     crash_drive(3);
     bucket.faults.is_unreachable = true;
@@ -230,9 +230,10 @@ TEST_F(Refill, DamageThatAReadReportsDuringTheVerificationAfterARestartIsRepaire
     crash_drive(0);
     start_drive(0);
     simulation.run_for(3s);
-    const StripKey key{kShard.array_id, 0, kShard.shard, get_segment_id(2 * kGroupSize - kShard.shard % kGroupSize)};
+    const StripKey key{kShard.array_id, 0, kShard.shard,
+                       get_segment_id(2 * kDriveGroupSize - kShard.shard % kDriveGroupSize)};
     flip_bit(get_file(key));
-    expect_readable(0, 3 * kGroupSize);
+    expect_readable(0, 3 * kDriveGroupSize);
     simulation.run_for(30s);
     EXPECT_TRUE(is_valid_strip(get_file(key), key));
 }
@@ -253,7 +254,7 @@ TEST_F(Refill, OldDiskDropsDeletedStripsAndKeepsForeignFiles) {
     EXPECT_EQ(get_status(0).foreign_strip_count, 2);
     for (const std::string& name : foreign_names) EXPECT_EQ(directories[0]->files.erase(name), 1);
     EXPECT_TRUE(is_in_sync(0));
-    EXPECT_EQ(count_strip_objects(), 10 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 10 * kDriveGroupSize);
     EXPECT_EQ(drives[0]->get_counter("strip_dropped_total"), 5);
 }
 
@@ -281,7 +282,7 @@ TEST_F(Refill, UploadsEveryStripAgainSoonAfterTheBucketIsEmptied) {
     bucket.objects.clear();
     write_segments(30, 1);
     simulation.run_for(7s);
-    EXPECT_EQ(count_strip_objects(), 31 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 31 * kDriveGroupSize);
     EXPECT_TRUE(wait_until_in_sync());
     EXPECT_EQ(drives[0]->get_counter("strip_dropped_total"), 0);
 }
@@ -292,7 +293,7 @@ TEST_F(Refill, RebuildsStripsWithoutAnyCopyOnceTheOtherDrivesHaveUploadedTheirs)
     restart_wiped(0);
     restart_wiped(1);
     simulation.run_for(10s);
-    EXPECT_EQ(count_strip_objects(), 30 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 30 * kDriveGroupSize);
     EXPECT_TRUE(wait_until_in_sync());
     EXPECT_FALSE(live_set_sender->get_report().has_missing_copies);
 }
@@ -337,7 +338,7 @@ TEST_F(Refill, IdleDriveSendsOneRequestPerFiveSeconds) {
     size_t request_count = 0;
     bucket.on_request = [&](std::string_view /*method*/, const std::string& /*key*/) { ++request_count; };
     simulation.run_for(100s);
-    EXPECT_NEAR(request_count, 20 * kGroupSize, kGroupSize);
+    EXPECT_NEAR(request_count, 20 * kDriveGroupSize, kDriveGroupSize);
 }
 
 TEST_F(Refill, RestartUploadsEveryStripToAnEmptyBucket) {
@@ -346,7 +347,7 @@ TEST_F(Refill, RestartUploadsEveryStripToAnEmptyBucket) {
     crash_drive(0);
     start_drive(0);
     simulation.run_for(10s);
-    EXPECT_EQ(count_strip_objects(), 30 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 30 * kDriveGroupSize);
     EXPECT_TRUE(is_in_sync(0));
     EXPECT_EQ(get_status(0).repaired_strip_count, 30);
 }

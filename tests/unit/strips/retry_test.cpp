@@ -29,7 +29,7 @@ protected:
                 fractions.push_back(1.0 * (times[index] - times[index - 1] - kLatency) / limit);
             }
         }
-        ASSERT_GE(fractions.size(), kGroupSize * (1min / maximum_limit));
+        ASSERT_GE(fractions.size(), kDriveGroupSize * (1min / maximum_limit));
         std::ranges::sort(fractions);
         EXPECT_GE(fractions.front(), 0.5);
         EXPECT_LT(fractions[fractions.size() / 4], 0.7);
@@ -80,7 +80,7 @@ TEST_F(RetryTest, DeniedDeletionIsSentOnceByTheDriveAndOnceByTheController) {
     const std::vector segments{get_segment_id(0)};
     EXPECT_EQ(simulation.run_task(get_executor(), bulk_storage->delete_segments(kShard, segments, 3)), segments);
     bucket.on_request = nullptr;
-    EXPECT_EQ(request_count, 2 * kGroupSize);
+    EXPECT_EQ(request_count, 2 * kDriveGroupSize);
 }
 
 TEST_F(RetryTest, HungDeletionsEndSoonAfterTheFault) {
@@ -111,7 +111,7 @@ TEST_F(RetryTest, HungDeletionIsNotRepeatedInAReplacedBucket) {
     });
     const std::vector segments{get_segment_id(0)};
     EXPECT_EQ(simulation.run_task(get_executor(), storage->delete_segments(kShard, segments, 3)), segments);
-    EXPECT_EQ(count_strip_objects(), kGroupSize);
+    EXPECT_EQ(count_strip_objects(), kDriveGroupSize);
 }
 
 TEST_F(RetryTest, TheRequestsOfALargeRestoreAllSucceedWhenAFifthOfTheAttemptsFail) {

@@ -1,4 +1,4 @@
-#include "segment/group_deadline.h"
+#include "segment/drive_group_deadline.h"
 #include "strip_cluster.h"
 
 namespace vdarray {
@@ -18,9 +18,9 @@ public:
 
 TEST_F(SegmentWrite, DrivesStoreAndUploadTheirOwnStrips) {
     write_segments(0, 10);
-    EXPECT_EQ(count_strip_objects(), 10 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 10 * kDriveGroupSize);
     EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), 0);
-    for (size_t drive = 0; drive < kGroupSize; ++drive) EXPECT_TRUE(is_in_sync(drive));
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) EXPECT_TRUE(is_in_sync(drive));
 }
 
 TEST_F(SegmentWrite, SmallSegmentMakesSmallStripsWithValidParity) {
@@ -49,7 +49,7 @@ TEST_F(SegmentWrite, PausedDriveDelaysOneSegmentAndCatchesUpWithoutListing) {
     EXPECT_GT(live_set_sender->get_disturbance_count(), disturbance_count);
     delete_orphans();
     EXPECT_TRUE(is_in_sync(2));
-    EXPECT_EQ(count_strip_objects(), 20 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 20 * kDriveGroupSize);
     EXPECT_EQ(drives[2]->get_counter("strip_listings_total"), kStartupListingCount);
     EXPECT_EQ(drives[2]->get_counter("strip_refilled_bytes_total"), 15 * kStripSize);
 }
@@ -76,7 +76,7 @@ TEST_F(SegmentWrite, DelayedWriteOfADeletedSegmentLeavesAtMostAnOrphanedObject) 
     simulation.run_for(5s);
     EXPECT_EQ(directories[1]->files.size(), 1);
     delete_orphans();
-    EXPECT_EQ(count_strip_objects(), kGroupSize);
+    EXPECT_EQ(count_strip_objects(), kDriveGroupSize);
     EXPECT_TRUE(is_in_sync(1));
 }
 
@@ -84,7 +84,7 @@ TEST_F(SegmentWrite, CompletesWithEveryDriveSilent) {
     for (auto& drive : drives) drive->get_process().pause();
     write_segments(0, 3);
     delete_segments(0, 1);
-    EXPECT_EQ(count_strip_objects(), 2 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 2 * kDriveGroupSize);
 }
 
 TEST_F(SegmentWrite, SlowObjectStoreDoesNotMakeDrivesLookSlow) {
@@ -96,19 +96,19 @@ TEST_F(SegmentWrite, SlowObjectStoreDoesNotMakeDrivesLookSlow) {
 }
 
 TEST_F(SegmentWrite, HungDriveDoesNotDoubleThePauseOfTheObjectStore) {
-    const PeakLatencies peaks(get_executor(), kGroupSize);
-    GroupDeadline deadline(get_executor(), peaks, 0);
+    const PeakLatencies peaks(get_executor(), kDriveGroupSize);
+    DriveGroupDeadline deadline(get_executor(), peaks, 0);
     const Promise<bool> hung_request;
     const Future<bool> outcome = hung_request.get_future();
     deadline.add_outcome(hung_request);
     simulation.run_for(20s);
-    for (size_t count = 1; count < kGroupSize; ++count) deadline.record_completion();
+    for (size_t count = 1; count < kDriveGroupSize; ++count) deadline.record_completion();
     EXPECT_TRUE(simulation.run_until([&] { return outcome.is_ready(); }, 4s));
 }
 
 TEST_F(SegmentWrite, DelaysThatAllDrivesSufferInTurnStopCausingDirectUploads) {
     const auto write_during_pause = [&](uint64_t number) {
-        SimulatedProcess& process = drives[number % kGroupSize]->get_process();
+        SimulatedProcess& process = drives[number % kDriveGroupSize]->get_process();
         TaskScope scope(get_executor());
         process.pause();
         const Future<> write = start_task(scope, start_write(number));
@@ -116,9 +116,9 @@ TEST_F(SegmentWrite, DelaysThatAllDrivesSufferInTurnStopCausingDirectUploads) {
         process.resume();
         EXPECT_TRUE(simulation.run_until([&] { return write.is_ready(); }, 1s));
     };
-    for (uint64_t number = 0; number < kGroupSize; ++number) write_during_pause(number);
+    for (uint64_t number = 0; number < kDriveGroupSize; ++number) write_during_pause(number);
     const double direct_upload_count = get_controller_counter("segment_direct_uploads_total");
-    for (uint64_t number = kGroupSize; number < 60; ++number) write_during_pause(number);
+    for (uint64_t number = kDriveGroupSize; number < 60; ++number) write_during_pause(number);
     EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), direct_upload_count);
 
     drives[2]->get_process().pause();
@@ -235,10 +235,10 @@ TEST_F(SegmentWrite, WaitsOutAnObjectStoreOutageWithFewRequests) {
     const Future<> write = start_task(scope, start_write(0));
     simulation.run_for(10min);
     EXPECT_FALSE(write.is_ready());
-    EXPECT_LT(get_controller_counter("segment_object_retries_total"), kGroupSize * 600);
+    EXPECT_LT(get_controller_counter("segment_object_retries_total"), kDriveGroupSize * 600);
     bucket.faults = {};
     EXPECT_TRUE(simulation.run_until([&] { return write.is_ready(); }, 3s));
-    EXPECT_EQ(count_strip_objects(), kGroupSize);
+    EXPECT_EQ(count_strip_objects(), kDriveGroupSize);
     EXPECT_TRUE(wait_until_in_sync());
 }
 
@@ -252,7 +252,7 @@ TEST_F(SegmentWrite, ObjectStoreFaultsCostOnlyTime) {
     bucket.faults = {};
     simulation.run_for(30s);
     EXPECT_TRUE(wait_until_in_sync());
-    EXPECT_EQ(count_strip_objects(), 20 * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), 20 * kDriveGroupSize);
 }
 
 TEST_F(SegmentWrite, SegmentOfAnUnknownDriveGroupIsNeitherListedNorRead) {
@@ -267,7 +267,8 @@ TEST_F(SegmentWrite, SegmentOfAnUnknownDriveGroupIsNeitherListedNorRead) {
 
 TEST_F(SegmentWrite, ListingIncludesPartialSegmentsAndIsNeverIncomplete) {
     write_segments(0, 10);
-    for (size_t index = 1; index < kGroupSize; ++index) bucket.objects.erase(format_object_key(get_keys(4)[index]));
+    for (size_t index = 1; index < kDriveGroupSize; ++index)
+        bucket.objects.erase(format_object_key(get_keys(4)[index]));
     bucket.faults.error_probability = 0.4;
     int error_count = 0;
     for (int round = 0; round < 30; ++round) {

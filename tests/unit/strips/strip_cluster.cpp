@@ -44,12 +44,12 @@ double TestDrive::get_counter(const std::string& name, const Metrics::Labels& la
 StripCluster::StripCluster(uint64_t seed) : simulation(seed) {
     spdlog::set_level(spdlog::level::off);
     config.array.secret = "a secret for tests";
-    for (size_t drive = 0; drive < kGroupSize; ++drive) {
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) {
         DriveNodeConfig& node = config.drives.emplace_back();
         node.name = node.host = fmt::format("drive-{:02}", drive);
         directories[drive] = &simulation.add_directory();
     }
-    for (size_t drive = 0; drive < kGroupSize; ++drive) start_drive(drive);
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) start_drive(drive);
     restart_controller();
 }
 
@@ -58,7 +58,7 @@ SegmentKeys StripCluster::get_keys(uint64_t number) {
 }
 
 Buffer StripCluster::get_payload(uint64_t number, size_t strip_index) {
-    return make_random_buffer(kPayloadSize, number * kGroupSize + strip_index);
+    return make_random_buffer(kPayloadSize, number * kDriveGroupSize + strip_index);
 }
 
 uint64_t StripCluster::find_segment_on(size_t drive, uint64_t first_number) {
@@ -201,8 +201,8 @@ bool StripCluster::wait_until_in_sync(Duration timeout) {
     const Duration deadline = simulation.get_elapsed_time() + timeout;
     for (; simulation.get_elapsed_time() < deadline; simulation.run_for(100ms)) {
         size_t drive = 0;
-        while (drive < kGroupSize && (!drives[drive] || is_in_sync(drive))) ++drive;
-        if (drive == kGroupSize) return true;
+        while (drive < kDriveGroupSize && (!drives[drive] || is_in_sync(drive))) ++drive;
+        if (drive == kDriveGroupSize) return true;
     }
     return false;
 }

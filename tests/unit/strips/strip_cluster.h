@@ -89,8 +89,8 @@ public:
     Simulation simulation;
     SimulatedBucket& bucket = simulation.get_bucket();
     Config config;
-    std::array<SimulatedDirectory*, kGroupSize> directories{};
-    std::array<std::unique_ptr<TestDrive>, kGroupSize> drives;
+    std::array<SimulatedDirectory*, kDriveGroupSize> directories{};
+    std::array<std::unique_ptr<TestDrive>, kDriveGroupSize> drives;
     SimulatedProcess* controller = nullptr;
     std::unique_ptr<SegmentStorage> bulk_storage;
     std::unique_ptr<SegmentStorage> worker_storage;

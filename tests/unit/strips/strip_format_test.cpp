@@ -58,16 +58,16 @@ TEST(StripFormat, RejectsTheStripOfAnotherKey) {
 
 TEST(StripFormat, PlacementRotatesOverTheGroup) {
     std::set<std::pair<size_t, size_t>> placements;
-    for (uint64_t number = 0; number < kGroupSize; ++number) {
+    for (uint64_t number = 0; number < kDriveGroupSize; ++number) {
         const SegmentKeys keys = get_segment_keys(1, 1, 5, {Epoch{1}, number});
-        for (size_t index = 0; index < kGroupSize; ++index) {
-            EXPECT_EQ(keys[index].drive / kGroupSize, 1);
+        for (size_t index = 0; index < kDriveGroupSize; ++index) {
+            EXPECT_EQ(keys[index].drive / kDriveGroupSize, 1);
             EXPECT_EQ(get_strip_index(keys[index]), index);
             EXPECT_EQ(get_segment_keys(keys[index]), keys);
             placements.emplace(index, keys[index].drive);
         }
     }
-    EXPECT_EQ(placements.size(), kGroupSize * kGroupSize);
+    EXPECT_EQ(placements.size(), kDriveGroupSize * kDriveGroupSize);
 }
 
 }  // namespace

@@ -49,7 +49,7 @@ TEST_F(StripReadTest, ManyRangesAreConcatenatedFromEverySource) {
 
 TEST_F(StripReadTest, AnyTwoDrivesMayBeDownWithoutTheObjectStore) {
     bucket.faults.is_unreachable = true;
-    for (size_t drive = 1; drive < kGroupSize; ++drive) {
+    for (size_t drive = 1; drive < kDriveGroupSize; ++drive) {
         crash_drive(0);
         crash_drive(drive);
         expect_readable(0, kSegmentCount);
@@ -112,7 +112,7 @@ TEST_F(StripReadTest, SlowLocalDiskDoesNotCloseASharedChannel) {
 
 TEST_F(StripReadTest, SlowNetworkCausesNoHedging) {
     for (const Duration delay : {Duration(600us), Duration(10ms)}) {
-        for (size_t drive = 0; drive < kGroupSize; ++drive) set_drive_delay(drive, delay);
+        for (size_t drive = 0; drive < kDriveGroupSize; ++drive) set_drive_delay(drive, delay);
         measure_slowest_read();
         const double hedge_count = get_controller_counter("segment_hedged_reads_total");
         measure_slowest_read();
@@ -122,7 +122,7 @@ TEST_F(StripReadTest, SlowNetworkCausesNoHedging) {
 
 TEST_F(StripReadTest, SuddenOverloadOfAllDrivesCausesFewRebuilds) {
     measure_slowest_read();
-    for (size_t drive = 0; drive < kGroupSize; ++drive) set_drive_delay(drive, 20ms);
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) set_drive_delay(drive, 20ms);
     TaskScope scope(get_executor());
     int success_count = 0;
     for (uint64_t index = 0; index < 2000; ++index) {
@@ -143,7 +143,7 @@ TEST_F(StripReadTest, ThreeSilentDrivesFallBackToTheObjectStore) {
 }
 
 TEST_F(StripReadTest, ObjectThatHangsOrFailsIsRebuiltFromTheOthers) {
-    for (size_t drive = 0; drive < kGroupSize; ++drive) crash_drive(drive);
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) crash_drive(drive);
     bucket.faults.denials = {{.prefix = format_object_key(keys[0]), .is_silent = true}};
     for (const Duration timeout : {Duration(15s), Duration(1ms)}) {
         bucket.timeout = timeout;
@@ -184,7 +184,7 @@ TEST_F(StripReadTest, WaitsForFailingLocalDisksIfTheObjectsAreAbsent) {
 }
 
 TEST_F(StripReadTest, CombinesAnObjectWithADriveThatAnswersAfterTheBucket) {
-    for (size_t index = 0; index < kGroupSize; ++index) {
+    for (size_t index = 0; index < kDriveGroupSize; ++index) {
         if (index != 1) bucket.objects.erase(format_object_key(keys[index]));
         if (index < 3) directories[keys[index].drive]->error = absl::InternalError("injected read error");
     }
@@ -282,7 +282,7 @@ TEST_F(StripReadTest, DeletedSegmentIsNotFoundAndIsNotRecreated) {
     delete_segments(0, 1);
     EXPECT_TRUE(absl::IsNotFound(read_block(0, 0)));
     simulation.run_for(5s);
-    EXPECT_EQ(count_strip_objects(), (kSegmentCount - 1) * kGroupSize);
+    EXPECT_EQ(count_strip_objects(), (kSegmentCount - 1) * kDriveGroupSize);
     EXPECT_TRUE(wait_until_in_sync());
 }
 
@@ -299,7 +299,7 @@ TEST_F(StripReadTest, CancelledReadsAndWritesLeaveTheStorageUsable) {
 
 TEST_F(StripCluster, ReadThatTheBucketRefusesLogsOneWarningPerInterval) {
     write_segments(0, 1);
-    for (size_t drive = 0; drive < kGroupSize; ++drive) crash_drive(drive);
+    for (size_t drive = 0; drive < kDriveGroupSize; ++drive) crash_drive(drive);
     bucket.faults.error = absl::PermissionDeniedError("AccessDenied");
     const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1000);
     spdlog::default_logger()->sinks().push_back(sink);
@@ -320,7 +320,7 @@ TEST_F(StripReadTest, DeletionSkipsASegmentOfAnAbsentDriveGroup) {
                                           SegmentId::make(Epoch{7}, 1002, kMaxDriveGroupCount - 1)};
     const size_t object_count = count_strip_objects();
     EXPECT_TRUE(simulation.run_task(get_executor(), bulk_storage->delete_segments(kShard, segments, 1)).empty());
-    EXPECT_EQ(count_strip_objects(), object_count - kGroupSize);
+    EXPECT_EQ(count_strip_objects(), object_count - kDriveGroupSize);
 }
 
 }  // namespace

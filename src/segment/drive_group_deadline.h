@@ -13,7 +13,7 @@ public:
     void record_latency(size_t drive, Duration latency);
     // Returns the third highest peak in `group`. It ignores two faulty drives, and rises when CPUs are short
     // everywhere.
-    Duration get_group_peak(size_t group) const;
+    Duration get_drive_group_peak(size_t group) const;
 
 private:
     struct Peak {
@@ -27,9 +27,9 @@ private:
 
 // The deadline for one request to each drive of a group. It follows the time that the majority takes and the group's
 // recent peak, so neither a slow object store nor a shortage of CPU makes a drive look slow.
-class GroupDeadline {
+class DriveGroupDeadline {
 public:
-    GroupDeadline(Executor& executor, const PeakLatencies& peaks, size_t group);
+    DriveGroupDeadline(Executor& executor, const PeakLatencies& peaks, size_t group);
 
     void record_completion();
     // Sets `outcome` to false at the deadline.
@@ -42,7 +42,7 @@ private:
 
     const Clock& clock_;
     const PeakLatencies& peaks_;
-    const size_t group_;
+    const size_t drive_group_;
     const Instant start_time_;
     size_t completed_count_ = 0;
     Duration majority_latency_{};

@@ -1,4 +1,4 @@
-#include "segment/group_deadline.h"
+#include "segment/drive_group_deadline.h"
 
 #include <algorithm>
 #include <array>
@@ -6,8 +6,8 @@
 namespace vdarray {
 namespace {
 
-constexpr size_t kMaxFaultyDriveCount = kGroupSize - kDataStripCount;
-constexpr size_t kMajorityCount = kGroupSize / 2 + 1;
+constexpr size_t kMaxFaultyDriveCount = kDriveGroupSize - kDataStripCount;
+constexpr size_t kMajorityCount = kDriveGroupSize / 2 + 1;
 constexpr Duration kPeakLifetime = 4s;
 constexpr Duration kMaxPeak = 1s;  // Otherwise three paused drives would extend their own deadline without limit.
 // The latency of the majority can include an outage of the object store.
@@ -25,38 +25,38 @@ void PeakLatencies::record_latency(size_t drive, Duration latency) {
     if (latency >= peak.latency || now >= peak.expiry_time) peak = {latency, now + kPeakLifetime};
 }
 
-Duration PeakLatencies::get_group_peak(size_t group) const {
+Duration PeakLatencies::get_drive_group_peak(size_t group) const {
     const Instant now = clock_.get_time();
-    std::array<Duration, kGroupSize> latencies{};
-    for (size_t slot = 0; slot < kGroupSize; ++slot) {
-        const Peak& peak = peaks_[group * kGroupSize + slot];
+    std::array<Duration, kDriveGroupSize> latencies{};
+    for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
+        const Peak& peak = peaks_[group * kDriveGroupSize + slot];
         if (now < peak.expiry_time) latencies[slot] = peak.latency;
     }
     std::ranges::sort(latencies, std::greater());
     return latencies[kMaxFaultyDriveCount];
 }
 
-GroupDeadline::GroupDeadline(Executor& executor, const PeakLatencies& peaks, size_t group)
-    : clock_(executor), peaks_(peaks), group_(group), start_time_(executor.get_time()), timer_(executor) {
+DriveGroupDeadline::DriveGroupDeadline(Executor& executor, const PeakLatencies& peaks, size_t group)
+    : clock_(executor), peaks_(peaks), drive_group_(group), start_time_(executor.get_time()), timer_(executor) {
     timer_.start(kTimeoutWithoutMajority, [this] { fail_outcomes(); });
 }
 
-void GroupDeadline::record_completion() {
+void DriveGroupDeadline::record_completion() {
     if (++completed_count_ != kMajorityCount || !timer_.is_pending()) return;
     majority_latency_ = get_elapsed_time();
     check_deadline();
 }
 
 // The peak is read again when the timer fires, because an overload may have begun meanwhile.
-void GroupDeadline::check_deadline() {
-    const Duration peak = std::min(peaks_.get_group_peak(group_), kMaxPeak);
+void DriveGroupDeadline::check_deadline() {
+    const Duration peak = std::min(peaks_.get_drive_group_peak(drive_group_), kMaxPeak);
     const Duration latency = std::max(majority_latency_, peak);
     const Duration timeout = latency + std::min(latency, kMaxWaitAfterMajority) + kSlack;
     if (get_elapsed_time() >= timeout) return fail_outcomes();
     timer_.start(start_time_ + timeout, [this] { check_deadline(); });
 }
 
-void GroupDeadline::fail_outcomes() {
+void DriveGroupDeadline::fail_outcomes() {
     for (const Promise<bool>& outcome : outcomes_) outcome.set_value(false);
 }
 
