@@ -165,7 +165,7 @@ PAUSES = {
     "slow-drive": ("a drive runs for 2 ms in every 20 ms", define_repeated_pauses(0.018, 0.002)),
 }
 SCENARIOS = {
-    "two-drives-down": Scenario("two drives of one group are dead", measure_two_drives_down),
+    "two-drives-down": Scenario("two drives of one drive group are dead", measure_two_drives_down),
     **{name: define_pause_scenario(description, fault) for name, (description, fault) in PAUSES.items()},
     **{
         f"{name}-reads": define_pause_scenario(f"{name} with 70% reads", fault, READ_MIX)

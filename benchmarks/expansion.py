@@ -6,20 +6,19 @@ from collections.abc import Iterator
 from drive_faults import LEAD_IN_SECONDS, compare_with_undisturbed, ensure_undisturbed_phase
 from local_array import is_healthy
 from results import Result
+from scaling import make_drive_setup
 from scenario import EventLog, Request, Scenario
 from testbed import GIB, Setup
 
-# Smaller logs, and half the spare files on the new drives, so that 28 drives fit in memory.
-SETUP = Setup(sizes={"log.device_size": GIB})
-NEW_DISK_MIB = 768
+# Half the reference size at the same fill, so that the expanded array and its bucket fit in the preallocated memory.
+SETUP = Setup(workload={"working-set": 4 * GIB}, sizes=make_drive_setup(28).sizes)
 
 
 def define_expansion(drive_count: int) -> Scenario:
     def measure_expansion(request: Request) -> Iterator[Result]:
         array, session = request.testbed.acquire_array(SETUP)
         # On one machine, the start of the new drives would disturb the others, so it precedes both phases.
-        disk_setting = f"--set=preallocation.local_disk={round(NEW_DISK_MIB * request.testbed.scale)}MiB"
-        array.start_nodes(f"--drive-count={drive_count}", disk_setting)
+        array.start_nodes(f"--drive-count={drive_count}")
         request.acquire_warm_array({}, SETUP)
         yield from ensure_undisturbed_phase(request, {}, SETUP)
         events = EventLog()

@@ -44,12 +44,20 @@ def make_volume_names(prefix: str, count: int) -> list[str]:
 
 
 class LocalArray:
-    def __init__(self, directory: Path, binary: str, cpus: list[int], cleanup: contextlib.ExitStack) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        binary: str,
+        cpus: list[int],
+        cleanup: contextlib.ExitStack,
+        reserve: MemoryReserve | None,
+    ) -> None:
         self.directory = directory
         self.start_seconds = 0.0
         self.binary = binary
         self.cleanup = cleanup
         self._cpus = cpus
+        self._reserve = reserve
 
     def run_cli(self, *arguments: str) -> str:
         command = [self.binary, *arguments, f"--directory={self.directory}"]
@@ -62,7 +70,8 @@ class LocalArray:
         """Afterwards this process and its children stay off the CPUs on which nodes and load threads poll."""
         os.sched_setaffinity(0, self._cpus)
         start_time = time.monotonic()
-        self.run_cli("cluster", "up", *arguments)
+        with self._reserve.supply_memory() if self._reserve else contextlib.nullcontext():
+            self.run_cli("cluster", "up", *arguments)
         self.start_seconds = time.monotonic() - start_time
         if cpu_list := self.read_config()["controllers"][0].get("background_cpus"):
             command = ["taskset", "--pid", "--cpu-list", cpu_list, str(os.getpid())]
@@ -114,9 +123,9 @@ class LocalArray:
         for name in names:
             os.kill(pids[name], signal_number)
 
-    def measure_memory_mb(self) -> int:
+    def measure_memory_mb(self, name_prefix: str = "") -> int:
         """Returns the anonymous resident memory of the running nodes, which includes their preallocated heaps."""
-        paths = [Path(f"/proc/{pid}/status") for pid in self.get_pids().values()]
+        paths = [Path(f"/proc/{pid}/status") for name, pid in self.get_pids().items() if name.startswith(name_prefix)]
         text = "".join(path.read_text() for path in paths if path.exists())
         return round(sum(map(int, re.findall(r"RssAnon:\s*(\d+) kB", text))) * 1024 / 1e6)
 
@@ -144,8 +153,9 @@ class LocalArray:
         self.run_cli("volume", "create", *make_volume_names(prefix, count), f"--size={size}")
 
     def delete_volumes(self, prefix: str, count: int) -> None:
+        has_undelete = "deleted_volume_count" in self.get_status()["capacity"]  # Release 0.1 always purges.
         for name in make_volume_names(prefix, count):
-            self.run_cli("volume", "delete", name, "--force")
+            self.run_cli("volume", "delete", name, "--force", *(["--purge"] if has_undelete else []))
 
     def kill_nodes(self, *names: str) -> None:
         """Returns when the array serves I/O without the nodes."""
@@ -200,11 +210,10 @@ def create_array(
         set_termination_handler(signal.default_int_handler)
         up_arguments = prepare(cleanup)
         directory = Path(tempfile.mkdtemp(prefix="vdarray-bench-", dir=parent_directory))
-        array = LocalArray(directory, binary, ALL_CPUS[:cpu_count], cleanup)
+        array = LocalArray(directory, binary, ALL_CPUS[:cpu_count], cleanup, reserve)
         cleanup.callback(remove_array, array, reserve)
         try:
-            with reserve.supply_memory() if reserve else contextlib.nullcontext():
-                array.start_nodes(*up_arguments)
+            array.start_nodes(*up_arguments)
             yield array
         finally:
             # An interrupted removal would leave tens of gigabytes in memory.

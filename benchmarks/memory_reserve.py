@@ -19,6 +19,7 @@ from pathlib import Path
 STEP_BYTES = 16 * 2**20
 SLACK_BYTES = 256 * 2**20  # The host can take this much in each of its scans.
 MIN_AVAILABLE_BYTES = 24 * 2**30  # For the growth of a running array.
+MIN_HUGE_PAGE_FILE_BYTES = 64 * 2**20  # Log devices and local disks are this large, and are in huge pages.
 THREAD_COUNT = 8
 POLL_SECONDS = 0.002
 
@@ -26,6 +27,10 @@ POLL_SECONDS = 0.002
 def read_memory_bytes(name: str) -> int:
     """`name` is a field of /proc/meminfo."""
     return int(Path("/proc/meminfo").read_text().partition(f"\n{name}:")[2].split()[0]) * 1024
+
+
+def read_huge_page_bytes() -> int:
+    return read_memory_bytes("ShmemHugePages") + read_memory_bytes("AnonHugePages")
 
 
 def list_files(directory: Path) -> list[str]:
@@ -71,29 +76,40 @@ class MemoryReserve:
         self.directory = parent_directory / "vdarray-memory-reserve"
         self._files_directory = self.directory / "files"
         self._size_path = self.directory / "size"
-        self._paths: list[str] = []
+        self._small_page_paths: list[str] = []
+        self._huge_page_paths: list[str] = []
+        self._target_huge_page_bytes = 0
         self._zeros = bytes(STEP_BYTES)
 
+    def _prepare_release(self) -> int:
+        """Returns the size of the reserve in bytes."""
+        sizes = {path: os.path.getsize(path) for path in list_files(self._files_directory)}
+        self._small_page_paths = [path for path, size in sizes.items() if size < MIN_HUGE_PAGE_FILE_BYTES]
+        self._huge_page_paths = [path for path, size in sizes.items() if size >= MIN_HUGE_PAGE_FILE_BYTES]
+        self._target_huge_page_bytes = read_huge_page_bytes() - SLACK_BYTES // 2
+        return sum(sizes.values())
+
     def _release_step(self) -> int:
-        """Returns the number of freed bytes."""
+        """Frees the kind of page that is being allocated, as small pages are scattered. Returns the number of bytes."""
+        needs_huge_pages = read_huge_page_bytes() > self._target_huge_page_bytes or not self._small_page_paths
+        paths = self._huge_page_paths if needs_huge_pages and self._huge_page_paths else self._small_page_paths
         released_bytes = 0
         with contextlib.suppress(IndexError):
             while released_bytes < STEP_BYTES:
-                size = os.path.getsize(path := self._paths.pop())
+                size = os.path.getsize(path := paths.pop())
                 released_bytes += min(size, STEP_BYTES)
                 if size <= STEP_BYTES:
                     os.unlink(path)
                 else:
                     os.truncate(path, size - STEP_BYTES)
-                    self._paths.append(path)
+                    paths.append(path)
         return released_bytes
 
     def _allocate_step(self) -> int:
         return (self._files_directory / uuid.uuid4().hex).write_bytes(self._zeros)
 
     def _restore_size(self, can_allocate: bool) -> None:
-        self._paths = list_files(self._files_directory)
-        missing_bytes = int(self._size_path.read_text()) - sum(map(os.path.getsize, self._paths))
+        missing_bytes = int(self._size_path.read_text()) - self._prepare_release()
         missing_bytes = min(missing_bytes, read_memory_bytes("MemAvailable") - MIN_AVAILABLE_BYTES)
         if missing_bytes < 0 or can_allocate:
             run_step = self._release_step if missing_bytes < 0 else self._allocate_step
@@ -110,7 +126,7 @@ class MemoryReserve:
     @contextlib.contextmanager
     def supply_memory(self) -> Iterator[None]:
         """Frees as much memory as the machine allocates during the context."""
-        self._paths = list_files(self._files_directory)
+        self._prepare_release()
         target_bytes = read_memory_bytes("MemFree") + SLACK_BYTES
         target_bytes += max(0, MIN_AVAILABLE_BYTES - read_memory_bytes("MemAvailable"))
         with repeat_in_threads(lambda: read_memory_bytes("MemFree") < target_bytes, self._release_step):

@@ -61,7 +61,8 @@ def draw_timelines(results: list[dict[str, str]]) -> Any:
     rows = figure.subplots(len(runs), 2, squeeze=False, width_ratios=(2, 1))
     for run, (latency_axes, rate_axes) in zip(runs, rows):
         for key, label in (("p99_ms", "p99"), ("max_ms", "maximum")):
-            latency_axes.stairs(parse_series(run[key]), baseline=None, label=label)
+            if key in run:
+                latency_axes.stairs(parse_series(run[key]), baseline=None, label=label)
         rate_axes.stairs(parse_series(run["replies_k"]), baseline=None)
         rate_axes.set(xlabel="seconds", ylabel="thousands of replies/s", ylim=0)
         latency_axes.set_title(run["scenario"], loc="left")

@@ -21,6 +21,7 @@ import expansion
 import performance
 import reconnection
 import scaling
+import snapshots
 import store_faults
 from bench_session import BenchOptions
 from local_array import BINARY
@@ -30,7 +31,7 @@ from testbed import REFERENCE_RATE, Testbed, TestbedOptions
 
 MODULES = (
     performance, database, controller_faults, drive_faults, store_faults, disks, capacity, scaling, expansion,
-    reconnection,
+    reconnection, snapshots,
 )
 SCENARIOS = {name: scenario for module in MODULES for name, scenario in module.SCENARIOS.items()}
 

@@ -5,7 +5,7 @@ import signal
 import time
 from collections.abc import Iterator
 
-from bench_session import Json
+from bench_session import BenchSession, Json
 from capacity import FILL_75_SETUP
 from local_array import OBJECT_STORE, LocalArray
 from results import Result
@@ -13,6 +13,8 @@ from scenario import EventLog, Request, Scenario
 from testbed import BLOCK_BYTES, REFERENCE_RATE, Setup
 
 LEAD_IN_SECONDS = 3
+STEADY_STORED_SHARE = 0.92
+GARBAGE_TIMEOUT_SECONDS = 15
 CATCH_UP_TIMEOUT_SECONDS = 40
 STALL_TIMEOUT_SECONDS = 90
 STALL_SECONDS = 3
@@ -26,6 +28,23 @@ SLOW_STORE_SETUP = Setup(
 
 def get_unflushed_bytes(status: Json) -> int:
     return sum(controller["unflushed_bytes"] for controller in status["controllers"])
+
+
+def measure_role_memory_mb(array: LocalArray) -> dict[str, int]:
+    """Nodes keep freed memory, so these sums are their peaks."""
+    return {role: array.measure_memory_mb(role) for role in ("controller", "drive")}
+
+
+def get_stored_share(status: Json) -> float:
+    return float(status["capacity"]["used_bytes"] / status["capacity"]["total_bytes"])
+
+
+def accumulate_garbage(request: Request, array: LocalArray, session: BenchSession) -> None:
+    """Runs the load until it has filled the pool, so that every flush needs collection."""
+    session.start_phase(request.make_options({"duration": "24h"}))
+    array.poll_status(lambda status: get_stored_share(status) >= STEADY_STORED_SHARE, GARBAGE_TIMEOUT_SECONDS)
+    time.sleep(1)
+    session.end_phase()
 
 
 @contextlib.contextmanager
@@ -51,13 +70,14 @@ def define_pause(pause_seconds: int, rate_share: float) -> Scenario:
     def measure_pause(request: Request) -> Iterator[Result]:
         array, session = request.testbed.acquire_array()
         events = EventLog()
+        accumulate_garbage(request, array, session)
         session.start_phase(request.make_options({"rate": request.rate * rate_share, "duration": "24h"}))
         time.sleep(LEAD_IN_SECONDS)
-        initial_bytes, initial_memory_mb = get_unflushed_bytes(array.get_status()), array.measure_memory_mb()
+        initial_bytes, initial_memory_mb = get_unflushed_bytes(array.get_status()), measure_role_memory_mb(array)
         with pause_object_store(array):
             events.record_event("paused")
             time.sleep(pause_seconds)
-            peak_bytes, memory_mb = get_unflushed_bytes(array.get_status()), array.measure_memory_mb()
+            peak_bytes = get_unflushed_bytes(array.get_status())
         resume_time = events.record_event("resumed")
         target_bytes = initial_bytes + (peak_bytes - initial_bytes) / 10
         is_caught_up = array.poll_status(
@@ -66,8 +86,9 @@ def define_pause(pause_seconds: int, rate_share: float) -> Scenario:
         figures = {
             "unflushed_gb": round(peak_bytes / 1e9, 1),
             "catch_up_s": round(events.record_event("caught-up") - resume_time, 1) if is_caught_up else None,
-            "memory_growth_mb": max(memory_mb, array.measure_memory_mb()) - initial_memory_mb,
         }
+        for role, memory_mb in measure_role_memory_mb(array).items():
+            figures[f"{role}_growth_mb"] = memory_mb - initial_memory_mb[role]
         time.sleep(1)
         phase = session.end_phase()
         yield Result(request.name, phase, figures | events.get_figures(phase))
@@ -79,6 +100,7 @@ def measure_outage(request: Request) -> Iterator[Result]:
     array, session = request.testbed.acquire_array(FILL_75_SETUP)
     events = EventLog()
     with request.testbed.open_neighbor(array, "reader", READER_VOLUME_COUNT, {}) as reader:
+        accumulate_garbage(request, array, session)
         options = request.make_options({"duration": "24h"})
         session.start_phase(options)
         reader.start_phase({"rate": 2000, "read-share": 1, "duration": "24h"})

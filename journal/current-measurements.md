@@ -89,3 +89,87 @@ scenario offered achieved p50 p99 p99.9 max second volume delay cpu wa absorbed 
 store-pause-5s 250000 249971 481 1447 5471 21792 5151 2223 71 94 1.46 1 -27 0.02 unflushed_gb=5.4 catch_up_s=10.0 memory_growth_mb=2068
 reference 250000 250090 515 1399 6431 35611 8703 3487 83 94 1.38 1 0 0.11
 ```
+
+## Machine A, with snapshots, encryption and per-volume figures
+
+Every run, in order. Each array passed its final verification. Builds and tests were paused during the phases.
+
+```
+scenario offered achieved p50 p99 p99.9 max second volume delay cpu wa absorbed trend stolen
+# 385d433
+reference 250000 250046 441 663 1103 11508 899 767 40 89 1.4 1 0 0.02
+forwarded 250000 249984 563 895 1207 3317 983 1019 46 92 1.43 1 1 0.01
+store-pause-5s 250000 249880 445 879 1623 9373 1087 1151 45 91 1.48 1 38 0.02 unflushed_gb=5.4 catch_up_s=4.2 controller_growth_mb=104 drive_growth_mb=1251 events=paused@3.0,resumed@8.0,caught-up@12.2
+database 125000 124887 547 1151 1807 3265 1575 1687 56 188 1.11 2 2 0.03 read_p50=543 read_p99=1319 commit_to_16k=1143 commit_over_16k=1175 commit_in_checkpoint=1271 commit_in_backup=1359 read_in_backup=1663 bulk_mb_per_s=1201 one_backup_mb_per_s=855
+database-nvme 125000 124794 651 2079 8383 21490 2591 3135 61 192 1.18 2 2 0.02 read_p50=619 read_p99=2079 commit_to_16k=1727 commit_over_16k=2447 commit_in_checkpoint=2271 commit_in_backup=1775 read_in_backup=1839 bulk_mb_per_s=1177 one_backup_mb_per_s=840
+snapshots/undisturbed 250000 249989 455 671 1175 5608 751 747 48 87 1.13 1 0 0.04
+snapshots 250000 249998 451 671 1367 11125 1103 719 44 91 1.28 1 0 0.06 ratio=1.0 snapshots=5 peak_live_gib=13.4
+snapshot-reads/plain qd1 7023 126 283 887 3606 301 283 - - - - 0 0.02
+snapshot-reads qd1 7300 121 267 393 1408 279 267 - - - - 0 0.0 read_ratio=0.94 time_ratio=0.96 writes=419866
+snapshot-reads/plain qd64 134947 413 711 1319 201277 899 711 - - 1.76 1 -17 0.01
+snapshot-reads qd64 126205 451 783 1967 201266 907 783 - - - - 0 0.02 read_ratio=1.1 time_ratio=1.07 writes=419866
+snapshot-reads/plain qd1 7311 121 267 923 7902 277 267 - - - - 0 0.02
+snapshot-reads qd1 7028 122 291 983 3099 343 291 - - - - 0 0.03 read_ratio=1.09 time_ratio=1.04 writes=419866
+snapshot-reads/plain qd64 111437 523 1019 2991 201177 1111 1019 - - - - 0 0.06
+snapshot-reads qd64 118720 515 995 2975 4886 1167 995 - - - - 0 0.05 read_ratio=0.98 time_ratio=0.94 writes=419866
+snapshot-reads/plain qd1 5642 130 1143 3039 10032 1215 1143 - - - - 0 0.26
+snapshot-reads qd1 6390 128 451 2271 3156 975 451 - - - - 0 0.1 read_ratio=0.39 time_ratio=0.88 writes=419866
+snapshot-reads/plain qd64 107683 501 2007 4639 201128 2463 2007 - - - - 0 0.2
+snapshot-reads qd64 130396 455 1095 3199 9709 1975 1095 - - - - 0 0.1 read_ratio=0.55 time_ratio=0.83 writes=419866
+28-drives 250000 250089 505 1975 3743 14807 2607 2575 69 93 1.44 1 0 0.77 requests_per_gb=3649
+4000-volumes 250000 249763 527 1615 4191 8099 3007 4159 116 92 1.44 1 -1 0.35 requests_per_gb=3119
+cold-map 250000 249957 543 1607 19455 41276 262143 303103 50 82 1.42 1 0 0.18 read_p50=603 read_p99=5247 map_reads_per_read=1.0
+undisturbed 250000 249927 447 655 971 12377 735 723 45 90 1.44 2 0 0.02
+expand-28 250000 249987 453 687 5919 115886 52223 799 43 87 1.11 2 0 0.02 ratio=1.05 log_moves_s=3.7 rebalance_remaining_mb=0 events=expanded@0.9,logs-moved@4.7
+# 80306a2
+fill-75 250000 240455 503 7897087 8847359 9079879 9043967 8912895 6717439 106 2.72 1 22 0.35 unsent=217354 requests_per_gb=5105
+controller-killed 250000 250058 515 77311 292863 403317 296959 301055 76 99 1.49 1 -759 0.13 stall_ms=361 stored_share=0.94 unflushed_gb=8.5 replay_s=4.3 flushed_s=6.9 catch_up_s=11.8 readable_s=0.4 rate_after_3s=249625 p99_after_3s=1431 events=failed@0.9,resumed@0.9,replayed@5.1,flushed@7.8,caught-up@12.7
+controller-and-drives 250000 250172 487 50687 288767 401650 294911 292863 56 99 1.5 1 -914 0.04 stall_ms=363 stored_share=0.93 unflushed_gb=8.5 replay_s=4.1 flushed_s=6.2 catch_up_s=9.6 readable_s=0.35 rate_after_3s=249454 p99_after_3s=5727 events=failed@0.9,resumed@0.9,replayed@4.9,flushed@7.0,caught-up@10.5
+controller-and-store 250000 249866 451 8959 157695 275810 163839 143359 39 94 1.5 1 -231 0.02 stall_ms=178 stored_share=0.94 unflushed_gb=8.5 paused_s=3.8 replay_s=7.5 flushed_s=9.9 catch_up_s=- readable_s=0.27 rate_after_3s=248756 p99_after_3s=24575 events=failed@0.9,resumed@4.7,replayed@8.4,flushed@10.8
+cold-map 250000 249957 481 771 1039 3833 1287 1319 36 82 1.43 1 0 0.01 read_p50=523 read_p99=1071 map_reads_per_read=1.0
+4000-volumes 250000 249950 467 811 1327 3786 1011 1479 75 91 1.44 1 0 0.0 requests_per_gb=3100
+28-drives 250000 250072 453 735 2879 34947 5343 919 46 92 1.44 1 0 0.11 requests_per_gb=3656
+reference 250000 250153 479 1471 3583 15002 3359 1879 63 91 1.4 1 0 0.47
+pause-two-drives 250000 249776 511 1695 9279 27586 5823 6943 75 94 1.44 1 -3 0.48 ratio=1.15 memory_growth_mb=3 events=pauses@0.9
+undisturbed 250000 250007 473 1423 3407 6906 2023 2767 91 87 1.01 1 0 0.14
+disks-hung 250000 250058 489 1135 3215 6994 2079 1727 73 92 1.49 1 -28 0.29 ratio=0.8 memory_growth_mb=243 events=frozen@0.9,unfrozen@7.3
+disks-slow 250000 250154 497 1567 4191 10113 2703 2767 74 93 1.46 1 -22 0.41 ratio=1.1 memory_growth_mb=514 events=frozen@0.9,unfrozen@7.2
+backlog-throttled/4k 5000 4967 471 2511 5151 9828 3983 3583 56 - 1.02 1 5 0.9 read_p50=487 read_p99=2511 ratio=1.07 read_ratio=1.02
+backlog-throttled/256k 400 382 915 4015 11614 11614 4159 4362 170 - 1.02 1 5 0.9 read_p50=815 read_p99=3087 ratio=1.14 read_ratio=0.95
+backlog-throttled-nvme/4k 5000 4990 471 2831 8031 13790 4767 3455 43 - 1.44 1 1 1.14 read_p50=485 read_p99=2783 ratio=1.65 read_ratio=1.8
+backlog-throttled-nvme/256k 400 397 971 5695 8752 8752 6367 9966 1503 - 1.44 1 1 1.13 read_p50=783 read_p99=4863 ratio=2.74 read_ratio=1.8
+reference 400000 400203 715 96767 489471 1063575 921599 937983 455 63 1.44 1 -8 0.14
+undisturbed 250000 250112 479 891 2911 8692 3023 1167 71 93 1.44 2 0 0.14
+expand-21 250000 249980 515 1015 28927 117897 22911 1455 70 89 1.15 2 0 0.04 ratio=1.14 log_moves_s=4.6 rebalance_remaining_mb=1110 events=expanded@0.9,logs-moved@5.5
+snapshot-reads/plain qd1 7122 123 273 429 1061 279 273 - - - - 0 0.01
+snapshot-reads qd1 7097 125 277 543 3810 291 277 - - - - 0 0.01 read_ratio=1.01 time_ratio=1.0 writes=390547
+snapshot-reads/plain qd64 138900 435 859 1343 3671 975 859 - - 1.02 0 -16 0.02
+snapshot-reads qd64 146492 421 751 991 2331 823 751 - - - - 0 0.01 read_ratio=0.87 time_ratio=0.95 writes=390547
+snapshot-reads/plain qd1 7008 124 289 603 4306 299 289 - - - - 0 0.02
+snapshot-reads qd1 7236 123 273 487 1442 277 273 - - - - 0 0.01 read_ratio=0.94 time_ratio=0.97 writes=390547
+snapshot-reads/plain qd64 134415 451 895 1799 8761 1127 895 - - - - 0 0.02
+snapshot-reads qd64 137649 439 931 1631 4858 1207 931 - - - - 0 0.01 read_ratio=1.04 time_ratio=0.98 writes=390547
+snapshot-reads/plain qd1 7068 122 291 719 3978 313 291 - - - - 0 0.02
+snapshot-reads qd1 7296 122 273 365 1128 279 273 - - - - 0 0.0 read_ratio=0.94 time_ratio=0.97 writes=390547
+snapshot-reads/plain qd64 142576 431 767 1351 3888 807 767 - - - - 0 0.01
+snapshot-reads qd64 136340 451 739 1383 3302 767 739 - - - - 0 0.01 read_ratio=0.96 time_ratio=1.05 writes=390547
+database 125000 124771 627 22015 49151 119468 47103 72703 126 189 1.09 2 -1 0.06 read_p50=635 read_p99=24319 commit_to_16k=22015 commit_over_16k=22143 commit_in_checkpoint=37119 commit_in_backup=18175 read_in_backup=18175 bulk_mb_per_s=941 one_backup_mb_per_s=627
+database-shared 125000 125200 667 4607 20351 51290 19071 19199 94 196 1.2 2 0 0.11 read_p50=675 read_p99=5567 commit_to_16k=4639 commit_over_16k=4575 commit_in_checkpoint=9663 commit_in_backup=6591 read_in_backup=6783 bulk_mb_per_s=911 one_backup_mb_per_s=609
+database-nvme 125000 125025 667 2287 21503 38908 5151 6687 70 195 1.21 2 -1 0.01 read_p50=643 read_p99=2191 commit_to_16k=1927 commit_over_16k=2719 commit_in_checkpoint=2591 commit_in_backup=1815 read_in_backup=2271 bulk_mb_per_s=1088 one_backup_mb_per_s=749
+database-shared-nvme 125000 124923 731 20735 48895 61168 47103 48383 79 193 1.21 2 -1 0.07 read_p50=703 read_p99=17023 commit_to_16k=16511 commit_over_16k=26239 commit_in_checkpoint=18559 commit_in_backup=30335 read_in_backup=26751 bulk_mb_per_s=961 one_backup_mb_per_s=624
+https 250000 249972 481 915 2559 7772 2175 1159 61 97 1.44 1 0 0.04 requests_per_gb=3074
+store-slow 250000 241930 463 3653631 4816895 4961242 4915199 4849663 2801663 95 1.49 1 43 0.02 unsent=30045 peak_unflushed_gb=2.4 peak_disk_share=0.99
+400-hosts connected_hosts=400 requested_queues=64
+```
+
+## Machine B: the peak of 717d4c1 alternated with a5c42ec
+
+    benchmarks/run.py fill-53:40 --warm-up 10 --load queue-depth=2048 [--set encryption.key_file=]
+
+| Round | a5c42ec | Encrypted | Not encrypted | Stolen CPUs |
+|---|---|---|---|---|
+| 1 | 275,280 | 278,777 | 351,106 | 2.33, 0.80, 0.09 |
+| 2 | 356,121 | 359,583 | 361,571 | Up to 0.01 |
+| 3 | 386,798 | 375,502 | 365,400 | Up to 0.01 |
+| 4 | 359,395 | 334,958 | 348,782 | Up to 0.02 |
+| 5 | 362,533 | 324,720 | 351,297 | Up to 0.03 |

@@ -119,3 +119,5 @@ that space finished before the bucket had deleted the objects.
 
 Accounting is unchanged for a shard of at least 3,200 full segments, where 1% covers a batch of 32. The throughput of smaller
 shards was not measured.
+
+[A nearly full array](nearly-full-array.md) continues this entry, and replaces its rule for deletions and its reserve.

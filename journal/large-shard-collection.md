@@ -46,3 +46,18 @@ faster in that run, so it shows no gain either.
 `cold-map` at 250,000 requests/s makes 1.01 map reads per read. One run had a read p99 of 1.26 ms and a write p99 of 1.003 ms.
 An earlier one, with the profiler and 0.23 CPUs stolen, had 2.6 and 1.8 ms. Prefetching the partitions of a new base run was not
 built: at 120 TB they would be about 0.1% of the misses (computed).
+
+With encryption and versions, the target of 1 ms for writes and 1.5 ms for reads is **missed**. At 8d92793, 20 s with 0.01 CPUs stolen
+gave 1.80 and 2.80 ms. The workers are about 75% busy on average, with a flat profile: no function of the map has over 3%. We infer that
+the busiest one saturates. One array of b5b7ff0 then alternated between temporary switches, in phases of 7 to 11 s with 0.03 to 0.11 CPUs stolen:
+
+| Variant | Write p99, ms | Read p99, ms | Read p50, us |
+|---|---|---|---|
+| None, first and last phase | 3.1, 2.5 | 22, 4.5 | 647, 655 |
+| Reads of the other drive group share packets for 150 us | 2.0 | 3.4 | 627 |
+| A hedge delay of at least 2 ms | 1.17 | 1.54 | 607 |
+| Map segments on the drive group of the log | 1.7 | 2.6 | 667 |
+| That, with shared packets; with the hedge delay | 3.4; 5.9 | 125; 385 | 707; 723 |
+
+The phases differ more than the variants can explain, as at most 40 reads a second were hedged, so none was kept. That build also skipped
+the check of page columns that their width bounds. The check still took 2.6% of the workers, and the change was dropped.

@@ -168,3 +168,10 @@ equal. The tails of the later commit are higher in two runs of three, and the ra
 | Its p99 | 1.7, 1.9, 7.0 | 6.1, 5.4, 2.2 |
 | Its p99 at 200,000 requests/s | 1.2, 1.7, 1.5 | 1.4, 1.3, 0.98 |
 | `pause-200ms-reads`, p99 | 2.2, 2.2, 3.7 | 12, 11, 2.4 |
+
+## A lost wake-up
+
+Reads of one volume at queue depth 64 stalled for 201 ms in 5 of 24 seconds. That is the network thread's longest sleep. It waits for
+a completion, but the worker consumes the completions, and could take that of the wake signal before the kernel looked for it. The
+signal's flag was then already clear, so nothing woke the thread again. The worker now leaves a ring alone until its thread is awake.
+A TCP timer was the other guess, but the stalls differed by only 0.2 ms. After the fix, the same 24 s had a maximum of 8.8 ms.

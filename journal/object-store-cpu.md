@@ -43,3 +43,21 @@ The first client used libcurl's `CURLOPT_AWS_SIGV4`. A test that records the req
 signs the `Expect` header that is suppressed to save a round trip, and it sorts
 `x-amz-server-side-encryption-aws-kms-key-id` before `x-amz-server-side-encryption`. Either makes the signature differ
 from the canonical one, so the client signs requests itself, in 40 lines on OpenSSL.
+
+## One file for all objects
+
+At 75% fill the stand-in used 24% of the background CPUs, and over half of that went to files: resizing and populating a reused
+file for an object of another size, new pages for small objects, unmapping, renames, and waits for the locks around them. We had measured
+only objects of one size.
+
+A preallocated bucket on tmpfs is now one mapped file on huge pages, with a header before each object. A connection is served by the
+thread on its client's CPU. The latency, bandwidth and error model is the same, and every byte is still stored.
+
+| 75% fill, 250,000 writes/s offered, under `perf`, one run each | Samples per million stored blocks | CPUs |
+|---|---|---|
+| A mapped file per object, with reuse (e7df621) | About 1,640 | 1.56 |
+| **One file, and the client's CPU** | About 810 | 1.20, for half as many blocks again |
+
+The two changes were not measured apart. The receive copy fell only from 133 to 116 us per MiB, so nearly all of the gain is the files.
+A real array does not run the stand-in, and gains nothing from this. The reuse of files was removed: without preallocation, an object is
+written to a new file.

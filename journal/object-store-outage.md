@@ -69,3 +69,9 @@ Every strip in flight was retried by itself. We inferred, without a trace, that 
 until nearly all are. Each thread now retries 14 uploads, and the rest wait in order. That also ends the resending of up to 2.7 GB per
 controller every 1.5 s during an outage (computed for 8 MiB strips). The first version queued deletions too, which in a full bucket would
 have waited for the uploads that wait for them. [The promise check](promise-check.md) has the stall after the change.
+
+## The first success ends every backoff
+
+A thread's uploads and deletions now all retry as soon as one that had failed 3 times succeeds, and a root copy is retried within 0.5 s.
+`RetryTest.FirstSuccessAfterAnOutageEndsEveryBackoff` finishes 10 segments within 50 ms of the first object. It was not timed on an array:
+the pause of `store-outage` lasted about one request timeout.

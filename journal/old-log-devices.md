@@ -46,5 +46,9 @@ devices then fails the comparison on the catalog. A clone that starts within tha
 enough: the clone's idle shards passed their own comparisons and copied their roots before the catalog's refusal stopped them.
 After a restart, the leader therefore places no shard until the catalog has been compared, or 1 s has passed.
 
+A copy of a stopped array is the likely case, and it stays current for any time. The first advance therefore comes 4 s after a
+confirmed restart. It cannot come at once: on old devices whose catalog is unchanged, it would make the current devices look old
+before another shard had stopped the controller.
+
 Not built: a clone could watch the tokens before it writes one. That adds over 2 s to every start, and fails whenever the
 original is slow or stopped.

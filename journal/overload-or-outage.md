@@ -11,7 +11,7 @@ for an overload.
 
 **Fix:** Only the bytes written since the last finished flush count. The timeout doubles with each stall, up to 8 s,
 until the backlog is gone. The suspension ends once the array's backlog has grown by one write buffer. Any frozen
-memtable starts the timeout. The fix comes from unreleased work.
+memtable starts the timeout.
 
 **Cost:** A shard that is already throttled when an outage begins waits until the stall is recognized.
 
@@ -46,3 +46,13 @@ This is the benchmark's symptom, and we found no defect behind it. Uploads staye
 about three quarters of the rate of flush, as designed, and the rest of their load queued. The time to catch up follows from the margin of flush over the
 load, so only a faster flush would shorten it, and nothing was changed. The simulator does not model the CPU cost of reading records back.
 `BacklogTest.BacklogOfAnOverloadAndABucketOutageDrainsUnderLoad` keeps the first case.
+
+## Options, by reasoning alone
+
+| Option | Verdict |
+|---|---|
+| Only the log throttles | An overload then uses up the space for an outage. |
+| One backpressure for the pool, from its total backlog | Its loop gain would be about 3 through the heartbeats' delay, so it would oscillate. The total only switches the shards' throttles on. |
+| No suspension: each shard is excused only its own bytes | A replay deliberately starves the other shards' flush, which would throttle them. |
+| A timeout that follows the mean gap | One outage raises it for a healthy shard. |
+| **A timeout that doubles with each stall, until the shard's backlog is gone (chosen)** | A flush that always has long gaps is excused at most four times. |

@@ -28,3 +28,9 @@ The design was not built into the store, because it also costs this:
 - Overwrites would not be absorbed. A database log rewrites its last block on nearly every commit.
 - Each shard would hold a whole open segment with parity: 56 MiB at the default strip size.
 - Partial blocks and replay would still need packing at flush.
+
+## On a 75% full array
+
+The design was still not built, but a profile of the running array bounds its gain. Of 14,500 background samples, flush spent 500 on
+finding, fetching and copying payloads, which would go, and 180 on parity and checksums, which would move to the workers. That is under 5%,
+and the workers have since become [the limit of the peak](nearly-full-array.md#the-peak).

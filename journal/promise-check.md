@@ -184,6 +184,70 @@ These were not fixed:
 - On `70c058b`, a controller yielded as slow to its idle peer while it flushed the backlog of an outage. No volume stalled for 2 s.
 - A power loss leaves about 20 torn strips in each slot file, which is never synced. They are repaired and logged like corruption.
 
+## Checking snapshots, the audit log and encryption
+
+| Question | Options | Choice |
+|---|---|---|
+| A snapshot's contents | Stopping the load gives exact contents, but tests no barrier. | It is a read that lasts as long as its command, so the history check applies unchanged. |
+| One instant for all volumes | Registers are checked separately, so each sector could use another instant. | The last send among its writes must precede the first acknowledgment or read of a write that it lacks. Dependent writes during the command narrow that interval to a few milliseconds. |
+| Clones and rollbacks | A concurrent history per clone would need a process each. | One sequential writer and an exact model. |
+| A command that fails | It may still take effect, even after its repetition. | Creations are repeated under one name. A clone is retired after a failed rollback or deletion. |
+| Plaintext | The sectors' bodies are random, and have no common pattern. | An 8-byte marker starts every sector. |
+| Fault times on separate machines | Clock offsets gave false reports before. | Each VM reports its node's state to the client every 20 ms. Outages end 0.15 s earlier than observed, and silent ones also start that much later. |
+
+To test the check on a real array, a wrapper split each snapshot into concurrent commands of one volume, turned encryption off,
+and dropped one audit record. In 40 s the check reported 25 inconsistent snapshots, 671 files with plaintext, and that record.
+On 2 cores, the 30 s run takes 46 and 48 s in all, against 45 and 46 s before.
+
+## Findings on `717d4c1` and its predecessors
+
+**`array expand` failed after `array rotate-secret` (`d77115d`, fixed in `4160c1a`).** New drives refused the controllers' probe
+until those restarted. It needed no fault, only both commands on one array.
+
+**`status` was `healthy` while it named volumes that lacked a copy (`996f53f`, fixed in `59b7bae`).** That violated P7 in 7 of 487
+samples, typically for 1 s after a refill. On `8d92793`, 17 samples were flagged, without a record of the field. On `717d4c1`, none of 1,202 was.
+
+**`array verify` failed on a whole array (`8d92793`).** Its reads overloaded the object store, two drives' requests timed out, and it
+reported that not every segment was whole. A repetition passed. With `b13908b`, the first attempt passed.
+
+**The stall after the end of the load is a slow reconnection.** It recurred with 5.8 s. An NVMe/TCP client changed paths as the load ended, with 3
+writes pending, and no other client of that volume had any. It needed 5.8 s to connect, while the other 15 volumes read about
+2 GiB. Its handshake has over 20 round trips and a timeout of 2 s. The resends were answered within 0.16 s. The 7.7 s on `e14dcef` had the
+same circumstances. We did not separate the queueing in the network from that in the controllers. The check still counts this time.
+
+**The 6.6 s after 4 drives of a drive group were killed** were 3.4 s for the slowest drive's start, 0.3 s for the takeovers, and 2.9 s
+until three shards indexed their records. Presumably those waited for the bucket, in the check for old log devices: two drives logged
+unanswered requests then. The same fault took 3.4 and 2.6 s in the two earlier runs.
+
+**The audit check gave one false report, on `80306a2`.** An undeletion succeeded as a third drive failed, and its record's result stayed
+`unknown: running or interrupted`. The manual allows `unknown`, and the check compared the whole text with that word. It now compares
+the part before the colon. The same record then had no violation.
+
+**A run with 1.25 GiB of capacity filled up after 7 minutes.** At its end 1.1 GiB was live, of which snapshots retained 423 MiB. The check reported
+846,557 I/O errors, of which those that we read were `ENOSPC`, and 3 failed actions: two writes with `ENOSPC`, and the undeletion of a purged
+clone. The manual describes both. Its other checks passed, with a longest stall of 5.9 s over one protocol.
+
+These were not fixed or examined:
+
+- A controller yielded as slow to its idle peer after the 90 s outage of the object store, as on `70c058b`. Another did so after 3 drives
+  returned from a pause.
+- One `array create` on the 18 VMs failed, and its message was lost. A later one failed because MinIO had not yet started.
+
+The record of the 18 VMs has 194 node faults. Of these, 17 are a power loss that was also seen as a kill, so the manual counts 177.
+
+| Commit | Machines | Duration | Operations | Node faults | Violations |
+|---|---|---|---|---|---|
+| Near `bb70128`, without the new checks | 1, on tmpfs | 5 min | 1,198,550 | 235 | 0 |
+| `8d92793` | 1, on tmpfs, with network threads | 6 min | 1,438,889 | 297 | 0 |
+| `8d92793` | 1, on disk | 6 min | 1,349,902 | 218 | 0 |
+| `8d92793` | 18 | 15 min | 1,764,852 | 155 | P7 |
+| `d77115d` | 1, on tmpfs | 5 min | 1,200,894 | 203 | 0 |
+| `d77115d` | 1, with two expansions before any rotation | 2.5 min | 645,577 | 111 | 0 |
+| `d77115d` | 1, on tmpfs, with network threads and 8 MiB strips | 7 min | 1,737,005 | 294 | 0 |
+| `d77115d` | 1, with small logs and disks, and bucket errors | 7 min | 1,568,932 | 268 | 0 |
+| `996f53f` | 1, with two expansions, which needed repetitions | 3 min | 856,587 | 120 | 0 |
+| `996f53f` | 18, without power losses or network faults | 8 min | 991,745 | 72 | P7 |
+
 ## Earlier runs
 
 | Commit | Machines | Duration | Operations | Node faults | Violations |
@@ -223,6 +287,9 @@ These were not fixed:
 | `70c058b` | 1, on disk | 9 min | 2,093,261 | 405 | 0 |
 | `70c058b` | 18 | 9 min | 1,048,579 | 102 | 0 |
 | `70c058b` | 18, with bucket damage and full logs | 5.5 min | 678,058 | 28 | 0 |
+| `c37f8cf` with `deef6c3` | 1 | 18 min | 4,201,124 | 707 | 0 |
+| `c37f8cf` with `deef6c3` | 18, with bucket damage, duplicate nodes and a drill | 17 min | 1,989,322 | 153 | 0 |
+| `e14dcef` | 1 and 18 | 3 min each | 995,649 | 173 | 0 |
 
 On `74c7ce2`, with 64 MiB logs, the longest stalls were 7.5 s with wrong clocks, 7.3 s in a partition that left each controller
 without 3 drives of a drive group, and 7.2 s after an isolation of the object store. Simulator seeds 1 to 300,000 passed. A build

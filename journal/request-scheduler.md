@@ -5,6 +5,7 @@
 In the [database mix](database-mix.md), a5c42ec had a commit p99 of 36 to 89 ms and moved 356 to 525 MB/s of bulk data. A
 volume's requests waited in one FIFO behind a 170 MB/s pacer, and waiting requests held memory that other volumes needed.
 [The manual](../docs/scheduling.md) describes the design that replaced this. **It does not reach a p99 of 1 ms in that mix.**
+[Later changes](bulk-reads.md) took backups off the workers.
 
 Each figure below is from one phase of 3 to 20 s on the `saltmarsh` profile, and was not alternated with a5c42ec. Variants in
 one table alternated every 80 ms within a phase where that is stated. Latencies are in ms.

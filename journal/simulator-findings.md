@@ -29,6 +29,12 @@ acknowledged a write, which the successor had kept. The suspension gate had igno
 reasoning that deposition needs `array.failure_timeout` of silence. It now holds replies after any gap of over two
 heartbeat intervals, which is the least that an idle worker can tell from its own sleep.
 
+## The controllers compared different sets of drives
+
+In seed 902164 a takeover needed all 7 drives, and only controller 1 reached them. Controller 0 did not yield. It had no catalog
+yet, so it also counted the 7 drives that its configuration listed for an expansion, and found 13 against its peer's 7. The first
+guess was that the election prefers controller 0 regardless. The counts are now compared over the drive groups that both watch.
+
 ## Failures of the test itself
 
 - **A log deadlock that was a configuration error.** Ten of the first 4,000 seeds stalled with uncommitted records

@@ -3,7 +3,7 @@
 ## Problem
 
 The target is a p99 under 2 ms while requests take 200 ms and 1% of them 3 s. `a5c42ec` was not measured there. Everything below is computed
-from the code, and checked only by unit tests: `benchmarks/run.py store-slow` has not been run on it.
+from the code, and checked only by unit tests: `benchmarks/run.py store-slow` has not been run on it. [Later runs](replay-priority.md#runs) measure it.
 
 - A segment needs 7 uploads, so 7% of segments are slow. The busiest shard writes 20 a second and commits them in order, with 20 in
   flight. It would flush about a third of its input.

@@ -67,7 +67,9 @@ B changed four things at once, on a busier host, so only the figures that belong
   mid catch-up. It now stays suspended while the pool's backlog shrinks. The pause was not measured again. B also had seconds of 65 to 88 ms
   without any backpressure, which we did not explain.
 
-## Open
+## Open at that time
+
+[Replay priority](replay-priority.md) and [overload or outage](overload-or-outage.md) continue from here.
 
 - Replay misses 5 s. Flush ran at 1.8 GB/s until collection began, and then at 1.4 GB/s. The worker with the larger backlog finished last,
   while the other flushed newer data. Two ideas are unmeasured: lending the survivor's idle 1.4 GB of write buffer to the replay, worth about

@@ -1,5 +1,6 @@
 # Alert rules. Scrape /metrics on the admin port of every node, in one job per array whose name starts with
 # "vdarray". Both controllers report the array-wide gauges; only those of a serving controller are current.
+# The series that name a volume need a read-only token in the job's `authorization`.
 groups:
   - name: vdarray
     rules:
@@ -23,7 +24,7 @@ groups:
         expr: min by (job) (vdarray_array_tolerable_drive_failures and on (job, instance) vdarray_array_serving == 1) == 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "One more drive failure in a group stalls its writes."}
+        annotations: {summary: "One more drive failure in a drive group stalls its writes."}
       - alert: VdarrayObjectStoreUnavailable
         expr: >-
           min by (job) (vdarray_array_seconds_until_stall
@@ -113,3 +114,17 @@ groups:
         expr: max by (job) (vdarray_array_capacity_low and on (job, instance) vdarray_array_serving == 1) == 1
         labels: {severity: ticket}
         annotations: {summary: "The array is nearly full. It refuses writes when it is 85% full."}
+      - alert: VdarrayRequestsWaiting
+        expr: max by (job) (vdarray_client_oldest_waiting_seconds) > 10
+        labels: {severity: ticket}
+        annotations: {summary: "A request has waited for {{ $value | humanizeDuration }}. Run `vdarray status`."}
+      - alert: VdarrayVolumeSlow
+        expr: >-
+          histogram_quantile(0.99, sum by (job, volume, le) (rate(vdarray_volume_latency_seconds_bucket[5m]))) > 0.064
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 1% of the requests take more than 64 ms. Run `vdarray volume show {{ $labels.volume }}`."}
+      - alert: VdarrayAdminRequestsDenied
+        expr: sum by (job) (increase(vdarray_admin_denied_requests_total[10m])) > 20
+        labels: {severity: ticket}
+        annotations: {summary: "Admin requests have a wrong token or role. Run `vdarray events --kind refusal`."}

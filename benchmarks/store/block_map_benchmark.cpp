@@ -52,10 +52,12 @@ public:
         const Checkpoint checkpoint = simulation_.run_task(build_base_run(), 24h);
         fmt::print("build: {:.1f} s, {:.2f} bytes per entry\n", stopwatch.get_seconds(),
                    static_cast<double>(storage_.get_written_map_bytes()) / get_entry_count());
-        harness_.emplace(
-            simulation_, storage_,
-            StoreSettings{.strip_size = kStripSize, .write_buffer_size = 256 * kMiB, .map_cache_size = kMapCacheSize},
-            checkpoint);
+        harness_.emplace(simulation_, storage_,
+                         StoreSettings{.strip_size = kStripSize,
+                                       .write_buffer_size = 256 * kMiB,
+                                       .map_cache_size = kMapCacheSize,
+                                       .is_encrypted = false},
+                         checkpoint);
         harness_->pool_capacity = decode_manifest_state(checkpoint.state)->stored_bytes / kStoredFraction;
         if (update_fraction == 0) return measure_pass(decode_manifest_state(checkpoint.state)->stored_bytes);
         measure_updates(std::max<uint64_t>(update_fraction * get_entry_count(), kMinUpdateCount), write_rate);
@@ -94,9 +96,12 @@ private:
             segments[number] = {
                 {.number = number}, kDataStripCount * kStripSize, omitted_count * kBlockChunkSize, omitted_count};
         }
+        const KeyRing no_keys;
+        BlockCipher cipher(no_keys, random_);
         const JobContext context{.executor = simulation_.get_executor(),
                                  .reader = {storage_, {.array_id = 1}},
-                                 .allocator = std::make_shared<SegmentAllocator>(Epoch(), 0),
+                                 .cipher = cipher,
+                                 .allocator = std::make_shared<SegmentAllocator>(Epoch(), 0, kMiB),
                                  .strip_size = kStripSize,
                                  .metrics = StoreMetrics(simulation_.get_runtime().metrics)};
         RunWriter writer(context, context.metrics.map, {kBottomTier, true, std::move(segments)});
@@ -176,7 +181,7 @@ private:
     Task<> read_random_blocks(size_t count) {
         for (; count > 0; --count) {
             const Result<Buffer> block =
-                co_await harness_->get_store().read(generate_volume(), generate_offset(), kBlockSize);
+                co_await harness_->get_store().read({generate_volume()}, generate_offset(), kBlockSize);
             ASSERT_INVARIANT(block.ok() && block->data()[0] == storage_.get_block().data()[0], "wrong block");
         }
     }
@@ -227,8 +232,12 @@ private:
         while (keys.size() < kKeyCount) keys.push_back(make_block_key(generate_volume(), generate_offset()));
         Stopwatch stopwatch;
         for (size_t round = 0; round <= kRoundCount; ++round) {
-            for (const BlockKey key : keys)
-                ASSERT_INVARIANT(*co_await map.find_block(runs, key), "key={} is absent", key);
+            for (const BlockKey key : keys) {
+                const VersionFilter filter(get_block_volume(key));
+                BlockLookup lookup;
+                const Status status = co_await map.find_blocks(runs, filter, key, {&lookup, 1});
+                ASSERT_INVARIANT(status.ok() && lookup.address, "key={} is absent", key);
+            }
             if (round == 0) stopwatch = {};
         }
         fmt::print("cached look-up: {:.0f} ns\n", 1e9 * stopwatch.get_seconds() / (kKeyCount * kRoundCount));

@@ -12,6 +12,7 @@
 #include "io/random.h"
 #include "segment/segment_data.h"
 #include "store/payload_arena.h"
+#include "store/record_encoder.h"
 
 namespace vdarray {
 namespace {
@@ -47,6 +48,27 @@ double measure_compression(bool is_compressible) {
     });
 }
 
+void measure_encryption(const Buffer& block) {
+    KeyRing keys;
+    keys.set_keys({EncryptionKey{}}, 1);
+    SeededRandom random(1);
+    BlockCipher cipher(keys, random);
+    PayloadArena arena;
+    Record record;
+    const auto measure_encoding = [&](bool is_encrypted) {
+        return measure_microseconds_per_block([&](size_t) {
+            record = {{.length = kBlockSize, .is_encrypted = is_encrypted}, block};
+            encode_payload(record, cipher, arena, /*defers_compression=*/false);
+        });
+    };
+    const double plaintext = measure_encoding(false);
+    const double encrypted = measure_encoding(true);
+    const double decryption =
+        measure_microseconds_per_block([&](size_t) { cipher.decrypt_block(record.payload, 0).IgnoreError(); });
+    fmt::print("encode_plaintext_us={:.2f} encode_encrypted_us={:.2f} decrypt_us={:.2f}\n", plaintext, encrypted,
+               decryption);
+}
+
 void run_round() {
     const Buffer block = SectorPattern(1, false).generate_data(0, kBlockSize, 1);
     SeededRandom random(1);
@@ -66,6 +88,7 @@ void run_round() {
         [&](size_t) { segments[random.generate_below(kShardsPerWorker)].append_block(block); });
     fmt::print("copy_us={:.2f} pack_at_flush_us={:.2f} pack_at_commit_us={:.2f} sample_us={:.2f} compress_us={:.2f}\n",
                copy, flush, commit, measure_compression(false), measure_compression(true));
+    measure_encryption(block);
 }
 
 }  // namespace

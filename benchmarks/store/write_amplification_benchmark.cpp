@@ -38,7 +38,8 @@ public:
             const StoreSettings settings{.strip_size = kStripSize / options.size_divisor,
                                          .write_buffer_size = 128 * kMiB / options.size_divisor,
                                          .map_cache_size = 128 * kMiB,
-                                         .shard = index};
+                                         .shard = index,
+                                         .is_encrypted = false};
             shards_.push_back({std::make_unique<StoreHarness>(simulation_, storage_, settings), share,
                                static_cast<uint64_t>(share * options.fill * capacity_ / kBlockSize)});
         }

@@ -83,6 +83,8 @@ private:
     curl_slist* headers_ = curl_slist_append(nullptr, "Content-Type: application/json");
 };
 
+std::string format_body(const Json& body) { return body.is_null() ? "{}" : format_json(body); }
+
 Result<Json> parse_response(const Result<std::string>& response, const std::string& url) {
     RETURN_IF_ERROR(response.status());
     Json body = Json::parse(*response, nullptr, false);
@@ -159,7 +161,7 @@ Result<Json> AdminClient::get_status() const {
 }
 
 Result<Json> AdminClient::call(const std::string& method, const std::string& path, const Json& body) const {
-    const std::string text = body.is_null() ? "{}" : format_json(body);
+    const std::string text = format_body(body);
     const auto deadline = std::chrono::steady_clock::now() + kCallTimeout;
     for (std::chrono::milliseconds max_delay = 2ms;; max_delay = std::min(2 * max_delay, kMaxConflictDelay)) {
         const Result<StatusReply> controller = select_controller();
@@ -175,6 +177,12 @@ Result<Json> AdminClient::call(const std::string& method, const std::string& pat
             return parse_response(response, controller->url);
         std::this_thread::sleep_for(std::chrono::milliseconds(std::random_device()()) % max_delay);
     }
+}
+
+Result<Json> AdminClient::call_node(const std::string& url, const std::string& method, const std::string& path,
+                                    const Json& body) const {
+    HttpRequest request(endpoints_, apply_client_scheme(endpoints_, url) + path, kCallTimeout);
+    return parse_response(request.perform(method, format_body(body)), url);
 }
 
 Result<std::string> AdminClient::fetch_text(const std::string& url) const {

@@ -25,6 +25,9 @@ public:
     Result<Json> get_status() const;
     // Sends one request to the controller that get_status would choose, and returns the body or the API's error.
     Result<Json> call(const std::string& method, const std::string& path, const Json& body = nullptr) const;
+    // The same for the controller or drive at `url`.
+    Result<Json> call_node(const std::string& url, const std::string& method, const std::string& path,
+                           const Json& body = nullptr) const;
     // Returns the body of a GET request to one node.
     Result<std::string> fetch_text(const std::string& url) const;
     // Returns a client that uses only the node at `url`.

@@ -1,7 +1,5 @@
 #include "admin/blocking_controller.h"
 
-#include <future>
-
 namespace vdarray {
 namespace {
 
@@ -17,28 +15,28 @@ bool is_takeover_running(const ArrayStatus& status) {
 
 }  // namespace
 
-template <typename Function>
-AwaitedValue<std::invoke_result_t<Function>> BlockingController::run_and_wait(Function start_awaitable) {
-    using Value = AwaitedValue<std::invoke_result_t<Function>>;
-    const auto promise = std::make_shared<std::promise<Value>>();
-    std::future<Value> future = promise->get_future();
-    tasks_.get_executor().post([this, promise, &start_awaitable] {
-        tasks_.spawn(
-            forward_result(start_awaitable(), [promise](Value value) { promise->set_value(std::move(value)); }));
-    });
-    return future.get();
+Status BlockingController::View::check_has_catalog() const {
+    if (catalog->array_id != 0) return {};
+    return make_error(StatusCode::kUnavailable, "the catalog has not been read; `vdarray status` gives the cause");
+}
+
+Task<CatalogSnapshot> BlockingController::fetch_recent_catalog() {
+    co_await await_with_timeout(node_.read_catalog(), kCatalogTimeout);
+    co_return node_.get_cached_catalog() ? node_.get_cached_catalog() : std::make_shared<Catalog>();
+}
+
+CatalogSnapshot BlockingController::get_recent_catalog() {
+    return run_and_wait([this] { return fetch_recent_catalog(); });
 }
 
 Task<BlockingController::View> BlockingController::fetch_view() {
-    const std::optional<Result<CatalogSnapshot>> catalog =
-        co_await await_with_timeout(node_.read_catalog(), kCatalogTimeout);
-    if (catalog && catalog->ok()) last_catalog_ = **catalog;
+    const CatalogSnapshot catalog = co_await fetch_recent_catalog();
     ArrayStatus status = co_await node_.get_status();
     for (int attempt = 0; attempt < kMaxResampleCount && is_takeover_running(status); ++attempt) {
         co_await sleep_for(kResampleInterval);
         status = co_await node_.get_status();
     }
-    co_return View{std::move(status), last_catalog_};
+    co_return View{std::move(status), catalog};
 }
 
 BlockingController::View BlockingController::get_view() {
@@ -50,7 +48,11 @@ Result<CatalogSnapshot> BlockingController::read_catalog() {
 }
 
 Result<CatalogSnapshot> BlockingController::update_catalog(CatalogUpdate update) {
-    return run_and_wait([&] { return node_.update_catalog(std::move(update)); });
+    Result<CatalogSnapshot> catalog = run_and_wait([&] { return node_.update_catalog(std::move(update)); });
+    if (!absl::IsUnavailable(catalog.status())) return catalog;
+    return make_error(StatusCode::kUnavailable,
+                      "{}; the change may have been applied, so check `vdarray status` and list before repeating it",
+                      get_message(catalog.status()));
 }
 
 Status BlockingController::enforce_catalog(const std::set<ShardId>& shards) {

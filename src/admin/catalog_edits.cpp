@@ -1,65 +1,18 @@
 #include "admin/catalog_edits.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/functional/function_ref.h>
 #include <arpa/inet.h>
 
 #include <regex>
 #include <set>
 
 #include "common/names.h"
-#include "common/units.h"
+#include "controller/catalog_size.h"
+#include "controller/grant_edits.h"
+#include "controller/snapshot_edits.h"
 
 namespace vdarray {
 namespace {
-
-Result<uint64_t> round_volume_size(uint64_t size_bytes) {
-    if (size_bytes >= kBlockSize && size_bytes <= kMaxVolumeSize) return round_up(size_bytes, kSectorSize);
-    return make_error(StatusCode::kInvalidArgument,
-                      "volume size {} is out of range; use a size from {} to {}, with its unit, such as 300GB",
-                      format_size(size_bytes), format_size(kBlockSize), format_size(kMaxVolumeSize));
-}
-
-class ShardSelector {
-public:
-    explicit ShardSelector(const Catalog& catalog) : volume_counts_(catalog.shard_count) {
-        for (const auto& [id, volume] : catalog.volumes) {
-            if (!volume.is_deleting) record_volume(volume);
-            // A restore of the hold has this volume together with the later members of its group.
-            if (!volume.group.empty() && catalog.is_kept_for_hold(volume))
-                group_shards_.try_emplace(volume.group, volume.shard);
-        }
-    }
-
-    void assign_shard(Volume& volume) {
-        const auto group = group_shards_.find(volume.group);
-        volume.shard = group != group_shards_.end() ? group->second : find_emptiest_shard();
-        record_volume(volume);
-    }
-
-private:
-    // Ties go in the order 0, 3, 2, 1, 4, 7, ..., so that each pair of new volumes uses both controllers and two drive
-    // groups.
-    ShardId find_emptiest_shard() const {
-        const auto get_rank = [this](size_t shard) {
-            return std::pair(volume_counts_[shard], shard ^ (shard % 2 * 2));
-        };
-        ShardId emptiest = 0;
-        for (size_t shard = 1; shard < volume_counts_.size(); ++shard) {
-            if (get_rank(shard) < get_rank(emptiest)) emptiest = shard;
-        }
-        return emptiest;
-    }
-
-    void record_volume(const Volume& volume) {
-        ++volume_counts_.at(volume.shard);
-        if (!volume.group.empty()) group_shards_[volume.group] = volume.shard;
-    }
-
-    std::vector<size_t> volume_counts_;
-    std::map<std::string, ShardId> group_shards_;
-};
 
 // Returns the form in which the frontends report a client's address.
 Result<std::string> normalize_address(const std::string& address) {
@@ -94,135 +47,72 @@ Status check_identity_is_unique(const Catalog& catalog, const Host& host) {
     return {};
 }
 
-Status check_catalog_size(const Catalog& catalog) {
-    const size_t size = encode_catalog(catalog).size();
-    if (size <= kMaxProvisionedCatalogSize) return {};
-    return make_error(StatusCode::kResourceExhausted,
-                      "the catalog would take {} bytes, and the limit is {}; revoke grants, or delete hosts or volumes",
-                      size, kMaxProvisionedCatalogSize);
-}
-
-absl::flat_hash_map<std::string_view, const Volume*> index_volumes_by_name(const Catalog& catalog) {
-    absl::flat_hash_map<std::string_view, const Volume*> volumes(catalog.volumes.size());
-    for (const auto& [id, volume] : catalog.volumes) {
-        if (!volume.is_deleting) volumes.emplace(volume.name, &volume);
+Result<VolumeId> add_granted_snapshot(Catalog& catalog, Volume snapshot) {
+    if (catalog.granted_snapshots.size() >= kMaxGrantedSnapshotCount) {
+        return make_error(StatusCode::kResourceExhausted, "at most {} snapshots can be granted; revoke some first",
+                          kMaxGrantedSnapshotCount);
     }
-    return volumes;
+    const Result<VolumeId> id = allocate_volume_id(catalog);
+    RETURN_IF_ERROR(id.status());
+    snapshot.id = *id;
+    catalog.granted_snapshots[*id] = std::move(snapshot);
+    return *id;
 }
 
-static_assert(kMaxAddressableVolumeId < kRevokedVolumeFlag);
-
-void mark_revoked_volumes(Host& host, absl::FunctionRef<bool(VolumeId)> is_revoked) {
-    std::vector<VolumeId>& ids = host.granted_volumes;
-    if (std::ranges::none_of(ids, is_revoked)) return;
-    for (VolumeId& id : ids) {
-        if (is_revoked(id)) id |= kRevokedVolumeFlag;
+// Returns the recoverable volumes with these names, and erases the names that only they have.
+std::set<VolumeId> extract_deleted_volumes(const Catalog& catalog, std::vector<std::string>& names) {
+    const absl::flat_hash_set<std::string> requested_names(names.begin(), names.end());
+    const std::map<std::string_view, VolumeId> existing_names = index_volume_names(catalog);
+    absl::flat_hash_set<std::string> deleted_names;
+    std::set<VolumeId> ids;
+    for (const RecoverableVolume& deleted : catalog.recoverable_volumes) {
+        if (!requested_names.contains(deleted.volume.name)) continue;
+        ids.insert(deleted.volume.id);
+        if (!existing_names.contains(deleted.volume.name)) deleted_names.insert(deleted.volume.name);
     }
-    std::ranges::sort(ids);
+    std::erase_if(names, [&](const std::string& name) { return deleted_names.contains(name); });
+    return ids;
 }
 
-// Requests under an ended grant are refused without its entry, and the next grant adds a new one. `new_grant` also
-// ends the earlier grants of its volumes whose revocation is unconfirmed.
-void remove_ended_grants(Catalog& catalog, const RecentGrant& new_grant) {
-    for (RecentGrant& grant : std::exchange(catalog.recent_grants, {})) {
-        const auto host = catalog.hosts.find(grant.host_name);
-        if (host == catalog.hosts.end()) {
-            if (!grant.host_name.empty()) continue;
-        } else if (!grant.volumes.empty()) {
-            std::erase_if(grant.volumes, [&, &ids = host->second.granted_volumes](VolumeId id) {
-                if (grant.host_name == new_grant.host_name && std::ranges::binary_search(new_grant.volumes, id))
-                    return true;
-                return !std::ranges::binary_search(ids, id) &&
-                       !std::ranges::binary_search(ids, id | kRevokedVolumeFlag);
-            });
-            if (grant.volumes.empty()) continue;
-        }
-        catalog.recent_grants.push_back(std::move(grant));
+// Omits the snapshots that have no id, unless `is_granted`.
+Result<std::set<VolumeId>> resolve_grants(Catalog& catalog, const std::vector<std::string>& names, bool is_granted) {
+    std::vector<std::string> volume_names;
+    std::vector<std::string> snapshot_names;
+    for (const std::string& name : names) (SnapshotName::parse(name) ? snapshot_names : volume_names).push_back(name);
+    if (snapshot_names.size() > kMaxGrantedSnapshotCount) {
+        return make_error(StatusCode::kInvalidArgument, "give at most {} snapshots", kMaxGrantedSnapshotCount);
     }
+    std::set<VolumeId> ids;
+    if (!is_granted) ids = extract_deleted_volumes(catalog, volume_names);
+    const Result<std::vector<VolumeId>> volume_ids = get_volume_ids(catalog, volume_names);
+    RETURN_IF_ERROR(volume_ids.status());
+    const Result<std::vector<MemberReference>> references = resolve_snapshot_names(catalog, snapshot_names);
+    RETURN_IF_ERROR(references.status());
+    ids.insert(volume_ids->begin(), volume_ids->end());
+    for (const auto& [snapshot, source] : *references) {
+        const Volume member = catalog.describe_member(*snapshot, *source);
+        const bool has_id = catalog.granted_snapshots.contains(member.id);
+        if (!has_id && !is_granted) continue;
+        const Result<VolumeId> id = has_id ? member.id : add_granted_snapshot(catalog, member);
+        RETURN_IF_ERROR(id.status());
+        ids.insert(*id);
+    }
+    return ids;
 }
 
-// The catalog's size bounds the volume ids in the list.
-void record_new_grants(Catalog& catalog, const std::string& host_name, const std::set<VolumeId>& ids) {
-    constexpr size_t kMaxRecentGrantCount = 2 * kMaxVolumeCount;
-    RecentGrant grant{catalog.version + 1, host_name};
-    std::ranges::set_difference(ids, catalog.hosts.at(host_name).granted_volumes, std::back_inserter(grant.volumes));
-    if (grant.volumes.empty()) return;
-    remove_ended_grants(catalog, grant);
-    catalog.recent_grants.push_back(std::move(grant));
-    if (catalog.recent_grants.size() > kMaxRecentGrantCount)
-        catalog.recent_grants = trim_recent_grants(catalog.recent_grants, SIZE_MAX, kMaxRecentGrantCount);
+void revoke_ungranted_snapshots(Catalog& catalog) {
+    revoke_snapshots(catalog, [&](const Volume& snapshot) {
+        return std::ranges::none_of(catalog.hosts, [&](const auto& host) {
+            return std::ranges::binary_search(host.second.granted_volumes, snapshot.id);
+        });
+    });
 }
 
 }  // namespace
 
-Result<const Volume*> get_volume(const Catalog& catalog, const std::string& name) {
-    if (const Volume* volume = catalog.find_volume(name)) return volume;
-    return make_error(StatusCode::kNotFound, "volume {:?} does not exist; `vdarray volume list` shows the names", name);
-}
-
 Result<const Host*> get_host(const Catalog& catalog, const std::string& name) {
     if (const auto entry = catalog.hosts.find(name); entry != catalog.hosts.end()) return &entry->second;
     return make_error(StatusCode::kNotFound, "host {:?} does not exist; register it with `vdarray host add`", name);
-}
-
-Status create_volumes(Catalog& catalog, const std::vector<std::string>& names, uint64_t size_bytes,
-                      const std::string& group) {
-    const Result<uint64_t> rounded_size = round_volume_size(size_bytes);
-    RETURN_IF_ERROR(rounded_size.status());
-    if (!group.empty()) RETURN_IF_ERROR(validate_name(group, "group name"));
-    if (catalog.volumes.size() + names.size() > kMaxVolumeCount) {
-        return make_error(StatusCode::kResourceExhausted,
-                          "{} more volumes would exceed the limit of {}, as {} exist; delete some first", names.size(),
-                          kMaxVolumeCount, catalog.volumes.size());
-    }
-    if (catalog.next_volume_id + names.size() - 1 > kMaxAddressableVolumeId) {
-        return make_error(StatusCode::kResourceExhausted, "all {} volume ids have been used; create a new array",
-                          kMaxAddressableVolumeId);
-    }
-    std::set<std::string> used_names;
-    for (const auto& [id, volume] : catalog.volumes) {
-        if (!volume.is_deleting) used_names.insert(volume.name);
-    }
-    ShardSelector selector(catalog);
-    for (const std::string& name : names) {
-        RETURN_IF_ERROR(validate_name(name, "volume name"));
-        if (!used_names.insert(name).second) {
-            return make_error(StatusCode::kAlreadyExists,
-                              "volume {:?} already exists or is listed twice; choose another name", name);
-        }
-        Volume volume{.id = catalog.next_volume_id++, .name = name, .group = group, .size_bytes = *rounded_size};
-        selector.assign_shard(volume);
-        catalog.volumes[volume.id] = volume;
-    }
-    return check_catalog_size(catalog);
-}
-
-Status change_volume(Catalog& catalog, const std::string& name, const VolumeChanges& changes) {
-    const Result<const Volume*> current = get_volume(catalog, name);
-    RETURN_IF_ERROR(current.status());
-    Volume& volume = catalog.volumes.at((*current)->id);
-    const Result<uint64_t> size_bytes = round_volume_size(changes.size_bytes.value_or(volume.size_bytes));
-    RETURN_IF_ERROR(size_bytes.status());
-    if (*size_bytes < volume.size_bytes) {
-        return make_error(StatusCode::kFailedPrecondition,
-                          "volume {} cannot shrink to {}; use a size of at least {}, or copy it to a new volume", name,
-                          format_size(*size_bytes), format_size(volume.size_bytes));
-    }
-    volume.size_bytes = *size_bytes;
-    volume.iops_limit = changes.iops_limit.value_or(volume.iops_limit);
-    volume.bandwidth_limit = changes.bandwidth_limit.value_or(volume.bandwidth_limit);
-    return {};
-}
-
-Status delete_volume(Catalog& catalog, VolumeId id) {
-    if (catalog.find_volume(id) != nullptr) {
-        Volume& volume = catalog.volumes.at(id);
-        volume.is_deleting = true;
-        volume.set_hold_id_limit(catalog.next_hold_id);
-        if (!catalog.is_kept_for_hold(volume)) volume.set_hold_id_limit(kNoHold);
-    }
-    for (auto& [name, host] : catalog.hosts) mark_revoked_volumes(host, [id](VolumeId other) { return other == id; });
-    return {};
 }
 
 Status add_host(Catalog& catalog, const std::string& name, const std::string& nqn,
@@ -249,13 +139,14 @@ Status add_host(Catalog& catalog, const std::string& name, const std::string& nq
     }
     RETURN_IF_ERROR(check_identity_is_unique(catalog, host));
     catalog.hosts[name] = std::move(host);
-    return check_catalog_size(catalog);
+    return check_provisioned_size(catalog);
 }
 
 Status start_host_removal(Catalog& catalog, const std::string& name) {
     RETURN_IF_ERROR(get_host(catalog, name).status());
     Host& host = catalog.hosts.at(name);
     mark_revoked_volumes(host, [](VolumeId) { return true; });
+    revoke_ungranted_snapshots(catalog);
     if (host.granted_volumes.empty()) catalog.hosts.erase(name);
     return {};
 }
@@ -283,10 +174,13 @@ void erase_confirmed_revocations(Catalog& catalog, const Catalog& enforced_catal
             const VolumeId id = marked_id & ~kRevokedVolumeFlag;
             if (id == marked_id || !std::ranges::binary_search(enforced_host->second.granted_volumes, marked_id))
                 return false;
-            const auto volume = catalog.volumes.find(id);
-            return volume == catalog.volumes.end() ||
-                   (shards.contains(volume->second.shard) && !access.has_later_grant(id, enforced_catalog.version));
+            const Volume* volume = find_volume_entry(catalog, id);
+            return volume == nullptr ||
+                   (shards.contains(volume->shard) && !access.has_later_grant(id, enforced_catalog.version));
         });
+    }
+    for (const auto& [id, snapshot] : enforced_catalog.granted_snapshots) {
+        if (snapshot.is_deleting && shards.contains(snapshot.shard)) catalog.granted_snapshots.erase(id);
     }
 }
 
@@ -294,23 +188,22 @@ Status set_grants(Catalog& catalog, const std::string& host_name, const std::vec
                   bool is_granted) {
     RETURN_IF_ERROR(get_host(catalog, host_name).status());
     Host& host = catalog.hosts.at(host_name);
-    const auto volumes_by_name = index_volumes_by_name(catalog);
-    std::set<VolumeId> ids;
-    for (const std::string& name : volume_names) {
-        const auto entry = volumes_by_name.find(name);
-        if (entry == volumes_by_name.end()) return get_volume(catalog, name).status();
-        ids.insert(entry->second->id);
-    }
+    const Result<std::set<VolumeId>> resolved_ids = resolve_grants(catalog, volume_names, is_granted);
+    RETURN_IF_ERROR(resolved_ids.status());
+    const std::set<VolumeId>& ids = *resolved_ids;
     if (!is_granted) {
         mark_revoked_volumes(host, [&ids](VolumeId id) { return ids.contains(id); });
+        revoke_ungranted_snapshots(catalog);
         return {};
     }
-    record_new_grants(catalog, host_name, ids);
+    RecentGrant grant{catalog.version + 1, host_name};
+    std::ranges::set_difference(ids, host.granted_volumes, std::back_inserter(grant.volumes));
+    if (!grant.volumes.empty()) add_recent_grant(catalog, std::move(grant));
     std::vector<VolumeId>& grants = host.granted_volumes;
     std::erase_if(grants, [&ids](VolumeId id) { return ids.contains(id & ~kRevokedVolumeFlag); });
     grants.insert(grants.end(), ids.begin(), ids.end());
     std::ranges::sort(grants);
-    return check_catalog_size(catalog);
+    return check_provisioned_size(catalog);
 }
 
 // NAME/ stands for any grant of that host or volume.
@@ -326,7 +219,25 @@ ChangeScope make_grant_scope(const std::string& host_name, const std::vector<std
         const std::string grant_name = fmt::format("{}/{}", host_name, name);
         scope.checked_names.insert(scope.checked_names.end(), {grant_name, name});
         scope.changed_names.insert(scope.changed_names.end(), {grant_name, name + '/'});
+        if (SnapshotName::parse(name))
+            std::ranges::move(make_snapshot_scope(name).checked_names, std::back_inserter(scope.checked_names));
     }
+    return scope;
+}
+
+ChangeScope make_snapshot_scope(const std::string& name, const std::vector<std::string>& volume_names) {
+    const std::optional<SnapshotName> parts = SnapshotName::parse(name);
+    ChangeScope scope{volume_names, {'@' + (parts ? parts->snapshot : name)}};
+    scope.checked_names.push_back(scope.changed_names.front());
+    if (parts) scope.checked_names.push_back(parts->volume);
+    return scope;
+}
+
+ChangeScope make_snapshot_use_scope(const std::vector<std::string>& volume_names,
+                                    const std::vector<std::string>& snapshot_names) {
+    ChangeScope scope = make_resource_scope(volume_names);
+    for (const std::string& name : snapshot_names)
+        std::ranges::move(make_snapshot_scope(name).checked_names, std::back_inserter(scope.checked_names));
     return scope;
 }
 
@@ -356,8 +267,8 @@ Status record_name_changes(Catalog& catalog, const ChangeScope& scope, std::opti
 std::set<ShardId> list_volume_shards(const Catalog& catalog, const std::vector<std::string>& volume_names) {
     const absl::flat_hash_set<std::string_view> names(volume_names.begin(), volume_names.end());
     std::set<ShardId> shards;
-    for (const auto& [id, volume] : catalog.volumes) {
-        if (names.contains(volume.name)) shards.insert(volume.shard);
+    for (const Volume* volume : list_volume_entries(catalog)) {
+        if (names.contains(volume->name)) shards.insert(volume->shard);
     }
     return shards;
 }
@@ -365,8 +276,7 @@ std::set<ShardId> list_volume_shards(const Catalog& catalog, const std::vector<s
 std::set<ShardId> list_host_shards(const Catalog& catalog, const Host& host) {
     std::set<ShardId> shards;
     for (const VolumeId id : host.granted_volumes) {
-        const auto volume = catalog.volumes.find(id & ~kRevokedVolumeFlag);
-        if (volume != catalog.volumes.end()) shards.insert(volume->second.shard);
+        if (const Volume* volume = find_volume_entry(catalog, id & ~kRevokedVolumeFlag)) shards.insert(volume->shard);
     }
     return shards;
 }

@@ -1,38 +1,18 @@
-// The administrator's changes to the catalog. After an error the catalog may be partly changed, and is discarded.
+// Catalog edits of hosts and grants. After an error the catalog may be partly changed, and is discarded.
 #pragma once
 
 #include <optional>
 #include <set>
 
-#include "common/status.h"
-#include "controller/catalog.h"
-#include "store/block.h"
+#include "controller/volume_edits.h"
 
 namespace vdarray {
 
-constexpr uint64_t kMaxVolumeSize = kMaxAddressableVolumeSize;
 constexpr size_t kMaxHostCount = 1024;
 constexpr size_t kMaxHostAddressCount = 16;
-// New volumes, hosts and grants leave the rest of the catalog's 2 MiB to holds, drives and NBD generations.
-constexpr size_t kMaxProvisionedCatalogSize = 1920 * kKiB;
 
-// These give kNotFound, with the fix.
-Result<const Volume*> get_volume(const Catalog& catalog, const std::string& name);
+// Gives kNotFound, with the fix.
 Result<const Host*> get_host(const Catalog& catalog, const std::string& name);
-
-// Rounds `size_bytes` up to whole sectors. A volume joins the shard of its group, or else the one with fewest volumes.
-Status create_volumes(Catalog& catalog, const std::vector<std::string>& names, uint64_t size_bytes,
-                      const std::string& group);
-
-struct VolumeChanges {
-    std::optional<uint64_t> size_bytes;  // Not below the current size.
-    std::optional<uint64_t> iops_limit;
-    std::optional<uint64_t> bandwidth_limit;
-};
-
-Status change_volume(Catalog& catalog, const std::string& name, const VolumeChanges& changes);
-// Marks the volume, for the leader to drop, and revokes its grants.
-Status delete_volume(Catalog& catalog, VolumeId id);
 
 Status add_host(Catalog& catalog, const std::string& name, const std::string& nqn,
                 const std::vector<std::string>& addresses);
@@ -42,7 +22,8 @@ Status start_host_removal(Catalog& catalog, const std::string& name);
 Status finish_host_removal(Catalog& catalog, const std::string& name, const Host& expected_host);
 // Call once `shards` enforce `enforced_catalog`, an earlier version of `catalog`.
 void erase_confirmed_revocations(Catalog& catalog, const Catalog& enforced_catalog, const std::set<ShardId>& shards);
-// Grants or revokes. Idempotent.
+// Grants or revokes. Idempotent. A name can be VOLUME@SNAPSHOT. A revocation also applies to the recoverable volumes of
+// that name.
 Status set_grants(Catalog& catalog, const std::string& host_name, const std::vector<std::string>& volume_names,
                   bool is_granted);
 
@@ -56,6 +37,11 @@ struct ChangeScope {
 ChangeScope make_resource_scope(const std::vector<std::string>& names);
 // A grant or revocation does not conflict with the other grants of its host or its volumes.
 ChangeScope make_grant_scope(const std::string& host_name, const std::vector<std::string>& volume_names);
+// For the creation or deletion of snapshots of `volume_names`. `name` is SNAPSHOT or VOLUME@SNAPSHOT.
+ChangeScope make_snapshot_scope(const std::string& name, const std::vector<std::string>& volume_names = {});
+// For a change of these volumes that reads these snapshots: a clone or a rollback.
+ChangeScope make_snapshot_use_scope(const std::vector<std::string>& volume_names,
+                                    const std::vector<std::string>& snapshot_names);
 // Records the change in the next version of `catalog`. Gives kAborted if a conflicting one may be later than
 // `base_version`, because the request's client may have abandoned it and made that change.
 Status record_name_changes(Catalog& catalog, const ChangeScope& scope, std::optional<uint64_t> base_version);

@@ -8,40 +8,26 @@
 #include <thread>
 
 #include "admin/assets.h"
-#include "admin/catalog_edits.h"
+#include "admin/catalog_change.h"
 #include "admin/drive_list.h"
+#include "admin/events/event_service.h"
 #include "admin/health.h"
 #include "admin/holds.h"
 #include "admin/node_routes.h"
 #include "admin/redundancy.h"
 #include "admin/request_fence.h"
+#include "admin/rotation_api.h"
+#include "admin/snapshot_api.h"
+#include "admin/space_limit_api.h"
 #include "admin/status_metrics.h"
 #include "admin/status_report.h"
+#include "admin/token_api.h"
+#include "admin/traffic_api.h"
+#include "admin/volume_api.h"
 #include "common/config_file.h"
 
 namespace vdarray {
 namespace {
-
-// The library would convert a negative or fractional number silently.
-Status read_unsigned_field(const Json& body, const char* field, std::optional<uint64_t>& value) {
-    if (!body.contains(field)) return {};
-    if (!body[field].is_number_unsigned()) {
-        return make_error(StatusCode::kInvalidArgument, "{} is {}; use a non-negative integer", field,
-                          format_json(body[field]));
-    }
-    value = body[field].get<uint64_t>();
-    return {};
-}
-
-// A misspelled optional field would otherwise be ignored.
-Status check_field_names(const Json& body, std::initializer_list<std::string_view> names) {
-    for (const auto& field : body.items()) {
-        if (std::ranges::count(names, field.key()) > 0) continue;
-        return make_error(StatusCode::kInvalidArgument, "unknown field {:?}; use {}", field.key(),
-                          fmt::join(names, ", "));
-    }
-    return {};
-}
 
 class ControllerApi {
 public:
@@ -56,60 +42,6 @@ public:
     }
 
     Result<Json> get_config(const ApiRequest& /*request*/) { return Json{{"toml", format_config(config_)}}; }
-
-    Result<Json> list_volumes(const ApiRequest& /*request*/) {
-        return describe_volumes(controller_.read_catalog(), [](const Volume&) { return true; });
-    }
-
-    Result<Json> create_volumes(const ApiRequest& request) {
-        RETURN_IF_ERROR(check_field_names(request.body, {"names", "size_bytes", "group"}));
-        const std::vector<std::string> names = request.body.at("names");
-        const std::string group = request.body.value("group", "");
-        std::optional<uint64_t> size_bytes;
-        RETURN_IF_ERROR(read_unsigned_field(request.body, "size_bytes", size_bytes));
-        if (names.empty() || !size_bytes) {
-            return make_error(StatusCode::kInvalidArgument, "give at least one name in names, and size_bytes");
-        }
-        const Result<CatalogSnapshot> catalog = update_catalog(
-            request, fmt::format("created {} volumes, the first {}", names.size(), names.front()),
-            [=](Catalog& catalog) { return vdarray::create_volumes(catalog, names, *size_bytes, group); },
-            make_resource_scope(names));
-        const std::set<std::string> created_names(names.begin(), names.end());
-        return describe_volumes(catalog, [&](const Volume& volume) { return created_names.contains(volume.name); });
-    }
-
-    Result<Json> change_volume(const ApiRequest& request) {
-        RETURN_IF_ERROR(check_field_names(request.body, {"size_bytes", "iops_limit", "bandwidth_limit"}));
-        VolumeChanges changes;
-        RETURN_IF_ERROR(read_unsigned_field(request.body, "size_bytes", changes.size_bytes));
-        RETURN_IF_ERROR(read_unsigned_field(request.body, "iops_limit", changes.iops_limit));
-        RETURN_IF_ERROR(read_unsigned_field(request.body, "bandwidth_limit", changes.bandwidth_limit));
-        if (!changes.size_bytes && !changes.iops_limit && !changes.bandwidth_limit) {
-            return make_error(StatusCode::kInvalidArgument, "give a new size, IOPS limit or bandwidth limit");
-        }
-        const Result<CatalogSnapshot> catalog =
-            update_catalog(request, "changed volume " + request.name, [name = request.name, changes](Catalog& catalog) {
-                return vdarray::change_volume(catalog, name, changes);
-            });
-        RETURN_IF_ERROR(catalog.status());
-        const Result<const Volume*> volume = get_volume(**catalog, request.name);
-        RETURN_IF_ERROR(volume.status());
-        return describe_volume(config_, controller_.get_view().status, **volume);
-    }
-
-    Result<Json> delete_volume(const ApiRequest& request) {
-        const Result<CatalogSnapshot> catalog = controller_.read_catalog();
-        RETURN_IF_ERROR(catalog.status());
-        const Result<const Volume*> volume = get_volume(**catalog, request.name);
-        // An earlier deletion can be stored and not in force.
-        if (!volume.ok()) RETURN_IF_ERROR(controller_.enforce_catalog(list_volume_shards(**catalog, {request.name})));
-        RETURN_IF_ERROR(volume.status());
-        if (!request.is_forced) RETURN_IF_ERROR(check_is_detached(**volume));
-        const auto update = [id = (*volume)->id](Catalog& catalog) { return vdarray::delete_volume(catalog, id); };
-        const Result<CatalogSnapshot> updated = update_catalog(request, "deleted volume " + request.name, update);
-        RETURN_IF_ERROR(updated.status());
-        return make_empty_reply(confirm_revocations(*updated, {(*volume)->shard}));
-    }
 
     Result<Json> list_hosts(const ApiRequest& /*request*/) {
         const Result<CatalogSnapshot> catalog = controller_.read_catalog();
@@ -130,13 +62,12 @@ public:
         const std::string nqn = request.body.value("nqn", "");
         const auto addresses = request.body.value("addresses", std::vector<std::string>());
         const auto update = [=](Catalog& catalog) { return vdarray::add_host(catalog, name, nqn, addresses); };
-        return describe_one_host(update_catalog(request, "added host " + name, update, make_resource_scope({name})),
-                                 name);
+        return describe_one_host(change_catalog(controller_, request, update, make_resource_scope({name})), name);
     }
 
     Result<Json> remove_host(const ApiRequest& request) {
         const auto start = [name = request.name](Catalog& catalog) { return start_host_removal(catalog, name); };
-        const Result<CatalogSnapshot> catalog = update_catalog(request, "removing host " + request.name, start);
+        const Result<CatalogSnapshot> catalog = change_catalog(controller_, request, start);
         RETURN_IF_ERROR(catalog.status());
         const Result<const Host*> host = vdarray::get_host(**catalog, request.name);
         if (!host.ok()) return Json::object();
@@ -149,8 +80,7 @@ public:
             erase_confirmed_revocations(edited, *enforced, shards);
             return finish_host_removal(edited, name, *host);
         };
-        return make_empty_reply(
-            update_catalog({.name = request.name}, "removed host " + request.name, finish).status());
+        return make_empty_reply(change_catalog(controller_, {.name = request.name}, finish).status());
     }
 
     template <bool IsGranted>
@@ -160,10 +90,10 @@ public:
         const auto update = [name = request.name, volumes](Catalog& catalog) {
             return vdarray::set_grants(catalog, name, volumes, IsGranted);
         };
-        const Result<CatalogSnapshot> catalog = update_catalog(request, "changed the grants of host " + request.name,
-                                                               update, make_grant_scope(request.name, volumes));
+        const Result<CatalogSnapshot> catalog =
+            change_catalog(controller_, request, update, make_grant_scope(request.name, volumes));
         if (!IsGranted && catalog.ok())
-            RETURN_IF_ERROR(confirm_revocations(*catalog, list_volume_shards(**catalog, volumes)));
+            RETURN_IF_ERROR(confirm_revocations(controller_, *catalog, list_volume_shards(**catalog, volumes)));
         return describe_one_host(catalog, request.name);
     }
 
@@ -176,23 +106,21 @@ public:
         const auto update = [name](Catalog& catalog) {
             return vdarray::add_hold(catalog, name, std::chrono::system_clock::now().time_since_epoch() / 1ms);
         };
-        return describe_all_holds(update_catalog(request, "added hold " + name, update, make_resource_scope({name})));
+        return describe_all_holds(change_catalog(controller_, request, update, make_resource_scope({name})));
     }
 
     Result<Json> release_hold(const ApiRequest& request) {
         const auto update = [name = request.name](Catalog& catalog) { return vdarray::release_hold(catalog, name); };
-        return make_empty_reply(update_catalog(request, "released hold " + request.name, update).status());
+        return make_empty_reply(change_catalog(controller_, request, update).status());
     }
 
     Result<Json> expand_array(const ApiRequest& request) {
         RETURN_IF_ERROR(check_field_names(request.body, {"drives"}));
         const Result<std::vector<DriveNodeConfig>> drives = parse_drive_list(request.body.at("drives"));
         RETURN_IF_ERROR(drives.status());
-        Catalog catalog = *controller_.get_view().catalog;
-        RETURN_IF_ERROR(record_name_changes(catalog, {}, request.base_version));
+        RETURN_IF_ERROR(check_base_version(controller_, request));
         const Result<size_t> added_count = controller_.expand_array(*drives);
         RETURN_IF_ERROR(added_count.status());
-        spdlog::info("admin API: added {} drives", *added_count);
         return Json{{"added_drive_count", *added_count}, {"drive_count", drives->size()}};
     }
 
@@ -240,9 +168,7 @@ public:
             catalog.bucket_locations.fill(location);
             return Status();
         };
-        RETURN_IF_ERROR(
-            update_catalog(request, "adopted the bucket at " + location, update, make_resource_scope({location}))
-                .status());
+        RETURN_IF_ERROR(change_catalog(controller_, request, update, make_resource_scope({location})).status());
         return make_empty_reply(wait_for_verified_drive());
     }
 
@@ -259,11 +185,6 @@ public:
     }
 
 private:
-    static Result<Json> make_empty_reply(const Status& status) {
-        RETURN_IF_ERROR(status);
-        return Json::object();
-    }
-
     Status run_local_command(const ApiRequest& request, absl::FunctionRef<Status()> command) {
         return fence_.run_command(request.base_status_id, std::chrono::steady_clock::now(), command);
     }
@@ -271,46 +192,6 @@ private:
     static Result<Json> describe_all_holds(const Result<CatalogSnapshot>& catalog) {
         RETURN_IF_ERROR(catalog.status());
         return describe_holds(**catalog);
-    }
-
-    // `description` is logged only after the update has validated the names in it. The default scope is `request.name`.
-    Result<CatalogSnapshot> update_catalog(const ApiRequest& request, const std::string& description,
-                                           CatalogUpdate update, std::optional<ChangeScope> scope = std::nullopt) {
-        if (!scope) scope = make_resource_scope({request.name});
-        Result<CatalogSnapshot> catalog =
-            controller_.update_catalog([update = std::move(update), scope = *std::move(scope),
-                                        base_version = request.base_version](Catalog& edited) {
-                RETURN_IF_ERROR(record_name_changes(edited, scope, base_version));
-                return update(edited);
-            });
-        if (catalog.ok()) spdlog::info("admin API: {}", description);
-        if (!absl::IsUnavailable(catalog.status())) return catalog;
-        return make_error(
-            StatusCode::kUnavailable,
-            "{}; the change may have been applied, so check `vdarray status` and list before repeating it",
-            get_message(catalog.status()));
-    }
-
-    // If the confirmation cannot be stored, a later `host remove` only waits for these shards again.
-    Status confirm_revocations(const CatalogSnapshot& catalog, const std::set<ShardId>& shards) {
-        RETURN_IF_ERROR(controller_.enforce_catalog(shards));
-        const auto update = [catalog, shards](Catalog& edited) {
-            erase_confirmed_revocations(edited, *catalog, shards);
-            return Status();
-        };
-        controller_.update_catalog(update).IgnoreError();
-        return {};
-    }
-
-    Result<Json> describe_volumes(const Result<CatalogSnapshot>& catalog,
-                                  const std::function<bool(const Volume&)>& is_selected) {
-        RETURN_IF_ERROR(catalog.status());
-        const ArrayStatus status = controller_.get_view().status;
-        Json volumes = Json::array();
-        for (const auto& [id, volume] : (*catalog)->volumes) {
-            if (is_selected(volume) && !volume.is_deleting) volumes.push_back(describe_volume(config_, status, volume));
-        }
-        return volumes;
     }
 
     Result<Json> describe_one_host(const Result<CatalogSnapshot>& catalog, const std::string& name) {
@@ -406,26 +287,6 @@ private:
         }
     }
 
-    // Allows time for the connections of a client that has just exited to close.
-    Status check_is_detached(const Volume& volume) {
-        constexpr int kAttemptCount = 10;
-        bool is_attached = false;
-        for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
-            const ArrayStatus status = controller_.get_view().status;
-            is_attached = is_volume_attached(status, volume.id);
-            if (!is_attached && !status.has_unknown_attachments) return {};
-            std::this_thread::sleep_for(100ms);
-        }
-        if (!is_attached) {
-            return make_error(
-                StatusCode::kFailedPrecondition,
-                "volume {} may be attached through {}, which does not report its clients; wait for it, or use --force",
-                volume.name, config_.controllers[1 - index_].name);
-        }
-        return make_error(StatusCode::kFailedPrecondition,
-                          "volume {} is attached; disconnect its clients first, or use --force", volume.name);
-    }
-
     const Config& config_;
     const ControllerIndex index_;
     BlockingController& controller_;
@@ -441,23 +302,23 @@ struct Route {
 constexpr Route kRoutes[] = {
     {HttpMethod::kGet, "/v1/status", &ControllerApi::get_status},
     {HttpMethod::kGet, "/v1/config", &ControllerApi::get_config},
-    {HttpMethod::kGet, "/v1/volumes", &ControllerApi::list_volumes},
-    {HttpMethod::kPost, "/v1/volumes", &ControllerApi::create_volumes},
-    {HttpMethod::kPatch, "/v1/volumes/{name}", &ControllerApi::change_volume},
-    {HttpMethod::kDelete, "/v1/volumes/{name}", &ControllerApi::delete_volume},
     {HttpMethod::kGet, "/v1/hosts", &ControllerApi::list_hosts},
-    {HttpMethod::kPost, "/v1/hosts", &ControllerApi::add_host},
     {HttpMethod::kGet, "/v1/hosts/{name}", &ControllerApi::get_host},
-    {HttpMethod::kDelete, "/v1/hosts/{name}", &ControllerApi::remove_host},
-    {HttpMethod::kPost, "/v1/hosts/{name}/grant", &ControllerApi::set_grants<true>},
-    {HttpMethod::kPost, "/v1/hosts/{name}/revoke", &ControllerApi::set_grants<false>},
-    {HttpMethod::kPost, "/v1/verifications", &ControllerApi::start_verification},
     {HttpMethod::kGet, "/v1/verifications/{name}", &ControllerApi::get_verification},
-    {HttpMethod::kPost, "/v1/array/adopt-bucket", &ControllerApi::adopt_bucket},
     {HttpMethod::kGet, "/v1/holds", &ControllerApi::list_holds},
     {HttpMethod::kPost, "/v1/holds", &ControllerApi::add_hold},
     {HttpMethod::kDelete, "/v1/holds/{name}", &ControllerApi::release_hold},
     {HttpMethod::kPost, "/v1/array/expand", &ControllerApi::expand_array},
+};
+
+// The failover of a database needs the changes of hosts and grants.
+constexpr Route kRecoveryRoutes[] = {
+    {HttpMethod::kPost, "/v1/hosts", &ControllerApi::add_host},
+    {HttpMethod::kDelete, "/v1/hosts/{name}", &ControllerApi::remove_host},
+    {HttpMethod::kPost, "/v1/hosts/{name}/grant", &ControllerApi::set_grants<true>},
+    {HttpMethod::kPost, "/v1/hosts/{name}/revoke", &ControllerApi::set_grants<false>},
+    {HttpMethod::kPost, "/v1/verifications", &ControllerApi::start_verification},
+    {HttpMethod::kPost, "/v1/array/adopt-bucket", &ControllerApi::adopt_bucket},
     {HttpMethod::kPost, "/v1/controller/drain", &ControllerApi::set_draining<true>},
     {HttpMethod::kPost, "/v1/controller/resume", &ControllerApi::set_draining<false>},
     {HttpMethod::kPost, "/v1/controller/force-takeover", &ControllerApi::force_takeover},
@@ -471,10 +332,28 @@ void add_controller_routes(HttpServer& server, const Config& config, ControllerI
     for (const Route& route : kRoutes) {
         server.add_api_route(route.method, route.path, std::bind_front(route.handler, api));
     }
+    for (const Route& route : kRecoveryRoutes)
+        server.add_recovery_route(route.path, std::bind_front(route.handler, api), route.method);
+    const auto events = std::make_shared<EventService>(config, index, controller);
+    server.set_access_control(std::bind_front(find_token_user, std::ref(controller)), events);
+    server.add_api_route(HttpMethod::kGet, "/v1/events", std::bind_front(&EventService::list_events, events));
+    add_volume_routes(server, config, controller);
+    add_volume_group_routes(server, controller);
+    add_snapshot_routes(server, controller);
+    add_token_routes(server, controller);
+    add_key_rotation_route(server, controller);
+    add_secret_rotation_routes(server, config, controller.get_node().get_directory());
+    add_traffic_routes(server, controller);
     for (const Asset& asset : get_assets()) {
-        server.add_public_document(asset.path, asset.content_type, [&asset] { return asset.content; });
+        server.add_public_document(asset.path, asset.content_type,
+                                   [&asset](bool /*is_authenticated*/) { return asset.content; });
     }
-    add_node_routes(server, metrics, [api](Metrics& extra) { export_status_metrics(*api->get_status({}), extra); });
+    add_node_routes(server, metrics, [&controller, index](Metrics& extra, bool is_authenticated) {
+        const BlockingController::View view = controller.get_view();
+        const Json status = describe_status(*view.status.config, index, view.status, *view.catalog);
+        export_status_metrics(status, extra);
+        if (is_authenticated) export_volume_metrics(controller, index, view, extra);
+    });
 }
 
 }  // namespace vdarray

@@ -10,7 +10,7 @@ namespace vdarray {
 
 std::string get_admin_url(const Config& config, const NodeConfig& node);
 
-// Reads the token. The configured certificate file is the trust anchor.
-Result<AdminEndpoints> load_admin_endpoints(const std::filesystem::path& config_path);
+// Reads admin.token_file, unless `token` is given. The configured certificate file is the trust anchor.
+Result<AdminEndpoints> load_admin_endpoints(const std::filesystem::path& config_path, const std::string& token = "");
 
 }  // namespace vdarray

@@ -17,6 +17,7 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     check_redundancy(assessment);
     check_local_disks(assessment);
     check_restore(assessment);
+    check_encryption(assessment);
     check_capacity(assessment);
     check_catalog_capacity(assessment);
     check_shards(assessment);
@@ -24,6 +25,7 @@ HealthReport assess_health(const Config& config, const ArrayStatus& status) {
     check_progress(assessment);
     check_node_placement(assessment);
     check_hosts(assessment);
+    check_degraded_volumes(assessment);
     if (!report.problems.empty()) report.health = report.problems.front().health;
     report.is_redundant = std::ranges::all_of(report.problems, [](const Problem& problem) {
         return problem.health == Health::kHealthy || problem.action == kCapacityAction;

@@ -16,8 +16,8 @@ struct Problem {
 };
 
 struct DriveHealth {
-    bool is_member = false;            // Of every shard in its group, so it counts toward their quorums.
-    bool can_stop = false;             // Its group would stay within the failure budget without it.
+    bool is_member = false;            // Of every shard in its drive group, so it counts toward their quorums.
+    bool can_stop = false;             // Its drive group would stay within the failure budget without it.
     std::string replacement_obstacle;  // Why `drive replace` refuses it. Empty if it does not.
 };
 
@@ -25,7 +25,7 @@ struct HealthReport {
     Health health = Health::kHealthy;
     std::vector<Problem> problems;  // The most severe first.
     std::vector<DriveHealth> drives;
-    size_t tolerable_drive_failures = 0;  // In the group with the fewest members.
+    size_t tolerable_drive_failures = 0;  // In the drive group with the fewest members.
     size_t tolerable_controller_failures = 0;
     Duration restore_point_age{};  // Of the oldest acknowledged change that a restore from the bucket would lack.
     bool is_restore_point_known = false;  // If false, `restore_point_age` covers only some shards.

@@ -47,6 +47,8 @@ int get_http_status(StatusCode code) {
             return 400;
         case StatusCode::kUnauthenticated:
             return 401;
+        case StatusCode::kPermissionDenied:
+            return 403;
         case StatusCode::kNotFound:
             return 404;
         case StatusCode::kAlreadyExists:
@@ -69,48 +71,65 @@ void set_json_content(httplib::Response& response, const Json& body) {
 
 void set_result(httplib::Response& response, const Result<Json>& result) {
     response.status = result.ok() ? 200 : get_http_status(result.status().code());
+    if (response.status == 401) response.set_header("WWW-Authenticate", "Bearer");
     set_json_content(response, result.ok() ? *result : Json{{"error", get_message(result.status())}});
 }
 
-Result<std::optional<uint64_t>> read_integer_header(const httplib::Request& request, const char* name,
-                                                    std::string_view status_field) {
-    std::optional<uint64_t> value;
+Status read_integer_header(const httplib::Request& request, const char* name, std::string_view status_field,
+                           std::optional<uint64_t>& value) {
     const std::string text = request.get_header_value(name);
-    if (text.empty() || absl::SimpleAtoi(text, &value.emplace())) return value;
+    if (text.empty() || absl::SimpleAtoi(text, &value.emplace())) return {};
     return make_error(StatusCode::kInvalidArgument, "{} is {:?}; use the {} of /v1/status", name, text, status_field);
 }
 
-Result<Json> call_handler(const auto& handler, const httplib::Request& request) {
-    // The library copies values recursively, so their depth must be bounded.
-    const auto limit_depth = [](int depth, Json::parse_event_t, Json&) { return depth < 4; };
-    const auto base_version = read_integer_header(request, kBaseVersionHeader, "catalog_version");
-    RETURN_IF_ERROR(base_version.status());
-    const auto base_status_id = read_integer_header(request, kBaseStatusHeader, "status_id");
-    RETURN_IF_ERROR(base_status_id.status());
+Status read_preconditions(const httplib::Request& request, ApiRequest& arguments) {
+    RETURN_IF_ERROR(read_integer_header(request, kBaseVersionHeader, "catalog_version", arguments.base_version));
+    return read_integer_header(request, kBaseStatusHeader, "status_id", arguments.base_status_id);
+}
+
+ApiRequest parse_target(const httplib::Request& request) {
+    return {.name = request.matches.size() > 1 ? request.matches.str(1) : "",
+            .is_forced = request.get_param_value("force") == "true",
+            .parameters = {request.params.begin(), request.params.end()}};
+}
+
+Result<Json> catch_json_errors(const std::function<Result<Json>()>& function) {
     try {
-        const ApiRequest api_request{.name = request.matches.str(1),
-                                     .body = Json::parse(request.body.empty() ? "{}" : request.body, limit_depth),
-                                     .is_forced = request.get_param_value("force") == "true",
-                                     .base_version = *base_version,
-                                     .base_status_id = *base_status_id};
-        if (api_request.body.is_object()) return handler(api_request);
-        return make_error(StatusCode::kInvalidArgument, "the request body must be a JSON object");
+        return function();
+    } catch (const Json::parse_error& error) {
+        // The library's message quotes the input, which can hold a secret.
+        return make_error(StatusCode::kInvalidArgument, "the request body is not valid JSON at byte {}", error.byte);
     } catch (const Json::exception& error) {
         return make_error(StatusCode::kInvalidArgument, "malformed request body: {}; see /v1/openapi.yaml",
                           error.what());
     }
 }
 
-void describe_protocol_error(const httplib::Request& request, httplib::Response& response) {
-    if (!response.body.empty()) return;
-    const std::string message =
-        response.status == 413
-            ? fmt::format("the request body exceeds {} bytes, or is not application/json", kMaxAdminBodySize)
-        : response.status == 400
-            ? fmt::format("the request is malformed or incomplete, or exceeds {} bytes of headers or {} bytes of body",
-                          kMaxAdminHeadSize, kMaxAdminBodySize)
-            : fmt::format("cannot serve {} {}; see /v1/openapi.yaml", request.method, request.path);
-    set_json_content(response, {{"error", message}});
+Result<Json> parse_body(const httplib::Request& request) {
+    // The library's time is quadratic in the number of fields of an object, and of objects in an array.
+    constexpr ptrdiff_t kMaxFieldCount = 8192;
+    if (std::ranges::count(request.body, ':') + std::ranges::count(request.body, '{') > kMaxFieldCount) {
+        return make_error(StatusCode::kInvalidArgument, "the request body has over {} fields and objects",
+                          kMaxFieldCount);
+    }
+    // The library copies values recursively, so their depth must be bounded.
+    const auto limit_depth = [](int depth, Json::parse_event_t, Json&) { return depth < 4; };
+    Result<Json> body =
+        catch_json_errors([&] { return Json::parse(request.body.empty() ? "{}" : request.body, limit_depth); });
+    if (!body.ok() || body->is_object()) return body;
+    return make_error(StatusCode::kInvalidArgument, "the request body must be a JSON object");
+}
+
+AuditedRequest describe_request(const httplib::Request& request, const ApiRequest& arguments) {
+    return {arguments.user, request.remote_addr,
+            fmt::format("{} {}{}", request.method, request.path, describe_arguments(arguments))};
+}
+
+// Empty if there is none.
+std::string get_bearer_token(const httplib::Request& request) {
+    constexpr std::string_view kScheme = "Bearer ";
+    const std::string credentials = request.get_header_value("Authorization");
+    return credentials.starts_with(kScheme) ? credentials.substr(kScheme.size()) : "";
 }
 
 bool is_equal_in_constant_time(const std::string& left, const std::string& right) {
@@ -118,6 +137,8 @@ bool is_equal_in_constant_time(const std::string& left, const std::string& right
 }
 
 }  // namespace
+
+bool is_refusal(const Status& status) { return get_http_status(status.code()) < 500; }
 
 Result<std::unique_ptr<HttpServer>> HttpServer::create(const Config::Admin& config, const Address& address,
                                                        const std::filesystem::path& config_path) {
@@ -130,38 +151,31 @@ Result<std::unique_ptr<HttpServer>> HttpServer::create(const Config::Admin& conf
     return server;
 }
 
-HttpServer::HttpServer(std::unique_ptr<httplib::Server> server, const std::string& token)
-    : server_(std::move(server)), credentials_("Bearer " + token) {
+HttpServer::HttpServer(std::unique_ptr<httplib::Server> server, std::string token)
+    : server_(std::move(server)), built_in_token_(std::move(token)) {
     server_->new_task_queue = [] { return new BoundedThreadPool; };
     server_->set_tcp_nodelay(true);
     server_->set_default_headers(
         {{"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
          {"X-Content-Type-Options", "nosniff"},
          {"Cache-Control", "no-store"}});
-    server_->set_error_handler(httplib::Server::Handler(describe_protocol_error));
-    server_->set_pre_routing_handler([this](const auto& request, auto& response) {
+    server_->set_error_handler(httplib::Server::Handler(std::bind_front(&HttpServer::handle_protocol_error, this)));
+    // This runs before the body is read.
+    server_->set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
         // The library would decompress such a body without a limit.
         if (request.has_header("Content-Encoding") && request.get_header_value("Content-Encoding") != "identity") {
             set_result(response, make_error(StatusCode::kInvalidArgument,
                                             "Content-Encoding is not supported; send the body uncompressed"));
             return httplib::Server::HandlerResponse::Handled;
         }
-        if ((request.method == "GET" && std::ranges::count(public_paths_, request.path) > 0) || has_token(request)) {
-            return httplib::Server::HandlerResponse::Unhandled;
-        }
-        response.set_header("WWW-Authenticate", "Bearer");
-        set_result(response, make_error(StatusCode::kUnauthenticated,
-                                        "the admin token is missing or wrong; send the content of admin.token_file as "
-                                        "a bearer token, or pass --token-file"));
+        const Status status = needs_token(request) ? authenticate(request).status() : Status();
+        if (status.ok()) return httplib::Server::HandlerResponse::Unhandled;
+        set_result(response, record_refusal(request, parse_target(request), status));
         return httplib::Server::HandlerResponse::Handled;
     });
 }
 
 HttpServer::~HttpServer() = default;
-
-bool HttpServer::has_token(const httplib::Request& request) const {
-    return is_equal_in_constant_time(request.get_header_value("Authorization"), credentials_);
-}
 
 Status HttpServer::bind_port(const Address& address) {
     // The library's default, SO_REUSEPORT, would let two nodes share the port, and its listen queue holds only 5.
@@ -178,11 +192,79 @@ Status HttpServer::bind_port(const Address& address) {
                       address.host, address.port, std::strerror(errno));
 }
 
-void HttpServer::add_api_route(HttpMethod method, const std::string& path,
-                               std::function<Result<Json>(const ApiRequest&)> handler) {
+void HttpServer::set_access_control(UserFinder find_user, std::shared_ptr<AuditLog> audit_log) {
+    find_user_ = std::move(find_user);
+    audit_log_ = std::move(audit_log);
+}
+
+bool HttpServer::needs_token(const httplib::Request& request) const {
+    return request.method != "GET" || std::ranges::count(public_paths_, request.path) == 0;
+}
+
+Result<AdminUser> HttpServer::authenticate(const httplib::Request& request) const {
+    const std::string token = get_bearer_token(request);
+    if (is_equal_in_constant_time(token, built_in_token_))
+        return AdminUser{kBuiltInTokenName, AdminRole::kAdministrator};
+    const Result<std::optional<AdminUser>> user = find_user_ ? find_user_(token) : std::nullopt;
+    RETURN_IF_ERROR(user.status());
+    if (user->has_value()) return **user;
+    return make_error(StatusCode::kUnauthenticated,
+                      "the token is {}; send the content of admin.token_file{} as a bearer token, or pass --token-file",
+                      token.empty() ? "missing" : "wrong", find_user_ ? " or a named token that is not revoked" : "");
+}
+
+Status HttpServer::record_refusal(const httplib::Request& request, const ApiRequest& arguments, Status reason) const {
+    audit_log_->record_refusal(describe_request(request, arguments), reason);
+    return reason;
+}
+
+void HttpServer::handle_protocol_error(const httplib::Request& request, httplib::Response& response) const {
+    if (!response.body.empty()) return;
+    const std::string message =
+        response.status == 413
+            ? fmt::format("the request body exceeds {} bytes, or is not application/json", kMaxAdminBodySize)
+        : response.status == 400
+            ? fmt::format("the request is malformed or incomplete, or exceeds {} bytes of headers or {} bytes of body",
+                          kMaxAdminHeadSize, kMaxAdminBodySize)
+            : fmt::format("cannot serve {} {}; see /v1/openapi.yaml", request.method, request.path);
+    set_json_content(response, {{"error", message}});
+    // The library sets the address once it has parsed the headers.
+    if (request.method == "GET" || request.remote_addr.empty()) return;
+    ApiRequest arguments = parse_target(request);
+    arguments.user = authenticate(request).value_or(AdminUser{}).name;
+    record_refusal(request, arguments, absl::InvalidArgumentError(message)).IgnoreError();
+}
+
+Result<Json> HttpServer::serve_change(const httplib::Request& request, const Handler& handler, bool is_recovery) const {
+    ApiRequest arguments = parse_target(request);
+    const Result<AdminUser> user = authenticate(request);
+    if (!user.ok()) return record_refusal(request, arguments, user.status());
+    arguments.user = user->name;
+    const Result<Json> body = parse_body(request);
+    if (body.ok()) arguments.body = *body;
+    if (user->role != AdminRole::kAdministrator) {
+        return record_refusal(request, arguments,
+                              make_error(StatusCode::kPermissionDenied,
+                                         "token {} is read-only; a change needs the administrator role", user->name));
+    }
+    if (!body.ok()) return record_refusal(request, arguments, body.status());
+    if (const Status status = read_preconditions(request, arguments); !status.ok())
+        return record_refusal(request, arguments, status);
+    const auto make_change = [&]() -> Result<Json> {
+        // Storing the record has brought a catalog that was outdated up to date.
+        RETURN_IF_ERROR(authenticate(request).status());
+        return catch_json_errors([&] { return handler(arguments); });
+    };
+    return audit_log_->run_change(describe_request(request, arguments), is_recovery, make_change);
+}
+
+void HttpServer::add_route(HttpMethod method, const std::string& path, Handler handler, bool is_recovery) {
     const std::string pattern = absl::StrReplaceAll(path, {{"{name}", "([^/]{1,256})"}});
-    const httplib::Server::Handler serve = [handler = std::move(handler)](const auto& request, auto& response) {
-        set_result(response, call_handler(handler, request));
+    const httplib::Server::Handler serve = [this, method, is_recovery, handler = std::move(handler)](
+                                               const auto& request, auto& response) {
+        set_result(response, method == HttpMethod::kGet
+                                 ? catch_json_errors([&] { return handler(parse_target(request)); })
+                                 : serve_change(request, handler, is_recovery));
     };
     if (method == HttpMethod::kGet) server_->Get(pattern, serve);
     if (method == HttpMethod::kPost) server_->Post(pattern, serve);
@@ -190,17 +272,25 @@ void HttpServer::add_api_route(HttpMethod method, const std::string& path,
     if (method == HttpMethod::kDelete) server_->Delete(pattern, serve);
 }
 
-void HttpServer::add_public_document(const std::string& path, const std::string& content_type,
-                                     std::function<std::string()> make_content) {
-    add_public_document(path, content_type, [make_content = std::move(make_content)](bool) { return make_content(); });
+void HttpServer::add_api_route(HttpMethod method, const std::string& path, Handler handler) {
+    add_route(method, path, std::move(handler), /*is_recovery=*/false);
 }
 
+void HttpServer::add_recovery_route(const std::string& path, Handler handler, HttpMethod method) {
+    add_route(method, path, std::move(handler), /*is_recovery=*/true);
+}
+
+// A drive cannot check a named token, and ignores it, so that one scrape configuration serves every node.
 void HttpServer::add_public_document(const std::string& path, const std::string& content_type,
-                                     std::function<std::string(bool has_token)> make_content) {
+                                     std::function<std::string(bool)> make_content) {
     public_paths_.push_back(path);
     server_->Get(path,
                  [this, content_type, make_content = std::move(make_content)](const auto& request, auto& response) {
-                     response.set_content(make_content(has_token(request)), content_type);
+                     const Status status = authenticate(request).status();
+                     if (find_user_ && absl::IsUnauthenticated(status) && !get_bearer_token(request).empty()) {
+                         return set_result(response, record_refusal(request, parse_target(request), status));
+                     }
+                     response.set_content(make_content(status.ok()), content_type);
                  });
 }
 

@@ -1,55 +1,77 @@
-// The admin port of a node.
+// The admin port of a node. It authenticates, authorizes and audits the requests of every route.
 #pragma once
 
 #include <functional>
 
+#include "admin/api_request.h"
+#include "admin/audit_log.h"
 #include "admin/http_transport.h"
-#include "admin/json.h"
+#include "controller/admin_token.h"
 
 namespace httplib {
 class Server;
 struct Request;
+struct Response;
 }  // namespace httplib
 
 namespace vdarray {
 
 enum class HttpMethod { kGet, kPost, kPatch, kDelete };
 
-struct ApiRequest {
-    std::string name;  // The {name} segment of the path.
-    Json body;         // An object.
-    bool is_forced = false;
-    std::optional<uint64_t> base_version;    // From kBaseVersionHeader.
-    std::optional<uint64_t> base_status_id;  // From kBaseStatusHeader.
+// The name of the token in admin.token_file.
+constexpr const char* kBuiltInTokenName = "admin";
+
+struct AdminUser {
+    std::string name;
+    AdminRole role = AdminRole::kReadOnly;
 };
 
-// Handlers run on the server's own threads. Every request other than a GET of a public document needs the token.
+// True for the errors after which a handler must have changed nothing. Their HTTP status is 4xx.
+bool is_refusal(const Status& status);
+
+// Handlers run on the server's own threads. A GET needs a token of any role, unless it is of a public document. Every
+// other request is a change: it needs the administrator role, and is recorded in the audit log before its handler runs.
 class HttpServer {
 public:
     static constexpr size_t kConnectionCount = 8;  // Served at once. Others wait in the listen queue.
+
+    using Handler = std::function<Result<Json>(const ApiRequest&)>;
+    // Returns nullopt for an unknown token.
+    using UserFinder = std::function<Result<std::optional<AdminUser>>(const std::string& token)>;
 
     // Reads the token and the TLS files, and binds the port.
     static Result<std::unique_ptr<HttpServer>> create(const Config::Admin& config, const Address& address,
                                                       const std::filesystem::path& config_path);
     ~HttpServer();
 
+    // Without this call, only the built-in token is valid, and requests are recorded only in the node's log.
+    void set_access_control(UserFinder find_user, std::shared_ptr<AuditLog> audit_log);
     // A Json::exception from `handler` is reported as a malformed request.
-    void add_api_route(HttpMethod method, const std::string& path,
-                       std::function<Result<Json>(const ApiRequest&)> handler);
+    void add_api_route(HttpMethod method, const std::string& path, Handler handler);
+    // Adds a change that can be needed during an outage. It also runs while its record cannot be stored yet.
+    void add_recovery_route(const std::string& path, Handler handler, HttpMethod method = HttpMethod::kPost);
+    // A request needs no token, but one with a wrong token is refused.
     void add_public_document(const std::string& path, const std::string& content_type,
-                             std::function<std::string()> make_content);
-    void add_public_document(const std::string& path, const std::string& content_type,
-                             std::function<std::string(bool has_token)> make_content);
+                             std::function<std::string(bool is_authenticated)> make_content);
     // Serves until the process ends. Returns only if the listening socket fails.
     Status run();
 
 private:
-    HttpServer(std::unique_ptr<httplib::Server> server, const std::string& token);
-    bool has_token(const httplib::Request& request) const;
+    HttpServer(std::unique_ptr<httplib::Server> server, std::string token);
     Status bind_port(const Address& address);
 
+    void add_route(HttpMethod method, const std::string& path, Handler handler, bool is_recovery);
+    bool needs_token(const httplib::Request& request) const;
+    Result<AdminUser> authenticate(const httplib::Request& request) const;
+    Result<Json> serve_change(const httplib::Request& request, const Handler& handler, bool is_recovery) const;
+    // Returns `reason`.
+    Status record_refusal(const httplib::Request& request, const ApiRequest& arguments, Status reason) const;
+    void handle_protocol_error(const httplib::Request& request, httplib::Response& response) const;
+
     std::unique_ptr<httplib::Server> server_;
-    const std::string credentials_;
+    const std::string built_in_token_;
+    UserFinder find_user_;
+    std::shared_ptr<AuditLog> audit_log_ = make_local_audit_log();
     std::vector<std::string> public_paths_;
 };
 

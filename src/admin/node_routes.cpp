@@ -21,12 +21,12 @@ std::string format_metrics(const Metrics& metrics, bool has_token) {
 
 }  // namespace
 
-void add_node_routes(HttpServer& server, Metrics& metrics, std::function<void(Metrics&)> collect_extra) {
+void add_node_routes(HttpServer& server, Metrics& metrics, std::function<void(Metrics&, bool)> collect_extra) {
     metrics.get_gauge("build_info", "Always 1.", {{"version", VDARRAY_VERSION}}).Set(1);
     metrics.get_gauge("start_time_seconds", "Unix time at which the node started.").SetToCurrentTime();
     server.add_public_document("/metrics", "text/plain; version=0.0.4", [&metrics, collect_extra](bool has_token) {
         Metrics extra_metrics;
-        if (collect_extra) collect_extra(extra_metrics);
+        if (collect_extra) collect_extra(extra_metrics, has_token);
         return format_metrics(metrics, has_token) + format_metrics(extra_metrics, has_token);
     });
     server.add_api_route(HttpMethod::kGet, "/v1/log", [](const ApiRequest&) { return Json(get_recent_log_lines()); });

@@ -1,6 +1,10 @@
 #include "admin/redundancy.h"
 
+#include <set>
+
 #include "format/live_set_messages.h"
+
+#include "controller/lost_map.h"
 
 namespace vdarray {
 namespace {
@@ -10,17 +14,39 @@ void add_bucket_identity(RedundancySummary& summary, BucketIdentity identity, co
     if (identity == BucketIdentity::kUnverified) summary.unverified_bucket_nodes.push_back(node_name);
 }
 
+bool is_unreadable(const Volume& volume, const ArrayStatus& status) {
+    if (volume.shard >= status.shards.size()) return false;
+    const ShardRedundancy& shard = status.shards[volume.shard].redundancy;
+    return shard.may_affect_all_volumes || std::ranges::count(shard.unreadable_volumes, volume.id) > 0;
+}
+
 void add_volumes(RedundancySummary& summary, const ArrayStatus& status) {
     for (const auto& [id, volume] : status.catalog->volumes) {
         if (volume.is_deleting || volume.shard >= status.shards.size()) continue;
         const ShardRedundancy& shard = status.shards[volume.shard].redundancy;
         if (shard.has_missing_copies || shard.is_root_copy_absent) summary.degraded_volumes.push_back(volume.name);
-        const bool has_unreadable_data =
-            shard.may_affect_all_volumes || std::ranges::count(shard.unreadable_volumes, id) > 0;
+        const bool has_unreadable_data = is_unreadable(volume, status);
         summary.has_unreadable_data |= has_unreadable_data;
         // A lost map has a health check of its own.
-        if (has_unreadable_data || id < status.shards[volume.shard].lost_map_volume_limit) {
+        if (has_unreadable_data ||
+            has_lost_map(*status.catalog->version_tree, volume, status.shards[volume.shard].lost_map_volume_limit))
             summary.unreadable_volumes.push_back(volume.name);
+    }
+    for (const RecoverableVolume& deleted : status.catalog->recoverable_volumes) {
+        if (!is_unreadable(deleted.volume, status)) continue;
+        summary.has_unreadable_data = true;
+        summary.unreadable_volumes.push_back(deleted.volume.name + " (deleted)");
+    }
+}
+
+void add_unreadable_snapshots(RedundancySummary& summary, const ArrayStatus& status) {
+    for (const ShardStatus& shard : status.shards) {
+        const std::vector<VolumeView>& views = shard.redundancy.unreadable_snapshots;
+        for (const VolumeView& view : std::set(views.begin(), views.end())) {
+            const std::optional<Volume> snapshot = status.catalog->find_snapshot(view);
+            if (!snapshot) continue;
+            summary.has_unreadable_data = true;
+            summary.unreadable_volumes.push_back(snapshot->name);
         }
     }
 }
@@ -86,7 +112,10 @@ RedundancySummary summarize_redundancy(const Config& config, const ArrayStatus& 
         summary.has_unreadable_data |= shard.redundancy.may_affect_all_volumes;
     }
     summary.absent_root_copy_count += status.catalog_shard.redundancy.is_root_copy_absent;
-    if (status.catalog) add_volumes(summary, status);
+    if (status.catalog) {
+        add_volumes(summary, status);
+        add_unreadable_snapshots(summary, status);
+    }
     return summary;
 }
 

@@ -13,8 +13,8 @@ struct RedundancySummary {
     uint64_t incomplete_segment_count = 0;
     uint64_t unreadable_segment_count = 0;
     bool has_unreadable_data = false;
-    std::vector<std::string> unreadable_volumes;
-    std::vector<std::string> degraded_volumes;  // Their shard has a strip that lacks a copy.
+    std::vector<std::string> unreadable_volumes;  // And snapshots.
+    std::vector<std::string> degraded_volumes;    // Their shard has a strip that lacks a copy.
     bool has_verified_drive = false;
     std::vector<std::string> wrong_bucket_nodes;
     std::vector<std::string> unverified_bucket_nodes;

@@ -17,7 +17,7 @@ double get_limiting_backpressure(const ShardStatus& shard) {
     return compute_limiting_backpressure(get_write_rate(shard) / std::max(shard.load->written_volume_count, 1U));
 }
 
-// Absent if the group receives no writes.
+// Absent if the drive group receives no writes.
 std::optional<uint64_t> estimate_seconds_until_logs_fill(const ArrayStatus& status, size_t drive_group) {
     constexpr double kLogBytesPerWrittenByte = (kWriteQuorum + 1.0) / kDataFragmentCount;
     double write_rate = 0;

@@ -12,7 +12,8 @@ struct StatusGauge {
 constexpr StatusGauge kArrayGauges[] = {
     {"serving", "/is_serving", "1 if this controller serves I/O. Otherwise its other array gauges can be stale."},
     {"tolerable_controller_failures", "/tolerable_failures/controllers", "Further controllers that can fail."},
-    {"tolerable_drive_failures", "/tolerable_failures/drives", "Further drives that can fail in the weakest group."},
+    {"tolerable_drive_failures", "/tolerable_failures/drives",
+     "Further drives that can fail in the weakest drive group."},
     {"absent_objects", "/redundancy/absent_object_count", "Live strips that await upload to the bucket."},
     {"lost_strips", "/redundancy/lost_strip_count", "Live strips without a valid copy that could not be rebuilt."},
     {"capacity_bytes", "/capacity/total_bytes", "Capacity for data, without parity."},
@@ -22,6 +23,9 @@ constexpr StatusGauge kArrayGauges[] = {
     {"rebalance_remaining_bytes", "/capacity/rebalance_remaining_bytes",
      "Data that is due to move between drive groups."},
     {"provisioned_bytes", "/capacity/provisioned_bytes", "Sum of the volume sizes."},
+    {"snapshots", "/capacity/snapshot_count", "Volume snapshots."},
+    {"snapshot_bytes", "/capacity/snapshot_bytes", "Stored bytes that only snapshots use."},
+    {"deleted_volume_bytes", "/capacity/deleted_volume_bytes", "Stored bytes of volumes that can be undeleted."},
     {"object_store_lag_seconds", "/object_store/lag_seconds", "Age of the oldest change that a restore would lack."},
     {"restore_point_known", "/object_store/is_restore_point_known", "0 if the lag omits a shard that has no owner."},
     {"restore_point_stale", "/object_store/is_restore_point_stale", "1 if the lag is well above store.flush_age."},
@@ -83,6 +87,11 @@ void export_status_metrics(const Json& status, Metrics& metrics) {
     }
     export_gauges(kArrayGauges, status, {}, metrics);
     export_redundancy(status.at("redundancy"), metrics);
+    if (const Json& encryption = status.at("encryption"); !encryption.is_null()) {
+        metrics
+            .get_gauge("array_plaintext_bytes", "Stored space that can have volume data in plaintext, without holds.")
+            .Set(encryption.at("plaintext_bytes"));
+    }
     export_nodes(kControllerGauges, status["controllers"], metrics);
     export_nodes(kDriveGauges, status["drives"], metrics);
 }

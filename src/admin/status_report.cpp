@@ -2,11 +2,13 @@
 
 #include <numeric>
 
+#include "admin/encryption_report.h"
 #include "admin/endpoints.h"
 #include "admin/health.h"
 #include "admin/holds.h"
 #include "admin/redundancy.h"
 #include "admin/stall_estimate.h"
+#include "admin/traffic_report.h"
 #include "common/units.h"
 #include "controller/pool_status.h"
 #include "frontend/nvme/host_setup.h"
@@ -123,44 +125,24 @@ Json describe_capacity(const Config& config, const ArrayStatus& status, const Ca
         ++volume_count;
         provisioned_bytes += volume.size_bytes;
     }
-    return {{"total_bytes", pool.capacity_bytes},     {"used_bytes", usage.stored_bytes},
-            {"live_bytes", usage.live_bytes},         {"is_low", is_pool_nearly_full(pool)},
-            {"drive_groups", drive_groups},           {"rebalance_remaining_bytes", usage.rebalance_remaining_bytes},
-            {"provisioned_bytes", provisioned_bytes}, {"volume_count", volume_count}};
-}
-
-// The latencies are the higher of the two controllers' values.
-TrafficStatus sum_traffic(const ArrayStatus& status) {
-    TrafficStatus total;
-    for (const ControllerStatus& controller : status.controllers) {
-        const TrafficStatus& traffic = controller.traffic;
-        total.read_count += traffic.read_count;
-        total.write_count += traffic.write_count;
-        total.read_bytes += traffic.read_bytes;
-        total.write_bytes += traffic.write_bytes;
-        total.read_p99 = std::max(total.read_p99, traffic.read_p99);
-        total.write_p99 = std::max(total.write_p99, traffic.write_p99);
-        for (const auto& [volume, count] : traffic.volume_request_counts) total.volume_request_counts[volume] += count;
+    uint64_t snapshot_bytes = 0;
+    for (const ShardStatus& shard : status.shards) snapshot_bytes += shard.snapshot_bytes;
+    uint64_t deleted_volume_bytes = 0;
+    for (const RecoverableVolume& deleted : catalog.recoverable_volumes) {
+        deleted_volume_bytes += get_volume_usage(status, deleted.volume).stored_bytes;
     }
-    return total;
-}
-
-Json describe_traffic(const TrafficStatus& traffic, const Catalog& catalog) {
-    std::multimap<uint64_t, VolumeId, std::greater<>> volumes_by_count;
-    for (const auto& [id, count] : traffic.volume_request_counts) volumes_by_count.emplace(count, id);
-    Json busiest_volumes = Json::array();
-    for (const auto& [count, id] : volumes_by_count) {
-        const Volume* volume = catalog.find_volume(id);
-        if (volume == nullptr || busiest_volumes.size() == kBusiestVolumeCount) continue;
-        busiest_volumes.push_back({{"name", volume->name}, {"requests_per_second", count}});
-    }
-    return {{"reads_per_second", traffic.read_count},
-            {"writes_per_second", traffic.write_count},
-            {"read_bytes_per_second", traffic.read_bytes},
-            {"write_bytes_per_second", traffic.write_bytes},
-            {"read_p99_seconds", convert_to_seconds(traffic.read_p99)},
-            {"write_p99_seconds", convert_to_seconds(traffic.write_p99)},
-            {"busiest_volumes", busiest_volumes}};
+    return {{"total_bytes", pool.capacity_bytes},
+            {"used_bytes", usage.stored_bytes},
+            {"live_bytes", usage.live_bytes},
+            {"is_low", is_pool_nearly_full(pool)},
+            {"drive_groups", drive_groups},
+            {"rebalance_remaining_bytes", usage.rebalance_remaining_bytes},
+            {"provisioned_bytes", provisioned_bytes},
+            {"volume_count", volume_count},
+            {"snapshot_count", catalog.snapshots.get_member_count()},
+            {"snapshot_bytes", snapshot_bytes},
+            {"deleted_volume_count", catalog.recoverable_volumes.size()},
+            {"deleted_volume_bytes", deleted_volume_bytes}};
 }
 
 Json describe_object_store(const Config& config, const ArrayStatus& status, const HealthReport& report) {
@@ -195,7 +177,6 @@ Json describe_problems(const HealthReport& report) {
 Json describe_status(const Config& config, ControllerIndex reporter, const ArrayStatus& status,
                      const Catalog& catalog) {
     const HealthReport report = assess_health(config, status);
-    const TrafficStatus traffic = sum_traffic(status);
     Json result = {
         {"health", get_name(report.health)},
         {"array_name", config.array.name},
@@ -214,11 +195,12 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
         {"capacity", describe_capacity(config, status, catalog)},
         {"object_store", describe_object_store(config, status, report)},
         {"redundancy", describe_redundancy(config, status)},
-        {"traffic", describe_traffic(traffic, catalog)},
+        {"traffic", describe_array_traffic(status, catalog)},
         {"controllers", {describe_controller(config, status, 0), describe_controller(config, status, 1)}},
         {"logs_to_move", count_logs_to_move(status)},
         {"connect_commands", make_connect_commands(config, "")},
         {"restore", describe_restore(catalog.restore, status.catalog_shard.origin_id)},
+        {"encryption", describe_encryption(config, status, catalog)},
         {"holds", describe_holds(catalog)},
         {"drives", Json::array()},
         {"shards", Json::array()}};
@@ -233,33 +215,41 @@ Json describe_status(const Config& config, ControllerIndex reporter, const Array
 }
 
 Json describe_volume(const Config& config, const ArrayStatus& status, const Volume& volume) {
-    const VolumeUsage usage = volume.shard < status.shards.size()
-                                  ? find_volume_usage(status.shards[volume.shard].volumes, volume.id)
-                                  : VolumeUsage();
+    const VolumeUsage usage = get_volume_usage(status, volume);
     return {
         {"name", volume.name},
         {"size_bytes", volume.size_bytes},
         {"allocated_bytes", usage.block_count * kBlockSize},
         {"stored_bytes", usage.stored_bytes},
+        {"used_bytes", usage.used_bytes},
         {"owner", volume.shard < status.shards.size() ? get_owner_name(config, status.shards[volume.shard]) : Json()},
         {"id", volume.id},
         {"shard", volume.shard},
-        {"group", volume.group},
+        {"group", volume.volume_group},
         {"iops_limit", volume.iops_limit},
         {"bandwidth_limit", volume.bandwidth_limit},
+        {"quota_bytes", volume.space_limits.quota_bytes},
+        {"reserved_bytes", volume.space_limits.reserved_bytes},
+        {"origin", volume.origin_name.empty() ? Json() : Json(volume.origin_name)},
         {"is_attached", is_volume_attached(status, volume.id)}};
 }
 
 Json describe_host(const Config& config, const Catalog& catalog, const std::string& name) {
     const Host& host = catalog.hosts.at(name);
     Json volume_names = Json::array();
+    Json deleted_names = Json::array();
+    for (const RecoverableVolume& deleted : catalog.recoverable_volumes) {
+        if (std::ranges::binary_search(host.granted_volumes, deleted.volume.id))
+            deleted_names.push_back(deleted.volume.name);
+    }
     for (const VolumeId id : host.granted_volumes) {
-        if (const Volume* volume = catalog.find_volume(id)) volume_names.push_back(volume->name);
+        if (const Volume* volume = catalog.find_namespace(id)) volume_names.push_back(volume->name);
     }
     return {{"name", name},
             {"nqn", host.nqn},
             {"addresses", host.addresses},
             {"volumes", volume_names},
+            {"deleted_volumes", deleted_names},
             {"connect_commands", host.nqn.empty() ? Json::array() : Json(make_connect_commands(config, host.nqn))}};
 }
 

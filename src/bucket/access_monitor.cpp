@@ -5,6 +5,7 @@
 #include "common/mutation.h"
 #include "common/throttle.h"
 #include "format/object_keys.h"
+#include "io/retry.h"
 
 namespace vdarray {
 namespace {
@@ -20,12 +21,6 @@ constexpr Duration kStreakLifetime = 3s;  // Above the longest delay of a Backof
 
 bool is_failure(const Status& status) {
     return !status.ok() && !absl::IsNotFound(status) && !absl::IsOutOfRange(status);
-}
-
-Status extract_status(const Status& status) { return status; }
-template <typename T>
-Status extract_status(const Result<T>& result) {
-    return result.status();
 }
 
 }  // namespace

@@ -33,8 +33,17 @@ void set_api_request(CLI::App& command, std::function<Result<Json>(const AdminCl
     });
 }
 
+std::shared_ptr<std::string> add_volume_group_option(CLI::App& command, const std::string& description) {
+    auto volume_group = add_value<std::string>(command, "--group", "GROUP", description);
+    command.get_option("--group")->check(make_non_empty_check());
+    return volume_group;
+}
+
 Result<Json> call_resource(const AdminClient& client, const std::string& method, const std::string& kind,
                            const std::string& name, const std::string& suffix, const Json& body) {
+    if (kind == "volume" && name.find('@') != std::string::npos) {
+        return make_error(StatusCode::kInvalidArgument, "{:?} is a snapshot name; see `vdarray snapshot --help`", name);
+    }
     RETURN_IF_ERROR(validate_name(name, kind + " name"));
     return client.call(method, fmt::format("/v1/{}s/{}{}", kind, name, suffix), body);
 }

@@ -1,5 +1,6 @@
 #include "cli/array_target.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 
 #include "admin/endpoints.h"
@@ -9,20 +10,26 @@
 namespace vdarray {
 namespace {
 
-Result<AdminEndpoints> find_endpoints(const ArrayTarget& target) {
+// Empty if none is given.
+Result<std::string> read_given_token(const ArrayTarget& target) {
+    if (!target.token_path.empty()) return read_secret_file(target.token_path);
+    const char* token = std::getenv("VDARRAY_TOKEN");
+    return std::string(absl::StripAsciiWhitespace(token == nullptr ? "" : token));
+}
+
+Result<AdminEndpoints> find_endpoints(const ArrayTarget& target, const std::string& token) {
     if (!target.directory.empty()) {
         RETURN_IF_ERROR(read_cluster_file(target.directory).status());
-        return load_admin_endpoints(target.get_config_path());
+        return load_admin_endpoints(target.get_config_path(), token);
     }
-    if (!target.config_path.empty() && target.urls.empty()) return load_admin_endpoints(target.config_path);
+    if (!target.config_path.empty() && target.urls.empty()) return load_admin_endpoints(target.config_path, token);
     if (!target.urls.empty()) {
-        const char* token = std::getenv("VDARRAY_TOKEN");
-        AdminEndpoints endpoints{.token = token == nullptr ? "" : token};
+        AdminEndpoints endpoints{.token = token};
         for (const std::string& url : target.urls) endpoints.urls.emplace_back(absl::StripSuffix(url, "/"));
         return endpoints;
     }
     if (std::error_code error; std::filesystem::exists(kDefaultConfigPath, error) || error) {
-        return load_admin_endpoints(kDefaultConfigPath);
+        return load_admin_endpoints(kDefaultConfigPath, token);
     }
     return make_error(StatusCode::kInvalidArgument,
                       "no array is selected; give --directory DIR, --endpoint URL or --config FILE");
@@ -48,18 +55,15 @@ void add_target_options(CLI::App& command, ArrayTarget& target) {
     endpoint->allow_extra_args(false)->excludes(directory);
     add_option("--config", target.config_path, "FILE", fmt::format("Configuration file [{}]", kDefaultConfigPath))
         ->excludes(directory, endpoint);
-    add_option("--token-file", target.token_path, "FILE", "Admin token for --endpoint; or set VDARRAY_TOKEN");
+    add_option("--token-file", target.token_path, "FILE", "Token to use; or set VDARRAY_TOKEN [admin.token_file]");
     add_option("--ca-file", target.ca_path, "FILE", "Certificate authority of the admin port");
 }
 
 Result<AdminClient> make_admin_client(const ArrayTarget& target) {
-    Result<AdminEndpoints> endpoints = find_endpoints(target);
+    const Result<std::string> token = read_given_token(target);
+    RETURN_IF_ERROR(token.status());
+    Result<AdminEndpoints> endpoints = find_endpoints(target, *token);
     RETURN_IF_ERROR(endpoints.status());
-    if (!target.token_path.empty()) {
-        const Result<std::string> token = read_secret_file(target.token_path);
-        RETURN_IF_ERROR(token.status());
-        endpoints->token = *token;
-    }
     if (!target.ca_path.empty()) endpoints->ca_file = target.ca_path;
     return AdminClient(*std::move(endpoints));
 }

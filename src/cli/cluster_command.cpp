@@ -17,8 +17,12 @@ void print_addresses(const ClusterPlan& plan) {
                          fmt::format("{}:{}", node.host, node.nvme_port), get_admin_url(plan.config, node)});
     }
     print_table(table);
-    fmt::print("\nAdmin token: {}\nStop with:   vdarray cluster down --directory {}\n",
-               (plan.directory / plan.config.admin.token_file).string(), plan.directory.string());
+    const std::string& key_file = plan.config.encryption.key_file;
+    const std::string encryption = key_file.empty() ? "off; --set encryption.key_file=encryption.key turns it on"
+                                                    : fmt::format("a restart or a restore needs the key in {}",
+                                                                  (plan.directory / key_file).string());
+    fmt::print("\nAdmin token: {}\nEncryption:  {}\nStop with:   vdarray cluster down --directory {}\n",
+               (plan.directory / plan.config.admin.token_file).string(), encryption, plan.directory.string());
 }
 
 std::shared_ptr<std::string> add_directory_option(CLI::App& command) {
@@ -27,8 +31,8 @@ std::shared_ptr<std::string> add_directory_option(CLI::App& command) {
     return directory;
 }
 
-void add_up_command(CLI::App& group) {
-    CLI::App& command = *group.add_subcommand("up", "Create or restart the array, and wait until it serves I/O");
+void add_up_command(CLI::App& parent) {
+    CLI::App& command = *parent.add_subcommand("up", "Create or restart the array, and wait until it serves I/O");
     const auto directory = add_directory_option(command);
     const auto options = std::make_shared<ClusterOptions>();
     command
@@ -63,21 +67,21 @@ void add_up_command(CLI::App& group) {
 }  // namespace
 
 void add_cluster_command(CLI::App& app) {
-    CLI::App& group = *app.add_subcommand("cluster", "Run a whole array as processes on this machine");
-    group.require_subcommand(1);
-    add_up_command(group);
+    CLI::App& parent = *app.add_subcommand("cluster", "Run a whole array as processes on this machine");
+    parent.require_subcommand(1);
+    add_up_command(parent);
 
-    CLI::App& down = *group.add_subcommand("down", "Stop every node, and keep the data");
+    CLI::App& down = *parent.add_subcommand("down", "Stop every node, and keep the data");
     set_action(down, [directory = add_directory_option(down)] { return stop_cluster(*directory); });
 
-    CLI::App& start = *group.add_subcommand("start-node", "Start one node that is not running");
+    CLI::App& start = *parent.add_subcommand("start-node", "Start one node that is not running");
     set_action(start, [name = add_value<std::string>(start, "name", "NAME", "Name of the node, such as drive-03"),
                        directory = add_directory_option(start),
                        is_wiped = add_flag(start, "--wipe", "Start a drive with a blank log device and local disk")] {
         return start_cluster_node(*directory, *name, *is_wiped);
     });
 
-    CLI::App& stop = *group.add_subcommand("stop-node", "Stop one node, without checking the failure budget");
+    CLI::App& stop = *parent.add_subcommand("stop-node", "Stop one node, without checking the failure budget");
     set_action(stop, [name = add_value<std::string>(stop, "name", "NAME", "Name of the node, such as drive-03"),
                       directory = add_directory_option(stop)] { return stop_cluster_node(*directory, *name); });
 }

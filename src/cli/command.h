@@ -40,11 +40,15 @@ void add_bench_command(CLI::App& app);
 void add_config_command(CLI::App& app);
 void add_controller_maintenance_commands(CLI::App& group);
 void add_drive_maintenance_commands(CLI::App& group);
+void add_events_command(CLI::App& app);
 void add_hold_commands(CLI::App& group);
 void add_host_command(CLI::App& app);
 void add_node_commands(CLI::App& app);
+void add_snapshot_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_support_bundle_command(CLI::App& app);
+void add_token_command(CLI::App& app);
 void add_volume_command(CLI::App& app);
+void add_volume_show_command(CLI::App& group);
 
 }  // namespace vdarray

@@ -1,8 +1,10 @@
+#include <fmt/format.h>
 #include "cli/command.h"
 #include "cli/drive_storage_checks.h"
 #include "common/config_file.h"
 #include "common/config_table.h"
 #include "common/files.h"
+#include "encryption/key_file.h"
 #include "s3/credentials.h"
 
 namespace vdarray {
@@ -45,13 +47,26 @@ Result<bool> check_referenced_files(const Config& config, const std::filesystem:
     return has_any_file;
 }
 
+// The file is absent on drives.
+Result<std::string> describe_key_file(const Config& config, const std::filesystem::path& directory) {
+    if (config.encryption.key_file.empty())
+        return "encryption.key_file is not set, so volume data is stored in plaintext.";
+    const Result<KeyList> keys = read_key_file(directory / config.encryption.key_file);
+    if (absl::IsNotFound(keys.status()))
+        return "Not checked: encryption.key_file, which does not exist here. Controllers need it.";
+    RETURN_IF_ERROR(keys.status());
+    return fmt::format("Ids of the keys in encryption.key_file: {:016x}", fmt::join(compute_key_ids(*keys), ", "));
+}
+
 Status check_config_file(const std::filesystem::path& path) {
     const Result<Config> config = load_config_file(path);
     RETURN_IF_ERROR(config.status());
     for (const DriveNodeConfig& drive : config->drives) RETURN_IF_ERROR(check_log_path_is_stable(drive));
     const Result<bool> has_files = check_referenced_files(*config, path.parent_path());
     RETURN_IF_ERROR(has_files.status());
-    fmt::print("{}", format_config(*config));
+    const Result<std::string> key_description = describe_key_file(*config, path.parent_path());
+    RETURN_IF_ERROR(key_description.status());
+    fmt::print("{}\n# {}\n", format_config(*config), *key_description);
     if (!*has_files) fmt::print("\n# Not checked: the secret and credentials files, of which none exists here.\n");
     return {};
 }
@@ -59,17 +74,17 @@ Status check_config_file(const std::filesystem::path& path) {
 }  // namespace
 
 void add_config_command(CLI::App& app) {
-    CLI::App& group = *app.add_subcommand("config", "Check a configuration file, or list its keys");
-    group.require_subcommand(1);
+    CLI::App& parent = *app.add_subcommand("config", "Check a configuration file, or list its keys");
+    parent.require_subcommand(1);
 
-    set_action(*group.add_subcommand("keys", "List every key with its default and meaning"), [] {
+    set_action(*parent.add_subcommand("keys", "List every key with its default and meaning"), [] {
         print_keys<Config>("Array-wide keys");
         print_keys<ControllerNodeConfig>("Keys of a `[[controllers]]` table");
         print_keys<DriveNodeConfig>("Keys of a `[[drives]]` table");
         return Status();
     });
 
-    CLI::App& check = *group.add_subcommand(
+    CLI::App& check = *parent.add_subcommand(
         "check", "Validate a file and its secret files, and print the values that are not defaults");
     const auto path = std::make_shared<std::string>();
     add_config_option(check, *path);

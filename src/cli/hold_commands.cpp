@@ -76,8 +76,8 @@ Result<Json> release_hold(const AdminClient& client, const std::string& name, Du
 
 }  // namespace
 
-void add_hold_commands(CLI::App& group) {
-    CLI::App& hold = *group.add_subcommand("hold", "Flush, and keep that restore point's objects in the bucket");
+void add_hold_commands(CLI::App& parent) {
+    CLI::App& hold = *parent.add_subcommand("hold", "Flush, and keep that restore point's objects in the bucket");
     const auto name = add_value<std::string>(hold, "name", "NAME", "Name of the new hold");
     const auto timeout = add_timeout_option(hold, 24h);  // It reads every object.
     set_api_request(
@@ -90,7 +90,7 @@ void add_hold_commands(CLI::App& group) {
                 *name, format_cell(result.at("creation_time")), format_cell(result.at("qualified_name")));
         });
 
-    CLI::App& release = *group.add_subcommand("release", "End a hold, and delete the objects that only it kept");
+    CLI::App& release = *parent.add_subcommand("release", "End a hold, and delete the objects that only it kept");
     const auto released_name = add_value<std::string>(release, "name", "NAME", "Name of the hold");
     const auto release_timeout = add_timeout_option(release, 10min);
     set_api_request(
@@ -99,7 +99,7 @@ void add_hold_commands(CLI::App& group) {
         [=](const Json&) { fmt::print("Released hold {}.\n", *released_name); });
 
     set_api_request(
-        *group.add_subcommand("holds", "List the holds"),
+        *parent.add_subcommand("holds", "List the holds"),
         [](const AdminClient& client) { return client.call("GET", "/v1/holds"); }, print_holds);
 }
 

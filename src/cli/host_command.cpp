@@ -7,8 +7,11 @@ namespace {
 void print_hosts(const Json& hosts) {
     Table table = {{"NAME", "NQN", "ADDRESSES", "VOLUMES"}};
     for (const Json& host : hosts) {
-        table.push_back({host.at("name"), format_cell(host.at("nqn")), format_cell(host.at("addresses")),
-                         format_cell(host.at("volumes"))});
+        Json volumes = host.at("volumes");
+        for (const Json& name : host.value("deleted_volumes", Json::array()))
+            volumes.push_back(format_cell(name) + " (deleted)");
+        table.push_back(
+            {host.at("name"), format_cell(host.at("nqn")), format_cell(host.at("addresses")), format_cell(volumes)});
     }
     print_table(table);
 }
@@ -19,8 +22,8 @@ std::shared_ptr<std::string> add_host_name(CLI::App& command) {
     return add_value<std::string>(command, "host", "HOST", "Name of the host");
 }
 
-void add_registration_command(CLI::App& group) {
-    CLI::App& command = *group.add_subcommand("add", "Register a host by its NQN, its addresses, or both");
+void add_registration_command(CLI::App& parent) {
+    CLI::App& command = *parent.add_subcommand("add", "Register a host by its NQN, its addresses, or both");
     const auto name = add_host_name(command);
     const auto nqn = add_value<std::string>(command, "--nqn", "NQN", "For NVMe/TCP: the content of /etc/nvme/hostnqn");
     const auto addresses =
@@ -32,18 +35,19 @@ void add_registration_command(CLI::App& group) {
     set_api_request(command, request, print_host);
 }
 
-void add_grant_command(CLI::App& group, const std::string& verb, const std::string& description) {
-    CLI::App& command = *group.add_subcommand(verb, description);
+void add_grant_command(CLI::App& parent, const std::string& verb, const std::string& description) {
+    CLI::App& command = *parent.add_subcommand(verb, description);
     const auto name = add_host_name(command);
-    const auto volumes = add_value<std::vector<std::string>>(command, "volumes", "VOLUME", "Names of the volumes");
+    const auto volumes =
+        add_value<std::vector<std::string>>(command, "volumes", "VOLUME", "Volumes, or snapshots as VOLUME@NAME");
     const auto request = [=](const AdminClient& client) {
         return call_resource(client, "POST", "host", *name, "/" + verb, {{"volumes", *volumes}});
     };
     set_api_request(command, request, print_host);
 }
 
-void add_removal_command(CLI::App& group) {
-    CLI::App& command = *group.add_subcommand("remove", "Remove a host and its grants");
+void add_removal_command(CLI::App& parent) {
+    CLI::App& command = *parent.add_subcommand("remove", "Remove a host and its grants");
     const auto name = add_host_name(command);
     set_api_request(
         command, [name](const AdminClient& client) { return call_resource(client, "DELETE", "host", *name); },
@@ -58,8 +62,8 @@ Result<Json> get_connect_commands(const AdminClient& client, const std::string& 
                       name);
 }
 
-void add_connect_command(CLI::App& group) {
-    CLI::App& command = *group.add_subcommand("connect-command", "Print the `nvme connect` lines to run on a host");
+void add_connect_command(CLI::App& parent) {
+    CLI::App& command = *parent.add_subcommand("connect-command", "Print the `nvme connect` lines to run on a host");
     const auto name = add_host_name(command);
     command.get_option("host")->required(false)->description(
         "Name of the host. Without it, the lines name no host NQN");
@@ -73,16 +77,16 @@ void add_connect_command(CLI::App& group) {
 }  // namespace
 
 void add_host_command(CLI::App& app) {
-    CLI::App& group = *app.add_subcommand("host", "Control which hosts see which volumes");
-    group.require_subcommand(1);
-    add_registration_command(group);
+    CLI::App& parent = *app.add_subcommand("host", "Control which hosts see which volumes");
+    parent.require_subcommand(1);
+    add_registration_command(parent);
     set_api_request(
-        *group.add_subcommand("list", "List the hosts and their grants"),
+        *parent.add_subcommand("list", "List the hosts and their grants"),
         [](const AdminClient& client) { return client.call("GET", "/v1/hosts"); }, print_hosts);
-    add_grant_command(group, "grant", "Let a host use volumes");
-    add_grant_command(group, "revoke", "Withdraw a host's access to volumes");
-    add_removal_command(group);
-    add_connect_command(group);
+    add_grant_command(parent, "grant", "Let a host use volumes, or read snapshots");
+    add_grant_command(parent, "revoke", "Withdraw a host's access to volumes");
+    add_removal_command(parent);
+    add_connect_command(parent);
 }
 
 }  // namespace vdarray

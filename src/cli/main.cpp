@@ -55,8 +55,11 @@ int main(int argc, char** argv) {
     app.require_subcommand(1);
     app.failure_message(describe_usage_error);
     add_status_command(app);
+    add_events_command(app);
     add_volume_command(app);
+    add_snapshot_command(app);
     add_host_command(app);
+    add_token_command(app);
     add_cluster_command(app);
     add_array_command(app);
     add_node_commands(app);

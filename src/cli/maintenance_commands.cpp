@@ -167,8 +167,8 @@ Status replace_drive(const AdminClient& client, const ArrayTarget& target, const
 
 }  // namespace
 
-void add_controller_maintenance_commands(CLI::App& group) {
-    CLI::App& drain = *group.add_subcommand("drain", "Move a controller's shards to its peer, so that it can stop");
+void add_controller_maintenance_commands(CLI::App& parent) {
+    CLI::App& drain = *parent.add_subcommand("drain", "Move a controller's shards to its peer, so that it can stop");
     const CLI::Option* force_flag =
         drain.add_flag("--force")->description("Drain it although an NVMe host has no path to its peer");
     const auto name = add_value<std::string>(drain, "name", "NAME", "Name of the controller");
@@ -180,7 +180,7 @@ void add_controller_maintenance_commands(CLI::App& group) {
                    *name);
     });
 
-    CLI::App& resume = *group.add_subcommand("resume", "Cancel a drain");
+    CLI::App& resume = *parent.add_subcommand("resume", "Cancel a drain");
     const auto request_resume = [name = add_value<std::string>(resume, "name", "NAME", "Name of the controller")](
                                     const AdminClient& client) -> Result<Json> {
         const Result<AdminClient> controller = connect_to_controller(client, *name);
@@ -189,7 +189,7 @@ void add_controller_maintenance_commands(CLI::App& group) {
     };
     set_api_request(resume, request_resume, [](const Json&) {});
 
-    CLI::App& force = *group.add_subcommand(
+    CLI::App& force = *parent.add_subcommand(
         "force-takeover", "Serve with 5 restarted drives of 7, without the bucket, or from old or damaged log devices");
     force.add_flag("--accept-data-loss")
         ->description("Acknowledged writes are lost if a log device is an old copy, and from a destroyed record on")
@@ -201,8 +201,8 @@ void add_controller_maintenance_commands(CLI::App& group) {
     });
 }
 
-void add_drive_maintenance_commands(CLI::App& group) {
-    CLI::App& check = *group.add_subcommand("can-stop", "Succeed if stopping a drive stays within the failure budget");
+void add_drive_maintenance_commands(CLI::App& parent) {
+    CLI::App& check = *parent.add_subcommand("can-stop", "Succeed if stopping a drive stays within the failure budget");
     const auto request_check =
         [name = add_value<std::string>(check, "name", "NAME", "Name of the drive")](const AdminClient& client) {
             const Result<Json> drive = get_settled_drive_status(client, *name);
@@ -210,7 +210,7 @@ void add_drive_maintenance_commands(CLI::App& group) {
         };
     set_api_request(check, request_check, [](const Json&) {});
 
-    CLI::App& replace = *group.add_subcommand(
+    CLI::App& replace = *parent.add_subcommand(
         "replace", "Check the failure budget, then follow a drive's replacement. With --directory, also carry it out");
     const auto name = add_value<std::string>(replace, "name", "NAME", "Name of the drive");
     const auto request_replacement = [name](const AdminClient& client, const ArrayTarget& target) {

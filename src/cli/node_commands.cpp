@@ -5,6 +5,7 @@
 #include "admin/controller_api.h"
 #include "admin/node_log.h"
 #include "admin/node_routes.h"
+#include "admin/rotation_api.h"
 #include "cli/command.h"
 #include "cli/drive_storage_checks.h"
 #include "cli/node_process.h"
@@ -12,9 +13,10 @@
 #include "common/units.h"
 #include "drive/drive_node.h"
 #include "drive/slots/slot_disk.h"
-#include "format/strip.h"
+#include "encryption/key_file.h"
 #include "frontend/nbd/nbd_frontend.h"
 #include "frontend/nvme/nvme_frontend.h"
+#include "io/blocking_call.h"
 #include "io/file_disk.h"
 #include "io/node_defaults.h"
 #include "local/array_setup.h"
@@ -58,15 +60,24 @@ void check_local_disk_setup(const Status& status) {
         workers.push_back(
             process.add_foreground_thread(name, thread_index, *config.controller.network_thread_count).runtime);
     }
+    std::vector<Runtime> bulk_read_threads;
+    while (bulk_read_threads.size() < divide_rounding_up(workers.size(), kControllerCount)) {
+        bulk_read_threads.push_back(process.add_bulk_read_thread(bulk_read_threads.size()).runtime);
+    }
     const Runtime control = process.add_control_thread().runtime;
+    const auto read_keys = [path = config.encryption.key_file] {
+        return wait_for_blocking_call(start_blocking_call([path] { return read_key_file(path); }));
+    };
     const auto node = make_controller_node({.config = config,
                                             .index = index,
                                             .control = control,
                                             .workers = workers,
                                             .background_threads = background_threads,
+                                            .bulk_read_threads = bulk_read_threads,
                                             .frontends = {make_nbd_frontend, make_nvme_frontend},
-                                            .on_fatal_error = exit_with_error});
-    BlockingController controller(*node, control.executor);
+                                            .on_fatal_error = exit_with_error,
+                                            .read_key_file = read_keys});
+    BlockingController controller(*node, index, control.executor);
     add_controller_routes(process.get_admin_server(), config, index, controller, process.get_metrics());
     process.run();
 }
@@ -105,11 +116,12 @@ void check_local_disk_setup(const Status& status) {
                                        .local_disk = *local_disk,
                                        .on_fatal_error = exit_with_error});
     add_node_routes(process.get_admin_server(), process.get_metrics());
+    add_secret_rotation_routes(process.get_admin_server(), config, node->get_directory());
     process.run();
 }
 
 template <typename Node>
-void add_node_options(CLI::App& command, std::vector<Node> Config::* nodes, auto run_node) {
+void add_node_options(CLI::App& command, std::vector<Node> Config::* nodes, auto load_config, auto run_node) {
     struct Options {
         std::string config_path;
         std::string name;
@@ -117,10 +129,10 @@ void add_node_options(CLI::App& command, std::vector<Node> Config::* nodes, auto
     const auto options = std::make_shared<Options>();
     add_config_option(command, options->config_path);
     command.add_option("--name", options->name, "Name of this node in the configuration file")->type_name("NAME");
-    set_action(command, [&command, options, nodes, run_node]() -> Status {
+    set_action(command, [&command, options, nodes, load_config, run_node]() -> Status {
         if (!command.get_subcommands().empty()) return {};
         const std::filesystem::path config_path = std::filesystem::absolute(options->config_path);
-        const Result<Config> config = load_node_config(options->config_path);
+        const Result<Config> config = load_config(options->config_path);
         RETURN_IF_ERROR(config.status());
         std::vector<std::string> names;
         for (const Node& node : (*config).*nodes) {
@@ -167,7 +179,7 @@ void add_object_store_command(CLI::App& app) {
         options->server.cpus = *cpus;
         options->server.bucket = config->object_store.bucket;
         options->server.injection = config->injection;
-        options->server.preallocation = {config->preallocation.bucket, config->store.strip_size + kStripTrailerSize};
+        options->server.preallocated_size = config->preallocation.bucket;
         start_node_log("object-store");
         return run_object_store(options->server);
     });
@@ -177,11 +189,11 @@ void add_object_store_command(CLI::App& app) {
 
 void add_node_commands(CLI::App& app) {
     CLI::App& controller = *app.add_subcommand("controller", "Run a controller, or maintain a running one");
-    add_node_options(controller, &Config::controllers, run_controller);
+    add_node_options(controller, &Config::controllers, load_controller_config, run_controller);
     add_controller_maintenance_commands(controller);
     refuse_node_options_before_subcommands(controller);
     CLI::App& drive = *app.add_subcommand("drive", "Run a drive, or replace one");
-    add_node_options(drive, &Config::drives, run_drive);
+    add_node_options(drive, &Config::drives, load_node_config, run_drive);
     add_drive_maintenance_commands(drive);
     refuse_node_options_before_subcommands(drive);
     add_object_store_command(app);

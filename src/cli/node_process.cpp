@@ -38,6 +38,13 @@ const NodeThread& NodeProcess::add_background_thread(const std::string& name) {
 
 const NodeThread& NodeProcess::add_control_thread() { return add_thread({.name = "control"}, &threads_.front()); }
 
+const NodeThread& NodeProcess::add_bulk_read_thread(size_t index) {
+    const NodeThread& thread =
+        add_thread({.name = fmt::format("bulk-read-{}", index)}, &threads_.at(index % background_thread_count_));
+    thread.runtime.executor.post(request_short_time_slice);
+    return thread;
+}
+
 const NodeThread& NodeProcess::add_foreground_thread(const std::string& name, size_t index,
                                                      size_t network_thread_count) {
     const auto get_cpus = [&](size_t offset) {

@@ -35,6 +35,7 @@ public:
     const NodeThread& add_background_thread(const std::string& name);
     // These send their S3 requests through the background threads, which must be added first.
     const NodeThread& add_control_thread();
+    const NodeThread& add_bulk_read_thread(size_t index);
     const NodeThread& add_foreground_thread(const std::string& name, size_t index, size_t network_thread_count = 0);
 
     // Returns the runtime of `thread`, whose bursts of HTTPS transfers go to new threads on the other background CPUs.

@@ -36,6 +36,18 @@ std::string format_drive_activity(const Json& drive) {
     return fmt::format("refilling: {} left{}", format_size_cell(drive.at("refill_remaining_bytes")), estimate);
 }
 
+void print_snapshots(const Json& snapshots) {
+    Table table = {{"SNAPSHOT", "CREATED", "SIZE", "EXCLUSIVE", "GRANTED", "ATTACHED"}};
+    for (const Json& snapshot : snapshots) {
+        const Json& exclusive_bytes = snapshot.at("exclusive_bytes");
+        table.push_back({snapshot.at("name"), snapshot.at("creation_time"), format_size(snapshot.at("size_bytes")),
+                         exclusive_bytes.is_null() ? "-" : format_size_cell(exclusive_bytes),
+                         snapshot.at("namespace_id").is_null() ? "no" : "yes",
+                         snapshot.at("is_attached") == true ? "yes" : "no"});
+    }
+    print_table(table);
+}
+
 void print_holds(const Json& holds) {
     Table table = {{"HOLD", "STATE", "CREATED"}};
     for (const Json& hold : holds) table.push_back({hold.at("name"), hold.at("state"), hold.at("creation_time")});

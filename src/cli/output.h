@@ -18,5 +18,6 @@ std::string format_size_cell(const Json& bytes);
 // `drive` is an entry of the status. Includes the time left of a refill.
 std::string format_drive_activity(const Json& drive);
 void print_holds(const Json& holds);
+void print_snapshots(const Json& snapshots);
 
 }  // namespace vdarray

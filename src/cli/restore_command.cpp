@@ -1,4 +1,5 @@
 #include "cli/restore_command.h"
+#include <fmt/format.h>
 
 #include <absl/strings/numbers.h>
 
@@ -33,6 +34,12 @@ void print_volumes(const RestorePoint& point) {
         table.push_back({volume.at("name"), format_cell(volume.at("restore_point")), volume.at("data")});
     }
     print_table(table);
+    if (const std::vector<std::string>& names = point.omitted_views.snapshot_names; !names.empty()) {
+        fmt::print("Snapshots that are not in the restore point: {}\n", fmt::join(names, ", "));
+    }
+    if (const std::vector<std::string>& names = point.omitted_views.volume_names; !names.empty()) {
+        fmt::print("Volumes that are not in the restore point: {}\n", fmt::join(names, ", "));
+    }
 }
 
 Json describe_restored_array(const RestoredArray& array) {
@@ -48,6 +55,9 @@ Json describe_restored_array(const RestoredArray& array) {
             {"is_source_running", array.is_source_running},
             {"missing_strip_count", array.source.count_missing_strips()},
             {"volumes", describe_volumes(array.source)},
+            {"snapshot_count", array.catalog.snapshots.get_member_count()},
+            {"omitted_snapshots", array.source.omitted_views.snapshot_names},
+            {"omitted_volumes", array.source.omitted_views.volume_names},
             {"shards", shards}};
 }
 
@@ -76,7 +86,7 @@ void print_restored_array(const RestoredArray& array) {
 }
 
 Status restore_array_from_file(const std::string& config_path, const RestoreOptions& options, bool is_json) {
-    const Result<Config> config = load_node_config(config_path);
+    const Result<Config> config = load_controller_config(config_path);
     RETURN_IF_ERROR(config.status());
     const Result<RestoredArray> array = run_restore_array(*config, options);
     RETURN_IF_ERROR(array.status());
@@ -199,9 +209,9 @@ Status verify_bucket(const std::string& config_path, const ArraySelection& selec
     return status;
 }
 
-void add_restore_command(CLI::App& group) {
+void add_restore_command(CLI::App& parent) {
     CLI::App& command =
-        *group.add_subcommand("restore", "Format blank drives as a new array with the volumes of one in a bucket");
+        *parent.add_subcommand("restore", "Format blank drives as a new array with the volumes of one in a bucket");
     command.footer("The source is only read. Writes that it had not flushed are not restored.");
     const auto config_path = std::make_shared<std::string>();
     add_config_option(command, *config_path);

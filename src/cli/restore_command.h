@@ -6,7 +6,7 @@
 
 namespace vdarray {
 
-void add_restore_command(CLI::App& group);
+void add_restore_command(CLI::App& parent);
 
 // Adds --array-id and --hold.
 std::shared_ptr<ArraySelection> add_selection_options(CLI::App& command);

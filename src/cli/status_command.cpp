@@ -1,5 +1,7 @@
+#include <fmt/format.h>
 #include "cli/api_command.h"
 #include "cli/output.h"
+#include "cli/traffic_output.h"
 #include "common/units.h"
 #include "local/wait.h"
 
@@ -21,11 +23,13 @@ std::string format_drive_group_fills(const Json& capacity) {
     return text;
 }
 
-std::string format_traffic(const Json& traffic, const std::string& operation) {
-    const double p99_seconds = traffic.at(operation + "_p99_seconds");
-    return fmt::format("{}/s, {}/s, {}", format_cell(traffic.at(operation + "s_per_second")),
-                       format_size_cell(traffic.at(operation + "_bytes_per_second")),
-                       p99_seconds > 0 ? fmt::format("p99 {:.2f} ms", 1000 * p99_seconds) : "none completed");
+std::string format_slowest_volumes(const Json& volumes) {
+    std::vector<std::string> entries(std::min<size_t>(volumes.size(), 3));
+    for (size_t index = 0; index < entries.size(); ++index) {
+        entries[index] = fmt::format("{} ({})", format_cell(volumes[index].at("name")),
+                                     format_worst_latency(volumes[index].at("traffic")));
+    }
+    return fmt::format("{}", fmt::join(entries, ", "));
 }
 
 std::string format_lag(const Json& object_store) {
@@ -34,6 +38,18 @@ std::string format_lag(const Json& object_store) {
     const Json& seconds = object_store.at("seconds_until_stall");
     if (!seconds.is_null()) lag += fmt::format("; writes would stall {} s after flush stops", format_cell(seconds));
     return lag;
+}
+
+std::string format_encryption(const Json& encryption) {
+    if (encryption.is_null()) return "-";
+    const Json& state = encryption.at("state");
+    if (state == "off") return "off; all volume data is stored in plaintext";
+    std::string text = fmt::format("on, with key {} since {}", format_cell(encryption.at("key_id")),
+                                   format_cell(encryption.at("key_change_time")));
+    if (encryption.at("is_key_pending")) text += "; that key takes effect once the bucket has the catalog";
+    if (state == "on") return text;
+    return fmt::format("{}; up to {} still plaintext, {}", text, format_size_cell(encryption.at("plaintext_bytes")),
+                       state == "converting" ? "encrypting earlier data" : "erasing free space");
 }
 
 void print_recovery(const Json& status) {
@@ -49,7 +65,7 @@ void print_recovery(const Json& status) {
 void print_summary(const Json& status) {
     const Json& capacity = status.at("capacity");
     const Json& tolerable = status.at("tolerable_failures");
-    print_table({
+    Table table = {
         {"Array", fmt::format("{} (id {}), as seen by {}", format_cell(status.at("array_name")),
                               format_cell(status.at("array_id")), format_cell(status.at("reported_by")))},
         {"Health", status.at("health")},
@@ -62,10 +78,19 @@ void print_summary(const Json& status) {
         {"Drive groups", format_drive_group_fills(capacity)},
         {"Provisioned", fmt::format("{} in {} volume(s)", format_size_cell(capacity.at("provisioned_bytes")),
                                     format_cell(capacity.at("volume_count")))},
+        {"Retained",
+         fmt::format("{} by {} volume snapshot(s), {} by {} deleted volume(s)",
+                     format_size_cell(capacity.at("snapshot_bytes")), format_cell(capacity.at("snapshot_count")),
+                     format_size_cell(capacity.at("deleted_volume_bytes")),
+                     format_cell(capacity.at("deleted_volume_count")))},
         {"Restore point", format_lag(status.at("object_store"))},
-        {"Writes", format_traffic(status.at("traffic"), "write")},
-        {"Reads", format_traffic(status.at("traffic"), "read")},
-    });
+        {"Encryption", format_encryption(status.at("encryption"))},
+    };
+    add_traffic_rows(status.at("traffic"), table);
+    if (const Json& volumes = status.at("traffic").at("slowest_volumes"); !volumes.empty()) {
+        table.push_back({"Slowest", format_slowest_volumes(volumes)});
+    }
+    print_table(table);
     print_recovery(status);
     for (const Json& problem : status.at("problems")) {
         fmt::print("\n{}: {}\n  Next: {}\n", format_cell(problem.at("severity")),
@@ -85,7 +110,7 @@ void print_controllers(const Json& controllers) {
 }
 
 void print_drives(const Json& drives) {
-    Table table = {{"DRIVE", "STATE", "GROUP", "LOG", "LOCAL DISK", "ACTIVITY"}};
+    Table table = {{"DRIVE", "STATE", "DRIVE GROUP", "LOG", "LOCAL DISK", "ACTIVITY"}};
     for (const Json& node : drives) {
         table.push_back({node.at("name"), node.at("state"), format_cell(node.at("group")),
                          format_fill(node.at("log_used_bytes"), node.at("log_capacity_bytes")),

@@ -60,6 +60,9 @@ BundleFiles collect_api_files(const AdminClient& client, const Result<Json>& sta
     BundleFiles files = {{"status.json", convert_to_text(status)}};
     if (status.ok()) {
         files["volumes.json"] = convert_to_text(client.call("GET", "/v1/volumes"));
+        files["volume-statistics.json"] = convert_to_text(client.call("GET", "/v1/volume-statistics"));
+        files["history.json"] = convert_to_text(client.call("GET", "/v1/history"));
+        files["events.json"] = convert_to_text(client.call("GET", "/v1/events?count=1000"));
         files["hosts.json"] = convert_to_text(client.call("GET", "/v1/hosts"));
     }
     for (auto& future : node_files) files.merge(future.get());

@@ -1,5 +1,7 @@
 #include "cli/verify_command.h"
 
+#include <fmt/format.h>
+
 #include <thread>
 
 #include "cli/api_command.h"
@@ -11,12 +13,24 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kPollInterval = 200ms;
+constexpr int kMaxOwnerPollCount = 15;
+
+// A verification makes the owners check their root copies, which count as absent until that has finished.
+bool may_await_owners(const Json& result) {
+    const Json& redundancy = result.at("redundancy");
+    return !result.at("is_whole") && result.at("errors").empty() && redundancy.at("unreadable_volumes").empty() &&
+           redundancy.at("absent_object_count") == 0 && redundancy.at("lost_strip_count") == 0;
+}
 
 Result<Json> run_verification(const AdminClient& client, bool is_quick, bool shows_progress) {
     Result<Json> result = client.call("POST", "/v1/verifications", {{"is_quick", is_quick}});
     ProgressBar progress_bar;
     uint64_t total_bytes = 0;
-    while (result.ok() && result->at("is_running")) {
+    for (int owner_poll_count = 0; result.ok();) {
+        if (!result->at("is_running")) {
+            if (!may_await_owners(*result) || owner_poll_count == kMaxOwnerPollCount) break;
+            ++owner_poll_count;
+        }
         const uint64_t remaining_bytes = result->at("remaining_bytes");
         total_bytes = std::max(total_bytes, remaining_bytes);
         if (shows_progress && remaining_bytes > 0) {
@@ -53,14 +67,18 @@ Status verify_running_array(const AdminClient& client, bool is_quick, bool is_js
         return make_error(StatusCode::kDataLoss, "volumes with missing redundancy: {}",
                           fmt::join(degraded_volumes, ", "));
     }
+    if (const Json& errors = result->at("errors"); !errors.empty()) {
+        return make_error(StatusCode::kUnavailable, "the verification is incomplete, so repeat it: {}",
+                          errors.front().get<std::string>());
+    }
     return make_error(StatusCode::kUnavailable, "not every live segment was found whole; see `vdarray status`");
 }
 
 }  // namespace
 
-void add_verify_command(CLI::App& group) {
+void add_verify_command(CLI::App& parent) {
     CLI::App& command =
-        *group.add_subcommand("verify", "Check that every live segment is whole, and name the volumes affected");
+        *parent.add_subcommand("verify", "Check that every live segment is whole, and name the volumes affected");
     command.footer("The drives read both copies of every strip, at the refill rate, and repair what they can.");
     const auto is_quick = add_flag(command, "--quick", "Compare only the names and sizes of the copies");
     const auto is_json = add_flag(command, "--json", "Print the result as JSON");
@@ -78,8 +96,8 @@ void add_verify_command(CLI::App& group) {
     });
 }
 
-void add_adopt_bucket_command(CLI::App& group) {
-    CLI::App& command = *group.add_subcommand(
+void add_adopt_bucket_command(CLI::App& parent) {
+    CLI::App& command = *parent.add_subcommand(
         "adopt-bucket", "Accept the empty bucket that every node reaches, and upload the data to it");
     const auto is_forced = add_flag(command, "--force", "Adopt it although the local disks lack data");
     const auto request = [is_forced](const AdminClient& client) -> Result<Json> {

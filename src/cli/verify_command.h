@@ -5,7 +5,7 @@
 
 namespace vdarray {
 
-void add_verify_command(CLI::App& group);
-void add_adopt_bucket_command(CLI::App& group);
+void add_verify_command(CLI::App& parent);
+void add_adopt_bucket_command(CLI::App& parent);
 
 }  // namespace vdarray

@@ -1,6 +1,9 @@
 #include "common/allocation_cache.h"
 
+#include <atomic>
+#include <bit>
 #include <cstdlib>
+#include <mutex>
 #include <new>
 #include <utility>
 
@@ -15,6 +18,42 @@ constexpr size_t kMaxSmallListSize = 64 * kKiB;
 constexpr size_t kMaxLargeListSize = 1 * kMiB;
 
 constinit thread_local AllocationCache* current_cache = nullptr;
+
+// Free blocks of one size, for any thread. mimalloc would keep them for the thread that allocated them, so the resident
+// size would be the sum of the threads' peaks.
+class SharedBlockStack {
+public:
+    // Takes no lock, because a background thread can be preempted for milliseconds.
+    void push_block(void* block) {
+        Node* node = new (block) Node{head_.load()};
+        while (!head_.compare_exchange_weak(node->next, node)) {
+        }
+    }
+    void* pop_block() {
+        const std::scoped_lock lock(pop_mutex_);  // Otherwise `node` could be popped and pushed again meanwhile.
+        Node* node = head_.load();
+        while (node != nullptr && !head_.compare_exchange_weak(node, node->next)) {
+        }
+        return node;
+    }
+
+private:
+    struct Node {
+        Node* next = nullptr;
+    };
+
+    std::atomic<Node*> head_ = nullptr;
+    std::mutex pop_mutex_;
+};
+
+// Returns null unless `size` is that of a write buffer's slab, or of a larger strip with its trailer.
+SharedBlockStack* find_shared_stack(size_t size) {
+    constexpr size_t kSlabSize = 256 * kKiB;
+    static constinit std::array<SharedBlockStack, 64> stacks;
+    if (size < kSlabSize || current_cache == nullptr) return nullptr;
+    if (size == kSlabSize) return &stacks.front();
+    return std::has_single_bit(size - kBlockSize) ? &stacks[std::countr_zero(size - kBlockSize)] : nullptr;
+}
 
 }  // namespace
 
@@ -41,7 +80,10 @@ AllocationCache::FreeList* AllocationCache::find_list(size_t size) {
 
 void* AllocationCache::take_block(size_t size) {
     FreeList* list = find_list(size);
-    if (list == nullptr || list->head == nullptr) return nullptr;
+    if (list == nullptr || list->head == nullptr) {
+        SharedBlockStack* stack = find_shared_stack(size);
+        return stack != nullptr ? stack->pop_block() : nullptr;
+    }
     list->total_size -= size;
     return std::exchange(list->head, list->head->next);
 }
@@ -49,7 +91,9 @@ void* AllocationCache::take_block(size_t size) {
 bool AllocationCache::try_store_block(void* block, size_t size) {
     FreeList* list = find_list(size);
     if (list == nullptr || list->total_size >= (size < kBlockSize ? kMaxSmallListSize : kMaxLargeListSize)) {
-        return false;
+        SharedBlockStack* stack = find_shared_stack(size);
+        if (stack != nullptr) stack->push_block(block);
+        return stack != nullptr;
     }
     list->total_size += size;
     list->head = new (block) FreeBlock{list->head};

@@ -2,6 +2,7 @@
 // common/config_table.cpp describes each key and its range. An absent value is "auto"; see io/node_defaults.h.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,6 +12,9 @@
 namespace vdarray {
 
 constexpr size_t kMaxDriveCount = 32 * kDriveGroupSize;
+
+using EncryptionKey = std::array<uint8_t, 32>;
+using KeyList = std::vector<EncryptionKey>;
 
 struct Address {
     std::string host;
@@ -59,6 +63,11 @@ struct Config {
         std::string tls_certificate_file;
         std::string tls_key_file;
     } admin;
+
+    struct Encryption {
+        std::string key_file;
+        KeyList keys;  // Loaded from encryption.key_file, except by drives.
+    } encryption;
 
     struct Controller {
         uint32_t worker_count = 4;
@@ -173,7 +182,7 @@ struct Config {
     }
 
     size_t get_drive_group_count() const { return drives.size() / kDriveGroupSize; }
-    // The bytes of data that one group holds, without parity.
+    // The bytes of data that one drive group holds, without parity.
     uint64_t get_drive_group_capacity() const { return drive.data_capacity * kDataStripCount; }
 };
 

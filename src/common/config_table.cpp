@@ -47,6 +47,10 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                   "PEM certificate chain of the admin port. Empty: plain HTTP."),
         bind_text("admin.tls_key_file", config.admin.tls_key_file, "PEM private key of that certificate."),
 
+        bind_text(
+            "encryption.key_file", config.encryption.key_file,
+            "File with the key that protects volume data, on the controllers only. Setting it turns encryption on."),
+
         bind_number("controller.worker_count", config.controller.worker_count, 1, 64,
                     "Threads per controller that serve requests."),
         bind_automatic(bind_number<uint32_t>, "controller.network_thread_count", config.controller.network_thread_count,
@@ -67,7 +71,7 @@ std::vector<ConfigKey> bind_keys(Config& config) {
                   "Memory for block map pages, per controller."),
 
         bind_size("log.device_size", config.log.device_size, 32 * kMiB, kTiB,
-                  "Size of each drive's log device. At least 512KiB for each shard of its group."),
+                  "Size of each drive's log device. At least 512KiB for each shard of its drive group."),
         bind_duration("log.batch_interval", config.log.batch_interval, 0us, 10ms,
                       "Minimum time between two sends from a worker to a drive."),
         bind_flag("log.allow_volatile_device", config.log.allow_volatile_device,
@@ -119,10 +123,9 @@ std::vector<ConfigKey> bind_keys(Config& config) {
         bind_flag("io.yield_when_idle", config.io.yield_when_idle,
                   "Whether a polling thread yields when it finds no work. For threads that share a CPU."),
 
-        bind_automatic(
-            bind_size, "preallocation.controller_memory", config.preallocation.controller_memory, 0, kTiB,
-            "Heap that a controller claims at start-up, on huge pages. About twice the write buffer avoids page "
-            "faults."),
+        bind_automatic(bind_size, "preallocation.controller_memory", config.preallocation.controller_memory, 0, kTiB,
+                       "Heap that a controller claims at start-up, on huge pages. Twice the write buffer plus 3 GiB "
+                       "avoids page faults."),
         bind_automatic(bind_size, "preallocation.drive_memory", config.preallocation.drive_memory, 0, kTiB,
                        "The same for a drive."),
         bind_size("preallocation.local_disk", config.preallocation.local_disk, 0, kTiB,

@@ -71,7 +71,7 @@ Status validate_log_size(const Config& config) {
     const uint64_t min_size = shards_per_drive_group * kMinLogSizePerShard;
     return require(
         config.log.device_size >= min_size,
-        "log.device_size {} is too small for {} shards per group; raise it to {}, or lower array.shard_count",
+        "log.device_size {} is too small for {} shards per drive group; raise it to {}, or lower array.shard_count",
         format_size(config.log.device_size), shards_per_drive_group, format_size(min_size));
 }
 
@@ -80,7 +80,7 @@ Status validate_nodes(const Config& config) {
                             "found {} [[controllers]] tables; an array has exactly {}", config.controllers.size(),
                             kControllerCount));
     RETURN_IF_ERROR(require(!config.drives.empty() && config.drives.size() % kDriveGroupSize == 0,
-                            "found {} [[drives]] tables; list drives in whole groups of {}", config.drives.size(),
+                            "found {} [[drives]] tables; list whole drive groups of {}", config.drives.size(),
                             kDriveGroupSize));
     RETURN_IF_ERROR(require(config.drives.size() <= kMaxDriveCount, "found {} [[drives]] tables; the limit is {}",
                             config.drives.size(), kMaxDriveCount));

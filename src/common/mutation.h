@@ -71,6 +71,7 @@ enum class Rule {
     kRefuseMissingData,
     kLostMapGivesErrors,
     kSourceNeededUntilCopied,
+    kCopyDataKeyBeforeUse,
     // Topology.
     kCompareSettings,
     kRefuseOtherArray,
@@ -92,6 +93,10 @@ enum class Rule {
     kPublishOnlyCommittedFloor,
     kWaitForSilentDrives,
     kRelocationBelowNewerWrites,
+    // Snapshots.
+    kHoldWritesAtBarrier,
+    kAbandonExpiredBarrier,
+    kFindNewerVersionInBase,
     kCount,
 };
 

@@ -44,7 +44,7 @@ constexpr uint32_t kMaxTransferSize = 32 * kMiB;
 
 constexpr size_t kControllerCount = 2;
 constexpr size_t kDriveGroupSize =
-    7;  // Drive `index` is slot `index % kDriveGroupSize` of group `index / kDriveGroupSize`.
+    7;  // Drive `index` is slot `index % kDriveGroupSize` of drive group `index / kDriveGroupSize`.
 constexpr size_t kDataFragmentCount = 2;
 constexpr size_t kWriteQuorum = 4;
 constexpr size_t kFenceQuorum = 5;
@@ -78,7 +78,7 @@ using ControllerIndex = uint8_t;
 constexpr size_t kMaxShardCount = 256;
 constexpr ShardId kCatalogShard = 0xffff;
 
-// Consecutive pairs of shards share a group, so that each controller owns shards of every group.
+// Consecutive pairs of shards share a drive group, so that each controller owns shards of every drive group.
 constexpr size_t get_shard_drive_group(ShardId shard, size_t drive_group_count) {
     return shard == kCatalogShard ? 0 : shard / kControllerCount % drive_group_count;
 }

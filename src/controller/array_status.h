@@ -6,6 +6,7 @@
 
 #include "controller/catalog.h"
 #include "controller/host_path.h"
+#include "controller/traffic.h"
 #include "format/log_messages.h"
 #include "log/shard_outage.h"
 #include "store/store.h"
@@ -72,7 +73,12 @@ struct ShardStatus {
     ShardHoldStatus holds;
     VolumeId lost_map_volume_limit = 0;  // See Lineage.
     ShardWait wait;
-    ArrayId origin_id = 0;  // See Lineage. Only the catalog shard reports it.
+    ArrayId origin_id = 0;        // See Lineage. Only the catalog shard reports it.
+    uint64_t snapshot_bytes = 0;  // See StoreStatus.
+
+    // The next two are meaningful during PlaintextStage::kInSegments.
+    uint64_t plaintext_bytes = 0;       // In segments and unflushed records.
+    bool is_plaintext_removed = false;  // From the bucket too, except for holds.
 
     bool is_stalled(Duration timeout) const { return !problem.empty() || wait.duration > timeout; }
     // True if the shard's load is known and a takeover would be quick.
@@ -81,22 +87,8 @@ struct ShardStatus {
     VDARRAY_TAGGED_FIELDS(shard, owner, epoch, live_member_mask, problem, outage, wait, usage, volumes,
                           replay_remaining_bytes, oldest_unflushed_age, restore_point_age, write_buffer_fill,
                           backpressure, is_full, redundancy, has_inherited_records, lagging_member_mask, worker, load,
-                          holds, lost_map_volume_limit, origin_id)
-};
-
-constexpr size_t kBusiestVolumeCount = 10;
-
-// Requests that one controller received from clients during the last complete second.
-struct TrafficStatus {
-    uint64_t read_count = 0;
-    uint64_t write_count = 0;
-    uint64_t read_bytes = 0;
-    uint64_t write_bytes = 0;
-    Duration read_p99{};
-    Duration write_p99{};
-    std::map<VolumeId, uint64_t> volume_request_counts;  // Of the kBusiestVolumeCount busiest volumes.
-
-    VDARRAY_TAGGED_FIELDS(read_count, write_count, read_bytes, write_bytes, read_p99, write_p99, volume_request_counts)
+                          holds, lost_map_volume_limit, origin_id, snapshot_bytes, plaintext_bytes,
+                          is_plaintext_removed)
 };
 
 struct ControllerStatus {
@@ -112,9 +104,10 @@ struct ControllerStatus {
     std::vector<HostPath> host_paths;
     // By drive group, the slots that answer the control thread and every worker that uses them.
     std::vector<uint8_t> reachable_slots;
+    std::optional<KeyFileStatus> key_file;  // Absent without a report from the controller.
 
     VDARRAY_TAGGED_FIELDS(state, is_leader, bucket_identity, host_paths, reachable_slots, traffic, attached_volumes,
-                          fitness, late_percentage, failback_delay, object_store)
+                          fitness, late_percentage, failback_delay, object_store, key_file)
 };
 
 struct DriveStatus {

@@ -6,8 +6,10 @@
 #include <ranges>
 
 #include "common/bytes.h"
+#include "common/checksum.h"
 #include "common/unix_time.h"
 #include "store/block.h"
+#include "store/version_tree.h"
 
 namespace vdarray {
 namespace {
@@ -60,11 +62,19 @@ Status validate_catalog(const Catalog& catalog) {
                           catalog.shard_count, field);
     };
     if (catalog.shard_count == 0 || catalog.shard_count > kMaxShardCount) return make_range_error("shard_count");
+    const auto is_in_range = [&](const Volume& volume) {
+        return volume.id <= kMaxAddressableVolumeId && volume.shard < catalog.shard_count &&
+               volume.size_bytes <= kMaxAddressableVolumeSize;
+    };
     for (const auto& [id, volume] : catalog.volumes) {
-        if (volume.id != id || id > kMaxAddressableVolumeId || volume.shard >= catalog.shard_count ||
-            volume.size_bytes > kMaxAddressableVolumeSize)
-            return make_range_error("volumes");
+        if (volume.id != id || !is_in_range(volume)) return make_range_error("volumes");
     }
+    for (const auto& [id, snapshot] : catalog.granted_snapshots) {
+        if (snapshot.id != id || !is_in_range(snapshot)) return make_range_error("granted_snapshots");
+    }
+    if (!std::ranges::all_of(catalog.recoverable_volumes, is_in_range, &RecoverableVolume::volume))
+        return make_range_error("recoverable_volumes");
+    if (catalog.snapshots.is_malformed()) return make_range_error("snapshots");
     for (const DeletedVolume& volume : catalog.recent_deletions) {
         if (volume.shard >= catalog.shard_count) return make_range_error("recent_deletions");
     }
@@ -137,6 +147,26 @@ std::vector<ArrayId> Catalog::list_conflicting_arrays() const {
     return ids;
 }
 
+std::optional<SnapshotName> SnapshotName::parse(std::string_view name) {
+    const size_t separator = name.find('@');
+    if (separator == std::string_view::npos) return std::nullopt;
+    return SnapshotName{std::string(name.substr(0, separator)), std::string(name.substr(separator + 1))};
+}
+
+std::shared_ptr<const VersionTree> make_version_tree(const Catalog& catalog) {
+    return std::make_shared<const VersionTree>(catalog.branches, catalog.next_volume_id, catalog.list_views());
+}
+
+VolumeId Volume::get_attachment_id() const {
+    constexpr VolumeId kSnapshotFlag = 1U << 31;
+    return is_snapshot() ? kSnapshotFlag | compute_crc32c(get_object_bytes(get_view())) : id;
+}
+
+uint64_t FormerClient::make_key(std::string_view volume_name, std::string_view client_id) {
+    const std::string text = fmt::format("{}?{}", volume_name, client_id);
+    return crc64_ecma_refl(0, get_text_bytes(text).data(), text.size());
+}
+
 bool HostAccess::is_volume_visible(VolumeId id) const {
     return is_unrestricted || std::ranges::binary_search(granted_volumes, id);
 }
@@ -190,6 +220,61 @@ const Volume* Catalog::find_volume(std::string_view name) const {
         if (volume.name == name && !volume.is_deleting) return &volume;
     }
     return nullptr;
+}
+
+const Volume* Catalog::find_namespace(VolumeId id) const {
+    const auto entry = granted_snapshots.find(id);
+    return entry != granted_snapshots.end() && !entry->second.is_deleting ? &entry->second : find_volume(id);
+}
+
+const Snapshot* Catalog::find_snapshot(VolumeId volume, std::string_view snapshot_name) const {
+    for (const Snapshot& snapshot : snapshots.get_entries()) {
+        if (snapshot.is_active() && snapshot.name == snapshot_name && snapshot.find_member(volume)) return &snapshot;
+    }
+    return nullptr;
+}
+
+std::optional<Volume> Catalog::find_snapshot(std::string_view name) const {
+    const std::optional<SnapshotName> parts = SnapshotName::parse(name);
+    const Volume* source = parts ? find_volume(parts->volume) : nullptr;
+    const Snapshot* snapshot = source != nullptr ? find_snapshot(source->id, parts->snapshot) : nullptr;
+    return snapshot != nullptr ? std::optional(describe_member(*snapshot, *source)) : std::nullopt;
+}
+
+std::optional<Volume> Catalog::find_snapshot(VolumeView view) const {
+    for (const Snapshot& snapshot : snapshots.get_entries()) {
+        if (snapshot.generation != view.generation || !snapshot.is_active()) continue;
+        const auto member = std::ranges::find(snapshot.members, view.branch, &SnapshotMember::branch);
+        const Volume* source = member != snapshot.members.end() ? find_volume(member->volume) : nullptr;
+        if (source != nullptr) return describe_member(snapshot, *source);
+    }
+    return std::nullopt;
+}
+
+Volume Catalog::describe_member(const Snapshot& snapshot, const Volume& source) const {
+    const SnapshotMember& member = *snapshot.find_member(source.id);
+    for (const auto& [id, granted] : granted_snapshots) {
+        if (!granted.is_deleting && granted.get_view() == VolumeView{member.branch, snapshot.generation})
+            return granted;
+    }
+    return {.id = source.id,
+            .name = fmt::format("{}@{}", source.name, snapshot.name),
+            .size_bytes = member.size_bytes,
+            .shard = source.shard,
+            .branch = member.branch,
+            .generation = snapshot.generation};
+}
+
+std::vector<OwnedView> Catalog::list_views() const {
+    std::vector<OwnedView> views;
+    views.reserve(volumes.size() + recoverable_volumes.size() + snapshots.get_member_count());
+    for (const auto& [id, volume] : volumes) views.push_back({volume.get_view(), id});
+    for (const auto& deleted : recoverable_volumes) views.push_back({deleted.volume.get_view(), deleted.volume.id});
+    for (const Snapshot& snapshot : snapshots.get_entries()) {
+        for (const auto& member : snapshot.members)
+            views.push_back({{member.branch, snapshot.generation}, member.volume});
+    }
+    return views;
 }
 
 HostAccess Catalog::resolve_host_access(const HostIdentity& identity) const {

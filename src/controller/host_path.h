@@ -10,9 +10,18 @@ namespace vdarray {
 struct HostPath {
     std::string nqn;
     Duration keep_alive_timeout{};  // 0: none.
-    std::string host_name;          // From the catalog, in ArrayStatus only. Empty if the host is not registered.
+    std::string address;
+    std::string host_name;  // From the catalog, in ArrayStatus only. Empty if the host is not registered.
 
-    VDARRAY_FIELDS(nqn, keep_alive_timeout)
+    VDARRAY_FIELDS(nqn, keep_alive_timeout, address)
+};
+
+// An NBD connection to one controller.
+struct NbdPath {
+    VolumeId volume = 0;
+    std::string address;
+
+    VDARRAY_FIELDS(volume, address)
 };
 
 using HostPathList = std::shared_ptr<const std::vector<HostPath>>;

@@ -167,9 +167,10 @@ struct ForwardedPiece {
     static constexpr MessageType kType = MessageType::kForwardedPiece;
 
     Epoch view;
+    uint32_t data_checksum = 0;
     Piece piece;
 
-    VDARRAY_FIELDS(view, piece)
+    VDARRAY_FIELDS(view, data_checksum, piece)
 };
 
 // The attachment is the data of a read.

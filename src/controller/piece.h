@@ -29,11 +29,11 @@ struct Piece {
     bool is_cancelled = false;     // Its connection has closed, so this epoch must not apply it.
     bool is_cancellation = false;  // Has no request, and cancels the piece `id` if that still waits for admission.
     bool is_confirmation = false;  // Has no request, and answers IoStatus::kNeedsConfirmation for the piece `id`.
-    uint32_t data_checksum = 0;    // CRC32C of request.data.
+    bool is_backlogged = false;    // Its flow values throughput over latency.
     uint64_t known_local_mutation_count = kConfirmed;  // See data_path/confirmation_queue.h.
     IoRequest request;
 
-    VDARRAY_FIELDS(id, open_piece_span, is_retry, is_cancelled, is_cancellation, is_confirmation, data_checksum,
+    VDARRAY_FIELDS(id, open_piece_span, is_retry, is_cancelled, is_cancellation, is_confirmation, is_backlogged,
                    known_local_mutation_count, request)
 };
 
@@ -41,6 +41,9 @@ constexpr bool is_mutation(IoOperation operation) {
     return operation == IoOperation::kWrite || operation == IoOperation::kZeroRange ||
            operation == IoOperation::kDropVolume;
 }
+
+// Such a request has no client, and bypasses the scheduler.
+constexpr bool is_control_operation(IoOperation operation) { return operation >= IoOperation::kGetSnapshotUsage; }
 
 // Includes the other router's pieces, because a client can abandon a write and repeat it through the other controller.
 inline bool overlaps_earlier_piece(const Piece& piece, std::span<const Piece> earlier_pieces) {

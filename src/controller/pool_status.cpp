@@ -41,4 +41,24 @@ PoolSpace make_pool_space(const Config& config, const ArrayStatus& status) {
     return make_pool_space(config, status.drives, std::move(usage));
 }
 
+bool has_undersized_drive(std::span<const DriveStatus> drives, const PoolSpace& pool) {
+    constexpr double kMaxStoredFraction = 1.1;  // Backpressure stops writes below this.
+    for (size_t index = 0; index < drives.size(); ++index) {
+        const size_t drive_group = index / kDriveGroupSize;
+        const bool exceeds_smallest_drive = kDataStripCount * drives[index].report.local_disk.capacity_bytes >
+                                            pool.drive_groups[drive_group].capacity_bytes;
+        if (exceeds_smallest_drive && get_stored_fraction(pool, drive_group) > kMaxStoredFraction) return true;
+    }
+    return false;
+}
+
+VolumeUsage get_volume_usage(const ArrayStatus& status, const Volume& volume) {
+    return volume.shard < status.shards.size() ? find_volume_usage(status.shards[volume.shard].volumes, volume.id)
+                                               : VolumeUsage();
+}
+
+uint64_t get_used_bytes(const ArrayStatus& status, const Volume& volume) {
+    return get_volume_usage(status, volume).used_bytes;
+}
+
 }  // namespace vdarray

@@ -7,13 +7,27 @@
 #include "controller/catalog.h"
 #include "controller/close_monitor.h"
 #include "controller/host_path.h"
+#include "format/versions.h"
 #include "io/runtime.h"
 
 namespace vdarray {
 
-// kEnforceCatalog completes once the shard's owner enforces the grants of IoRequest::catalog_version, and every write
-// that it admitted under an older catalog has committed.
-enum class IoOperation : uint8_t { kRead, kWrite, kZeroRange, kGetAllocation, kEnforceCatalog, kDropVolume };
+enum class IoOperation : uint8_t {
+    kRead,
+    kWrite,
+    kZeroRange,
+    kGetAllocation,
+    // Completes once the shard's owner enforces the grants of IoRequest::catalog_version, and every write that it
+    // admitted under an older catalog has committed.
+    kEnforceCatalog,
+    kDropVolume,  // IoRequest::volume is the id of a family.
+    kGetChanges,
+    // The rest are not scheduled. See data_path/snapshot_requests.h.
+    kGetSnapshotUsage,
+    kPrepareMarker,
+    kOrderMarker,
+    kReleaseMarker,
+};
 
 // Keeps a write that a host abandoned on one path from landing after its later writes on another.
 struct WriterIdentity {
@@ -47,15 +61,19 @@ struct IoRequest {
     WriterIdentity writer;
     Buffer data;  // For kWrite. The write buffer retains it, so a frontend must not pass a slice of a larger one.
     ConnectionId connection = 0;
+    VolumeView view;              // Branch 0 stands for the first branch of `volume`.
+    VolumeView base_view;         // For kGetChanges: a snapshot.
+    uint8_t hold_timeout_ms = 0;  // For kOrderMarker.
     // `volume` is visible to `host` in this version of the catalog. An owner with a later version checks again.
     HostKey host;
     uint64_t catalog_version = 0;
-    std::optional<Instant> arrival_time;          // At this machine, for the reported latency. Default: at the router.
     std::optional<Instant> limit_deadline;        // From then on, the limit of its volume does not delay it.
     std::shared_ptr<CloseMonitor> close_monitor;  // If set, a piece starts only while its state is kOpen.
     std::optional<RequestStream> stream;          // For a resubmitted write: IoResult::stream of its refusal.
 
-    VDARRAY_FIELDS(operation, shard, volume, offset, length, writer, host, catalog_version)
+    VolumeView get_view() const { return {view.branch == 0 ? volume : view.branch, view.generation}; }
+    VDARRAY_FIELDS(operation, shard, volume, offset, length, writer, view, base_view, hold_timeout_ms, host,
+                   catalog_version)
 };
 
 // Returns the number of bytes that the request or its result carries.
@@ -91,15 +109,20 @@ struct ReadVersion {
 struct IoResult {
     IoStatus status = IoStatus::kOk;
     uint64_t proof_token = 0;
-    std::vector<AllocationExtent> extents;  // For kGetAllocation: a non-empty prefix of the range.
-    Buffer data;                            // For kRead.
-    ReadVersion version;                    // For a piece of a kRead.
-    uint8_t backpressure = 0;               // For a piece of a mutation: that of the shard, in units of 1 / UINT8_MAX.
-    uint64_t refusal_version =
-        0;  // For a piece of a mutation. Changes with each epoch and each write that needs a proof.
+    // A non-empty prefix of the range, for kGetAllocation. For kGetChanges, `is_allocated` means that it may differ.
+    std::vector<AllocationExtent> extents;
+    Buffer data;                      // For kRead.
+    ReadVersion version;              // For a piece of a kRead.
+    uint8_t backpressure = 0;         // For a piece of a mutation: that of the shard, in units of 1 / UINT8_MAX.
+    bool is_backlogged = false;       // Its flow was, when its last piece started.
+    std::vector<Buffer> data_pieces;  // Replaces `data` for a kRead that was split, so that no copy joins the pieces.
+    // For a piece of a mutation. Changes with each epoch and each write that needs a proof.
+    uint64_t refusal_version = 0;
     uint64_t local_mutation_count = 0;  // For a piece of a mutation. See data_path/confirmation_queue.h.
     RequestStream stream;               // For kNeedsProof. Set by the router.
 
+    // Returns the consecutive parts of a kRead's data.
+    std::span<Buffer> get_read_data() { return data_pieces.empty() ? std::span(&data, 1) : std::span(data_pieces); }
     VDARRAY_FIELDS(status, proof_token, extents, version, backpressure, refusal_version, local_mutation_count)
 };
 
@@ -153,9 +176,12 @@ public:
     virtual HostPathList get_host_paths(size_t /*worker_index*/) { return nullptr; }
 };
 
+class TrafficMeter;
+
 struct FrontendWorker {
     Runtime runtime;
     VolumeService& service;
+    TrafficMeter& traffic_meter;
 };
 
 // The references outlive the frontend.

@@ -32,6 +32,8 @@ public:
         transition_timer_.start(0ns, [this] { scope_.spawn(run()); });
     }
 
+    NodeDirectory& get_directory() override { return *directory_; }
+
 private:
     Task<> run() {
         Status status = co_await start_serving();

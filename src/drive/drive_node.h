@@ -23,6 +23,7 @@ struct DriveOptions {
 class DriveNode {
 public:
     virtual ~DriveNode() = default;
+    virtual NodeDirectory& get_directory() = 0;
 };
 
 std::unique_ptr<DriveNode> make_drive_node(const DriveOptions& options);

@@ -5,8 +5,8 @@
 namespace vdarray {
 namespace {
 
-constexpr size_t kGroupsPerTrimStep = 256;
-constexpr size_t kInitialGroupCapacity = 16;
+constexpr size_t kWindowsPerTrimStep = 256;
+constexpr size_t kInitialWindowCapacity = 16;
 // A longer run of missing sequences starts another HeldRecords, so that a bitmap's size follows what is held.
 constexpr Sequence kMaxReportedGap = 4096;
 
@@ -18,19 +18,19 @@ uint64_t get_mask_from(Sequence first_sequence, Sequence bound) {
 
 }  // namespace
 
-void FragmentIndex::Group::insert_fragment(const IndexedFragment& fragment) {
+void FragmentIndex::Window::insert_fragment(const IndexedFragment& fragment) {
     const uint64_t bit = get_bit(fragment.header.sequence);
     if ((mask & bit) != 0) return;
-    fragments.reserve(kInitialGroupCapacity);
+    fragments.reserve(kInitialWindowCapacity);
     fragments.insert(fragments.begin() + get_rank(bit), fragment);
     mask |= bit;
     oldest_position = std::min(oldest_position, fragment.location.write_position);
     highest_commit_sequence = std::max(highest_commit_sequence, fragment.header.get_commit_sequence());
 }
 
-void FragmentIndex::Group::retain_fragments(uint64_t retained_mask) {
+void FragmentIndex::Window::retain_fragments(uint64_t retained_mask) {
     if ((mask & ~retained_mask) == 0) return;
-    const Group previous = std::exchange(*this, {});
+    const Window previous = std::exchange(*this, {});
     if ((previous.mask & retained_mask) == 0) return;
     for (const IndexedFragment& fragment : previous.fragments) {
         if ((get_bit(fragment.header.sequence) & retained_mask) != 0) insert_fragment(fragment);
@@ -38,19 +38,21 @@ void FragmentIndex::Group::retain_fragments(uint64_t retained_mask) {
 }
 
 const IndexedFragment* FragmentIndex::find_fragment(Epoch epoch, Sequence sequence) const {
-    const GroupKey key = get_key(epoch, sequence);
-    if (groups_.empty()) return nullptr;
-    // Appends almost always concern the last group, or one after it.
-    auto group = std::prev(groups_.end());
-    if (key < group->first) group = groups_.lower_bound(key);
-    if (group->first != key || (group->second.mask & get_bit(sequence)) == 0) return nullptr;
-    return &group->second.fragments[group->second.get_rank(get_bit(sequence))];
+    const WindowKey key = get_key(epoch, sequence);
+    if (windows_.empty()) return nullptr;
+    // Appends almost always concern the last window, or one after it.
+    auto window = std::prev(windows_.end());
+    if (key < window->first) window = windows_.lower_bound(key);
+    if (window->first != key || (window->second.mask & get_bit(sequence)) == 0) return nullptr;
+    return &window->second.fragments[window->second.get_rank(get_bit(sequence))];
 }
 
 void FragmentIndex::insert_fragment(const IndexedFragment& fragment) {
-    const auto hint = groups_.empty() ? groups_.end() : std::prev(groups_.end());
-    const auto group = groups_.try_emplace(hint, get_key(fragment.header.epoch, fragment.header.sequence));
-    group->second.insert_fragment(fragment);
+    const auto hint = windows_.empty() ? windows_.end() : std::prev(windows_.end());
+    const auto window = windows_.try_emplace(hint, get_key(fragment.header.epoch, fragment.header.sequence));
+    if (window->second.mask == 0) window->second.precedes_later_windows = std::next(window) == windows_.end();
+    if (fragment.header.epoch < checked_epoch_) checked_epoch_ = {};
+    window->second.insert_fragment(fragment);
     oldest_position_ = std::min(oldest_position_, fragment.location.write_position);
     oldest_retained_position_ = std::min(oldest_retained_position_, fragment.location.write_position);
 }
@@ -58,21 +60,21 @@ void FragmentIndex::insert_fragment(const IndexedFragment& fragment) {
 std::vector<HeldRecords> FragmentIndex::get_held_records() const {
     std::vector<HeldRecords> held;
     Sequence previous_sequence = 0;
-    for (const auto& [key, group] : groups_) {
+    for (const auto& [key, window] : windows_) {
         const auto [epoch, first_sequence] = key;
         if (held.empty() || held.back().records.epoch != epoch ||
             first_sequence - previous_sequence > kMaxReportedGap) {
             held.push_back({.records = {epoch, {first_sequence}}});
         }
         HeldRecords& entry = held.back();
-        entry.records.sequences.insert_word(first_sequence, group.mask);
-        entry.highest_commit_sequence = std::max(entry.highest_commit_sequence, group.highest_commit_sequence);
+        entry.records.sequences.insert_word(first_sequence, window.mask);
+        entry.highest_commit_sequence = std::max(entry.highest_commit_sequence, window.highest_commit_sequence);
         previous_sequence = first_sequence;
     }
     return held;
 }
 
-uint64_t FragmentIndex::get_retained_mask(const GroupKey& key, const Root& root) {
+uint64_t FragmentIndex::get_retained_mask(const WindowKey& key, const Root& root) {
     const auto [epoch, first_sequence] = key;
     const uint64_t unflushed_mask = get_mask_from(first_sequence, root.checkpoint.flushed_sequence + 1);
     if (epoch >= root.epoch) return unflushed_mask;
@@ -86,16 +88,19 @@ uint64_t FragmentIndex::get_retained_mask(const GroupKey& key, const Root& root)
 
 Task<> FragmentIndex::trim_records(const Root& root) {
     oldest_retained_position_ = kNoPosition;
-    auto group = groups_.begin();
-    for (size_t visited_count = 1; group != groups_.end(); ++visited_count) {
-        if (visited_count % kGroupsPerTrimStep == 0) {
-            const GroupKey key = group->first;
+    const bool has_only_assigned_records = std::exchange(checked_epoch_, root.epoch) == root.epoch;
+    auto window = windows_.begin();
+    for (size_t visited_count = 1; window != windows_.end(); ++visited_count) {
+        if (visited_count % kWindowsPerTrimStep == 0) {
+            const WindowKey key = window->first;
             co_await sleep_for(0ns);
-            group = groups_.find(key);
+            window = windows_.find(key);
         }
-        group->second.retain_fragments(get_retained_mask(group->first, root));
-        oldest_retained_position_ = std::min(oldest_retained_position_, group->second.oldest_position);
-        group = group->second.mask == 0 ? groups_.erase(group) : std::next(group);
+        window->second.retain_fragments(get_retained_mask(window->first, root));
+        oldest_retained_position_ = std::min(oldest_retained_position_, window->second.oldest_position);
+        // Only a prefix is flushed, and a backlog has thousands of further windows.
+        if (has_only_assigned_records && window->second.precedes_later_windows) break;
+        window = window->second.mask == 0 ? windows_.erase(window) : std::next(window);
     }
     oldest_position_ = oldest_retained_position_;
 }

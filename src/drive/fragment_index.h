@@ -13,7 +13,7 @@ struct IndexedFragment {
     FragmentLocation location;
 };
 
-// The fragments of one shard that a log device holds, in groups of 64 consecutive sequences of one epoch.
+// The fragments of one shard that a log device holds, in windows of 64 consecutive sequences of one epoch.
 class FragmentIndex {
 public:
     static constexpr LogPosition kNoPosition = std::numeric_limits<LogPosition>::max();
@@ -31,25 +31,27 @@ public:
     LogPosition get_oldest_position() const { return oldest_position_; }
 
 private:
-    static constexpr Sequence kGroupLength = OffsetBitmap::kWordBitCount;
-    using GroupKey = std::pair<Epoch, Sequence>;  // The sequence is a multiple of kGroupLength.
+    static constexpr Sequence kWindowLength = OffsetBitmap::kWordBitCount;
+    using WindowKey = std::pair<Epoch, Sequence>;  // The sequence is a multiple of kWindowLength.
 
-    struct Group {
+    struct Window {
         uint64_t mask = 0;                       // Bit `index` stands for the key's sequence plus `index`.
         std::vector<IndexedFragment> fragments;  // One per set bit, in ascending order.
         LogPosition oldest_position = kNoPosition;
         Sequence highest_commit_sequence = 0;
+        bool precedes_later_windows = false;  // No window with a higher key has a lower `oldest_position`.
 
         size_t get_rank(uint64_t bit) const { return std::popcount(mask & (bit - 1)); }
         void insert_fragment(const IndexedFragment& fragment);
         void retain_fragments(uint64_t retained_mask);
     };
 
-    static GroupKey get_key(Epoch epoch, Sequence sequence) { return {epoch, sequence - sequence % kGroupLength}; }
-    static uint64_t get_bit(Sequence sequence) { return uint64_t{1} << sequence % kGroupLength; }
-    static uint64_t get_retained_mask(const GroupKey& key, const Root& root);
+    static WindowKey get_key(Epoch epoch, Sequence sequence) { return {epoch, sequence - sequence % kWindowLength}; }
+    static uint64_t get_bit(Sequence sequence) { return uint64_t{1} << sequence % kWindowLength; }
+    static uint64_t get_retained_mask(const WindowKey& key, const Root& root);
 
-    absl::btree_map<GroupKey, Group> groups_;
+    absl::btree_map<WindowKey, Window> windows_;
+    Epoch checked_epoch_;  // Roots of this epoch assign all the fragments of earlier epochs.
     LogPosition oldest_position_ = kNoPosition;
     LogPosition oldest_retained_position_ = kNoPosition;  // Of the fragments kept or inserted during the current trim.
 };

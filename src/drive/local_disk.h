@@ -27,6 +27,8 @@ public:
     virtual Future<Status> write_strip(StripKey key, Buffer strip) = 0;
     // Succeeds if the strip is missing.
     virtual Future<Status> remove_strip(StripKey key) = 0;
+    // Durably discards what remains of the strips that were removed.
+    virtual Future<Status> erase_free_space() = 0;
     // Also has one entry for each file of another array or drive, with that array id and drive in its key.
     virtual Future<Result<std::vector<StripEntry>>> list_strips() = 0;
     // After a listing: the last kMaxRecentStripCount strips that were written before the disk was opened.

@@ -91,6 +91,7 @@ Task<> LocalStrips::remove_strip(StripKey key) {
     if (!status.ok() && failed_removals_.size() < kMaxFailedRemovalCount) failed_removals_.push_back(key);
     index_.erase(key);
     overflow_.remove_strip(key);
+    strip_removed_.notify_all();
 }
 
 Task<> LocalStrips::retry_failed_removals() {

@@ -16,6 +16,7 @@ public:
         : disk_(disk), index_(index), metrics_(metrics), capacity_(capacity), changes_(executor) {}
 
     bool has_space_for(uint64_t size) const { return index_.get_stored_bytes() + writing_bytes_ + size <= capacity_; }
+    Condition& get_removal_condition() { return strip_removed_; }
 
     // On failure the strip becomes missing. If it exceeds `capacity`, get_overflow() still serves reads of it.
     Task<Status> write_strip(StripKey key, Buffer strip);
@@ -33,6 +34,8 @@ public:
     Task<> remove_strip(StripKey key);
     // Stops at the first removal that fails again. Takes the locks itself, and must not run concurrently with itself.
     Task<> retry_failed_removals();
+    bool has_failed_removals() const { return !failed_removals_.empty(); }
+    Future<Status> erase_free_space() { return disk_.erase_free_space(); }
     // The error of the latest write that reached the disk, or an empty string if it succeeded. Any thread.
     std::string get_write_error() const;
 
@@ -50,6 +53,7 @@ private:
     const uint64_t capacity_;
     uint64_t writing_bytes_ = 0;
     OverflowStrips overflow_;
+    Condition strip_removed_;
     std::deque<StripKey> failed_removals_;
     mutable std::mutex write_status_mutex_;
     Status write_status_;

@@ -46,7 +46,7 @@ Task<> LogRing::write(LogWriteHeader header, Buffer bytes) {
     header.ring_key = superblock_.ring_key;
     header.boot_number = superblock_.boot_number;
     header.checksum = compute_header_checksum(header);
-    const size_t length = header.get_stored_size();
+    const size_t length = std::min<size_t>(header.size, bytes.size());
     std::memcpy(bytes.data(), &header, sizeof(header));
     std::fill(bytes.data() + sizeof(header) + header.fragments_size, bytes.data() + length, 0);
 

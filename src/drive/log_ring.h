@@ -12,7 +12,7 @@ constexpr size_t kMaxLogWriteSize = 256 * kKiB;
 constexpr uint64_t kLogWriteWindow = 16 * kMiB;
 
 // Starts every write, and is followed by whole fragments. Stored as it is laid out in memory. A header with no
-// fragments is a filler, which covers unfinished writes of an earlier boot.
+// fragments is a filler, which covers unfinished writes of an earlier boot, or erases free space.
 struct LogWriteHeader {
     uint32_t checksum = 0;  // CRC32C of the rest of the header.
     uint32_t version = kFormatVersion;
@@ -52,7 +52,8 @@ public:
     uint64_t get_size() const { return superblock_.ring_size; }
     // `position` and `length` are multiples of kBlockSize. The range may wrap around the end of the ring.
     Task<Buffer> read(LogPosition position, size_t length);
-    // Completes `header`, puts it at the start of `bytes`, and makes get_stored_size() bytes durable.
+    // Completes `header`, puts it at the start of `bytes`, pads them with zeros, and makes up to header.size of them
+    // durable.
     Task<> write(LogWriteHeader header, Buffer bytes);
     // Returns the header at the start of `bytes` only if this device wrote it at `position`, in the boot that owns
     // that position.

@@ -58,6 +58,7 @@ LogService::LogService(const Runtime& runtime, size_t drive_index, LogDevice& de
       bucket_access_(bucket_access),
       urgent_reader_(runtime.executor, device, metrics, FragmentReader::Order::kArrival),
       bulk_reader_(runtime.executor, device, metrics, FragmentReader::Order::kPosition),
+      eraser_(runtime.executor, device, strips),
       lookup_tasks_(runtime.executor),
       pending_replies_(runtime.executor),
       pending_probes_(runtime.executor) {
@@ -222,6 +223,7 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
         directory_.renew_claim(caller.channel->get_peer(), request.presence->last_view, now);
         if (first_view_ == Epoch{} && request.presence->is_active) first_view_ = request.presence->last_view;
     }
+    if (request.must_erase_free_space) eraser_.start_erasure();
     DriveHeartbeat::Reply reply{.member = member_,
                                 .array_id = device_.get_array_id(),
                                 .catalog_epoch = get_catalog_epoch(device_.get_metadata(kCatalogShard)),
@@ -233,7 +235,8 @@ void LogService::handle_request(Caller caller, const DriveHeartbeat& request) {
                                 .first_view = first_view_,
                                 .is_log_hung = device_.is_hung(),
                                 .shards_to_flush = device_.get_shards_to_flush(),
-                                .local_disk = strips_.get_status()};
+                                .local_disk = strips_.get_status(),
+                                .unerased_bytes = eraser_.get_remaining_bytes()};
     if (request.presence) reply.refusals = directory_.list_refusals(now);
     for (size_t index = 0; index < kControllerCount; ++index) {
         if (const auto& received = presences_[index])

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "drive/drive_bucket_access.h"
+#include "drive/free_space_eraser.h"
 #include "drive/log_device.h"
 #include "drive/record_reader.h"
 #include "drive/strip_service.h"
@@ -82,6 +83,7 @@ private:
     Condition lookup_added_;
     FragmentReader urgent_reader_;
     FragmentReader bulk_reader_;
+    FreeSpaceEraser eraser_;
     TaskScope lookup_tasks_;
     TaskScope pending_replies_;
     TaskScope pending_probes_;  // Their senders limit them, like appends.

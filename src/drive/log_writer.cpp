@@ -12,7 +12,8 @@ constexpr size_t kMaxWritesInFlight = 28;
 constexpr size_t kUnrestrictedWriteCount = 4;
 constexpr size_t kMinSizeStep = 1 * kKiB;
 
-constexpr size_t kMaxFragmentSize = sizeof(FragmentHeader) + kMaxRecordPayload / kDataFragmentCount;
+constexpr size_t kMaxFragmentSize =
+    sizeof(FragmentHeader) + (kMaxRecordPayload + kMaxBlocksPerRecord * kEncryptionOverhead) / kDataFragmentCount;
 
 }  // namespace
 
@@ -32,6 +33,12 @@ FragmentLocation LogWriter::append_fragment(const FragmentView& fragment) {
     write.header.add_fragment(fragment);
     schedule_issue();
     return {write.header.position, offset};
+}
+
+void LogWriter::append_filler(uint32_t size) {
+    if (unissued_count_ > 0) return;
+    get_open_write(0).header.size = size;
+    schedule_issue();
 }
 
 LogWriter::Write& LogWriter::get_open_write(size_t fragment_size) {

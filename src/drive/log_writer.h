@@ -15,6 +15,9 @@ public:
     // Copies `fragment` into a write that is issued at the end of this executor iteration, or later if the device is
     // busy.
     FragmentLocation append_fragment(const FragmentView& fragment);
+    // Overwrites the next `size` bytes of the ring with zeros, unless fragments are appended before the write is
+    // issued. `size` is a multiple of kBlockSize, up to kMaxLogWriteSize.
+    void append_filler(uint32_t size);
     // Calls `callback` once the write at `write_position` and all that now follow it are durable, which may be at once.
     // If that is a single write, it does not wait for earlier ones.
     void notify_when_durable(LogPosition write_position, Callback<> callback);

@@ -93,6 +93,24 @@ Task<> StripReconciler::remove_dead_strips() {
     }
 }
 
+Task<> StripReconciler::erase_dead_strips() {
+    while (!index_.get_live_sets().is_complete() || !is_current() || has_scan_failed_)
+        co_await sleep_for(kCheckInterval);
+    for (const StripEntry& strip : index_.list_strips(/*includes_stored=*/true)) {
+        while (index_.is_dead(strip.key) && index_.get_stored_size(strip.key)) {
+            co_await index_.get_change_condition().wait();
+        }
+    }
+    while (local_strips_.has_failed_removals()) co_await sleep_for(kCheckInterval);
+    for (bool is_first_attempt = true;; is_first_attempt = false) {
+        const Status status = co_await local_strips_.erase_free_space();
+        if (status.ok()) co_return;
+        if (is_first_attempt)
+            spdlog::warn("cannot erase the free space of the local disk, retrying: {}", get_message(status));
+        co_await sleep_for(kCheckInterval);
+    }
+}
+
 Task<> StripReconciler::run_periodic_checks() {
     StripKey probe_cursor;
     while (true) {

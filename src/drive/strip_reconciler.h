@@ -21,6 +21,8 @@ public:
     void request_scan();
     // Queues the verification of a strip that a read found absent or damaged.
     void handle_report(const StripKey& key);
+    // See StripService::erase_free_space.
+    Task<> erase_dead_strips();
 
 private:
     Task<> run_scans();

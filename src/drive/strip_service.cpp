@@ -49,9 +49,9 @@ public:
           hedged_store_(runtime_),
           write_server_(runtime_.replace_object_store(hedged_store_), index_, local_strips_, metrics_),
           foreground_reads_(options.foreground.executor, options.foreground_reader, local_strips_.get_overflow(),
-                            std::bind_front(&LocalDiskService::post_reports, this)),
+                            TrafficClass::kLowLatency, std::bind_front(&LocalDiskService::post_reports, this)),
           background_reads_(options.background.executor, options.local_disk, local_strips_.get_overflow(),
-                            std::bind_front(&LocalDiskService::post_reports, this)),
+                            TrafficClass::kBulk, std::bind_front(&LocalDiskService::post_reports, this)),
           tasks_(options.background.executor),
           foreground_tasks_(options.foreground.executor) {}
 
@@ -91,6 +91,10 @@ public:
 
     void record_append_latency(Duration latency) override { pacer_.record_append_latency(latency); }
 
+    Task<> erase_free_space() override {
+        co_await run_task_on(tasks_, [this] { return reconciler_.erase_dead_strips(); });
+    }
+
     LocalDiskStatus get_status() const override {
         return {.capacity_bytes = options_.config.drive.data_capacity,
                 .used_bytes = status_.used_bytes,
@@ -123,6 +127,8 @@ private:
                 return background_reads_.handle_message(channel, message);
         }
     }
+
+    void on_close(Channel& channel, const Status& /*reason*/) override { background_reads_.handle_close(channel); }
 
     template <typename Request>
     void start_request(Channel& channel, const Message& message) {

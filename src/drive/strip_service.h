@@ -20,6 +20,9 @@ public:
     // Cheap. Reports the time from the arrival of an append to its reply, which paces refill and scrub.
     virtual void record_append_latency(Duration latency) = 0;
     virtual LocalDiskStatus get_status() const = 0;
+    // Waits for the removal of the strips that are dead, and erases the free space of the local disk. Retries on
+    // errors.
+    virtual Task<> erase_free_space() = 0;
 };
 
 // The arguments outlive the result. options.background reaches `unprotected_store` through `guard`.

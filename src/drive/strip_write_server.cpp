@@ -6,6 +6,9 @@ namespace vdarray {
 namespace {
 
 constexpr uint64_t kMaxActiveWriteBytes = 512 * kMiB;
+// Collection frees space continually, and a strip that misses it costs a download. A write is not late within this
+// time.
+constexpr Duration kSpaceTimeout = 100ms;
 
 }  // namespace
 
@@ -29,11 +32,20 @@ Task<Status> StripWriteServer::store_and_upload(StripKey key, Buffer strip) {
         co_return make_error(StatusCode::kAborted, "strip {} has been deleted", format_object_key(key));
     }
     Future<Status> upload = upload_store_.put_object(format_object_key(key), strip);
+    co_await wait_for_space(strip.size());
     // A strip that the disk does not store becomes missing, and is refilled when the disk can take it.
     std::ignore = co_await local_strips_.write_strip(key, strip);
     CO_RETURN_IF_ERROR(co_await upload);
     metrics_.uploaded_bytes.Increment(strip.size());
     co_return Status();
+}
+
+Task<> StripWriteServer::wait_for_space(uint64_t size) {
+    const Executor& executor = co_await GetExecutor{};
+    const Instant deadline = executor.get_time() + kSpaceTimeout;
+    while (!local_strips_.has_space_for(size) && executor.get_time() < deadline) {
+        co_await local_strips_.get_removal_condition().wait_for(deadline - executor.get_time());
+    }
 }
 
 Task<Status> StripWriteServer::delete_strips(std::vector<StripKey> keys) {

@@ -21,6 +21,7 @@ public:
 
 private:
     Task<Status> store_and_upload(StripKey key, Buffer strip);
+    Task<> wait_for_space(uint64_t size);
     Task<Status> delete_strip(StripKey key);
 
     ObjectStore& object_store_;

@@ -5,10 +5,8 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <numeric>
 
 #include "common/assert.h"
-#include "common/checksum.h"
 
 namespace vdarray {
 namespace {
@@ -17,20 +15,6 @@ constexpr size_t kSampleLength = 8;
 constexpr size_t kSampleStride = 264;  // Not a divisor of common record sizes.
 
 using PartEndOffset = uint16_t;
-
-// Counts the distinct values in a sample of 128 bytes. Random data has 101 on average, with a standard deviation of 4.
-bool is_likely_compressible(ByteSpan block) {
-    constexpr unsigned kMinRandomValueCount = 88;
-    std::array<uint8_t, 256> is_present{};
-    for (size_t offset = 0; offset < kBlockSize; offset += kSampleStride) {
-        for (const uint8_t value : block.subspan(offset, kSampleLength)) is_present[value] = 1;
-    }
-    return std::accumulate(is_present.begin(), is_present.end(), 0U) < kMinRandomValueCount;
-}
-
-size_t count_parts(const RecordHeader& header) {
-    return divide_rounding_up(header.offset % kBlockSize + header.get_data_size(), kBlockSize);
-}
 
 PayloadPart get_uncompressed_part(const RecordHeader& header, size_t block_index) {
     const size_t skipped_size = header.offset % kBlockSize;
@@ -46,6 +30,18 @@ size_t read_part_end_offset(const Buffer& payload, size_t block_index) {
 }
 
 }  // namespace
+
+// Counts the distinct values in a sample of 128 bytes. Random data has 101 on average, with a standard deviation of 4.
+bool is_likely_compressible(ByteSpan block) {
+    constexpr unsigned kMinRandomValueCount = 88;
+    std::array<uint8_t, 256> is_present{};
+    for (size_t offset = 0; offset < kBlockSize; offset += kSampleStride) {
+        for (const uint8_t value : block.subspan(offset, kSampleLength)) is_present[value] = 1;
+    }
+    uint8_t value_count = 0;  // A wider sum takes four times as many vector instructions.
+    for (const uint8_t flag : is_present) value_count += flag;
+    return value_count < kMinRandomValueCount;
+}
 
 size_t compress_block(ByteSpan block, uint8_t* destination) {
     if (!is_likely_compressible(block)) return 0;
@@ -65,7 +61,7 @@ void compress_record(Record& record) {
     RecordHeader& header = record.header;
     if (header.get_data_size() < kBlockSize) return;
     const ByteSpan input = record.payload;
-    const size_t part_count = count_parts(header);
+    const size_t part_count = header.get_part_count();
     // One compressed block saves more than the offsets and the padding take.
     std::array<uint8_t, kMaxRecordPayload> output;
     size_t output_size = part_count * sizeof(PartEndOffset);
@@ -94,18 +90,24 @@ void compress_record(Record& record) {
     header.compressed_unit_count = divide_rounding_up(output_size, kCompressedUnitSize);
     std::fill(output.begin() + output_size, output.begin() + header.get_payload_size(), 0);
     record.payload = Buffer::copy_from(ByteSpan(output).first(header.get_payload_size()));
-    header.payload_checksum = compute_crc32c(record.payload);
 }
 
 PayloadPart get_payload_part(const Record& record, size_t block_index) {
-    const PayloadPart uncompressed = get_uncompressed_part(record.header, block_index);
-    if (!record.header.is_compressed()) return uncompressed;
-    const size_t begin = block_index == 0 ? count_parts(record.header) * sizeof(PartEndOffset)
-                                          : read_part_end_offset(record.payload, block_index - 1);
-    const size_t end = read_part_end_offset(record.payload, block_index);
-    ASSERT_INVARIANT(begin < end && end <= record.payload.size(), "record sequence={} has a part from {} to {}",
-                     record.header.sequence, begin, end);
-    return {.offset = begin, .size = end - begin, .is_compressed = end - begin < uncompressed.size};
+    const RecordHeader& header = record.header;
+    PayloadPart part = get_uncompressed_part(header, block_index);
+    if (header.is_compressed()) {
+        const size_t begin = block_index == 0 ? header.get_part_count() * sizeof(PartEndOffset)
+                                              : read_part_end_offset(record.payload, block_index - 1);
+        const size_t end = read_part_end_offset(record.payload, block_index);
+        ASSERT_INVARIANT(begin < end && end <= header.get_plaintext_size(),
+                         "record sequence={} has a part from {} to {}", header.sequence, begin, end);
+        part = {.offset = begin, .size = end - begin, .is_compressed = end - begin < part.size};
+    }
+    if (header.is_encrypted) {
+        part.offset += block_index * kEncryptionOverhead;
+        part.size += kEncryptionOverhead;
+    }
+    return part;
 }
 
 }  // namespace vdarray

@@ -98,16 +98,18 @@ struct DriveHeartbeat {
         std::array<std::optional<ObservedPresence>, kControllerCount> controllers;
         LocalDiskStatus local_disk;
         ObjectStoreStatus object_store;
+        uint64_t unerased_bytes = 0;  // 0 once this process has fulfilled `must_erase_free_space`.
 
         VDARRAY_FIELDS(member, array_id, catalog_epoch, log_capacity_bytes, log_used_bytes, log_durable_position,
                        has_started_blank, uptime, first_view, is_log_hung, shards_to_flush, refusals, controllers,
-                       local_disk, object_store)
+                       local_disk, object_store, unerased_bytes)
     };
 
     ControllerIndex controller = 0;
     std::optional<ControllerPresence> presence;  // Sent by one connection per controller.
+    bool must_erase_free_space = false;          // True during PlaintextStage::kInFreeSpace.
 
-    VDARRAY_FIELDS(controller, presence)
+    VDARRAY_FIELDS(controller, presence, must_erase_free_space)
 };
 
 struct ShardEpoch {

@@ -36,6 +36,7 @@ enum class MessageType : uint16_t {
     kReportStrip = 50,
     kDeleteStrips = 51,
     kVerifyObject = 52,
+    kConfirmReplies = 53,
 
     // format/live_set_messages.h
     kUpdateLiveSet = 64,
@@ -57,6 +58,13 @@ enum class MessageType : uint16_t {
     kForwardedPiece = 89,
     kForwardedResult = 90,
     kRelayObjectRequest = 110,
+
+    // controller/traffic_messages.h
+    kGetVolumeReport = 140,
+    kGetTrafficHistory = 141,
+
+    // controller/control_plane/event_exchange.h
+    kGetPendingEvents = 142,
 };
 
 }  // namespace vdarray

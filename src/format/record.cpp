@@ -10,7 +10,8 @@
 namespace vdarray {
 namespace {
 
-constexpr uint8_t kFragmentVersion = 2;  // Version 1 has the same layout, and no compressed payloads.
+// The layout is the same in each version. Version 2 added compression, and version 3 encryption, markers and branches.
+constexpr uint8_t kFragmentVersion = 3;
 
 uint32_t compute_fragment_checksum(ByteSpan fragment) {
     return compute_crc32c(fragment.subspan(sizeof(FragmentHeader::checksum)));
@@ -20,10 +21,14 @@ uint16_t compute_record_checksum(const RecordHeader& header) { return compute_cr
 
 bool is_well_formed(const FragmentHeader& header) {
     const RecordHeader& record = header.record;
-    return header.version >= (record.is_compressed() ? 2 : 1) && header.version <= kFragmentVersion &&
-           header.index < kDriveGroupSize && record.operation >= Operation::kWrite &&
-           record.operation <= Operation::kLostWrite && (!record.is_write() || record.length <= kMaxRecordPayload) &&
-           record.get_payload_size() <= record.get_data_size() && record.offset % kSectorSize == 0 &&
+    const uint8_t min_version = record.is_encrypted || record.operation == Operation::kMarker ? 3
+                                : record.is_compressed()                                      ? 2
+                                                                                              : 1;
+    return header.version >= min_version && header.version <= kFragmentVersion && header.index < kDriveGroupSize &&
+           record.operation >= Operation::kWrite && record.operation <= Operation::kMarker &&
+           (!record.is_write() || record.length <= kMaxRecordPayload) &&
+           record.get_plaintext_size() <= record.get_data_size() &&
+           (!record.is_encrypted || record.get_data_size() > 0) && record.offset % kSectorSize == 0 &&
            record.length % kSectorSize == 0 && record.sequence > 0 && record.commit_distance <= record.sequence &&
            record.origin_controller < kControllerCount;
 }
@@ -38,6 +43,7 @@ Record make_replacement_record(RecordHeader header, Epoch epoch) {
     header.epoch = epoch;
     if (header.is_write()) header.operation = Operation::kLostWrite;
     header.compressed_unit_count = 0;
+    header.is_encrypted = false;
     header.payload_checksum = compute_crc32c(ByteSpan());
     return {header};
 }

@@ -11,9 +11,13 @@
 namespace vdarray {
 
 // kLostWrite replaces a write whose payload is destroyed. Reads of its range fail until that is overwritten.
-enum class Operation : uint8_t { kWrite = 1, kZeroRange = 2, kDropVolume = 3, kLostWrite = 4 };
+// A marker starts the generation in RecordHeader::volume, and has no range or origin. kDropVolume has a family there,
+// and deletes all of its branches. Other records have their branch there. See format/versions.h.
+enum class Operation : uint8_t { kWrite = 1, kZeroRange = 2, kDropVolume = 3, kLostWrite = 4, kMarker = 5 };
 
 constexpr size_t kCompressedUnitSize = 16;
+constexpr size_t kEncryptionOverhead = 32;  // Per block, or part of one.
+constexpr size_t kMaxBlocksPerRecord = kMaxRecordPayload / kBlockSize + 1;
 
 // Sent and stored as it is laid out in memory. `offset` and `length` are in bytes and are multiples of kSectorSize.
 // The origin members identify one write across retries: its controller has answered every piece of the session below
@@ -22,12 +26,13 @@ struct RecordHeader {
     Epoch epoch;
     Sequence sequence = 0;
     uint64_t offset = 0;
-    uint64_t length : 52 = 0;
+    uint64_t length : 51 = 0;
+    uint64_t is_encrypted : 1 = 0;
     uint64_t compressed_unit_count : 12 = 0;  // The payload's size in kCompressedUnitSize, or 0 if it is uncompressed.
     uint64_t origin_session = 0;
     uint64_t origin_piece = 0;
     VolumeId volume = 0;
-    uint32_t payload_checksum = 0;  // CRC32C of the whole payload, after compression.
+    uint32_t payload_checksum = 0;  // CRC32C of the whole payload, as it is logged.
     ShardId shard = 0;
     uint16_t commit_distance = 0;  // `sequence` minus the highest sequence committed when the record was created.
     uint16_t origin_open_piece_span = 0;
@@ -39,9 +44,14 @@ struct RecordHeader {
     bool is_write() const { return operation == Operation::kWrite || operation == Operation::kLostWrite; }
     // The bytes that the host wrote.
     size_t get_data_size() const { return operation == Operation::kWrite ? length : 0; }
+    // The blocks that a write overlaps.
+    size_t get_part_count() const { return divide_rounding_up(offset % kBlockSize + get_data_size(), kBlockSize); }
+    size_t get_plaintext_size() const {
+        return is_compressed() ? compressed_unit_count * kCompressedUnitSize : get_data_size();
+    }
     // The bytes that are logged.
     size_t get_payload_size() const {
-        return is_compressed() ? compressed_unit_count * kCompressedUnitSize : get_data_size();
+        return get_plaintext_size() + (is_encrypted ? get_part_count() * kEncryptionOverhead : 0);
     }
 };
 static_assert(sizeof(RecordHeader) == 64);

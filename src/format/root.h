@@ -1,4 +1,4 @@
-// The root: the durable description of one shard, replicated on the log devices of its group.
+// The root: the durable description of one shard, replicated on the log devices of its drive group.
 #pragma once
 
 #include <algorithm>

@@ -40,6 +40,15 @@ struct ReadStrip {
     VDARRAY_FIELDS(key, ranges)
 };
 
+// Not answered. Its request id is that of a ReadStrip on the bulk port, whose reply and all earlier ones have arrived.
+// The drive sends large replies without a copy, and reuses their memory only after this.
+struct ConfirmReplies {
+    static constexpr MessageType kType = MessageType::kConfirmReplies;
+    static constexpr size_t kMinReplySize = 64 * kKiB;
+
+    void visit_fields(auto&& /*visitor*/) const {}
+};
+
 // Not answered. The local copy or the object may be damaged: the drive verifies both and repairs what is.
 struct ReportStrip {
     static constexpr MessageType kType = MessageType::kReportStrip;

@@ -16,6 +16,8 @@ constexpr Duration kMinSocketWait = 20ms;
 constexpr size_t kMaxUnreservedInputSize = kGiB;  // Per worker.
 constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kCatalogRetryInterval = 100ms;
+// A connection that also carries commits or page reads rarely has this many backlogged results in a row.
+constexpr size_t kMinBulkResultCount = 3;
 
 }  // namespace
 
@@ -38,6 +40,7 @@ VolumeService& ClientConnection::get_service() const { return pool_.get_service(
 void ClientConnection::start(Buffer unread_input) {
     unread_input_ = std::move(unread_input);
     stream_->enable_output_gate();
+    stream_->enable_arrival_times();
     stream_->start(*this);
     on_start();
     if (stream_) charge_inherited_output();
@@ -202,7 +205,11 @@ void ClientConnection::mark_output_boundary() {
 bool ClientConnection::try_truncate_output(size_t max_size) {
     if (!has_output_backlog()) return true;
     mark_output_boundary();
-    const size_t kept_size = get_queued_output_size() - (output_offset_ - output_boundaries_.front());
+    const auto get_size_before = [this](uint64_t boundary) {
+        return get_queued_output_size() - (output_offset_ - boundary);
+    };
+    const size_t kept_size = get_size_before(
+        *std::ranges::lower_bound(output_boundaries_, stream_->get_sending_size(), {}, get_size_before));
     output_boundaries_.clear();
     return kept_size <= max_size && stream_->try_truncate_output(kept_size);
 }
@@ -287,6 +294,16 @@ void ClientConnection::close_if_stalled() {
     }
 }
 
+RequestMeasurement ClientConnection::start_measurement(const Reservation& reservation) {
+    const auto [volume, is_mutation] = reservation.account;
+    return pool_.get_traffic_meter().start_request(volume, is_mutation, reservation.data_size,
+                                                   stream_->get_arrival_time().value_or(input_time_));
+}
+
+void ClientConnection::finish_measurement(RequestMeasurement& measurement) const {
+    measurement.finish(pool_.get_executor().get_time());
+}
+
 void ClientConnection::submit(ClientRequest request) {
     if (write_sequencer_.try_start_request(request)) submit_to_pool(std::move(request));
 }
@@ -308,10 +325,14 @@ void ClientConnection::refuse_revoked_request(ClientRequest request) {
 
 void ClientConnection::handle_result(ClientRequest request, IoResult result) {
     has_progressed_ = true;
+    if (result.status == IoStatus::kOk) finish_measurement(request.measurement);
     if (result.status != IoStatus::kNeedsProof) {
         for (ClientRequest& write : write_sequencer_.finish_request(request, result.refusal_version))
             submit_to_pool(std::move(write));
-        return on_result(request, std::move(result));
+        backlogged_result_count_ = result.is_backlogged ? backlogged_result_count_ + 1 : 0;
+        on_result(request, std::move(result));
+        if (is_open_ && backlogged_result_count_ >= kMinBulkResultCount) stream_->mark_output_as_bulk();
+        return;
     }
     request.io.stream = result.stream;
     if (!write_sequencer_.handle_refusal(request)) return;

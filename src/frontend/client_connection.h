@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "controller/data_path/traffic_meter.h"
 #include "controller/volume_service.h"
 #include "frontend/memory_budget.h"
 #include "frontend/wire.h"
@@ -92,8 +93,8 @@ protected:
     void send_buffer(Buffer buffer);
     // Records that a message starts with the next byte of output.
     void mark_output_boundary();
-    // Discards the output from the first marked boundary that is at least kDrainThreshold bytes into the queue.
-    // Returns false if over `max_size` bytes remain.
+    // Discards the output from the first marked boundary that is at least kDrainThreshold bytes into the queue, and
+    // behind the bytes being sent. Returns false if over `max_size` bytes remain.
     bool try_truncate_output(size_t max_size);
     // Stops input and further output, and closes once the queued output is sent.
     void close_after_send();
@@ -109,6 +110,10 @@ protected:
     // Counts input that is stored before it has a reservation. Closes the connection if its worker has too much.
     void add_unreserved_input(size_t size);
     void remove_unreserved_input(size_t size);
+
+    // For a request whose header is the input that has just been consumed.
+    RequestMeasurement start_measurement(const Reservation& reservation);
+    void finish_measurement(RequestMeasurement& measurement) const;
 
     void submit(ClientRequest request);
 
@@ -175,6 +180,7 @@ private:
     uint64_t transferred_size_ = 0;                               // At the last close_if_stalled().
     std::vector<uint32_t> request_indexes_;                       // Of its submitted requests, in the pool.
     size_t unreserved_input_size_ = 0;
+    size_t backlogged_result_count_ = 0;  // Since the last other result.
     bool keeps_requests_after_close_ = false;
     bool has_stream_ended_ = false;
     bool is_waiting_for_budget_ = false;

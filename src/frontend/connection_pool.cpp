@@ -50,6 +50,7 @@ void ConnectionPool::remove_connection(ClientConnection& connection) {
     std::set<ShardId> shards;
     for (const uint32_t index : connection.request_indexes_) {
         requests_[index].connection = nullptr;
+        requests_[index].request.measurement = {};
         const Reservation reservation = make_reservation(requests_[index].request.io);
         charges_.add_charge(reservation.account, reservation.get_charge());
         shards.insert(requests_[index].request.io.shard);
@@ -100,8 +101,9 @@ bool ConnectionPool::try_charge(ClientConnection& connection, const Reservation&
     const size_t charge = reservation.get_charge();
     const ChargeTable& own_charges = connection.charges_;
     const size_t connection_charge = own_charges.get_charge(account) + connection.output_charge_;
+    const size_t limit = kMaxConnectionCharge + (reservation.is_small_transfer() ? kSmallTransferReserve : 0);
     if (own_charges.get_direction_charge(account) + connection.output_charge_ + charge <= kGuaranteedCharge ||
-        (connection_charge < kMaxConnectionCharge && !is_budget_exhausted(charges_, account, charge)) ||
+        (connection_charge < limit && !is_budget_exhausted(charges_, account, charge)) ||
         can_use_overdue_reserve(charges_, reservation, connection_charge)) {
         add_charge(connection, account, charge);
         return true;
@@ -152,10 +154,10 @@ void ConnectionPool::submit(ClientConnection& connection, ClientRequest request)
     }
     const uint32_t index = free_request_indexes_.back();
     free_request_indexes_.pop_back();
-    requests_[index] = {&connection, request, connection.request_indexes_.size()};
+    requests_[index] = {&connection, std::move(request), connection.request_indexes_.size()};
     connection.request_indexes_.push_back(index);
     // The captures fit the 16 inline bytes of a Callback.
-    get_service().submit(std::move(request.io), [this, index, reset_count = reset_count_](IoResult result) {
+    get_service().submit(requests_[index].request.io, [this, index, reset_count = reset_count_](IoResult result) {
         if (reset_count == reset_count_) complete_request(index, std::move(result));
     });
 }

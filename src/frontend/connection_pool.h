@@ -23,6 +23,7 @@ public:
     // Closes every connection, also those that are on their way here, and ignores the results of their requests.
     void reset();
     void notify_topology_change();
+    TrafficMeter& get_traffic_meter() const { return worker_.traffic_meter; }
 
     // These may be called on any thread.
     const Runtime& get_runtime() const { return worker_.runtime; }

@@ -18,6 +18,8 @@ using BudgetAccount = std::pair<VolumeId, bool>;
 struct Reservation {
     // The fixed part makes each limit bound both bytes and request counts.
     constexpr size_t get_charge() const { return data_size + 4 * kKiB; }
+    // A commit or a page read, which must not wait behind the bulk transfers of its connection.
+    constexpr bool is_small_transfer() const { return data_size > 0 && data_size <= kMaxRecordPayload; }
 
     BudgetAccount account;
     size_t data_size = 0;
@@ -57,6 +59,7 @@ private:
 // Each limit applies to one direction, and can be exceeded by one request.
 constexpr size_t kMaxWorkerCharge = 256 * kMiB;
 constexpr size_t kMaxConnectionCharge = 32 * kMiB;  // For one volume, together with the connection's unsent output.
+constexpr size_t kSmallTransferReserve = 4 * kMiB;  // Beyond kMaxConnectionCharge.
 constexpr size_t kGuaranteedCharge = 128 * kKiB;    // Available to each connection whatever others hold.
 
 // Returns true if `account` may take no more of its worker's budget.

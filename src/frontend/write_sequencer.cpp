@@ -14,6 +14,16 @@ bool needs_ordering(const ClientRequest& request) {
 
 uint64_t get_end_offset(const IoRequest& request) { return request.offset + request.length; }
 
+// The copy takes the measurement, and returns it if it is refused.
+ClientRequest copy_for_submission(ClientRequest& write) {
+    return {write.io,
+            write.tag,
+            write.detail,
+            write.submission_number,
+            write.must_await_overlaps,
+            std::move(write.measurement)};
+}
+
 }  // namespace
 
 bool WriteSequencer::try_start_request(ClientRequest& request) {
@@ -24,9 +34,9 @@ bool WriteSequencer::try_start_request(ClientRequest& request) {
         writes.record_submission(request);
         return true;
     }
-    const auto write = deferred.insert(deferred.end(), request);
+    const auto write = deferred.insert(deferred.end(), std::move(request));
     if (++writes.unsubmitted_count > 1 || !writes.try_submit_conditionally(write)) return false;
-    request = *write;
+    request = copy_for_submission(*write);
     return true;
 }
 
@@ -38,6 +48,7 @@ bool WriteSequencer::handle_refusal(ClientRequest& write) {
     if (entry.empty()) return true;
     entry.mapped()->io.writer.expected_refusal_version = entry.mapped()->submission_number = 0;
     entry.mapped()->io.stream = write.io.stream;
+    entry.mapped()->measurement = std::move(write.measurement);
     --writes.submitted_count;
     --writes.outdated_count;
     ++writes.unsubmitted_count;
@@ -123,7 +134,7 @@ void WriteSequencer::VolumeWrites::submit_deferred_writes(std::vector<ClientRequ
     for (auto write = deferred_writes.begin(); unsubmitted_count > 0; ++write) {
         if (write->submission_number != 0) continue;
         if (!try_submit_conditionally(write)) break;
-        started_writes.push_back(*write);
+        started_writes.push_back(copy_for_submission(*write));
     }
 }
 

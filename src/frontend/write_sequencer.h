@@ -11,6 +11,7 @@
 #include <list>
 #include <map>
 
+#include "controller/data_path/traffic_meter.h"
 #include "controller/volume_service.h"
 
 namespace vdarray {
@@ -21,8 +22,9 @@ struct ClientRequest {
     uint64_t tag = 0;
     uint16_t detail = 0;
     uint64_t submission_number = 0;  // Set by WriteSequencer. 0: not submitted.
-    bool must_await_overlaps =
-        false;  // It is never submitted conditionally, and is ordered even without a WriterIdentity.
+    // It is never submitted conditionally, and is ordered even without a WriterIdentity.
+    bool must_await_overlaps = false;
+    RequestMeasurement measurement;  // Finished when the request succeeds.
 };
 
 class WriteSequencer {

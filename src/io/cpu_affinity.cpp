@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include "common/units.h"
 
@@ -29,6 +31,21 @@ void configure_current_thread(const std::string& name, const std::vector<int>& c
     constexpr size_t kMaxThreadNameLength = 15;
     ::pthread_setname_np(::pthread_self(), name.substr(0, kMaxThreadNameLength).c_str());
     pin_current_thread(cpus, "thread " + name);
+}
+
+void request_short_time_slice() {
+    constexpr Duration kTimeSlice = 200us;
+    // struct sched_attr, which glibc 2.36 does not declare.
+    struct {
+        uint32_t size, policy;
+        uint64_t flags;
+        int32_t nice, priority;
+        uint64_t runtime_ns, deadline_ns, period_ns;
+    } attributes{};
+    if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0 || attributes.policy != SCHED_OTHER)
+        return;
+    attributes.runtime_ns = kTimeSlice / 1ns;
+    ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace vdarray

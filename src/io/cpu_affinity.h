@@ -14,4 +14,7 @@ void pin_current_thread(const std::vector<int>& cpus, std::string_view descripti
 // Pins the calling thread, and gives it the first 15 characters of `name`.
 void configure_current_thread(const std::string& name, const std::vector<int>& cpus);
 
+// Lets the calling thread preempt others when it wakes, without a larger share of the CPU. No effect before Linux 6.12.
+void request_short_time_slice();
+
 }  // namespace vdarray

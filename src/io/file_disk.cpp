@@ -9,6 +9,7 @@
 
 #include "common/files.h"
 #include "io/async_file.h"
+#include "io/file_preallocation.h"
 
 namespace vdarray {
 namespace {
@@ -86,23 +87,28 @@ private:
     TaskScope reads_;
 };
 
-// Writes every block, so that later writes allocate nothing and need no metadata sync. The size is set first: if this
-// is interrupted, the file still has its full size.
-Status initialize_file(int descriptor, const std::string& path, uint64_t size) {
-    const auto fail = [&](int error) {
-        std::ignore = ::ftruncate(descriptor, 0);
-        return make_system_error(error, "cannot create the log device {} with log.device_size={}", path, size);
-    };
-    if (::ftruncate(descriptor, size) != 0) return fail(errno);
+// The size is set first: if this is interrupted, the file still has its full size.
+Status write_zeros(int descriptor, const std::string& path, uint64_t size) {
+    if (::ftruncate(descriptor, size) != 0) return make_system_error(errno, "ftruncate");
     const Buffer zeros = Buffer::allocate_zeroed(kMiB);
     for (uint64_t offset = 0; offset < size;) {
         const ssize_t written = ::pwrite(descriptor, zeros.data(), std::min(zeros.size(), size - offset), offset);
-        if (written < 0) return fail(errno);
+        if (written < 0) return make_system_error(errno, "pwrite");
         offset += written;
     }
     const FileDescriptor directory(::open(std::filesystem::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-    if (::fsync(descriptor) != 0 || ::fsync(directory.get()) != 0) return fail(errno);
+    if (::fsync(descriptor) != 0 || ::fsync(directory.get()) != 0) return make_system_error(errno, "fsync");
     return {};
+}
+
+// Allocates every block, so that later writes allocate nothing and need no metadata sync.
+Status initialize_file(const FileDescriptor& file, const std::string& path, uint64_t size) {
+    const Status status = is_memory_backed(path) ? preallocate_file(file, size, /*is_memory_backed=*/true)
+                                                 : write_zeros(file.get(), path, size);
+    if (status.ok()) return {};
+    std::ignore = ::ftruncate(file.get(), 0);
+    return make_error(status.code(), "cannot create the log device {} with log.device_size={}: {}", path, size,
+                      get_message(status));
 }
 
 // The locks on a block device exclude only the processes that open the same device under the same kernel.
@@ -143,7 +149,7 @@ Result<std::unique_ptr<Disk>> open_file_disk(Reactor& reactor, const std::string
         size = is_block_device ? std::min<uint64_t>(size, existing_size) : existing_size;
     }
     size -= size % kBlockSize;
-    if (existing_size == 0) RETURN_IF_ERROR(initialize_file(file.get(), path, size));
+    if (existing_size == 0) RETURN_IF_ERROR(initialize_file(file, path, size));
     // Writes of a killed process can be in the device's volatile cache, and recovery must not rely on those.
     if (::fdatasync(file.get()) != 0) return make_system_error(errno, "cannot sync the log device {}", path);
     FileDisk::Options options{.path = path, .size = size, .is_direct = is_direct, .properties = {existing_size == 0}};

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 
 #include "common/buffer.h"
 #include "common/config.h"
@@ -57,7 +58,11 @@ public:
     virtual void send_pages(std::span<const Buffer> buffers) {
         for (const Buffer& buffer : buffers) send_buffer(buffer);
     }
+    // The queued output is not urgent, so a thread outside the polling CPUs may send it. Later output waits behind it.
+    virtual void mark_output_as_bulk() {}
     virtual size_t get_queued_bytes() const = 0;
+    // The size of the prefix of the queued output that the transport is sending now.
+    virtual size_t get_sending_size() const { return 0; }
     // Keeps only the first `kept_size` queued bytes. Fails if the transport may be sending later ones.
     virtual bool try_truncate_output(size_t /*kept_size*/) { return false; }
     // The bytes that the peer has acknowledged plus those received, or 0 if unknown. May make a system call.
@@ -66,6 +71,10 @@ public:
     virtual ReceiveState get_receive_state() const { return {}; }
     // Equals get_receive_state().has_peer_closed, but never waits for another thread's use of the socket.
     virtual bool is_closed_by_peer() const { return get_receive_state().has_peer_closed; }
+    // Only for a low-latency connection, and before its first start.
+    virtual void enable_arrival_times() {}
+    // When the bytes of the last on_receive reached the socket. Absent unless the transport records that.
+    virtual std::optional<Instant> get_arrival_time() const { return std::nullopt; }
     // No on_receive call is made while paused. The peer is eventually blocked by flow control.
     virtual void set_receive_paused(bool is_paused) = 0;
     // Subjects this connection's output to Network::set_output_gate. Destroying it without close_after_send then also

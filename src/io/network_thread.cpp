@@ -12,13 +12,14 @@ constexpr Duration kMaxSleepDuration = 200ms;
 
 Result<std::unique_ptr<NetworkThread>> NetworkThread::start(const PollingOptions& polling, std::vector<int> cpus,
                                                             WakeSignal& reactor_signal) {
-    std::unique_ptr<NetworkThread> thread(new NetworkThread);
+    std::unique_ptr<NetworkThread> thread(new NetworkThread(polling));
     Result<std::unique_ptr<Ring>> ring = Ring::create(thread->wake_signal_, Ring::Submitter::kOtherThread);
     RETURN_IF_ERROR(ring.status());
     thread->ring_ = *std::move(ring);
     thread->thread_ = std::thread([self = thread.get(), polling, cpus = std::move(cpus), &reactor_signal] {
         configure_current_thread("network", cpus);
-        self->run(PollingPolicy(polling), reactor_signal);
+        if (polling.poll_duration == 0ns) request_short_time_slice();
+        self->run(reactor_signal);
     });
     return thread;
 }
@@ -30,15 +31,15 @@ NetworkThread::~NetworkThread() {
     thread_.join();
 }
 
-void NetworkThread::run(PollingPolicy polling, WakeSignal& reactor_signal) {
+void NetworkThread::run(WakeSignal& reactor_signal) {
     ring_->bind_to_thread();
     while (!is_stopped_) {
         const Instant start_time = std::chrono::steady_clock::now();
         const bool has_work = ring_->submit();
-        const bool should_sleep = !has_work && !polling.is_polling();
+        const bool should_sleep = !has_work && !polling_.is_polling();
         if (should_sleep) wait_for_work();
         if ((has_work || should_sleep) && ring_->has_completions()) reactor_signal.wake_if_sleeping();
-        polling.finish_iteration(start_time, has_work);
+        polling_.finish_iteration(start_time, has_work);
     }
 }
 

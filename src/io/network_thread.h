@@ -19,14 +19,16 @@ public:
     ~NetworkThread();
 
     Ring& get_ring() { return *ring_; }
+    Duration get_busy_time() const { return polling_.get_busy_time(); }
 
 private:
-    NetworkThread() = default;
+    explicit NetworkThread(const PollingOptions& polling) : polling_(polling) {}
 
-    void run(PollingPolicy polling, WakeSignal& reactor_signal);
+    void run(WakeSignal& reactor_signal);
     void wait_for_work();
 
     WakeSignal wake_signal_;
+    PollingPolicy polling_;
     std::unique_ptr<Ring> ring_;
     std::atomic<bool> is_stopped_ = false;
     std::thread thread_;

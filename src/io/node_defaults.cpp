@@ -18,7 +18,7 @@ constexpr size_t kMinBackgroundCpuCount = 2;
 constexpr int kControllerBackgroundCpuCount = 4;  // For 250,000 writes/s. Network threads get only further CPUs.
 constexpr int kMaxNetworkThreadCount = 2;
 constexpr int kMaxBackgroundThreadCount = 8;
-constexpr uint64_t kControllerWorkingMemory = kGiB;  // Segments in flight, and requests.
+constexpr uint64_t kControllerWorkingMemory = 3 * kGiB;  // Collection, log fragments being loaded, and requests.
 constexpr uint64_t kDriveWorkingMemory = 512 * kMiB;
 
 std::set<std::string> list_local_hosts() {

@@ -1,5 +1,6 @@
 #include "io/polling_policy.h"
 
+#include <emmintrin.h>
 #include <sched.h>
 
 namespace vdarray {
@@ -7,6 +8,8 @@ namespace {
 
 constexpr uint64_t kSustainedIterationCount = 256;
 constexpr Duration kDecayInterval = 50ms;
+// About 200 ns. Each poll takes back a cache line that other CPUs write.
+constexpr int kPausesPerIdlePoll = 8;
 
 }  // namespace
 
@@ -23,6 +26,8 @@ Duration PollingPolicy::get_idle_limit() const {
 }
 
 void PollingPolicy::finish_iteration(Instant start_time, bool has_event) {
+    if (was_last_iteration_busy_)
+        busy_time_.store(get_busy_time() + (start_time - last_event_time_), std::memory_order_relaxed);
     // A polling thread that was descheduled has not been idle, and must not add a wake-up to the delay.
     const bool was_idle = !has_event || !is_polling();
     if (was_idle && start_time - last_event_time_ >= get_idle_limit()) busy_iteration_count_ = 0;
@@ -34,7 +39,13 @@ void PollingPolicy::finish_iteration(Instant start_time, bool has_event) {
         last_event_time_ = start_time;
         ++busy_iteration_count_;
     }
-    if (!has_event && is_polling() && options_.yield_when_idle) ::sched_yield();
+    was_last_iteration_busy_ = has_event && is_polling();
+    if (has_event || !is_polling()) return;
+    if (options_.yield_when_idle) {
+        ::sched_yield();
+    } else {
+        for (int count = 0; count < kPausesPerIdlePoll; ++count) _mm_pause();
+    }
 }
 
 }  // namespace vdarray

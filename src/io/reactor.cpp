@@ -7,7 +7,7 @@
 namespace vdarray {
 
 Result<std::unique_ptr<Reactor>> Reactor::create(const ReactorOptions& options) {
-    std::unique_ptr<Reactor> reactor(new Reactor(options.polling));
+    std::unique_ptr<Reactor> reactor(new Reactor(options));
     RETURN_IF_ERROR(reactor->create_rings(options));
     reactor->poller_ = std::make_unique<DescriptorPoller>(*reactor->ring_);
     if (!reactor->poller_->is_valid()) return make_system_error(errno, "cannot create an epoll descriptor");
@@ -15,7 +15,8 @@ Result<std::unique_ptr<Reactor>> Reactor::create(const ReactorOptions& options) 
     return reactor;
 }
 
-Reactor::Reactor(const PollingOptions& polling) : polling_(polling) {}
+Reactor::Reactor(const ReactorOptions& options)
+    : polling_(options.polling), balancer_(options.network_thread_cpus.size()) {}
 
 Status Reactor::create_rings(const ReactorOptions& options) {
     Result<std::unique_ptr<Ring>> ring = Ring::create(wake_signal_, Ring::Submitter::kOwner);
@@ -27,6 +28,11 @@ Status Reactor::create_rings(const ReactorOptions& options) {
         RETURN_IF_ERROR(thread.status());
         rings_.push_back(&network_threads_.emplace_back(*std::move(thread))->get_ring());
     }
+    if (network_threads_.empty()) return {};
+    Result<std::unique_ptr<NetworkThread>> thread = NetworkThread::start({}, {}, wake_signal_);
+    RETURN_IF_ERROR(thread.status());
+    bulk_send_thread_ = *std::move(thread);
+    rings_.push_back(&bulk_send_thread_->get_ring());
     return {};
 }
 
@@ -40,22 +46,20 @@ Reactor::~Reactor() {
 
 Network& Reactor::get_network() { return *network_; }
 
-Ring& Reactor::select_ring(TrafficClass traffic_class) {
-    if (traffic_class == TrafficClass::kBulk || network_threads_.empty()) return *ring_;
-    return network_threads_[connection_count_++ % network_threads_.size()]->get_ring();
-}
-
-// A thread can fall behind because it has the busiest connections or a slower CPU. Its sends then go to another one, at
-// the cost of more cache misses. The reactor itself relieves a single network thread; see journal/cpu-layout.md.
+// The sends of a backlogged thread go to another one, at the cost of more cache misses. The reactor itself relieves a
+// single network thread; see journal/cpu-layout.md.
 Ring& Reactor::select_send_ring(Ring& home_ring) {
     if (&home_ring == ring_.get()) return home_ring;
     const bool has_single_thread = network_threads_.size() == 1;
     const size_t min_difference = has_single_thread ? 3 : 4;
     Ring& idlest_ring =
-        *std::ranges::min(std::span(rings_).subspan(has_single_thread ? 0 : 1), {}, &Ring::get_pending_send_count);
+        *std::ranges::min(std::span(rings_).first(1 + network_threads_.size()).subspan(has_single_thread ? 0 : 1), {},
+                          &Ring::get_pending_send_count);
     const size_t difference = home_ring.get_pending_send_count() - idlest_ring.get_pending_send_count();
     return difference >= min_difference ? idlest_ring : home_ring;
 }
+
+Ring* Reactor::find_bulk_send_ring() { return bulk_send_thread_ ? &bulk_send_thread_->get_ring() : nullptr; }
 
 Duration Reactor::get_cpu_time() const {
     timespec time{};
@@ -98,7 +102,7 @@ void Reactor::run_until(absl::FunctionRef<bool()> is_done) {
 }
 
 void Reactor::wait_for_events() {
-    if (polling_.is_polling() || !deferred_.empty()) {
+    if (polling_.is_polling() || !deferred_.empty() || std::ranges::any_of(rings_, &Ring::has_postponed_completions)) {
         ring_->submit();
         return;
     }
@@ -132,6 +136,13 @@ void Reactor::dispatch_events() {
     }
     run_deferred();
     polling_.finish_iteration(now, has_event);
+    if (balancer_.is_update_due(now) && polling_.is_polling()) update_thread_loads(now);
+}
+
+void Reactor::update_thread_loads(Instant now) {
+    std::vector<Duration> busy_times{polling_.get_busy_time()};
+    for (const std::unique_ptr<NetworkThread>& thread : network_threads_) busy_times.push_back(thread->get_busy_time());
+    balancer_.update_loads(now, busy_times);
 }
 
 void Reactor::run_deferred() {

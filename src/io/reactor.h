@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "io/async.h"
+#include "io/connection_balancer.h"
 #include "io/network.h"
 #include "io/polling_policy.h"
 #include "io/post_queue.h"
@@ -60,20 +61,25 @@ public:
 
     Network& get_network();
     Ring& get_ring() { return *ring_; }
-    // Returns the ring for a new connection.
-    Ring& select_ring(TrafficClass traffic_class);
-    // Returns the ring for a send of a connection whose ring is `home_ring`.
+    ConnectionBalancer& get_balancer() { return balancer_; }
+    Ring& get_assigned_ring(const ConnectionBalancer::Assignment& assignment) {
+        return *rings_[assignment.thread_index];
+    }
+    // Returns the ring for a send of a rarely used connection whose ring is `home_ring`.
     Ring& select_send_ring(Ring& home_ring);
+    // Returns the ring of a thread that sleeps on the CPUs of the reactor's creator, or null without network threads.
+    Ring* find_bulk_send_ring();
     DescriptorPoller& get_poller() { return *poller_; }
 
 private:
-    explicit Reactor(const PollingOptions& polling);
+    explicit Reactor(const ReactorOptions& options);
 
     Status create_rings(const ReactorOptions& options);
     void cancel_operations();
     void wait_for_events();
     void dispatch_events();
     void run_deferred();
+    void update_thread_loads(Instant now);
 
     WakeSignal wake_signal_;
     PostQueue posted_;
@@ -83,8 +89,9 @@ private:
     std::vector<Callback<>> running_deferred_;
     std::unique_ptr<Ring> ring_;
     std::vector<std::unique_ptr<NetworkThread>> network_threads_;
-    std::vector<Ring*> rings_;  // Its own, and then those of the network threads.
-    size_t connection_count_ = 0;
+    std::unique_ptr<NetworkThread> bulk_send_thread_;
+    std::vector<Ring*> rings_;  // Its own, those of the network threads, and that of the bulk send thread.
+    ConnectionBalancer balancer_;
     std::unique_ptr<DescriptorPoller> poller_;
     std::unique_ptr<TcpNetwork> network_;
     bool is_stopped_ = false;

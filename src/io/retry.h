@@ -31,6 +31,12 @@ private:
     Duration limit_ = initial_delay_;
 };
 
+inline Status extract_status(const Status& status) { return status; }
+template <typename T>
+Status extract_status(const Result<T>& result) {
+    return result.status();
+}
+
 // Awaits `start_request()`, which gives a Status or a Result, and repeats it a few times while it gives kUnavailable.
 // A restore makes tens of thousands of requests, and fails with any one of them.
 template <typename Function, typename Value = AwaitedValue<std::invoke_result_t<Function>>>
@@ -38,13 +44,7 @@ Task<Value> retry_request(Random& random, Function start_request, int max_attemp
     Backoff backoff(random, 20ms, 320ms);
     for (int attempt_count = 1;; ++attempt_count) {
         Value result = co_await start_request();
-        bool is_unavailable = false;
-        if constexpr (std::is_same_v<Value, Status>) {
-            is_unavailable = absl::IsUnavailable(result);
-        } else {
-            is_unavailable = absl::IsUnavailable(result.status());
-        }
-        if (!is_unavailable || attempt_count == max_attempt_count) co_return result;
+        if (attempt_count == max_attempt_count || !absl::IsUnavailable(extract_status(result))) co_return result;
         co_await backoff.wait();
     }
 }

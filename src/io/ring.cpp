@@ -3,9 +3,12 @@
 #include <poll.h>
 
 #include <array>
+#include <bit>
+#include <numeric>
 #include <thread>
 
 #include "common/assert.h"
+#include "common/bytes.h"
 #include "io/file_descriptor.h"
 
 namespace vdarray {
@@ -18,11 +21,22 @@ constexpr uint16_t kBufferGroup = 0;
 // pages, which are used most, over the cache sets.
 constexpr uint16_t kReceiveBufferCount = 128;
 constexpr size_t kReceiveBufferSize = 52 * kKiB;
+constexpr size_t kMinCirculatingBufferCount = 4;
+constexpr size_t kBuffersAddedPerShortage = 8;
+constexpr uint64_t kReceivesPerBufferRemoval = 256;
 
-// An operation's id is the index of its callback, a flag for a send, and above that its deadline in milliseconds, or 0.
+// Bytes that cross between the owner's CPU and the submitter's are prefetched, so that their cache misses overlap.
+constexpr size_t kMaxPrefetchedSendSize = 512;
+constexpr size_t kMaxPrefetchedReceiveSize = kBlockSize + 2 * kCacheLineSize;
+constexpr unsigned kMaxPrefetchedCompletionCount = 8;
+
+constexpr size_t kMaxLowPrioritySize = 32 * kKiB;  // Per dispatch_completions call.
+
+// An operation's id is the index of its callback, two flags, and above that its deadline in milliseconds, or 0.
 constexpr int kDeadlineShift = 24;
 constexpr uint64_t kSendFlag = uint64_t{1} << (kDeadlineShift - 1);
-constexpr uint64_t kIndexMask = kSendFlag - 1;
+constexpr uint64_t kLowPriorityFlag = kSendFlag >> 1;
+constexpr uint64_t kIndexMask = kLowPriorityFlag - 1;
 
 uint64_t get_milliseconds(Instant time) { return time.time_since_epoch() / 1ms; }
 
@@ -76,23 +90,40 @@ Status Ring::register_receive_buffers() {
     if (const int result = io_uring_register_buf_ring(&ring_, &registration, 0); result < 0) {
         return make_system_error(-result, "cannot register the receive buffers of an io_uring");
     }
-    for (uint16_t index = 0; index < kReceiveBufferCount; ++index) provide_receive_buffer(index);
+    spare_buffer_indexes_.resize(kReceiveBufferCount);
+    std::iota(spare_buffer_indexes_.begin(), spare_buffer_indexes_.end(), 0);
+    circulating_buffer_count_ = kReceiveBufferCount;
+    provide_receive_buffers();
     return {};
 }
 
 uint8_t* Ring::get_receive_buffer(uint16_t index) const { return receive_buffers_.data() + index * kReceiveBufferSize; }
 
-void Ring::provide_receive_buffer(uint16_t index) {
+void Ring::provide_receive_buffers() {
     auto* buffer_ring = reinterpret_cast<io_uring_buf_ring*>(buffer_ring_.data());
-    io_uring_buf_ring_add(buffer_ring, get_receive_buffer(index), kReceiveBufferSize, index,
-                          io_uring_buf_ring_mask(kReceiveBufferCount), 0);
-    io_uring_buf_ring_advance(buffer_ring, 1);
+    for (; spare_buffer_indexes_.size() > kReceiveBufferCount - circulating_buffer_count_;
+         spare_buffer_indexes_.pop_back()) {
+        const uint16_t index = spare_buffer_indexes_.back();
+        io_uring_buf_ring_add(buffer_ring, get_receive_buffer(index), kReceiveBufferSize, index,
+                              io_uring_buf_ring_mask(kReceiveBufferCount), 0);
+        io_uring_buf_ring_advance(buffer_ring, 1);
+    }
+}
+
+// The buffers that another thread fills are never in this one's cache, so all of them circulate.
+void Ring::recycle_receive_buffer(uint16_t index) {
+    if (++recycled_buffer_count_ % kReceivesPerBufferRemoval == 0 && submitter_ == Submitter::kOwner)
+        circulating_buffer_count_ = std::max(circulating_buffer_count_ - 1, kMinCirculatingBufferCount);
+    spare_buffer_indexes_.push_back(index);
+    provide_receive_buffers();
 }
 
 void Ring::select_receive_buffer(io_uring_sqe* entry) {
     entry->flags |= IOSQE_BUFFER_SELECT;
     entry->buf_group = kBufferGroup;
 }
+
+void Ring::set_low_priority(io_uring_sqe* entry) { entry->user_data |= kLowPriorityFlag; }
 
 // Each write to an eventfd is an edge, so its counter is never read.
 void Ring::watch_wake_signal() {
@@ -177,19 +208,23 @@ void Ring::enter_kernel(unsigned min_completion_count, std::optional<Duration> t
     }
     const unsigned head = *ring_.sq.khead;
     const unsigned tail = io_uring_smp_load_acquire(ring_.sq.ktail);
-    disable_overdue_entries(head, tail);
+    inspect_entries(head, tail);
     check_enter_result(io_uring_enter2(ring_.ring_fd, tail - head, min_completion_count,
                                        IORING_ENTER_GETEVENTS | IORING_ENTER_EXT_ARG,
                                        reinterpret_cast<sigset_t*>(&argument), sizeof(argument)));
 }
 
-void Ring::disable_overdue_entries(unsigned head, unsigned tail) const {
+// Disables the overdue ones, and prefetches the start of each send.
+void Ring::inspect_entries(unsigned head, unsigned tail) const {
     if (head == tail) return;
     const uint64_t now = get_milliseconds(std::chrono::steady_clock::now());
     for (; head != tail; ++head) {
         io_uring_sqe* entry = &ring_.sq.sqes[head % kSubmissionEntryCount];
         const uint64_t deadline = entry->user_data >> kDeadlineShift;
         if (deadline != 0 && deadline < now) io_uring_prep_nop(entry);
+        if (entry->opcode == IORING_OP_SEND)
+            prefetch_bytes(
+                {std::bit_cast<const uint8_t*>(entry->addr), std::min<size_t>(entry->len, kMaxPrefetchedSendSize)});
     }
 }
 
@@ -200,27 +235,54 @@ bool Ring::has_completions() const {
 // The head is stored once, because the submitter polls its cache line.
 bool Ring::dispatch_completions() {
     const unsigned head = *ring_.cq.khead;
-    const unsigned count = io_uring_cq_ready(&ring_);
+    unsigned count = io_uring_cq_ready(&ring_);
     // The kernel ends the submitter's wait only if it finds a completion, so none is consumed before then.
-    if (count > 0 && submitter_ == Submitter::kOtherThread && wake_signal_.is_sleeping()) return false;
+    if (count > 0 && submitter_ == Submitter::kOtherThread && wake_signal_.is_sleeping()) count = 0;
     for (unsigned index = 0; index < count; ++index) {
-        dispatch_completion(ring_.cq.cqes[(head + index) % kCompletionEntryCount]);
+        const io_uring_cqe& source = ring_.cq.cqes[(head + index) % kCompletionEntryCount];
+        const CompletionEntry entry{source.user_data, source.res, source.flags};
+        (entry.user_data & kLowPriorityFlag) != 0 ? postponed_completions_.push_back(entry)
+                                                  : dispatch_completion(entry);
     }
     io_uring_cq_advance(&ring_, count);
-    return count > 0;
+    if (postponed_completions_.empty()) return count > 0;
+    dispatch_postponed_completions();
+    return true;
 }
 
-void Ring::dispatch_completion(const io_uring_cqe& entry) {
+void Ring::dispatch_postponed_completions() {
+    size_t count = 0;
+    for (size_t size = 0; count < postponed_completions_.size() && (size < kMaxLowPrioritySize || is_cancelling_);
+         ++count) {
+        const CompletionEntry& entry = postponed_completions_[count];
+        if ((entry.flags & IORING_CQE_F_BUFFER) == 0 || entry.result <= 0) continue;
+        size += entry.result;
+        if (submitter_ == Submitter::kOwner || count >= kMaxPrefetchedCompletionCount) continue;
+        prefetch_bytes({get_receive_buffer(entry.flags >> IORING_CQE_BUFFER_SHIFT),
+                        std::min<size_t>(entry.result, kMaxPrefetchedReceiveSize)});
+    }
+    for (; count > 0; --count) {
+        dispatch_completion(postponed_completions_.front());
+        postponed_completions_.pop_front();
+    }
+}
+
+void Ring::dispatch_completion(const CompletionEntry& entry) {
     const bool has_buffer = (entry.flags & IORING_CQE_F_BUFFER) != 0;
     const uint16_t buffer_index = entry.flags >> IORING_CQE_BUFFER_SHIFT;
-    Completion completion{.result = entry.res, .is_last = (entry.flags & IORING_CQE_F_MORE) == 0};
-    if (has_buffer && entry.res > 0) completion.received = ByteSpan(get_receive_buffer(buffer_index), entry.res);
+    Completion completion{.result = entry.result, .is_last = (entry.flags & IORING_CQE_F_MORE) == 0};
+    if (has_buffer && entry.result > 0) completion.received = ByteSpan(get_receive_buffer(buffer_index), entry.result);
 
     const uint32_t index = entry.user_data & kIndexMask;
     if ((entry.user_data & kSendFlag) != 0) --pending_send_count_;
     if (!is_cancelling_) callbacks_[index](completion);
 
-    if (has_buffer) provide_receive_buffer(buffer_index);
+    if (has_buffer) recycle_receive_buffer(buffer_index);
+    if (entry.result == -ENOBUFS) {
+        circulating_buffer_count_ =
+            std::min<size_t>(circulating_buffer_count_ + kBuffersAddedPerShortage, kReceiveBufferCount);
+        provide_receive_buffers();
+    }
     if (completion.is_last) {
         callbacks_[index] = nullptr;
         free_indexes_.push_back(index);

@@ -106,6 +106,13 @@ ReceiveState get_socket_receive_state(int socket) {
             info.tcpi_state == kResetState || info.tcpi_state == kCloseWaitState};
 }
 
+int get_incoming_cpu(int socket) {
+    int cpu = -1;
+    socklen_t size = sizeof(cpu);
+    ::getsockopt(socket, SOL_SOCKET, SO_INCOMING_CPU, &cpu, &size);
+    return cpu;
+}
+
 Result<FileDescriptor> open_listening_socket(const Address& address) {
     return open_listening_socket(address, resolve_address(address, NameLookup::kBlocking));
 }

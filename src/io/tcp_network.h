@@ -6,6 +6,8 @@
 #include "io/name_resolver.h"
 #include "io/page_sender.h"
 #include "io/reactor.h"
+#include "io/receive_timestamps.h"
+#include "io/staging_pool.h"
 
 namespace vdarray {
 
@@ -27,6 +29,8 @@ public:
 
     Reactor& get_reactor() const { return reactor_; }
     PageSender& get_page_sender() { return page_sender_ ? *page_sender_ : page_sender_.emplace(); }
+    TimestampConverter& get_timestamp_converter() { return timestamp_converter_; }
+    StagingPool& get_staging_pool() { return staging_pool_; }
     // Registers a connection for the next start_operations call. A connection is registered at most once.
     void schedule(TcpConnection& connection) { scheduled_.push_back(&connection); }
     void unschedule(TcpConnection& connection);
@@ -47,6 +51,8 @@ private:
     std::vector<TcpConnection*> scheduled_;  // Null where a connection was unscheduled.
     std::deque<Callback<>> queued_shutdowns_;
     std::optional<PageSender> page_sender_;
+    TimestampConverter timestamp_converter_;
+    StagingPool staging_pool_;
     NameResolver& resolver_ = NameResolver::get_process_resolver();
     TaskScope attempts_;
 };

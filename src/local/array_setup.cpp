@@ -5,6 +5,7 @@
 #include "common/files.h"
 #include "controller/control_plane/array_format.h"
 #include "drive/drive_announcer.h"
+#include "encryption/key_file.h"
 #include "io/reactor.h"
 #include "io/system_random.h"
 #include "rpc/node_directory.h"
@@ -71,6 +72,14 @@ Task<Result<bool>> await_completion(Task<> task) {
     co_return true;
 }
 
+Result<Config> load_encryption_keys(Result<Config> config) {
+    if (!config.ok() || config->encryption.key_file.empty()) return config;
+    const Result<KeyList> keys = read_key_file(config->encryption.key_file);
+    RETURN_IF_ERROR(keys.status());
+    config->encryption.keys = *keys;
+    return config;
+}
+
 }  // namespace
 
 Result<Config> load_node_config(const std::filesystem::path& path) {
@@ -80,6 +89,10 @@ Result<Config> load_node_config(const std::filesystem::path& path) {
     RETURN_IF_ERROR(secret.status());
     config->array.secret = *secret;
     return config;
+}
+
+Result<Config> load_controller_config(const std::filesystem::path& path) {
+    return load_encryption_keys(load_node_config(path));
 }
 
 void run_announce_refusal(const Config& config, size_t drive, const Status& cause) {
@@ -103,7 +116,7 @@ Result<RestoredArray> run_restore_array(const Config& config, const RestoreOptio
 
 Result<std::vector<RestorePoint>> run_inspect_bucket(const std::filesystem::path& config_path,
                                                      const ArraySelection& selection, bool reads_data) {
-    const Result<Config> config = load_config_and_enter_directory(config_path);
+    const Result<Config> config = load_encryption_keys(load_config_and_enter_directory(config_path));
     RETURN_IF_ERROR(config.status());
     return run_with_runtime<std::vector<RestorePoint>>(
         *config, [&](Runtime runtime) { return inspect_arrays(runtime, *config, selection, reads_data); });

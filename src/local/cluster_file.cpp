@@ -31,7 +31,7 @@ void visit_node_fields(auto& node, auto visit) {
         visit("nvme_port", node.nvme_port);
     }
     if (node.role == NodeRole::kDrive) {
-        visit("group", node.group);
+        visit("group", node.drive_group);
         visit("log_path", node.log_path);
     }
     if (node.role != NodeRole::kController) visit("data_directory", node.data_directory);

@@ -25,7 +25,7 @@ struct ClusterNode {
     uint16_t nbd_port = 0;       // Controllers.
     uint16_t nvme_port = 0;      // Controllers.
     uint16_t s3_port = 0;        // The object store.
-    size_t group = 0;            // Drives.
+    size_t drive_group = 0;      // Drives.
     std::string log_path;        // Drives.
     std::string data_directory;  // Drives and the object store.
 };

@@ -32,7 +32,7 @@ void update_nodes(ClusterPlan& plan, uint16_t s3_port) {
         nodes.push_back({.name = node.name,
                          .role = NodeRole::kDrive,
                          .admin_port = node.admin_port,
-                         .group = index / kDriveGroupSize,
+                         .drive_group = index / kDriveGroupSize,
                          .log_path = plan.directory / node.log_path,
                          .data_directory = plan.directory / node.data_directory});
     }

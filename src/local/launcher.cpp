@@ -9,6 +9,7 @@
 #include "common/files.h"
 #include "common/units.h"
 #include "drive/slots/strip_file_import.h"
+#include "encryption/key_file.h"
 #include "format/object_keys.h"
 #include "io/file_disk.h"
 #include "io/system_random.h"
@@ -45,10 +46,20 @@ Status create_missing_secret(const fs::path& path) {
     return write_whole_file(path, secret + "\n");
 }
 
+// A new key cannot replace a lost one, so an array that has had a key file gets none.
+bool needs_new_key_file(const ClusterPlan& plan) {
+    if (plan.config.encryption.key_file.empty()) return false;
+    const Result<Config> saved_config = load_config_file(plan.get_config_path());
+    return !plan.cluster.is_array_created || (saved_config.ok() && saved_config->encryption.key_file.empty());
+}
+
 Status save_plan(const ClusterPlan& plan) {
     RETURN_IF_ERROR(write_cluster_file(plan.directory, plan.cluster));
     RETURN_IF_ERROR(create_missing_secret(plan.directory / plan.config.array.secret_file));
     RETURN_IF_ERROR(create_missing_secret(plan.directory / plan.config.admin.token_file));
+    const fs::path key_path = plan.directory / plan.config.encryption.key_file;
+    if (needs_new_key_file(plan)) RETURN_IF_ERROR(create_missing_secret(key_path));
+    if (!plan.config.encryption.key_file.empty()) RETURN_IF_ERROR(read_key_file(key_path).status());
     if (const fs::path path = plan.directory / kStandInCertificateName; plan.is_stand_in_https() && !fs::exists(path)) {
         RETURN_IF_ERROR(create_certificate(kLoopbackHost, path, plan.directory / kStandInKeyName));
     }
@@ -113,7 +124,7 @@ Status start_nodes(ClusterPlan& plan, const std::vector<ClusterNode*>& nodes) {
 }
 
 Status create_local_array(ClusterPlan& plan) {
-    Result<Config> config = load_node_config(plan.get_config_path());
+    Result<Config> config = load_controller_config(plan.get_config_path());
     RETURN_IF_ERROR(config.status());
     RETURN_IF_ERROR(run_create_array(*config).status());
     plan.cluster.is_array_created = true;

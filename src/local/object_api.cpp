@@ -24,7 +24,7 @@ std::string escape_xml(std::string_view text) {
 }
 
 // Not a digest, which would cost a pass over the object. The suffix says so to clients, as for a multipart upload.
-std::string make_etag_header(const Buffer& object) { return fmt::format("ETag: \"{:032x}-1\"\r\n", object.size()); }
+std::string make_etag_header(uint64_t object_size) { return fmt::format("ETag: \"{:032x}-1\"\r\n", object_size); }
 
 ObjectResponse make_denial_response(DenialEffect effect) {
     if (effect == DenialEffect::kHang) return {.is_withheld = true};
@@ -37,18 +37,23 @@ ObjectResponse make_xml_response(int status_code, const std::string& document) {
     return {status_code, "Content-Type: application/xml\r\n", Buffer::copy_from(get_text_bytes(document))};
 }
 
-ObjectResponse make_range_response(const Buffer& object, const std::string& range) {
+Result<ObjectResponse> read_object(ObjectDirectory& directory, const std::string& key, const std::string& range) {
     const auto [first_text, last_text] = split_once(absl::StripPrefix(range, "bytes="), '-');
     uint64_t first = 0;
-    uint64_t last = 0;
-    if (!absl::SimpleAtoi(first_text, &first) || !absl::SimpleAtoi(last_text, &last) || first > last ||
-        first >= object.size()) {
+    uint64_t last = UINT64_MAX;
+    if (!range.empty() && (!absl::SimpleAtoi(first_text, &first) || !absl::SimpleAtoi(last_text, &last))) {
+        first = UINT64_MAX;
+    }
+    const Result<ObjectDirectory::Part> part = directory.read_object(key, first, last);
+    RETURN_IF_ERROR(part.status());
+    const auto& [bytes, object_size] = *part;
+    if (range.empty()) return ObjectResponse{200, make_etag_header(object_size), bytes};
+    if (bytes.empty()) {
         return make_error_response(416, "InvalidRange", "expected bytes=FIRST-LAST, with FIRST inside the object");
     }
-    last = std::min(last, object.size() - 1);
-    return {206,
-            make_etag_header(object) + fmt::format("Content-Range: bytes {}-{}/{}\r\n", first, last, object.size()),
-            object.get_slice(first, last - first + 1)};
+    const std::string range_header =
+        fmt::format("Content-Range: bytes {}-{}/{}\r\n", first, first + bytes.size() - 1, object_size);
+    return ObjectResponse{206, make_etag_header(object_size) + range_header, bytes};
 }
 
 }  // namespace
@@ -86,24 +91,21 @@ Result<ObjectResponse> ObjectApi::execute_object_request(const ObjectRequest& re
     if (request.method == "PUT") {
         RETURN_IF_ERROR(request.upload.status());
         RETURN_IF_ERROR(directory_.commit_upload(key, *request.upload));
-        return ObjectResponse{.headers = make_etag_header(*request.upload)};
+        return ObjectResponse{.headers = make_etag_header(request.upload->body.size())};
     }
     if (request.method == "DELETE") {
         RETURN_IF_ERROR(directory_.delete_object(key));
         return ObjectResponse{.status_code = 204};
     }
     if (request.method != "GET") return make_error_response(501, "NotImplemented", "use PUT, GET or DELETE");
-    const Result<Buffer> object = directory_.get_object(key);
-    RETURN_IF_ERROR(object.status());
-    return request.range.empty() ? ObjectResponse{200, make_etag_header(*object), *object}
-                                 : make_range_response(*object, request.range);
+    return read_object(directory_, key, request.range);
 }
 
 // Always answers as in quiet mode, with the failed keys only.
 ObjectResponse ObjectApi::delete_objects(const ObjectRequest& request) const {
-    const Result<Buffer>& body = request.upload;
+    const Buffer body = request.upload.ok() ? request.upload->body : Buffer();
     pugi::xml_document document;
-    if (!body.ok() || !document.load_buffer(body->data(), body->size()) || !document.child("Delete")) {
+    if (!document.load_buffer(body.data(), body.size()) || !document.child("Delete")) {
         return make_error_response(400, "MalformedXML", "expected a Delete element");
     }
     std::string errors;
@@ -155,8 +157,8 @@ ObjectResponse ObjectApi::list_objects(const ObjectRequest& request, const std::
     return make_xml_response(200, document + "</ListBucketResult>");
 }
 
-ObjectResponse ObjectApi::replace_denials(const Result<Buffer>& body) const {
-    const Status status = body.ok() ? denials_.replace_rules(get_bytes_as_text(*body)) : body.status();
+ObjectResponse ObjectApi::replace_denials(const Result<ObjectDirectory::Upload>& upload) const {
+    const Status status = upload.ok() ? denials_.replace_rules(get_bytes_as_text(upload->body)) : upload.status();
     return status.ok() ? ObjectResponse{.status_code = 204}
                        : make_error_response(400, "InvalidRequest", get_message(status));
 }

@@ -13,7 +13,7 @@ struct ObjectRequest {
     std::string range;          // The value of the Range header.
     std::string access_key_id;  // Empty if the request is unsigned.
     // The destination of the body of a PUT or POST, or the reason why there is none.
-    Result<Buffer> upload = absl::InvalidArgumentError("Content-Length is missing");
+    Result<ObjectDirectory::Upload> upload = absl::InvalidArgumentError("Content-Length is missing");
 
     bool is_listing() const { return method == "GET" && target.find('?') != std::string::npos; }
 };
@@ -39,7 +39,7 @@ private:
     Result<ObjectResponse> execute_object_request(const ObjectRequest& request, const std::string& key) const;
     ObjectResponse delete_objects(const ObjectRequest& request) const;
     ObjectResponse list_objects(const ObjectRequest& request, const std::string& query) const;
-    ObjectResponse replace_denials(const Result<Buffer>& body) const;
+    ObjectResponse replace_denials(const Result<ObjectDirectory::Upload>& upload) const;
 
     ObjectDirectory& directory_;
     ObjectDenials& denials_;

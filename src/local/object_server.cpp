@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include "io/reactor_thread.h"
+#include "io/socket.h"
+#include "io/tcp_connection.h"
 #include "local/object_session.h"
 #include "tls/tls_connection.h"
 
@@ -38,7 +40,7 @@ private:
     absl::flat_hash_map<const ObjectSession*, std::unique_ptr<ObjectSession>> sessions_;
 };
 
-// The first worker also accepts connections, and assigns them to the workers in rotation.
+// The first worker also accepts connections, and assigns them to the workers.
 class ThreadedObjectServer final : public ObjectServer {
 public:
     ThreadedObjectServer(const ObjectServerOptions& options, std::unique_ptr<ObjectDirectory> directory)
@@ -63,7 +65,6 @@ public:
 
         ReactorThread& first_thread = workers_.front()->get_thread();
         tasks_.emplace(first_thread.get_reactor());
-        tasks_->spawn(release_idle_space());
         listener_ = first_thread.get_network().listen(options_.address, TrafficClass::kBulk, [this](auto connection) {
             tasks_->spawn(assign_connection(std::move(connection)));
         });
@@ -75,15 +76,17 @@ public:
 private:
     Task<> assign_connection(std::unique_ptr<Connection> connection) {
         if (std::unique_ptr<DetachedConnection> detached = co_await connection->detach()) {
-            workers_[accepted_count_++ % workers_.size()]->adopt_connection(std::move(detached), *tls_);
+            ServerWorker& worker = select_worker(*detached);
+            worker.adopt_connection(std::move(detached), *tls_);
         }
     }
 
-    Task<> release_idle_space() {
-        while (true) {
-            co_await sleep_for(SpareFiles::kIdleTimeout);
-            directory_->release_idle_space();
-        }
+    // A worker on the client's CPU is woken without an interrupt, and finds the request in that CPU's cache.
+    ServerWorker& select_worker(const DetachedConnection& connection) {
+        const int cpu = get_incoming_cpu(static_cast<const TcpStream&>(connection).socket.get());
+        const size_t index = std::ranges::find(options_.cpus, cpu) - options_.cpus.begin();
+        const bool has_worker = index < std::min(options_.cpus.size(), workers_.size());
+        return *workers_[has_worker ? index : accepted_count_++ % workers_.size()];
     }
 
     const ObjectServerOptions options_;
@@ -101,7 +104,7 @@ private:
 
 Result<std::unique_ptr<ObjectServer>> start_object_server(const ObjectServerOptions& options) {
     Result<std::unique_ptr<ObjectDirectory>> directory =
-        ObjectDirectory::open(options.directory, options.preallocation);
+        ObjectDirectory::open(options.directory, options.preallocated_size);
     RETURN_IF_ERROR(directory.status());
     auto server = std::make_unique<ThreadedObjectServer>(options, std::move(*directory));
     RETURN_IF_ERROR(server->start());

@@ -5,7 +5,6 @@
 
 #include "common/config.h"
 #include "common/status.h"
-#include "local/spare_files.h"
 
 namespace vdarray {
 
@@ -16,7 +15,7 @@ struct ObjectServerOptions {
     uint32_t thread_count = 1;
     std::vector<int> cpus;  // Shared by the threads. Empty: not pinned.
     Config::Injection injection;
-    FilePreallocation preallocation;
+    uint64_t preallocated_size = 0;
     std::string certificate_file;  // Empty: plain HTTP.
     std::string key_file;
 };

@@ -25,6 +25,11 @@ ObjectSession::ObjectSession(const Context& context, std::unique_ptr<Connection>
     connection_->start(*this);
 }
 
+// A receive into an incomplete body can still be in flight.
+ObjectSession::~ObjectSession() {
+    if (request_.upload.ok() && request_.upload->allocation) request_.upload->allocation->forbid_reuse();
+}
+
 const http_parser_settings& ObjectSession::get_parser_settings() {
     static constexpr http_parser_settings kSettings{
         .on_message_begin = [](http_parser* parser) { return get_session(parser).is_response_pending_ ? -1 : 0; },
@@ -84,8 +89,8 @@ void ObjectSession::start_body() {
         return;
     }
     request_.upload = is_put ? context_.api.get_directory().start_upload(parser_.content_length)
-                             : Buffer::allocate(parser_.content_length);
-    if (request_.upload.ok()) unfilled_body_ = *request_.upload;
+                             : ObjectDirectory::Upload{Buffer::allocate(parser_.content_length)};
+    if (request_.upload.ok()) unfilled_body_ = request_.upload->body;
 }
 
 void ObjectSession::append_body(ByteSpan bytes) {

@@ -22,6 +22,7 @@ public:
     };
 
     ObjectSession(const Context& context, std::unique_ptr<Connection> connection);
+    ~ObjectSession() override;
 
     void on_receive(ByteSpan bytes) override;
     void on_close(const Status& reason) override;

@@ -37,7 +37,7 @@ Profile make_saltmarsh_profile() {
                     "log.device_size=2GiB",
                     "drive.data_capacity=1.5GiB",
                     "store.strip_size=1MiB",
-                    "preallocation.controller_memory=3GiB",
+                    "preallocation.controller_memory=4GiB",
                     "preallocation.drive_memory=256MiB",
                     "preallocation.local_disk=1.5GiB",
                     "preallocation.bucket=23GiB",
@@ -77,6 +77,7 @@ Config make_local_config(const Profile& profile, size_t drive_count) {
     Config config;
     config.array.secret_file = "array.secret";
     config.admin.token_file = "admin.token";
+    config.encryption.key_file = "encryption.key";
     config.object_store.bucket = "vdarray";
     for (size_t index = 0; index < kControllerCount; ++index) {
         config.controllers.emplace_back().name = fmt::format("controller-{}", index);

@@ -224,8 +224,9 @@ std::array<Buffer, kDriveGroupSize> AppendBatcher::encode_planned_records() {
 
 void AppendBatcher::send_requests(size_t slot, Buffer fragments) {
     // A client's read waits for the next batch's epoch check anyway, so its strip read can share that packet.
+    // A batch skips two drives, which are in the one after it.
     if (Channel* channel = drives_.get_channel(slot))
-        channel->set_batch_deadline(batch_time_ + std::min(batch_interval_, ReadStrip::kMaxBatchDelay));
+        channel->set_batch_deadline(batch_time_ + std::min(2 * batch_interval_, ReadStrip::kMaxBatchDelay));
     Target& target = targets_[slot];
     auto& checks = target.next_check.runs;
     Append append{.may_use_reserve = has_slot(full_slots_, slot)};

@@ -1,4 +1,4 @@
-// Sends the records and epoch checks of all of a worker's shards in one group, with one send per drive per batch.
+// Sends the records and epoch checks of all of a worker's shards in one drive group, with one send per drive per batch.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -10,7 +10,7 @@
 
 namespace vdarray {
 
-// Bit `slot` stands for that slot of a group.
+// Bit `slot` stands for that slot of a drive group.
 using SlotMask = uint8_t;
 constexpr SlotMask kAllSlots = (1U << kDriveGroupSize) - 1;
 constexpr SlotMask get_slot_bit(size_t slot) { return 1U << slot; }
@@ -34,7 +34,7 @@ public:
         virtual void on_reply(size_t slot, Channel& channel, const Message& message) = 0;
     };
 
-    // The group's part of `shared_links`, if given, shares the connections, and must outlive this object.
+    // The drive group's part of `shared_links`, if given, shares the connections, and must outlive this object.
     DriveGroup(const Runtime& runtime, const Config& config, size_t drive_group_index,
                std::function<DriveHeartbeat()> make_heartbeat, const DriveLinks* shared_links = nullptr);
     ~DriveGroup();

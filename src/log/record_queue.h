@@ -49,6 +49,7 @@ public:
         return records_.empty() ? 0 : records_.front().sent_slots & ~records_.front().holding_slots;
     }
     Sequence get_commit_sequence() const { return commit_sequence_; }
+    Sequence get_last_sequence() const { return commit_sequence_ + records_.size(); }
     const ShardEpoch& get_owner() const { return owner_; }
 
     // The rest is for AppendBatcher.

@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kHedgeDelay = 200ms;
 constexpr size_t kHeadersPerFetch = 1024;
-constexpr size_t kConcurrentHeaderFetchCount = 8;
+constexpr size_t kConcurrentHeaderFetchCount = 64;  // A busy background thread takes milliseconds per round trip.
 
 // Returns up to `count` of `candidates`. Appends go to each rotation of a set of slots equally often, so a choice that
 // rotates with the set loads the drives equally.

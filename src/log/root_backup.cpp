@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kProbeInterval = 5s;
 constexpr Duration kCheckTimeout = 20s;
+constexpr Duration kMaxCopyRetryDelay = 500ms;  // Collection waits for the copy, and in a full pool so does flush.
 constexpr uint64_t kProbesPerVerification = 6;
 // A running clone has listed the copies twice by then.
 constexpr uint64_t kProbesPerForeignCopy = 2 * kProbesPerVerification;
@@ -79,7 +80,7 @@ void RootBackup::request_verification() {
 
 Task<> RootBackup::run_copies() {
     while (roots_.get_root().unconfirmed_restart) co_await roots_.get_committed().wait();
-    Backoff backoff(runtime_.random);
+    Backoff backoff(runtime_.random, 20ms, kMaxCopyRetryDelay);
     bool is_urgent = true;  // The bucket can have lost the previous owner's copy.
     while (true) {
         while (roots_.get_root().revision == copied_revision_) co_await roots_.get_committed().wait();

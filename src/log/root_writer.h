@@ -1,8 +1,8 @@
 // Commits the successive roots of one shard under one epoch.
 //
 // Invariant: one root is uncommitted at a time. It is committed when kWriteQuorum drives that are members of both it
-// and its predecessor hold it. Every drive of the group, member or not, is brought up to date so that it can trim its
-// log.
+// and its predecessor hold it. Every drive of the drive group, member or not, is brought up to date so that it can trim
+// its log.
 //
 // An epoch's first root must also be on kFenceQuorum slots, members or not. That set shares three slots with a rival's
 // fence, so the rivals meet even if two drives come back with old devices and have forgotten a promise.

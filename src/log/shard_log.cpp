@@ -138,6 +138,11 @@ Task<> ShardLog::confirm_restart() {
     // A restore reads the highest copy, so the shard is acquired again with a higher epoch.
     if (verdict.highest_epoch > get_root().epoch) co_return on_rejection({.epoch = verdict.highest_epoch});
     co_await roots_.update([](Root& root) { root.unconfirmed_restart.reset(); });
+    restart_confirmed_.notify_all();
+}
+
+Task<> ShardLog::wait_until_restart_confirmed() const {
+    while (get_root().unconfirmed_restart) co_await restart_confirmed_.wait();
 }
 
 // After the flush, the next takeover finds nothing to repair.

@@ -76,6 +76,7 @@ public:
     Task<> flush();
     // Ready once this epoch cannot continue: a drive has promised a higher one, or too few members are left.
     Future<> wait_until_lost() const { return lost_.get_future(); }
+    Task<> wait_until_restart_confirmed() const;  // See log/stale_log_check.h.
 
     // 0 while the log devices have room, rising to 1 as they fill.
     double get_backpressure() const { return backpressure_; }
@@ -122,6 +123,7 @@ private:
     const Sequence last_recovered_sequence_;
     Promise<> lost_;
     Instant record_commit_time_ = Instant::min();
+    mutable Condition restart_confirmed_;
     double backpressure_ = 0;
     SlotMask retired_slots_ = 0;  // The root still names their members, which get no more records.
     // Each process, its last audit number and its last verification id.

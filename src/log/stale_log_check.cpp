@@ -59,6 +59,13 @@ void record_forced_restart(Root& root, uint64_t unix_time_ms) {
     root.unconfirmed_restart->is_forced = true;
 }
 
+Duration get_remaining_restart_timeout(const Executor& executor, const Root& root, Duration timeout) {
+    if (!root.unconfirmed_restart) return 0s;
+    const uint64_t now_ms = executor.get_unix_time_ms();
+    const std::chrono::milliseconds elapsed(now_ms - std::min(now_ms, root.unconfirmed_restart->unix_time_ms));
+    return timeout - std::min<Duration>(timeout, elapsed);
+}
+
 bool is_restart_forced(const Root& root) { return root.unconfirmed_restart && root.unconfirmed_restart->is_forced; }
 
 size_t count_reports(const FenceReports& reports) {

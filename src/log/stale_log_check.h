@@ -10,6 +10,10 @@
 
 namespace vdarray {
 
+// Returns what is left of `timeout` since the unconfirmed restart, or 0 if there is none. Counting from the restart
+// keeps later failovers during the same bucket outage from waiting again.
+Duration get_remaining_restart_timeout(const Executor& executor, const Root& root, Duration timeout);
+
 struct RestartQuery {
     ArrayId array_id = 0;
     size_t drive_group = 0;

@@ -7,13 +7,15 @@
 #include "rpc/channel.h"
 #include "segment/restore_source.h"
 #include "store/block.h"
+#include "store/manifest.h"
 
 namespace vdarray {
 namespace {
 
-// The copies in the bucket can be older than the last epoch and the last volume id that the source used.
+// The copies in the bucket can be older than the last epoch, ids and generation that the source used.
 constexpr uint32_t kRestoredEpochGap = 1U << 16;
 constexpr VolumeId kRestoredVolumeIdGap = 1U << 16;
+constexpr Generation kRestoredGenerationGap = 1U << 16;
 
 constexpr Duration kDriveProbeTimeout = 2s;
 
@@ -135,10 +137,18 @@ Catalog make_catalog(const Config& config, const RestorePoint& point, bool is_dr
         }
     }
     catalog.must_repeat_deletions = !catalog.recent_deletions.empty();
+    catalog.branches.next_branch_id += kRestoredVolumeIdGap;
+    for (const InspectedShard& shard : point.shards) {
+        catalog.branches.next_generation =
+            std::max(catalog.branches.next_generation, get_checkpoint_generation(shard.root.checkpoint) + 1);
+    }
+    catalog.branches.next_generation += kRestoredGenerationGap;
     catalog.inherited_host_visible_id = is_drill ? 0 : source.get_host_visible_id();
     catalog.restore = {source.array_id, is_drill, {source_ids.begin(), source_ids.end()}};
     if (!is_drill) catalog.restore.conflicting_ids = source.list_conflicting_arrays();
     catalog.holds.clear();
+    if (source.event_log.archived_batch_count > 0) catalog.event_log.source_id = source.array_id;
+    catalog.event_log.states.clear();
     catalog.bucket_locations.fill(get_bucket_location(config));
     // The logs are empty, so they start where those of a new array do.
     catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_drive_group_count());
@@ -155,11 +165,13 @@ VolumeId choose_next_volume_id(VolumeId first_unused_id, ArrayId array_id) {
     return min_id + array_id % (unused_count / kOffsetRangeDivisor + 1);
 }
 
-std::map<ShardId, Root> make_roots(const RestorePoint& point, const Lineage& lineage) {
+std::map<ShardId, Root> make_roots(const RestorePoint& point, const Lineage& lineage, Generation generation) {
     std::map<ShardId, Root> roots{{kCatalogShard, {.lineage = lineage}}};
     for (const InspectedShard& shard : point.shards) {
         Root& root = roots[shard.root.shard] = {.checkpoint = shard.root.checkpoint, .lineage = lineage};
         root.lineage.lost_map_volume_limit = shard.root.lineage.lost_map_volume_limit;
+        // The origin of a rollback can be later than the checkpoint, and must not include the new writes.
+        set_checkpoint_generation(root.checkpoint, generation);
     }
     return roots;
 }
@@ -225,7 +237,8 @@ Task<Result<RestoredArray>> restore_array(Runtime runtime, const Config& config,
     catalog.next_volume_id =
         choose_next_volume_id(std::max(catalog.next_volume_id, source.next_volume_id), catalog.array_id);
     catalog.creation_time_ms = runtime.executor.get_unix_time_ms();
-    CO_RETURN_IF_ERROR(co_await formatter.store_roots(catalog, lineage->first_epoch, make_roots(*point, *lineage)));
+    CO_RETURN_IF_ERROR(co_await formatter.store_roots(
+        catalog, lineage->first_epoch, make_roots(*point, *lineage, catalog.branches.next_generation - 1)));
     co_return RestoredArray{std::move(catalog), *std::move(point), is_source_running};
 }
 

@@ -1,4 +1,5 @@
 #include "restore/bucket_discovery.h"
+#include <fmt/format.h>
 
 #include <spdlog/spdlog.h>
 

@@ -1,6 +1,10 @@
 #include "restore/restore_point.h"
 
 #include "common/names.h"
+#include "controller/lost_map.h"
+#include "controller/volume_deletion.h"
+#include "controller/volume_edits.h"
+#include "encryption/block_cipher.h"
 #include "io/retry.h"
 #include "log/root_copies.h"
 #include "restore/bucket_segments.h"
@@ -49,14 +53,15 @@ Task<Result<Root>> select_later_root(Runtime bucket, Result<Root> root, HoldId h
 }
 
 // Returns the length of the block of `entry` up to the end of its last sector that is readable and not zero.
-Task<Result<size_t>> read_nonzero_length(const ChunkReader& reader, const RunMerger& merger, MapEntry entry) {
+Task<Result<size_t>> read_nonzero_length(const ChunkReader& reader, const RunMerger& merger, BlockCipher& cipher,
+                                         MapEntry entry) {
     std::vector<ChunkLocation> locations{entry.location};
     if (entry.is_incomplete())
-        std::ranges::copy(merger.get_incomplete_block(entry.keys.begin).older_chunks, std::back_inserter(locations));
+        std::ranges::copy(merger.get_incomplete_block(entry).older_chunks, std::back_inserter(locations));
     BlockImage image;
     for (const auto& [segment_index, offset, length, strip_index] : locations) {
         const ChunkAddress address{merger.get_segments()[segment_index].id, strip_index, offset, length};
-        const Status status = co_await fill_from_chunk(reader, {address, entry.keys.begin}, image);
+        const Status status = co_await fill_from_chunk(reader, {address, entry.keys.begin}, cipher, image);
         if (absl::IsDataLoss(status)) break;  // Reads of the missing sectors fail.
         CO_RETURN_IF_ERROR(status);
     }
@@ -72,6 +77,7 @@ struct InspectionContext {
     const ArraySummary& array;
     const InspectionOptions& options;
     const RestorePoint& point;
+    const KeyRing& keys;
 };
 
 // A running array deletes a segment only after it has copied a root that omits it. An absent strip therefore counts
@@ -195,7 +201,8 @@ private:
             runs_.erase(lost_run, runs_.end());
             // A collection pass cannot continue without all of its inputs.
             std::erase_if(runs_, [](const RunPointer& run) { return run->is_partial(); });
-            ManifestState readable_state;
+            if (!runs_.empty() && runs_.back()->footer.has_superseded_versions) runs_.pop_back();
+            ManifestState readable_state{.generation = state.generation};
             for (const RunPointer& run : runs_) readable_state.runs.push_back(run->reference);
             root.checkpoint.state = encode_manifest_state(readable_state);
             root.lineage.lost_map_volume_limit = catalog_.next_volume_id;
@@ -250,21 +257,27 @@ private:
             (kDriveGroupSize - missing->second < kDataStripCount ? lost_segments : degraded_segments)
                 .insert(segment.id);
         }
-        if (context_.options.finds_degraded_volumes && !degraded_segments.empty())
-            CO_RETURN_IF_ERROR(co_await find_volumes(degraded_segments, result_.degraded_volumes));
-        co_return co_await find_volumes(lost_segments, result_.unreadable_volumes);
+        if (context_.options.finds_degraded_volumes && !degraded_segments.empty()) {
+            const Result<AffectedViews> degraded = co_await find_views(degraded_segments);
+            CO_RETURN_IF_ERROR(degraded.status());
+            result_.degraded_volumes = degraded->volumes;
+        }
+        const Result<AffectedViews> unreadable = co_await find_views(lost_segments);
+        CO_RETURN_IF_ERROR(unreadable.status());
+        result_.unreadable_volumes = unreadable->volumes;
+        result_.unreadable_snapshots = unreadable->snapshots;
+        co_return Status();
     }
 
-    Task<Status> find_volumes(const std::set<SegmentId>& segments, std::set<VolumeId>& volumes) {
-        if (segments.empty() && !may_have_lost_sectors(runs_)) co_return Status();
-        Result<std::set<VolumeId>> found = co_await find_volumes_in_segments(reader_, runs_, segments);
-        if (found.ok()) volumes = *found;
-        if (!absl::IsDataLoss(found.status())) co_return found.status();
+    Task<Result<AffectedViews>> find_views(const std::set<SegmentId>& segments) {
+        if (segments.empty() && !may_have_lost_sectors(runs_)) co_return AffectedViews();
+        Result<AffectedViews> found = co_await find_views_in_segments(reader_, runs_, *catalog_.version_tree, segments);
+        if (!absl::IsDataLoss(found.status())) co_return found;
         const RunList scanned_runs = runs_;
         CO_RETURN_IF_ERROR(co_await load_newest_root());
         if (std::ranges::search(runs_, scanned_runs).empty()) co_return make_changed_map_error();
-        add_volumes_below(catalog_.next_volume_id, volumes);
-        co_return Status();
+        add_volumes_below(catalog_.next_volume_id, found.emplace().volumes);
+        co_return found;
     }
 
     // A volume can have grown after the catalog's copy. A later resize must not expose those blocks in place of zeros.
@@ -272,18 +285,22 @@ private:
         const uint64_t catalog_version = result_.root.checkpoint.catalog_version;
         if (catalog_version != 0 && catalog_version <= catalog_.version) co_return Status();
         RunMerger merger(reader_, runs_);
+        BlockCipher cipher(context_.keys, context_.runtime.random);
         for (const auto& [id, volume] : catalog_.volumes) {
             if (volume.shard != address_.shard || volume.is_deleting) continue;
-            merger.set_key_range({make_block_key(id, volume.size_bytes), make_block_key(id + 1, 0)});
+            const VersionFilter filter = *catalog_.version_tree->make_filter(volume.get_view());
+            const VolumeId family = filter.get_family();
+            merger.set_key_range({make_block_key(family, volume.size_bytes), make_block_key(family + 1, 0)});
             while (!merger.is_finished()) {
                 const Result<EntryList> entries = co_await merger.read_next_entries();
                 // assess_segments reports the volumes of a lost map.
                 if (!entries.ok()) co_return absl::IsDataLoss(entries.status()) ? Status() : entries.status();
                 for (const MapEntry& entry : *entries) {
-                    if (entry.is_tombstone()) continue;
+                    if (entry.is_tombstone() || !filter.is_visible(entry.version)) continue;
                     const uint64_t offset = get_block_offset(entry.keys.begin);
                     Result<size_t> length = kBlockSize;
-                    if (offset < volume.size_bytes) length = co_await read_nonzero_length(reader_, merger, entry);
+                    if (offset < volume.size_bytes)
+                        length = co_await read_nonzero_length(reader_, merger, cipher, entry);
                     CO_RETURN_IF_ERROR(length.status());
                     if (offset + *length > volume.size_bytes) result_.extended_sizes[id] = offset + *length;
                 }
@@ -294,7 +311,8 @@ private:
 
     void add_volumes_below(VolumeId limit, std::set<VolumeId>& volumes) const {
         for (const auto& [id, volume] : catalog_.volumes) {
-            if (id < limit && volume.shard == address_.shard) volumes.insert(id);
+            if (volume.shard == address_.shard && has_lost_map(*catalog_.version_tree, volume, limit))
+                volumes.insert(id);
         }
     }
 
@@ -318,6 +336,10 @@ Task<Result<InspectedShard>> inspect_shard(const InspectionContext& context, Sha
 // Undoes the deletions that followed the creation of hold `id`. A later volume of the same name gets its id as a
 // suffix.
 void revive_kept_volumes(Catalog& catalog, HoldId id) {
+    std::erase_if(catalog.recoverable_volumes, [&](const RecoverableVolume& deleted) {
+        return id < deleted.volume.get_hold_id_limit() &&
+               catalog.volumes.emplace(deleted.volume.id, deleted.volume).second;
+    });
     std::set<std::string> names;
     std::vector<Volume*> duplicates;
     for (auto& [volume_id, volume] : catalog.volumes) {
@@ -339,14 +361,19 @@ void revive_kept_volumes(Catalog& catalog, HoldId id) {
 // A catalog that is older than a shard can lack a volume or a size, so only the writes before its commit are certain to
 // be restored. It can also list volumes whose data the shard has dropped.
 void reconcile_with_catalog(RestorePoint& point) {
+    std::map<VolumeId, std::vector<VolumeId>> family_volumes;
+    for (const Volume* volume : list_volume_entries(point.catalog)) {
+        if (volume->is_deleting || volume->is_snapshot()) continue;
+        family_volumes[point.catalog.version_tree->make_filter(volume->get_view())->get_family()].push_back(volume->id);
+    }
     for (InspectedShard& shard : point.shards) {
         for (const auto& [id, size_bytes] : shard.extended_sizes) point.catalog.volumes.at(id).size_bytes = size_bytes;
         Checkpoint& checkpoint = shard.root.checkpoint;
         if (checkpoint.catalog_version <= point.catalog.version) continue;
         bool has_known_deletion = false;
         for (const VolumeId id : checkpoint.deleted_volumes) {
-            if (point.catalog.find_volume(id) != nullptr) {
-                point.catalog.volumes.at(id).is_deleting = true;
+            if (family_volumes.contains(id)) {
+                for (const VolumeId volume : family_volumes.at(id)) purge_volume(point.catalog, volume);
             } else {
                 has_known_deletion |= id < point.catalog.next_volume_id;
             }
@@ -357,6 +384,38 @@ void reconcile_with_catalog(RestorePoint& point) {
             has_every_deletion ? std::min(checkpoint.restore_point_ms, point.catalog_root.checkpoint.restore_point_ms)
                                : 0;
     }
+}
+
+Task<Status> omit_unrestorable_views(Runtime bucket, HoldId hold_id, RestorePoint& point) {
+    Result<Catalog> later_catalog = point.catalog;
+    if (hold_id == kNoHold && !point.is_catalog_copy_absent) {
+        const Result<Root> root =
+            co_await read_newest_root_copy(bucket, point.catalog.array_id, kNoHold, kCatalogShard);
+        CO_RETURN_IF_ERROR(root.status());
+        if (root->get_version() > point.catalog_root.get_version())
+            later_catalog = decode_catalog(root->checkpoint.state);
+        CO_RETURN_IF_ERROR(later_catalog.status());
+    }
+    std::vector<Generation> generations;
+    generations.reserve(point.shards.size());
+    for (const InspectedShard& shard : point.shards) {
+        // Every read of a shard without a root fails, so its snapshots are kept for their members in other shards.
+        generations.push_back(shard.is_root_lost ? point.catalog.branches.next_generation
+                                                 : get_checkpoint_generation(shard.root.checkpoint));
+    }
+    point.omitted_views = remove_unrestorable_views(point.catalog, generations, *std::move(later_catalog));
+    co_return Status();
+}
+
+// The newest catalog has every data key of a hold, so the current key restores a hold from before a rotation.
+void adapt_held_encryption(EncryptionState& held, HoldId hold_id, const ArraySummary& array, const KeyList& keys) {
+    const PlaintextStage stage =
+        held.can_hold_have_plaintext(hold_id) ? PlaintextStage::kInSegments : PlaintextStage::kNone;
+    if (!unwrap_data_keys(held, keys).ok() && array.catalog.ok() &&
+        array.catalog->encryption.data_key_count > held.data_key_count) {
+        held = array.catalog->encryption;
+    }
+    held.plaintext_stage = stage;
 }
 
 }  // namespace
@@ -378,6 +437,16 @@ std::vector<InspectedVolume> RestorePoint::list_volumes() const {
         const InspectedShard& shard = shards.at(volume.shard);
         volumes.push_back({volume.name, shard.root.checkpoint.restore_point_ms, shard.unreadable_volumes.contains(id),
                            shard.degraded_volumes.contains(id)});
+    }
+    for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
+        for (const SnapshotMember& member : snapshot.members) {
+            const Volume* source = catalog.find_volume(member.volume);
+            if (source != nullptr &&
+                shards.at(source->shard).unreadable_snapshots.contains({member.branch, snapshot.generation})) {
+                volumes.push_back(
+                    {source->name + '@' + snapshot.name, snapshot.creation_time_ms, /*is_unreadable=*/true});
+            }
+        }
     }
     return volumes;
 }
@@ -432,10 +501,19 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     }
     // A shard's root copy can refer to added drive groups that the catalog's copy does not have yet.
     if (config.drives.size() > catalog->topology.drives.size()) catalog->topology.drives = config.drives;
+    if (hold_id != kNoHold) adapt_held_encryption(catalog->encryption, hold_id, array, config.encryption.keys);
+    Result<KeyList> data_keys = unwrap_data_keys(catalog->encryption, config.encryption.keys);
+    if (!data_keys.ok()) {
+        co_return make_error(data_keys.status().code(), "array {:016x} cannot be restored: {}", array.array_id,
+                             get_message(data_keys.status()));
+    }
+    KeyRing keys;
+    keys.set_keys(*std::move(data_keys), /*active_number=*/0);
+    catalog->version_tree = make_version_tree(*catalog);
     RestorePoint point{*std::move(catalog), *std::move(catalog_root), {}, array.bucket};
     if (hold_id != kNoHold) point.hold = array.holds.at(hold_id).hold;
     point.is_catalog_copy_absent = uses_held_catalog;
-    const InspectionContext context{runtime, bucket, hold_id, array, options, point};
+    const InspectionContext context{runtime, bucket, hold_id, array, options, point, keys};
     for (size_t shard = 0; shard < point.catalog.shard_count;) {
         std::vector<Task<Result<InspectedShard>>> inspections;
         for (; shard < point.catalog.shard_count && inspections.size() < kConcurrentShardCount; ++shard) {
@@ -452,6 +530,7 @@ Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& 
     }
     point.damaged_hold_ids.erase(kNoHold);
     reconcile_with_catalog(point);
+    CO_RETURN_IF_ERROR(co_await omit_unrestorable_views(bucket, hold_id, point));
     co_return point;
 }
 

@@ -6,6 +6,7 @@
 #include "common/config.h"
 #include "format/root.h"
 #include "restore/bucket_discovery.h"
+#include "restore/restorable_views.h"
 
 namespace vdarray {
 
@@ -20,7 +21,8 @@ struct InspectedShard {
     std::map<VolumeId, uint64_t> extended_sizes;  // The end of the data, if that is beyond the catalog's size.
     std::set<VolumeId> unreadable_volumes;
     std::set<VolumeId> degraded_volumes;  // With missing strips that parity can rebuild.
-    std::set<ArrayId> array_ids;          // Of the prefixes that hold its strips.
+    std::set<VolumeView> unreadable_snapshots;
+    std::set<ArrayId> array_ids;  // Of the prefixes that hold its strips.
 };
 
 struct InspectedVolume {
@@ -38,9 +40,11 @@ struct RestorePoint {
     std::optional<Hold> hold;
     bool is_catalog_copy_absent = false;  // The catalog is that of the last hold instead.
     std::set<HoldId> damaged_hold_ids;    // They have later roots, which are corrupt or have a corrupt catalog.
+    OmittedViews omitted_views;           // They were removed from `catalog`.
 
     // Fails with kDataLoss unless `damaged_hold_ids` is empty.
     Status check_is_newest() const;
+    // Also lists the snapshots that are unreadable.
     std::vector<InspectedVolume> list_volumes() const;
     std::vector<std::string> list_volume_names(bool InspectedVolume::* filter) const;
     std::set<ArrayId> list_array_ids() const;
@@ -55,6 +59,7 @@ struct InspectionOptions {
     bool extends_volumes = false;              // See InspectedShard::extended_sizes.
 };
 
+// Fails before it reads a shard unless `config` has the array's key.
 Task<Result<RestorePoint>> inspect_restore_point(Runtime runtime, const Config& config, const ArraySummary& array,
                                                  InspectionOptions options);
 

@@ -139,7 +139,7 @@ struct ServerPort {
 struct ChannelOptions {
     Address address;
     std::string server_name;  // The handshake fails unless both sides give the same name.
-    std::string secret;
+    std::string secret;       // Only without a directory.
     TrafficClass traffic_class = TrafficClass::kLowLatency;
     // See rpc/node_channels.h. With a directory, a client follows the address of `server`. The identities of two sides
     // that both have one are compared.

@@ -9,7 +9,7 @@ namespace vdarray {
 Handshake::Handshake(ChannelRole role, const ChannelOptions& options, const Runtime& runtime)
     : role_(role),
       clock_(runtime.executor),
-      secret_(options.secret),
+      secrets_(options.directory ? options.directory->get_secrets() : std::vector{options.secret}),
       directory_(options.directory),
       server_index_(options.server.index),
       on_served_array_id_(options.on_served_array_id),
@@ -44,26 +44,21 @@ Status Handshake::handle_hello(Channel& channel, ByteSpan body) {
                           absl::CHexEscape((is_client ? *hello : own_hello_).server_name));
     }
     peer_hello_ = *std::move(hello);
-    if (role_ == ChannelRole::kClient) channel.send(make_proof());
+    if (role_ == ChannelRole::kClient) send_proofs(channel);
     return {};
 }
 
 Status Handshake::handle_authenticate(Channel& channel, ByteSpan body) {
     const Result<Authenticate> received = decode<Authenticate>(body);
     RETURN_IF_ERROR(received.status());
-    const Authenticate expected =
-        sign_message(role_ == ChannelRole::kClient ? ChannelRole::kServer : ChannelRole::kClient, *received);
-    if (CRYPTO_memcmp(received->proof.data(), expected.proof.data(), expected.proof.size()) != 0) {
-        return make_error(StatusCode::kUnauthenticated,
-                          "wrong array secret on a connection to node '{}'; give every node the same array.secret_file",
-                          own_hello_.server_name);
-    }
+    peer_message_ = *received;
+    RETURN_IF_ERROR(check_peer_secret());
     peer_ = received->identity.value_or(NodeIdentity{});
     if (role_ == ChannelRole::kServer) {
         if (directory_ && received->identity) {
             RETURN_IF_ERROR(directory_->admit_client(peer_, received->server_index, clock_.get_time()));
         }
-        channel.send(make_proof());
+        send_proofs(channel);
     }
     is_complete_ = true;
     return {};
@@ -73,22 +68,54 @@ Status Handshake::check_peer() const {
     return is_complete_ && directory_ && peer_.role != ProcessRole::kTool ? directory_->check_peer(peer_) : Status();
 }
 
-Authenticate Handshake::make_proof() const {
-    Authenticate message{.server_index = server_index_};
-    if (directory_) message.identity = directory_->get_identity();
-    return sign_message(role_, std::move(message));
+Status Handshake::check_peer_secret() const {
+    const ChannelRole peer_role = role_ == ChannelRole::kClient ? ChannelRole::kServer : ChannelRole::kClient;
+    for (const std::string& secret : secrets_) {
+        const Authenticate::Proof expected = compute_proof(peer_role, peer_message_, secret);
+        for (const Authenticate::Proof& proof : peer_message_.proofs) {
+            if (CRYPTO_memcmp(proof.data(), expected.data(), expected.size()) == 0) return {};
+        }
+    }
+    return make_error(StatusCode::kUnauthenticated,
+                      "wrong array secret on a connection to node {}; give every node the same array.secret_file",
+                      own_hello_.server_name);
 }
 
-Authenticate Handshake::sign_message(ChannelRole sender, Authenticate message) const {
+void Handshake::update_secrets(Channel& channel) {
+    std::vector<std::string> secrets = directory_->get_secrets();
+    if (secrets == secrets_) return;
+    secrets_ = std::move(secrets);
+    if (own_message_) send_proofs(channel);
+}
+
+void Handshake::handle_renewed_proofs(ByteSpan body) {
+    peer_message_.proofs = decode<Authenticate>(body).value_or(Authenticate()).proofs;
+}
+
+void Handshake::send_proofs(Channel& channel) {
+    if (!own_message_) {
+        own_message_ = {.server_index = server_index_};
+        if (directory_) own_message_->identity = directory_->get_identity();
+    }
+    own_message_->proofs.resize(secrets_.size());
+    for (size_t index = 0; index < secrets_.size(); ++index) {
+        own_message_->proofs[index] = compute_proof(role_, *own_message_, secrets_[index]);
+    }
+    channel.send(*own_message_);
+}
+
+Authenticate::Proof Handshake::compute_proof(ChannelRole sender, const Authenticate& message,
+                                             const std::string& secret) const {
     const bool is_client = role_ == ChannelRole::kClient;
     Bytes transcript;
     Encoder encoder(transcript);
     encoder(sender, is_client ? own_hello_ : *peer_hello_, is_client ? *peer_hello_ : own_hello_, message.identity,
             message.server_index);
-    const uint8_t* digest = HMAC(EVP_sha256(), secret_.data(), static_cast<int>(secret_.size()), transcript.data(),
-                                 transcript.size(), message.proof.data(), nullptr);
+    Authenticate::Proof proof{};
+    const uint8_t* digest = HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), transcript.data(),
+                                 transcript.size(), proof.data(), nullptr);
     ASSERT_INVARIANT(digest != nullptr, "OpenSSL provides no HMAC-SHA256");
-    return message;
+    return proof;
 }
 
 }  // namespace vdarray

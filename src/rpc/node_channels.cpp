@@ -5,8 +5,7 @@ namespace {
 
 ChannelOptions make_channel_options(const Runtime& runtime, const Config& config, ServerPort server,
                                     TrafficClass traffic_class) {
-    ChannelOptions options{.secret = config.array.secret,
-                           .traffic_class = traffic_class,
+    ChannelOptions options{.traffic_class = traffic_class,
                            .directory = runtime.directory != nullptr
                                             ? runtime.directory->shared_from_this()
                                             : std::make_shared<NodeDirectory>(config, ProcessRole::kTool, 0, 0),

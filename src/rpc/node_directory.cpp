@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include "common/codec.h"
 
 namespace vdarray {
@@ -9,7 +10,8 @@ namespace vdarray {
 NodeDirectory::NodeDirectory(const Config& config, ProcessRole role, size_t index, uint64_t process_id)
     : identity_(make_node_identity(config, role, index, process_id)),
       config_(std::make_shared<Config>(config)),
-      drive_count_(config.drives.size()) {}
+      drive_count_(config.drives.size()),
+      secrets_{config.array.secret} {}
 
 NodeDirectory::Subscription NodeDirectory::subscribe(Executor& executor, Callback<> on_change) {
     auto subscription = std::make_shared<Callback<>>(std::move(on_change));
@@ -64,6 +66,25 @@ void NodeDirectory::set_controller(ControllerIndex index, const ControllerNodeCo
     const auto config = std::make_shared<Config>(*config_);
     config->controllers[index] = node;
     config_ = config;
+    notify_subscribers();
+}
+
+std::vector<std::string> NodeDirectory::get_secrets() const {
+    const std::scoped_lock lock(mutex_);
+    return secrets_;
+}
+
+void NodeDirectory::add_secret(const std::string& secret) {
+    const std::scoped_lock lock(mutex_);
+    if (std::ranges::count(secrets_, secret) > 0) return;
+    if (secrets_.size() == kMaxSecretCount) secrets_.pop_back();
+    secrets_.push_back(secret);
+    notify_subscribers();
+}
+
+void NodeDirectory::set_secrets(std::vector<std::string> secrets) {
+    const std::scoped_lock lock(mutex_);
+    secrets_ = std::move(secrets);
     notify_subscribers();
 }
 

@@ -16,9 +16,12 @@ public:
     // Destroying it, on the subscriber's thread, ends the calls.
     using Subscription = std::shared_ptr<Callback<>>;
 
+    static constexpr size_t kMaxSecretCount = 8;
+
     NodeDirectory(const Config& config, ProcessRole role, size_t index, uint64_t process_id);
 
-    // Posts `on_change` to `executor` after a change of an address, of the array id, or of a controller's process.
+    // Posts `on_change` to `executor` after a change of an address, of the array id, of a controller's process, or of
+    // the secrets.
     [[nodiscard]] Subscription subscribe(Executor& executor, Callback<> on_change);
 
     NodeIdentity get_identity() const;
@@ -30,6 +33,12 @@ public:
     size_t get_drive_count() const { return drive_count_; }
     void set_drives(const std::vector<DriveNodeConfig>& drives);
     void set_controller(ControllerIndex index, const ControllerNodeConfig& node);
+
+    // The array secrets that this process proves and accepts: one, except during a rotation.
+    std::vector<std::string> get_secrets() const;
+    // Beyond kMaxSecretCount, replaces the one that was added last.
+    void add_secret(const std::string& secret);
+    void set_secrets(std::vector<std::string> secrets);
 
     // Decides on an authenticated client that expects this node to have `expected_index`. An admitted controller holds
     // its index until it falls silent, or until a process that has been in a later view claims it.
@@ -68,6 +77,7 @@ private:
     NodeIdentity identity_;
     std::shared_ptr<const Config> config_;
     std::atomic<size_t> drive_count_;
+    std::vector<std::string> secrets_;
     std::array<Claim, kControllerCount> claims_;
     DuplicateFilter duplicates_;
     std::map<std::pair<std::string, std::string>, TimedRefusal> refusals_;  // By name and address.

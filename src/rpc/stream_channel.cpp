@@ -44,9 +44,7 @@ StreamChannel::StreamChannel(const Runtime& runtime, ChannelRole role, const Cha
         close(make_error(StatusCode::kDeadlineExceeded, "no handshake within {} ms", kHandshakeTimeout / 1ms));
     });
     if (options.directory) {
-        directory_subscription_ = options.directory->subscribe(executor_, [this] {
-            if (const Status status = handshake_.check_peer(); !status.ok()) close(status);
-        });
+        directory_subscription_ = options.directory->subscribe(executor_, [this] { follow_directory(); });
     }
     if (options.on_served_array_id) reader_.allow_any_version();
     connection_->start(*this);
@@ -154,6 +152,9 @@ void StreamChannel::dispatch_message(const Message& message) {
         continue_handshake(message);
     } else if (is_reply && message.request_id >= kFirstCallId) {
         complete_call(message);
+    } else if (message.type == Authenticate::kType) {
+        handshake_.handle_renewed_proofs(message.body);
+        watch_peer_secret();
     } else {
         handler_.on_message(*this, message);
     }
@@ -171,6 +172,20 @@ void StreamChannel::continue_handshake(const Message& message) {
         reader_.allow_full_size_frames();
         handler_.on_open(*this);
     }
+}
+
+void StreamChannel::follow_directory() {
+    if (!failure_.ok()) return;
+    if (const Status status = handshake_.check_peer(); !status.ok()) return close(status);
+    handshake_.update_secrets(*this);
+    if (is_authenticated()) watch_peer_secret();
+}
+
+// The peer's proof of a new secret can still be on its way, so it gets as long as for a handshake.
+void StreamChannel::watch_peer_secret() {
+    const Status status = handshake_.check_peer_secret();
+    if (status.ok()) return handshake_timer_.cancel();
+    if (!handshake_timer_.is_pending()) handshake_timer_.start(kHandshakeTimeout, [this, status] { close(status); });
 }
 
 // During the handshake the peer is told the cause, and the handshake timer bounds the time that this takes.

@@ -49,6 +49,8 @@ private:
     void flush_batched_frames();
     void dispatch_message(const Message& message);
     void continue_handshake(const Message& message);
+    void follow_directory();
+    void watch_peer_secret();
     void report_protocol_error(const Status& error);
     void complete_call(const Message& message);
     void remove_abandoned_calls();

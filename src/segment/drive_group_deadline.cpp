@@ -25,19 +25,19 @@ void PeakLatencies::record_latency(size_t drive, Duration latency) {
     if (latency >= peak.latency || now >= peak.expiry_time) peak = {latency, now + kPeakLifetime};
 }
 
-Duration PeakLatencies::get_drive_group_peak(size_t group) const {
+Duration PeakLatencies::get_drive_group_peak(size_t drive_group) const {
     const Instant now = clock_.get_time();
     std::array<Duration, kDriveGroupSize> latencies{};
     for (size_t slot = 0; slot < kDriveGroupSize; ++slot) {
-        const Peak& peak = peaks_[group * kDriveGroupSize + slot];
+        const Peak& peak = peaks_[drive_group * kDriveGroupSize + slot];
         if (now < peak.expiry_time) latencies[slot] = peak.latency;
     }
     std::ranges::sort(latencies, std::greater());
     return latencies[kMaxFaultyDriveCount];
 }
 
-DriveGroupDeadline::DriveGroupDeadline(Executor& executor, const PeakLatencies& peaks, size_t group)
-    : clock_(executor), peaks_(peaks), drive_group_(group), start_time_(executor.get_time()), timer_(executor) {
+DriveGroupDeadline::DriveGroupDeadline(Executor& executor, const PeakLatencies& peaks, size_t drive_group)
+    : clock_(executor), peaks_(peaks), drive_group_(drive_group), start_time_(executor.get_time()), timer_(executor) {
     timer_.start(kTimeoutWithoutMajority, [this] { fail_outcomes(); });
 }
 

@@ -1,4 +1,4 @@
-// Tells a drive that is slower than its group from a group that is slow. See journal/slow-drives.md.
+// Tells a drive that is slower than its drive group from a drive group that is slow. See journal/slow-drives.md.
 #pragma once
 
 #include "io/future.h"
@@ -13,7 +13,7 @@ public:
     void record_latency(size_t drive, Duration latency);
     // Returns the third highest peak in `group`. It ignores two faulty drives, and rises when CPUs are short
     // everywhere.
-    Duration get_drive_group_peak(size_t group) const;
+    Duration get_drive_group_peak(size_t drive_group) const;
 
 private:
     struct Peak {
@@ -25,11 +25,11 @@ private:
     std::vector<Peak> peaks_;
 };
 
-// The deadline for one request to each drive of a group. It follows the time that the majority takes and the group's
-// recent peak, so neither a slow object store nor a shortage of CPU makes a drive look slow.
+// The deadline for one request to each drive of a drive group. It follows the time that the majority takes and the
+// drive group's recent peak, so neither a slow object store nor a shortage of CPU makes a drive look slow.
 class DriveGroupDeadline {
 public:
-    DriveGroupDeadline(Executor& executor, const PeakLatencies& peaks, size_t group);
+    DriveGroupDeadline(Executor& executor, const PeakLatencies& peaks, size_t drive_group);
 
     void record_completion();
     // Sets `outcome` to false at the deadline.

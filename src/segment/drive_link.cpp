@@ -11,6 +11,7 @@ constexpr uint64_t kMaxPendingBytes = 128 * kMiB;
 constexpr Duration kCloseTimeout = 3s;
 // Writes avoid a drive for as long again as it was overdue, so that a permanently slow one delays few segments.
 constexpr Duration kMaxRecoveryDuration = 500ms;
+constexpr Duration kConfirmationDelay = 50ms;
 
 Duration choose_silence_timeout(TrafficClass traffic_class) {
     return traffic_class == TrafficClass::kBulk ? 1000ms : 100ms;
@@ -20,13 +21,15 @@ Duration choose_silence_timeout(TrafficClass traffic_class) {
 
 DriveLink::DriveLink(const Runtime& runtime, const Config& config, size_t drive, TrafficClass traffic_class)
     : executor_(runtime.executor),
+      traffic_class_(traffic_class),
       silence_timeout_(choose_silence_timeout(traffic_class)),
       close_timer_(runtime.executor),
       client_(make_channel_client(runtime, make_drive_channel_options(runtime, config, drive, traffic_class), *this)) {}
 
 DriveLink::DriveLink(Executor& executor)
     : executor_(executor),
-      silence_timeout_(choose_silence_timeout(TrafficClass::kLowLatency)),
+      traffic_class_(TrafficClass::kLowLatency),
+      silence_timeout_(choose_silence_timeout(traffic_class_)),
       close_timer_(executor) {}
 
 DriveLink::State DriveLink::get_state() const {
@@ -56,6 +59,12 @@ void DriveLink::mark_overdue(uint64_t request_id) {
     if (std::exchange(pending_calls_.at(request_id).is_overdue, true) || overdue_count_++ > 0) return;
     silence_start_ = delay_start_ = executor_.get_time();
     if (!close_timer_.is_pending()) end_calls_if_silent();
+}
+
+void DriveLink::schedule_confirmation(uint64_t request_id) {
+    last_large_reply_id_ = request_id;
+    if (confirmation_timer_.is_pending()) return;
+    confirmation_timer_.start(kConfirmationDelay, [this] { channel_->send(ConfirmReplies{}, last_large_reply_id_); });
 }
 
 void DriveLink::end_calls_if_silent() {
@@ -95,12 +104,16 @@ void DriveLink::on_message(Channel& /*channel*/, const Message& message) {
         position->second.attachment.confirm_receipt();
     }
     if (message.type != MessageType::kReply) return finish_call(message.request_id, std::nullopt);
+    if (traffic_class_ == TrafficClass::kBulk && message.attachment.size() >= ConfirmReplies::kMinReplySize) {
+        schedule_confirmation(message.request_id);
+    }
     finish_call(message.request_id,
                 message.body.empty() ? message.retain_attachment() : Buffer::copy_from(message.body));
 }
 
 void DriveLink::on_close(Channel& /*channel*/, const Status& /*reason*/) {
     channel_ = nullptr;
+    confirmation_timer_.cancel();
     fail_pending_calls();
 }
 

@@ -49,6 +49,7 @@ private:
     uint64_t add_call(DriveCall& call, uint64_t transfer_size, Buffer attachment);
     void mark_overdue(uint64_t request_id);
     void finish_call(uint64_t request_id, std::optional<Buffer> attachment);
+    void schedule_confirmation(uint64_t request_id);
     void end_calls_if_silent();
     void fail_pending_calls();
 
@@ -57,6 +58,7 @@ private:
     void on_close(Channel& channel, const Status& reason) override;
 
     Executor& executor_;
+    const TrafficClass traffic_class_;
     const Duration silence_timeout_;
     absl::btree_map<uint64_t, PendingCall> pending_calls_;
     uint64_t next_request_id_ = kFirstRequestId;
@@ -66,6 +68,8 @@ private:
     Instant delay_start_;    // Valid while overdue_count_ > 0.
     Instant recovery_time_ = Instant::min();
     Timer close_timer_;
+    uint64_t last_large_reply_id_ = 0;
+    Timer confirmation_timer_{executor_};
     Channel* channel_ = nullptr;
     std::unique_ptr<ChannelClient> client_;  // Null if the channel is shared.
 };

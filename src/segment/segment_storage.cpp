@@ -14,7 +14,7 @@ namespace vdarray {
 namespace {
 
 // More would delay the replies to appends behind it.
-constexpr uint64_t kMaxSharedLinkReadSize = 9 * kKiB;
+constexpr uint64_t kMaxSharedLinkReadSize = 33 * kKiB;
 constexpr uint64_t kMaxSharedLinkPendingBytes = 256 * kKiB;
 
 class StripedSegmentStorage final : public SegmentStorage {

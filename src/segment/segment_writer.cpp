@@ -122,7 +122,7 @@ Task<> SegmentWriter::change_object(StripKey key, Buffer strip, Deletion* deleti
         --outage_upload_count_;
         outage_upload_finished_.notify_all();
     };
-    for (Backoff backoff(runtime_.random);; co_await backoff.wait()) {
+    for (Backoff backoff(runtime_.random);; co_await outage_ended_.wait_for(backoff.get_next_delay())) {
         if (deletion != nullptr && (is_denied || failure_count == deletion->max_attempt_count ||
                                     deletion->bucket_generation != runtime_.get_bucket_generation())) {
             deletion->remaining_segments.insert(key.segment);
@@ -136,6 +136,7 @@ Task<> SegmentWriter::change_object(StripKey key, Buffer strip, Deletion* deleti
         }
         const Status status =
             strip.empty() ? co_await object_store.delete_object(name) : co_await object_store.put_object(name, strip);
+        if (status.ok() && failure_count >= kFailureCountForOutage) outage_ended_.notify_all();
         if (status.ok()) co_return;
         retry_count_.Increment();
         is_denied = deletion != nullptr && absl::IsPermissionDenied(status);

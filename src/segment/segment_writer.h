@@ -11,7 +11,7 @@
 namespace vdarray {
 
 // Writes and deletes segments. Each drive is asked to change its own object. If it fails, or takes much longer than
-// the rest of its group, this thread changes the object, and the drive catches up from the live set.
+// the rest of its drive group, this thread changes the object, and the drive catches up from the live set.
 class SegmentWriter {
 public:
     // The limits and the result of SegmentStorage::delete_segments.
@@ -27,7 +27,7 @@ public:
     void add_link(std::unique_ptr<DriveLink> link) { links_.push_back(std::move(link)); }
 
     Task<> write_segment(SegmentKeys keys, SegmentData data);
-    // `segments` belong to one group.
+    // `segments` belong to one drive group.
     Task<> delete_segments(std::vector<SegmentKeys> segments, Deletion& deletion);
     const DriveLinks& get_links() const { return links_; }
 
@@ -46,6 +46,7 @@ private:
     PeakLatencies peak_latencies_;
     size_t outage_upload_count_ = 0;
     Condition outage_upload_finished_;
+    Condition outage_ended_;
     Throttle warning_throttle_;
     prometheus::Counter& written_bytes_;
     prometheus::Counter& direct_upload_count_;

@@ -5,15 +5,18 @@
 
 #include "common/buffer.h"
 #include "common/types.h"
+#include "format/versions.h"
 
 namespace vdarray {
 
-// The volume id above the block index, so that keys sort by volume and then by offset.
+// The volume id above the block index, so that keys sort by volume and then by offset. That id is the branch in the
+// write buffer, and the family in the block map.
 using BlockKey = uint64_t;
 
 constexpr unsigned kBlockIndexBits = 38;
 constexpr uint64_t kMaxAddressableVolumeSize = uint64_t{kBlockSize} << kBlockIndexBits;
-constexpr VolumeId kMaxAddressableVolumeId = (1U << (64 - kBlockIndexBits)) - 2;
+constexpr VolumeId kMaxAddressableVolumeId = kFirstDerivedBranchId - 1;
+static_assert(kMaxBranchId + 1 < 1U << (64 - kBlockIndexBits));
 
 constexpr BlockKey make_block_key(VolumeId volume, uint64_t offset) {
     return (uint64_t{volume} << kBlockIndexBits) + offset / kBlockSize;
@@ -26,6 +29,11 @@ struct KeyRange {
     BlockKey end = 0;  // Exclusive.
 
     uint64_t get_block_count() const { return end - begin; }
+    // Returns the same blocks of `target`. The range must lie within `source`.
+    KeyRange move_to_volume(VolumeId source, VolumeId target) const {
+        const BlockKey distance = make_block_key(target, 0) - make_block_key(source, 0);
+        return {begin + distance, end + distance};
+    }
     VDARRAY_FIELDS(begin, end)
 };
 
@@ -37,12 +45,14 @@ using SectorMask = uint8_t;
 constexpr size_t kSectorsPerBlock = kBlockSize / kSectorSize;
 constexpr SectorMask kAllSectors = 0xff;
 
-// A sector-aligned range of bytes.
+// A sector-aligned range of bytes of a view.
 struct VolumeRange {
-    VolumeId volume = 0;
+    BranchId volume = 0;
     uint64_t offset = 0;
     uint64_t length = 0;
+    Generation generation = kHeadGeneration;
 
+    VolumeView get_view() const { return {volume, generation}; }
     KeyRange get_overlapped_keys() const {
         return {make_block_key(volume, offset), make_block_key(volume, offset + length + kBlockSize - 1)};
     }
@@ -52,7 +62,7 @@ struct VolumeRange {
 
 // A whole block in memory that the caller keeps alive.
 struct BlockView {
-    ByteSpan data;                     // Compressed if it is shorter than kBlockSize.
+    ByteSpan data;                     // In a stored form. See store/block_codec.h.
     std::optional<uint32_t> checksum;  // CRC32C of `data`, if the source knew it.
 };
 

@@ -11,10 +11,10 @@ namespace vdarray {
 class BlockCompletion {
 public:
     // `base` writes the base run that inherits the segments of `merger`.
-    BlockCompletion(const ChunkReader& reader, const RunMerger& merger, RunWriter& base)
-        : reader_(reader), merger_(merger), base_(base) {}
+    BlockCompletion(const JobContext& context, const RunMerger& merger, RunWriter& base)
+        : context_(context), merger_(merger), base_(base) {}
 
-    // `entries` is the merger's last result.
+    // `entries` is the merger's last result, after pruning.
     Task<> read_blocks(const EntryList& entries);
     // Adds an incomplete entry of the last read_blocks call to the base run, with one new chunk for the readable ones.
     void add_entry(MapEntry entry);
@@ -22,16 +22,20 @@ public:
 
 private:
     struct CombinedBlock {
+        std::vector<ChunkLocation> chunks;  // From newest to oldest: of the entry's version, and then of its ancestors.
+        IncompleteBlock::Fallback fallback = IncompleteBlock::Fallback::kOlderEntries;  // Below `chunks`.
         BlockImage image;
-        size_t chunk_count = 0;  // The newest chunks, which `image` replaces.
+        size_t chunk_count = 0;  // The newest chunks, which `image` combines.
     };
 
-    Task<> read_block(MapEntry entry);
+    // `stack` starts with an incomplete entry.
+    CombinedBlock list_chunks(EntryStack stack) const;
+    Task<> read_block(EntryStack stack);
 
-    const ChunkReader& reader_;
+    const JobContext& context_;
     const RunMerger& merger_;
     RunWriter& base_;
-    std::map<BlockKey, CombinedBlock> blocks_;
+    std::map<std::pair<BlockKey, BlockVersion>, CombinedBlock> blocks_;
     std::set<SegmentId> unreadable_segments_;
     bool has_timed_out_ = false;
 };

@@ -5,8 +5,28 @@
 
 #include "store/run.h"
 #include "store/store_metrics.h"
+#include "store/version_tree.h"
 
 namespace vdarray {
+
+struct EntryPosition {
+    // The entries that one view sees are ordered by descending version, and then from the newest run to the oldest.
+    bool is_newer_than(const EntryPosition& other) const {
+        return version != other.version ? version > other.version : run_index < other.run_index;
+    }
+
+    BlockVersion version = 0;
+    size_t run_index = 0;
+};
+
+struct BlockLookup {
+    bool is_within_bound(EntryPosition entry) const { return !bound || bound->is_newer_than(entry); }
+
+    bool is_pending = true;
+    std::optional<EntryPosition> bound;     // Only older entries are searched.
+    std::optional<EntryPosition> position;  // Of the newest visible entry so far.
+    std::optional<ChunkAddress> address;    // Absent for a block that reads as zeros.
+};
 
 // The entries of a prefix of a requested range.
 struct MapScan {
@@ -14,18 +34,15 @@ struct MapScan {
     BlockKey end = 0;
 };
 
-struct FoundBlock {
-    ChunkAddress address;
-    size_t run_index = 0;
-};
-
 class BlockMap {
 public:
     BlockMap(const ChunkReader& reader, size_t cache_size, const StoreMetrics& metrics);
 
-    // Returns nullopt for a block that reads as zeros. Suspends only on a cache miss.
-    Task<Result<std::optional<FoundBlock>>> find_block(std::span<const RunPointer> runs, BlockKey key);
-    // Covers a non-empty prefix of `range` and reads at most one page of each run. Locations are not usable.
+    // Resolves the pending ones of `lookups`, which are of the keys from `first_key` on. Suspends only on a cache miss.
+    Task<Status> find_blocks(const RunList& runs, const VersionFilter& filter, BlockKey first_key,
+                             std::span<BlockLookup> lookups);
+    // Covers a non-empty prefix of `range`, which is of one family, and reads one page or stack of each run. Locations
+    // are not usable.
     Task<Result<MapScan>> scan_entries(const RunList& runs, KeyRange range);
     // Each call evicts a bounded number of items, so that an idle shard shrinks over several calls.
     void set_cache_size(const RunList& runs, size_t size);

@@ -11,27 +11,23 @@ namespace vdarray {
 namespace {
 
 constexpr size_t kBlocksPerStep = 32;
+constexpr size_t kMinBackgroundChunkCount = 8;  // Fewer cost the worker less than it takes to wake another thread.
+// A scan keeps to one background thread for this many bytes, so that the thread is mostly awake.
+constexpr uint64_t kBackgroundStripeSize = 4 * kMiB;
 constexpr size_t kMaxScansPerAllocationQuery = 32;
 constexpr size_t kMaxMemtableEntriesPerAllocationQuery = 1024;
 
-bool is_complete(std::span<const BlockImage> images) {
-    return std::ranges::all_of(images, [](const BlockImage& image) { return image.missing_sectors == 0; });
+// Returns null if the view reads zeros.
+const MapEntry* find_visible_block(EntryStack stack, const VersionFilter& filter) {
+    const auto entry =
+        std::ranges::find_if(stack, [&](const MapEntry& next) { return filter.is_visible(next.version); });
+    return entry == stack.end() || entry->is_tombstone() ? nullptr : &*entry;
 }
 
-Buffer assemble_range(const VolumeRange& range, std::span<const BlockImage> images) {
-    const size_t offset = range.offset % kBlockSize;
-    if (images.size() == 1 && !images.front().data.empty()) return images.front().data.get_slice(offset, range.length);
-    const Buffer blocks = Buffer::allocate(images.size() * kBlockSize);
-    uint8_t* destination = blocks.data();
-    for (const BlockImage& image : images) {
-        destination = image.data.empty() ? std::fill_n(destination, kBlockSize, 0)
-                                         : std::copy_n(image.data.data(), kBlockSize, destination);
-    }
-    return blocks.get_slice(offset, range.length);
-}
-
-std::vector<AllocationExtent> make_extents(const VolumeRange& range, const MapScan& scan) {
-    const BlockKey volume_key = make_block_key(range.volume, 0);
+// Compares the first of `filters` with the second, or with zeros if there is only one.
+std::vector<AllocationExtent> make_extents(const VolumeRange& range, const MapScan& scan,
+                                           std::span<const VersionFilter> filters) {
+    const BlockKey volume_key = make_block_key(filters.front().get_family(), 0);
     std::vector<AllocationExtent> extents;
     uint64_t position = range.offset;
     const auto extend_to = [&](BlockKey key, bool is_allocated) {
@@ -40,10 +36,11 @@ std::vector<AllocationExtent> make_extents(const VolumeRange& range, const MapSc
         if (extents.empty() || extents.back().is_allocated != is_allocated) extents.push_back({0, is_allocated});
         extents.back().length += end - std::exchange(position, end);
     };
-    for (const MapEntry& entry : scan.entries) {
-        extend_to(entry.keys.begin, false);
-        extend_to(entry.keys.end, !entry.is_tombstone());
-    }
+    visit_stacks(scan.entries, [&](EntryStack stack) {
+        const MapEntry* base_block = filters.size() > 1 ? find_visible_block(stack, filters.back()) : nullptr;
+        extend_to(stack.front().keys.begin, false);
+        extend_to(stack.front().keys.end, find_visible_block(stack, filters.front()) != base_block);
+    });
     extend_to(scan.end, false);
     return extents;
 }
@@ -54,127 +51,217 @@ Status make_data_loss_error(const VolumeRange& range) {
                       range.offset, range.length);
 }
 
+Status make_removed_view_error(VolumeView view) {
+    return make_error(StatusCode::kNotFound, "branch={} has no view with generation={}", view.branch, view.generation);
+}
+
 }  // namespace
 
-BlockReader::BlockReader(const StoreOptions& options, const StoreMetrics& metrics, WriteBuffer& buffer,
-                         LogReplay& replay, Manifest& manifest)
+BlockReader::BlockReader(const StoreOptions& options, JobRunner& jobs, WriteBuffer& buffer, LogReplay& replay,
+                         Manifest& manifest)
     : log_(options.log),
-      metrics_(metrics),
+      cipher_(options.cipher),
+      jobs_(jobs),
+      bulk_read_threads_(options.bulk_read_threads),
       buffer_(buffer),
       replay_(replay),
       manifest_(manifest),
       chunk_reader_{.storage = options.storage, .shard = options.address, .has_retry_limit = true},
-      map_(chunk_reader_, options.map_cache_size, metrics) {}
+      map_(chunk_reader_, options.map_cache_size, jobs.get_metrics()) {}
 
 void BlockReader::set_map_cache_size(size_t size) {
     if (manifest_.is_open()) map_.set_cache_size(*manifest_.get_runs(), size);
 }
 
-Task<Result<Buffer>> BlockReader::read_range(VolumeRange range) {
-    const BlockImages images = co_await read_blocks(range, std::numeric_limits<Sequence>::max());
-    if (!is_complete(images) || std::ranges::any_of(images, &BlockImage::lost_sectors))
-        co_return make_data_loss_error(range);
-    co_return assemble_range(range, images);
+Task<Result<Buffer>> BlockReader::read_range(VolumeRange range, TrafficClass traffic_class) {
+    Result<Buffer> data;
+    int not_found_count = 0;
+    for (bool should_try = true; should_try;) {
+        const uint64_t merge_count = manifest_.get_merge_count();
+        BlockFetch fetch;
+        if (const Status status = co_await plan_fetch(range, std::numeric_limits<Sequence>::max(), fetch);
+            !status.ok()) {
+            data = status;
+        } else if (traffic_class == TrafficClass::kBulk && fetch.identities.size() >= kMinBackgroundChunkCount) {
+            data = co_await fetch_range_in_background(std::move(fetch), range);
+        } else {
+            data = co_await fetch_range(chunk_reader_, cipher_, std::move(fetch), range);
+        }
+        should_try = !data.ok() && co_await is_retryable(data.status(), merge_count, not_found_count);
+    }
+    // A merge can have dropped versions of the view during the read.
+    if (is_view_removed(range.get_view())) co_return make_removed_view_error(range.get_view());
+    if (!data.ok() || data->empty()) co_return make_data_loss_error(range);
+    co_return data;
 }
 
-Task<BlockReader::BlockImages> BlockReader::read_blocks(VolumeRange range, Sequence last_sequence) {
+Task<Result<Buffer>> BlockReader::fetch_range_in_background(BlockFetch fetch, VolumeRange range) const {
+    const BackgroundThread& thread =
+        bulk_read_threads_[(range.volume + range.offset / kBackgroundStripeSize) % bulk_read_threads_.size()];
+    return run_task_on(*thread.tasks,
+                       [reader = ChunkReader{*thread.storage, chunk_reader_.shard, chunk_reader_.has_retry_limit},
+                        cipher = thread.cipher, fetch = std::move(fetch),
+                        range]() mutable { return fetch_range(reader, *cipher, std::move(fetch), range); });
+}
+
+Task<> BlockReader::read_blocks(std::span<const BlockKey> keys, Sequence last_sequence, std::span<BlockImage> images) {
+    for (int not_found_count = 0;;) {
+        const uint64_t merge_count = manifest_.get_merge_count();
+        Result<BlockFetch::Images> result = co_await try_read_blocks(keys, last_sequence, images);
+        if (result.ok()) {
+            std::ranges::move(*result, images.begin());
+            co_return;
+        }
+        if (keys.size() > 1) break;
+        if (!co_await is_retryable(result.status(), merge_count, not_found_count)) co_return;
+    }
+    // One unreadable chunk fails a whole fetch, and must not take the other blocks with it.
+    for (size_t index = 0; index < keys.size();) {
+        std::vector<Task<>> reads;
+        for (; index < keys.size() && reads.size() < kBlocksPerStep; ++index) {
+            reads.push_back(read_blocks(keys.subspan(index, 1), last_sequence, images.subspan(index, 1)));
+        }
+        co_await await_all(std::move(reads));
+        co_await sleep_for(0ns);
+    }
+}
+
+Task<Result<BlockFetch::Images>> BlockReader::try_read_blocks(std::span<const BlockKey> keys, Sequence last_sequence,
+                                                              std::span<const BlockImage> images) {
+    BlockFetch fetch;
+    fetch.images.reserve(keys.size());
+    for (size_t index = 0; index < keys.size(); ++index) {
+        const VolumeRange range{get_block_volume(keys[index]), get_block_offset(keys[index]), kBlockSize};
+        CO_RETURN_IF_ERROR(co_await plan_fetch(range, last_sequence, fetch, images[index].missing_sectors));
+        if (fetch.images.size() % kBlocksPerStep == 0) co_await sleep_for(0ns);
+    }
+    if (fetch.identities.size() < kMinBackgroundChunkCount)
+        co_return co_await fetch_images(chunk_reader_, cipher_, std::move(fetch));
+    co_return co_await jobs_.run_job([fetch = std::move(fetch)](const JobContext& context) {
+        return fetch_images(context.reader, context.cipher, fetch);
+    });
+}
+
+Task<Status> BlockReader::plan_fetch(VolumeRange range, Sequence last_sequence, BlockFetch& fetch, SectorMask sectors) {
     if (!replay_.has_all_headers()) co_await replay_.wait_for_headers();
     const KeyRange keys = range.get_overlapped_keys();
-    FetchedRecords fetched;
-    for (int not_found_count = 0;;) {
-        BlockImages images(keys.get_block_count());
+    const size_t first_index = fetch.images.size();
+    fetch.images.resize(first_index + keys.get_block_count());
+    const std::span images = std::span(fetch.images).subspan(first_index);
+    const std::optional<VersionFilter> filter = jobs_.get_version_tree()->make_filter(range.get_view());
+    if (!filter) co_return Status();
+    for (FetchedRecords fetched;;) {
         for (size_t index = 0; index < images.size(); ++index) {
-            images[index].missing_sectors = range.get_sectors(keys.begin + index);
+            images[index] = {.missing_sectors =
+                                 static_cast<SectorMask>(range.get_sectors(keys.begin + index) & sectors)};
         }
-        buffer_.fill_blocks(keys.begin, images, last_sequence, fetched);
+        buffer_.fill_blocks(*filter, range.offset, images, last_sequence, fetched);
         if (!fetched.missing_sequences.empty()) {
             co_await buffer_.fetch_missing_records(fetched);
             continue;
         }
-        if (is_complete(images)) co_return images;
-        if (!manifest_.is_open() || manifest_.is_loading()) {
-            if (co_await try_open_manifest()) continue;
-            co_return images;
-        }
-        const std::shared_ptr<const RunList> runs = manifest_.get_runs();
-        const uint64_t merge_count = manifest_.get_merge_count();
-        const Status status = co_await fill_from_segments(*runs, keys.begin, images);
-        if (status.ok() || !co_await is_retryable(status, merge_count, not_found_count)) co_return images;
+        if (std::ranges::none_of(images, &BlockImage::missing_sectors)) co_return Status();
+        if (manifest_.is_open() && !manifest_.is_loading()) break;
+        if (!co_await try_open_manifest()) co_return Status();
     }
-}
 
-Task<Status> BlockReader::fill_from_segments(const RunList& runs, BlockKey first_key, std::span<BlockImage> images) {
-    std::vector<ChunkIdentity> identities;
-    for (size_t index = 0; index < images.size(); ++index) {
-        if ((index + 1) % kBlocksPerStep == 0) co_await sleep_for(0ns);
-        if (images[index].missing_sectors == 0) continue;
-        const Result<std::optional<FoundBlock>> found = co_await map_.find_block(runs, first_key + index);
-        CO_RETURN_IF_ERROR(found.status());
-        if (found->has_value()) {
-            identities.push_back({(*found)->address, first_key + index});
-        } else {
-            images[index].fill_zeros();
+    const std::shared_ptr<const RunList> runs = manifest_.get_runs();
+    fetch.identities.reserve(images.size());
+    for (size_t first = 0; first < images.size(); first += kBlocksPerStep) {
+        if (first > 0) co_await sleep_for(0ns);
+        const BlockKey first_key = make_block_key(filter->get_family(), range.offset) + first;
+        absl::InlinedVector<BlockLookup, 4> lookups(std::min(kBlocksPerStep, images.size() - first));
+        for (size_t index = 0; index < lookups.size(); ++index) {
+            lookups[index].is_pending = images[first + index].missing_sectors != 0;
         }
-    }
-    if (identities.empty()) co_return Status();
-    const Result<std::vector<Chunk>> chunks = co_await chunk_reader_.read_chunks(identities);
-    CO_RETURN_IF_ERROR(chunks.status());
-    for (size_t index = 0; index < identities.size(); ++index) {
-        if ((index + 1) % kBlocksPerStep == 0) co_await sleep_for(0ns);
-        const BlockKey key = identities[index].key;
-        BlockImage& image = images[key - first_key];
-        CO_RETURN_IF_ERROR(decode_block((*chunks)[index].bytes, image));
-        if (image.missing_sectors != 0) CO_RETURN_IF_ERROR(co_await fill_from_older_chunks(runs, key, image));
+        CO_RETURN_IF_ERROR(co_await map_.find_blocks(*runs, *filter, first_key, lookups));
+        for (size_t index = 0; index < lookups.size(); ++index) {
+            BlockImage& image = images[first + index];
+            if (const std::optional<ChunkAddress>& address = lookups[index].address; !address) {
+                image.fill_zeros();
+            } else if (is_incomplete_block_length(address->length)) {
+                CO_RETURN_IF_ERROR(
+                    co_await fill_from_incomplete_block(*runs, *filter, first_key + index, lookups[index], image));
+            } else {
+                fetch.identities.push_back({*address, first_key + index});
+                fetch.image_indexes.push_back(first_index + first + index);
+            }
+        }
     }
     co_return Status();
 }
 
-Task<Status> BlockReader::fill_from_older_chunks(std::span<const RunPointer> runs, BlockKey key, BlockImage& image) {
-    for (bool is_newest = true;; is_newest = false) {
-        const Result<std::optional<FoundBlock>> found = co_await map_.find_block(runs, key);
-        CO_RETURN_IF_ERROR(found.status());
-        if (!found->has_value()) break;
-        const auto& [address, run_index] = **found;
-        if (!is_newest) CO_RETURN_IF_ERROR(co_await fill_from_chunk(chunk_reader_, {address, key}, image));
-        if (image.missing_sectors == 0) co_return Status();
-        const RunFooter& footer = runs[run_index]->footer;
-        const IncompleteBlock block = footer.get_incomplete_block(key);
-        for (const ChunkLocation& location : block.older_chunks) {
-            CO_RETURN_IF_ERROR(co_await fill_from_chunk(chunk_reader_, {footer.get_address(location), key}, image));
+Task<Status> BlockReader::fill_from_incomplete_block(const RunList& runs, const VersionFilter& filter, BlockKey key,
+                                                     BlockLookup lookup, BlockImage& image) {
+    while (lookup.address) {
+        const RunFooter& footer = runs[lookup.position->run_index]->footer;
+        const IncompleteBlock block = footer.get_incomplete_block(key, lookup.position->version);
+        std::vector<ChunkAddress> addresses{*lookup.address};
+        for (const ChunkLocation& location : block.older_chunks) addresses.push_back(footer.get_address(location));
+        for (const ChunkAddress& address : addresses) {
+            CO_RETURN_IF_ERROR(co_await fill_from_chunk(chunk_reader_, {address, key}, cipher_, image));
             if (image.missing_sectors == 0) co_return Status();
         }
-        if (block.fallback == IncompleteBlock::Fallback::kZeros) break;
-        if (block.fallback != IncompleteBlock::Fallback::kOlderRuns) {
-            co_return make_error(StatusCode::kDataLoss, "block key={} was stored with lost sectors", key);
-        }
-        runs = runs.subspan(run_index + 1);
+        if (block.fallback == IncompleteBlock::Fallback::kNone) image.mark_sectors_lost(kAllSectors);
+        if (block.fallback != IncompleteBlock::Fallback::kOlderEntries) break;
+        lookup = {.bound = lookup.position};
+        CO_RETURN_IF_ERROR(co_await map_.find_blocks(runs, filter, key, {&lookup, 1}));
     }
     image.fill_zeros();
     co_return Status();
 }
 
-Task<Result<std::vector<AllocationExtent>>> BlockReader::get_allocation(VolumeRange range) {
-    // A copying tool would write zeros for a range that is reported as unallocated.
-    if (is_map_lost(chunk_reader_.shard, make_block_key(range.volume, 0))) {
+Task<Result<std::vector<AllocationExtent>>> BlockReader::get_changes(VolumeRange range,
+                                                                     std::optional<VolumeView> base_view) {
+    std::vector<VolumeView> views{range.get_view()};
+    if (base_view) views.push_back(*base_view);
+    std::vector<VersionFilter> filters;
+    for (const VolumeView view : views) {
+        std::optional<VersionFilter> filter = jobs_.get_version_tree()->make_filter(view);
+        if (!filter) co_return make_removed_view_error(view);
+        filters.push_back(*std::move(filter));
+    }
+    Result<std::vector<AllocationExtent>> extents = co_await compare_views(range, filters);
+    for (const VolumeView view : views) {
+        if (is_view_removed(view)) co_return make_removed_view_error(view);
+    }
+    co_return extents;
+}
+
+Task<Result<std::vector<AllocationExtent>>> BlockReader::compare_views(VolumeRange range,
+                                                                       std::span<const VersionFilter> filters) {
+    const VolumeId family = filters.front().get_family();
+    const KeyRange keys = range.get_overlapped_keys().move_to_volume(range.volume, family);
+    // A copying tool would skip a range that is reported as unchanged, or write zeros for an unallocated one.
+    if (is_map_lost(chunk_reader_.shard, keys.begin) || filters.back().get_family() != family) {
         co_return std::vector{AllocationExtent{range.length, true}};
     }
     co_await replay_.wait_for_headers();
     if (!co_await try_open_manifest()) co_return make_data_loss_error(range);
     for (int not_found_count = 0;;) {
         const uint64_t merge_count = manifest_.get_merge_count();
-        const Result<MapScan> scan = co_await scan_snapshot(range.get_overlapped_keys());
-        if (scan.ok()) co_return make_extents(range, *scan);
+        const Result<MapScan> scan = co_await scan_entries(keys, filters);
+        if (scan.ok()) co_return make_extents(range, *scan, filters);
         if (!co_await is_retryable(scan.status(), merge_count, not_found_count)) co_return make_data_loss_error(range);
     }
 }
 
-Task<Result<MapScan>> BlockReader::scan_snapshot(KeyRange range) {
+Task<Result<MapScan>> BlockReader::scan_entries(KeyRange range, std::span<const VersionFilter> filters) {
     const WriteBuffer::MemtableQueue memtables = buffer_.get_memtables();
     const std::shared_ptr<const RunList> runs = manifest_.get_runs();
+    const VolumeId family = filters.front().get_family();
     std::vector<EntryList> lists;
     for (auto memtable = memtables.rbegin(); memtable != memtables.rend(); ++memtable) {
-        lists.push_back((*memtable)->collect_entries(range, kMaxMemtableEntriesPerAllocationQuery));
-        co_await sleep_for(0ns);
+        BranchId scanned_branch = 0;
+        for (const VersionFilter& filter : filters) {
+            const BranchId branch = filter.find_visible_branch((*memtable)->get_generation());
+            if (branch == 0 || std::exchange(scanned_branch, branch) == branch) continue;
+            KeyRange keys = range.move_to_volume(family, branch);
+            lists.push_back((*memtable)->collect_entries(keys, kMaxMemtableEntriesPerAllocationQuery));
+            for (MapEntry& entry : lists.back()) entry.keys = entry.keys.move_to_volume(branch, family);
+            range = keys.move_to_volume(branch, family);
+            co_await sleep_for(0ns);
+        }
     }
     EntryList& flushed = lists.emplace_back();
     BlockKey end = range.begin;
@@ -200,7 +287,7 @@ Task<bool> BlockReader::is_retryable(Status error, uint64_t merge_count, int& no
     co_await log_.confirm_epoch();
     if (has_merged || absl::IsUnavailable(error)) co_return true;
     if (absl::IsNotFound(error) && ++not_found_count < ChunkReader::kNotFoundAttemptCount) co_return true;
-    metrics_.read_errors.Increment();
+    jobs_.get_metrics().read_errors.Increment();
     if (!std::exchange(has_logged_error_, true)) {
         spdlog::error("shard {}: flushed data is unreadable: {}", chunk_reader_.shard.shard, get_message(error));
     }

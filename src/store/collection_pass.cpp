@@ -4,6 +4,8 @@
 
 #include "common/bytes.h"
 #include "store/block_completion.h"
+#include "store/family_usage_counter.h"
+#include "store/version_pruner.h"
 #include "store/victim_selection.h"
 
 namespace vdarray {
@@ -56,29 +58,30 @@ public:
                  .is_base = input.input_run_count == 0,
                  .inherited_segments = merger_.get_uncounted_segments(),
                  .min_pipeline_bytes = input.plan.min_pipeline_bytes,
-                 .partial_run = runs.partial_base}),
+                 .partial_run = runs.partial_base,
+                 .dropped_families = merger_.get_dropped_families()}),
           relocation_(context, context.metrics.collection,
                       {.tier = kBottomTier,
                        .placement = progress_.is_rebalancing ? Placement::kRebalancing : Placement::kProportional,
                        .min_pipeline_bytes = input.plan.min_pipeline_bytes,
                        .partial_run = runs.partial_relocation}),
-          completion_(context.reader, merger_, base_),
-          candidate_blocks_(merger_.get_segments().size()),
+          completion_(context, merger_, base_),
           output_{.unreadable_segments = input.unreadable_segments} {}
 
     Task<Result<PassOutput>> run_step() {
         base_.set_input_run_count(input_.input_run_count);
         if (runs_.partial_base) reserve_relocation_space(/*is_last_step=*/false);
-        CO_RETURN_IF_ERROR(co_await mark_live_blocks(select_candidates()));
+        const std::vector<bool> is_candidate = select_candidates();
+        CO_RETURN_IF_ERROR(co_await mark_live_blocks(is_candidate));
         output_.unreadable_segments.merge(std::set(completion_.get_unreadable_segments()));
-        is_relocated_.resize(blocks_.size());
         const bool is_last_step = progress_.next_key == kAllKeys.end;
-        if (is_last_step && !runs_.partial_base) progress_.victims = select_marked_victims();
+        if (is_last_step && !runs_.partial_base) progress_.victims = select_marked_victims(is_candidate);
         reserve_relocation_space(is_last_step);
         co_await relocate_victims();
         co_await write_relocation_run();
         MergeOutput& merge = output_.merge;
         merge.is_partial = !is_last_step;
+        merge.pruned_block_counts = progress_.pruned_block_counts;
         if (is_last_step) {
             merge.relocation_run = relocation_.finish_run(merge.released_segments);
             merge.merged_run = base_.finish_run(merge.released_segments);
@@ -96,6 +99,7 @@ private:
     struct LiveBlock {
         BlockKey key = 0;
         ChunkLocation location;  // Refers to the segments of `relocation_` if `is_relocated_`, else of `base_`.
+        BlockVersion version = 0;
     };
     struct PendingRead {
         std::span<const uint32_t> block_indexes;  // Of one victim.
@@ -134,30 +138,41 @@ private:
         return is_candidate;
     }
 
-    Task<Status> mark_live_blocks(std::vector<bool> is_candidate) {
+    Task<Status> mark_live_blocks(const std::vector<bool>& is_candidate) {
+        uint64_t max_block_count = 0;
+        for (const SegmentUsage& segment : merger_.get_segments()) max_block_count += segment.live_block_count;
+        blocks_.reserve(std::min(max_block_count, input_.plan.max_step_block_count));
         merger_.set_key_range({progress_.next_key, kAllKeys.end});
         progress_.next_key = kAllKeys.end;
+        VersionPruner pruner(*context_.version_tree, context_.reader.shard, base_.is_base());
+        FamilyUsageCounter usage_counter(*context_.version_tree, base_.get_footer().families);
         while (!merger_.is_finished() && progress_.next_key == kAllKeys.end) {
-            const Result<EntryList> entries = co_await merger_.read_next_entries();
+            Result<EntryList> entries = co_await merger_.read_next_entries();
             CO_RETURN_IF_ERROR(entries.status());
+            pruner.prune_entries(*entries);
             co_await completion_.read_blocks(*entries);
-            mark_entries(*entries, is_candidate);
+            usage_counter.add_entries(std::span(*entries).first(mark_entries(*entries, is_candidate)));
             co_await base_.yield_thread();
         }
+        for (const auto& [family, count] : pruner.get_pruned_block_counts())
+            progress_.pruned_block_counts[family] += count;
+        base_.set_family_usages(usage_counter.take_usages());
         co_return Status();
     }
 
-    // Sets `progress_.next_key` if the step reaches its limit. The base run stores the progress and omits tombstones,
-    // so the step continues until that run has an entry.
-    void mark_entries(const EntryList& entries, const std::vector<bool>& is_candidate) {
+    // Returns the number of entries that this step takes. If it reaches its limit, sets `progress_.next_key`. The base
+    // run stores the progress, so the step continues until that run has an entry.
+    size_t mark_entries(const EntryList& entries, const std::vector<bool>& is_candidate) {
         const uint64_t limit = input_.plan.max_step_block_count;
-        for (const MapEntry& entry : entries) {
+        for (size_t index = 0; index < entries.size(); ++index) {
+            const MapEntry& entry = entries[index];
+            const bool starts_stack = index == 0 || entries[index - 1].keys.begin != entry.keys.begin;
             const bool is_marked = !entry.is_tombstone() && is_candidate[entry.location.segment_index];
             const bool is_at_limit =
-                (is_marked && blocks_.size() == limit) || ++merged_entry_count_ > kMergedEntriesPerBlock * limit;
-            if (is_at_limit && base_.get_footer().entry_count > 0) {
+                ++merged_entry_count_ > kMergedEntriesPerBlock * limit || blocks_.size() + is_marked > limit;
+            if (is_at_limit && starts_stack && merged_entry_count_ > 1) {
                 progress_.next_key = entry.keys.begin;
-                return;
+                return index;
             }
             if (entry.is_incomplete()) {
                 completion_.add_entry(entry);
@@ -165,17 +180,35 @@ private:
             }
             base_.add_entry(entry);
             if (!is_marked) continue;
-            candidate_blocks_[entry.location.segment_index].push_back(blocks_.size());
-            blocks_.push_back({entry.keys.begin, entry.location});
+            if (!starts_stack) relocation_.mark_versions_superseded();
+            blocks_.push_back({entry.keys.begin, entry.location, entry.version});
         }
+        return entries.size();
     }
 
     // Uses the exact counts of this merge.
-    std::vector<uint32_t> select_marked_victims() const {
-        const auto segments = std::span(base_.get_footer().segments).first(candidate_blocks_.size());
+    std::vector<uint32_t> select_marked_victims(const std::vector<bool>& is_candidate) const {
+        const auto segments = std::span(base_.get_footer().segments).first(is_candidate.size());
         std::vector<uint32_t> candidates = rank_segments(segments, input_.unreadable_segments);
-        std::erase_if(candidates, [this](uint32_t index) { return candidate_blocks_[index].empty(); });
+        std::erase_if(candidates, [&](uint32_t index) { return !is_candidate[index]; });
         return select_victims(context_.reader.shard, input_.plan, segments, candidates);
+    }
+
+    // Removes the other candidates' blocks from `blocks_`. Returns indexes into it, by inherited segment.
+    std::vector<std::vector<uint32_t>> group_victim_blocks() {
+        std::vector<uint8_t> is_victim(merger_.get_segments().size());
+        for (const uint32_t victim : progress_.victims) is_victim[victim] = 1;
+        size_t count = 0;
+        for (const LiveBlock& block : blocks_) {
+            blocks_[count] = block;
+            count += is_victim[block.location.segment_index];
+        }
+        blocks_.resize(count);
+        is_relocated_.resize(count);
+        std::vector<std::vector<uint32_t>> indexes(is_victim.size());
+        for (uint32_t index = 0; index < count; ++index)
+            indexes[blocks_[index].location.segment_index].push_back(index);
+        return indexes;
     }
 
     uint64_t sum_victim_live_bytes(std::span<const SegmentUsage> segments) const {
@@ -193,10 +226,14 @@ private:
     }
 
     Task<> relocate_victims() {
+        const std::vector<std::vector<uint32_t>> victim_blocks = group_victim_blocks();
+        uint64_t step_bytes = 0;
+        for (const LiveBlock& block : blocks_) step_bytes += block.location.length + kChunkTrailerSize;
+        relocation_.set_expected_size(step_bytes);
         TaskScope scope(context_.executor);
         std::deque<PendingRead> reads;
         for (const uint32_t victim : progress_.victims) {
-            for (std::span<const uint32_t> remaining = candidate_blocks_[victim]; !remaining.empty();) {
+            for (std::span<const uint32_t> remaining = victim_blocks[victim]; !remaining.empty();) {
                 const auto block_indexes = remaining.first(std::min(remaining.size(), kBlocksPerRead));
                 remaining = remaining.subspan(block_indexes.size());
                 reads.push_back({block_indexes, start_task(scope, read_blocks(block_indexes))});
@@ -250,7 +287,7 @@ private:
             if ((index + 1) % kEntriesAddedPerYield == 0) co_await relocation_.yield_thread();
             if (!is_relocated_[index]) continue;
             const LiveBlock& block = blocks_[index];
-            relocation_.add_entry({{block.key, block.key + 1}, block.location});
+            relocation_.add_entry({{block.key, block.key + 1}, block.location, block.version});
         }
     }
 
@@ -278,9 +315,8 @@ private:
     RunWriter relocation_;
     BlockCompletion completion_;
     bool has_read_timed_out_ = false;
-    std::deque<LiveBlock> blocks_;  // Of the candidates, in key order.
+    std::vector<LiveBlock> blocks_;  // Of the candidates, in key order.
     std::vector<bool> is_relocated_;
-    std::vector<std::vector<uint32_t>> candidate_blocks_;  // Indexes into `blocks_`, by inherited segment.
     PassOutput output_;
 };
 

@@ -17,17 +17,24 @@ constexpr double kPeakShareOfWriteBuffer = 0.25;
 // and the storage latency, and by Little's law so are the unflushed bytes.
 // Above 75% fill they also follow the write amplification, which is about inversely proportional to the spare space.
 constexpr double kReserveBytesPerUnflushedByte = 4;
-// The pass of a large shard takes minutes, so the bytes flushed during it decide.
+// A backlog raises the unflushed bytes too, and must not raise write amplification much when the CPUs are short.
+constexpr double kMaxBacklogReserveFraction = 0.13;  // Of the spare space.
+// With a large shard or a slow object store, the bytes flushed during a pass and its deletions decide.
 constexpr double kReserveBytesPerPassByte = 2;
-constexpr double kMaxReserveFraction = 0.28;  // Of the spare space. A reserve raises write amplification.
+constexpr double kMaxReserveFraction = 0.28;  // Of the spare space.
 
 // Busy shards overcommit the spare space that idle ones leave unused, which shows as a low stored fraction.
 constexpr double kOvercommitGain = 3;
 constexpr double kStoredBytesWeight = 1.0 / 8;  // Gives a share to a shard whose live bytes are not known yet.
 // The garbage that accumulates between passes, as a mean fraction of the allowance. Each pass merges the whole map.
-constexpr double kPassGarbageFraction = 0.14;
+constexpr double kPassGarbageFraction = 0.1;
+constexpr double kMaxJitterFactor = 1.5;
+// A pass also has a fixed cost of about 60 requests, so a small shard accumulates the least of these.
+constexpr double kEfficientPassSegmentCount = 2.5;
+constexpr double kEfficientPassAllowanceFraction = 0.4;
+constexpr double kEfficientPassCapacityFraction = 0.001;
 // A shard with a larger share of the pool makes smaller passes, because the other shards cannot average them out.
-constexpr double kMaxPassShare = 0.33;
+constexpr double kMaxPassShare = 0.462;
 // For the same reason it leaves room for the peak at the end of a pass, when its survivors are stored twice.
 constexpr double kPeakBytesPerReclaimedByte = 2;
 // A running pass counts as stored, so only the passes that start within one heartbeat divide the same free space.
@@ -53,6 +60,18 @@ constexpr size_t kMinUpperSegmentCount = 64;
 constexpr size_t kMinSmallSegmentCount = 16;
 constexpr double kMaxSmallSegmentFraction = 1.0 / 16;
 
+// One pass encrypts this many segments plus this fraction of the shard. The cooldown then leaves time for other work.
+constexpr size_t kMinEncryptedSegmentCount = 4;
+constexpr double kEncryptedFraction = 1.0 / 16;
+
+double get_free_bytes(const PoolSpace& pool) {
+    return std::max(0.0, 1 - get_stored_fraction(pool)) * pool.capacity_bytes;
+}
+
+double get_live_fraction(const PoolSpace& pool) {
+    return std::min(kMaxVictimLiveFraction, 1.0 * pool.usage.live_bytes / pool.capacity_bytes);
+}
+
 double get_shard_share(const ShardSummary& shard, const PoolSpace& pool) {
     const double weight = shard.live_bytes + kStoredBytesWeight * shard.stored_bytes;
     return weight / std::max(weight, pool.usage.live_bytes + kStoredBytesWeight * pool.usage.stored_bytes);
@@ -71,17 +90,24 @@ double get_garbage_allowance(const CollectionInput& input, double share) {
     const double spare_bytes =
         share * std::max(0.0, (kTargetStoredFraction + buffered_fraction + overcommit_fraction) * pool.capacity_bytes -
                                   pool.usage.live_bytes);
-    const double live_fraction = std::min(kMaxVictimLiveFraction, 1.0 * pool.usage.live_bytes / pool.capacity_bytes);
-    const double reserve_factor = std::max(kReserveBytesPerUnflushedByte, 1 / (1 - live_fraction));
-    const double pipeline_bytes = std::max(share * reserve_factor * input.mean_pool_unflushed_bytes,
-                                           kReserveBytesPerPassByte * input.bytes_flushed_during_pass);
+    const double reserve_factor = std::max(kReserveBytesPerUnflushedByte, 1 / (1 - get_live_fraction(pool)));
+    const double pipeline_bytes = std::max(
+        std::min(share * reserve_factor * input.mean_pool_unflushed_bytes, kMaxBacklogReserveFraction * spare_bytes),
+        kReserveBytesPerPassByte * input.bytes_flushed_during_pass + input.bytes_flushed_during_deletion);
     const double peak_fraction = share * kPeakBytesPerReclaimedByte * get_pass_garbage_fraction(share);
     return (1 - peak_fraction) * spare_bytes - std::min(pipeline_bytes, kMaxReserveFraction * spare_bytes);
 }
 
+double get_pass_garbage_bytes(const CollectionInput& input, double share, double allowance) {
+    const double efficient_bytes = std::min({kEfficientPassSegmentCount * input.segment_block_capacity * kBlockSize,
+                                             kEfficientPassAllowanceFraction * allowance,
+                                             kEfficientPassCapacityFraction * input.pool.capacity_bytes});
+    return std::max(get_pass_garbage_fraction(share) * allowance, efficient_bytes);
+}
+
 // Survivors are stored twice until their victims are deleted, so passes divide the pool's free space among them.
 uint64_t get_relocation_budget(const ShardSummary& shard, const PoolSpace& pool, double share) {
-    const double free_bytes = std::max(0.0, 1 - get_stored_fraction(pool)) * pool.capacity_bytes;
+    const double free_bytes = get_free_bytes(pool);
     const double pool_budget =
         std::min({kRelocationOvercommit * free_bytes, free_bytes / 2 + kMaxOvercommitFraction * pool.capacity_bytes,
                   free_bytes + kMaxOverflowBytes});
@@ -99,6 +125,24 @@ uint64_t count_excess_upper_blocks(const ShardSummary& shard, uint64_t shadowed_
 uint64_t get_mean_block_size(const ShardSummary& shard) {
     if (shard.bottom_entry_count == 0) return kBlockSize;
     return std::min<uint64_t>(kBlockSize, shard.live_bytes / shard.bottom_entry_count);
+}
+
+// If the budget of `plan` is too small to reclaim `garbage_bytes`, the pass instead starts with a sufficient one, but
+// with a probability that keeps the expected total of all shards. Otherwise passes would shrink when space is scarce.
+std::optional<CollectionPlan> admit_pass(const CollectionInput& input, CollectionPlan plan, double garbage_bytes) {
+    const double live_fraction = get_live_fraction(input.pool);
+    const double survivors_per_garbage_byte = live_fraction * live_fraction / (1 - live_fraction);  // A fit.
+    const double required_bytes =
+        std::min(survivors_per_garbage_byte * garbage_bytes, kMaxRelocationShare * get_free_bytes(input.pool));
+    if (input.start_draw * required_bytes > plan.max_relocated_bytes) return std::nullopt;
+    plan.max_relocated_bytes = std::max<uint64_t>(plan.max_relocated_bytes, required_bytes);
+    return plan;
+}
+
+// True if the removal of volumes and snapshots frees more than a pass writes to the map, or space that is needed.
+bool is_release_significant(const ShardSummary& shard, const PoolSpace& pool) {
+    constexpr uint64_t kMapBytesPerEntry = 8;
+    return shard.released_bytes > (is_pool_nearly_full(pool) ? 0 : kMapBytesPerEntry * shard.bottom_entry_count);
 }
 
 // True if the block map needs a full merge, whatever the garbage.
@@ -149,13 +193,14 @@ uint64_t CollectionPlan::get_bytes_to_reclaim(uint64_t garbage_bytes, uint64_t l
 
 std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     const auto& [shard, history, pool, mean_pool_unflushed_bytes, segment_block_capacity, pending_deletion_bytes,
-                 is_idle, is_cooldown_over, jitter, small_segment_count, bytes_to_move, bytes_flushed_during_pass,
-                 write_buffer_size] = input;
+                 is_idle, is_cooldown_over, jitter, start_draw, small_segment_count, bytes_to_move,
+                 bytes_flushed_during_pass, bytes_flushed_during_deletion, write_buffer_size,
+                 has_plaintext_to_encrypt] = input;
     if (shard.stored_bytes == 0 || pool.capacity_bytes == 0) return std::nullopt;
     const auto is_gain = [&](uint64_t bytes, double fraction) { return bytes >= fraction * shard.stored_bytes; };
     const double share = get_shard_share(shard, pool);
     const double mean_garbage_bytes = get_garbage_allowance(input, share);
-    const double pass_garbage_bytes = get_pass_garbage_fraction(share) * mean_garbage_bytes;
+    const double pass_garbage_bytes = get_pass_garbage_bytes(input, share, mean_garbage_bytes);
     CollectionPlan plan{.garbage_allowance = static_cast<uint64_t>(mean_garbage_bytes - pass_garbage_bytes / 2),
                         .max_relocated_bytes = get_relocation_budget(shard, pool, share)};
 
@@ -176,11 +221,17 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
         plan.max_relocated_bytes = std::max(plan.max_relocated_bytes, segment_size);
     }
 
+    if (has_plaintext_to_encrypt) {
+        plan.bytes_to_encrypt = kMinEncryptedSegmentCount * segment_size + kEncryptedFraction * shard.stored_bytes;
+    }
+
     // Until a pass has merged them, upper runs are assumed to consist of overwrites.
     const uint64_t garbage_bytes = shard.stored_bytes - shard.live_bytes;
-    if (garbage_bytes > plan.garbage_allowance + (0.5 + jitter) * pass_garbage_bytes &&
+    if (garbage_bytes > plan.garbage_allowance + (kMaxJitterFactor - 1 + jitter) * pass_garbage_bytes &&
         is_gain(shard.upper_stored_bytes + history.reclaimable_bytes, kMinUrgentGain)) {
-        return plan;
+        return admit_pass(
+            input, plan,
+            std::min<double>(garbage_bytes - plan.garbage_allowance, kMaxJitterFactor * pass_garbage_bytes));
     }
     const uint64_t excess_block_count = count_excess_upper_blocks(shard, kBlockSize);
     // The mean can be too low, so the upper bound applies once the error could cause ENOSPC.
@@ -189,7 +240,8 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     const uint64_t discarded_block_count =
         std::max(shard.upper_tombstone_block_count,
                  is_pool_nearly_full(pool) ? count_excess_upper_blocks(shard, shadowed_block_size) : 0);
-    const bool has_discards = is_discard_significant(discarded_block_count, shard.stored_bytes);
+    const bool has_discards =
+        is_discard_significant(discarded_block_count, shard.stored_bytes) || is_release_significant(shard, pool);
     const uint64_t max_shadowed_bytes = shard.upper_stored_bytes + excess_block_count * kBlockSize;
     if (is_idle && is_cooldown_over &&
         (has_discards || is_gain(max_shadowed_bytes + history.idle_reclaimable_bytes, kMinOptionalGain))) {
@@ -202,7 +254,8 @@ std::optional<CollectionPlan> plan_collection(const CollectionInput& input) {
     if (shard.upper_tombstone_block_count + excess_block_count > 0 && is_pool_full(pool)) return plan;
     const bool has_excess_garbage =
         history.reclaimable_bytes > (1 + kPassGarbageFraction) * kMaxGarbagePerLiveByte * shard.live_bytes;
-    if (is_cooldown_over && (has_discards || has_excess_garbage || has_many_small_segments)) return plan;
+    if (is_cooldown_over && (has_discards || has_excess_garbage || has_many_small_segments || has_plaintext_to_encrypt))
+        return plan;
     plan.bytes_to_move = bytes_to_move;
     if (is_merge_due(input) || (is_cooldown_over && plan.is_rebalancing())) return plan;
     return std::nullopt;

@@ -30,6 +30,7 @@ struct ShardSummary {
     uint64_t upper_entry_count = 0;
     uint64_t upper_stored_bytes = 0;
     uint64_t upper_tombstone_block_count = 0;
+    uint64_t released_bytes = 0;  // See SpaceUsage. Not set by make().
 };
 
 struct CollectionInput {
@@ -42,10 +43,13 @@ struct CollectionInput {
     bool is_idle = false;            // No record has arrived for a while.
     bool is_cooldown_over = false;   // Enough time has passed since the last pass to start one that is not urgent.
     double jitter = 0;               // Between 0 and 1, and drawn again after each pass, to keep shards out of phase.
+    double start_draw = 0;           // Between 0 and 1, and drawn again in each heartbeat interval.
     size_t small_segment_count = 0;  // Readable segments smaller than get_small_segment_size().
     DriveGroupBytes bytes_to_move;   // Empty unless rebalancing is due.
-    uint64_t bytes_flushed_during_pass = 0;  // During the last one.
-    uint64_t write_buffer_size = 0;          // Of a controller.
+    uint64_t bytes_flushed_during_pass = 0;      // During the last one.
+    uint64_t bytes_flushed_during_deletion = 0;  // Likewise.
+    uint64_t write_buffer_size = 0;              // Of a controller.
+    bool has_plaintext_to_encrypt = false;
 };
 
 struct CollectionPlan {
@@ -59,6 +63,7 @@ struct CollectionPlan {
     uint64_t max_step_block_count = 0;  // Bounds the memory of the pass, and the work that a change of owner discards.
     uint64_t min_pipeline_bytes = 0;
     uint64_t min_segment_size = 0;  // A smaller segment is a victim whatever its garbage.
+    uint64_t bytes_to_encrypt = 0;  // So are segments with plaintext, up to this many live bytes.
     DriveGroupBytes bytes_to_move;  // If not empty, the only victims are this many bytes of each drive group.
 };
 

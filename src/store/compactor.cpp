@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "encryption/block_cipher.h"
 #include "store/segment_packer.h"
 
 namespace vdarray {
@@ -21,11 +22,14 @@ constexpr double kSmoothing = 1.0 / 16;  // The weight of one heartbeat.
 constexpr double kPipelineSeconds = 1;
 // The rate is unknown after a takeover, and 0 while flush waits for the pass. Shards then divide this one by size.
 constexpr double kMinPoolBytesPerSecond = 500e6;
+// Of the pool's stored bytes. One shard's segments that only the bucket still holds count as free up to this.
+constexpr double kMaxDroppedShare = 0.01;
 
 }  // namespace
 
 Compactor::Compactor(const StoreOptions& options, JobRunner& jobs, Manifest& manifest, SegmentDeleter& deleter)
     : random_(options.runtime.random),
+      cipher_(options.cipher),
       jobs_(jobs),
       manifest_(manifest),
       deleter_(deleter),
@@ -36,6 +40,7 @@ Compactor::Compactor(const StoreOptions& options, JobRunner& jobs, Manifest& man
       heartbeat_interval_(options.config.array.heartbeat_interval),
       rebalancer_(random_, kDataStripCount * options.config.store.strip_size),
       last_activity_time_(options.runtime.executor.get_time()),
+      draw_timer_(options.runtime.executor),
       scope_(options.runtime.executor) {}
 
 // The next pass replaces this upper bound with what it counts.
@@ -67,6 +72,7 @@ void Compactor::update_conditions(const PoolSpace& pool, Sequence applied_sequen
         reset_history();
     }
     rebalancer_.update_conditions(pool, manifest_.get_drive_group_bytes(), get_time());
+    if (other_stored_bytes_ > 0 && !draw_timer_.is_pending()) schedule_start_draw();
     manifest_.get_change_condition().notify_all();
 }
 
@@ -75,12 +81,23 @@ void Compactor::update_redundancy(const ShardRedundancy& redundancy) {
                                 !redundancy.may_affect_all_volumes && redundancy.unreadable_volumes.empty();
 }
 
+// The delay spreads the starts of the shards' passes over the heartbeat interval.
+void Compactor::schedule_start_draw() {
+    draw_timer_.start(Duration(random_.generate_below(heartbeat_interval_.count())), [this] {
+        start_draw_ = random_.generate_fraction();
+        manifest_.get_change_condition().notify_all();
+    });
+}
+
 SpaceUsage Compactor::get_usage() const {
     SpaceUsage usage = manifest_.get_usage_with_jobs();
-    usage.stored_bytes += deleter_.get_pending_bytes().get_total();
-    usage.drive_group_bytes.add_bytes(deleter_.get_pending_bytes());
+    usage.add_usage(get_deletion_usage());
     usage.rebalance_remaining_bytes = rebalancer_.get_remaining_bytes();
     return usage;
+}
+
+SpaceUsage Compactor::get_deletion_usage() const {
+    return deleter_.get_usage(kMaxDroppedShare * (other_stored_bytes_ + manifest_.get_usage().stored_bytes));
 }
 
 Task<> Compactor::schedule_merges() {
@@ -125,19 +142,25 @@ std::optional<CollectionPlan> Compactor::plan_next_pass() const {
         return CollectionPlan();
     PoolSpace pool = pool_;
     pool.usage.stored_bytes = other_stored_bytes_ + get_usage().stored_bytes;
-    return plan_collection({.shard = ShardSummary::make(runs),
+    ShardSummary shard = ShardSummary::make(runs);
+    shard.released_bytes = has_all_runs ? released_bytes_ : 0;
+    const uint64_t bytes_flushed_during_deletion = flushed_bytes_per_second_ * (deleter_.get_last_duration() / 1.0s);
+    return plan_collection({.shard = shard,
                             .history = now < reclaim_retry_time_ ? CollectionHistory() : history_,
                             .pool = pool,
                             .mean_pool_unflushed_bytes = mean_unflushed_bytes_,
                             .segment_block_capacity = segment_block_capacity_,
-                            .pending_deletion_bytes = deleter_.get_pending_bytes().get_total(),
+                            .pending_deletion_bytes = get_deletion_usage().stored_bytes,
                             .is_idle = now - last_activity_time_ >= kIdleDelay,
                             .is_cooldown_over = now >= cooldown_end_time_,
                             .jitter = jitter_,
+                            .start_draw = start_draw_,
                             .small_segment_count = count_small_segments(runs),
                             .bytes_to_move = has_all_runs ? rebalancer_.get_bytes_to_move(now) : DriveGroupBytes(),
                             .bytes_flushed_during_pass = bytes_flushed_during_pass_,
-                            .write_buffer_size = write_buffer_size_});
+                            .bytes_flushed_during_deletion = bytes_flushed_during_deletion,
+                            .write_buffer_size = write_buffer_size_,
+                            .has_plaintext_to_encrypt = has_plaintext_to_encrypt(runs)});
 }
 
 size_t Compactor::count_small_segments(const RunList& runs) const {
@@ -147,6 +170,12 @@ size_t Compactor::count_small_segments(const RunList& runs) const {
                  run->segment_sizes.begin();
     }
     return count - std::min(count, unreadable_segments_.size());
+}
+
+bool Compactor::has_plaintext_to_encrypt(const RunList& runs) const {
+    size_t segment_count = 0;
+    for (const RunPointer& run : runs) segment_count += run->plaintext_segment_count;
+    return cipher_.is_active() && segment_count > unreadable_segments_.size();
 }
 
 // Returns the longest series of adjacent runs of one tier.

@@ -14,6 +14,8 @@ public:
 
     // Requires an open manifest, and a log that accepts checkpoints.
     void start_compacting();
+    // See SpaceUsage::released_bytes.
+    void set_released_bytes(uint64_t size) { released_bytes_ = size; }
     // Also serves as the periodic tick. `applied_sequence` tells whether the shard is idle.
     void update_conditions(const PoolSpace& pool, Sequence applied_sequence);
     // Only a pass releases a lost segment that no volume uses, and until then the array is degraded.
@@ -23,6 +25,7 @@ public:
 
 private:
     void reset_history();
+    void schedule_start_draw();
     Task<> schedule_merges();
     std::optional<CollectionPlan> plan_next_pass() const;
     // Returns the runs above the unreadable one, or all of them if there is none or it is due for another attempt.
@@ -30,6 +33,8 @@ private:
     size_t count_small_segments(const RunList& runs) const;
     PassInput make_pass_input(const CollectionPlan& plan) const;
     void abandon_pass(const RunList& runs, const Run* unreadable_run);
+    SpaceUsage get_deletion_usage() const;
+    bool has_plaintext_to_encrypt(const RunList& runs) const;
     RunList select_tier() const;
     Task<> merge_tier(RunList runs);
     Task<> collect_garbage(CollectionPlan plan);
@@ -38,6 +43,7 @@ private:
     Instant get_time() const { return scope_.get_executor().get_time(); }
 
     Random& random_;
+    const BlockCipher& cipher_;
     JobRunner& jobs_;
     Manifest& manifest_;
     SegmentDeleter& deleter_;
@@ -51,6 +57,7 @@ private:
     uint64_t other_stored_bytes_ = 0;  // Of the other shards in `pool_`.
     double mean_unflushed_bytes_ = 0;  // Of the pool.
     uint64_t unmerged_bytes_ = 0;
+    uint64_t released_bytes_ = 0;
     double flushed_bytes_per_second_ = 0;
     uint64_t bytes_flushed_during_pass_ = 0;
     Sequence applied_sequence_ = 0;
@@ -64,6 +71,8 @@ private:
     bool has_unused_lost_segments_ = false;
     CollectionHistory history_;
     double jitter_ = random_.generate_fraction();
+    double start_draw_ = 0;
+    Timer draw_timer_;
     std::set<SegmentId> unreadable_segments_;
     Instant unreadable_expiry_time_;  // Passes after it try those segments again.
     // Tier merges use only the runs that are newer than all of these.

@@ -1,14 +1,21 @@
 #pragma once
 
+#include "store/block_fetch.h"
 #include "store/job_runner.h"
 #include "store/memtable.h"
 #include "store/run.h"
 
 namespace vdarray {
 
+// The contents, before a memtable, of the blocks that it changes only in part.
+struct EarlierBlocks {
+    std::vector<BlockKey> keys;
+    BlockFetch::Images images;  // Parallel to `keys`. Sectors that were not readable are missing.
+};
+
 struct FlushInput {
     std::shared_ptr<const Memtable> memtable;
-    std::map<BlockKey, BlockImage> merged_blocks;  // Partial keys, with the older sectors that were readable.
+    EarlierBlocks earlier_blocks;
 };
 
 struct FlushOutput {

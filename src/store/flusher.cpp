@@ -7,7 +7,7 @@ namespace vdarray {
 namespace {
 
 constexpr Duration kDiscardFlushAge = 1s;
-constexpr size_t kConcurrentPartialBlockReadCount = 32;
+constexpr size_t kPartialKeysPerStep = 64;
 // After this, the remaining partial blocks are stored incomplete, so that one volume's slow reads fill no log.
 constexpr Duration kPartialBlockReadTimeout = 2s;
 // Without free space an idle flusher still writes one segment in this many heartbeats, in case collection is stuck.
@@ -53,7 +53,8 @@ Task<> Flusher::start_flushes() {
     Condition& changed = buffer_.get_change_condition();
     for (;;) {
         const std::shared_ptr<const Memtable> memtable = buffer_.get_next_memtable();
-        if (!memtable || !memtable->has_records() || running_count_ >= max_flush_count_ ||
+        if (!memtable || !memtable->has_records() || buffer_.is_flush_deferred() ||
+            running_count_ >= max_flush_count_ ||
             flushes_.size() >= kUncommittedFlushesPerRunningFlush * max_flush_count_ || space_credit_ <= 0) {
             co_await changed.wait();
             continue;
@@ -84,7 +85,11 @@ Instant Flusher::get_flush_deadline(const Memtable& memtable) const {
 }
 
 Task<> Flusher::run_flush(Flush& flush) {
-    FlushInput input{flush.memtable, co_await merge_partial_blocks(*flush.memtable)};
+    // An earlier owner can have had a later catalog.
+    while (!jobs_.get_version_tree()->can_resolve_view({flush.memtable->get_highest_branch()})) {
+        co_await buffer_.get_change_condition().wait();
+    }
+    FlushInput input{flush.memtable, co_await read_earlier_blocks(*flush.memtable)};
     flush.output = co_await jobs_.run_job(
         [input = std::move(input)](const JobContext& context) { return write_memtable(context, input); },
         flush.pin->get_size());
@@ -93,24 +98,18 @@ Task<> Flusher::run_flush(Flush& flush) {
     flush_finished_.notify_all();
 }
 
-Task<std::map<BlockKey, BlockImage>> Flusher::merge_partial_blocks(const Memtable& memtable) {
-    std::map<BlockKey, BlockImage> blocks;
-    const Instant deadline = scope_.get_executor().get_time() + kPartialBlockReadTimeout;
-    for (std::span keys = memtable.get_partial_keys(); !keys.empty();) {
-        std::vector<Task<BlockReader::BlockImages>> reads;
-        for (const BlockKey key : keys.first(std::min(keys.size(), kConcurrentPartialBlockReadCount))) {
-            const VolumeRange range{get_block_volume(key), get_block_offset(key), kBlockSize};
-            reads.push_back(reader_.read_blocks(range, memtable.get_last_sequence()));
+Task<EarlierBlocks> Flusher::read_earlier_blocks(const Memtable& memtable) {
+    EarlierBlocks blocks;
+    for (size_t count = 0; const BlockKey key : memtable.get_partial_keys()) {
+        if (const SectorMask sectors = memtable.get_unchanged_sectors(key); sectors != 0) {
+            blocks.keys.push_back(key);
+            blocks.images.push_back({.missing_sectors = sectors});
         }
-        auto results = co_await await_with_timeout(await_all(std::move(reads)), kPartialBlockReadTimeout);
-        if (!results) break;
-        for (BlockReader::BlockImages& images : *results) {
-            blocks.emplace(keys.front(), std::move(images.front()));
-            keys = keys.subspan(1);
-        }
-        if (scope_.get_executor().get_time() >= deadline) break;
-        co_await sleep_for(0ns);
+        if (++count % kPartialKeysPerStep == 0) co_await sleep_for(0ns);
     }
+    if (blocks.keys.empty()) co_return blocks;
+    co_await await_with_timeout(reader_.read_blocks(blocks.keys, memtable.get_first_sequence() - 1, blocks.images),
+                                kPartialBlockReadTimeout);
     co_return blocks;
 }
 
@@ -133,7 +132,8 @@ Task<> Flusher::commit_flushes() {
         size_t count = 0;
         for (; count < std::min(flushes_.size(), max_flush_count_) && flushes_[count].output; ++count) {
             Flush& flush = flushes_[count];
-            manifest_.add_flushed_run(flush.output->run, flush.memtable->get_last_sequence());
+            manifest_.add_flushed_run(flush.output->run, flush.memtable->get_last_sequence(),
+                                      flush.memtable->get_next_generation());
             flush.pin.reset();
             if (flush.output->compression_ratio) buffer_.set_compression_ratio(*flush.output->compression_ratio);
         }

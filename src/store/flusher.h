@@ -30,7 +30,7 @@ private:
     Task<> start_flushes();
     Instant get_flush_deadline(const Memtable& memtable) const;
     Task<> run_flush(Flush& flush);
-    Task<std::map<BlockKey, BlockImage>> merge_partial_blocks(const Memtable& memtable);
+    Task<EarlierBlocks> read_earlier_blocks(const Memtable& memtable);
     void advance_restore_point(size_t flushed_count);
     Task<> commit_flushes();
 

@@ -11,11 +11,12 @@ constexpr size_t kResidentRunSizeDivisor = 32;
 JobRunner::JobRunner(const StoreOptions& options)
     : random_(options.runtime.random), threads_(options.background_threads) {
     const StoreMetrics metrics(options.runtime.metrics);
-    const auto allocator = std::make_shared<SegmentAllocator>(
-        options.epoch, get_shard_drive_group(options.address.shard, options.address.original_drive_group_count));
+    const auto allocator = std::make_shared<SegmentAllocator>(options.epoch, options.log_drive_group,
+                                                              kDataStripCount * options.config.store.strip_size);
     for (const BackgroundThread& thread : threads_) {
         contexts_.push_back({.executor = thread.tasks->get_executor(),
                              .reader = {*thread.storage, options.address},
+                             .cipher = *thread.cipher,
                              .allocator = allocator,
                              .strip_size = options.config.store.strip_size,
                              .max_resident_run_size = options.map_cache_size / kResidentRunSizeDivisor,

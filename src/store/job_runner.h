@@ -7,6 +7,7 @@
 #include "store/segment_placement.h"
 #include "store/store.h"
 #include "store/store_metrics.h"
+#include "store/version_tree.h"
 
 namespace vdarray {
 
@@ -14,11 +15,13 @@ namespace vdarray {
 struct JobContext {
     Executor& executor;
     ChunkReader reader;
+    BlockCipher& cipher;
     std::shared_ptr<SegmentAllocator> allocator;
     size_t strip_size = 0;
     size_t max_resident_run_size = 0;
     StoreMetrics metrics;
     std::shared_ptr<JobSize> size;  // May be null.
+    std::shared_ptr<const VersionTree> version_tree;
 };
 
 class JobRunner {
@@ -36,9 +39,11 @@ public:
         index %= threads_.size();
         JobContext context = contexts_[index];
         context.size = std::move(size);
+        context.version_tree = version_tree_;
         return run_task_on(*threads_[index].tasks,
                            [job = std::move(job), context = std::move(context)] { return job(context); });
     }
+    Executor& get_executor(size_t index) const { return contexts_[index % contexts_.size()].executor; }
     // Destroys `value` on a background thread, where freeing much memory delays no request.
     template <typename T>
     void dispose_value(T value) {
@@ -46,9 +51,9 @@ public:
     }
     // A job that starts after this call writes no segment with a lower id.
     SegmentId get_next_segment_id() const { return contexts_.front().allocator->get_next_id(); }
-    void set_pool_space(const PoolSpace& pool) {
-        contexts_.front().allocator->set_pool_space(pool, kDataStripCount * contexts_.front().strip_size);
-    }
+    void set_pool_space(const PoolSpace& pool) { contexts_.front().allocator->set_pool_space(pool); }
+    void set_version_tree(std::shared_ptr<const VersionTree> tree) { version_tree_ = std::move(tree); }
+    const std::shared_ptr<const VersionTree>& get_version_tree() const { return version_tree_; }
     const ShardAddress& get_address() const { return contexts_.front().reader.shard; }
     const StoreMetrics& get_metrics() const { return contexts_.front().metrics; }
 
@@ -58,6 +63,7 @@ private:
     Random& random_;
     std::span<const BackgroundThread> threads_;
     std::vector<JobContext> contexts_;  // Parallel to `threads_`.
+    std::shared_ptr<const VersionTree> version_tree_ = std::make_shared<const VersionTree>();
 };
 
 }  // namespace vdarray

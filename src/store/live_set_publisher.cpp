@@ -15,11 +15,15 @@ struct LiveSetPublisher::SharedState {
     SegmentId segment_floor;
     ShardRedundancy redundancy{.is_pending = true};
     uint64_t disturbance_count = 0;
+    std::shared_ptr<const VersionTree> version_tree = std::make_shared<const VersionTree>();
+    Condition segments_died;  // Used only on the background thread, without `mutex`.
 };
 
 namespace {
 
 constexpr Duration kPublicationInterval = 200ms;
+// A busy shard publishes after each collection pass, which then replaces the periodic messages.
+constexpr Duration kPublicationPauseAfterPass = 500ms;
 constexpr Duration kSweepCheckInterval = 30s;
 constexpr Duration kMinScanInterval = 1s;
 constexpr int kScanIntervalToDurationRatio = 4;
@@ -51,11 +55,13 @@ public:
         : context_(context),
           shared_(shared),
           sender_({context.executor, context.reader.storage, context.reader.shard, shard_count, shared.epoch}),
-          scans_(context.executor) {}
+          scans_(context.executor),
+          tasks_(context.executor) {}
 
     Task<> run() {
+        tasks_.spawn(publish_dead_segments());
         while (true) {
-            publish_changes();
+            if (context_.executor.get_time() >= pause_end_time_) publish_changes();
             co_await sleep_for(kPublicationInterval);
             ShardRedundancy redundancy = assess_redundancy(sender_.get_report());
             const std::scoped_lock lock(shared_.mutex);
@@ -65,6 +71,14 @@ public:
     }
 
 private:
+    Task<> publish_dead_segments() {
+        while (true) {
+            co_await shared_.segments_died.wait();
+            publish_changes();
+            pause_end_time_ = context_.executor.get_time() + kPublicationPauseAfterPass;
+        }
+    }
+
     void publish_changes() {
         std::unique_lock lock(shared_.mutex);
         const std::shared_ptr<const RunList> old_runs = std::exchange(runs_, shared_.runs);
@@ -92,22 +106,33 @@ private:
         redundancy.is_scanning_map = !has_scanned_ || report.unreadable_segments != scanned_segments_;
         // With unreadable segments, `may_affect_all_volumes` covers the first scan.
         redundancy.is_pending = !has_scanned_ && report.unreadable_segments.empty();
-        redundancy.may_affect_all_volumes = report.is_truncated || !scanned_volumes_.ok() ||
+        redundancy.may_affect_all_volumes = report.is_truncated || !scanned_views_.ok() ||
                                             !std::ranges::includes(scanned_segments_, report.unreadable_segments);
-        if (scanned_volumes_.ok()) redundancy.unreadable_volumes = {scanned_volumes_->begin(), scanned_volumes_->end()};
+        if (scanned_views_.ok()) {
+            const auto& [volumes, snapshots] = *scanned_views_;
+            redundancy.unreadable_volumes = {volumes.begin(), volumes.end()};
+            std::copy_n(snapshots.begin(), std::min(snapshots.size(), ShardRedundancy::kMaxReportedSnapshotCount),
+                        std::back_inserter(redundancy.unreadable_snapshots));
+        }
         if (scans_.get_task_count() == 0) scans_.spawn(scan_block_map(runs_, std::move(report.unreadable_segments)));
         return redundancy;
+    }
+
+    std::shared_ptr<const VersionTree> get_version_tree() const {
+        const std::scoped_lock lock(shared_.mutex);
+        return shared_.version_tree;
     }
 
     // Repeated, because overwriting or deleting a volume ends its use of the segments.
     Task<> scan_block_map(std::shared_ptr<const RunList> runs, std::set<SegmentId> segments) {
         const Instant start_time = context_.executor.get_time();
         has_unscanned_lost_sectors_ = false;
-        Result<std::set<VolumeId>> volumes = co_await find_volumes_in_segments(context_.reader, *runs, segments);
-        if (!volumes.ok() && segments.empty() && runs != runs_) co_return;  // A merge may have deleted the runs.
-        if (volumes.ok() && volumes->empty() && !has_unscanned_lost_sectors_) may_have_lost_sectors_ = false;
+        const std::shared_ptr<const VersionTree> tree = get_version_tree();
+        Result<AffectedViews> views = co_await find_views_in_segments(context_.reader, *runs, *tree, segments);
+        if (!views.ok() && segments.empty() && runs != runs_) co_return;  // A merge may have deleted the runs.
+        if (views.ok() && views->is_empty() && !has_unscanned_lost_sectors_) may_have_lost_sectors_ = false;
         has_scanned_ = true;
-        scanned_volumes_ = std::move(volumes);
+        scanned_views_ = std::move(views);
         scanned_segments_ = std::move(segments);
         runs.reset();
         const Duration duration = context_.executor.get_time() - start_time;
@@ -119,11 +144,13 @@ private:
     LiveSetSender sender_;
     std::shared_ptr<const RunList> runs_ = std::make_shared<const RunList>();
     std::set<SegmentId> scanned_segments_;
-    Result<std::set<VolumeId>> scanned_volumes_ = std::set<VolumeId>();
+    Result<AffectedViews> scanned_views_ = AffectedViews();
+    Instant pause_end_time_ = Instant::min();
     bool has_scanned_ = false;
     bool may_have_lost_sectors_ = true;        // Only earlier format versions and forced takeovers store any.
     bool has_unscanned_lost_sectors_ = false;  // In a run that was added after the last scan began.
     TaskScope scans_;
+    TaskScope tasks_;
 };
 
 Task<> run_publication(const JobContext& context, LiveSetPublisher::SharedState& shared, uint32_t shard_count) {
@@ -135,13 +162,21 @@ Task<> run_publication(const JobContext& context, LiveSetPublisher::SharedState&
 
 LiveSetPublisher::LiveSetPublisher(const StoreOptions& options, JobRunner& jobs, Manifest& manifest,
                                    SegmentDeleter& deleter)
-    : shard_(options.address.shard),
+    : thread_index_(options.address.shard / kControllerCount),
       jobs_(jobs),
       manifest_(manifest),
       shared_(std::make_shared<SharedState>(options.epoch)),
       scope_(options.runtime.executor) {
     scope_.spawn(follow_commits(options.shard_count));
+    scope_.spawn(request_publications(deleter));
     scope_.spawn(request_sweeps(deleter));
+}
+
+Task<> LiveSetPublisher::request_publications(SegmentDeleter& deleter) {
+    while (true) {
+        co_await deleter.wait_for_dead_segments();
+        jobs_.get_executor(thread_index_).post([shared = shared_] { shared->segments_died.notify_all(); });
+    }
 }
 
 Task<> LiveSetPublisher::request_sweeps(SegmentDeleter& deleter) {
@@ -172,9 +207,14 @@ Task<> LiveSetPublisher::follow_commits(uint32_t shard_count) {
 }
 
 Task<> LiveSetPublisher::run_job(uint32_t shard_count) {
-    co_await jobs_.run_job_on(shard_ / kControllerCount, [shared = shared_, shard_count](const JobContext& context) {
+    co_await jobs_.run_job_on(thread_index_, [shared = shared_, shard_count](const JobContext& context) {
         return run_publication(context, *shared, shard_count);
     });
+}
+
+void LiveSetPublisher::set_version_tree(std::shared_ptr<const VersionTree> tree) {
+    const std::scoped_lock lock(shared_->mutex);
+    shared_->version_tree = std::move(tree);
 }
 
 ShardRedundancy LiveSetPublisher::get_redundancy() const {

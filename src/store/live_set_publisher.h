@@ -13,14 +13,16 @@ public:
 
     LiveSetPublisher(const StoreOptions& options, JobRunner& jobs, Manifest& manifest, SegmentDeleter& deleter);
 
+    void set_version_tree(std::shared_ptr<const VersionTree> tree);
     ShardRedundancy get_redundancy() const;
 
 private:
     Task<> follow_commits(uint32_t shard_count);
     Task<> run_job(uint32_t shard_count);
+    Task<> request_publications(SegmentDeleter& deleter);
     Task<> request_sweeps(SegmentDeleter& deleter);
 
-    const ShardId shard_;
+    const size_t thread_index_;
     JobRunner& jobs_;
     Manifest& manifest_;
     std::shared_ptr<SharedState> shared_;

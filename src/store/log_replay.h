@@ -18,11 +18,11 @@ public:
     uint64_t estimate_unindexed_bytes() const { return has_all_headers_ ? 0 : record_count_ * kBlockSize; }
     // Must be called for each record of this owner.
     void record_overwrite(const RecordHeader& header);
-    // The volumes with a recovered lost write that has not been overwritten, whether or not it is flushed.
-    std::vector<VolumeId> list_volumes_with_lost_writes() const { return lost_sectors_.list_volumes(); }
+    // The branches with a recovered lost write that has not been overwritten, whether or not it is flushed.
+    std::vector<BranchId> list_branches_with_lost_writes() const { return lost_sectors_.list_branches(); }
 
 private:
-    Task<> load_headers(ShardId shard);
+    Task<> load_headers(ShardId shard, Duration backlog_age);
 
     StoreLog& log_;
     WriteBuffer& buffer_;

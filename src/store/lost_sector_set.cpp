@@ -15,13 +15,13 @@ void LostSectorSet::update_sectors(const VolumeRange& range, bool is_lost) {
     }
 }
 
-std::vector<VolumeId> LostSectorSet::list_volumes() const {
-    std::vector<VolumeId> volumes;
+std::vector<BranchId> LostSectorSet::list_branches() const {
+    std::vector<BranchId> branches;
     for (auto block = blocks_.begin(); block != blocks_.end();
-         block = blocks_.lower_bound(make_block_key(volumes.back() + 1, 0))) {
-        volumes.push_back(get_block_volume(block->first));
+         block = blocks_.lower_bound(make_block_key(branches.back() + 1, 0))) {
+        branches.push_back(get_block_volume(block->first));
     }
-    return volumes;
+    return branches;
 }
 
 }  // namespace vdarray

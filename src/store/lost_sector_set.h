@@ -14,7 +14,7 @@ public:
     // Calls must be in the order of the records.
     void update_sectors(const VolumeRange& range, bool is_lost);
     // Ascending.
-    std::vector<VolumeId> list_volumes() const;
+    std::vector<BranchId> list_branches() const;
 
 private:
     absl::btree_map<BlockKey, SectorMask> blocks_;  // No mask is 0.

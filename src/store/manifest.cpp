@@ -29,10 +29,12 @@ VolumeIndex make_volume_index(const RunList& runs) {
         }
         if (run.reference.format_version == 1) return std::nullopt;  // Its footer lists no volumes.
         for (const VolumeUsage& usage : run.footer.volumes) {
-            if (usage.is_dropped() && !run.is_partial()) {
+            if (usage.is_dropped && !run.is_partial()) {
                 indexed_volumes.erase(usage.volume);
                 std::erase_if(index, [&](const OldestVolumeRun& entry) { return entry.volume == usage.volume; });
-            } else if (!run.is_partial() && indexed_volumes.insert(usage.volume).second) {
+            }
+            const bool has_entries = !usage.is_dropped || usage.block_count > 0;
+            if (has_entries && !run.is_partial() && indexed_volumes.insert(usage.volume).second) {
                 index.push_back({usage.volume, older_run_count});
             }
             if (index.size() > kMaxIndexedVolumeCount) return std::nullopt;
@@ -47,7 +49,7 @@ bool is_placeholder_shadowed(const RunList& runs) {
     const VolumeIndex& volumes = runs.back()->unloaded_volumes;
     return volumes && std::ranges::all_of(*volumes, [&](const OldestVolumeRun& entry) {
                return std::ranges::any_of(runs, [&](const RunPointer& run) {
-                   return !run->is_partial() && find_volume_usage(run->footer.volumes, entry.volume).is_dropped();
+                   return !run->is_partial() && find_volume_usage(run->footer.volumes, entry.volume).is_dropped;
                });
            });
 }
@@ -71,6 +73,17 @@ Result<ManifestState> decode_manifest_state(ByteSpan bytes) {
                           kFormatVersion);
     }
     return decode<ManifestState>(bytes.subspan(1), bytes.front());
+}
+
+Generation get_checkpoint_generation(const Checkpoint& checkpoint) {
+    return decode_manifest_state(checkpoint.state).value_or(ManifestState()).generation;
+}
+
+void set_checkpoint_generation(Checkpoint& checkpoint, Generation generation) {
+    Result<ManifestState> state = decode_manifest_state(checkpoint.state);
+    if (!state.ok() || state->generation == generation) return;
+    state->generation = generation;
+    checkpoint.state = encode_manifest_state(*state);
 }
 
 Task<Result<RunList>> load_runs(const ChunkReader& reader, const Result<ManifestState>& state, bool omits_lost_runs) {
@@ -212,9 +225,17 @@ SpaceUsage Manifest::get_usage_with_jobs() const {
     return usage;
 }
 
+uint64_t Manifest::get_plaintext_bytes() const {
+    if (!is_open()) return state_.stored_bytes;
+    uint64_t size = 0;
+    for (const RunPointer& run : *runs_)
+        size += run->is_placeholder() ? std::max<uint64_t>(run->usage.stored_bytes, 1) : run->plaintext_bytes;
+    return size;
+}
+
 void Manifest::set_runs(RunList runs) {
     std::erase(runs, nullptr);
-    state_ = {.volumes = make_volume_index(runs)};
+    state_ = {.volumes = make_volume_index(runs), .generation = state_.generation};
     unmerged_bytes_ = 0;
     for (const RunPointer& run : runs) {
         if (!run->is_placeholder()) state_.runs.push_back(run->reference);
@@ -231,11 +252,12 @@ void Manifest::set_runs(RunList runs) {
     changed_.notify_all();
 }
 
-void Manifest::add_flushed_run(RunPointer run, Sequence flushed_sequence) {
+void Manifest::add_flushed_run(RunPointer run, Sequence flushed_sequence, Generation next_generation) {
     if (run && flush_observer_) flush_observer_(*run);
     RunList runs{std::move(run)};
     runs.insert(runs.end(), runs_->begin(), runs_->end());
     flushed_sequence_ = flushed_sequence;
+    state_.generation = next_generation;
     set_runs(std::move(runs));
 }
 

@@ -14,14 +14,20 @@ struct ManifestState {
     uint64_t live_bytes = 0;
     std::vector<RunReference> runs;  // From newest to oldest.
     DriveGroupBytes drive_group_bytes;
-    VolumeIndex volumes;  // Shows when the runs below an unreadable footer are no longer needed.
+    VolumeIndex volumes;        // Shows when the runs below an unreadable footer are no longer needed.
+    Generation generation = 0;  // Of the first unflushed record.
 
-    VDARRAY_TAGGED_FIELDS(stored_bytes, live_bytes, runs, kSinceVersion2, drive_group_bytes, kSinceVersion3, volumes)
+    VDARRAY_TAGGED_FIELDS(stored_bytes, live_bytes, runs, kSinceVersion2, drive_group_bytes, kSinceVersion3, volumes,
+                          kSinceVersion4, generation)
 };
 
 // The stored form starts with the format version.
 Bytes encode_manifest_state(const ManifestState& state, uint8_t format_version = kFormatVersion);
 Result<ManifestState> decode_manifest_state(ByteSpan bytes);
+// The checkpoint has all the data of the snapshots up to this generation. 0 if its state is malformed.
+Generation get_checkpoint_generation(const Checkpoint& checkpoint);
+// Leaves a malformed state unchanged.
+void set_checkpoint_generation(Checkpoint& checkpoint, Generation generation);
 // With `omits_lost_runs`, the result ends above the newest run whose footer is absent or damaged, and then has no
 // partial run.
 Task<Result<RunList>> load_runs(const ChunkReader& reader, const Result<ManifestState>& state,
@@ -71,6 +77,9 @@ public:
     // Returns the usage of the runs, and of the segments that running jobs have written or expect to write.
     SpaceUsage get_usage_with_jobs() const;
 
+    // See StoreStatus. Counts every segment of the runs that are not loaded.
+    uint64_t get_plaintext_bytes() const;
+
     // The remaining methods require is_open().
     std::shared_ptr<const RunList> get_runs() const { return runs_; }
     // Includes the runs that are not loaded.
@@ -81,7 +90,7 @@ public:
     SegmentId get_segment_floor() const { return pins_.empty() ? jobs_.get_next_segment_id() : pins_.begin()->first; }
 
     // `run` may be null.
-    void add_flushed_run(RunPointer run, Sequence flushed_sequence);
+    void add_flushed_run(RunPointer run, Sequence flushed_sequence, Generation next_generation);
     // See Checkpoint::restore_point_ms.
     void set_restore_point(uint64_t time_ms) { restore_point_ms_ = time_ms; }
     // `inputs` are adjacent runs. The runs of `output` take their position, below every newer run. Partial

@@ -1,13 +1,21 @@
 // Entries of the block map, and the precedence of newer entries over older ones.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
+#include "format/record.h"
 #include "store/block.h"
+#include "store/block_version.h"
 #include "store/volume_usage.h"
 
 namespace vdarray {
+
+// True if a block's chunk of `length` bytes lacks sectors. See block_codec.h.
+constexpr bool is_incomplete_block_length(size_t length) {
+    return length == kBlockSize + 1 || length == kBlockSize + 1 + kEncryptionOverhead;
+}
 
 // A ChunkAddress that names its segment by an index into the segment table of a run.
 struct ChunkLocation {
@@ -24,16 +32,35 @@ struct ChunkLocation {
 struct MapEntry {
     KeyRange keys;
     ChunkLocation location;  // Of length 0 in a tombstone.
+    BlockVersion version = 0;
 
     bool is_tombstone() const { return location.length == 0; }
-    // True if the chunk lacks sectors. See block_codec.h.
-    bool is_incomplete() const { return location.length > kBlockSize; }
+    bool is_incomplete() const { return is_incomplete_block_length(location.length); }
 };
 
-// Ascending and disjoint.
+// Entries with the same keys, in descending order of version. Without snapshots, there is only one.
+using EntryStack = std::span<const MapEntry>;
+// Stacks whose keys are ascending and disjoint.
 using EntryList = std::vector<MapEntry>;
 
-// Combines lists that are ordered from newest to oldest. For each key, the newest list that covers it wins.
+// `entries` must not be empty.
+inline EntryStack get_first_stack(std::span<const MapEntry> entries) {
+    size_t count = 1;
+    while (count < entries.size() && entries[count].keys.begin == entries.front().keys.begin) ++count;
+    return entries.first(count);
+}
+
+void visit_stacks(std::span<const MapEntry> entries, const auto& visitor) {
+    while (!entries.empty()) {
+        const EntryStack stack = get_first_stack(entries);
+        visitor(stack);
+        entries = entries.subspan(stack.size());
+    }
+}
+
+inline bool has_block(EntryStack stack) { return !std::ranges::all_of(stack, &MapEntry::is_tombstone); }
+
+// Combines lists that are ordered from newest to oldest. For each key and version, the newest list that has it wins.
 EntryList overlay_entries(std::vector<EntryList> lists);
 
 // Adds `entry` to `volumes`. Entries must be added in ascending order.

@@ -9,7 +9,21 @@
 namespace vdarray {
 namespace {
 
-static_assert(sizeof(MapPage::Header) == 48);
+constexpr size_t kVersionColumnCount = MapPage::kColumnCount - MapPage::kBranchNumber;
+
+struct PageHeader {
+    std::array<uint64_t, MapPage::kBranchNumber> minimums;
+    std::array<uint8_t, MapPage::kBranchNumber> bit_widths;
+    uint8_t has_versions;  // If not 0, a PageVersionHeader follows.
+    uint16_t entry_count;
+};
+struct PageVersionHeader {
+    std::array<uint32_t, kVersionColumnCount> minimums;
+    std::array<uint8_t, kVersionColumnCount> bit_widths;
+    uint16_t reserved;
+};
+static_assert(sizeof(PageHeader) == 48 && sizeof(PageVersionHeader) == 12);
+
 // Values are read and written as 64-bit words that start at any byte, so the last one is followed by padding.
 constexpr size_t kPaddingSize = sizeof(uint64_t);
 // A wider value might not fit in such a word. Only keys can be wider; they are the first column and so byte-aligned.
@@ -18,8 +32,9 @@ constexpr unsigned kMaxUnalignedBitWidth = 57;
 template <size_t kColumn>
 auto get_column_value(const MapEntry& entry) {
     const ChunkLocation& location = entry.location;
-    return std::get<kColumn>(
-        std::tuple(entry.keys.begin, location.segment_index, location.offset, location.length, location.strip_index));
+    return std::get<kColumn>(std::tuple(entry.keys.begin, location.segment_index, location.offset, location.length,
+                                        location.strip_index, get_version_branch_number(entry.version),
+                                        get_version_generation(entry.version)));
 }
 
 // Calls `visitor` with each column's index as a compile-time constant.
@@ -29,8 +44,8 @@ void visit_columns(auto visitor) {
     }(std::make_index_sequence<MapPage::kColumnCount>());
 }
 
-MapPage::Header make_header(std::span<const MapEntry> entries) {
-    MapPage::Header header{.entry_count = static_cast<uint16_t>(entries.size())};
+MapPage::Layout make_layout(std::span<const MapEntry> entries) {
+    MapPage::Layout layout{.entry_count = static_cast<uint16_t>(entries.size())};
     visit_columns([&](auto column) {
         auto minimum = get_column_value<column>(entries.front());
         auto maximum = get_column_value<column>(entries.back());
@@ -41,16 +56,49 @@ MapPage::Header make_header(std::span<const MapEntry> entries) {
             }
         }
         const unsigned width = std::bit_width(uint64_t{maximum} - minimum);
-        header.minimums[column] = minimum;
-        header.bit_widths[column] = width > kMaxUnalignedBitWidth ? 64 : width;
+        layout.minimums[column] = minimum;
+        layout.bit_widths[column] = width > kMaxUnalignedBitWidth ? 64 : width;
+        layout.has_versions |= column >= MapPage::kBranchNumber && maximum != 0;
     });
-    return header;
+    return layout;
 }
 
-size_t get_page_size(const MapPage::Header& header) {
+size_t get_header_size(bool has_versions) {
+    return sizeof(PageHeader) + (has_versions ? sizeof(PageVersionHeader) : 0);
+}
+
+void write_layout(const MapPage::Layout& layout, uint8_t* output) {
+    PageHeader header{.has_versions = layout.has_versions, .entry_count = layout.entry_count};
+    std::copy_n(layout.minimums.begin(), header.minimums.size(), header.minimums.begin());
+    std::copy_n(layout.bit_widths.begin(), header.bit_widths.size(), header.bit_widths.begin());
+    std::memcpy(output, &header, sizeof(header));
+    if (!layout.has_versions) return;
+    PageVersionHeader versions{};
+    std::copy_n(&layout.minimums[MapPage::kBranchNumber], kVersionColumnCount, versions.minimums.begin());
+    std::copy_n(&layout.bit_widths[MapPage::kBranchNumber], kVersionColumnCount, versions.bit_widths.begin());
+    std::memcpy(output + sizeof(header), &versions, sizeof(versions));
+}
+
+// Returns a layout without entries if `bytes` ends within the PageVersionHeader.
+MapPage::Layout read_layout(ByteSpan bytes) {
+    PageHeader header;
+    std::memcpy(&header, bytes.data(), sizeof(header));
+    if (bytes.size() < get_header_size(header.has_versions != 0)) return {};
+    MapPage::Layout layout{.has_versions = header.has_versions != 0, .entry_count = header.entry_count};
+    std::ranges::copy(header.minimums, layout.minimums.begin());
+    std::ranges::copy(header.bit_widths, layout.bit_widths.begin());
+    if (!layout.has_versions) return layout;
+    PageVersionHeader versions;
+    std::memcpy(&versions, bytes.data() + sizeof(header), sizeof(versions));
+    std::ranges::copy(versions.minimums, &layout.minimums[MapPage::kBranchNumber]);
+    std::ranges::copy(versions.bit_widths, &layout.bit_widths[MapPage::kBranchNumber]);
+    return layout;
+}
+
+size_t get_page_size(const MapPage::Layout& layout) {
     size_t bit_count = 0;
-    for (const uint8_t width : header.bit_widths) bit_count += width * header.entry_count;
-    return sizeof(header) + divide_rounding_up(bit_count, 8) + kPaddingSize;
+    for (const uint8_t width : layout.bit_widths) bit_count += width * layout.entry_count;
+    return get_header_size(layout.has_versions) + divide_rounding_up(bit_count, 8) + kPaddingSize;
 }
 
 // Writes values at increasing bit positions, without reading back what it has written.
@@ -77,13 +125,13 @@ private:
 }  // namespace
 
 Buffer encode_map_page(std::span<const MapEntry> entries) {
-    const MapPage::Header header = make_header(entries);
-    Buffer page = Buffer::allocate_zeroed(get_page_size(header));
-    std::memcpy(page.data(), &header, sizeof(header));
-    BitWriter writer(page.data() + sizeof(header));
+    const MapPage::Layout layout = make_layout(entries);
+    Buffer page = Buffer::allocate_zeroed(get_page_size(layout));
+    write_layout(layout, page.data());
+    BitWriter writer(page.data() + get_header_size(layout.has_versions));
     visit_columns([&](auto column) {
-        const uint64_t minimum = header.minimums[column];
-        const unsigned width = header.bit_widths[column];
+        const uint64_t minimum = layout.minimums[column];
+        const unsigned width = layout.bit_widths[column];
         if (width == 0) return;
         const auto get_value = [&](size_t row) { return get_column_value<column>(entries[row]) - minimum; };
         size_t row = 0;
@@ -95,61 +143,68 @@ Buffer encode_map_page(std::span<const MapEntry> entries) {
     return page;
 }
 
-MapPage::MapPage(ByteSpan bytes) : bits_(bytes.data() + sizeof(Header)) {
-    std::memcpy(&header_, bytes.data(), sizeof(Header));
+MapPage::MapPage(ByteSpan bytes)
+    : layout_(read_layout(bytes)), bits_(bytes.data() + get_header_size(layout_.has_versions)) {
     size_t bit_count = 0;
     for (size_t column = 0; column < kColumnCount; ++column) {
         first_bits_[column] = bit_count;
-        bit_count += header_.bit_widths[column] * header_.entry_count;
+        bit_count += layout_.bit_widths[column] * layout_.entry_count;
     }
 }
 
 inline uint64_t MapPage::get_value(Column column, size_t row) const {
-    const unsigned width = header_.bit_widths[column];
+    const unsigned width = layout_.bit_widths[column];
     const size_t position = first_bits_[column] + row * width;
     uint64_t word = 0;
     std::memcpy(&word, bits_ + position / 8, sizeof(word));
     const uint64_t mask = width == 64 ? ~uint64_t{0} : (uint64_t{1} << width) - 1;
-    return header_.minimums[column] + (word >> position % 8 & mask);
+    return layout_.minimums[column] + (word >> position % 8 & mask);
 }
 
-inline ChunkLocation MapPage::get_location(size_t row) const {
+BlockKey MapPage::get_key(size_t row) const { return get_value(kKey, row); }
+
+BlockVersion MapPage::get_version(size_t row) const {
+    return get_value(kBranchNumber, row) << kGenerationBits | static_cast<Generation>(get_value(kGeneration, row));
+}
+
+ChunkLocation MapPage::get_location(size_t row) const {
     return {static_cast<uint32_t>(get_value(kSegmentIndex, row)), static_cast<uint32_t>(get_value(kOffset, row)),
             static_cast<uint32_t>(get_value(kLength, row)), static_cast<uint8_t>(get_value(kStripIndex, row))};
 }
 
 bool MapPage::is_well_formed(ByteSpan bytes, size_t segment_count) {
-    if (bytes.size() < sizeof(Header)) return false;
+    if (bytes.size() < sizeof(PageHeader)) return false;
     const MapPage page(bytes);
-    const Header& header = page.header_;
-    if (bytes.size() != get_page_size(header) || std::ranges::max(header.bit_widths) > 64 ||
-        header.entry_count > kMaxPageEntryCount) {
+    const Layout& layout = page.layout_;
+    if (bytes.size() != get_page_size(layout) || std::ranges::max(layout.bit_widths) > 64 ||
+        layout.entry_count > kMaxPageEntryCount) {
         return false;
     }
     BlockKey next_key = 0;
-    for (size_t row = 0; row < header.entry_count; ++row) {
-        const BlockKey key = page.get_value(kKey, row);
-        const uint64_t length = page.get_value(kLength, row);
-        if (key < next_key || key == kAllKeys.end || length == 0 || length > kMaxEncodedBlockSize ||
+    for (size_t row = 0; row < layout.entry_count; ++row) {
+        const BlockKey key = page.get_key(row);
+        const bool is_ordered =
+            key >= next_key || (key + 1 == next_key && page.get_version(row) < page.get_version(row - 1));
+        if (!is_ordered || key == kAllKeys.end || page.get_value(kLength, row) > kMaxEncodedBlockSize ||
             page.get_value(kSegmentIndex, row) >= segment_count) {
             return false;
         }
         next_key = key + 1;
     }
-    return header.entry_count > 0;
+    return layout.entry_count > 0;
 }
 
-std::optional<ChunkLocation> MapPage::find_block(BlockKey key) const {
+size_t MapPage::find_first_row(BlockKey key) const {
     size_t row = 0;
-    for (size_t count = header_.entry_count; count > 1; count -= count / 2) {
-        if (get_value(kKey, row + count / 2) <= key) row += count / 2;
+    for (size_t count = layout_.entry_count; count > 1; count -= count / 2) {
+        if (get_key(row + count / 2) < key) row += count / 2;
     }
-    return get_value(kKey, row) == key ? std::optional(get_location(row)) : std::nullopt;
+    return row + (get_key(row) < key);
 }
 
 void MapPage::append_entries(EntryList& entries) const {
     const MapPage page = *this;  // A copy cannot alias `entries`, and so stays in registers.
-    const size_t count = header_.entry_count;
+    const size_t count = layout_.entry_count;
     entries.resize(entries.size() + count);
     const std::span<MapEntry> rows = std::span(entries).last(count);
     for (size_t row = 0; row < count; ++row) {
@@ -163,6 +218,8 @@ void MapPage::append_entries(EntryList& entries) const {
     decode_column(kOffset, &ChunkLocation::offset);
     decode_column(kLength, &ChunkLocation::length);
     decode_column(kStripIndex, &ChunkLocation::strip_index);
+    if (!layout_.has_versions) return;
+    for (size_t row = 0; row < count; ++row) rows[row].version = page.get_version(row);
 }
 
 }  // namespace vdarray

@@ -4,15 +4,31 @@
 
 #include "common/assert.h"
 #include "common/bytes.h"
+#include "encryption/block_cipher.h"
 #include "format/compression.h"
 
 namespace vdarray {
 namespace {
 
-constexpr size_t kMaxBlocksPerRecord = kMaxRecordPayload / kBlockSize + 1;
+constexpr size_t kMaxRehashedBlockCount = 256;
 
 size_t get_block_index(const RecordHeader& header, BlockKey key) {
     return key - make_block_key(header.volume, header.offset);
+}
+
+void fill_from_record(BlockKey key, const Record& record, SectorMask sectors, BlockCipher& cipher, BlockImage& image) {
+    if (record.header.operation == Operation::kLostWrite) return image.mark_sectors_lost(sectors);
+    if (record.payload.empty()) return image.fill_zeros(sectors);
+    const RecordHeader& header = record.header;
+    const size_t block_index = get_block_index(header, key);
+    const PayloadPart part = get_payload_part(record, block_index);
+    Result<Buffer> data =
+        header.is_encrypted
+            ? cipher.decrypt_block(ByteSpan(record.payload).subspan(part.offset, part.size), get_block_offset(key))
+            : record.payload.get_slice(part.offset, part.size);
+    if (data.ok() && part.is_compressed) data = decompress_block(*data);
+    ASSERT_INVARIANT(data.ok(), "record sequence={}: {}", header.sequence, get_message(data.status()));
+    image.fill_sectors(sectors, *data, block_index == 0 ? header.offset % kBlockSize / kSectorSize : 0);
 }
 
 }  // namespace
@@ -45,6 +61,14 @@ uint64_t Memtable::index_record(const RecordHeader& header) {
         sizeof(Record) + std::max(header.get_payload_size(), header.get_data_size() / kMaxCompressionRatio);
     size_ += size;
 
+    if (header.operation == Operation::kMarker) {
+        marker_generation_ = header.volume;
+        // Snapshots during an outage of the bucket leave many small memtables.
+        if (blocks_.size() <= kMaxRehashedBlockCount) blocks_.rehash(0);
+        return size;
+    }
+    highest_branch_ = std::max(highest_branch_, header.volume);
+    if (header.operation == Operation::kDropVolume) dropped_families_.insert(header.volume);
     const VolumeRange range = get_record_range(header);
     if (range.length == 0) return size;
     if (header.is_write()) {
@@ -151,7 +175,7 @@ const Record* Memtable::find_record(RecordNumber number, FetchedRecords& fetched
     return nullptr;
 }
 
-void Memtable::fill_block(BlockKey key, BlockImage& image, FetchedRecords& fetched) const {
+void Memtable::fill_block(BlockKey key, BlockImage& image, FetchedRecords& fetched, BlockCipher& cipher) const {
     const RecordNumber discard = find_discard(key);
     if (const auto block = blocks_.find(key); block != blocks_.end()) {
         const SectorRecords numbers = get_sector_records(block->second);
@@ -162,24 +186,10 @@ void Memtable::fill_block(BlockKey key, BlockImage& image, FetchedRecords& fetch
                 if (numbers[sector] == numbers[first]) sectors |= 1U << sector;
             }
             const Record* record = find_record(numbers[first], fetched);
-            record == nullptr ? image.fill_zeros(sectors) : fill_from_record(key, *record, sectors, image);
+            record == nullptr ? image.fill_zeros(sectors) : fill_from_record(key, *record, sectors, cipher, image);
         }
     }
     if (discard != 0) image.fill_zeros();
-}
-
-void Memtable::fill_from_record(BlockKey key, const Record& record, SectorMask sectors, BlockImage& image) const {
-    if (record.header.operation == Operation::kLostWrite) return image.mark_sectors_lost(sectors);
-    if (record.payload.empty()) return image.fill_zeros(sectors);
-    const size_t block_index = get_block_index(record.header, key);
-    const PayloadPart part = get_payload_part(record, block_index);
-    if (!part.is_compressed) {
-        const size_t first_sector = block_index == 0 ? record.header.offset % kBlockSize / kSectorSize : 0;
-        return image.fill_sectors(sectors, record.payload.get_slice(part.offset, part.size), first_sector);
-    }
-    const Result<Buffer> block = decompress_block(ByteSpan(record.payload).subspan(part.offset, part.size));
-    ASSERT_INVARIANT(block.ok(), "record sequence={}: {}", record.header.sequence, get_message(block.status()));
-    image.fill_sectors(sectors, *block);
 }
 
 std::optional<BlockView> Memtable::find_whole_block(BlockKey key) const {
@@ -194,6 +204,16 @@ std::optional<BlockView> Memtable::find_whole_block(BlockKey key) const {
                      part.size == record.payload.size() ? std::optional(record.header.payload_checksum) : std::nullopt};
 }
 
+SectorMask Memtable::get_unchanged_sectors(BlockKey key) const {
+    if (find_discard(key) != 0) return 0;
+    const SectorRecords numbers = get_sector_records(blocks_.at(key));
+    SectorMask sectors = 0;
+    for (size_t sector = 0; sector < kSectorsPerBlock; ++sector) {
+        if (numbers[sector] == 0) sectors |= 1U << sector;
+    }
+    return sectors;
+}
+
 void Memtable::prefetch_records() const {
     for (const std::vector<Record>& chunk : record_chunks_) {
         prefetch_bytes({reinterpret_cast<const uint8_t*>(chunk.data()), chunk.size() * sizeof(Record)});
@@ -201,12 +221,13 @@ void Memtable::prefetch_records() const {
 }
 
 EntryList Memtable::collect_entries(KeyRange& range, size_t max_count) const {
+    const auto get_version = [this](BlockKey key) { return make_block_version(get_block_volume(key), generation_); };
     EntryList tombstones;
     auto discard = discards_.upper_bound(range.begin);
     if (discard != discards_.begin()) --discard;
     for (; discard != discards_.end() && discard->first < range.end; ++discard) {
         if (tombstones.size() == max_count) range.end = discard->first;
-        tombstones.push_back({.keys = {discard->first, discard->second.end}});
+        tombstones.push_back({.keys = {discard->first, discard->second.end}, .version = get_version(discard->first)});
     }
 
     std::vector<BlockKey> keys;
@@ -223,7 +244,7 @@ EntryList Memtable::collect_entries(KeyRange& range, size_t max_count) const {
 
     std::vector<EntryList> lists(2);
     lists.front().reserve(keys.size());
-    for (const BlockKey key : keys) lists.front().push_back({{key, key + 1}, {.length = kBlockSize}});
+    for (const BlockKey key : keys) lists.front().push_back({{key, key + 1}, {.length = kBlockSize}, get_version(key)});
     lists.back() = clip_entries(tombstones, range);
     return overlay_entries(std::move(lists));
 }

@@ -3,11 +3,15 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
 #include "format/record.h"
 #include "io/executor.h"
 #include "store/map_entry.h"
 
 namespace vdarray {
+
+class BlockCipher;
 
 VolumeRange get_record_range(const RecordHeader& header);
 
@@ -18,6 +22,7 @@ struct FetchedRecords {
 };
 
 // Consecutive records of a shard, about one segment's worth, indexed by block. An evicted memtable has only the index.
+// A marker ends a memtable, so all its other records have one generation.
 // While a memtable is being flushed it does not change, and any thread may read it.
 class Memtable {
 public:
@@ -41,7 +46,16 @@ public:
     uint64_t index_record(const RecordHeader& header);
     // Call after the last index_record(), and before any look-up.
     void finish_index();
-    bool is_full() const { return blocks_.size() >= limits_.block_count || size_ >= limits_.size; }
+    bool is_full() const {
+        return blocks_.size() >= limits_.block_count || size_ >= limits_.size || marker_generation_ != 0;
+    }
+
+    // A recovered memtable can precede this one later, so the write buffer provides the generation.
+    void set_generation(Generation generation) { generation_ = generation; }
+    Generation get_generation() const { return generation_; }
+    Generation get_next_generation() const { return std::max(generation_, marker_generation_); }
+    BranchId get_highest_branch() const { return highest_branch_; }
+    const std::set<VolumeId>& get_dropped_families() const { return dropped_families_; }
 
     bool has_records() const { return !record_chunks_.empty(); }
     RecordChunks evict_records() { return std::exchange(record_chunks_, {}); }
@@ -50,7 +64,7 @@ public:
 
     // Fills the missing sectors of `image` that these records wrote or zeroed. If that needs an evicted record that
     // `fetched` lacks, adds it to fetched.missing_sequences, and `image` must be discarded.
-    void fill_block(BlockKey key, BlockImage& image, FetchedRecords& fetched) const;
+    void fill_block(BlockKey key, BlockImage& image, FetchedRecords& fetched, BlockCipher& cipher) const;
     // Returns the block if a single write record supplies all of it. Unlike fill_block, changes no reference count.
     std::optional<BlockView> find_whole_block(BlockKey key) const;
     // Spares find_whole_block a cache miss per block, on a thread other than the one that added the records.
@@ -60,6 +74,8 @@ public:
     EntryList collect_entries(KeyRange& range, size_t max_count) const;
     // Includes every block that these records cover only in part.
     const std::vector<BlockKey>& get_partial_keys() const { return partial_keys_; }
+    // Returns the sectors of `key`, which is a partial key, that these records leave unchanged.
+    SectorMask get_unchanged_sectors(BlockKey key) const;
     // Returns the payload bytes that no later record of this memtable replaces.
     uint64_t count_surviving_payload_bytes() const;
 
@@ -99,7 +115,6 @@ private:
     void index_zero_range(const VolumeRange& range, RecordNumber record);
     void index_discarded_blocks(KeyRange keys, RecordNumber record);
     RecordNumber find_discard(BlockKey key) const;
-    void fill_from_record(BlockKey key, const Record& record, SectorMask sectors, BlockImage& image) const;
 
     const Limits limits_;
     const Instant creation_time_;
@@ -118,6 +133,10 @@ private:
     uint64_t payload_bytes_ = 0;
     uint64_t discarded_block_count_ = 0;
     bool has_zero_ranges_ = false;
+    Generation generation_ = 0;
+    Generation marker_generation_ = 0;
+    BranchId highest_branch_ = 0;
+    std::set<VolumeId> dropped_families_;
 };
 
 }  // namespace vdarray

@@ -5,7 +5,8 @@
 namespace vdarray {
 namespace {
 
-// An entry disappears only under a newer tombstone, so each input gives a lower bound for a volume's blocks.
+// Unless it is pruned, an entry disappears only under a newer tombstone, so each input gives a lower bound for a
+// volume's blocks.
 std::map<VolumeId, uint64_t> compute_min_block_counts(const RunList& inputs) {
     std::map<VolumeId, uint64_t> min_block_counts;
     std::map<VolumeId, uint64_t> discarded_counts;
@@ -22,12 +23,15 @@ std::map<VolumeId, uint64_t> compute_min_block_counts(const RunList& inputs) {
     return min_block_counts;
 }
 
-Status validate_block_counts(const RunList& inputs, const RunPointer& merged_run) {
+Status validate_block_counts(const RunList& inputs, const MergeOutput& output) {
+    const RunPointer& merged_run = output.merged_run;
     for (const auto& [volume, min_count] : compute_min_block_counts(inputs)) {
         const uint64_t count = merged_run ? find_volume_usage(merged_run->footer.volumes, volume).block_count : 0;
-        if (count >= min_count) continue;
+        const auto pruned = output.pruned_block_counts.find(volume);
+        const uint64_t pruned_count = pruned == output.pruned_block_counts.end() ? 0 : pruned->second;
+        if (count + pruned_count >= min_count) continue;
         return make_error(StatusCode::kInternal, "the output has block_count={} of volume={}, expected at least {}",
-                          count, volume, min_count);
+                          count, volume, min_count - pruned_count);
     }
     return {};
 }
@@ -54,7 +58,7 @@ Status validate_merge_output(const RunList& inputs, const MergeOutput& output) {
         return make_error(StatusCode::kInternal, "the merged run does not match is_partial={}", output.is_partial);
     }
     RETURN_IF_ERROR(validate_stored_bytes(inputs, output));
-    return output.is_partial ? Status() : validate_block_counts(inputs, output.merged_run);
+    return output.is_partial ? Status() : validate_block_counts(inputs, output);
 }
 
 }  // namespace vdarray

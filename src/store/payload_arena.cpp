@@ -25,14 +25,24 @@ void copy_bypassing_cache(ByteSpan source, uint8_t* destination) {
 Buffer PayloadArena::store_payload(Buffer payload) {
     const size_t size = payload.size();
     if (size == 0 || size > kMaxCopiedPayloadSize || size % sizeof(__m128i) != 0) return payload;
+    Buffer copy = take_slice(size);
+    copy_bypassing_cache(payload, copy.data());
+    return copy;
+}
+
+Buffer PayloadArena::allocate_payload(size_t size) {
+    if (size > kMaxCopiedPayloadSize) return Buffer::allocate(size);
+    Buffer payload = take_slice(size);
+    prefetch_bytes(ByteSpan(slab_).subspan(used_size_, std::min(size, slab_.size() - used_size_)));
+    return payload;
+}
+
+Buffer PayloadArena::take_slice(size_t size) {
     if (used_size_ + size > slab_.size()) {
         slab_ = Buffer::allocate(kSlabSize);
         used_size_ = 0;
     }
-    Buffer copy = slab_.get_slice(used_size_, size);
-    copy_bypassing_cache(payload, copy.data());
-    used_size_ += round_up(size, kCacheLineSize);
-    return copy;
+    return slab_.get_slice(std::exchange(used_size_, used_size_ + round_up(size, kCacheLineSize)), size);
 }
 
 std::vector<Buffer> PayloadArena::allocate_slabs(uint64_t total_size) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 namespace vdarray {
 namespace {
@@ -12,7 +13,9 @@ constexpr double kWarningMaxLiveFraction = 0.8;
 constexpr double kFullLiveFraction = 0.85;
 constexpr double kFlushLimitStoredFraction = 0.98;  // The rest is reserved for relocation.
 constexpr double kBackpressureStoredFraction = 1.02;
+constexpr double kBackpressureBucketFraction = 1.05;  // With the dropped bytes.
 constexpr double kStallStoredFraction = 1.06;
+constexpr double kMaxDroppedFraction = 0.03;  // The excess counts as stored, which bounds the size of the bucket.
 
 // The reported free space is up to 2 heartbeat intervals old, so one interval may use half of it.
 constexpr double kFlushCreditGain = 0.5;
@@ -36,9 +39,12 @@ void DriveGroupBytes::add_bytes(const DriveGroupBytes& other) {
 
 void SpaceUsage::add_usage(const SpaceUsage& other) {
     stored_bytes += other.stored_bytes;
+    dropped_bytes += other.dropped_bytes;
     live_bytes += other.live_bytes;
     unflushed_bytes += other.unflushed_bytes;
     outage_bytes += other.outage_bytes;
+    released_bytes += other.released_bytes;
+    deferred_bytes += other.deferred_bytes;
     unmerged_bytes += other.unmerged_bytes;
     rebalance_remaining_bytes += other.rebalance_remaining_bytes;
     drive_group_bytes.add_bytes(other.drive_group_bytes);
@@ -47,6 +53,8 @@ void SpaceUsage::add_usage(const SpaceUsage& other) {
 PoolSpace PoolSpace::make(std::vector<DriveGroupCapacity> drive_groups, SpaceUsage usage) {
     PoolSpace pool{.usage = std::move(usage), .drive_groups = std::move(drive_groups)};
     for (const DriveGroupCapacity& drive_group : pool.drive_groups) pool.capacity_bytes += drive_group.capacity_bytes;
+    const auto dropped_bytes = std::min<uint64_t>(pool.usage.dropped_bytes, kMaxDroppedFraction * pool.capacity_bytes);
+    pool.usage.stored_bytes += std::exchange(pool.usage.dropped_bytes, dropped_bytes) - dropped_bytes;
     return pool;
 }
 
@@ -95,16 +103,22 @@ uint64_t get_flush_credit(const PoolSpace& pool, uint64_t unflushed_bytes, uint6
     const double free_bytes = (kFlushLimitStoredFraction - get_stored_fraction(pool)) * pool.capacity_bytes;
     // A full log would throttle every shard of the pool.
     const double gain = is_log_nearly_full ? 2 * kFlushCreditGain : kFlushCreditGain;
+    const uint64_t flushable_bytes = pool.usage.unflushed_bytes - pool.usage.deferred_bytes;
     const double share = (unflushed_bytes + segment_size) /
-                         static_cast<double>(std::max(unflushed_bytes, pool.usage.unflushed_bytes) + segment_size);
+                         static_cast<double>(std::max(unflushed_bytes, flushable_bytes) + segment_size);
     return std::max(0.0, gain * share * free_bytes);
 }
 
 double get_space_backpressure(const PoolSpace& pool) {
     // Waiting frees nothing in a full pool: writes are refused, and discards must get through.
     if (is_pool_full(pool)) return 0;
-    const double excess = get_stored_fraction(pool) - kBackpressureStoredFraction;
-    return std::clamp(excess / (kStallStoredFraction - kBackpressureStoredFraction), 0.0, 1.0);
+    const auto get_level = [](double fraction, double start_fraction) {
+        return std::clamp((fraction - start_fraction) / (kStallStoredFraction - start_fraction), 0.0, 1.0);
+    };
+    const double bucket_fraction =
+        get_fraction(pool.usage.stored_bytes + pool.usage.dropped_bytes, pool.capacity_bytes);
+    return std::max(get_level(get_stored_fraction(pool), kBackpressureStoredFraction),
+                    get_level(bucket_fraction, kBackpressureBucketFraction));
 }
 
 }  // namespace vdarray

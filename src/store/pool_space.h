@@ -23,21 +23,32 @@ struct DriveGroupBytes {
 struct SpaceUsage {
     void add_usage(const SpaceUsage& other);
 
-    uint64_t stored_bytes = 0;  // Segments from the start of their job to the start of their deletion.
-    uint64_t live_bytes = 0;    // What the last collection pass could not reclaim.
+    uint64_t stored_bytes = 0;   // Segments from the start of their job to their deletion, less `dropped_bytes`.
+    uint64_t dropped_bytes = 0;  // Dead segments that have left the local disks, but not yet the bucket.
+    uint64_t live_bytes = 0;     // What the last collection pass could not reclaim.
     uint64_t unflushed_bytes = 0;
     uint64_t outage_bytes = 0;    // The part of `unflushed_bytes` that a takeover or a stall of flush has added.
+    uint64_t deferred_bytes = 0;  // The part of `unflushed_bytes` whose flush waits for a replay.
     uint64_t unmerged_bytes = 0;  // Flushed since the last pass: either new data or overwrites.
     uint64_t rebalance_remaining_bytes = 0;
     DriveGroupBytes drive_group_bytes;  // `stored_bytes`, without the segments that jobs have yet to write.
+    uint64_t released_bytes = 0;  // An estimate of the blocks that the next pass frees because their views are removed.
 
-    VDARRAY_FIELDS(stored_bytes, live_bytes, unflushed_bytes, outage_bytes, unmerged_bytes, rebalance_remaining_bytes,
-                   drive_group_bytes)
+    VDARRAY_FIELDS(stored_bytes, dropped_bytes, live_bytes, unflushed_bytes, outage_bytes, unmerged_bytes,
+                   rebalance_remaining_bytes, drive_group_bytes, released_bytes, deferred_bytes)
 };
 
 struct DriveGroupCapacity {
     uint64_t capacity_bytes = 0;  // 0 if the drive group is not in use.
     bool is_available = true;     // False beyond its failure budget, when its segments are read from the bucket.
+};
+
+// Of the shards that one controller owns.
+struct ControllerBacklog {
+    size_t shard_count = 0;
+    uint64_t flushable_bytes = 0;  // Unflushed and not deferred.
+    uint64_t replay_remaining_bytes = 0;
+    Duration replay_age{};  // Of the oldest unflushed record of the shards that are being replayed.
 };
 
 // What each store is told about the pool and about the other shards of its controller.
@@ -51,6 +62,8 @@ struct PoolSpace {
     double write_buffer_scale = 1;
     uint64_t controller_stored_bytes = 0;  // Of the shards that divide controller.map_cache_size. 0 if unknown.
     bool is_bucket_lost = false;           // The probes of most responding drives fail.
+    ControllerBacklog controller_backlog;
+    std::vector<VolumeId> full_volumes;  // Ascending. A quota or a reservation refuses their writes.
 };
 
 // These return 0 for a capacity of 0.

@@ -10,15 +10,15 @@ namespace {
 
 constexpr size_t kMaxFooterDepth = 3;
 
-bool is_index_well_formed(std::span<const IndexEntry> index, const RunFooter& footer) {
-    return std::ranges::adjacent_find(index, std::greater_equal(), &IndexEntry::first_key) == index.end() &&
+bool is_index_well_formed(std::span<const IndexEntry> index, const RunFooter& footer, auto is_misordered) {
+    return std::ranges::adjacent_find(index, is_misordered, &IndexEntry::first_key) == index.end() &&
            std::ranges::all_of(index,
                                [&](auto& entry) { return entry.location.segment_index < footer.segments.size(); });
 }
 
 bool are_incomplete_blocks_well_formed(const RunFooter& footer) {
     const auto is_in_table = [&](const ChunkLocation& chunk) { return chunk.segment_index < footer.segments.size(); };
-    return std::ranges::is_sorted(footer.incomplete_blocks, {}, &IncompleteBlock::key) &&
+    return std::ranges::is_sorted(footer.incomplete_blocks, {}, &IncompleteBlock::get_sort_key) &&
            std::ranges::all_of(footer.incomplete_blocks,
                                [&](auto& block) { return std::ranges::all_of(block.older_chunks, is_in_table); });
 }
@@ -59,14 +59,31 @@ size_t count_index_entries_up_to(std::span<const IndexEntry> index, BlockKey key
     return std::ranges::upper_bound(index, key, {}, &IndexEntry::first_key) - index.begin();
 }
 
-bool Partition::is_in_tombstone(BlockKey key) const {
+const KeyRange* Partition::find_tombstone(BlockKey key) const {
     const auto tombstone = std::ranges::upper_bound(tombstones, key, {}, &KeyRange::end);
-    return tombstone != tombstones.end() && tombstone->begin <= key;
+    return tombstone != tombstones.end() && tombstone->begin <= key ? &*tombstone : nullptr;
 }
 
-EntryList Partition::get_tombstone_entries() const {
+Partition::PageRange Partition::find_pages(BlockKey key) const {
+    const size_t end = count_index_entries_up_to(pages, key);
+    size_t begin = end;
+    while (begin > 0 && pages[begin - 1].first_key == pages[end - 1].first_key) --begin;
+    return {begin, end};
+}
+
+EntryList Partition::add_tombstones(EntryList rows) const {
+    if (tombstones.empty()) return rows;
     EntryList entries;
-    for (const KeyRange& keys : tombstones) entries.push_back({.keys = keys});
+    entries.reserve(rows.size() + tombstones.size());
+    auto row = rows.begin();
+    for (const KeyRange& keys : tombstones) {
+        for (; row != rows.end() && row->keys.begin < keys.begin; ++row) entries.push_back(*row);
+        if (row == rows.end() || row->keys.begin >= keys.end) entries.push_back({.keys = keys});
+        for (; row != rows.end() && row->keys.begin < keys.end; ++row) {
+            entries.push_back({.keys = keys, .version = row->version});
+        }
+    }
+    entries.insert(entries.end(), row, rows.end());
     return entries;
 }
 
@@ -81,14 +98,16 @@ size_t Partition::get_memory_size() const {
            std::span(pages).size_bytes();
 }
 
-IncompleteBlock RunFooter::get_incomplete_block(BlockKey key) const {
-    const auto block = std::ranges::lower_bound(incomplete_blocks, key, {}, &IncompleteBlock::key);
-    if (block != incomplete_blocks.end() && block->key == key) return *block;
-    return {.key = key, .fallback = IncompleteBlock::Fallback::kNone};
+IncompleteBlock RunFooter::get_incomplete_block(BlockKey key, BlockVersion version) const {
+    const IncompleteBlock unlisted_block{.key = key, .fallback = IncompleteBlock::Fallback::kNone, .version = version};
+    const auto blocks =
+        std::ranges::equal_range(incomplete_blocks, unlisted_block.get_sort_key(), {}, &IncompleteBlock::get_sort_key);
+    return blocks.empty() ? unlisted_block : blocks.front();
 }
 
 ChunkLocation RunFooter::register_chunk(const ChunkAddress& address) {
-    if (segments.empty() || segments.back().id != address.segment) segments.push_back({.id = address.segment});
+    if (segments.empty() || segments.back().id != address.segment)
+        segments.push_back({.id = address.segment, .has_plaintext = false});
     uint32_t& stored_bytes = segments.back().stored_bytes;
     stored_bytes = std::max<uint32_t>(stored_bytes, kDataStripCount * address.get_end_offset());
     return {static_cast<uint32_t>(segments.size() - 1), address.offset, address.length, address.strip_index};
@@ -106,6 +125,10 @@ Run::Run(const ShardAddress& shard, RunReference reference, RunFooter stored_foo
         usage.live_bytes += segment.live_bytes;
         drive_group_bytes.add_bytes(shard.get_drive_group(segment.id), segment.stored_bytes);
         if (segment.live_block_count > 0 && !is_partial()) segment_sizes.push_back(segment.stored_bytes);
+        if (segment.has_plaintext && !segment.is_released()) {
+            ++plaintext_segment_count;
+            plaintext_bytes += segment.stored_bytes;
+        }
     }
     std::ranges::sort(segment_sizes);
 }
@@ -129,9 +152,13 @@ Task<Result<RunPointer>> load_run(const ChunkReader& reader, RunReference refere
     CO_RETURN_IF_ERROR(bytes.status());
     Result<RunFooter> footer = decode<RunFooter>(*bytes, reference.format_version);
     CO_RETURN_IF_ERROR(footer.status());
-    if (footer->partitions.empty() || !is_index_well_formed(footer->partitions, *footer) ||
+    if (footer->partitions.empty() || !is_index_well_formed(footer->partitions, *footer, std::greater_equal()) ||
         !are_incomplete_blocks_well_formed(*footer)) {
         co_return make_structure_error("footer", reference);
+    }
+    if (reference.format_version < kSinceVersion4.version) {
+        for (VolumeUsage& usage : footer->volumes)
+            usage.is_dropped = usage.tombstone_block_count == kMaxAddressableVolumeSize / kBlockSize;
     }
     co_return std::make_shared<const Run>(reader.shard, reference, *std::move(footer), footer_chunks);
 }
@@ -145,7 +172,8 @@ Task<Result<PartitionList>> load_partitions(const ChunkReader& reader, const Run
     for (const Chunk& chunk : *chunks) {
         Result<Partition> partition = decode<Partition>(chunk.bytes, run.reference.format_version);
         CO_RETURN_IF_ERROR(partition.status());
-        if (!is_index_well_formed(partition->pages, run.footer) || !are_ranges_ascending(partition->tombstones)) {
+        if (!is_index_well_formed(partition->pages, run.footer, std::greater()) ||
+            !are_ranges_ascending(partition->tombstones)) {
             co_return make_structure_error("partition", run.reference);
         }
         partitions.push_back(std::make_shared<Partition>(*std::move(partition)));

@@ -24,14 +24,17 @@ struct SegmentUsage {
     uint32_t stored_bytes = 0;  // 0 once the segment is released: only shadowed entries still refer to it.
     uint32_t live_bytes = 0;    // Chunks of this run, including the blocks that newer runs shadow.
     uint32_t live_block_count = 0;
+    bool has_plaintext = true;  // In any block, live or not.
 
     bool is_released() const { return stored_bytes == 0; }
     uint32_t get_garbage_bytes() const { return stored_bytes - live_bytes; }
     double get_live_fraction() const { return static_cast<double>(live_bytes) / stored_bytes; }
-    VDARRAY_FIELDS(id, stored_bytes, live_bytes, live_block_count)
+    VDARRAY_FIELDS(id, stored_bytes, live_bytes, live_block_count, kSinceVersion4, has_plaintext)
 };
 
 // Refers to the page or partition that holds the entries from `first_key` up to the `first_key` of the next one.
+// A stack lies in one partition, and in one page if it fits. Otherwise it starts a page, and continues in pages with
+// the same `first_key`.
 struct IndexEntry {
     BlockKey first_key = 0;
     ChunkLocation location;
@@ -48,13 +51,22 @@ struct Partition {
         Buffer bytes;
     };
 
-    bool is_in_tombstone(BlockKey key) const;
-    EntryList get_tombstone_entries() const;
+    struct PageRange {
+        size_t begin = 0;
+        size_t end = 0;
+    };
+
+    const KeyRange* find_tombstone(BlockKey key) const;
+    // Returns the pages that hold the last stack at or before `key`.
+    PageRange find_pages(BlockKey key) const;
+    // Turns the rows of consecutive pages into entries. The result is valid only for the keys of those pages.
+    EntryList add_tombstones(EntryList rows) const;
     const Buffer* find_cached_page(size_t index) const;
     size_t get_memory_size() const;  // Without cached pages.
 
-    BloomFilter filter;                // Of the keys in `pages`.
-    std::vector<KeyRange> tombstones;  // Ascending, and disjoint from the keys in `pages`.
+    BloomFilter filter;  // Of the keys in `pages`.
+    // Ascending: the keys of the stacks without a block. Rows at the first key give the versions, unless only 0 exists.
+    std::vector<KeyRange> tombstones;
     std::vector<IndexEntry> pages;
     std::vector<CachedPage> cached_pages;
 
@@ -66,25 +78,28 @@ struct PassProgress {
     BlockKey next_key = 0;
     std::vector<uint32_t> victims;  // Indexes into the segment table.
     bool is_rebalancing = false;
+    FamilyBlockCounts pruned_block_counts;
 
-    VDARRAY_FIELDS(next_key, victims, is_rebalancing)
+    VDARRAY_FIELDS(next_key, victims, is_rebalancing, kSinceVersion4, pruned_block_counts)
 };
 
 // Where to find the sectors that a block's chunk lacks, because flush could not read them. Such a block does not shadow
-// its older versions: a merge lists them here, and their segments stay live.
+// its older entries: a merge lists those of the same version here, and keeps the one of the next visible version.
 struct IncompleteBlock {
-    // The source of the sectors that no chunk of this run has.
+    // The source of the sectors that none of these chunks has.
     enum class Fallback : uint8_t {
-        kOlderRuns,
+        kOlderEntries,
         kZeros,
         kNone,  // They are lost. Format versions 1 and 2 kept no older versions.
     };
 
     BlockKey key = 0;
     std::vector<ChunkLocation> older_chunks;  // From newest to oldest.
-    Fallback fallback = Fallback::kOlderRuns;
+    Fallback fallback = Fallback::kOlderEntries;
+    BlockVersion version = 0;
 
-    VDARRAY_FIELDS(key, older_chunks, fallback)
+    std::pair<BlockKey, BlockVersion> get_sort_key() const { return {key, ~version}; }
+    VDARRAY_FIELDS(key, older_chunks, fallback, kSinceVersion4, version)
 };
 
 struct RunFooter {
@@ -95,12 +110,15 @@ struct RunFooter {
     std::vector<IndexEntry> partitions;
     std::vector<VolumeUsage> volumes;                // Ascending.
     std::optional<PassProgress> progress;            // Only in a partial base run.
-    std::vector<IncompleteBlock> incomplete_blocks;  // Ascending.
+    std::vector<IncompleteBlock> incomplete_blocks;  // In the order of their entries.
     // The number of inputs of a collection pass that left out older runs because one was unreadable. Otherwise 0.
     uint32_t input_run_count = 0;
+    FamilyUsageMap families;  // Only in a base run.
+    // Only in a run of relocated blocks: the base run below it may have higher versions of its keys.
+    bool has_superseded_versions = false;
 
-    // The entry of `key` must be incomplete.
-    IncompleteBlock get_incomplete_block(BlockKey key) const;
+    // The entry of `key` and `version` must be incomplete.
+    IncompleteBlock get_incomplete_block(BlockKey key, BlockVersion version) const;
     // Adds the chunk's segment to `segments` unless it is the last one, and extends its stored_bytes over the chunk.
     ChunkLocation register_chunk(const ChunkAddress& address);
     ChunkAddress get_address(const ChunkLocation& location) const {
@@ -108,7 +126,8 @@ struct RunFooter {
     }
 
     VDARRAY_TAGGED_FIELDS(tier, entry_count, tombstone_block_count, segments, partitions, kSinceVersion2, volumes,
-                          progress, kSinceVersion3, incomplete_blocks, input_run_count)
+                          progress, kSinceVersion3, incomplete_blocks, input_run_count, kSinceVersion4, families,
+                          has_superseded_versions)
 };
 
 // A footer that exceeds one chunk is split, and the list of its chunks is stored in the same way, `depth` times over.
@@ -156,6 +175,8 @@ struct Run {
     RunUsage usage;
     DriveGroupBytes drive_group_bytes;
     std::vector<uint32_t> segment_sizes;  // Ascending: the stored bytes of each segment that has live blocks.
+    size_t plaintext_segment_count = 0;
+    uint64_t plaintext_bytes = 0;  // The stored bytes of those segments.
     size_t resident_bytes = 0;
     std::vector<RunReference> unloaded_references;
     VolumeIndex unloaded_volumes;

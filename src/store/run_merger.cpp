@@ -1,9 +1,8 @@
 #include "store/run_merger.h"
 
-#include <set>
-
 #include "store/map_page.h"
 #include "store/run_writer.h"
+#include "store/version_pruner.h"
 
 namespace vdarray {
 namespace {
@@ -34,7 +33,6 @@ Task<Result<PartitionList>> load_partitions_with_pages(const ChunkReader& reader
 }  // namespace
 
 RunMerger::RunMerger(const ChunkReader& reader, const RunList& runs) : reader_(reader) {
-    std::set<VolumeId> dropped_volumes;
     for (const RunPointer& run : runs) {
         Cursor& cursor = cursors_.emplace_back(Cursor{.run = run.get()});
         for (const SegmentUsage& segment : run->footer.segments) {
@@ -45,9 +43,10 @@ RunMerger::RunMerger(const ChunkReader& reader, const RunList& runs) : reader_(r
             cursors_.pop_back();
             continue;
         }
+        cursor.dropped_families = dropped_families_;
         for (const VolumeUsage& usage : run->footer.volumes) {
-            if (!dropped_volumes.contains(usage.volume)) cursor.remaining_volumes.push_back(usage.volume);
-            if (usage.is_dropped()) dropped_volumes.insert(usage.volume);
+            if (!dropped_families_.contains(usage.volume)) cursor.remaining_volumes.push_back(usage.volume);
+            if (usage.is_dropped) dropped_families_.insert(usage.volume);
         }
     }
     if (!cursors_.empty()) cursors_.back().max_read_count = kMaxOldestRunReadCount;
@@ -65,7 +64,10 @@ void RunMerger::set_key_range(KeyRange keys) {
 std::vector<SegmentUsage> RunMerger::get_uncounted_segments() const {
     std::vector<SegmentUsage> segments;
     segments.reserve(segments_.size());
-    for (const SegmentUsage& segment : segments_) segments.push_back({segment.id, segment.stored_bytes});
+    for (const SegmentUsage& segment : segments_) {
+        segments.push_back(
+            {.id = segment.id, .stored_bytes = segment.stored_bytes, .has_plaintext = segment.has_plaintext});
+    }
     return segments;
 }
 
@@ -116,32 +118,40 @@ Task<Result<std::shared_ptr<Partition>>> RunMerger::get_partition(Cursor& cursor
 Task<Status> RunMerger::read_next_partition(Cursor& cursor) {
     const auto partition = co_await get_partition(cursor, cursor.next_partition_index++);
     CO_RETURN_IF_ERROR(partition.status());
-    std::vector<EntryList> lists{(*partition)->get_tombstone_entries()};
-    EntryList& blocks = lists.emplace_back(std::move(cursor.entries));
-    blocks.clear();
-    blocks.reserve((*partition)->pages.size() * kMaxPageEntryCount);
-    for (const Partition::CachedPage& page : (*partition)->cached_pages) MapPage(page.bytes).append_entries(blocks);
-    for (MapEntry& entry : blocks) entry.location.segment_index = cursor.segment_indexes[entry.location.segment_index];
-    cursor.entries = overlay_entries(std::move(lists));
+    EntryList rows = std::move(cursor.entries);
+    rows.clear();
+    rows.reserve((*partition)->pages.size() * kMaxPageEntryCount);
+    for (const Partition::CachedPage& page : (*partition)->cached_pages) MapPage(page.bytes).append_entries(rows);
+    for (MapEntry& row : rows) {
+        row.location.segment_index = row.is_tombstone() ? 0 : cursor.segment_indexes[row.location.segment_index];
+    }
+    cursor.entries = (*partition)->add_tombstones(std::move(rows));
+    if (cursor.dropped_families.empty()) co_return Status();
+    std::erase_if(cursor.entries, [&](const MapEntry& entry) {
+        // A tombstone of format version 1 can span several families.
+        const VolumeId family = get_block_volume(entry.keys.begin);
+        return cursor.dropped_families.contains(family) && get_block_volume(entry.keys.end - 1) == family;
+    });
     co_return Status();
 }
 
-IncompleteBlock RunMerger::collect_older_chunks(BlockKey key) const {
-    IncompleteBlock merged{.key = key};
+IncompleteBlock RunMerger::collect_older_chunks(BlockKey key, BlockVersion version) const {
+    IncompleteBlock merged{.key = key, .version = version};
     for (const Cursor& cursor : cursors_) {
         const EntryList entries = clip_entries(cursor.entries, {key, key + 1});
-        if (entries.empty()) continue;
-        const MapEntry& entry = entries.front();
+        const auto position = std::ranges::find(entries, version, &MapEntry::version);
+        if (position == entries.end()) continue;
+        const MapEntry& entry = *position;
         if (!entry.is_tombstone()) merged.older_chunks.push_back(entry.location);
         merged.fallback = IncompleteBlock::Fallback::kZeros;
         if (!entry.is_incomplete()) break;
-        const IncompleteBlock block = cursor.run->footer.get_incomplete_block(key);
+        const IncompleteBlock block = cursor.run->footer.get_incomplete_block(key, version);
         for (ChunkLocation location : block.older_chunks) {
             location.segment_index = cursor.segment_indexes[location.segment_index];
             merged.older_chunks.push_back(location);
         }
         merged.fallback = block.fallback;
-        if (merged.fallback != IncompleteBlock::Fallback::kOlderRuns) break;
+        if (merged.fallback != IncompleteBlock::Fallback::kOlderEntries) break;
     }
     merged.older_chunks.erase(merged.older_chunks.begin());  // The merged entry refers to the newest chunk.
     return merged;
@@ -167,8 +177,8 @@ Task<Result<EntryList>> RunMerger::read_next_entries() {
     for (const MapEntry& entry : entries) {
         bool is_released = entry.location.segment_index == kReleasedSegmentIndex;
         if (entry.is_incomplete()) {
-            const IncompleteBlock& block = incomplete_blocks_[entry.keys.begin] =
-                collect_older_chunks(entry.keys.begin);
+            const IncompleteBlock& block = incomplete_blocks_[{entry.keys.begin, entry.version}] =
+                collect_older_chunks(entry.keys.begin, entry.version);
             is_released |=
                 std::ranges::count(block.older_chunks, kReleasedSegmentIndex, &ChunkLocation::segment_index) > 0;
         }
@@ -182,17 +192,21 @@ Task<Result<MergeOutput>> merge_runs(const JobContext& context, const RunList& r
     RunMerger merger(context.reader, runs);
     const uint8_t tier = runs.front()->footer.tier + 1;
     RunWriter writer(context, context.metrics.map,
-                     {.tier = tier, .inherited_segments = merger.get_uncounted_segments()});
+                     {.tier = tier,
+                      .inherited_segments = merger.get_uncounted_segments(),
+                      .dropped_families = merger.get_dropped_families()});
+    VersionPruner pruner(*context.version_tree, context.reader.shard, /*is_base=*/false);
     while (!merger.is_finished()) {
-        const Result<EntryList> entries = co_await merger.read_next_entries();
+        Result<EntryList> entries = co_await merger.read_next_entries();
         CO_RETURN_IF_ERROR(entries.status());
+        pruner.prune_entries(*entries);
         for (const MapEntry& entry : *entries) {
             writer.add_entry(entry);
-            if (entry.is_incomplete()) writer.add_incomplete_block(merger.get_incomplete_block(entry.keys.begin));
+            if (entry.is_incomplete()) writer.add_incomplete_block(merger.get_incomplete_block(entry));
         }
         co_await writer.yield_thread();
     }
-    MergeOutput output;
+    MergeOutput output{.pruned_block_counts = pruner.get_pruned_block_counts()};
     output.merged_run = writer.finish_run(output.released_segments);
     co_await writer.wait_until_written();
     co_return output;

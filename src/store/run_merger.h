@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "store/job_runner.h"
 #include "store/run.h"
@@ -23,8 +24,12 @@ public:
     bool is_finished() const { return position_ == end_; }
     // Returns the next entries, which may be none.
     Task<Result<EntryList>> read_next_entries();
-    // `key` must be that of an incomplete entry in the last result of read_next_entries().
-    const IncompleteBlock& get_incomplete_block(BlockKey key) const { return incomplete_blocks_.at(key); }
+    // `entry` must be an incomplete one of the last result of read_next_entries().
+    const IncompleteBlock& get_incomplete_block(const MapEntry& entry) const {
+        return incomplete_blocks_.at({entry.keys.begin, entry.version});
+    }
+    // See VolumeUsage::is_dropped.
+    const std::set<VolumeId>& get_dropped_families() const { return dropped_families_; }
     // Returns the run that made read_next_entries() fail, or null if no single run did.
     const Run* get_unreadable_run() const { return unreadable_run_; }
 
@@ -43,6 +48,7 @@ private:
         const Run* run = nullptr;
         std::vector<uint32_t> segment_indexes;    // Maps the run's segment table to `segments_`.
         std::vector<VolumeId> remaining_volumes;  // Ascending: those of the run that no newer run drops.
+        std::set<VolumeId> dropped_families;      // By newer runs.
         size_t next_partition_index = 0;
         EntryList entries;  // Of the current partition.
         size_t max_read_count = 2;
@@ -52,14 +58,15 @@ private:
     void start_reads(Cursor& cursor, size_t index);
     Task<Result<std::shared_ptr<Partition>>> get_partition(Cursor& cursor, size_t index);
     Task<Status> read_next_partition(Cursor& cursor);
-    IncompleteBlock collect_older_chunks(BlockKey key) const;
+    IncompleteBlock collect_older_chunks(BlockKey key, BlockVersion version) const;
 
     const ChunkReader& reader_;
     std::vector<SegmentUsage> segments_;
     std::deque<Cursor> cursors_;
     BlockKey position_ = kAllKeys.begin;
     BlockKey end_ = kAllKeys.end;
-    std::map<BlockKey, IncompleteBlock> incomplete_blocks_;
+    std::set<VolumeId> dropped_families_;
+    std::map<std::pair<BlockKey, BlockVersion>, IncompleteBlock> incomplete_blocks_;
     const Run* unreadable_run_ = nullptr;
     std::optional<TaskScope> read_tasks_;
 };
@@ -69,7 +76,8 @@ struct MergeOutput {
     RunPointer merged_run;      // Null if no entry is left.
     RunPointer relocation_run;  // Null unless collection moved blocks. It shadows their entries in `merged_run`.
     std::vector<SegmentUsage> released_segments;
-    bool is_partial = false;  // The merge stopped before the last key, so its inputs are still needed.
+    bool is_partial = false;                // The merge stopped before the last key, so its inputs are still needed.
+    FamilyBlockCounts pruned_block_counts;  // Of the blocks that no view needs.
 };
 
 // Merges `runs`, which are adjacent and of one tier, into one run of the next tier.

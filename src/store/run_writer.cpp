@@ -1,6 +1,8 @@
 #include "store/run_writer.h"
 
 #include "common/checksum.h"
+#include "encryption/block_cipher.h"
+#include "store/block_codec.h"
 #include "store/map_page.h"
 
 namespace vdarray {
@@ -14,10 +16,12 @@ constexpr size_t kMaxPartitionTombstoneCount = 128;
 
 RunWriter::RunWriter(const JobContext& context, const SegmentCounters& counters, Options options)
     : packer_(context, counters, options.placement, options.min_pipeline_bytes),
+      cipher_(context.cipher),
       shard_(context.reader.shard),
       is_base_(options.is_base),
       max_resident_bytes_(options.partial_run ? 0 : context.max_resident_run_size),
-      inherited_segment_count_(options.inherited_segments.size()) {
+      inherited_segment_count_(options.inherited_segments.size()),
+      dropped_families_(std::move(options.dropped_families)) {
     if (options.partial_run) {
         footer_ = options.partial_run->footer;
         footer_.progress.reset();
@@ -31,26 +35,34 @@ RunWriter::RunWriter(const JobContext& context, const SegmentCounters& counters,
 }
 
 ChunkLocation RunWriter::write_block(BlockKey key, ByteSpan bytes, uint32_t checksum) {
-    return footer_.register_chunk(packer_.append_chunk(key, bytes, checksum));
+    bool is_plaintext = !is_encrypted_block(bytes);
+    std::array<uint8_t, kMaxEncodedBlockSize> encrypted;
+    if (is_plaintext && cipher_.is_active()) {
+        cipher_.encrypt_block(bytes, get_block_offset(key), encrypted.data());
+        bytes = ByteSpan(encrypted).first(bytes.size() + kEncryptionOverhead);
+        checksum = compute_crc32c(bytes);
+        is_plaintext = false;
+    }
+    const ChunkLocation location = footer_.register_chunk(packer_.append_chunk(key, bytes, checksum));
+    footer_.segments[location.segment_index].has_plaintext |= is_plaintext;
+    return location;
 }
 
 void RunWriter::add_entry(const MapEntry& entry) {
-    if (entry.is_tombstone() && is_base_ && !is_map_lost(shard_, entry.keys.begin)) return;
-    if (!partition_first_key_) partition_first_key_ = entry.keys.begin;
+    if (stack_index_ < rows_.size() && rows_.back().keys.begin != entry.keys.begin) finish_stack();
+    rows_.push_back(entry);
     count_volume_entry(entry, footer_.volumes);
     if (entry.is_tombstone()) {
-        add_tombstone(entry.keys);
+        footer_.tombstone_block_count += entry.keys.get_block_count();
     } else {
         count_live_block(entry.location);
-        ++footer_.entry_count;
-        page_entries_.push_back(entry);
-        if (!is_base_) partition_keys_.push_back(entry.keys.begin);
-        if (page_entries_.size() == kMaxPageEntryCount) write_page();
     }
-    if (partition_.pages.size() == kMaxPartitionPageCount ||
-        partition_.tombstones.size() == kMaxPartitionTombstoneCount) {
-        write_partition();
-    }
+    // A shortcut through finish_stack for a block without versions in the middle of a page.
+    const bool is_whole_stack = entry.version == 0 && stack_index_ + 1 == rows_.size();
+    if (!is_whole_stack || entry.is_tombstone() || stack_index_ == 0 || stack_index_ + 1 == kMaxPageEntryCount) return;
+    ++stack_index_;
+    ++footer_.entry_count;
+    if (!is_base_) partition_keys_.push_back(entry.keys.begin);
 }
 
 void RunWriter::add_incomplete_block(IncompleteBlock block) {
@@ -64,14 +76,38 @@ void RunWriter::count_live_block(const ChunkLocation& location) {
     ++segment.live_block_count;
 }
 
-void RunWriter::add_tombstone(KeyRange keys) {
-    footer_.tombstone_block_count += keys.get_block_count();
-    if (!partition_.tombstones.empty() && partition_.tombstones.back().end == keys.begin) {
-        partition_.tombstones.back().end = keys.end;
-    } else {
-        partition_.tombstones.push_back(keys);
-        ++footer_.entry_count;
+void RunWriter::finish_stack() {
+    const KeyRange keys = rows_.back().keys;
+    const bool is_tombstone = !has_block(get_last_stack());
+    if (is_tombstone && try_extend_tombstone(get_last_stack())) return rows_.resize(stack_index_);
+    footer_.entry_count += get_last_stack().size();
+    if (is_tombstone && rows_[stack_index_].version == 0) rows_.resize(stack_index_);
+    if (rows_.size() > kMaxPageEntryCount) {
+        write_pages(std::exchange(stack_index_, 0));
+        const size_t page_count = divide_rounding_up(rows_.size(), kMaxPageEntryCount);
+        if (partition_.pages.size() + page_count > kMaxPartitionPageCount) write_partition();
     }
+    if (!partition_first_key_) partition_first_key_ = keys.begin;
+    if (is_tombstone) partition_.tombstones.push_back(keys);
+    if (!is_base_ && stack_index_ < rows_.size()) partition_keys_.push_back(keys.begin);
+    const bool has_max_tombstones = partition_.tombstones.size() == kMaxPartitionTombstoneCount;
+    if (rows_.size() >= kMaxPageEntryCount || has_max_tombstones) {
+        write_pages(rows_.size());
+        if (partition_.pages.size() >= kMaxPartitionPageCount || has_max_tombstones) write_partition();
+    }
+    stack_index_ = rows_.size();
+}
+
+bool RunWriter::try_extend_tombstone(EntryStack stack) {
+    const KeyRange keys = stack.front().keys;
+    std::vector<KeyRange>& tombstones = partition_.tombstones;
+    if (!tombstones.empty() && tombstones.back().end == keys.begin && get_block_offset(keys.begin) != 0 &&
+        std::ranges::equal(stack, last_tombstone_stack_, {}, &MapEntry::version, &MapEntry::version)) {
+        tombstones.back().end = keys.end;
+        return true;
+    }
+    last_tombstone_stack_.assign(stack.begin(), stack.end());
+    return false;
 }
 
 void RunWriter::mark_block_shadowed(const ChunkLocation& location) {
@@ -81,23 +117,30 @@ void RunWriter::mark_block_shadowed(const ChunkLocation& location) {
 }
 
 ChunkLocation RunWriter::write_map_chunk(ByteSpan bytes) {
-    const ChunkLocation location = write_block(kMapChunkKey, bytes, compute_crc32c(bytes));
+    const ChunkLocation location =
+        footer_.register_chunk(packer_.append_chunk(kMapChunkKey, bytes, compute_crc32c(bytes)));
     footer_.segments[location.segment_index].live_bytes += location.length + kChunkTrailerSize;
     resident_bytes_ += bytes.size();
     return location;
 }
 
-void RunWriter::write_page() {
-    if (page_entries_.empty()) return;
-    Buffer page = encode_map_page(page_entries_);
-    partition_.pages.push_back({page_entries_.front().keys.begin, write_map_chunk(page)});
-    partition_.cached_pages.push_back({partition_.cached_pages.size(), std::move(page)});
-    page_entries_.clear();
+void RunWriter::write_pages(size_t row_count) {
+    for (size_t first = 0; first < row_count; first += kMaxPageEntryCount) {
+        Buffer page = encode_map_page(std::span(rows_).subspan(first, std::min(kMaxPageEntryCount, row_count - first)));
+        partition_.pages.push_back({rows_[first].keys.begin, write_map_chunk(page)});
+        partition_.cached_pages.push_back({partition_.cached_pages.size(), std::move(page)});
+    }
+    rows_.erase(rows_.begin(), rows_.begin() + row_count);
+}
+
+void RunWriter::write_remaining_entries() {
+    if (stack_index_ < rows_.size()) finish_stack();
+    write_pages(std::exchange(stack_index_, 0));
+    write_partition();
 }
 
 void RunWriter::write_partition() {
     if (!partition_first_key_) return;
-    write_page();
     partition_.filter = BloomFilter::make(partition_keys_);
     footer_.partitions.push_back({*partition_first_key_, write_map_chunk(encode(partition_))});
     resident_partitions_.push_back(std::make_shared<Partition>(std::exchange(partition_, {})));
@@ -122,7 +165,7 @@ RunReference RunWriter::write_footer(std::vector<ChunkAddress>& footer_chunks) {
 }
 
 RunPointer RunWriter::finish_run(std::vector<SegmentUsage>& released) {
-    write_partition();
+    write_remaining_entries();
     for (SegmentUsage& segment : footer_.segments) {
         if (segment.live_bytes > 0) continue;
         released.push_back(segment);
@@ -132,7 +175,7 @@ RunPointer RunWriter::finish_run(std::vector<SegmentUsage>& released) {
 }
 
 RunPointer RunWriter::suspend_run(std::optional<PassProgress> progress) {
-    write_partition();
+    write_remaining_entries();
     for (SegmentUsage& segment : std::span(footer_.segments).first(inherited_segment_count_)) segment.stored_bytes = 0;
     footer_.tier = kPartialTier;
     footer_.progress = std::move(progress);
@@ -142,6 +185,7 @@ RunPointer RunWriter::suspend_run(std::optional<PassProgress> progress) {
 
 RunPointer RunWriter::seal_run() {
     if (footer_.partitions.empty()) return nullptr;
+    for (VolumeUsage& usage : footer_.volumes) usage.is_dropped = dropped_families_.contains(usage.volume);
     std::vector<ChunkAddress> footer_chunks;
     const RunReference reference = write_footer(footer_chunks);
     packer_.seal_segment();

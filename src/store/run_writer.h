@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "common/codec.h"
 #include "store/run.h"
 #include "store/segment_packer.h"
@@ -12,28 +14,34 @@ class RunWriter {
 public:
     struct Options {
         uint8_t tier = 0;
-        bool is_base = false;  // No older run exists, so tombstones and filters are omitted.
+        bool is_base = false;  // No older run exists, so filters are omitted.
         // The segments of the merged runs, with no live chunks counted. Entries may refer to them by index.
         std::vector<SegmentUsage> inherited_segments;
         Placement placement = Placement::kProportional;
         uint64_t min_pipeline_bytes = 0;
-        RunPointer partial_run;  // To continue, if not null. Its table starts with `inherited_segments`.
+        RunPointer partial_run;               // To continue, if not null. Its table starts with `inherited_segments`.
+        std::set<VolumeId> dropped_families;  // See VolumeUsage::is_dropped.
     };
 
     RunWriter(const JobContext& context, const SegmentCounters& counters, Options options);
 
-    // Stores a block. It counts as live once add_entry refers to it. `checksum` is the CRC32C of `bytes`.
+    // Stores a block, and encrypts it if it is in plaintext and the cipher is active. It counts as live once add_entry
+    // refers to it. `checksum` is the CRC32C of `bytes`.
     ChunkLocation write_block(BlockKey key, ByteSpan bytes, uint32_t checksum);
-    // Entries must be ascending and disjoint.
+    // Entries must be in the order of an EntryList.
     void add_entry(const MapEntry& entry);
     // Must follow the add_entry call of each incomplete entry.
     void add_incomplete_block(IncompleteBlock block);
     // Stops counting the block at `location` as live. A newer run must shadow its entry from the start.
     void mark_block_shadowed(const ChunkLocation& location);
+    // These two set members of RunFooter.
+    void set_family_usages(FamilyUsageMap usages) { footer_.families = std::move(usages); }
+    void mark_versions_superseded() { footer_.has_superseded_versions = true; }
     const RunFooter& get_footer() const { return footer_; }
     bool is_base() const { return is_base_; }
     // See RunFooter.
     void set_input_run_count(uint32_t count) { footer_.input_run_count = count; }
+    void set_expected_size(uint64_t size) { packer_.set_expected_size(size); }
     Task<> yield_thread() { return packer_.yield_thread(); }
 
     // Returns null if the run has no entries. Appends the inherited segments without live blocks to `released`.
@@ -46,20 +54,27 @@ public:
 
 private:
     void count_live_block(const ChunkLocation& location);
-    void add_tombstone(KeyRange keys);
+    EntryStack get_last_stack() const { return std::span(rows_).subspan(stack_index_); }
+    void finish_stack();
+    bool try_extend_tombstone(EntryStack stack);
     RunPointer seal_run();
-    void write_page();
+    void write_pages(size_t row_count);
+    void write_remaining_entries();
     void write_partition();
     ChunkLocation write_map_chunk(ByteSpan bytes);
     RunReference write_footer(std::vector<ChunkAddress>& footer_chunks);
 
     SegmentPacker packer_;
+    BlockCipher& cipher_;
     const ShardAddress& shard_;
     const bool is_base_;
     const size_t max_resident_bytes_;
     const size_t inherited_segment_count_;
+    const std::set<VolumeId> dropped_families_;
     RunFooter footer_;
-    EntryList page_entries_;
+    EntryList rows_;          // Not yet in a page.
+    size_t stack_index_ = 0;  // Of the first of `rows_` that finish_stack has not seen.
+    EntryList last_tombstone_stack_;
     Partition partition_;
     std::optional<BlockKey> partition_first_key_;
     std::vector<BlockKey> partition_keys_;

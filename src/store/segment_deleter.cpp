@@ -21,8 +21,8 @@ constexpr Duration kCheckpointCopyTimeout = 3s;
 // Of each object after one search for holds. A copy can replace the bucket during a longer failure.
 constexpr int kMaxAttemptCount = 3;
 constexpr size_t kMaxConcurrentRetryCount = 4;
-// Of the shard's stored bytes. The bucket holds this in the capacity above kFlushLimitStoredFraction.
-constexpr double kMaxEarlyReleaseFraction = 0.01;
+// A read that found a segment in the map before a merge has this long to fetch it, and then needs the bucket.
+constexpr Duration kReadGracePeriod = 10ms;
 
 std::vector<SegmentUsage> select_orphans(std::vector<SegmentUsage> segments, const RunList& runs, SegmentId floor) {
     std::vector<SegmentId> held;
@@ -70,13 +70,18 @@ void SegmentDeleter::schedule_deletion(std::vector<SegmentUsage> segments, RunLi
 }
 
 Task<> SegmentDeleter::delete_segments(std::vector<SegmentUsage> segments, RunList retired_runs) {
+    const Instant start_time = scope_.get_executor().get_time();
     for (const SegmentUsage& segment : segments) {
-        pending_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), segment.stored_bytes);
+        local_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), segment.stored_bytes);
     }
     co_await commit_segment_floor(segments);
     if (!segments.empty()) {
-        co_await wait_until_checkpoint_is_copied();
+        std::vector<Task<>> steps;
+        steps.push_back(drop_local_copies(segments));
+        steps.push_back(wait_until_checkpoint_is_copied());
+        co_await await_all(std::move(steps));
         co_await delete_objects(std::move(segments));
+        last_duration_ = scope_.get_executor().get_time() - start_time;
     }
     jobs_.dispose_value(std::move(retired_runs));
 }
@@ -118,21 +123,22 @@ Task<> SegmentDeleter::delete_objects(std::vector<SegmentUsage> segments) {
 }
 
 void SegmentDeleter::release_bytes(std::span<SegmentUsage> segments) {
-    for (SegmentUsage& segment : segments) {
-        pending_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id),
-                                 -int64_t{std::exchange(segment.stored_bytes, 0)});
+    for (SegmentUsage& segment : segments) dropped_bytes_ -= std::exchange(segment.stored_bytes, 0);
+}
+
+Task<> SegmentDeleter::drop_local_copies(std::span<const SegmentUsage> segments) {
+    co_await sleep_for(kReadGracePeriod);
+    segments_died_.notify_all();
+    for (const SegmentUsage& segment : segments) {
+        local_bytes_.add_bytes(jobs_.get_address().get_drive_group(segment.id), -int64_t{segment.stored_bytes});
+        dropped_bytes_ += segment.stored_bytes;
     }
 }
 
-// A drive frees its local copies at once, and answers only when the object store has deleted the objects too.
-// Up to kMaxEarlyReleaseFraction of the shard counts as free when the request is sent, and the rest on the response.
 Task<> SegmentDeleter::delete_batch(std::vector<SegmentUsage> segments, uint64_t bucket_generation) {
-    const double max_early_release_bytes = kMaxEarlyReleaseFraction * manifest_.get_usage().stored_bytes;
-    uint64_t batch_bytes = 0;
     std::vector<SegmentId> ids;
-    for (SegmentUsage& segment : segments) {
-        batch_bytes += segment.stored_bytes;
-        if (batch_bytes <= max_early_release_bytes) release_bytes({&segment, 1});
+    ids.reserve(segments.size());
+    for (const SegmentUsage& segment : segments) {
         ids.push_back(segment.id);
     }
     deleting_segments_.insert(ids.begin(), ids.end());
@@ -175,14 +181,26 @@ Task<Status> SegmentDeleter::delete_orphans_without_upload(std::vector<SegmentUs
     co_return Status();
 }
 
-Task<Status> SegmentDeleter::delete_orphans() {
+SpaceUsage SegmentDeleter::get_usage(uint64_t max_dropped_bytes) const {
+    const uint64_t dropped_bytes = std::min(dropped_bytes_, max_dropped_bytes);
+    return {.stored_bytes = local_bytes_.get_total() + dropped_bytes_ - dropped_bytes,
+            .dropped_bytes = dropped_bytes,
+            .drive_group_bytes = local_bytes_};
+}
+
+Task<Result<std::vector<SegmentUsage>>> SegmentDeleter::list_unheld_orphans() {
     Result<std::vector<SegmentUsage>> orphans =
         co_await jobs_.run_job([runs = manifest_.get_runs(), floor = manifest_.get_segment_floor()](
                                    const JobContext& context) { return find_orphans(context, *runs, floor); });
+    if (orphans.ok())
+        std::erase_if(*orphans, [this](const SegmentUsage& segment) { return log_.is_segment_held(segment.id); });
+    co_return orphans;
+}
+
+Task<Status> SegmentDeleter::delete_orphans() {
+    Result<std::vector<SegmentUsage>> orphans = co_await list_unheld_orphans();
     CO_RETURN_IF_ERROR(orphans.status());
-    std::erase_if(*orphans, [this](const SegmentUsage& segment) {
-        return log_.is_segment_held(segment.id) || deleting_segments_.contains(segment.id);
-    });
+    std::erase_if(*orphans, [this](const SegmentUsage& segment) { return deleting_segments_.contains(segment.id); });
     if (orphans->empty()) co_return Status();
     co_await commit_segment_floor(*orphans);
     if (co_await await_with_timeout(wait_until_checkpoint_is_copied(), kCheckpointCopyTimeout)) {
@@ -193,6 +211,25 @@ Task<Status> SegmentDeleter::delete_orphans() {
     co_await await_either(wait_until_checkpoint_is_copied(), sweep_request_.get_future());
     request_sweep();
     co_return Status();
+}
+
+Task<> SegmentDeleter::delete_unreferenced_segments() {
+    const SegmentId next_id = jobs_.get_next_segment_id();
+    while (manifest_.get_segment_floor() < next_id) co_await manifest_.wait_for_commit();
+    co_await manifest_.commit_changes();
+    co_await log_.wait_until_checkpoint_is_copied();
+    // A deletion can continue in the background, so only a listing shows that it has ended.
+    for (std::optional<std::set<SegmentId>> remaining_ids;; co_await sleep_for(kMinSweepInterval)) {
+        if (!(co_await delete_orphans()).ok()) continue;
+        const Result<std::vector<SegmentUsage>> orphans = co_await list_unheld_orphans();
+        if (!orphans.ok()) continue;
+        std::set<SegmentId> ids;
+        for (const SegmentUsage& segment : *orphans) {
+            if (segment.id < next_id && (!remaining_ids || remaining_ids->contains(segment.id))) ids.insert(segment.id);
+        }
+        if (ids.empty()) co_return;
+        remaining_ids = std::move(ids);
+    }
 }
 
 Task<> SegmentDeleter::sweep_orphans() {

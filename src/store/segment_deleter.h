@@ -12,6 +12,8 @@ namespace vdarray {
 // the bucket omits it and has a higher segment floor: no checkpoint of this or any later owner can then refer to it.
 // A held segment is skipped: drives drop it as it is not live, and its objects become orphans. The bucket can have
 // holds that the catalog lacks, so a search for them precedes each deletion.
+//
+// The local copies need only the committed checkpoint, so the drives drop them earlier, by the live set.
 class SegmentDeleter {
 public:
     SegmentDeleter(const StoreOptions& options, JobRunner& jobs, Manifest& manifest);
@@ -22,10 +24,18 @@ public:
     // Lists the bucket at increasing intervals, because a deposed owner can go on uploading. Never returns.
     Task<> sweep_orphans();
     void request_sweep() { sweep_request_.set_value(); }
-    const DriveGroupBytes& get_pending_bytes() const { return pending_bytes_; }
+    // Returns once every segment that the manifest omits now is deleted, or held.
+    Task<> delete_unreferenced_segments();
+    // Resumes when the committed live set omits further segments that the drives should drop now.
+    Future<> wait_for_dead_segments() { return segments_died_.wait(); }
+    // Returns the segments that await deletion. Up to `max_dropped_bytes` of the dropped ones do not count as stored.
+    SpaceUsage get_usage(uint64_t max_dropped_bytes) const;
+    // Returns how long the latest deletion of segments took, from when it was scheduled.
+    Duration get_last_duration() const { return last_duration_; }
 
 private:
     Task<> delete_segments(std::vector<SegmentUsage> segments, RunList retired_runs);
+    Task<> drop_local_copies(std::span<const SegmentUsage> segments);
     // Commits a checkpoint whose segment floor is above `segments`.
     Task<> commit_segment_floor(std::span<const SegmentUsage> segments);
     Task<> wait_until_checkpoint_is_copied();
@@ -35,10 +45,11 @@ private:
     Task<> delete_batch(std::vector<SegmentUsage> segments, uint64_t bucket_generation);
     // Returns the segments that remain although they are not held.
     Task<std::vector<SegmentId>> try_deletion(std::vector<SegmentId> ids);
-    // Stops counting `segments` as stored, and sets their sizes to 0.
+    // Stops counting `segments` as dropped, and sets their sizes to 0.
     void release_bytes(std::span<SegmentUsage> segments);
     // Deletes those of `orphans` that the checkpoint in the bucket already omits.
     Task<Status> delete_orphans_without_upload(std::vector<SegmentUsage> orphans);
+    Task<Result<std::vector<SegmentUsage>>> list_unheld_orphans();
     Task<Status> delete_orphans();
 
     const Runtime runtime_;
@@ -46,7 +57,10 @@ private:
     JobRunner& jobs_;
     Manifest& manifest_;
     const ShardId shard_;
-    DriveGroupBytes pending_bytes_;
+    DriveGroupBytes local_bytes_;  // Of the scheduled segments that are not dropped yet.
+    uint64_t dropped_bytes_ = 0;
+    Duration last_duration_{};
+    Condition segments_died_;
     std::set<SegmentId> deleting_segments_;  // Those of the batches in flight.
     size_t retry_count_ = 0;                 // The batches that are being retried now.
     Condition retry_finished_;

@@ -8,15 +8,18 @@
 namespace vdarray {
 namespace {
 
-// Consecutive chunks stay in one strip for up to this many bytes, so that a medium-sized read needs few drives.
-size_t get_stripe_unit(size_t strip_size) { return std::min<size_t>(strip_size / 64, 16 * kKiB); }
+// Blocks whose keys are at most this far apart are likely to be read together.
+constexpr BlockKey kMaxClusteredKeyDistance = 32;
+constexpr size_t kMaxClusteredStripeUnit = 128 * kKiB;  // A row of them is still in the CPU's cache for its parity.
+constexpr BlockKey kBlocksPerDatabasePage = 4;
 
 }  // namespace
 
 size_t get_segment_block_capacity(size_t strip_size) {
     constexpr size_t kRunBytesPerBlock = 20;
     constexpr size_t kRunBytesPerStrip = 512;
-    return kDataStripCount * ((strip_size - kRunBytesPerStrip) / (kBlockSize + kChunkTrailerSize + kRunBytesPerBlock));
+    return kDataStripCount * ((strip_size - kRunBytesPerStrip) /
+                              (kBlockSize + kEncryptionOverhead + kChunkTrailerSize + kRunBytesPerBlock));
 }
 
 size_t get_segment_pipeline_depth(size_t strip_size) {
@@ -36,7 +39,9 @@ SegmentPacker::SegmentPacker(const JobContext& context, const SegmentCounters& c
 ChunkAddress SegmentPacker::append_chunk(BlockKey key, ByteSpan bytes, uint32_t checksum) {
     ASSERT_INVARIANT(bytes.size() <= get_max_chunk_length(), "a chunk of {} bytes exceeds store.strip_size={}",
                      bytes.size(), context_.strip_size);
-    select_strip(bytes.size() + kChunkTrailerSize);
+    select_strip(bytes.size() + kChunkTrailerSize, compute_stripe_unit(key));
+    previous_key_ = key;
+    expected_size_ -= std::min<uint64_t>(expected_size_, bytes.size());
     const ChunkAddress address{segment_id_, strip_index_, segment_->get_sizes()[strip_index_],
                                static_cast<uint32_t>(bytes.size())};
     const uint32_t trailer = checksum ^ compute_identity_checksum(context_.reader.shard, {address, key});
@@ -45,11 +50,21 @@ ChunkAddress SegmentPacker::append_chunk(BlockKey key, ByteSpan bytes, uint32_t 
     return address;
 }
 
-void SegmentPacker::select_strip(size_t size) {
+// A read costs two messages for each strip that it spans, so clustered blocks stay in one strip. The unit shrinks
+// toward the end of the data, where it would become padding.
+size_t SegmentPacker::compute_stripe_unit(BlockKey key) const {
+    const size_t min_unit = std::min<size_t>(context_.strip_size / 64, 16 * kKiB);
+    if (key == kMapChunkKey || key - previous_key_ > kMaxClusteredKeyDistance) return min_unit;
+    const size_t unit = std::clamp<size_t>(expected_size_ / (2 * kDataStripCount), min_unit,
+                                           std::min(context_.strip_size / 4, kMaxClusteredStripeUnit));
+    return key / kBlocksPerDatabasePage == previous_key_ / kBlocksPerDatabasePage ? unit + min_unit : unit;
+}
+
+void SegmentPacker::select_strip(size_t size, size_t stripe_unit) {
     if (segment_) {
         const auto& sizes = segment_->get_sizes();
         const auto shortest = std::ranges::min_element(sizes);
-        const size_t limit = std::min(context_.strip_size, *shortest + get_stripe_unit(context_.strip_size));
+        const size_t limit = std::min(context_.strip_size, *shortest + stripe_unit);
         if (sizes[strip_index_] + size > limit) strip_index_ = shortest - sizes.begin();
         if (sizes[strip_index_] + size <= context_.strip_size) return;
         seal_segment();

@@ -22,6 +22,9 @@ public:
     size_t get_max_chunk_length() const {
         return std::min<size_t>(context_.strip_size - kChunkTrailerSize, kMaxChunkLength);
     }
+    // Estimates the bytes of the chunks that will follow. Too high a `size` costs padding, and too low a one splits
+    // reads.
+    void set_expected_size(uint64_t size) { expected_size_ = size; }
     // Lets the thread's other tasks run, and waits while too many segments are in flight.
     Task<> yield_thread();
     // Starts to write the segment being filled, if there is one.
@@ -29,7 +32,9 @@ public:
     Task<> wait_until_written();
 
 private:
-    void select_strip(size_t size);
+    // Returns by how many bytes the current strip may exceed the shortest one, if the chunk of `key` is added to it.
+    size_t compute_stripe_unit(BlockKey key) const;
+    void select_strip(size_t size, size_t stripe_unit);
     Task<> write_segment(SegmentId id, SegmentData data);
 
     const JobContext& context_;
@@ -39,6 +44,8 @@ private:
     std::optional<SegmentData> segment_;
     SegmentId segment_id_;
     uint8_t strip_index_ = 0;
+    BlockKey previous_key_ = kMapChunkKey;
+    uint64_t expected_size_ = 0;
     size_t in_flight_count_ = 0;
     Condition segment_written_;
     TaskScope scope_;

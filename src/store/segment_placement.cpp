@@ -22,6 +22,23 @@ constexpr double kUnavailableWeight = 1e-3;
 constexpr double kOverflowWeight = 1e-6;
 // Keeps the credit that a drive group earned earlier from outweighing a share that has fallen to nearly 0.
 constexpr double kMinCreditDeficit = 0.1;
+// Reads from the drive group of a shard's log share the packets of its appends. The preference for that drive group
+// falls to nothing as its fill exceeds the pool's by kMaxPreferredDeviation.
+constexpr double kLogDriveGroupPreference = 30;
+constexpr double kMaxPreferredDeviation = 0.002;  // Too little to keep the Rebalancer active.
+// The preference ends once a shard has written this fraction of the pool since the fills were reported.
+constexpr double kMaxPreferredFraction = 0.005;
+
+void prefer_drive_group(const PoolSpace& pool, size_t drive_group, std::vector<double>& shares) {
+    if (drive_group >= shares.size() || !pool.drive_groups[drive_group].is_available ||
+        get_stored_fraction(pool) > 1 - kLowFreeFraction) {
+        return;
+    }
+    const double strength = std::clamp(1 - get_fill_deviation(pool, drive_group) / kMaxPreferredDeviation, 0.0, 1.0);
+    const double added_share = shares[drive_group] * kLogDriveGroupPreference * strength * strength;
+    shares[drive_group] += added_share;
+    for (double& share : shares) share /= 1 + added_share;
+}
 
 }  // namespace
 
@@ -69,7 +86,7 @@ void SegmentAllocator::Rotation::charge_drive_group(size_t drive_group, double s
     credits[drive_group] -= segment_count;
 }
 
-void SegmentAllocator::set_pool_space(const PoolSpace& pool, uint64_t segment_size) {
+void SegmentAllocator::set_pool_space(const PoolSpace& pool) {
     const std::lock_guard lock(mutex_);
     for (const Placement placement : {Placement::kProportional, Placement::kRebalancing}) {
         Rotation& rotation = rotations_[static_cast<size_t>(placement)];
@@ -77,20 +94,27 @@ void SegmentAllocator::set_pool_space(const PoolSpace& pool, uint64_t segment_si
         rotation.credits.resize(rotation.shares.size());
     }
     unbiased_shares_ = compute_placement_shares(pool, Placement::kProportional, /*has_bias=*/false);
+    std::vector<double>& shares = rotations_[static_cast<size_t>(Placement::kProportional)].shares;
+    shares_without_preference_ = shares;
+    prefer_drive_group(pool, log_drive_group_, shares);
     if (reported_bytes_.sizes == pool.usage.drive_group_bytes.sizes) return;
     reported_bytes_ = pool.usage.drive_group_bytes;
-    remaining_biased_count_ = kMaxBiasedFraction * pool.capacity_bytes / segment_size;
+    remaining_biased_count_ = kMaxBiasedFraction * pool.capacity_bytes / segment_size_;
+    remaining_preferred_count_ = kMaxPreferredFraction * pool.capacity_bytes / segment_size_;
 }
 
 SegmentId SegmentAllocator::allocate_id(Placement placement) {
     const std::lock_guard lock(mutex_);
     Rotation& rotation = rotations_[static_cast<size_t>(placement)];
-    if (placement == Placement::kProportional && remaining_biased_count_-- <= 0) rotation.shares = unbiased_shares_;
+    if (placement == Placement::kProportional) {
+        if (remaining_preferred_count_-- <= 0) rotation.shares = shares_without_preference_;
+        if (remaining_biased_count_-- <= 0) rotation.shares = unbiased_shares_;
+    }
     // Selects the drive group whose credit would first reach one segment. Shards break ties differently.
-    size_t selected = initial_drive_group_;
+    size_t selected = log_drive_group_;
     double min_delay = std::numeric_limits<double>::infinity();
     for (size_t offset = 0; offset < rotation.shares.size(); ++offset) {
-        const size_t index = (initial_drive_group_ + offset) % rotation.shares.size();
+        const size_t index = (log_drive_group_ + offset) % rotation.shares.size();
         if (rotation.shares[index] == 0) continue;
         const double delay = std::max(kMinCreditDeficit, 1 - rotation.credits[index]) / rotation.shares[index];
         if (delay >= min_delay) continue;

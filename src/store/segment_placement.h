@@ -24,11 +24,11 @@ DriveGroupBytes compute_excess_bytes(const PoolSpace& pool, const DriveGroupByte
 // Allocates the segment ids of one store, by weighted round robin over the drive groups. Thread-safe.
 class SegmentAllocator {
 public:
-    // Uses `initial_drive_group` until set_pool_space() is called.
-    SegmentAllocator(Epoch epoch, size_t initial_drive_group)
-        : epoch_(epoch), initial_drive_group_(initial_drive_group) {}
+    // Prefers `log_drive_group`, and uses no other until set_pool_space() is called.
+    SegmentAllocator(Epoch epoch, size_t log_drive_group, uint64_t segment_size)
+        : epoch_(epoch), log_drive_group_(log_drive_group), segment_size_(segment_size) {}
 
-    void set_pool_space(const PoolSpace& pool, uint64_t segment_size);
+    void set_pool_space(const PoolSpace& pool);
     // Accounts for a full segment.
     SegmentId allocate_id(Placement placement);
     // Corrects the account of allocate_id() for a segment that was sealed with `unused_fraction` of its size left.
@@ -45,7 +45,8 @@ private:
     };
 
     const Epoch epoch_;
-    const size_t initial_drive_group_;
+    const size_t log_drive_group_;
+    const uint64_t segment_size_;
     mutable std::mutex mutex_;
     uint64_t next_counter_ = 0;
     std::array<Rotation, 2> rotations_;  // By Placement.
@@ -53,6 +54,9 @@ private:
     // After this many segments, Placement::kProportional uses `unbiased_shares_` until other fills are reported.
     double remaining_biased_count_ = 0;
     std::vector<double> unbiased_shares_;
+    // Likewise for the preference for `log_drive_group_`, which ends earlier.
+    int64_t remaining_preferred_count_ = 0;
+    std::vector<double> shares_without_preference_;
 };
 
 }  // namespace vdarray

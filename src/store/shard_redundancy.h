@@ -3,12 +3,14 @@
 #include <memory>
 #include <vector>
 
-#include "common/types.h"
+#include "format/versions.h"
 
 namespace vdarray {
 
 // A shard's committed manifest, compared with what the drives and the bucket hold.
 struct ShardRedundancy {
+    static constexpr size_t kMaxReportedSnapshotCount = 64;
+
     bool is_pending = false;                      // The comparison has no result yet.
     std::vector<uint16_t> unsynchronized_drives;  // They have not confirmed the live set, and are not counted below.
     bool has_missing_copies = false;              // A live strip lacks its local copy or its object.
@@ -18,6 +20,7 @@ struct ShardRedundancy {
     bool is_scanning_map = false;                 // `unreadable_volumes` is about to be updated.
     bool may_affect_all_volumes = false;          // Data is unreadable, and `unreadable_volumes` can be incomplete.
     std::vector<VolumeId> unreadable_volumes;
+    std::vector<VolumeView> unreadable_snapshots;    // Up to kMaxReportedSnapshotCount.
     bool is_root_copy_absent = false;                // Or damaged, or not yet uploaded by this owner.
     bool is_root_copy_superseded = false;            // A restore would use a copy of a later epoch.
     bool is_clone_running = false;                   // See RootBackup::is_clone_running.
@@ -29,8 +32,8 @@ struct ShardRedundancy {
 
     VDARRAY_FIELDS(is_pending, unsynchronized_drives, has_missing_copies, lost_strip_count, incomplete_segment_count,
                    unreadable_segment_count, is_scanning_map, may_affect_all_volumes, unreadable_volumes,
-                   is_root_copy_absent, is_root_copy_superseded, is_clone_running, checked_verification_ids,
-                   root_revision, copied_root_revision)
+                   unreadable_snapshots, is_root_copy_absent, is_root_copy_superseded, is_clone_running,
+                   checked_verification_ids, root_revision, copied_root_revision)
 };
 
 }  // namespace vdarray

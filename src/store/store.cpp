@@ -3,6 +3,7 @@
 #include "store/compactor.h"
 #include "store/flusher.h"
 #include "store/live_set_publisher.h"
+#include "store/space_forecast.h"
 #include "store/volume_usage_tracker.h"
 
 namespace vdarray {
@@ -21,7 +22,7 @@ public:
           buffer_(options, jobs_),
           replay_(options, buffer_),
           manifest_(options, jobs_),
-          reader_(options, jobs_.get_metrics(), buffer_, replay_, manifest_),
+          reader_(options, jobs_, buffer_, replay_, manifest_),
           deleter_(options, jobs_, manifest_),
           publisher_(options, jobs_, manifest_, deleter_),
           flusher_(options, jobs_, buffer_, manifest_, reader_),
@@ -36,17 +37,35 @@ public:
                          record.header.sequence, applied_sequence_);
         ++applied_sequence_;
         replay_.record_overwrite(record.header);
+        if (record.header.operation == Operation::kDropVolume) volume_usage_.record_drop(record.header.volume);
         buffer_.add_record(std::move(record));
     }
-    Task<Result<Buffer>> read(VolumeId volume, uint64_t offset, uint32_t length) override {
-        return reader_.read_range({volume, offset, length});
+    Task<Result<Buffer>> read(VolumeView view, uint64_t offset, uint32_t length, TrafficClass traffic_class) override {
+        return reader_.read_range({view.branch, offset, length, view.generation}, traffic_class);
     }
-    Task<Result<std::vector<AllocationExtent>>> get_allocation(VolumeId volume, uint64_t offset,
+    Task<Result<std::vector<AllocationExtent>>> get_allocation(VolumeView view, uint64_t offset,
                                                                uint64_t length) override {
-        return reader_.get_allocation({volume, offset, length});
+        return reader_.get_changes({view.branch, offset, length, view.generation}, std::nullopt);
     }
+    Task<Result<std::vector<AllocationExtent>>> get_changes(VolumeView view, VolumeView base_view, uint64_t offset,
+                                                            uint64_t length) override {
+        return reader_.get_changes({view.branch, offset, length, view.generation}, base_view);
+    }
+    void set_version_tree(std::shared_ptr<const VersionTree> tree) override {
+        publisher_.set_version_tree(tree);
+        jobs_.set_version_tree(std::move(tree));
+        buffer_.get_change_condition().notify_all();
+    }
+    Generation get_generation() const override { return buffer_.get_generation(); }
+    std::vector<SnapshotUsage> get_snapshot_usages() const override { return volume_usage_.get_snapshot_usages(); }
     void request_flush() override { flusher_.request_flush(applied_sequence_); }
     void request_orphan_sweep() override { deleter_.request_sweep(); }
+    Task<> wait_until_plaintext_is_deleted() override {
+        co_await replay_.wait_for_headers();
+        co_await manifest_.wait_until_open();
+        while (manifest_.get_plaintext_bytes() > 0) co_await manifest_.get_change_condition().wait();
+        co_await deleter_.delete_unreferenced_segments();
+    }
     void forget_restore_sources() override { reader_.forget_restore_sources(); }
 
     double get_backpressure() const override { return std::max(buffer_.get_backpressure(), space_backpressure_); }
@@ -57,9 +76,12 @@ public:
         buffer_.set_pool_space(space);
         if (space.controller_stored_bytes > 0) resize_map_cache(space.controller_stored_bytes);
         jobs_.set_pool_space(space);
-        flusher_.set_pool_space(space);
         compactor_.update_redundancy(publisher_.get_redundancy());
-        compactor_.update_conditions(space, applied_sequence_);
+        volume_usage_.set_pool_space(space);
+        const PoolSpace expected_space = forecast_.predict_space(space, compactor_.get_usage());
+        flusher_.set_pool_space(expected_space);
+        compactor_.set_released_bytes(volume_usage_.get_released_bytes());
+        compactor_.update_conditions(expected_space, applied_sequence_);
     }
 
     StoreStatus get_status() const override {
@@ -67,13 +89,17 @@ public:
                            .replay_remaining_bytes = replay_.get_remaining_bytes(),
                            .write_buffer_fill = 1.0 * buffer_.get_memory_size() / buffer_.get_capacity(),
                            .is_full = is_full_,
-                           .volumes = volume_usage_.get_usages()};
+                           .volumes = volume_usage_.get_usages(),
+                           .snapshot_bytes = volume_usage_.get_snapshot_bytes()};
         status.usage.unflushed_bytes = buffer_.get_size() + replay_.estimate_unindexed_bytes();
+        status.usage.released_bytes = volume_usage_.get_released_bytes() + volume_usage_.get_dropped_bytes();
         status.usage.outage_bytes = buffer_.get_outage_bytes();
+        status.usage.deferred_bytes = buffer_.get_size() - buffer_.get_flushable_size();
         if (const auto& memtables = buffer_.get_memtables(); !memtables.empty()) {
             status.oldest_unflushed_age = scope_.get_executor().get_time() - memtables.front()->get_creation_time();
         }
         status.redundancy = get_redundancy();
+        status.plaintext_bytes = manifest_.get_plaintext_bytes();
         return status;
     }
 
@@ -82,10 +108,16 @@ private:
     ShardRedundancy get_redundancy() const {
         ShardRedundancy redundancy = publisher_.get_redundancy();
         redundancy.is_pending |= !replay_.has_all_headers();
-        std::vector<VolumeId> volumes;
-        std::ranges::set_union(redundancy.unreadable_volumes, replay_.list_volumes_with_lost_writes(),
-                               std::back_inserter(volumes));
-        redundancy.unreadable_volumes = std::move(volumes);
+        std::set<VolumeId> volumes(redundancy.unreadable_volumes.begin(), redundancy.unreadable_volumes.end());
+        const VersionTree& tree = *jobs_.get_version_tree();
+        for (const BranchId branch : replay_.list_branches_with_lost_writes()) {
+            if (const OwnedView* head = tree.find_view({branch})) {
+                volumes.insert(head->volume);
+            } else if (branch < kFirstDerivedBranchId && !tree.is_view_removed({branch})) {
+                volumes.insert(branch);
+            }
+        }
+        redundancy.unreadable_volumes = {volumes.begin(), volumes.end()};
         return redundancy;
     }
 
@@ -109,6 +141,7 @@ private:
     const uint64_t total_map_cache_size_;
     bool is_full_ = false;
     double space_backpressure_ = 0;
+    SpaceForecast forecast_;
     JobRunner jobs_;
     WriteBuffer buffer_;
     LogReplay replay_;

@@ -46,12 +46,14 @@ public:
     static constexpr size_t kMaxCheckpointStateSize = 8 * kKiB;
 };
 
+class BlockCipher;
 class BulkLogReader;
 
 // A thread for packing, merging, collection and bulk transfers. Use it through run_task_on(*tasks, ...).
 struct BackgroundThread {
     TaskScope* tasks = nullptr;
     SegmentStorage* storage = nullptr;
+    BlockCipher* cipher = nullptr;
     BulkLogReader* log_reader = nullptr;
 };
 
@@ -62,7 +64,9 @@ struct StoreStatus {
     double write_buffer_fill = 0;  // The memory in use, in multiples of StoreOptions::write_buffer_size.
     bool is_full = false;
     std::vector<VolumeUsage> volumes;  // Ascending. Omits the volumes without flushed data.
+    uint64_t snapshot_bytes = 0;       // The stored bytes of the blocks that only snapshots see.
     ShardRedundancy redundancy;
+    uint64_t plaintext_bytes = 0;  // The size of the segments that have a plaintext block, live or not.
 };
 
 // The references outlive the store and its background tasks, except `log`, which outlives only the store.
@@ -71,9 +75,12 @@ struct StoreOptions {
     const Config& config;
     StoreLog& log;
     SegmentStorage& storage;
+    BlockCipher& cipher;
     WriteCache& write_cache;  // Shared by the stores of the worker.
     std::span<const BackgroundThread> background_threads;
+    std::span<const BackgroundThread> bulk_read_threads;  // Run no jobs, whose steps would delay the reads of clients.
     ShardAddress address;
+    size_t log_drive_group = 0;
     uint32_t shard_count = 1;
     Epoch epoch;
     Checkpoint checkpoint;
@@ -92,15 +99,29 @@ public:
     // reads: a write that covers part of a block is merged when it is read or flushed.
     virtual void apply(Record record) = 0;
     // The result includes every record applied before the task started, and each record wholly or not at all.
-    // `length` is at most kMaxTransferSize. The only error is kDataLoss.
-    virtual Task<Result<Buffer>> read(VolumeId volume, uint64_t offset, uint32_t length) = 0;
+    // `length` is at most kMaxTransferSize. The errors are kDataLoss, and kNotFound if the view has been removed.
+    // With TrafficClass::kBulk, a bulk read thread fetches and decodes the flushed blocks.
+    virtual Task<Result<Buffer>> read(VolumeView view, uint64_t offset, uint32_t length,
+                                      TrafficClass traffic_class = TrafficClass::kLowLatency) = 0;
     // Describes a non-empty prefix of the range, with bounded work.
-    virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(VolumeId volume, uint64_t offset,
+    virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(VolumeView view, uint64_t offset,
                                                                        uint64_t length) = 0;
+    // Likewise, but `is_allocated` marks the blocks that may differ between the views.
+    virtual Task<Result<std::vector<AllocationExtent>>> get_changes(VolumeView view, VolumeView base_view,
+                                                                    uint64_t offset, uint64_t length) = 0;
+    // Sets the views whose blocks are kept. The tree must resolve every view and branch that is read or written.
+    virtual void set_version_tree(std::shared_ptr<const VersionTree> tree) = 0;
+    // Returns that of the next record, once StoreLog::scan_recovered_headers has returned.
+    virtual Generation get_generation() const = 0;
+    // Omits the snapshots without exclusive flushed blocks.
+    virtual std::vector<SnapshotUsage> get_snapshot_usages() const = 0;
     // Flushes every record applied so far, without waiting for a full segment.
     virtual void request_flush() = 0;
     // Deletes the segments that were kept only because they were held.
     virtual void request_orphan_sweep() = 0;
+    // Returns once no segment has plaintext, and the bucket has no other segments than those of the manifest, of holds
+    // and of later jobs. The cipher must be active, and every plaintext record flushed.
+    virtual Task<> wait_until_plaintext_is_deleted() = 0;
     // Makes reads stop using the sources of a restore, which may have become unreachable.
     virtual void forget_restore_sources() = 0;
 

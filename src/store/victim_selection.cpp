@@ -46,6 +46,7 @@ std::vector<uint32_t> select_victims(const ShardAddress& shard, const Collection
     int64_t bytes_to_reclaim = get_bytes_to_reclaim(plan, segments);
     DriveGroupBytes moved_bytes;
     uint64_t relocated_bytes = 0;
+    uint64_t encrypted_bytes = 0;
     std::vector<uint32_t> victims;
     for (const uint32_t index : candidates) {
         const SegmentUsage& segment = segments[index];
@@ -55,6 +56,7 @@ std::vector<uint32_t> select_victims(const ShardAddress& shard, const Collection
                 ? moved_bytes.get_bytes(drive_group) + segment.stored_bytes / 2 <
                       plan.bytes_to_move.get_bytes(drive_group)
                 : segment.stored_bytes < plan.min_segment_size ||
+                      (segment.has_plaintext && encrypted_bytes < plan.bytes_to_encrypt) ||
                       (bytes_to_reclaim > 0 && segment.get_live_fraction() <= plan.max_victim_live_fraction);
         if (!is_victim) continue;
         // The first victim is always taken, so that collection continues without free space.
@@ -62,6 +64,7 @@ std::vector<uint32_t> select_victims(const ShardAddress& shard, const Collection
         victims.push_back(index);
         bytes_to_reclaim -= segment.get_garbage_bytes();
         relocated_bytes += segment.live_bytes;
+        if (segment.has_plaintext) encrypted_bytes += segment.live_bytes;
         moved_bytes.add_bytes(drive_group, segment.stored_bytes);
     }
     // Blocks of similar age tend to be overwritten at a similar rate, so they are kept together.

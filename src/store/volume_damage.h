@@ -6,12 +6,19 @@
 
 namespace vdarray {
 
+struct AffectedViews {
+    bool is_empty() const { return volumes.empty() && snapshots.empty(); }
+
+    std::set<VolumeId> volumes;
+    std::set<VolumeView> snapshots;
+};
+
 // False if no block was stored with sectors that are lost for good. Uses only the footers.
 bool may_have_lost_sectors(const RunList& runs);
 
-// Returns the volumes that have such a block, or a block in one of `segments`. Reads the whole block map. After an
-// error, any volume of the shard can be affected.
-Task<Result<std::set<VolumeId>>> find_volumes_in_segments(const ChunkReader& reader, const RunList& runs,
-                                                          const std::set<SegmentId>& segments);
+// Returns the views that see such a block, or a block in one of `segments`. Reads the whole block map. After an error,
+// any view of the shard can be affected.
+Task<Result<AffectedViews>> find_views_in_segments(const ChunkReader& reader, const RunList& runs,
+                                                   const VersionTree& tree, const std::set<SegmentId>& segments);
 
 }  // namespace vdarray

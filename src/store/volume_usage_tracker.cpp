@@ -1,5 +1,8 @@
 #include "store/volume_usage_tracker.h"
 
+#include "store/family_usage_counter.h"
+#include "store/version_pruner.h"
+
 namespace vdarray {
 namespace {
 
@@ -16,27 +19,42 @@ void add_changes(const Run& run, auto& volumes) {
     }
 }
 
-Task<Result<std::vector<VolumeUsage>>> count_blocks(const JobContext& context, const RunList& runs,
-                                                    std::span<const KeyRange> ranges) {
+struct BlockCounts {
+    std::shared_ptr<const VersionTree> tree;
+    std::vector<VolumeUsage> totals;
+    FamilyUsageMap families;
+    std::map<VolumeId, uint64_t> pruned_bytes;  // By the first family of each range.
+};
+
+Task<Result<BlockCounts>> count_blocks(const JobContext& context, const RunList& runs,
+                                       std::span<const KeyRange> ranges) {
     RunMerger merger(context.reader, runs);
-    std::vector<VolumeUsage> volumes;
+    VersionPruner pruner(*context.version_tree, context.reader.shard, /*is_base=*/true);
+    FamilyUsageCounter usage_counter(*context.version_tree);
+    BlockCounts counts{context.version_tree};
     for (const KeyRange& keys : ranges) {
+        const uint64_t initial_pruned_bytes = pruner.get_pruned_bytes();
         for (merger.set_key_range(keys); !merger.is_finished(); co_await sleep_for(0ns)) {
-            const Result<EntryList> entries = co_await merger.read_next_entries();
+            Result<EntryList> entries = co_await merger.read_next_entries();
             CO_RETURN_IF_ERROR(entries.status());
+            pruner.prune_entries(*entries);
+            usage_counter.add_entries(*entries);
             for (const MapEntry& entry : *entries) {
-                if (!entry.is_tombstone()) count_volume_entry(entry, volumes);
+                if (!entry.is_tombstone()) count_volume_entry(entry, counts.totals);
             }
         }
+        counts.pruned_bytes[get_block_volume(keys.begin)] = pruner.get_pruned_bytes() - initial_pruned_bytes;
     }
-    co_return volumes;
+    counts.families = usage_counter.take_usages();
+    co_return counts;
 }
 
 }  // namespace
 
-bool VolumeUsageTracker::VolumeCount::is_outdated() const {
-    return changed_block_count >
-           (usage.block_count <= kMaxSmallVolumeBlockCount ? 0 : kMaxChangedFraction * usage.block_count);
+bool VolumeUsageTracker::VolumeCount::is_outdated(uint64_t fingerprint, bool is_view_scan_due) const {
+    const bool is_small = usage.block_count <= kMaxSmallVolumeBlockCount;
+    if ((needs_scan || family.fingerprint != fingerprint) && (is_small || is_view_scan_due)) return true;
+    return changed_block_count > (is_small ? 0 : kMaxChangedFraction * usage.block_count);
 }
 
 VolumeUsageTracker::VolumeUsageTracker(const StoreOptions& options, JobRunner& jobs, Manifest& manifest)
@@ -49,9 +67,49 @@ std::vector<VolumeUsage> VolumeUsageTracker::get_usages() const {
     std::vector<VolumeUsage> usages;
     usages.reserve(volumes_.size());
     for (const auto& [volume, count] : volumes_) {
-        if (count.usage.block_count > 0) usages.push_back(count.usage);
+        const bool is_plain = count.family.fingerprint == VersionTree::kPlainFingerprint;
+        if (is_plain && count.usage.block_count > 0)
+            usages.emplace_back(count.usage).used_bytes = count.usage.stored_bytes;
+        for (const auto& [member, usage] : count.family.volumes) usages.push_back(usage);
+    }
+    std::ranges::sort(usages, {}, &VolumeUsage::volume);
+    return usages;
+}
+
+std::vector<SnapshotUsage> VolumeUsageTracker::get_snapshot_usages() const {
+    std::vector<SnapshotUsage> usages;
+    for (const auto& [volume, count] : volumes_) {
+        for (const auto& [view, size] : count.family.exclusive_bytes) usages.push_back({view, size});
     }
     return usages;
+}
+
+uint64_t VolumeUsageTracker::get_snapshot_bytes() const {
+    uint64_t total = 0;
+    for (const auto& [volume, count] : volumes_) total += count.family.snapshot_bytes;
+    return total;
+}
+
+uint64_t VolumeUsageTracker::get_released_bytes() const {
+    uint64_t total = 0;
+    for (const auto& [volume, count] : volumes_) total += count.released_bytes;
+    return total > 0 && is_base_run_adopted() ? total : 0;
+}
+
+uint64_t VolumeUsageTracker::get_dropped_bytes() const {
+    uint64_t total = 0;
+    for (const auto& [family, size] : dropped_bytes_) total += size;
+    return total > 0 && is_base_run_adopted() ? total : 0;
+}
+
+void VolumeUsageTracker::record_drop(VolumeId family) {
+    if (const auto count = volumes_.find(family); count != volumes_.end())
+        dropped_bytes_.emplace(family, count->second.usage.stored_bytes);
+}
+
+bool VolumeUsageTracker::is_base_run_adopted() const {
+    const RunList& runs = *manifest_.get_runs();
+    return !runs.empty() && runs.back()->reference.address == base_run_address_;
 }
 
 Task<> VolumeUsageTracker::track_runs() {
@@ -62,63 +120,91 @@ Task<> VolumeUsageTracker::track_runs() {
     scope_.spawn(scan_periodically());
     for (;;) {
         co_await manifest_.wait_for_commit();
-        const RunList& runs = *manifest_.get_runs();
-        if (!runs.empty() && runs.back()->reference.address != base_run_address_) adopt_base_run();
+        if (!is_base_run_adopted()) adopt_base_run();
     }
 }
 
 // The oldest run shadows nothing, so its counts were exact when it was written.
 void VolumeUsageTracker::adopt_base_run() {
     const RunList& runs = *manifest_.get_runs();
+    if (!is_base_run_adopted()) {
+        for (auto& [volume, count] : volumes_) {
+            count.released_bytes = 0;
+            count.have_views_changed = false;
+        }
+        std::erase_if(dropped_bytes_, [&](const auto& entry) {
+            return runs.empty() || find_volume_usage(runs.back()->footer.volumes, entry.first).block_count == 0 ||
+                   jobs_.get_version_tree()->get_family_views(entry.first).get_count() > 0;
+        });
+    }
     if (runs.empty()) return;
     base_run_address_ = runs.back()->reference.address;
     std::map<VolumeId, VolumeCount> counts;
     for (const VolumeUsage& usage : runs.back()->footer.volumes) {
         counts[usage.volume].usage = {usage.volume, usage.block_count, usage.stored_bytes};
     }
+    for (const auto& [family, usage] : runs.back()->footer.families) counts[family].family = usage;
     for (const RunPointer& run : runs) {
         if (run != runs.back() && run->is_upper()) add_changes(*run, counts);
     }
-    for (const auto& [volume, count] : counts) {
-        VolumeCount& known = volumes_.try_emplace(volume, count).first->second;
-        if (count.changed_block_count < known.changed_block_count) known = count;
+    for (auto& [volume, count] : counts) {
+        const uint64_t fingerprint = jobs_.get_version_tree()->get_fingerprint(volume);
+        const bool has_other_views = count.family.fingerprint != fingerprint;
+        const auto [entry, is_new] = volumes_.try_emplace(volume);
+        VolumeCount& known = entry->second;
+        if (is_new || (!has_other_views && count.changed_block_count < known.changed_block_count)) {
+            known = std::move(count);
+        }
+        if (has_other_views) known.needs_scan = known.have_views_changed = true;
     }
 }
 
 Task<> VolumeUsageTracker::scan_periodically() {
-    for (;;) {
+    // A schedule changes the views of every volume with each snapshot, which must not keep a large map being read.
+    for (Instant next_view_scan_time;;) {
         const Instant start_time = scope_.get_executor().get_time();
-        co_await scan_outdated_volumes();
+        const bool is_view_scan_due = is_pool_nearly_full_ || start_time >= next_view_scan_time;
+        co_await scan_outdated_volumes(is_view_scan_due);
         const Duration duration = scope_.get_executor().get_time() - start_time;
+        if (is_view_scan_due) next_view_scan_time = start_time + kIntervalToScanDurationRatio * duration;
         co_await sleep_for(std::clamp(kIntervalToScanDurationRatio * duration, kMinScanInterval, kMaxScanInterval));
     }
 }
 
-Task<> VolumeUsageTracker::scan_outdated_volumes() {
+Task<> VolumeUsageTracker::scan_outdated_volumes(bool is_view_scan_due) {
     std::map<VolumeId, uint64_t> changed_block_counts;
     std::vector<KeyRange> ranges;
     for (auto& [volume, count] : volumes_) {
-        if (!count.is_outdated() && !needs_full_scan_) continue;
+        const uint64_t fingerprint = jobs_.get_version_tree()->get_fingerprint(volume);
+        if (!count.is_outdated(fingerprint, is_view_scan_due) && !needs_full_scan_) continue;
+        count.needs_scan = false;
+        count.have_views_changed |= count.family.fingerprint != fingerprint;
         changed_block_counts[volume] = std::exchange(count.changed_block_count, 0);
         ranges.push_back({make_block_key(volume, 0), make_block_key(volume + 1, 0)});
     }
     if (needs_full_scan_) ranges = {kAllKeys};
     if (ranges.empty()) co_return;
-    const Result<std::vector<VolumeUsage>> usages =
-        co_await jobs_.run_job([runs = manifest_.get_runs(), ranges](const JobContext& context) {
-            return count_blocks(context, *runs, ranges);
-        });
+    const std::shared_ptr<const RunList> runs = manifest_.get_runs();
+    Result<BlockCounts> counts = co_await jobs_.run_job(
+        [runs, ranges](const JobContext& context) { return count_blocks(context, *runs, ranges); });
     // A merge may have replaced the runs and deleted their segments. Reads and merges report real damage.
-    if (!usages.ok()) {
+    if (!counts.ok()) {
         for (const auto& [volume, count] : changed_block_counts) volumes_[volume].changed_block_count += count;
         co_return adopt_base_run();
     }
+    for (const auto& [volume, count] : changed_block_counts) {
+        volumes_[volume].usage = {};
+        volumes_[volume].family = {counts->tree->get_fingerprint(volume)};
+    }
+    for (const VolumeUsage& usage : counts->totals) volumes_[usage.volume].usage = usage;
+    for (auto& [volume, usage] : counts->families) volumes_[volume].family = std::move(usage);
+    for (const auto& [volume, size] : counts->pruned_bytes) {
+        if (runs->empty() || runs->back()->reference.address != base_run_address_) break;
+        // Otherwise these are overwritten blocks, which the collection policy expects anyway.
+        if (volumes_[volume].have_views_changed || needs_full_scan_) volumes_[volume].released_bytes = size;
+    }
     needs_full_scan_ = false;
-    for (const auto& [volume, count] : changed_block_counts) volumes_[volume].usage = {};
-    for (const VolumeUsage& usage : *usages) volumes_[usage.volume].usage = usage;
-    std::erase_if(volumes_, [](const auto& entry) {
-        return entry.second.usage.block_count == 0 && entry.second.changed_block_count == 0;
-    });
+    std::erase_if(volumes_, [](const auto& entry) { return entry.second.is_empty(); });
 }
 
 }  // namespace vdarray

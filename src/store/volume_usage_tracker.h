@@ -6,30 +6,47 @@ namespace vdarray {
 
 // Keeps the flushed size of each volume of a shard current. Flush cannot tell new blocks from overwritten ones, so the
 // counts come from the last collection pass, or from a scan of the volume's part of the map if it has changed since.
+// A family is counted as a whole, and again whenever its views change.
 class VolumeUsageTracker {
 public:
     VolumeUsageTracker(const StoreOptions& options, JobRunner& jobs, Manifest& manifest);
 
     std::vector<VolumeUsage> get_usages() const;
+    std::vector<SnapshotUsage> get_snapshot_usages() const;
+    uint64_t get_snapshot_bytes() const;
+    // These two add up to SpaceUsage::released_bytes. The second is of the dropped families.
+    uint64_t get_released_bytes() const;
+    uint64_t get_dropped_bytes() const;
+    // Call for each Operation::kDropVolume.
+    void record_drop(VolumeId family);
+    void set_pool_space(const PoolSpace& pool) { is_pool_nearly_full_ = is_pool_nearly_full(pool); }
 
 private:
     struct VolumeCount {
-        bool is_outdated() const;
+        bool is_outdated(uint64_t fingerprint, bool is_view_scan_due) const;
+        bool is_empty() const { return usage.block_count + changed_block_count + released_bytes == 0 && !needs_scan; }
 
-        VolumeUsage usage;
+        VolumeUsage usage;  // Of all versions.
+        FamilyUsage family;
         uint64_t changed_block_count = 0;  // Flushed or discarded since `usage` was counted.
+        bool needs_scan = false;           // Although `usage` may be current.
+        bool have_views_changed = false;   // Since the base run was written.
+        uint64_t released_bytes = 0;
     };
 
+    bool is_base_run_adopted() const;
     void adopt_base_run();
     Task<> track_runs();
     Task<> scan_periodically();
-    Task<> scan_outdated_volumes();
+    Task<> scan_outdated_volumes(bool is_view_scan_due);
 
     JobRunner& jobs_;
     Manifest& manifest_;
-    std::map<VolumeId, VolumeCount> volumes_;
+    std::map<VolumeId, VolumeCount> volumes_;     // By family.
+    std::map<VolumeId, uint64_t> dropped_bytes_;  // By family, until a pass has freed them.
     std::optional<ChunkAddress> base_run_address_;
     bool needs_full_scan_ = false;  // A run of format version 1 does not list its volumes.
+    bool is_pool_nearly_full_ = false;
     TaskScope scope_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/mutation.h"
+#include "store/manifest.h"
 #include "store/segment_packer.h"
 
 namespace vdarray {
@@ -21,6 +22,7 @@ constexpr Duration kCommitStallTimeout = 2s;
 
 WriteBuffer::WriteBuffer(const StoreOptions& options, JobRunner& jobs)
     : log_(options.log),
+      cipher_(options.cipher),
       cache_(options.write_cache),
       jobs_(jobs),
       capacity_(options.write_buffer_size),
@@ -28,6 +30,8 @@ WriteBuffer::WriteBuffer(const StoreOptions& options, JobRunner& jobs)
                      options.config.store.strip_size),
       segment_block_capacity_(get_segment_block_capacity(options.config.store.strip_size)),
       last_recovered_sequence_(options.last_recovered_sequence),
+      flush_age_(options.config.store.flush_age),
+      generation_(get_checkpoint_generation(options.checkpoint)),
       is_recovering_(last_recovered_sequence_ > options.checkpoint.flushed_sequence),
       throttle_(capacity_, options.shard_count, size_),
       loads_(options.runtime.executor) {
@@ -52,19 +56,25 @@ void WriteBuffer::set_pool_space(const PoolSpace& pool) {
     const Duration commit_delay = finished_flush_count_ > 0 ? get_time() - commit_progress_time_ : 0ns;
     throttle_.update_conditions(
         pool, std::max(cache_.get_flush_delay(), commit_delay >= kCommitStallTimeout ? commit_delay : 0ns));
-    cache_.balance_memory();
+    cache_.set_controller_backlog(pool.controller_backlog);
 }
 
 void WriteBuffer::add_record(Record record) {
     if (record.header.operation != Operation::kWrite) changed_.notify_all();
-    record.payload = payloads_.store_payload(std::move(record.payload));
+    // encode_payload has put an encrypted payload into an arena already.
+    if (!record.header.is_encrypted) record.payload = payloads_.store_payload(std::move(record.payload));
     if (active_ != nullptr && !active_->can_add_record(record.header)) freeze_active_memtable();
-    if (active_ == nullptr) active_ = &insert_memtable(memtables_.size(), get_time());
+    if (active_ == nullptr) {
+        active_ = &insert_memtable(memtables_.size(), get_time());
+        active_->set_generation(generation_);
+    }
     size_ += active_->add_record(std::move(record));
     if (active_->is_full()) freeze_active_memtable();
 }
 
 void WriteBuffer::freeze_active_memtable() {
+    // While recovering, `generation_` stays that of the checkpoint.
+    if (!is_recovering_) generation_ = active_->get_next_generation();
     cache_.record_flush_demand();
     evictable_.push_back(std::exchange(active_, nullptr));
     changed_.notify_all();
@@ -82,21 +92,30 @@ void WriteBuffer::add_recovered_memtables(const MemtableQueue& memtables) {
     for (const std::shared_ptr<Memtable>& memtable : memtables) {
         size_ += memtable->get_size();
         unloaded_recovered_bytes_ += memtable->get_payload_bytes();
+        evicted_recovered_size_ += memtable->get_size();
         throttle_.record_recovered_bytes(memtable->get_size());
         add_evicted_memtable(*memtable);
     }
-    is_recovering_ = false;
+    if (std::exchange(is_recovering_, false)) {
+        for (const std::shared_ptr<Memtable>& memtable : memtables_) {
+            memtable->set_generation(generation_);
+            generation_ = memtable->get_next_generation();
+        }
+    }
     cache_.balance_memory();
 }
 
-void WriteBuffer::fill_blocks(BlockKey first_key, std::span<BlockImage> images, Sequence last_sequence,
-                              FetchedRecords& fetched) const {
+void WriteBuffer::fill_blocks(const VersionFilter& filter, uint64_t offset, std::span<BlockImage> images,
+                              Sequence last_sequence, FetchedRecords& fetched) const {
     for (auto memtable = memtables_.rbegin(); memtable != memtables_.rend(); ++memtable) {
         if ((*memtable)->get_last_sequence() > last_sequence) continue;
         if (!(*memtable)->has_records() && !is_rule_enabled(Rule::kReadEvictedRecords)) continue;
+        const BranchId branch = filter.find_visible_branch((*memtable)->get_generation());
+        if (branch == 0) continue;
+        const BlockKey first_key = make_block_key(branch, offset);
         for (size_t index = 0; index < images.size(); ++index) {
             if (images[index].missing_sectors == 0) continue;
-            (*memtable)->fill_block(first_key + index, images[index], fetched);
+            (*memtable)->fill_block(first_key + index, images[index], fetched, cipher_);
         }
     }
 }
@@ -119,6 +138,14 @@ Task<> WriteBuffer::wait_until_flushed(Sequence sequence) {
     while (!memtables_.empty() && memtables_.front()->get_first_sequence() <= sequence) {
         co_await memtable_removed_.wait();
     }
+}
+
+bool WriteBuffer::is_flush_deferred() const {
+    if (cache_.get_replay_age() == 0ns || !throttle_.is_catching_up() || log_.is_nearly_full()) return false;
+    const std::shared_ptr<const Memtable> memtable = get_next_memtable();
+    return memtable && memtable->get_first_sequence() > last_recovered_sequence_ &&
+           loads_.get_executor().get_time() - memtable->get_creation_time() <
+               std::min(cache_.get_replay_age(), flush_age_);
 }
 
 Task<> WriteBuffer::start_flush() {
@@ -168,6 +195,16 @@ Instant WriteBuffer::get_next_eviction_time() const {
     return is_about_to_flush ? Instant::min() : evictable_.back()->get_log_time();
 }
 
+uint64_t WriteBuffer::get_evictable_size_after(Instant time) const {
+    uint64_t size = 0;
+    if (get_next_eviction_time() <= time) return size;
+    for (auto memtable = evictable_.rbegin(); memtable != evictable_.rend() && (*memtable)->get_log_time() > time;
+         ++memtable) {
+        size += (*memtable)->get_size();
+    }
+    return size;
+}
+
 bool WriteBuffer::is_blocked_by_eviction() const {
     if (evicted_.empty()) return false;
     uint64_t older_size = 0;
@@ -196,6 +233,7 @@ uint64_t WriteBuffer::load_next_memtable(size_t round, Duration delay) {
     Memtable& memtable = *evicted_.extract(evicted_.begin()).mapped();
     evicted_size_ -= memtable.get_size();
     evicted_index_size_ -= memtable.get_index_size();
+    if (memtable.get_last_sequence() <= last_recovered_sequence_) evicted_recovered_size_ -= memtable.get_size();
     loading_size_ += memtable.get_size();
     loads_.spawn(load_memtable(memtable, round, delay));
     return memtable.get_size();

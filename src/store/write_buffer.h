@@ -24,9 +24,12 @@ public:
     void add_recovered_memtables(const MemtableQueue& memtables);
     Memtable::Limits get_memtable_limits() const { return limits_; }
 
-    // Fills `images`, the blocks from `first_key` on, from the memtables that end at or before `last_sequence`. If that
-    // adds to fetched.missing_sequences, `images` is invalid.
-    void fill_blocks(BlockKey first_key, std::span<BlockImage> images, Sequence last_sequence,
+    // That of the next record. Requires the recovered memtables.
+    Generation get_generation() const { return generation_; }
+
+    // Fills `images`, the blocks that `filter` sees from `offset` on, from the memtables that end at or before
+    // `last_sequence`. If that adds to fetched.missing_sequences, `images` is invalid.
+    void fill_blocks(const VersionFilter& filter, uint64_t offset, std::span<BlockImage> images, Sequence last_sequence,
                      FetchedRecords& fetched) const;
     // Reads some of the missing records from the log, unless one is flushed first. Clears fetched.missing_sequences.
     Task<> fetch_missing_records(FetchedRecords& fetched);
@@ -38,6 +41,8 @@ public:
     std::shared_ptr<const Memtable> get_next_memtable() const {
         return started_flush_count_ < memtables_.size() ? memtables_[started_flush_count_] : nullptr;
     }
+    // True while get_next_memtable() leaves CPU time and memory to the replay of older records. Ends at a heartbeat.
+    bool is_flush_deferred() const;
     // Waits for this shard's turn, then freezes get_next_memtable(), which must have its records, and keeps them.
     Task<> start_flush();
     void finish_flush(const Memtable& memtable);
@@ -49,6 +54,7 @@ public:
     // Notified when a memtable is created, frozen by its limits, loaded or given a discard.
     Condition& get_change_condition() { return changed_; }
     uint64_t get_size() const { return size_; }  // Evicted or not.
+    uint64_t get_flushable_size() const { return is_flush_deferred() ? flushing_size_ : size_; }
     uint64_t get_unloaded_recovered_bytes() const { return unloaded_recovered_bytes_; }
     uint64_t get_outage_bytes() const { return throttle_.get_outage_bytes(); }
     bool is_near_limit() const { return throttle_.get_backpressure() > 0; }
@@ -59,6 +65,7 @@ public:
     uint64_t get_pipeline_size() const { return pipeline_size_; }
     uint64_t get_memory_size() const { return size_ - evicted_size_ + evicted_index_size_; }
     uint64_t get_evicted_size() const { return evicted_size_; }  // Without the memtables that are being loaded.
+    uint64_t get_evicted_recovered_size() const { return evicted_recovered_size_; }
     uint64_t get_evicted_index_size() const { return evicted_index_size_; }
     uint64_t get_loading_size() const { return loading_size_; }
     bool has_frozen_memtables() const { return !memtables_.empty() && memtables_.front().get() != active_; }
@@ -69,6 +76,7 @@ public:
     Instant get_next_load_time() const;
     // Returns Instant::min() if no memtable can be evicted.
     Instant get_next_eviction_time() const;
+    uint64_t get_evictable_size_after(Instant time) const;
     // True if the memtables ahead of the oldest evicted one are too small to keep flush busy.
     bool is_blocked_by_eviction() const;
     // Loads the oldest evicted memtable after `delay`, and returns its size.
@@ -84,17 +92,20 @@ private:
     Task<> wait_until_flushed(Sequence sequence);
 
     StoreLog& log_;
+    BlockCipher& cipher_;
     WriteCache& cache_;
     JobRunner& jobs_;
     const uint64_t capacity_;
     const uint64_t pipeline_size_;
     const size_t segment_block_capacity_;
     const Sequence last_recovered_sequence_;
+    const Duration flush_age_;
     Memtable::Limits limits_;
     PayloadArena payloads_;
 
     MemtableQueue memtables_;
     Memtable* active_ = nullptr;
+    Generation generation_;
     bool is_recovering_;
     size_t started_flush_count_ = 0;   // A prefix of `memtables_`.
     size_t finished_flush_count_ = 0;  // Those of them that await their commit.
@@ -105,6 +116,7 @@ private:
 
     uint64_t size_ = 0;
     uint64_t evicted_size_ = 0;
+    uint64_t evicted_recovered_size_ = 0;
     uint64_t evicted_index_size_ = 0;
     uint64_t loading_size_ = 0;
     uint64_t flushing_size_ = 0;

@@ -26,7 +26,7 @@ constexpr double kCatchUpShareOfFlush = 1.0 / 4;
 constexpr uint64_t kLargeBacklogScale = 8;
 
 // Fractions of all the write buffers. A catch-up ends when the backlog is this small, or has grown again by this much.
-constexpr double kCaughtUpFill = 1.0 / 8;
+constexpr double kCaughtUpFill = 1.0 / 4;
 constexpr double kMaxCatchUpSetback = 1.0 / 2;
 
 constexpr Duration kMaxStallTimeout = 8s;  // Exceeds the interval at which a shard flushes without free space.

@@ -42,8 +42,9 @@ OSSL_DISPATCH make_dispatch_entry(int id, Function* function) {
     return {id, reinterpret_cast<void (*)()>(function)};
 }
 
-// The part of provider-cipher(7) that TLS records use. TLS 1.3 passes the nonce, the record header, the payload and the
-// tag in separate calls. TLS 1.2 sets the header as a parameter, and then passes the whole record.
+// The part of provider-cipher(7) that TLS records and BlockCipher use. The latter and TLS 1.3 pass the nonce, the
+// record header, the payload and the tag in separate calls. TLS 1.2 sets the header as a parameter, and then passes the
+// whole record.
 template <size_t kKeySize>
 class GcmCipher {
 public:
@@ -105,20 +106,27 @@ private:
         return set_parameter(parameters, OSSL_CIPHER_PARAM_MODE, EVP_CIPH_GCM_MODE) &&
                set_parameter(parameters, OSSL_CIPHER_PARAM_AEAD, 1) &&
                set_parameter(parameters, OSSL_CIPHER_PARAM_CUSTOM_IV, 1) &&
-               set_parameter(parameters, OSSL_CIPHER_PARAM_BLOCK_SIZE, 1) && get_sizes(parameters);
-    }
-
-    static bool get_sizes(OSSL_PARAM* parameters) {
-        return set_parameter(parameters, OSSL_CIPHER_PARAM_KEYLEN, kKeySize) &&
+               set_parameter(parameters, OSSL_CIPHER_PARAM_BLOCK_SIZE, 1) &&
+               set_parameter(parameters, OSSL_CIPHER_PARAM_KEYLEN, kKeySize) &&
                set_parameter(parameters, OSSL_CIPHER_PARAM_IVLEN, kNonceSize);
     }
 
+    // OpenSSL calls this twice per message, so it avoids the strcmp calls of OSSL_PARAM_locate.
     static int get_parameters(void* context, OSSL_PARAM* parameters) {
         const auto& self = *static_cast<GcmCipher*>(context);
-        OSSL_PARAM* tag = OSSL_PARAM_locate(parameters, OSSL_CIPHER_PARAM_AEAD_TAG);
-        return (tag == nullptr || OSSL_PARAM_set_octet_string(tag, self.tag_.data(), kTagSize) == 1) &&
-               set_parameter(parameters, OSSL_CIPHER_PARAM_AEAD_TAGLEN, kTagSize) &&
-               set_parameter(parameters, OSSL_CIPHER_PARAM_AEAD_TLS1_AAD_PAD, kTagSize) && get_sizes(parameters);
+        for (OSSL_PARAM* parameter = parameters; parameter != nullptr && parameter->key != nullptr; ++parameter) {
+            if (self.get_parameter(parameter) != 1) return 0;
+        }
+        return 1;
+    }
+
+    int get_parameter(OSSL_PARAM* parameter) const {
+        const std::string_view name = parameter->key;
+        if (name == OSSL_CIPHER_PARAM_AEAD_TAG) return OSSL_PARAM_set_octet_string(parameter, tag_.data(), kTagSize);
+        if (name == OSSL_CIPHER_PARAM_IVLEN) return OSSL_PARAM_set_size_t(parameter, kNonceSize);
+        if (name == OSSL_CIPHER_PARAM_KEYLEN) return OSSL_PARAM_set_size_t(parameter, kKeySize);
+        const bool is_tag_size = name == OSSL_CIPHER_PARAM_AEAD_TAGLEN || name == OSSL_CIPHER_PARAM_AEAD_TLS1_AAD_PAD;
+        return is_tag_size ? OSSL_PARAM_set_size_t(parameter, kTagSize) : 1;
     }
 
     static int set_parameters(void* context, const OSSL_PARAM* parameters) {

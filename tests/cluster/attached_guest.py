@@ -35,9 +35,10 @@ class AttachedGuest(LinuxGuest):
             self.run_command(f"{line} {extra_options}")
 
     def find_paths(self, volume_name):
-        """Returns the sysfs directories of the volume's paths, by controller."""
-        volume_id = self._cluster.list_volumes()[volume_name]["id"]
-        matches = self.run_command(f"grep -lsx {volume_id} /sys/block/nvme*c*n*/nsid || true").split()
+        """Returns the sysfs directories of the paths of a volume or granted snapshot, by controller."""
+        kind, field = ("snapshot", "namespace_id") if "@" in volume_name else ("volume", "id")
+        namespace_id = next(item[field] for item in self._cluster.run_json(kind, "list") if item["name"] == volume_name)
+        matches = self.run_command(f"grep -lsx {namespace_id} /sys/block/nvme*c*n*/nsid || true").split()
         return sorted(match.removesuffix("/nsid") for match in matches)
 
     def wait_for_device(self, volume_name):

@@ -112,6 +112,7 @@ class Cluster:
         self.scratch_directory = create_scratch_directory()  # For a test's own files too.
         self.directory = self.scratch_directory / "array"
         self.config_path = self.directory / "vdarray.toml"
+        self.key_path = self.directory / "encryption.key"
         self.base_port, self._port_reservation = reserve_port_block(port_block_count)
         self._stopped_nodes = set()
 

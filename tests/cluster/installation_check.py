@@ -93,9 +93,9 @@ def install_package(server):
 
 
 def write_configuration(server):
-    create, check, install = read_code_blocks(INSTALLATION_PAGE, "3.")
+    create, check, install, install_key = read_code_blocks(INSTALLATION_PAGE, "3.")
     edits = "".join(f"sed -Ei 's#{pattern}#{text}#' vdarray.toml\n" for pattern, text in CONFIG_EDITS.items())
-    server.run_script(f"mkdir setup; cd setup\n{create}{edits}{check}{install}")
+    server.run_script(f"mkdir setup; cd setup\n{create}{edits}{check}{install}{install_key}")
     assert not server.run_command(f"find /home/{USER}/setup /etc/vdarray -type f ! -name '*.toml' -perm /o=r")
     server.run_command("systemctl enable --now bucket")
 
@@ -113,6 +113,7 @@ def create_array(server):
     [script] = read_code_blocks(INSTALLATION_PAGE, "5.")
     create, start, wait = script.splitlines()
     server.run_script("\n".join([create, *(start.replace("controller-0", name) for name in CONTROLLERS), wait]))
+    assert re.search(r"^Encryption +on, with key", server.run_script("sudo vdarray status"), re.MULTILINE)
 
 
 def attach_volumes(server):

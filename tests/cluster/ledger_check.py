@@ -1,16 +1,19 @@
-"""PostgreSQL on an array volume loses no confirmed commit. `make ledger-test` runs this; `make test` does not.
+"""PostgreSQL on array volumes loses no confirmed commit, and recovers from a snapshot.
+
+`make ledger-test` runs this; `make test` does not.
 
 The server runs in the guest. pgbench runs outside it, so its log of confirmed commits survives the guest's power cut,
 which discards every cache above the array.
 """
 
 import collections
+import concurrent.futures
 import os
 import subprocess
 
 import pytest
 
-from attached_guest import AttachedGuest, create_granted_volumes, register_guest
+from attached_guest import HOST_NAME, AttachedGuest, create_granted_volumes, register_guest
 from guest_image import build_guest_image
 from harness import CONTROLLERS, DRIVES, run_command, wait_until
 
@@ -56,24 +59,32 @@ class Database:
         command = [self._program_directory / "pgbench", "--no-vacuum", *options]
         return subprocess.Popen(command, cwd=directory, env=self._environment)
 
-    def wait_for_commits(self):
+    def wait_for_commits(self, commit_count=COMMITS_PER_PHASE):
         def count_commits():
             return int(self.run_query("SELECT count(*) FROM pgbench_history")[0])
 
-        target = count_commits() + COMMITS_PER_PHASE
+        target = count_commits() + commit_count
         wait_until(lambda: count_commits() >= target, f"{target} transactions have committed", timeout=120, interval=1)
 
 
 def start_server(guest, database):
     options = f"-p {database.port} {SERVER_SETTINGS}"
     guest.run_command(f"{AS_POSTGRES} pg_ctl start -D /mnt/data -l /tmp/server.log -o '{options}'")
-    guest.forward_port(database.port)
     assert database.run_query("SELECT current_setting('fsync'), current_setting('synchronous_commit')") == ["on|on"]
 
 
-def create_database(guest, device):
-    guest.run_command(f"mkfs.ext4 -q {device} && mount -t ext4 {device} /mnt && chown 100 /mnt")
-    guest.run_command(f"{AS_POSTGRES} initdb -D /mnt/data --data-checksums --no-locale --auth=trust")
+def mount_devices(guest, devices):
+    """Mounts the device of the data, and that of the log if there is one."""
+    for device, directory in zip(devices, ["/mnt", "/wal"]):
+        guest.run_command(f"mkdir -p {directory} && mount -t ext4 {device} {directory} && chown 100 {directory}")
+
+
+def create_database(guest, *devices):
+    for device in devices:
+        guest.run_command(f"mkfs.ext4 -q {device}")
+    mount_devices(guest, devices)
+    log_option = "--waldir=/wal/log" if len(devices) > 1 else ""
+    guest.run_command(f"{AS_POSTGRES} initdb -D /mnt/data {log_option} --data-checksums --no-locale --auth=trust")
     guest.run_command("echo 'host all all samenet trust' >>/mnt/data/pg_hba.conf && sync")
 
 
@@ -88,11 +99,19 @@ def read_confirmed_commits(directory):
     return commits
 
 
+def read_stored_commits(database):
+    return set(database.run_query("SELECT trim(filler) FROM pgbench_history"))
+
+
 def check_ledger(database, confirmed_commits):
-    stored_commits = set(database.run_query("SELECT trim(filler) FROM pgbench_history"))
+    stored_commits = read_stored_commits(database)
     print(f"{len(confirmed_commits)} commits were confirmed, and {len(stored_commits)} are stored")
     assert not confirmed_commits - stored_commits
     assert len(stored_commits - confirmed_commits) <= CLIENT_COUNT
+    check_balances_and_indexes(database)
+
+
+def check_balances_and_indexes(database):
     columns = {"accounts": "abalance", "tellers": "tbalance", "branches": "bbalance", "history": "delta"}
     totals = [database.run_query(f"SELECT sum({column}) FROM pgbench_{table}")[0] for table, column in columns.items()]
     assert len(set(totals)) == 1, totals
@@ -117,6 +136,7 @@ def test_confirmed_commits_survive_the_loss_of_a_controller_and_two_drives(image
 
     with AttachedGuest(image, cluster) as guest:
         guest.connect_paths()
+        guest.forward_port(database.port)
         create_database(guest, guest.wait_for_device("ledger"))
         start_server(guest, database)
         database.run_program("pgbench", "--initialize", "--init-steps=dtGvp")
@@ -137,10 +157,74 @@ def test_confirmed_commits_survive_the_loss_of_a_controller_and_two_drives(image
     cluster.wait_until_healthy()
     with AttachedGuest(image, cluster) as guest:
         guest.connect_paths()
+        guest.forward_port(database.port)
         device = guest.wait_for_device("ledger")
         guest.run_command(f"mount -t ext4 {device} /mnt && rm /mnt/data/postmaster.pid")
         start_server(guest, database)
         check_ledger(database, read_confirmed_commits(cluster.scratch_directory))
         guest.run_command(f"{AS_POSTGRES} pg_ctl stop -D /mnt/data && umount /mnt && e2fsck -fn {device}")
         print(guest.run_command(f"mount -t ext4 {device} /mnt && pg_checksums --check -D /mnt/data"))
+        guest.assert_no_io_errors()
+
+
+def stop_server(guest):
+    guest.run_command(f"{AS_POSTGRES} pg_ctl stop -D /mnt/data && umount /mnt /wal")
+
+
+def check_recovery(guest, database, volume_names):
+    """Starts the database on the volumes of a snapshot, checks it, and returns its commits."""
+    devices = [guest.wait_for_device(name) for name in volume_names]
+    mount_devices(guest, devices)
+    guest.run_command("rm /mnt/data/postmaster.pid")
+    start_server(guest, database)
+    commits = read_stored_commits(database)
+    check_balances_and_indexes(database)
+    stop_server(guest)
+    for device in devices:
+        guest.run_command(f"e2fsck -fn {device}")
+    return commits
+
+
+@pytest.mark.usefixtures("isolated_network")
+def test_clone_and_rollback_recover_a_dropped_table(image, make_cluster):
+    cluster = make_cluster().start({"store.flush_age": "5s"})
+    register_guest(cluster)
+    names, clone_names = ["data", "wal"], ["data-clone", "wal-clone"]
+    create_granted_volumes(cluster, *names, size="4GiB")
+    assert {volume["owner"] for volume in cluster.list_volumes().values()} == set(CONTROLLERS)
+    database = Database(image, cluster.base_port + 99)
+
+    with AttachedGuest(image, cluster) as guest:
+        guest.connect_paths()
+        guest.forward_port(database.port)
+        create_database(guest, *map(guest.wait_for_device, names))
+        start_server(guest, database)
+        database.run_program("pgbench", "--initialize", "--init-steps=dtGvp")
+        with database.start_pgbench(cluster.scratch_directory) as pgbench:
+            try:
+                database.wait_for_commits(500)
+                # The checkpoint makes the database write to both volumes during the snapshot.
+                with concurrent.futures.ThreadPoolExecutor() as executor:
+                    checkpoint = executor.submit(database.run_query, "CHECKPOINT")
+                    earlier_commits = read_stored_commits(database)
+                    cluster.run_cli("snapshot", "create", "live", *names)
+                    checkpoint.result()
+                assert pgbench.poll() is None
+                database.run_query("DROP TABLE pgbench_accounts")
+            finally:
+                pgbench.kill()
+        stop_server(guest)
+
+        for name, clone_name in zip(names, clone_names):
+            cluster.run_cli("volume", "clone", f"{name}@live", clone_name)
+        cluster.run_cli("host", "grant", HOST_NAME, *clone_names)
+        cloned_commits = check_recovery(guest, database, clone_names)
+        print(f"{len(earlier_commits)} commits preceded the snapshot, which has {len(cloned_commits)}")
+        assert earlier_commits <= cloned_commits
+
+        cluster.run_cli("host", "revoke", HOST_NAME, *names)
+        cluster.run_cli("volume", "rollback", "data@live", "wal@live")
+        wait_until(lambda: not any(map(guest.find_paths, names)), "the revoked volumes have disappeared")
+        cluster.run_cli("host", "grant", HOST_NAME, *names)
+        assert check_recovery(guest, database, names) == cloned_commits
         guest.assert_no_io_errors()

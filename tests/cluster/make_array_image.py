@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Writes tests/data/array-VERSION.tar.xz: a small stopped array, which every later version must be able to open.
 
-The archive holds `array`, the directory of a local array without its secrets, and `expected`: `catalog.json`, and the
-start of each volume as the bucket has it (VOLUME.flushed) and as it was last acknowledged (VOLUME.acknowledged).
+The archive holds `array`, the directory of a local array with no secret but its key, and `expected`: `catalog.json`,
+and the start of each volume as the bucket has it (VOLUME.flushed) and as last acknowledged (VOLUME.acknowledged).
 From 0.2.0, the array has a hold, with the contents VOLUME.held.
 """
 

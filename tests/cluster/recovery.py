@@ -87,11 +87,12 @@ def replace_nodes(cluster, **options):
     return cluster
 
 
-def start_blank_cluster(make_cluster, tables, **options):
-    """Starts blank drives and an empty stand-in. tables maps tables of the configuration file to values."""
+def start_blank_cluster(make_cluster, source, tables, **options):
+    """Starts blank drives and an empty stand-in, with the key of source. tables maps TOML tables to values."""
     cluster = make_cluster().start(SETTINGS)
     cluster.stop()
     shutil.rmtree(cluster.directory / OBJECT_STORE)
+    shutil.copy(source.key_path, cluster.key_path)
     for table, values in tables.items():
         set_config_values(cluster, table, values)
     return replace_nodes(cluster, **options)

@@ -5,27 +5,14 @@ import os
 import re
 import socket
 import tarfile
-import urllib.error
-import urllib.request
 from pathlib import Path
 
 import jsonschema
 import pytest
 import yaml
 
-from harness import CONTROLLERS, DRIVES, HTTP_OPENER, MIB, REPOSITORY, run_command, run_vdarray, wait_until
-
-
-def send_request(cluster, method, path, body=None, node="controller-0", token=None):
-    """Returns the HTTP status and the response body."""
-    data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
-    headers = {"Authorization": f"Bearer {token or cluster.get_token()}", "Content-Type": "application/json"}
-    request = urllib.request.Request(cluster.get_admin_url(node) + path, data, headers, method=method)
-    try:
-        with HTTP_OPENER.open(request, timeout=30) as response:
-            return response.status, response.read().decode()
-    except urllib.error.HTTPError as error:
-        return error.code, error.read().decode()
+from admin_requests import send_request
+from harness import CONTROLLERS, DRIVES, MIB, REPOSITORY, run_command, run_vdarray, wait_until
 
 
 def make_strict(schema):
@@ -44,7 +31,14 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
     request_bodies = {
         "createVolumes": {"names": ["example"], "size_bytes": MIB},
         "addHost": {"name": "example", "nqn": "nqn.2014-08.org.example:host"},
+        "createSnapshot": {"name": "example", "volumes": ["example"]},
+        "addSchedule": {"name": "example", "has_all_volumes": True, "interval_seconds": 3600, "keep_count": 1},
+        "cloneSnapshot": {"snapshot": "example@example", "name": "clone"},
+        "rollBackVolumes": {"snapshots": ["example@example"]},
+        "undeleteVolume": {"name": "undeleted"},
         "addHold": {"name": "example"},
+        "retireSecrets": {"secret_id": "unknown"},
+        "createToken": {"name": "example"},
         "expandArray": {"drives": [{"name": name, "host": "127.0.0.1"} for name in DRIVES]},
         "changeVolume": {"iops_limit": 10},
         "grantVolumes": {"volumes": ["example"]},
@@ -56,7 +50,11 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
         for method, operation in methods.items()
         if method != "parameters" and path.startswith("/v1/")
     ]
+    for _ in ["undeleteVolume", "purgeVolume"]:
+        cluster.create_volumes("example")
+        cluster.run_cli("volume", "delete", "example")
     # Creation first and deletion last, so that the other operations find the volume and the host.
+    operations.sort(key=lambda entry: entry[2]["operationId"] == "deleteVolume")
     operations.sort(key=lambda entry: (entry[0] == "DELETE", entry[2]["operationId"][:3] not in ("cre", "add")))
     for method, path, operation in operations:
         body = request_bodies.get(operation["operationId"], {}) if "requestBody" in operation else None
@@ -65,8 +63,8 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
             verification = json.loads(send_request(cluster, "POST", "/v1/verifications", {}, node)[1])
             path = path.replace("example", verification["id"])
         http_status, text = send_request(cluster, method, path, body, node)
-        # test_runbooks.py and test_bucket_damage.py have the states in which these are accepted.
-        if operation["operationId"] in ("forceTakeover", "adoptBucket"):
+        # test_runbooks.py, test_bucket_damage.py and test_encryption.py have the states in which these are accepted.
+        if operation["operationId"] in ("forceTakeover", "adoptBucket", "rotateKey", "retireSecrets"):
             assert http_status == 409 and json.loads(text)["error"]
             continue
         assert http_status == 200, (method, path, text)
@@ -86,6 +84,7 @@ def test_every_operation_matches_the_openapi_description(cluster, node):
         ({"names": ["a"], "size_bytes": "1GiB"}, 400),
         ({"names": ["a"]}, 400),
         ({"names": ["a"], "size_bytes": MIB, "volume_group": "db"}, 400),
+        ({str(index): 0 for index in range(80_000)}, 400),
         (b" " * 2 * MIB, 413),
     ],
     ids=lambda value: str(value)[:40],
@@ -238,7 +237,8 @@ def test_the_support_bundle_has_no_secrets_or_volume_data(cluster):
     assert b"ledger" in files["volumes.json"] and b"starting vdarray" in files["drive-00.recent-log.json"]
     assert {"vdarray.toml", "drive-13.log", "drive-13.metrics.txt.error", "controller-1.metrics.txt"} <= set(files)
     command_lines = [Path(f"/proc/{cluster.get_node(name)['pid']}/cmdline").read_bytes() for name in CONTROLLERS]
-    secrets = [(cluster.directory / name).read_bytes().strip() for name in ("admin.token", "array.secret")]
+    secret_names = ["admin.token", "array.secret", "encryption.key"]
+    secrets = [(cluster.directory / name).read_bytes().strip() for name in secret_names]
     for content in [*files.values(), *command_lines]:
         assert not any(secret in content for secret in [*secrets, b"account-balance"])
 

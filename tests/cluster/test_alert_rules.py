@@ -29,6 +29,11 @@ HEALTHY_VALUES = {
     ("object_store_requests_total", 'method="PUT"'): RISING,
     ("object_store_errors_total", 'method="PUT"'): "0+1",
     ("object_store_expiration_rule", 'directory="strips"'): 0,
+    ("client_oldest_waiting_seconds", ""): 2,
+    ("volume_latency_seconds_bucket", 'volume="ledger",le="0.064"'): RISING,
+    ("volume_latency_seconds_bucket", 'volume="ledger",le="0.512"'): RISING,
+    ("volume_latency_seconds_bucket", 'volume="ledger",le="+Inf"'): RISING,
+    ("admin_denied_requests_total", ""): "0+1",
 }
 # The values that raise each alert, and no other.
 FAULTY_VALUES = {
@@ -53,6 +58,9 @@ FAULTY_VALUES = {
     "VdarrayNodeDown": {("array_node_up", NODE): 0},
     "VdarrayRefillNotProgressing": {("array_drive_refill_remaining_bytes", NODE): 5},
     "VdarrayCapacityLow": {("array_capacity_low", ""): 1},
+    "VdarrayRequestsWaiting": {("client_oldest_waiting_seconds", ""): 11},
+    "VdarrayVolumeSlow": {("volume_latency_seconds_bucket", 'volume="ledger",le="0.064"'): "0+58"},
+    "VdarrayAdminRequestsDenied": {("admin_denied_requests_total", ""): RISING},
 }
 
 
@@ -94,7 +102,7 @@ def test_healthy_array_does_not_hide_one_that_is_down(tmp_path):
 
 def test_stale_gauges_of_a_standby_controller_raise_nothing(tmp_path):
     stale_values = {key: value for values in FAULTY_VALUES.values() for key, value in values.items()
-                    if key[0].startswith(("array_", "volume_"))}
+                    if key[0].startswith(("array_", "volume_")) and "latency" not in key[0]}
     expect_firing_alerts(tmp_path, [{}, stale_values], [])
 
 

@@ -51,6 +51,18 @@ def test_image_opens(image_cluster):
     verify_array(image_cluster.start(), image_cluster, "acknowledged")
 
 
+def test_image_can_be_snapshotted_cloned_and_rolled_back(image_cluster):
+    cluster = image_cluster.start()
+    for snapshot in cluster.run_json("snapshot", "create", "upgraded", "--all"):
+        name = snapshot["volume"]
+        content = (cluster.scratch_directory / "expected" / f"{name}.acknowledged").read_bytes()
+        cluster.write_volume(name, os.urandom(len(content)))
+        cluster.run_cli("volume", "clone", snapshot["name"], f"{name}-clone")
+        cluster.run_cli("volume", "rollback", snapshot["name"])
+        for export_name in [snapshot["name"], f"{name}-clone", name]:
+            assert cluster.read_volume(export_name, len(content)) == content, export_name
+
+
 def test_image_ignores_drives_appended_during_the_upgrade(image_cluster):
     verify_array(image_cluster.start(drive_count=21), image_cluster, "acknowledged")
     assert len(image_cluster.get_status()["drives"]) == 14

@@ -245,6 +245,7 @@ def test_verify_repairs_damage_that_no_listing_shows(cluster):
     cluster.kill_nodes("drive-05")
     result = cluster.run_cli("array", "verify", check=False)
     assert result.returncode == 1 and "drive-05 was not verified" in result.stdout
+    assert "the verification is incomplete, so repeat it: drive-05" in result.stderr
 
 
 def destroy_new_segment(cluster, volume):

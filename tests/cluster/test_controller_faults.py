@@ -35,7 +35,7 @@ def start_write(handle, data, offset=0):
 
 
 def create_volume_on_drive_group(cluster):
-    """Returns the name of a volume whose log is on the drives of group 1, which do not hold the catalog."""
+    """Returns the name of a volume whose log is on the drives of drive group 1, which do not hold the catalog."""
     cluster.create_volumes(*(f"data{index}" for index in range(8)))
     return next(name for name, volume in cluster.list_volumes().items() if volume["shard"] // 2 % 2 == 1)
 

@@ -1,13 +1,20 @@
-"""The dashboard, in headless Chromium."""
+"""The dashboard in headless Chromium, with the history and the events that it shows."""
 
-import os
+import datetime
+import re
+import time
 
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
 
-from harness import KIB, wait_until
+from admin_requests import fetch_json
+from harness import CONTROLLERS, wait_until
+from queued_load import run_queued_load
+
+LONG_NAME = "payments-ledger-production-eu-west-1-primary-writeaheadlog00001"
 
 
 def start_browser():
@@ -27,7 +34,7 @@ def browser():
 
 def get_visible_text(browser, element_id):
     script = "const element = document.getElementById(arguments[0]); return element?.offsetParent && element.innerText"
-    return browser.execute_script(script, element_id) or ""
+    return (browser.execute_script(script, element_id) or "").replace("\N{NO-BREAK SPACE}", " ")
 
 
 def wait_for_text(browser, element_id, text):
@@ -35,49 +42,156 @@ def wait_for_text(browser, element_id, text):
 
 
 def submit_token(browser, token):
+    wait_for_text(browser, "login", "Token")
     field = browser.find_element(By.ID, "token")
     field.clear()
     field.send_keys(token + "\n")
 
 
-def test_dashboard_follows_the_array(cluster, browser):
+def open_dashboard(browser, cluster, token, controller=0):
+    browser.get(cluster.get_admin_url(controller))
+    submit_token(browser, token)
+    wait_for_text(browser, "reporter", "as seen by")
+
+
+def get_volume_rows(browser):
+    return [line.split("\t") for line in get_visible_text(browser, "volumes").splitlines()]
+
+
+def get_chart_titles(browser, chart_id):
+    script = "return [...document.querySelectorAll(arguments[0])].map((title) => title.textContent).join('\\n')"
+    return browser.execute_script(script, f"#{chart_id} title")
+
+
+def open_with_replies(browser, cluster, replies):
+    """Answers the page's requests for the paths in replies, to show a state that is slow to produce."""
+    browser.get(cluster.get_admin_url(1))
+    browser.execute_script(
+        """const [replies, realFetch] = [arguments[0], fetch];
+        fetch = async (url, options) => {
+          const reply = replies[url.split("?")[0]];
+          return reply ? Response.json(reply) : realFetch(url, options);
+        };""", replies)
+    submit_token(browser, cluster.get_token())
+
+
+def test_stall_and_failures_stay_visible_after_a_controller_is_lost(cluster, browser):
     url = cluster.get_admin_url(0) + "/"
     browser.get(url)
     submit_token(browser, "wrong")
     wait_for_text(browser, "error", "token is wrong")
-    submit_token(browser, cluster.get_token())
+    token = cluster.run_cli("token", "create", "on-call").stdout.strip()
+    submit_token(browser, token)
     wait_for_text(browser, "health", "healthy")
     assert len(browser.find_elements(By.CSS_SELECTOR, ".node.up")) == 16
 
     cluster.create_volumes("ledger")
-    with cluster.open_volume("ledger", controller=1) as handle:
-
-        def write_and_check():
-            handle.pwrite(os.urandom(4 * KIB), 0)
-            return "ledger" in get_visible_text(browser, "volumes")
-
-        wait_until(write_and_check, "the busy volume is shown")
-
-    cluster.kill_nodes("drive-03")
-    wait_for_text(browser, "node-drive-03", "down")
-    wait_for_text(browser, "problems", "Start drive-03")
+    drives = ["drive-00", "drive-01", "drive-02"]
+    with run_queued_load(cluster, "ledger", queue_depth=2, controller=1):
+        wait_for_text(browser, "writes", "p99")
+        cluster.pause_nodes(*drives)
+        wait_for_text(browser, "events", "the array is stalled")
+        for name in CONTROLLERS:
+            assert not fetch_json(cluster, "/v1/events?kind=stall", node=name)["events"][0]["is_stored"]
+        wait_for_text(browser, "problems", "Start drive-01")
+        wait_for_text(browser, "node-drive-01", "down")
+        wait_until(lambda: re.search(r"2 requests\n0 throttled, the oldest for ([2-9]|\d\d)[\d.]* s",
+                                     get_visible_text(browser, "waiting")), "the waiting requests are shown")
+        assert "none completed" in get_visible_text(browser, "writes")
+        cluster.resume_nodes(*drives)
+        wait_for_text(browser, "events", "the stall has ended after")
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("drive-09")
+    cluster.start_node("drive-09", wipe=True)
+    wait_for_text(browser, "events", "drive-09 has been replaced, and starts its refill")
+    cluster.wait_until_healthy()
     resources = browser.execute_script("return performance.getEntriesByType('resource').map((entry) => entry.name)")
     assert all(resource.startswith(url) for resource in resources)
 
     cluster.kill_nodes("controller-0")
     wait_for_text(browser, "error", "does not respond")
     assert get_visible_text(browser, "health") == ""
+    browser.find_element(By.PARTIAL_LINK_TEXT, "controller-1").click()
+    submit_token(browser, token)
+    wait_for_text(browser, "events", "takes over the shards of controller-0")
+    wait_for_text(browser, "events", "controller-0 is down")
+
+    cluster.start_node("controller-0")
+    cluster.wait_until_healthy()
+    browser.get(url)
+    for text in ("drive-02 is down", "the array is stalled", "controller-0 is down", "controller-0 is up after"):
+        wait_for_text(browser, "events", text)
+    wait_until(lambda: re.search(r"waiting: [\d.]+\ss", get_chart_titles(browser, "latency-chart")),
+               "the restarted controller's chart shows the stall")
+    assert "the array is stalled" in get_chart_titles(browser, "rate-chart")
+
+    cluster.run_cli("token", "revoke", "on-call")
+    wait_for_text(browser, "error", "revoked")
+    assert get_visible_text(browser, "array") == ""
 
 
-def test_dashboard_shows_refill_progress_and_keeps_names_as_text(shared_cluster, browser):
-    status = shared_cluster.get_status()
-    status["array_name"] = "<i>array</i>"
-    status["traffic"]["busiest_volumes"] = [{"name": "<i>volume</i>", "requests_per_second": 1}]
+def test_volume_table_finds_one_of_400_and_keeps_a_selection_at_phone_width(shared_cluster, browser):
+    shared_cluster.create_volumes(*(f"vol{index:03}" for index in range(399)))
+    shared_cluster.create_volumes(LONG_NAME, size="300GB")
+    shared_cluster.run_cli("snapshot", "create", "nightly", "vol200")
+    shared_cluster.run_cli("volume", "limit", "vol317", "--iops", 20)
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                            {"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": False})
+    with run_queued_load(shared_cluster, "vol317", queue_depth=8):
+        open_dashboard(browser, shared_cluster, shared_cluster.get_token())
+        wait_for_text(browser, "volume-count", "400 volumes")
+        wait_until(lambda: get_volume_rows(browser)[0][0] == "vol317", "the slowest volume is first")
+
+        select_row = "getSelection().selectAllChildren(document.querySelector('#volumes tr'))"
+        browser.execute_script(select_row)
+        selected_text = browser.execute_script("return String(getSelection())")
+        wait_until(browser.find_element(By.ID, "pause-notice").is_displayed, "a refresh has skipped the table")
+        assert "vol317" in selected_text and browser.execute_script("return String(getSelection())") == selected_text
+
+    for title, first_name in [("Size", LONG_NAME), ("Size", "vol000"), ("Snapshots", "vol200"), ("Volume", LONG_NAME)]:
+        browser.find_element(By.XPATH, f"//th/button[text()='{title}']").send_keys("\n")
+        assert get_volume_rows(browser)[0][0] == first_name
+    assert browser.execute_script("return document.documentElement.scrollWidth") <= 360
+    broken_numbers = browser.execute_script(
+        """return [...document.querySelectorAll("td.number, span.number")].filter((element) => {
+          const range = new Range();
+          range.selectNodeContents(element);
+          return range.getClientRects().length > 1;
+        }).map((element) => element.textContent)""")
+    assert broken_numbers == []
+
+    browser.find_element(By.ID, "volume-search").send_keys("VOL398")
+    assert [row[:3] for row in get_volume_rows(browser)] == [["vol398", "0", "–"]]
+
+
+def format_time(unix_time):
+    return datetime.datetime.fromtimestamp(unix_time, datetime.timezone.utc).isoformat()
+
+
+def test_day_of_history_has_a_time_axis_and_a_visible_gap(shared_cluster, browser):
+    history = fetch_json(shared_cluster, "/v1/history")
+    assert history["gaps"][0]["start_time"] == history["start_time"]
+    interval = history["interval_seconds"]
+    times = [format_time((int(time.time()) // interval - age) * interval) for age in range(86400 // interval, 0, -1)]
+    traffic = history["points"][-1]["traffic"] | {"writes_per_second": 250_000}
+    history["points"] = [{"time": start_time, "traffic": traffic} for start_time in times[:100] + times[110:]]
+    history["gaps"] = [{"start_time": times[100], "end_time": times[110]}]
+    open_with_replies(browser, shared_cluster, {"v1/history": history})
+    wait_for_text(browser, "events", "has started")
+    Select(browser.find_element(By.ID, "period")).select_by_visible_text("Last 24 hours")
+    assert browser.find_element(By.CSS_SELECTOR, "#rate-chart path.write").get_attribute("d").count("M") == 2
+    assert get_chart_titles(browser, "rate-chart").count("No data from") == 1
+    assert {"00:00", "12:00"} <= {label.text for label in browser.find_elements(By.CSS_SELECTOR, "#rate-chart .time")}
+
+
+def test_dashboard_shows_refill_and_standby_and_keeps_names_as_text(shared_cluster, browser):
+    status = shared_cluster.get_status() | {"array_name": "<i>array</i>", "is_serving": False}
     status["drives"][2].update(activity="refilling", refill_remaining_bytes=2**30, refill_remaining_seconds=600)
-    browser.get(shared_cluster.get_admin_url(1))
-    browser.execute_script("const body = JSON.stringify(arguments[0]); fetch = async () => new Response(body)", status)
-    submit_token(browser, "any")
-    wait_for_text(browser, "volumes", "<i>volume</i>")
+    events = fetch_json(shared_cluster, "/v1/events")
+    events["events"][0]["description"] = "<i>request</i>"
+    open_with_replies(browser, shared_cluster, {"v1/status": status, "v1/events": events})
+    wait_for_text(browser, "events", "<i>request</i>")
     assert get_visible_text(browser, "array-name") == "<i>array</i>"
+    assert re.search(r"does not serve.* Open controller-\d", get_visible_text(browser, "error"))
     assert "1.0 GiB left\n10 min" in get_visible_text(browser, "node-drive-02")
     assert browser.find_elements(By.TAG_NAME, "i") == []

@@ -19,7 +19,7 @@ WRITE_SIZE = 16 * KIB
 
 
 class Dataset:
-    """Volumes on both groups, and their expected contents."""
+    """Volumes on both drive groups, and their expected contents."""
 
     def __init__(self, cluster):
         self.cluster = cluster

@@ -381,7 +381,7 @@ def test_a_drill_needs_only_read_access_to_a_loaded_source(make_cluster):
     discard_volumes(source)
     source.set_bucket_denials([{"access_key_id": "drill", "operations": ["PUT", "DELETE"], "prefix": f"{source_id}/"}])
     environment = make_credentials_environment("drill")
-    drill = start_blank_cluster(make_cluster, {"object_store": get_endpoint_setting(source)}, env=environment)
+    drill = start_blank_cluster(make_cluster, source, {"object_store": get_endpoint_setting(source)}, env=environment)
     with run_checked_load(source):
         wait_until_collected(source, held_strips)
         assert "hold drill" in get_restore_error(drill, "--hold", "absent")
@@ -402,7 +402,7 @@ def test_a_copy_made_under_a_hold_is_restored(make_cluster):
     source.write_volume(VOLUMES[0], contents[VOLUMES[0]])
     source.run_cli("array", "hold", "copy")
     discard_volumes(source)
-    cluster = start_blank_cluster(make_cluster, {})
+    cluster = start_blank_cluster(make_cluster, source, {})
     with run_checked_load(source) as load:
         load.wait_for_seconds(3)
         copy_bucket(source, cluster)

@@ -66,7 +66,7 @@ def write_example_configuration(directory):
         text = re.sub(rf"^{key} = \S+", f"{key} = {value}", text, flags=re.MULTILINE)
     (directory / "vdarray.toml").write_text(text)
     (directory / "credentials").write_text("[default]\naws_access_key_id = KEY\naws_secret_access_key = SECRET\n")
-    for name in ["array.secret", "admin.token"]:
+    for name in ["array.secret", "admin.token", "encryption.key"]:
         (directory / name).write_text(os.urandom(32).hex() + "\n")
 
 

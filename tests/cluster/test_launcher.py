@@ -154,7 +154,7 @@ def test_concurrent_arrays_choose_distinct_free_ports(make_cluster):
     assert sorted(cluster.get_node(0)["nbd_port"] for cluster in clusters) == [10809, 10909]
 
 
-def test_an_array_of_four_groups_stores_data_in_each(isolated_network, make_cluster):
+def test_an_array_of_four_drive_groups_stores_data_in_each(isolated_network, make_cluster):
     cluster = make_cluster()
     with socket.create_server(("127.0.0.1", 10909)):
         cluster.run_cli("cluster", "up", "--drive-count", "28")
@@ -169,7 +169,7 @@ def test_an_array_of_four_groups_stores_data_in_each(isolated_network, make_clus
         return status["health"] == "healthy" and all(groups.count(group) >= 4 for group in range(4))
 
     # A drive's figures are from its last heartbeat, which can precede the last write.
-    cluster.wait_for_status(has_quorum_in_each_group, "4 drives of each group hold log records")
+    cluster.wait_for_status(has_quorum_in_each_group, "4 drives of each drive group hold log records")
 
 
 def test_a_newer_cluster_file_is_refused(tmp_path):

@@ -11,6 +11,7 @@ from nvme_host import GET_FEATURES, GET_LOG_PAGE, IDENTIFY, QUEUE_COUNT, SET_FEA
 SUCCESS, INVALID_FIELD, SEQUENCE_ERROR, NOT_SAVEABLE = 0, 0x002, 0x00C, 0x10D
 ARBITRATION, POWER_MANAGEMENT, TEMPERATURE_THRESHOLD, ERROR_RECOVERY, WRITE_ATOMICITY = 0x01, 0x02, 0x04, 0x05, 0x0A
 HEALTH_LOG, FIRMWARE_LOG, ANA_LOG = 0x02, 0x03, 0x0C
+HOST_BEHAVIOR = 0x16
 
 
 @pytest.fixture
@@ -46,6 +47,11 @@ def test_mandatory_feature_returns_what_was_set(association, feature, value):
 )
 def test_invalid_setting_is_refused(association, feature, value, expected_status):
     assert association.execute_admin_command(SET_FEATURES, (feature, value, 0))[0] == expected_status
+
+
+def test_no_host_behavior_is_enabled(association):
+    reply = association.execute_admin_command(GET_FEATURES, (HOST_BEHAVIOR, 0, 0), transfer_size=512)
+    assert reply == (SUCCESS, 0, bytes(512))
 
 
 def test_log_page_offset_must_be_aligned_and_within_the_page(association):

@@ -185,7 +185,7 @@ def test_deleting_a_volume_deletes_its_objects(minio, make_cluster, environment_
     cluster = make_cluster().start(minio.create_bucket("deletion"))
     write_and_flush_volume(cluster)
     strip_keys = set(minio.list_strip_keys("deletion"))
-    cluster.run_cli("volume", "delete", "volume")
+    cluster.run_cli("volume", "delete", "volume", "--purge")
     wait_until(lambda: not strip_keys & set(minio.list_strip_keys("deletion")), "the strips are deleted", interval=0.5)
     # A refused DeleteObjects request would be followed by single deletions.
     assert not any(cluster.get_metrics(name)['vdarray_object_store_errors_total{method="DELETE"}'] for name in DRIVES)

@@ -54,7 +54,7 @@ def deny_strip_uploads(cluster, array_id):
 def test_a_drill_does_not_harm_the_running_source(make_cluster):
     source, source_id, contents = start_filled_cluster(make_cluster)
     wait_until_restorable(source)
-    drill = start_blank_cluster(make_cluster, {"object_store": get_endpoint_setting(source)})
+    drill = start_blank_cluster(make_cluster, source, {"object_store": get_endpoint_setting(source)})
     assert "vdarray array hold" in get_restore_error(drill)
     run_restore(drill, "--accept-data-loss")
     drill_contents = dict(contents)
@@ -72,7 +72,7 @@ def test_a_discarded_drill_does_not_replace_the_source(make_cluster):
     source, source_id, contents = start_filled_cluster(make_cluster)
     wait_until_restorable(source)
     guid = read_namespace_guid(source)
-    drill = start_blank_cluster(make_cluster, {"object_store": get_endpoint_setting(source)})
+    drill = start_blank_cluster(make_cluster, source, {"object_store": get_endpoint_setting(source)})
     run_restore(drill, "--accept-data-loss")
     append_to_volumes(drill.start(), dict(contents))
     drill.stop()
@@ -146,8 +146,15 @@ def test_missing_data_is_refused_and_then_reads_as_errors(make_cluster):
     with pytest.raises(nbd.Error):
         cluster.read_volume(VOLUMES[4], 4 * KIB, offset=DATA_SIZE + MIB)
 
+    cluster.run_cli("snapshot", "create", "damaged", VOLUMES[4])
+    cluster.run_cli("volume", "clone", f"{VOLUMES[4]}@damaged", "damaged-clone")
     for volume in damaged_volumes:
-        cluster.run_cli("volume", "delete", volume)
+        cluster.run_cli("volume", "delete", volume, "--purge")
+    assert "reads of it fail: damaged-clone." in get_problem_text(cluster.get_status())
+    cluster.wait_for_status(lambda status: status["capacity"]["snapshot_count"] == 0, "the bucket has the catalog")
+    report = verify_bucket(cluster, "--quick", "--array-id", cluster.get_status()["array_id"])
+    assert select_volumes(report, "missing") == ["damaged-clone"]
+    cluster.run_cli("volume", "delete", "damaged-clone", "--purge")
     cluster.wait_until_healthy()
     cluster.create_volumes(*damaged_volumes)
     verify_volumes(cluster, contents | dict.fromkeys(damaged_volumes, bytes(DATA_SIZE)))
@@ -173,10 +180,10 @@ def test_verification_finds_corrupt_strips_and_a_restore_rebuilds_them(make_clus
 def test_deletions_by_the_source_harm_only_a_drill_without_a_hold(make_cluster):
     source, source_id, old_contents = start_filled_cluster(make_cluster)
     wait_until_restorable(source)
-    drill = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(source)})
+    drill = start_blank_cluster(make_cluster, source, {"restore_source": get_endpoint_setting(source)})
     run_restore(drill, "--accept-data-loss")
     old_strips = list_objects(source, f"{source_id}/strips/*/0000/")
-    source.run_cli("volume", "delete", VOLUMES[0])
+    source.run_cli("volume", "delete", VOLUMES[0], "--purge")
     wait_until(lambda: not any(path.exists() for path in old_strips), "the source has deleted the strips")
     assert list_unreadable_volumes(drill.start(), old_contents) == VOLUMES[:1]
     status = drill.wait_for_status(lambda status: list_named_volumes(get_problem_text(status)) == VOLUMES[:1],
@@ -189,7 +196,7 @@ def test_a_node_without_the_source_setting_does_not_release_the_source(make_clus
     source, _, contents = start_filled_cluster(make_cluster)
     wait_until_restorable(source)
     source.kill_nodes(*CONTROLLERS)
-    cluster = start_blank_cluster(make_cluster, {"restore_source": get_endpoint_setting(source)})
+    cluster = start_blank_cluster(make_cluster, source, {"restore_source": get_endpoint_setting(source)})
     assert not run_restore(cluster)["is_drill"]
     cluster.stop()
     set_config_values(cluster, "restore_source", {"endpoint": ""})
@@ -207,7 +214,7 @@ def test_a_node_without_the_source_setting_does_not_release_the_source(make_clus
 def test_drives_without_the_source_setting_do_not_release_the_source(make_cluster):
     source, _, contents = start_filled_cluster(make_cluster)
     source.run_cli("array", "hold", "drill")
-    cluster = start_blank_cluster(make_cluster, {})
+    cluster = start_blank_cluster(make_cluster, source, {})
     set_config_values(cluster, "restore_source", get_endpoint_setting(source))
     run_restore(cluster, "--hold", "drill")
     cluster.start()

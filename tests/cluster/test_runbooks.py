@@ -177,7 +177,7 @@ def test_bucket_at_its_quota(make_cluster):
     used_size = cluster.wait_until_flushed()["capacity"]["used_bytes"]
     cluster.set_bucket_denials([{"operations": ["PUT"]}])
     cluster.wait_for_status(lambda status: any("quota" in entry["action"] for entry in status["problems"]), "it shows")
-    cluster.run_cli("volume", "delete", contents.popitem()[0])
+    cluster.run_cli("volume", "delete", contents.popitem()[0], "--purge")
     cluster.set_bucket_denials([])
     cluster.wait_until_healthy()
     cluster.wait_for_status(lambda status: status["capacity"]["used_bytes"] < used_size - MIB, "the space is freed")

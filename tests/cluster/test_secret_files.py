@@ -14,6 +14,7 @@ CREDENTIALS = f"[default]\naws_access_key_id = key\naws_secret_access_key = {SEC
 def config_path(tmp_path):
     for name, text in {"array.secret": SECRET, "admin.token": SECRET, "credentials": CREDENTIALS}.items():
         (tmp_path / name).write_text(text)
+    (tmp_path / "encryption.key").write_text(4 * SECRET)
     shutil.copy(REPOSITORY / "packaging/vdarray.example.toml", tmp_path)
     return tmp_path / "vdarray.example.toml"
 
@@ -28,6 +29,8 @@ def config_path(tmp_path):
         ("array.secret", b"short", "but it has 5"),
         ("array.secret", SECRET.encode("utf-16"), "UTF-16"),
         ("admin.token", f"{SECRET} # token".encode(), "character 17 is a space"),
+        ("encryption.key", f"{4 * SECRET}\n{SECRET}".encode(), "line 2 has 16 digits"),
+        ("encryption.key", (4 * SECRET).encode("utf-16"), "UTF-16"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )
@@ -43,7 +46,7 @@ def test_config_check_names_an_unusable_file(config_path, name, content, expecte
 
 def test_secrets_with_a_byte_order_mark_equal_those_without(cluster):
     cluster.kill_nodes("controller-1")
-    for path in [cluster.directory / "array.secret", cluster.directory / "admin.token"]:
+    for path in [cluster.directory / "array.secret", cluster.directory / "admin.token", cluster.key_path]:
         path.write_text(path.read_text().strip() + "\r\n", encoding="utf-8-sig")
     cluster.start_node("controller-1")
     cluster.wait_until_healthy()

@@ -4,15 +4,18 @@ import errno
 import os
 import random
 import re
+import time
 
 import nbd
 import pytest
 
 from checked_load import run_checked_load, wait_until_balanced, wait_until_sole_owner
 from harness import CONTROLLERS, DRIVES, KIB, MIB, OBJECT_STORE, wait_until
+from recovery import set_config_values
 from slot_file import list_local_strips
 
 DRIVE_CAPACITY = 32 * MIB
+STORED_BLOCK_SIZE = 4128  # Encrypted and incompressible.
 ARRAY_CAPACITY = 10 * DRIVE_CAPACITY
 SMALL_ARRAY = {"drive.data_capacity": DRIVE_CAPACITY, "store.strip_size": "128KiB", "store.flush_age": "200ms"}
 PARITY_FACTOR = 7 / 5
@@ -70,7 +73,7 @@ def test_discard_zeroing_and_deletion_free_space(make_cluster):
     wait_until_space_at_most(cluster, 10 * MIB)
     assert cluster.read_volume("data", len(expected)) == expected
 
-    cluster.run_cli("volume", "delete", "data", "--force")
+    cluster.run_cli("volume", "delete", "data", "--force", "--purge")
     wait_until_space_at_most(cluster, 0)
 
 
@@ -124,7 +127,7 @@ def test_any_mix_of_volumes_fills_the_drive_groups_evenly(make_cluster, shares):
     disks = [list_local_strips(cluster, [name]).values() for name in DRIVES]
     fills = [sum(strip.size for strip in strips) / DRIVE_CAPACITY for strips in disks]
     assert max(fills) - min(fills) < 0.03
-    expected_sizes = {name: (len(data), len(data)) for name, data in contents.items()}
+    expected_sizes = {name: (len(data), len(data) // 4096 * STORED_BLOCK_SIZE) for name, data in contents.items()}
 
     def get_volume_sizes():
         volumes = cluster.list_volumes()
@@ -212,3 +215,63 @@ def test_full_array_refuses_writes_until_space_is_freed(make_cluster, remedy):
         cluster.run_cli("volume", "delete", "filler", "--force")
     wait_until(lambda: is_write_accepted(cluster, "probe"), "writes resume")
     wait_until_balanced(cluster)
+
+
+def test_deleted_volumes_are_purged_only_as_needed_and_before_any_refusal(make_cluster):
+    cluster = make_cluster().start(SMALL_ARRAY)
+    cluster.create_volumes("older", "newer", "growing")
+    data = os.urandom(ARRAY_CAPACITY // 4)
+    for name in ["older", "newer"]:
+        cluster.write_volume(name, data)
+        cluster.run_cli("volume", "delete", name)
+    cluster.write_volume("growing", data)
+    assert cluster.wait_until_flushed()["capacity"]["deleted_volume_count"] == 2
+
+    def write_and_check_reclaimed():
+        cluster.write_volume("growing", data[:4 * KIB])
+        capacity = cluster.get_status()["capacity"]
+        return capacity["deleted_volume_count"] <= len(kept_names) and capacity["live_bytes"] < 3.1 * len(data)
+
+    for index, kept_names in [(1, ["newer"]), (2, [])]:
+        cluster.write_volume("growing", data, index * len(data))
+        wait_until(write_and_check_reclaimed, "the space of a deleted volume is reclaimed", interval=0.01)
+        assert [volume["name"] for volume in cluster.run_json("volume", "list", "--deleted")] == kept_names
+    assert "because the array is nearly full: older" in cluster.run_cli("events").stdout
+    assert cluster.read_volume("growing", 3 * len(data)) == 3 * data
+
+
+def test_mistyped_capacity_of_one_drive_purges_no_deleted_volume(make_cluster):
+    cluster = make_cluster().start(SMALL_ARRAY | {"drive.data_capacity": "16GiB"}, drive_count=7)
+    cluster.create_volumes("deleted")
+    data = os.urandom(96 * MIB)
+    cluster.write_volume("deleted", data)
+    cluster.run_cli("volume", "delete", "deleted")
+
+    def restart_drive(capacity):
+        cluster.kill_nodes(DRIVES[0])
+        set_config_values(cluster, "drive", {"data_capacity": capacity})
+        cluster.start_node(DRIVES[0])
+
+    restart_drive("16MiB")
+    cluster.wait_for_status(lambda status: status["shards"][0]["is_full"], "the array counts as full")
+    time.sleep(3.5)  # A new leader purges nothing for 3 s.
+    restart_drive("16GiB")
+    cluster.run_cli("volume", "undelete", "deleted")
+    assert cluster.read_volume("deleted", len(data)) == data
+
+
+def test_space_of_a_snapshot_is_shown_and_is_freed_on_a_full_array(make_cluster):
+    cluster = make_cluster().start(SMALL_ARRAY)
+    cluster.create_volumes("data")
+    old_data = os.urandom(ARRAY_CAPACITY // 4)
+    cluster.write_volume("data", old_data)
+    cluster.run_cli("snapshot", "create", "old", "data")
+    fill_volume(cluster, "data", os.urandom(4 * MIB))
+    stored_size = len(old_data) // 4096 * STORED_BLOCK_SIZE
+    wait_until(lambda: cluster.run_json("snapshot", "list")[0]["exclusive_bytes"] == stored_size, "its size shows")
+    cluster.wait_for_status(lambda status: status["capacity"]["snapshot_bytes"] == stored_size, "status has its size")
+    assert cluster.read_volume("data@old", len(old_data)) == old_data
+    cluster.run_cli("snapshot", "create", "full", "data")
+    cluster.run_cli("snapshot", "delete", "data@old")
+    wait_until(lambda: is_write_accepted(cluster, "data"), "writes resume")
+    wait_until_space_at_most(cluster, 0.75 * ARRAY_CAPACITY)

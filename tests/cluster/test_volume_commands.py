@@ -4,6 +4,7 @@ import collections
 import os
 import time
 
+import nbd
 import pytest
 
 from harness import GIB, KIB
@@ -23,7 +24,7 @@ def test_creates_400_volumes_spread_over_all_shards(cluster):
     assert "vol399  300GB" in cluster.run_cli("volume", "list").stdout
 
 
-def test_a_group_shares_a_shard(shared_cluster):
+def test_a_volume_group_shares_a_shard(shared_cluster):
     volumes = shared_cluster.create_volumes("db-data", "db-wal", group="db")
     volumes += shared_cluster.create_volumes("db-index", group="db")
     assert len({volume["shard"] for volume in volumes}) == 1
@@ -73,6 +74,38 @@ def test_delete_needs_force_while_attached_and_a_new_volume_is_empty(shared_clus
         shared_cluster.create_volumes(name)
         assert shared_cluster.read_volume(name, 4 * KIB, controller=controller) == bytes(4 * KIB)
     shared_cluster.run_cli("volume", "delete", name)
+
+
+def test_undelete_restores_any_volume_that_had_the_name_until_it_is_purged(shared_cluster):
+    contents = {}
+    for _ in range(3):
+        (volume,) = shared_cluster.create_volumes("mistyped")
+        contents[volume["id"]] = os.urandom(4 * KIB)
+        shared_cluster.write_volume("mistyped", contents[volume["id"]])
+        assert "vdarray volume undelete mistyped" in shared_cluster.run_cli("volume", "delete", "mistyped").stdout
+    assert "volume purge" in shared_cluster.get_cli_error("volume", "delete", "mistyped", "--purge")
+    assert shared_cluster.run_cli("volume", "list", "--deleted").stdout.count("mistyped") == 3
+    first_id, _, last_id = contents
+    shared_cluster.run_cli("volume", "undelete", "mistyped")
+    assert "--as" in shared_cluster.get_cli_error("volume", "undelete", "mistyped")
+    shared_cluster.run_cli("volume", "undelete", "mistyped", "--id", first_id, "--as", "oldest")
+    shared_cluster.run_cli("volume", "purge", "mistyped")
+    assert "was purged" in shared_cluster.get_cli_error("volume", "undelete", "mistyped", "--as", "purged")
+    assert shared_cluster.read_volume("mistyped", 4 * KIB, controller=1) == contents[last_id]
+    assert shared_cluster.read_volume("oldest", 4 * KIB) == contents[first_id]
+
+
+def test_rename_keeps_connections_and_a_reconnecting_client_is_refused_the_new_volume(shared_cluster):
+    data = os.urandom(4 * KIB)
+    shared_cluster.create_volumes("reused")
+    with shared_cluster.open_volume("reused%3Fclient=db&generation=1") as handle:
+        shared_cluster.run_cli("volume", "rename", "reused", "renamed")
+        (successor,) = shared_cluster.create_volumes("reused")
+        handle.pwrite(data, 0)
+    assert shared_cluster.read_volume("renamed", 4 * KIB) == data
+    with pytest.raises(nbd.Error, match="policy"):
+        shared_cluster.read_volume("reused%3Fclient=db&generation=2", 4 * KIB, controller=1)
+    assert not any(shared_cluster.read_volume(f"reused%3Fclient=db&generation=2&id={successor['id']}", 4 * KIB))
 
 
 @pytest.mark.parametrize("option, limit, write_size", [("--iops", "50", 4 * KIB), ("--bandwidth", "5MiB", 100 * KIB)])

@@ -70,7 +70,7 @@ def check_observed_depositions(writes, faults, result):
 
 
 def check_failure_budget(writes, faults, drive_group_index, result):
-    """P4: no write is both sent and acknowledged while 3 or more drives of its group are out."""
+    """P4: no write is both sent and acknowledged while 3 or more drives of its drive group are out."""
     for start_time, end_time in find_outages(faults, DRIVE_GROUPS[drive_group_index], 3):
         selected_writes = select_writes(writes, start_time, end_time)
         result.counts["writes sent beyond the budget"] += len(selected_writes)

@@ -48,12 +48,12 @@ def is_atomic(operation):
 class HistoryCheck:
     def __init__(self, operations):
         self._violations = []
-        self._writes = {operation.id: operation for operation in operations if operation.kind != "read"}
+        self.writes = {operation.id: operation for operation in operations if operation.kind != "read"}
         self._reads = [operation for operation in operations if operation.kind == "read" and operation.is_answered]
         # The time by which each write was applied, if it ever was.
-        self._end_times = {write.id: write.reply_time for write in self._writes.values()}
+        self.end_times = {write.id: write.reply_time for write in self.writes.values()}
         # The writes that are known to have been applied to their whole range.
-        self._applied_ids = {write.id for write in self._writes.values() if write.is_answered}
+        self.applied_ids = {write.id for write in self.writes.values() if write.is_answered}
         self._resends = {}
 
     def find_violations(self):
@@ -70,9 +70,9 @@ class HistoryCheck:
         self._violations.append(create_violation(kind, f"at offset {offset}", *distinct.values()))
 
     def _apply_fences(self):
-        for resend in self._writes.values():
+        for resend in self.writes.values():
             for write_id in resend.fenced_ids if resend.is_answered else ():
-                self._end_times[write_id] = min(self._end_times[write_id], resend.reply_time)
+                self.end_times[write_id] = min(self.end_times[write_id], resend.reply_time)
                 self._resends[write_id] = resend
 
     def _check_sources(self, read):
@@ -80,7 +80,7 @@ class HistoryCheck:
         for offset, length, write_id in read.extents:
             if write_id == ZERO_ID:
                 continue
-            write = self._writes.get(write_id)
+            write = self.writes.get(write_id)
             if not write or not covers_range(write, offset, length) or read.reply_time < write.send_time:
                 self._report("corrupt read", offset, read)
                 return False
@@ -89,29 +89,29 @@ class HistoryCheck:
                 self._report("resurrected write", offset, write, resend, read)
                 return False
             if is_atomic(write):
-                self._applied_ids.add(write_id)
-                self._end_times[write_id] = min(self._end_times[write_id], read.reply_time)
+                self.applied_ids.add(write_id)
+                self.end_times[write_id] = min(self.end_times[write_id], read.reply_time)
         return True
 
     def _check_atomicity(self, read):
         """Where read shows another write within the range of an atomic write, the other must be the newer one."""
-        extents = [(self._writes[write_id], offset, length) for offset, length, write_id in read.extents if write_id]
+        extents = [(self.writes[write_id], offset, length) for offset, length, write_id in read.extents if write_id]
         for (write, offset, length), (other, other_offset, other_length) in itertools.permutations(extents, 2):
             if write is other or not is_atomic(write) or not overlaps_range(write, other_offset, other_length):
                 continue
-            is_other_older = self._end_times[other.id] < write.send_time
+            is_other_older = self.end_times[other.id] < write.send_time
             if is_other_older or (is_atomic(other) and overlaps_range(other, offset, length)):
                 self._report("torn write", other_offset, write, other, read)
                 return
 
     def _split_intervals(self):
         """Returns, by the offset of each interval, its writes and its (read, returned write id) pairs."""
-        ranges = {(write.offset, write.length) for write in self._writes.values()}
+        ranges = {(write.offset, write.length) for write in self.writes.values()}
         ranges.update((offset, length) for read in self._reads for offset, length, _ in read.extents)
         boundaries = sorted({boundary for offset, length in ranges for boundary in (offset, offset + length)})
         indexes = {boundary: index for index, boundary in enumerate(boundaries)}
         intervals = collections.defaultdict(lambda: ([], []))
-        for write in self._writes.values():
+        for write in self.writes.values():
             for boundary in boundaries[indexes[write.offset]:indexes[write.offset + write.length]]:
                 intervals[boundary][0].append(write)
         for read in self._reads:
@@ -122,16 +122,16 @@ class HistoryCheck:
         return intervals
 
     def _create_version(self, write):
-        return Version(write, self._end_times[write.id], write)
+        return Version(write, self.end_times[write.id], write)
 
     def _get_data_versions(self, writes, reads):
         versions = {write.id: self._create_version(write) for write in writes
-                    if write.kind == "write" and write.id in self._applied_ids}
+                    if write.kind == "write" and write.id in self.applied_ids}
         for read, write_id in reads:
             if write_id == ZERO_ID:
                 continue
             if write_id not in versions:
-                versions[write_id] = self._create_version(self._writes[write_id])
+                versions[write_id] = self._create_version(self.writes[write_id])
             version = versions[write_id]
             version.first_end_time = min(version.first_end_time, read.reply_time)
             if read.send_time > version.last_operation.send_time:

@@ -5,7 +5,8 @@ import struct
 
 from records import CORRUPT_ID, SECTOR_SIZE, ZERO_ID
 
-HEADER = struct.Struct("<QQQ")
+PLAINTEXT_MARKER = b"Plain7xQ"  # Has no repetition, so compression keeps its first occurrence in a block.
+HEADER = struct.Struct("<8sQQQ")
 BODY_SIZE = SECTOR_SIZE - HEADER.size
 ZERO_SECTOR = bytes(SECTOR_SIZE)
 POOL_SIZE = 1 << 20
@@ -15,7 +16,7 @@ BODY_POOL = random.Random(0).randbytes(POOL_SIZE + BODY_SIZE)
 def encode_sector(volume_id, offset, write_id):
     """Every fourth write repeats one body in all its sectors, so that it is compressible."""
     pool_index = (write_id * 7919 + (offset if write_id % 4 else 0)) % POOL_SIZE
-    return HEADER.pack(write_id, volume_id, offset) + BODY_POOL[pool_index:pool_index + BODY_SIZE]
+    return HEADER.pack(PLAINTEXT_MARKER, write_id, volume_id, offset) + BODY_POOL[pool_index:pool_index + BODY_SIZE]
 
 
 def encode_payload(volume_id, offset, length, write_id):
@@ -26,7 +27,7 @@ def encode_payload(volume_id, offset, length, write_id):
 def identify_sector(volume_id, offset, sector):
     if sector == ZERO_SECTOR:
         return ZERO_ID
-    write_id = HEADER.unpack_from(sector)[0]
+    write_id = HEADER.unpack_from(sector)[1]
     return write_id if write_id and sector == encode_sector(volume_id, offset, write_id) else CORRUPT_ID
 
 

@@ -15,13 +15,17 @@ import subprocess
 import sys
 from pathlib import Path
 
-from records import VOLUMES_FILE, get_history_path, get_time
-from workload import HOST_NQNS, ProcessBarrier, Workload
+from admin_client import AdminClient
+from export_client import BACKUP_HOST, BACKUP_HOST_NQN, ExportClient
+from records import COMMANDS_FILE, EVENTS_FILE, STEPS_FILE, TOKEN_NAME, VOLUMES_FILE, get_history_path, get_time
+from snapshot_workload import SnapshotWorkload
+from workload import HOST_NQNS, ProcessBarrier, Workload, create_regions
 
 # A few volumes at a time receive additional load, so that shards move between workers and controllers.
 HOT_VOLUME_COUNT = 2
 HOT_RATE_SHARE = 0.2  # Of --rate, for each hot volume.
 HOT_DURATION = 5
+VOLUMES_PER_SNAPSHOT_WORKLOAD = 5
 
 
 def run_json(arguments, *command):
@@ -31,11 +35,12 @@ def run_json(arguments, *command):
 def create_volumes(arguments):
     names = [f"promise{index}" for index in range(arguments.volume_count)]
     volumes = run_json(arguments, "volume", "create", *names, "--size", "300GB")
-    for index, nqn in enumerate(HOST_NQNS):
-        has_address = index == 0 and arguments.client_address
-        address_options = ["--address", arguments.client_address] if has_address else []
-        run_json(arguments, "host", "add", f"promise-host{index}", "--nqn", nqn, *address_options)
-        run_json(arguments, "host", "grant", f"promise-host{index}", *names)
+    hosts = {f"promise-host{index}": ["--nqn", nqn] for index, nqn in enumerate(HOST_NQNS)}
+    address_options = ["--address", arguments.client_address] if arguments.client_address else []
+    hosts[BACKUP_HOST] = ["--nqn", BACKUP_HOST_NQN, *address_options]
+    for host, options in hosts.items():
+        run_json(arguments, "host", "add", host, *options)
+        run_json(arguments, "host", "grant", host, *names)
     return volumes
 
 
@@ -52,19 +57,38 @@ def get_volume_load(arguments, volume_index):
     return arguments.rate * (weights[volume_index] / sum(weights) + is_hot * HOT_RATE_SHARE), is_hot
 
 
-def record_volume(output_directory, status, volume, get_load, should_stop, idle_barrier):
+def run_workloads(name, *coroutines):
     """Exits with an error after an exception in a callback, such as for a reply that violates the protocol."""
-    async def run_workload(workload):
+    async def run_coroutines():
         asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
-        await workload.run(get_load, should_stop, idle_barrier)
+        await asyncio.gather(*coroutines)
 
     errors = []
-    controllers = {controller["name"]: controller for controller in status["controllers"]}
-    subsystem_nqn = f"nqn.2027-01.dev.vdarray:{status['array_name']}"
-    with open(get_history_path(output_directory, volume["name"]), "w") as file:
-        asyncio.run(run_workload(Workload(volume, controllers, subsystem_nqn, file)))
+    asyncio.run(run_coroutines())
     if errors:
-        sys.exit(f"{volume['name']}: {errors}")
+        sys.exit(f"{name}: {errors}")
+
+
+def get_targets(status):
+    """Returns the controllers by name, and the subsystem NQN."""
+    controllers = {controller["name"]: controller for controller in status["controllers"]}
+    return controllers, f"nqn.2027-01.dev.vdarray:{status['array_name']}"
+
+
+def record_volume(arguments, status, volume_index, volume, regions, idle_barrier, should_stop):
+    with open(get_history_path(arguments.output_directory, volume["name"]), "w") as file:
+        workload = Workload(volume, regions, *get_targets(status), file)
+        get_load = functools.partial(get_volume_load, arguments, volume_index)
+        run_workloads(volume["name"], workload.run(get_load, should_stop, idle_barrier))
+
+
+def record_snapshots(arguments, status, token, volumes, regions, should_stop):
+    with (open(arguments.output_directory / COMMANDS_FILE, "w", buffering=1) as commands_file,
+          open(arguments.output_directory / STEPS_FILE, "w") as steps_file):
+        admin = AdminClient(arguments.binary, arguments.array_selection, token, commands_file)
+        workloads = [SnapshotWorkload(volumes, regions, admin, ExportClient(*get_targets(status)), steps_file)
+                     for _ in range(max(1, len(volumes) // VOLUMES_PER_SNAPSHOT_WORKLOAD))]
+        run_workloads("snapshots", *(workload.run(should_stop) for workload in workloads))
 
 
 def parse_arguments():
@@ -85,18 +109,23 @@ def main():
     stop_time = multiprocessing.RawValue("d", get_time() + arguments.duration)
     signal.signal(signal.SIGTERM, lambda *_: setattr(stop_time, "value", 0))
     volumes = create_volumes(arguments)
+    regions = {volume["name"]: create_regions(volume) for volume in volumes}
+    token = run_json(arguments, "token", "create", TOKEN_NAME, "--role", "administrator")["token"]
     status = run_json(arguments, "status")
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     (arguments.output_directory / VOLUMES_FILE).write_text(json.dumps(volumes))
     idle_barrier = ProcessBarrier(len(volumes))
-    processes = []
-    for index, volume in enumerate(volumes):
-        get_load = functools.partial(get_volume_load, arguments, index)
-        processes.append(multiprocessing.get_context("fork").Process(target=record_volume, args=(
-            arguments.output_directory, status, volume, get_load, lambda: get_time() > stop_time.value, idle_barrier)))
-        processes[-1].start()
+    recorders = [functools.partial(record_volume, arguments, status, index, volume, regions[volume["name"]],
+                                   idle_barrier)
+                 for index, volume in enumerate(volumes)]
+    recorders.append(functools.partial(record_snapshots, arguments, status, token, volumes, regions))
+    context = multiprocessing.get_context("fork")
+    processes = [context.Process(target=record, args=[lambda: get_time() > stop_time.value]) for record in recorders]
+    for process in processes:
+        process.start()
     for process in processes:
         process.join()
+    (arguments.output_directory / EVENTS_FILE).write_text(json.dumps(run_json(arguments, "events", "--all")))
     return int(any(process.exitcode for process in processes))
 
 

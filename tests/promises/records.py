@@ -1,6 +1,6 @@
-"""The record of a run: a directory with one history per volume, the volume list and the injected faults.
+"""The record of a run: a directory with one history per volume, and the files that are named below.
 
-Times are Unix times in seconds. All operations of a volume are timed by the monotonic clock of one process.
+Times are Unix times in seconds. All operations, steps and commands are timed by the monotonic clock of one machine.
 """
 
 import dataclasses
@@ -10,11 +10,17 @@ import time
 from pathlib import Path
 
 SECTOR_SIZE = 512
+BLOCK_SIZE = 4096
+REGION_SIZE = 256 * 1024
 MAX_ATOMIC_SIZE = 64 * 1024
 ZERO_ID = 0  # In Operation.extents: sectors that contain only zeroes.
 CORRUPT_ID = -1  # In Operation.extents: sectors that no write to this address produced.
 VOLUMES_FILE = "volumes.json"
 FAULTS_FILE = "faults.jsonl"
+STEPS_FILE = "steps.jsonl"
+COMMANDS_FILE = "commands.jsonl"
+EVENTS_FILE = "events.json"
+TOKEN_NAME = "promise-check"
 CONTROLLERS = ["controller-0", "controller-1"]
 DRIVE_GROUPS = [[f"drive-{index:02}" for index in range(first, first + 7)] for first in (0, 7)]
 OBJECT_STORE = "object-store"
@@ -65,6 +71,37 @@ class Fault:
     end_time: float = math.inf
 
 
+@dataclasses.dataclass(slots=True)
+class Step:
+    """A completed step of the snapshot workload on export, which is a volume or VOLUME@SNAPSHOT. The kinds are:
+
+    cut: export is a new snapshot of the loaded volume `source`, from an instant between start_time and end_time.
+    dependent write: extents were written to a loaded volume. end_time is infinite without a reply.
+    snapshot, clone, rollback, undelete: export received the contents of source, which had no writer.
+    write, read: extents, as in Operation, were written to or returned by export.
+    map: extents are the (offset, length) ranges that the array reports as changed between source and export.
+    failure: the action `export` timed out or got an I/O error, which source describes.
+    """
+
+    kind: str
+    export: str
+    start_time: float
+    end_time: float
+    source: str = ""
+    extents: list = ()
+
+
+@dataclasses.dataclass(slots=True)
+class Command:
+    """One run of vdarray."""
+
+    arguments: list
+    start_time: float
+    end_time: float
+    is_acknowledged: bool
+    output: object = None  # The JSON result, or the error message.
+
+
 @dataclasses.dataclass
 class Violation:
     kind: str
@@ -80,7 +117,7 @@ def get_history_path(directory, volume_name):
 
 
 def write_record(file, record):
-    """Appends an Operation or a Fault as a JSON array of its fields."""
+    """Appends an Operation, Fault, Step or Command as a JSON array of its fields."""
     file.write(json.dumps([getattr(record, name) for name in record.__slots__]) + "\n")
 
 

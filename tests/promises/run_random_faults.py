@@ -2,6 +2,7 @@
 """Records a workload on a new local array under random faults, and checks the record."""
 
 import argparse
+import concurrent.futures
 import contextlib
 import itertools
 import random
@@ -12,10 +13,12 @@ import sys
 import time
 from pathlib import Path
 
-from check_record import check_record
+from check_record import MAX_EXAMPLE_COUNT, check_record
 from fault_scenarios import SCENARIOS
 from faulty_array import FaultyArray
+from plaintext_check import find_plaintext_files
 from records import FAULTS_FILE, VOLUMES_FILE, get_time, write_record
+from rotations import ROTATIONS
 
 
 @contextlib.contextmanager
@@ -36,15 +39,31 @@ def record_workload(arguments, array, record_directory):
         raise RuntimeError(f"the workload exited with {workload.returncode}")
 
 
+def run_scenario(array, random_source, scenario, rotate):
+    """rotate, unless it is None, starts either just before the first fault or during the faults."""
+    def run_rotation():
+        if rotate:
+            time.sleep(max(rotation_delay, 0))
+            rotate(array)
+            print(f"{get_time():.3f} completed {rotate.__name__}", flush=True)
+
+    rotation_delay = random.choice([random.uniform(-0.1, 0), random.uniform(0, 1)])
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        rotation = executor.submit(run_rotation)
+        time.sleep(max(-rotation_delay, 0))
+        scenario(array, random_source)
+        array.recover_nodes()
+        rotation.result()
+    array.wait_until_healthy()
+
+
 def run_scenarios(array, random_source, duration):
     end_time = get_time() + duration
     scenarios = itertools.chain(SCENARIOS, iter(lambda: random_source.choice(SCENARIOS), None))
     for index, scenario in enumerate(itertools.takewhile(lambda _: get_time() < end_time, scenarios)):
         array.scenario = scenario.__name__
         print(f"{get_time():.3f} scenario {index + 1}: {array.scenario}", flush=True)
-        scenario(array, random_source)
-        array.recover_nodes()
-        array.wait_until_healthy()
+        run_scenario(array, random_source, scenario, ROTATIONS[index % len(ROTATIONS)])
         time.sleep(random_source.uniform(0.5, 2))
 
 
@@ -84,7 +103,9 @@ def main():
     signal.signal(signal.SIGTERM, signal.SIG_DFL)  # The check ends its worker processes with SIGTERM.
     for destination in ("worker", "controller"):
         print(f"shard moves to another {destination}: {array.count_shard_moves(destination)}")
-    if check_record(record_directory) > 0:
+    plaintext_files = find_plaintext_files(array.directory)
+    print(f"files with plaintext: {len(plaintext_files)}", *plaintext_files[:MAX_EXAMPLE_COUNT], sep="\n  ")
+    if check_record(record_directory) > 0 or plaintext_files:
         return f"the record and the nodes' logs are in {arguments.output_directory}"
     shutil.rmtree(arguments.output_directory)
 

@@ -16,3 +16,4 @@ def test_promises_hold_under_random_faults():
                              "--duration=30", "--rate=600", "--seed=1", timeout=600)
     shutil.rmtree(scratch_directory)
     assert "writes sent to a deposed controller" in result.stdout
+    assert "'cut'" in result.stdout, "the run took no snapshot"

@@ -9,10 +9,8 @@ import random
 from nbd_connection import NbdConnection
 from nvme_connection import NvmeConnection
 from recording_client import POLL_INTERVAL, History, MultipathClient, RecordingClient
-from records import SECTOR_SIZE, Operation, get_time, write_record
+from records import BLOCK_SIZE, REGION_SIZE, SECTOR_SIZE, Operation, get_time, write_record
 
-BLOCK_SIZE = 4096
-REGION_SIZE = 256 * 1024
 REGION_COUNT = 256
 HOST_NQNS = [f"nqn.2027-01.dev.vdarray:promise-check-{index}" for index in range(2)]
 MAX_BURST_SIZE = 7
@@ -38,6 +36,12 @@ class Region:
             first = random.randrange(1, len(self._boundaries) - 4)
             last = first + random.choice((1, 1, 1, 2, 3))
         return self.offset + self._boundaries[first], self._boundaries[last] - self._boundaries[first]
+
+
+def create_regions(volume):
+    """Returns the regions that the load uses, from the most to the least contended."""
+    indexes = random.sample(range(volume["size_bytes"] // REGION_SIZE), REGION_COUNT)
+    return [Region(index * REGION_SIZE) for index in indexes]
 
 
 def create_clients(history, volume_name, controllers, subsystem_nqn):
@@ -78,11 +82,10 @@ class ProcessBarrier:
 
 
 class Workload:
-    def __init__(self, volume, controllers, subsystem_nqn, history_file):
+    def __init__(self, volume, regions, controllers, subsystem_nqn, history_file):
         self._history = History(volume["id"], history_file)
         self._clients = create_clients(self._history, volume["name"], controllers, subsystem_nqn)
-        region_indexes = random.sample(range(volume["size_bytes"] // REGION_SIZE), REGION_COUNT)
-        self._regions = [Region(index * REGION_SIZE) for index in region_indexes]
+        self._regions = regions
         # A few regions are contended, and most are read long after they were flushed or relocated.
         self._cumulative_weights = list(itertools.accumulate(rank**-1.2 for rank in range(1, REGION_COUNT + 1)))
         self._recent_writes = collections.deque(maxlen=256)

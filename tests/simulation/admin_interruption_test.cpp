@@ -1,6 +1,9 @@
 // Interrupts each administrative operation under load, at points from its start to its completion.
 #include <gtest/gtest.h>
 
+#include "controller/snapshot_edits.h"
+#include "controller/volume_deletion.h"
+#include "controller/volume_edits.h"
 #include "simulation/script.h"
 #include "simulation/storage_checks.h"
 
@@ -104,6 +107,45 @@ TEST(AdminInterruptionTest, VolumeResize) {
 TEST(AdminInterruptionTest, VolumeDeletion) {
     sweep_interruptions(
         [](Scenario& scenario, VolumeWorkload& volume) { return scenario.admin.delete_volume(volume); });
+}
+
+Task<> take_and_delete_snapshot(Scenario& scenario, VolumeWorkload& workload) {
+    const VolumeId volume = workload.get_record().volume.id;
+    VolumeAdmin& admin = scenario.admin;
+    co_await admin.update_catalog([volume](Catalog& catalog) {
+        if (find_requested_snapshot(catalog, volume, "s") != nullptr) return Status();
+        return request_snapshot(catalog, "s", list_volume_ids(catalog), /*time_ms=*/0);
+    });
+    while ((co_await admin.read_catalog())->find_snapshot(volume, "s") == nullptr) co_await sleep_for(5ms);
+    co_await admin.update_catalog([volume](Catalog& catalog) {
+        return catalog.find_snapshot(volume, "s") == nullptr ? Status() : delete_snapshot(catalog, "s");
+    });
+    while ((co_await admin.read_catalog())->snapshots.get_member_count() > 0) co_await sleep_for(5ms);
+}
+
+TEST(AdminInterruptionTest, SnapshotCreationAndDeletion) { sweep_interruptions(take_and_delete_snapshot); }
+
+TEST(AdminInterruptionTest, NewLeaderContinuesTheRecoveryPeriodOfADeletedVolume) {
+    const auto steps = [](Script& script) {
+        VolumeAdmin& admin = script.scenario.admin;
+        const auto delete_almost_a_day_ago = [](Catalog& catalog) {
+            RETURN_IF_ERROR(create_volumes(catalog, {"deleted"}, kMiB, /*volume_group=*/""));
+            delete_volume(catalog, catalog.find_volume("deleted")->id, /*time_ms=*/0);
+            catalog.recoverable_volumes.back().age_minutes = kRecoveryPeriod.count() - 1;
+            return Status();
+        };
+        const auto read_catalog = [&] { return script.context.try_run_task(admin.read_catalog(), 10s).value(); };
+        const size_t view_count = read_catalog()->list_views().size();
+        ASSERT_TRUE(script.context.try_run_task(admin.update_catalog(delete_almost_a_day_ago), 10s));
+        script.wait_for(70s);
+        script.crash_controller(0);
+        script.wait_for(50s);
+        EXPECT_EQ(read_catalog()->recoverable_volumes.size(), 1);
+        script.wait_for(20s);
+        EXPECT_EQ(read_catalog()->list_views().size(), view_count);
+        EXPECT_FALSE(read_catalog()->can_reclaim_space());
+    };
+    EXPECT_EQ(run_seed(1, make_run_options({.steps = steps})).violation, std::nullopt);
 }
 
 // Ends when one controller serves every shard. That is the drained one if its peer crashes.

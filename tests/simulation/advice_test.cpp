@@ -1,4 +1,5 @@
 // P7: an operator who reads only the text of `status`, and does what it says, gets the array back.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <absl/strings/match.h>

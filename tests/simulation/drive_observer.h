@@ -17,11 +17,11 @@ public:
     // Both give nullopt if the drive does not answer promptly.
     Task<std::optional<DriveHeartbeat::Reply>> query_report(size_t drive);
     Task<std::optional<Member>> query_member(size_t drive);
-    // Returns the replies of those drives of the shard's group that answer promptly.
+    // Returns the replies of those drives of the shard's drive group that answer promptly.
     Task<std::vector<QueryShard::Reply>> query_shard(ShardId shard);
     // The same, indexed by slot.
     Task<SlotReplies> query_slots(QueryShard request);
-    // Does for one shard what `array create` does. Every drive of its group must be blank and running.
+    // Does for one shard what `array create` does. Every drive of its drive group must be blank and running.
     Task<> create_empty_shard(ShardId shard);
 
 private:

@@ -12,7 +12,7 @@ enum class LogLoss {
 };
 
 // Tracks which nodes count as failed, and so what the array must still do. A drive counts as failed from the start of
-// a fault until every shard of its group has readmitted it and flushed the records that it may have missed.
+// a fault until every shard of its drive group has readmitted it and flushed the records that it may have missed.
 class FailureBudget {
 public:
     FailureBudget(RunContext& context, DriveObserver& observer);
@@ -34,9 +34,9 @@ public:
 
     bool are_both_controllers_failed() const { return std::ranges::count(controller_fault_counts_, 0) == 0; }
     bool is_progress_required() const;
-    // True if some group has more than two failed drives. Their admission needs the bucket.
+    // True if some drive group has more than two failed drives. Their admission needs the bucket.
     bool has_excess_drive_failures() const;
-    // True if some group has lost so many logs that it may stay offline.
+    // True if some drive group has lost so many logs that it may stay offline.
     bool is_data_loss_possible() const;
     std::vector<size_t> list_failed_drives() const;
 

@@ -50,7 +50,11 @@ void run_steps(Script& script, FullResource resource) {
     TaskScope scope(script.context.client.executor);
     const Future<> deletion = start_task(scope, scenario.admin.delete_volume(deleted));
     EXPECT_EQ(try_request(script, connection, kZero, kBlockSize), has_log_space);
-    EXPECT_EQ(script.context.wait_until([&] { return deletion.is_ready(); }, Script::kStepTimeout), has_log_space);
+    EXPECT_EQ(script.context.wait_until([&] { return deletion.is_ready(); }, Script::kStepTimeout),
+              resource == FullResource::kLocalDisks)
+        << "a volume's blocks are released once the bucket has its deletion";
+    const CatalogSnapshot catalog = script.context.try_run_task(scenario.admin.read_catalog(), 1s).value();
+    EXPECT_EQ(catalog->find_volume(deleted.get_record().volume.id), nullptr) << "the deletion itself needs no space";
 
     script.crash_controller(0);
     EXPECT_TRUE(try_request(script, script.connect(1), kRead)) << "after the takeover";

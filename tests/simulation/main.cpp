@@ -5,6 +5,7 @@
 #include "simulation/campaign.h"
 #include "simulation/rule_schedules.h"
 #include "simulation/setting_limits.h"
+#include "simulation/snapshot_recovery.h"
 
 int main(int argument_count, char** arguments) {
     using namespace vdarray;
@@ -31,6 +32,11 @@ int main(int argument_count, char** arguments) {
            "--limit", [&](const std::string& name) { options = make_limit_options(limits.at(name)); },
            "Set a configuration key to this end of its range")
         ->check(CLI::IsMember(limits));
+    const std::map<std::string, RunOptions> recoveries = list_snapshot_recovery_options();
+    app.add_option_function<std::string>(
+           "--snapshots", [&](const std::string& name) { options = recoveries.at(name); },
+           "Add snapshot operations and a key rotation, and end with this recovery")
+        ->check(CLI::IsMember(recoveries));
 #ifdef VDARRAY_RULE_MUTATIONS
     app.add_option_function<std::string>(
            "--disable-rule", [&](const std::string& name) { disabled_rule = schedules.at(name).rule; },

@@ -123,6 +123,19 @@ void run_round(Scenario& scenario, RandomFaults& faults) {
     if (random.generate_bool(0.5)) context.wait_for(random.generate_duration(0ns, 1s));
 }
 
+}  // namespace
+
+void run_fault_rounds(Scenario& scenario, RandomFaults& faults) {
+    RunContext& context = scenario.context;
+    for (uint64_t count = context.random.generate_between(1, 5); count > 0; --count) {
+        if (context.tunables.added_drive_group_count > 0 && context.random.generate_below(count) == 0) {
+            scenario.start_expansion();
+        }
+        run_round(scenario, faults);
+    }
+    scenario.injector.heal_all();
+}
+
 void run_final_checks(Scenario& scenario, RandomFaults& faults) {
     RunContext& context = scenario.context;
     scenario.expect_progress();
@@ -146,8 +159,6 @@ void run_final_checks(Scenario& scenario, RandomFaults& faults) {
     expect_restore(scenario, /*is_flushed=*/true);
 }
 
-}  // namespace
-
 void run_random_schedule(Scenario& scenario) {
     RunContext& context = scenario.context;
     scenario.start_load();
@@ -156,13 +167,7 @@ void run_random_schedule(Scenario& scenario) {
     if (context.tunables.fault_scope != FaultScope::kDataLoss && context.tunables.has_drill) {
         drill.emplace(scenario, /*uses_hold=*/context.random.generate_bool(0.7));
     }
-    for (uint64_t count = context.random.generate_between(1, 5); count > 0; --count) {
-        if (context.tunables.added_drive_group_count > 0 && context.random.generate_below(count) == 0) {
-            scenario.start_expansion();
-        }
-        run_round(scenario, faults);
-    }
-    scenario.injector.heal_all();
+    run_fault_rounds(scenario, faults);
     if (drill && !scenario.budget.is_data_loss_possible()) drill->expect_completion();
     drill.reset();
     if (!scenario.budget.is_data_loss_possible()) return run_final_checks(scenario, faults);

@@ -4,6 +4,7 @@
 
 #include "format/object_keys.h"
 #include "log/takeover.h"
+#include "simulation/restore_schedules.h"
 #include "simulation/script.h"
 #include "simulation/storage_checks.h"
 
@@ -217,6 +218,33 @@ TEST(RegressionTest, LeaderKeepsItsViewAfterAStallAtStartUp) {
         script.injector.heal_all();
         script.scenario.expect_stable_ownership();
     }});
+}
+
+TEST(RegressionTest, DrivesThatAwaitAnExpansionDoNotDecideTheElection) {
+    const auto steps = [](Script& script) {
+        script.write(script.connect(0));
+        // Controller 1 keeps its catalog, so only controller 0 watches the second drive group.
+        const Script::FaultId crash = script.crash_controller(0);
+        const Script::FaultId isolation = script.partition(1, {0, 1, 2, 3, 4, 5, 6});
+        script.restart_drives({0, 1, 2, 3, 4, 5, 6});
+        script.partition(0, {0});
+        script.injector.heal(crash);
+        script.wait_for(3s);
+        script.injector.heal(isolation);
+        script.scenario.read_back_volumes();
+    };
+    expect_no_violation({.steps = steps, .shard_count = 2, .drive_group_count = 2, .added_drive_group_count = 1});
+}
+
+TEST(RegressionTest, CloneOfAStoppedArrayIsRefusedSoonAfterTheOriginalRestarts) {
+    const auto steps = [](Script& script) {
+        start_a_clone_after(script, [&] {
+            script.cut_power();
+            script.injector.heal_all();
+            script.wait_for(7s);
+        });
+    };
+    expect_no_violation({.steps = steps, .flush_age = 100ms});
 }
 
 TEST(RegressionTest, RestoreRepeatsADeletionThatOnlyTheCatalogCopyHas) {

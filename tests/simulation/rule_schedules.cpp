@@ -4,10 +4,12 @@
 #include "format/object_keys.h"
 #include "simulation/bucket_access_schedules.h"
 #include "simulation/bucket_schedules.h"
+#include "simulation/encryption_schedules.h"
 #include "simulation/eviction_schedules.h"
 #include "simulation/restore_checks.h"
 #include "simulation/restore_schedules.h"
 #include "simulation/slow_controller_schedules.h"
+#include "simulation/snapshot_schedules.h"
 #include "simulation/storage_checks.h"
 #include "simulation/takeover_schedules.h"
 #include "simulation/topology_schedules.h"
@@ -431,6 +433,7 @@ std::vector<RuleSchedule> list_rule_schedules() {
                       {.steps = accept_the_loss_of_the_newest_segment, .flush_age = 100ms}),
         make_directed(RULE(SourceNeededUntilCopied), "restore",
                       {.steps = delete_the_source_once_it_is_not_needed, .flush_age = 100ms}),
+        {RULE(CopyDataKeyBeforeUse), "restore", make_uncopied_key_options(), kDirectedSeedCount},
         make_directed(RULE(CompareSettings), "refusal", {replace_a_drive_with_another_bucket}),
         make_directed(RULE(RefuseOtherArray), "refusal", {replace_a_drive_with_one_of_another_array}),
         make_directed(RULE(RefuseDuplicateNode), "refusal", {run_duplicates}),
@@ -451,6 +454,9 @@ std::vector<RuleSchedule> list_rule_schedules() {
         make_directed(RULE(WaitForSilentDrives), "I/O error",
                       {.steps = read_from_an_emptied_bucket_with_three_drives_down, .flush_age = 100ms}),
         make_random(RULE(RelocationBelowNewerWrites), linearizability),
+        make_directed(RULE(HoldWritesAtBarrier), "consistent snapshots", make_delayed_barrier_schedule(3ms)),
+        make_directed(RULE(AbandonExpiredBarrier), "consistent snapshots", make_delayed_barrier_schedule(15ms)),
+        {RULE(FindNewerVersionInBase), "immutable snapshots", make_random_snapshot_options(), kRandomSeedCount},
     };
 }
 

@@ -41,15 +41,19 @@ void SimulatedController::create_objects() {
                               .index = index_,
                               .control = process.get_runtime(0),
                               .frontends = {make_nbd_frontend},
-                              .on_fatal_error = report_error};
+                              .on_fatal_error = report_error,
+                              .read_key_file = [this] { return read_key_file(); }};
     if (context_.tunables.workload.uses_nvme) options.frontends.emplace_back(make_nvme_frontend);
     for (size_t thread = 1; thread < process.get_thread_count(); ++thread) {
         const bool is_worker = thread <= get_config().controller.worker_count;
         (is_worker ? options.workers : options.background_threads).push_back(process.get_runtime(thread));
     }
+    options.bulk_read_threads.push_back(options.background_threads.back());
     scopes_.emplace_back(process.get_runtime(0).executor);
     node_ = make_controller_node(std::move(options));
 }
+
+Task<Result<KeyList>> SimulatedController::read_key_file() const { co_return get_config().encryption.keys; }
 
 void SimulatedController::destroy_objects() {
     scopes_.back().cancel_all();

@@ -62,6 +62,8 @@ public:
 private:
     void create_objects() override;
     void destroy_objects() override;
+    // The keys of the configuration stand for the file, so they may change while the node runs.
+    Task<Result<KeyList>> read_key_file() const;
 
     ControllerIndex index_;
     std::unique_ptr<ControllerNode> node_;

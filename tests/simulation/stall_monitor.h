@@ -4,7 +4,7 @@
 
 namespace vdarray {
 
-// Checks that no write is acknowledged while three or more drives of its group are down or paused.
+// Checks that no write is acknowledged while three or more drives of its drive group are down or paused.
 class StallMonitor {
 public:
     explicit StallMonitor(RunContext& context) : context_(context), outages_(context.config.drives.size()) {}

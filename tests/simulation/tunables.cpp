@@ -18,7 +18,7 @@ Config generate_config(SimulationRandom& random, const WorkloadOptions& workload
     config.log.batch_interval = random.choose_from<Duration>({0us, 60us, 500us});
     config.store.collection_step_size = 2 * config.controller.map_cache_size;
     config.store.strip_size = random.choose_from({16 * kKiB, 32 * kKiB, 128 * kKiB});
-    // At the smallest capacity, the volumes fill half of a group, apart from a few segments in flight per shard.
+    // At the smallest capacity, the volumes fill half of a drive group, apart from a few segments in flight per shard.
     const uint64_t volume_count = config.array.shard_count / drive_group_count + 1;
     const uint64_t min_capacity =
         volume_count * (2 * workload.active_size / kDataStripCount + 2 * config.store.strip_size);
@@ -54,6 +54,7 @@ Config make_base_config(size_t drive_group_count) {
         node.name = node.host = fmt::format("drive-{:02}", index);
     }
     config.array.secret = "simulated secret";
+    config.encryption.keys = {EncryptionKey{1}};
     config.controller.background_thread_count = config.controller.worker_count = 1;
     config.controller.reserve_failover_workers = false;
     config.log.device_size = 8 * kMiB;

@@ -6,8 +6,8 @@
 namespace vdarray {
 
 enum class FaultScope {
-    kWithinBudget,     // One controller and two drives per group, and power cuts.
-    kTransientExcess,  // Any number of nodes fail, but at most two per group lose log data.
+    kWithinBudget,     // One controller and two drives per drive group, and power cuts.
+    kTransientExcess,  // Any number of nodes fail, but at most two per drive group lose log data.
     kDataLoss,         // Any number of log devices come back blank, so shards may stay offline.
 };
 
@@ -38,7 +38,8 @@ struct Tunables {
     bool has_bucket_outages = false;
     bool has_volume_churn = false;
     FaultScope fault_scope = FaultScope::kWithinBudget;
-    size_t added_drive_group_count = 0;  // The last ones of `config`, which join only by an expansion.
+    size_t added_drive_group_count = 0;    // The last ones of `config`, which join only by an expansion.
+    bool is_created_in_plaintext = false;  // Controller 1 then starts without a key.
 };
 
 // Two controllers with one worker each, and sizes that are small but cause no backpressure.

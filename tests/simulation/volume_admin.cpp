@@ -4,6 +4,7 @@
 
 #include "admin/catalog_edits.h"
 #include "admin/holds.h"
+#include "controller/volume_deletion.h"
 
 namespace vdarray {
 
@@ -52,7 +53,8 @@ Task<VolumeWorkload*> VolumeAdmin::create_volume() {
     const uint64_t size = unused_size + context_.tunables.workload.active_size;
     const std::string name = fmt::format("volume{}", created_count_++);
     const CatalogSnapshot catalog = co_await update_catalog([name, size](Catalog& catalog) {
-        return catalog.find_volume(name) != nullptr ? Status() : create_volumes(catalog, {name}, size, /*group=*/"");
+        return catalog.find_volume(name) != nullptr ? Status()
+                                                    : create_volumes(catalog, {name}, size, /*volume_group=*/"");
     });
     const Volume& created = *catalog->find_volume(name);
     spdlog::info("created {} with id {} in shard {}", created.name, created.id, created.shard);
@@ -79,17 +81,22 @@ Task<> VolumeAdmin::delete_volume(VolumeWorkload& workload) {
     spdlog::info("deleting {}", workload.get_record().volume.name);
     workload.get_record().is_being_deleted = true;
     co_await update_catalog([id](Catalog& catalog) {
-        return catalog.find_volume(id) == nullptr ? Status() : vdarray::delete_volume(catalog, id);
+        purge_volume(catalog, id);
+        return Status();
     });
     while ((co_await read_catalog())->volumes.contains(id)) co_await sleep_for(kRetryDelay);
     workload.stop();
 }
 
-Task<> VolumeAdmin::create_hold(std::string name) {
+Task<> VolumeAdmin::request_hold(std::string name) {
     co_await update_catalog([name](Catalog& catalog) {
         const Status status = add_hold(catalog, name, 0);
         return absl::IsAlreadyExists(status) ? Status() : status;
     });
+}
+
+Task<> VolumeAdmin::create_hold(std::string name) {
+    co_await request_hold(name);
     const auto is_active = [&](const auto& entry) {
         return entry.second.name == name && entry.second.state == HoldState::kActive;
     };

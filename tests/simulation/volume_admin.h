@@ -21,12 +21,14 @@ public:
     Task<> run_volume_life_cycle();
     // These return once the hold is active, and once it is removed.
     Task<> create_hold(std::string name);
+    // The same without a wait for its activation.
+    Task<> request_hold(std::string name);
     Task<> release_hold(std::string name);
-
-private:
     Task<CatalogSnapshot> read_catalog();
     // `update` must be idempotent.
     Task<CatalogSnapshot> update_catalog(CatalogUpdate update);
+
+private:
     Task<CatalogSnapshot> call_any_controller(std::function<Task<Result<CatalogSnapshot>>(ControllerNode&)> function);
 
     RunContext& context_;

@@ -66,8 +66,9 @@ FakeArray::~FakeArray() = default;
 
 void FakeArray::start_frontend(const FrontendFactory& factory, const Config& config, ControllerIndex controller) {
     FrontendOptions options{config, controller};
+    traffic_meters.resize(runtimes_.size());
     for (size_t index = 0; index < runtimes_.size(); ++index) {
-        options.workers.push_back({runtimes_[index], *services_[index]});
+        options.workers.push_back({runtimes_[index], *services_[index], traffic_meters[index]});
     }
     frontend_ = factory(options);
     post_to_workers([](Frontend& frontend, size_t index) {

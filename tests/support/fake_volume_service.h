@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "controller/data_path/traffic_meter.h"
 #include "controller/volume_service.h"
 
 namespace vdarray {
@@ -49,8 +50,9 @@ public:
     std::deque<Submission> paused_submissions;
     std::vector<ConnectionId> cancelled_connections;  // Their requests run all the same, like those at an owner.
     std::map<VolumeId, int> attachment_counts;
-    std::vector<size_t> request_counts;  // By worker.
-    size_t failed_update_count = 0;      // Of those that the frontends passed to update_catalog.
+    std::vector<size_t> request_counts;       // By worker.
+    std::deque<TrafficMeter> traffic_meters;  // By worker.
+    size_t failed_update_count = 0;           // Of those that the frontends passed to update_catalog.
 
 private:
     friend class FakeVolumeService;

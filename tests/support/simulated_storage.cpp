@@ -179,6 +179,9 @@ public:
     std::vector<StripKey> list_recent_strips() const override {
         return {directory_.recent_strips_.begin(), directory_.recent_strips_.end()};
     }
+    Future<Status> erase_free_space() override {
+        return run_operation<Status>([](SimulatedDirectory& /*directory*/) { return Status(); });
+    }
     Future<Result<std::vector<StripEntry>>> list_strips() override {
         return run_operation<Result<std::vector<StripEntry>>>([](SimulatedDirectory& directory) {
             std::vector<StripEntry> entries;

@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <numeric>
 
-#include "common/checksum.h"
-#include "format/compression.h"
+#include "common/bytes.h"
+#include "store/record_encoder.h"
+#include "support/test_data.h"
 
 namespace vdarray {
 namespace {
@@ -177,12 +178,19 @@ StoreHarness::StoreHarness(Simulation& simulation, SegmentStorage& storage, Stor
                         .collection_step_size = settings.collection_step_size}},
       state_{.checkpoint = checkpoint, .copied_checkpoint = checkpoint},
       scope_(get_executor()) {
+    if (settings.is_encrypted) add_data_key();
+    ciphers_.emplace_back(key_ring_, key_random_);
     for (size_t index = 1; index <= kBackgroundThreadCount; ++index) {
-        background_threads_.push_back(
-            {&background_scopes_.emplace_back(process_.get_runtime(index).executor), &storage});
+        background_threads_.push_back({&background_scopes_.emplace_back(process_.get_runtime(index).executor), &storage,
+                                       &ciphers_.emplace_back(key_ring_, key_random_)});
     }
     depose_owner();
     scope_.spawn(report_pool_space());
+}
+
+void StoreHarness::add_data_key() {
+    data_keys_.push_back(load_object<EncryptionKey>(make_random_buffer(sizeof(EncryptionKey), data_keys_.size())));
+    key_ring_.set_keys(data_keys_, data_keys_.size());
 }
 
 void StoreHarness::depose_owner() {
@@ -193,14 +201,17 @@ void StoreHarness::depose_owner() {
                               .config = config_,
                               .log = *owner.log,
                               .storage = storage_,
+                              .cipher = ciphers_.front(),
                               .write_cache = *owner.write_cache,
                               .background_threads = background_threads_,
+                              .bulk_read_threads = background_threads_,
                               .address = {.array_id = 1, .shard = settings_.shard},
                               .epoch = state_.epoch,
                               .checkpoint = state_.checkpoint,
                               .last_recovered_sequence = state_.get_last_sequence(),
                               .write_buffer_size = settings_.write_buffer_size,
                               .map_cache_size = settings_.map_cache_size});
+    owner.store->set_version_tree(version_tree_);
 }
 
 void StoreHarness::crash_owners() {
@@ -220,16 +231,16 @@ void StoreHarness::apply_record(Operation operation, VolumeId volume, uint64_t o
                               .sequence = state_.get_last_sequence() + 1,
                               .offset = offset,
                               .length = length,
+                              .is_encrypted = ciphers_.front().is_active() && !payload.empty(),
                               .volume = volume,
-                              .payload_checksum = compute_crc32c(payload),
                               .operation = operation};
     Record& record = state_.unflushed_records.emplace_back(Record{header, std::move(payload)});
-    if (header.sequence % 3 != 0) compress_record(record);  // A busy worker skips this.
+    encode_payload(record, ciphers_.front(), encrypted_payloads_, /*defers_compression=*/header.sequence % 3 == 0);
     get_store().apply(record);
 }
 
-Result<Buffer> StoreHarness::read(VolumeId volume, uint64_t offset, uint32_t length) {
-    return simulation_.run_task(get_executor(), get_store().read(volume, offset, length));
+Result<Buffer> StoreHarness::read_view(VolumeView view, uint64_t offset, uint32_t length) {
+    return simulation_.run_task(get_executor(), get_store().read(view, offset, length));
 }
 
 void StoreHarness::flush_records() {

@@ -4,7 +4,10 @@
 #include <map>
 #include <set>
 
+#include "encryption/block_cipher.h"
+#include "store/payload_arena.h"
 #include "store/store.h"
+#include "store/version_tree.h"
 #include "support/simulation.h"
 
 namespace vdarray {
@@ -93,6 +96,7 @@ struct StoreSettings {
     uint64_t map_cache_size = 16 * kMiB;
     ShardId shard = 0;
     uint64_t collection_step_size = Config::Store().collection_step_size;
+    bool is_encrypted = true;
 };
 
 class StoreHarness {
@@ -104,7 +108,15 @@ public:
     void write(VolumeId volume, uint64_t offset, const Buffer& payload) {
         apply_record(Operation::kWrite, volume, offset, payload.size(), payload);
     }
-    Result<Buffer> read(VolumeId volume, uint64_t offset, uint32_t length);
+    Result<Buffer> read_view(VolumeView view, uint64_t offset, uint32_t length);
+    Result<Buffer> read(VolumeId volume, uint64_t offset, uint32_t length) {
+        return read_view({volume}, offset, length);
+    }
+    // For the current owner and later ones.
+    void set_version_tree(std::shared_ptr<const VersionTree> tree) {
+        get_store().set_version_tree(version_tree_ = std::move(tree));
+    }
+    const std::shared_ptr<const VersionTree>& get_version_tree() const { return version_tree_; }
     void flush_records();
 
     // Starts a new owner, and leaves the previous one running without access to the log.
@@ -113,6 +125,9 @@ public:
     void crash_owners();
     // Starts a new owner from the checkpoint in the bucket, as after the loss of every log device.
     void restore_from_bucket();
+
+    // Turns encryption on, or rotates the data key.
+    void add_data_key();
 
     Store& get_store() { return *owners_.back().store; }
     Executor& get_executor() { return process_.get_runtime().executor; }
@@ -140,6 +155,12 @@ private:
     const StoreSettings settings_;
     Config config_;
     DurableShardState state_;
+    std::shared_ptr<const VersionTree> version_tree_ = std::make_shared<const VersionTree>();
+    KeyList data_keys_;
+    KeyRing key_ring_;
+    SeededRandom key_random_{1};
+    std::deque<BlockCipher> ciphers_;  // By thread.
+    PayloadArena encrypted_payloads_;
     std::deque<TaskScope> background_scopes_;
     std::vector<BackgroundThread> background_threads_;
     std::vector<Owner> owners_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <vector>
 
 #include "io/random.h"
 
@@ -15,6 +16,12 @@ Buffer make_random_buffer(size_t size, uint64_t seed) {
         std::memcpy(buffer.data() + offset, &word, std::min(sizeof(word), size - offset));
     }
     return buffer;
+}
+
+Buffer join_buffers(std::span<const Buffer> buffers) {
+    std::vector<uint8_t> bytes;
+    for (const Buffer& buffer : buffers) bytes.insert(bytes.end(), buffer.begin(), buffer.end());
+    return Buffer::copy_from(bytes);
 }
 
 }  // namespace vdarray

@@ -6,5 +6,6 @@ namespace vdarray {
 
 // Returns incompressible bytes that depend only on `seed`.
 Buffer make_random_buffer(size_t size, uint64_t seed);
+Buffer join_buffers(std::span<const Buffer> buffers);
 
 }  // namespace vdarray

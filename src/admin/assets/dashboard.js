@@ -1,201 +1,150 @@
-// Polls /v1/status. Every value from the array becomes a text node, never markup.
-const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 3000;
-const HISTORY_LENGTH = 60;
-const SHOWN_VOLUME_COUNT = 6;
-const trafficHistory = [];
+// Polls the API, and tells whether the page is current.
+import { getElement, makeElement, renderChildren } from "./elements.js";
+import { renderEvents } from "./event_list.js";
+import { formatDateTime } from "./format.js";
+import { renderCharts } from "./history_charts.js";
+import { renderOverview } from "./overview.js";
+import { renderVolumes } from "./volume_table.js";
 
-const getElement = (id) => document.getElementById(id);
-const formatCount = (count) => count.toLocaleString("en-US");
-const formatCompact = (value) => value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
+const STATUS_INTERVAL_MS = 1000;
+const DETAIL_INTERVAL_MS = 2000;
+const STATUS_TIMEOUT_MS = 3000;
+const DETAIL_TIMEOUT_MS = 15000;
+const ARRAY_EVENT_KINDS = "failure,recovery,takeover,stall,refill";
 
-function formatSize(bytes) {
-  const exponent = Math.min(5, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
-  return `${(bytes / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][exponent]}`;
+let lastStatus = null;
+let lastStatusTime = 0;
+let isStatusCurrent = false;
+const detailErrors = new Map(); // By the title of a section.
+
+class TokenError extends Error {}
+class ApiError extends Error {}
+
+async function fetchJson(path, timeoutMs = DETAIL_TIMEOUT_MS) {
+  const response = await fetch(path, {
+    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
+    signal: AbortSignal.timeout(timeoutMs),
+  });
+  if (response.status === 401) throw new TokenError();
+  const body = await response.json();
+  if (!response.ok) throw new ApiError(body.error);
+  return body;
 }
 
-function formatSeconds(seconds) {
-  if (seconds < 120) return `${Math.round(seconds)} s`;
-  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+function showMessage(id, ...parts) {
+  getElement(id).hidden = parts.length === 0;
+  renderChildren(id, makeElement("span", "", ...parts));
 }
 
-function makeElement(tag, className, ...children) {
-  const element = Object.assign(document.createElement(tag), { className });
-  element.append(...children);
-  return element;
+function makePeerLink() {
+  const peer = lastStatus?.controllers.find(({ name }) => name !== lastStatus.reported_by);
+  if (!peer) return "Try the other controller.";
+  return Object.assign(makeElement("a", "", `Open ${peer.name}.`), { href: `${peer.admin_url}/` });
 }
 
-function makeSvgElement(tag, attributes, ...children) {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children);
-  return element;
+// A health badge that is not current would mislead, so it is hidden.
+function setStatusCurrent(isCurrent) {
+  isStatusCurrent = isCurrent;
+  getElement("health").hidden = !isCurrent;
+  getElement("array").classList.toggle("stale", !isCurrent);
+  document.title = isCurrent ? `${lastStatus.array_name}: ${lastStatus.health}` : "vdarray";
 }
 
-function makeRow(className, label, value) {
-  return makeElement("div", `row ${className}`, makeElement("span", "", label), makeElement("span", "", value));
-}
-
-function makeMeter(className, label, text, value, maximum) {
-  const fill = makeElement("div", "");
-  fill.style.width = `${Math.min(100, (100 * value) / (maximum || 1))}%`;
-  return makeElement("div", "", makeRow(className, label, text), makeElement("div", "bar", fill));
-}
-
-function makeSummaryCard(title, value, detail) {
-  const parts = [makeElement("h2", "", title), makeElement("div", "value", value), makeElement("div", "muted", detail)];
-  return makeElement("section", "card", ...parts);
-}
-
-function renderSummary({ tolerable_failures: tolerable, traffic, capacity, object_store: objectStore }) {
-  const secondsUntilStall = objectStore.seconds_until_stall;
-  getElement("summary").replaceChildren(
-    makeSummaryCard(
-      "Further failures tolerable",
-      `${tolerable.drives} drive${tolerable.drives === 1 ? "" : "s"}`,
-      tolerable.controllers ? "and 1 controller" : "and no controller",
-    ),
-    makeSummaryCard(
-      "Writes",
-      `${formatCount(traffic.writes_per_second)} per second`,
-      `${formatSize(traffic.write_bytes_per_second)}/s, ` +
-        (traffic.write_p99_seconds ? `p99 ${(1000 * traffic.write_p99_seconds).toFixed(2)} ms` : "none completed"),
-    ),
-    makeSummaryCard(
-      "Capacity used",
-      `${formatSize(capacity.used_bytes)} of ${formatSize(capacity.total_bytes)}`,
-      `${formatSize(capacity.provisioned_bytes)} provisioned in ${formatCount(capacity.volume_count)} volumes`,
-    ),
-    makeSummaryCard(
-      "Restore point age",
-      objectStore.is_restore_point_known ? formatSeconds(objectStore.lag_seconds) : "unknown",
-      secondsUntilStall === null ? "no writes" : `buffers would last ${formatSeconds(secondsUntilStall)} without flush`,
-    ),
-  );
-}
-
-function renderChart(id, getValue) {
-  const [left, right, top, bottom] = [44, 396, 10, 150];
-  const series = ["read", "write"].map((name) => [name, trafficHistory.map((traffic) => getValue(traffic, name))]);
-  const peak = Math.max(...series.flatMap(([, values]) => values)) || 1;
-  const unit = 10 ** Math.floor(Math.log10(peak));
-  const maximum = Math.ceil(peak / unit) * unit;
-  const getX = (index) => right - ((right - left) * (trafficHistory.length - 1 - index)) / (HISTORY_LENGTH - 1);
-  const getY = (value) => bottom - ((bottom - top) * value) / maximum;
-  // A null value leaves a gap in the line.
-  const formatPoint = (value, index, values) =>
-    value === null ? "" : `${index > 0 && values[index - 1] !== null ? "L" : "M"}${getX(index)},${getY(value)}`;
-  getElement(id).replaceChildren(
-    ...[0, maximum / 2, maximum].flatMap((value) => [
-      makeSvgElement("line", { x1: left, x2: right, y1: getY(value), y2: getY(value) }),
-      makeSvgElement("text", { x: left - 6, y: getY(value) + 4 }, formatCompact(value)),
-    ]),
-    makeSvgElement("text", { x: right, y: bottom + 16 }, "last minute"),
-    ...series.map(([name, values]) => makeSvgElement("path", { class: name, d: values.map(formatPoint).join("") })),
-  );
-}
-
-function renderTraffic(traffic) {
-  trafficHistory.push(traffic);
-  if (trafficHistory.length > HISTORY_LENGTH) trafficHistory.shift();
-  renderChart("rate-chart", (sample, operation) => sample[`${operation}s_per_second`]);
-  renderChart("latency-chart", (sample, operation) => 1000 * sample[`${operation}_p99_seconds`] || null);
-
-  const volumes = traffic.busiest_volumes.slice(0, SHOWN_VOLUME_COUNT);
-  const meters = volumes.map(({ name, requests_per_second: rate }) =>
-    makeMeter("", name, formatCount(rate), rate, volumes[0].requests_per_second),
-  );
-  getElement("volumes").replaceChildren(...(meters.length ? meters : [makeElement("div", "muted", "No requests.")]));
-}
-
-function makeNode(name, state, ...details) {
-  const heading = makeElement("div", "row", makeElement("b", "", name), makeElement("span", "state", state));
-  return Object.assign(makeElement("div", `node ${state}`, heading, ...details), { id: `node-${name}` });
-}
-
-function makeController(controller) {
-  const details = `${controller.host}, ${controller.shard_count} shards${controller.is_leader ? ", leader" : ""}`;
-  const backlog = `${formatSize(controller.unflushed_bytes)} unflushed`;
-  return makeNode(controller.name, controller.state, makeRow("muted", details, backlog));
-}
-
-function makeDrive(drive) {
-  if (drive.state === "down") return makeNode(drive.name, "down");
-  const { log_used_bytes: logBytes, disk_used_bytes: diskBytes, refill_remaining_bytes: refillBytes } = drive;
-  const timeLeft = drive.refill_remaining_seconds === null ? "" : formatSeconds(drive.refill_remaining_seconds);
-  return makeNode(
-    drive.name,
-    drive.activity === "none" ? "up" : drive.activity,
-    makeMeter("muted", "log", formatSize(logBytes), logBytes, drive.log_capacity_bytes),
-    refillBytes > 0
-      ? makeMeter("muted", `${formatSize(refillBytes)} left`, timeLeft, diskBytes, diskBytes + refillBytes)
-      : makeMeter("muted", "disk", formatSize(diskBytes), diskBytes, drive.disk_capacity_bytes),
-  );
-}
-
-function renderTopology({ controllers, drives }) {
-  getElement("controllers").replaceChildren(...controllers.map(makeController));
-  getElement("groups").replaceChildren(
-    ...[...new Set(drives.map((drive) => drive.group))].flatMap((group) => [
-      makeElement("h2", "", `Group ${group}`),
-      makeElement("div", "nodes", ...drives.filter((drive) => drive.group === group).map(makeDrive)),
-    ]),
-  );
+function showLogin() {
+  sessionStorage.removeItem("token");
+  getElement("login").hidden = false;
+  getElement("array").hidden = true;
 }
 
 function renderStatus(status) {
-  document.title = `${status.array_name}: ${status.health}`;
-  getElement("array-name").textContent = status.array_name;
-  Object.assign(getElement("health"), { textContent: status.health, className: `badge ${status.health}` });
-  getElement("reporter").textContent = `as seen by ${status.reported_by}, vdarray ${status.version}`;
-  getElement("problems").replaceChildren(
-    ...status.problems.map(({ severity, description, action }) =>
-      makeElement("div", `problem ${severity}`, makeElement("b", "", description), ". ", action),
-    ),
-  );
-  renderSummary(status);
-  renderTraffic(status.traffic);
-  renderTopology(status);
-}
-
-// A health badge that is not current would mislead, so an error hides it.
-function showError(message) {
-  Object.assign(getElement("error"), { textContent: message, hidden: !message });
-  getElement("health").hidden = Boolean(message);
-  getElement("array").classList.toggle("stale", Boolean(message));
-  if (message) document.title = "vdarray";
-}
-
-function showLogin(isShown) {
-  getElement("login").hidden = !isShown;
-  getElement("array").hidden = isShown;
-}
-
-async function pollStatus() {
-  try {
-    const response = await fetch("v1/status", {
-      headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-    });
-    showLogin(response.status === 401);
-    if (response.status === 401) {
-      sessionStorage.removeItem("token");
-      return showError("The token is wrong.");
-    }
-    renderStatus(await response.json());
-    showError("");
-  } catch {
-    showError("This controller does not respond, so the values are out of date. Try the other controller.");
+  getElement("array").hidden = false;
+  renderChildren("array-name", new Text(status.array_name));
+  renderChildren("reporter", new Text(`as seen by ${status.reported_by}, vdarray ${status.version}`));
+  // A selection must not keep the badge from changing.
+  if (getElement("health").textContent !== status.health) {
+    Object.assign(getElement("health"), { textContent: status.health, className: `badge ${status.health}` });
   }
-  setTimeout(pollStatus, POLL_INTERVAL_MS);
+  renderOverview(status);
+  const warning = ["This controller does not serve, so its view can be out of date. ", makePeerLink()];
+  showMessage("error", ...(status.is_serving ? [] : warning));
+}
+
+function showStatusError(error) {
+  setStatusCurrent(false);
+  if (error instanceof TokenError) {
+    showLogin();
+    return showMessage("error", "The token is wrong, or has been revoked.");
+  }
+  const cause = error instanceof ApiError ? `The request failed: ${error.message}.` : "This controller does not respond.";
+  const age = lastStatus ? ` The values are from ${formatDateTime(lastStatusTime)} UTC.` : "";
+  showMessage("error", `${cause}${age} `, makePeerLink());
+}
+
+async function refreshStatus() {
+  if (!sessionStorage.getItem("token")) return;
+  try {
+    lastStatus = await fetchJson("v1/status", STATUS_TIMEOUT_MS);
+  } catch (error) {
+    return showStatusError(error);
+  }
+  lastStatusTime = Date.now();
+  const wasCurrent = isStatusCurrent;
+  setStatusCurrent(true);
+  renderStatus(lastStatus);
+  if (!wasCurrent) for (const refresh of [refreshHistory, refreshVolumes]) refresh();
+}
+
+async function refreshDetail(title, fetchAndRender) {
+  if (!isStatusCurrent) return;
+  try {
+    await fetchAndRender();
+    detailErrors.delete(title);
+  } catch (error) {
+    detailErrors.set(title, `${title} are out of date: ${error instanceof ApiError ? error.message : "no reply"}. `);
+  }
+  showMessage("detail-error", ...detailErrors.values());
+}
+
+const refreshVolumes = () => refreshDetail("Volumes", async () => renderVolumes(await fetchJson("v1/volume-statistics")));
+
+function refreshHistory() {
+  const getSettings = () => [getElement("period").value, getElement("show-requests").checked];
+  const [seconds, shouldShowRequests] = getSettings();
+  const eventPath = `v1/events?count=200&seconds=${seconds}`;
+  return refreshDetail("History and events", async () => {
+    const [history, arrayEvents, allEvents] = await Promise.all([
+      fetchJson(`v1/history?seconds=${seconds}`),
+      fetchJson(`${eventPath}&kind=${ARRAY_EVENT_KINDS}`),
+      shouldShowRequests ? fetchJson(eventPath) : null,
+    ]);
+    if (String(getSettings()) !== String([seconds, shouldShowRequests])) return;
+    renderCharts(history, arrayEvents.events);
+    renderEvents(allEvents ?? arrayEvents);
+  });
+}
+
+async function startPolling(refresh, intervalMs) {
+  try {
+    await refresh();
+  } finally {
+    setTimeout(startPolling, intervalMs, refresh, intervalMs);
+  }
 }
 
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", getElement("token").value.trim());
   getElement("login").hidden = true;
-  pollStatus();
+  refreshStatus();
 });
+for (const id of ["period", "show-requests"]) {
+  getElement(id).addEventListener("change", () => {
+    getSelection().removeAllRanges();
+    refreshHistory();
+  });
+}
 
-if (sessionStorage.getItem("token")) pollStatus();
-else showLogin(true);
+if (!sessionStorage.getItem("token")) showLogin();
+startPolling(refreshStatus, STATUS_INTERVAL_MS);
+startPolling(refreshHistory, DETAIL_INTERVAL_MS);
+startPolling(refreshVolumes, DETAIL_INTERVAL_MS);

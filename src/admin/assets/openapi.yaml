@@ -3,12 +3,14 @@ info:
   title: vdarray admin API
   version: "1"
   description: >-
-    Both controllers serve every path. Drives serve /metrics and /v1/log. Prefer a controller whose status has
-    is_serving. A change that is answered with 503 may have been applied. A change of a volume, host or hold can
-    carry the header Base-Catalog-Version, with the catalog_version of a status. It is then answered with 412, and not
+    Both controllers serve every path. Drives serve /metrics, /v1/log and /v1/node. Prefer a controller whose status has
+    is_serving. A GET needs a token of any role. Every other request is a change, which needs the administrator role
+    and is recorded in the audit log. A change that is answered with 503 may have been applied. A change can carry
+    the header Base-Catalog-Version, with the catalog_version of a status. It is then answered with 412, and not
     applied, if one of its names may have changed since that version, and at the latest after about 30 s. This keeps a
     request that the network has delayed from overriding a later one. After a 412, get the status and send it again.
-    An expansion with that header expires likewise. For the paths under /v1/controller, and for an adopt-bucket that
+    An expansion or a key rotation with that header expires likewise.
+    For the paths under /v1/controller, and for an adopt-bucket that
     starts the array, send the status_id of that controller's status as Base-Status-Id. It is refused after 10 s, after
     another such request, and after a restart.
   license: {name: Apache-2.0, identifier: Apache-2.0}
@@ -44,13 +46,21 @@ paths:
               properties:
                 names: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Name"}}
                 size_bytes: {type: integer, minimum: 4096, description: Rounded up to a multiple of 512.}
-                group: {type: string, description: Volumes of one group share a shard.}
+                group: {type: string, description: Volumes of one volume group share a shard.}
       responses: *volumes_responses
   /v1/volumes/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      operationId: showVolume
+      summary: One volume's statistics and paths. Works during a stall.
+      responses:
+        "200":
+          description: The volume.
+          content: {application/json: {schema: {$ref: "#/components/schemas/VolumeDetails"}}}
+        default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: changeVolume
-      summary: Grow a volume, or set its limits.
+      summary: Rename or grow a volume, or set its limits.
       requestBody:
         required: true
         content:
@@ -59,19 +69,227 @@ paths:
               type: object
               minProperties: 1
               properties:
+                name: {$ref: "#/components/schemas/Name"}
                 size_bytes: {type: integer, description: At least the current size.}
                 iops_limit: {type: integer, minimum: 0}
                 bandwidth_limit: {type: integer, minimum: 0}
-      responses:
+                quota_bytes: &quota {type: integer, minimum: 0, description: "Writes fail at this used_bytes. 0: no limit."}
+                reserved_bytes: &reservation {type: integer, minimum: 0, description: Space that others cannot take.}
+      responses: &volume_responses
         "200": {description: The volume., content: {application/json: {schema: {$ref: "#/components/schemas/Volume"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteVolume
-      summary: Delete a volume and its data.
-      parameters: [{name: force, in: query, description: Delete it although it is attached., schema: {type: boolean}}]
+      summary: Delete a volume and its snapshots. It can be undeleted for 24 hours, unless the array is nearly full.
+      parameters:
+        - {$ref: "#/components/parameters/Force"}
+        - name: purge
+          in: query
+          description: Free its space now.
+          schema: {type: boolean}
       responses: &empty_responses
         "200": {description: Done., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/deleted-volumes:
+    get:
+      operationId: listDeletedVolumes
+      summary: List the volumes that can be undeleted.
+      responses:
+        "200":
+          description: The volumes, in order of deletion.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/DeletedVolume"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/deleted-volumes/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    delete:
+      operationId: purgeVolume
+      summary: Free the space of a deleted volume and its snapshots.
+      parameters: [{name: id, in: query, description: "Default: the last one of that name.", schema: {type: integer}}]
+      responses: *empty_responses
+  /v1/deleted-volumes/{name}/undelete:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: undeleteVolume
+      summary: Restore a deleted volume, with its id, snapshots and grants.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                name: {$ref: "#/components/schemas/Name", description: "Default: its previous name."}
+                id: {type: integer, description: "Default: the last one of that name."}
+      responses: *volume_responses
+  /v1/snapshots:
+    get:
+      operationId: listSnapshots
+      summary: List the snapshots.
+      parameters:
+        - {name: volume, in: query, description: Only those of this volume., schema: {type: string}}
+        - {name: group, in: query, description: Only those of this volume group., schema: {type: string}}
+      responses: &snapshots_responses
+        "200":
+          description: One entry for each volume of each snapshot, oldest first.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createSnapshot
+      summary: Take one crash-consistent snapshot of several volumes. It is durable when the request returns.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {$ref: "#/components/schemas/Name"}
+                volumes: {type: array, items: {$ref: "#/components/schemas/Name"}}
+                group: {type: string, description: "A volume group, in place of volumes."}
+                has_all_volumes: {type: boolean, description: In place of volumes.}
+      responses: *snapshots_responses
+  /v1/snapshots/{name}:
+    parameters:
+      - name: name
+        in: path
+        required: true
+        description: VOLUME@SNAPSHOT, or SNAPSHOT for all of its volumes if no other snapshot has that name.
+        schema: {type: string}
+    delete:
+      operationId: deleteSnapshot
+      summary: Delete a snapshot. Its clones remain.
+      parameters: [{$ref: "#/components/parameters/Force"}]
+      responses: *empty_responses
+  /v1/clones:
+    post:
+      operationId: cloneSnapshot
+      summary: Create a writable volume with the contents of a snapshot.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [snapshot, name]
+              properties:
+                snapshot: {type: string, description: VOLUME@SNAPSHOT.}
+                name: {$ref: "#/components/schemas/Name"}
+                quota_bytes: *quota
+      responses: *volume_responses
+  /v1/rollbacks:
+    post:
+      operationId: rollBackVolumes
+      summary: Give volumes the contents and sizes of their snapshots, all or none.
+      parameters: [{$ref: "#/components/parameters/Force"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [snapshots]
+              properties: {snapshots: {type: array, minItems: 1, items: {type: string, description: VOLUME@SNAPSHOT.}}}
+      responses: &rollback_responses
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  undo_snapshots: {type: array, items: {type: string}, description: They have the previous contents.}
+                  omitted_volumes:
+                    type: array
+                    items: {type: string}
+                    description: The other volumes of the snapshots, which were not rolled back.
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volume-groups:
+    get:
+      operationId: listVolumeGroups
+      summary: List the volume groups that have members or limits.
+      responses:
+        "200":
+          description: The volume groups, in order of name.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/VolumeGroup"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volume-groups/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    patch:
+      operationId: changeVolumeGroup
+      summary: Set the quota or the reservation of a volume group.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, minProperties: 1, properties: {quota_bytes: *quota, reserved_bytes: *reservation}}
+      responses:
+        "200":
+          description: The volume group.
+          content: {application/json: {schema: {$ref: "#/components/schemas/VolumeGroup"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/volume-groups/{name}/clone:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: cloneVolumeGroup
+      summary: Clone the members that a snapshot has into a new volume group, all or none.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [snapshot, name]
+              properties:
+                snapshot: {$ref: "#/components/schemas/Name"}
+                name: {$ref: "#/components/schemas/Name", description: The new volume group. Each clone is NAME-VOLUME.}
+                quota_bytes: *quota
+      responses: *volumes_responses
+  /v1/volume-groups/{name}/rollback:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: rollBackVolumeGroup
+      summary: Roll back every member. Refused if the snapshot lacks one.
+      parameters: [{$ref: "#/components/parameters/Force"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [snapshot], properties: {snapshot: {$ref: "#/components/schemas/Name"}}}
+      responses: *rollback_responses
+  /v1/schedules:
+    get:
+      operationId: listSchedules
+      summary: List the schedules of snapshots.
+      responses:
+        "200":
+          description: The schedules, in order of name.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Schedule"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addSchedule
+      summary: Add a schedule. One of that name with other settings is replaced only with may_replace.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, interval_seconds, keep_count]
+              properties:
+                name: {$ref: "#/components/schemas/Name", maxLength: 46}
+                volumes: {type: array, items: {$ref: "#/components/schemas/Name"}}
+                has_all_volumes: {type: boolean, description: In place of volumes. Includes those created later.}
+                group: {type: string, description: "A volume group, in place of volumes. Includes later members."}
+                may_replace: {type: boolean}
+                interval_seconds: {type: integer, minimum: 1}
+                keep_count: {type: integer, minimum: 1}
+      responses:
+        "200": {description: The schedule., content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/schedules/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    delete: {operationId: removeSchedule, summary: Remove a schedule. Its snapshots remain., responses: *empty_responses}
   /v1/holds:
     get:
       operationId: listHolds
@@ -127,7 +345,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
       operationId: grantVolumes
-      summary: Let a host use volumes.
+      summary: Let a host use volumes, or read snapshots.
       requestBody: {$ref: "#/components/requestBodies/VolumeNames"}
       responses: *host_responses
   /v1/hosts/{name}/revoke:
@@ -163,6 +381,45 @@ paths:
       summary: Accept the empty bucket that every node reaches. Refused while a drive reaches the array's bucket.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses
+  /v1/array/rotate-key:
+    post:
+      operationId: rotateKey
+      parameters: [{name: force, in: query, description: Ignore a controller that is down., schema: {type: boolean}}]
+      summary: >-
+        Change to the last key in the key file, once the status shows it in newest_key_ids for both controllers. Then
+        poll the status until it has the returned key_id, and is_key_pending is false.
+      requestBody: {$ref: "#/components/requestBodies/Empty"}
+      responses:
+        "200":
+          description: The catalog has the new key.
+          content: {application/json: {schema: {type: object, properties: {key_id: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/node/load-secret:
+    post:
+      operationId: loadSecret
+      summary: Make this node accept the secret in its array.secret_file, besides those that it has.
+      requestBody: {$ref: "#/components/requestBodies/Empty"}
+      responses:
+        "200":
+          description: The node accepts the secret.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  secret_id: {type: string, description: Equal on nodes with the same secret.}
+                  has_other_secrets: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/node/retire-secrets:
+    post:
+      operationId: retireSecrets
+      summary: Make this node accept only one secret. Every running node must have loaded it first.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [secret_id], properties: {secret_id: {type: string}}}
+      responses: *empty_responses
   /v1/controller/drain:
     post:
       operationId: drainController
@@ -179,7 +436,7 @@ paths:
   /v1/controller/force-takeover:
     post:
       operationId: forceTakeover
-      summary: Proceed with 5 restarted drives per group, or without the bucket. Loses acknowledged writes if one has an old log device.
+      summary: Proceed with 5 restarted drives per drive group, or without the bucket. Loses acknowledged writes if one has an old log device.
       description: Refused unless the status has can_force_takeover. Also drops a record that the status reports as lost, and the later ones of its shard.
       requestBody: {$ref: "#/components/requestBodies/Empty"}
       responses: *empty_responses
@@ -215,6 +472,76 @@ paths:
             application/json:
               schema: {type: object, properties: {added_drive_count: {type: integer}, drive_count: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/volume-statistics:
+    get:
+      operationId: listVolumeStatistics
+      summary: Rate, bandwidth, latency, space, hosts and path count of every volume. Works during a stall.
+      responses:
+        "200":
+          description: The volumes, in order of creation.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/VolumeStatistics"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/history:
+    get:
+      operationId: getHistory
+      summary: The array's traffic over a period that ends now.
+      parameters: [{name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 86400, default: 86400}}]
+      responses:
+        "200": {description: The history., content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      operationId: listEvents
+      summary: One page of the event and audit log.
+      parameters:
+        - name: count
+          in: query
+          description: The search stops once it has this many events. A page can have more or fewer.
+          schema: {type: integer, minimum: 1, maximum: 10000, default: 100}
+        - {name: seconds, in: query, description: Only the events of this period., schema: {type: integer, minimum: 1}}
+        - {name: kind, in: query, description: "Only these kinds, separated by commas.", schema: {type: string}}
+        - {name: user, in: query, description: Only the requests with this token., schema: {type: string}}
+        - {name: page, in: query, description: The next_page of the previous reply., schema: {type: integer}}
+      responses:
+        "200":
+          description: The events, newest first. If an id recurs on a later page, its first version is the current one.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+                  next_page: {type: [integer, "null"]}
+                  errors: {type: array, items: {type: string}, description: Why events can be missing.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List the tokens.
+      responses:
+        "200":
+          description: The built-in token, and then the others in order of name.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Token"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createToken
+      summary: Create a token. Only this reply has its value.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {$ref: "#/components/schemas/Name"}
+                role: {enum: [read-only, administrator], default: read-only}
+      responses:
+        "200": {description: The token., content: {application/json: {schema: {$ref: "#/components/schemas/NewToken"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    delete: {operationId: revokeToken, summary: Make a token invalid., responses: *empty_responses}
   /v1/config:
     get:
       operationId: getConfig
@@ -234,16 +561,17 @@ paths:
   /metrics:
     get:
       operationId: getMetrics
-      summary: This node's metrics.
-      security: []
+      summary: This node's metrics. With a token, a controller adds those of each volume.
+      security: [{}, {token: []}]
       responses:
         "200": {description: The Prometheus text format., content: {text/plain: {schema: {type: string}}}}
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The content of admin.token_file.}
+    token: {type: http, scheme: bearer, description: "A named token, or the content of admin.token_file."}
   parameters:
     Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    Force: {name: force, in: query, description: Proceed although clients are attached., schema: {type: boolean}}
   requestBodies:
     Empty: {required: true, content: {application/json: {schema: {type: object}}}}
     VolumeNames:
@@ -253,29 +581,181 @@ components:
           schema:
             type: object
             required: [volumes]
-            properties: {volumes: {type: array, items: {$ref: "#/components/schemas/Name"}}}
+            properties: {volumes: {type: array, items: {type: string, description: VOLUME or VOLUME@SNAPSHOT.}}}
   responses:
     Error:
       description: >-
-        400: invalid value or unknown field. 401: missing or wrong token. 404: no such name or path. 409: refused in
-        the current state. 412: Base-Catalog-Version or Base-Status-Id is outdated. 413: body over 1 MiB. 503: the catalog, or a shard that must confirm the change, is unavailable.
+        400: invalid value or unknown field. 401: missing, wrong or revoked token. 403: read-only token. 404: no such
+        name or path. 409: refused in the current state. 412: Base-Catalog-Version or Base-Status-Id is outdated. 413:
+        body over 1 MiB. 503: the catalog, or a shard that must confirm the change, is unavailable, or the audit log is
+        full.
       content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
+    Latency:
+      type: [number, "null"]
+      description: Seconds from a request's arrival at the socket to its reply. Null without a request.
+    Traffic:
+      type: object
+      description: >-
+        The requests that succeeded in a period, and those that wait at its end. Discards count as writes. A p99 is the
+        higher of the two controllers' values.
+      properties: &traffic_properties
+        reads_per_second: {type: number}
+        read_bytes_per_second: {type: integer}
+        read_mean_seconds: {$ref: "#/components/schemas/Latency"}
+        read_p99_seconds: {$ref: "#/components/schemas/Latency"}
+        read_max_seconds: {$ref: "#/components/schemas/Latency"}
+        writes_per_second: {type: number}
+        write_bytes_per_second: {type: integer}
+        write_mean_seconds: {$ref: "#/components/schemas/Latency"}
+        write_p99_seconds: {$ref: "#/components/schemas/Latency"}
+        write_max_seconds: {$ref: "#/components/schemas/Latency"}
+        waiting_request_count: {type: integer, description: Requests that have arrived and have no reply.}
+        throttled_request_count: {type: integer, description: The part that a volume's limit or backpressure delays.}
+        oldest_waiting_seconds: {type: [number, "null"], description: Null if no request waits.}
+    RankedVolumes:
+      type: array
+      items:
+        type: object
+        properties:
+          name: {type: string}
+          requests_per_second: {type: number}
+          traffic: {$ref: "#/components/schemas/Traffic"}
     Volume:
       type: object
-      properties:
+      properties: &volume_properties
         name: {$ref: "#/components/schemas/Name"}
         size_bytes: {type: integer}
         allocated_bytes: {type: integer, description: Flushed blocks that have not been discarded.}
         stored_bytes: {type: integer, description: "Those blocks after compression, without parity."}
+        used_bytes: {type: integer, description: "With its snapshots, and without what it shares with an older volume."}
+        quota_bytes: *quota
+        reserved_bytes: *reservation
         owner: {type: [string, "null"], description: The controller that owns its shard. Null during takeover.}
         id: {type: integer, description: Never reused.}
         shard: {type: integer}
         group: {type: string}
         iops_limit: {type: integer, description: "Requests per second and controller. 0: no limit."}
         bandwidth_limit: {type: integer, description: "Bytes per second and controller. 0: no limit."}
+        origin: {type: [string, "null"], description: "For a clone, the name that its snapshot had."}
         is_attached: {type: boolean}
+    VolumeGroup:
+      type: object
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        volumes: {type: array, items: {type: string}}
+        used_bytes: {type: integer}
+        quota_bytes: *quota
+        reserved_bytes: *reservation
+    VolumeStatistics:
+      type: object
+      properties: &volume_statistics_properties
+        <<: *volume_properties
+        traffic: {$ref: "#/components/schemas/Traffic", description: The last 5 to 10 seconds.}
+        hosts:
+          type: array
+          items: {type: string}
+          description: Those with a grant or a path. An unregistered one is given by its NQN or address.
+        path_count: {type: integer}
+        snapshot_count: {type: integer}
+    VolumeDetails:
+      type: object
+      properties:
+        <<: *volume_statistics_properties
+        snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}
+        paths:
+          type: array
+          description: NBD connections, and NVMe associations whose host sees the volume.
+          items:
+            type: object
+            properties:
+              host: {type: string}
+              address: {type: string}
+              protocol: {enum: [nbd, nvme]}
+              controller: {type: string}
+    History:
+      type: object
+      properties:
+        start_time: {type: string, format: date-time}
+        end_time: {type: string, format: date-time}
+        interval_seconds: {type: integer}
+        points:
+          type: array
+          description: Rates are means. A p99 and the waiting figures are those of the interval's worst second.
+          items:
+            type: object
+            properties:
+              time: {type: string, format: date-time, description: The start of the interval.}
+              traffic: {$ref: "#/components/schemas/Traffic"}
+        gaps:
+          type: array
+          description: The periods without a recording.
+          items:
+            type: object
+            properties: {start_time: {type: string, format: date-time}, end_time: {type: string, format: date-time}}
+    Event:
+      type: object
+      properties:
+        id: {type: string}
+        time: {type: string, format: date-time}
+        kind: {enum: [change, refusal, failure, recovery, takeover, stall, refill]}
+        user: {type: [string, "null"], description: "The name of the request's token, if it was valid. *: several."}
+        address: {type: [string, "null"], description: "The source of the request. *: several."}
+        description: {type: string, description: "For a request: its method, path, query and body."}
+        result: {type: [string, "null"], description: "For a request: ok, refused: REASON or unknown: REASON."}
+        count: {type: integer, description: The number of refusals that the event stands for.}
+        last_time: {type: string, format: date-time, description: Of the last of those.}
+        controller: {type: string, description: The one that recorded it.}
+        is_stored: {type: boolean, description: False while it is only in that controller's memory.}
+    Token:
+      type: object
+      properties: &token_properties
+        name: {$ref: "#/components/schemas/Name"}
+        role: {enum: [read-only, administrator]}
+        creation_time: {type: [string, "null"], format: date-time}
+        creator: {type: [string, "null"], description: Null for the built-in token.}
+    NewToken:
+      type: object
+      properties:
+        <<: *token_properties
+        token: {type: string}
+    DeletedVolume:
+      type: object
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        id: {type: integer}
+        size_bytes: {type: integer}
+        stored_bytes: {type: integer}
+        snapshot_count: {type: integer}
+        deletion_time: {type: string, format: date-time}
+        remaining_seconds: {type: integer, description: Until it is purged. Only time in which the array runs counts.}
+    Snapshot:
+      type: object
+      properties:
+        name: {type: string, description: VOLUME@SNAPSHOT.}
+        volume: {$ref: "#/components/schemas/Name"}
+        snapshot: {$ref: "#/components/schemas/Name"}
+        id: {type: integer, description: Shared by the volumes of one snapshot.}
+        creation_time: {type: string, format: date-time}
+        size_bytes: {type: integer}
+        exclusive_bytes:
+          type: [integer, "null"]
+          description: The flushed, stored bytes that deleting only this would free. Null if its shard does not answer.
+        is_scheduled: {type: boolean}
+        namespace_id: {type: [integer, "null"], description: Its NVMe namespace. Null unless a host was granted it.}
+        is_attached: {type: boolean}
+    Schedule:
+      type: object
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        volumes: {type: array, items: {type: string}}
+        group: {type: string}
+        has_all_volumes: {type: boolean}
+        interval_seconds: {type: integer}
+        keep_count: {type: integer}
+        next_time: {type: string, format: date-time}
+        is_at_limit: {type: boolean, description: The array has too many snapshots for its next one.}
     Holds:
       type: array
       items:
@@ -292,6 +772,7 @@ components:
         nqn: {type: string}
         addresses: {type: array, items: {type: string}}
         volumes: {type: array, items: {type: string}, description: The granted volumes.}
+        deleted_volumes: {type: array, items: {type: string}, description: An undelete restores these grants.}
         connect_commands: {type: array, items: {type: string}, description: Empty without an NQN.}
     Redundancy:
       type: object
@@ -331,6 +812,24 @@ components:
               description: The first array of the chain of restores. Null while the catalog has no owner.
             is_drill: {type: boolean, description: Whether the volumes got new NVMe identifiers.}
             is_source_needed: {type: boolean, description: False once every live strip is under the array's prefix.}
+        encryption:
+          type: [object, "null"]
+          description: Null until the controller has read the catalog.
+          properties:
+            state:
+              enum: ["off", converting, erasing, "on"]
+              description: "converting: earlier data is being encrypted. erasing: the drives erase their free space."
+            plaintext_bytes:
+              type: integer
+              description: An upper bound on the data and the log space with plaintext, without holds. 0 in the state on.
+            plaintext_holds: {type: array, items: {type: string}, description: Holds that can keep plaintext in the bucket.}
+            key_id: {type: [string, "null"], description: The key that a restart or a restore needs.}
+            key_change_time: {type: [string, "null"]}
+            is_key_pending: {type: boolean, description: True while a restore could still need the previous key.}
+            newest_key_ids:
+              type: array
+              items: {type: [string, "null"]}
+              description: For each controller, the last key in its key file.
         holds: {$ref: "#/components/schemas/Holds"}
         version: {type: string}
         catalog_version: {type: integer, description: For the header Base-Catalog-Version.}
@@ -357,7 +856,7 @@ components:
           type: object
           properties:
             controllers: {type: integer}
-            drives: {type: integer, description: In the group with the fewest members.}
+            drives: {type: integer, description: In the drive group with the fewest members.}
         capacity:
           type: object
           description: Without parity.
@@ -376,6 +875,10 @@ components:
             rebalance_remaining_bytes: {type: integer, description: Data that is due to move to emptier drive groups.}
             provisioned_bytes: {type: integer}
             volume_count: {type: integer}
+            snapshot_count: {type: integer, description: Each volume of a snapshot counts.}
+            snapshot_bytes: {type: integer, description: Stored bytes that only snapshots use.}
+            deleted_volume_count: {type: integer, description: Those that can be undeleted.}
+            deleted_volume_bytes: {type: integer}
         object_store:
           type: object
           properties:
@@ -389,17 +892,13 @@ components:
         redundancy: {$ref: "#/components/schemas/Redundancy"}
         traffic:
           type: object
-          description: The last complete second. A latency is the higher of the two controllers' values.
+          description: The Traffic of the last complete second, and up to 10 volumes for each ranking.
           properties:
-            reads_per_second: {type: integer}
-            writes_per_second: {type: integer}
-            read_bytes_per_second: {type: integer}
-            write_bytes_per_second: {type: integer}
-            read_p99_seconds: {type: number, description: 0 only if no read completed.}
-            write_p99_seconds: {type: number, description: 0 only if no write completed.}
-            busiest_volumes:
-              type: array
-              items: {type: object, properties: {name: {type: string}, requests_per_second: {type: integer}}}
+            <<: *traffic_properties
+            busiest_volumes: {$ref: "#/components/schemas/RankedVolumes", description: By request rate.}
+            slowest_volumes:
+              $ref: "#/components/schemas/RankedVolumes"
+              description: By the highest of the p99 latencies and the age of the oldest waiting request.
         connect_commands: {type: array, items: {type: string}}
         logs_to_move: {type: integer, description: Shards whose logs have yet to move after an expansion.}
         controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
@@ -438,8 +937,8 @@ components:
         state: {enum: [up, down]}
         activity: {enum: [none, joining, reconciling, refilling]}
         group: {type: integer}
-        is_member: {type: boolean, description: Whether it counts toward the quorum of every shard in its group.}
-        can_stop: {type: boolean, description: Whether its group stays within the failure budget without it.}
+        is_member: {type: boolean, description: Whether it counts toward the quorum of every shard in its drive group.}
+        can_stop: {type: boolean, description: Whether its drive group stays within the failure budget without it.}
         replacement_obstacle: {type: string, description: Why `drive replace` refuses it. Empty if it does not.}
         log_id: {type: string, description: Changes when the log device is blank.}
         has_started_blank: {type: boolean, description: Whether the controller has seen it start on a blank log device under this log id.}

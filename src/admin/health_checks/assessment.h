@@ -7,7 +7,7 @@ namespace vdarray {
 
 // A problem with this action does not hold up the rolling restart that adds the capacity.
 constexpr const char* kCapacityAction =
-    "Discard or delete data, or enlarge the local disks and raise drive.data_capacity.";
+    "Discard data, delete volumes or snapshots, or enlarge the local disks and raise drive.data_capacity.";
 
 constexpr const char* kAdmissionAction = "Wait. Admission needs a flush, so check the object store if this lasts.";
 
@@ -40,6 +40,8 @@ void check_local_disks(HealthAssessment& assessment);
 
 void check_restore(HealthAssessment& assessment);
 
+void check_encryption(HealthAssessment& assessment);
+
 void check_capacity(HealthAssessment& assessment);
 
 void check_catalog_capacity(HealthAssessment& assessment);
@@ -47,6 +49,8 @@ void check_catalog_capacity(HealthAssessment& assessment);
 void check_node_placement(HealthAssessment& assessment);
 
 void check_hosts(HealthAssessment& assessment);
+// Reports only what no earlier check has.
+void check_degraded_volumes(HealthAssessment& assessment);
 
 void check_shards(HealthAssessment& assessment);
 

@@ -1,13 +1,58 @@
-// Free space.
+// Free space, in the pool, under quotas and in the snapshot table.
 #include <fmt/format.h>
 
-#include "admin/catalog_edits.h"
 #include "admin/health_checks/assessment.h"
+#include "controller/catalog_size.h"
 #include "controller/pool_status.h"
+#include "controller/space_limits.h"
 
 namespace vdarray {
+namespace {
+
+void check_snapshot_schedules(HealthAssessment& assessment) {
+    std::vector<std::string> names;
+    for (const auto& [name, schedule] : assessment.status.catalog->schedules) {
+        if (schedule.is_at_limit) names.push_back(name);
+    }
+    if (names.empty()) return;
+    assessment.add_problem(Health::kHealthy,
+                           fmt::format("the limit of snapshots is reached, so {} schedule(s) take none, among them {}",
+                                       names.size(), names.front()),
+                           "Delete snapshots, or keep fewer in the schedules.");
+}
+
+void check_space_limits(HealthAssessment& assessment) {
+    constexpr double kWarningFraction = 0.9;
+    const Catalog& catalog = *assessment.status.catalog;
+    const uint64_t capacity_bytes = make_pool_space(assessment.config, assessment.status).capacity_bytes;
+    const auto find_volumes = [&](double fraction) {
+        return find_full_volumes(catalog, capacity_bytes, [&](const Volume& volume) -> uint64_t {
+            return get_used_bytes(assessment.status, volume) / fraction;
+        });
+    };
+    const auto add_warning = [&](const std::vector<VolumeId>& ids, const char* description, const char* action) {
+        std::vector<std::string> names(ids.size());
+        std::ranges::transform(ids, names.begin(), [&](VolumeId id) { return catalog.volumes.at(id).name; });
+        if (!names.empty()) assessment.add_problem(Health::kHealthy, description + format_volume_names(names), action);
+    };
+    const FullVolumes full_volumes = find_volumes(1);
+    std::vector<VolumeId> nearly_full_volumes;
+    std::ranges::set_difference(find_volumes(kWarningFraction).at_quota, full_volumes.at_quota,
+                                std::back_inserter(nearly_full_volumes));
+    const char* quota_action = "Discard data, delete snapshots, or raise the quota with `vdarray volume limit`.";
+    add_warning(full_volumes.at_quota, "writes fail because a quota is reached", quota_action);
+    add_warning(nearly_full_volumes, "over 90% of a quota is used", quota_action);
+    add_warning(full_volumes.without_reservation, "writes fail because the free space is reserved for other volumes",
+                "Free space, add drives, or lower a reservation with `vdarray volume limit`.");
+}
+
+}  // namespace
 
 void check_capacity(HealthAssessment& assessment) {
+    if (assessment.status.catalog) {
+        check_snapshot_schedules(assessment);
+        check_space_limits(assessment);
+    }
     if (std::ranges::any_of(assessment.status.shards, &ShardStatus::is_full)) {
         assessment.add_problem(Health::kDegraded, "the array is full and refuses writes", kCapacityAction);
         return;
@@ -25,12 +70,12 @@ void check_capacity(HealthAssessment& assessment) {
 void check_catalog_capacity(HealthAssessment& assessment) {
     constexpr size_t kWarningPercentage = 90;
     if (!assessment.status.catalog) return;
-    const size_t percentage = 100 * encode_catalog(*assessment.status.catalog).size() / kMaxProvisionedCatalogSize;
+    const size_t percentage = 100 * compute_provisioned_size(*assessment.status.catalog) / kMaxProvisionedCatalogSize;
     if (percentage < kWarningPercentage) return;
     assessment.add_problem(
         Health::kHealthy,
         fmt::format("the catalog is {}% full, and takes no new volumes, hosts or grants at 100%", percentage),
-        "Revoke grants, or delete hosts or volumes.");
+        "Revoke grants, delete hosts or snapshots, or purge volumes.");
 }
 
 }  // namespace vdarray

@@ -12,7 +12,8 @@ void check_unreadable_data(HealthAssessment& assessment, const RedundancySummary
         assessment.add_problem(
             Health::kDegraded, "data is unreadable" + format_volume_names(summary.unreadable_volumes),
             "Start any drives that are down. If a copy of the bucket has the objects that the drives' logs name, put "
-            "them back. Otherwise overwrite these volumes from a backup, or delete them.");
+            "them back. Otherwise overwrite these volumes from a backup, or delete them with --purge. Delete the "
+            "snapshots among them, and purge the deleted ones.");
     } else if (summary.unreadable_segment_count > 0) {
         assessment.add_problem(
             Health::kHealthy,
@@ -87,6 +88,18 @@ void check_redundancy(HealthAssessment& assessment) {
         Health::kDegraded,
         fmt::format("shards {} are comparing their segments with the drives", fmt::join(pending_shards, ", ")),
         "Wait. If this lasts, check that the controllers reach each drive's bulk_port.");
+}
+
+// The owners and the drives report at different times.
+void check_degraded_volumes(HealthAssessment& assessment) {
+    const auto is_warning = [](const Problem& problem) { return problem.health == Health::kHealthy; };
+    if (!std::ranges::all_of(assessment.report.problems, is_warning)) return;
+    const RedundancySummary summary = summarize_redundancy(assessment.config, assessment.status);
+    if (summary.degraded_volumes.empty()) return;
+    assessment.add_problem(
+        Health::kDegraded,
+        "a strip lacked a copy at the last comparison" + format_volume_names(summary.degraded_volumes),
+        "Wait while the drives restore it.");
 }
 
 }  // namespace vdarray

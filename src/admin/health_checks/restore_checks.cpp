@@ -3,6 +3,7 @@
 #include <set>
 
 #include "admin/health_checks/assessment.h"
+#include "controller/lost_map.h"
 
 namespace vdarray {
 namespace {
@@ -38,13 +39,14 @@ void check_lost_maps(HealthAssessment& assessment, const Catalog& catalog) {
     const std::vector<ShardStatus>& shards = assessment.status.shards;
     std::vector<std::string> names;
     for (const auto& [id, volume] : catalog.volumes) {
-        if (!volume.is_deleting && id < shards.at(volume.shard).lost_map_volume_limit) names.push_back(volume.name);
+        const VolumeId limit = shards.at(volume.shard).lost_map_volume_limit;
+        if (!volume.is_deleting && has_lost_map(*catalog.version_tree, volume, limit)) names.push_back(volume.name);
     }
     if (names.empty()) return;
     assessment.add_problem(
         Health::kDegraded,
         fmt::format("These volumes were restored with missing data, and reads of it fail: {}.", fmt::join(names, ", ")),
-        "Copy what is readable, or a backup, to new volumes, and delete these.");
+        "Copy what is readable, or a backup, to new volumes, and delete these with --purge.");
 }
 
 // Only a shard whose owner has listed a foreign copy is sure to have one, and to get its own uploaded again.

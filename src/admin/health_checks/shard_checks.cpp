@@ -24,7 +24,7 @@ std::string get_outage_reason(const HealthAssessment& assessment, const ShardSta
     if (!shard.problem.empty()) return shard.problem;
     if (!shard.owner) return is_moving_shards(assessment) ? "" : "takeover has not finished";
     if (std::bitset<kDriveGroupSize>(shard.live_member_mask).count() < kFenceQuorum) {
-        return "more than 2 drives of the group have failed";
+        return "more than 2 drives of the drive group have failed";
     }
     return "";
 }

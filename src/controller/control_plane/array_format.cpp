@@ -1,5 +1,6 @@
 #include "controller/control_plane/array_format.h"
 
+#include "encryption/data_keys.h"
 #include "io/retry.h"
 #include "log/root_copies.h"
 #include "segment/restore_source.h"
@@ -177,6 +178,12 @@ Task<Result<ArrayId>> create_array(Runtime runtime, const Config& config) {
     catalog.topology = make_initial_topology(config, catalog.shard_count, config.get_drive_group_count());
     catalog.bucket_locations.fill(get_bucket_location(config));
     catalog.creation_time_ms = runtime.executor.get_unix_time_ms();
+    if (const KeyList& keys = config.encryption.keys; !keys.empty()) {
+        EncryptionState& encryption = catalog.encryption;
+        CO_RETURN_IF_ERROR(add_data_key(encryption, keys, keys.back(), runtime.random, catalog.creation_time_ms));
+        encryption.active_data_key = encryption.data_key_count;
+        encryption.plaintext_stage = PlaintextStage::kNone;
+    }
     std::map<ShardId, Root> roots;
     for (size_t shard = 0; shard < catalog.shard_count; ++shard)
         roots[shard].checkpoint.restore_point_ms = catalog.creation_time_ms;

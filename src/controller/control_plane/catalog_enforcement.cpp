@@ -7,13 +7,8 @@ namespace vdarray {
 Task<Status> wait_for_catalog_enforcement(const WorkerContext& context, std::set<ShardId> shards,
                                           uint64_t catalog_version) {
     const WorkerPool workers(context);
-    std::vector<Task<IoResult>> requests;
-    requests.reserve(shards.size());
-    for (const ShardId shard : shards) {
-        requests.push_back(workers.submit(
-            {.operation = IoOperation::kEnforceCatalog, .shard = shard, .catalog_version = catalog_version}));
-    }
-    if (co_await await_with_timeout(await_all(std::move(requests)), 10 * context.config.array.failure_timeout))
+    if (co_await await_with_timeout(workers.enforce_catalog(std::move(shards), catalog_version),
+                                    10 * context.config.array.failure_timeout))
         co_return Status();
     co_return make_error(
         StatusCode::kUnavailable,

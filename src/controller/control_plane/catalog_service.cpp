@@ -3,15 +3,23 @@
 #include <ranges>
 
 #include "common/mutation.h"
+#include "controller/catalog_size.h"
 
 namespace vdarray {
 namespace {
 
-constexpr size_t kMaxCatalogSize = kMaxCatalogRootSize - 4 * kKiB;
 constexpr size_t kMaxBatchSize = 4096;  // Heartbeats share this thread.
 constexpr Duration kVersionAdvanceInterval = 30s;
-// Other drive groups can have the volumes and holds of a lost catalog. The gap is random, as a loss can be repeated.
+// Other drive groups can have the volumes, snapshots and holds of a lost catalog. The gap is random, as a loss can be
+// repeated.
 constexpr uint32_t kMinIdGap = 1U << 17;
+
+void skip_lost_ids(Catalog& catalog, Random& random) {
+    const uint32_t id_gap = kMinIdGap + random.generate_below(kMinIdGap);
+    catalog.next_volume_id += id_gap;
+    catalog.branches.skip_ids(id_gap);
+    catalog.next_hold_id += id_gap;
+}
 
 Status make_role_error() { return make_error(StatusCode::kUnavailable, "the catalog is changing owner; try again"); }
 
@@ -36,11 +44,7 @@ CatalogService::CatalogService(const Runtime& runtime, const Config& config, Dri
       leader_tasks_(runtime.executor) {}
 
 void CatalogService::start_leading(RecoveredShard shard, Catalog catalog) {
-    if (shard.root.checkpoint.may_be_outdated) {
-        const uint32_t id_gap = kMinIdGap + runtime_.random.generate_below(kMinIdGap);
-        catalog.next_volume_id += id_gap;
-        catalog.next_hold_id += id_gap;
-    }
+    if (shard.root.checkpoint.may_be_outdated) skip_lost_ids(catalog, runtime_.random);
     const bool is_stored = shard.root.checkpoint.state == encode_catalog(catalog);
     if (snapshot_ && snapshot_->version <= catalog.version) catalog.restore_recent_grants(*snapshot_);
     view_ = shard.root.epoch;
@@ -70,7 +74,9 @@ void CatalogService::stop() {
 void CatalogService::publish_catalog(Catalog catalog) {
     changed_.notify_all();
     if (snapshot_ && catalog.version <= snapshot_->version) return;
-    snapshot_ = std::make_shared<const Catalog>(std::move(catalog));
+    catalog.version_tree = make_version_tree(catalog);
+    std::erase_if(replaced_snapshots_, [](const CatalogSnapshot& replaced) { return replaced.use_count() <= 1; });
+    replaced_snapshots_.push_back(std::exchange(snapshot_, std::make_shared<const Catalog>(std::move(catalog))));
     on_catalog_(*snapshot_);
     workers_.post_to_all([snapshot = snapshot_](Worker& worker) { worker.set_catalog(snapshot); });
 }
@@ -253,11 +259,7 @@ Task<Result<EmptyReply>> CatalogService::replace_as_leader(ReplaceCatalog reques
         co_return make_error(StatusCode::kUnavailable, "{}", stall);
     }
     Bytes state = encode_catalog(*request.catalog);
-    // A conversion from an older format can leave the catalog above the limit.
-    if (state.size() > std::max(kMaxCatalogSize, log_->get_root().checkpoint.state.size())) {
-        co_return make_error(StatusCode::kResourceExhausted, "the catalog would take {} bytes, and the limit is {}",
-                             state.size(), kMaxCatalogSize);
-    }
+    CO_RETURN_IF_ERROR(check_catalog_size(*request.catalog, state.size(), *snapshot_));
     // A follower that takes over must refuse its waiting requests unless it learns of every grant that it has missed.
     const size_t free_size = kMaxCatalogSize - std::min(state.size() + kMaxStoredGrantsSize + kKiB, kMaxCatalogSize);
     if (const size_t size = request.catalog->compute_later_grants_size(follower_version_); size > kMaxStoredGrantsSize)

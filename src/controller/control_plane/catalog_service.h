@@ -39,6 +39,8 @@ public:
     bool has_role() const { return view_ != Epoch{}; }
     // Null unless this controller leads.
     const ShardLog* get_log() const { return log_.get(); }
+    // Returns once the bucket has the current catalog or a later one. The caller must end with the leadership.
+    Task<> wait_until_copied() { return log_->get_backup().wait_until_copied(); }
 
 private:
     struct PendingUpdate {
@@ -88,6 +90,8 @@ private:
     uint64_t follower_version_ = 0;        // The follower has at least this catalog version.
     uint64_t lock_id_ = 0;                 // Of the last holder of the update lock.
     Timer lock_timer_{runtime_.executor};  // Pending while that holder may still start a commit.
+    // Kept until the workers have released them, because freeing a large catalog would delay a worker for milliseconds.
+    std::vector<CatalogSnapshot> replaced_snapshots_;
     std::deque<Promise<Result<CatalogSnapshot>>> pending_reads_;
     std::deque<PendingUpdate> pending_updates_;
     Condition changed_;

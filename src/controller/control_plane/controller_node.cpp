@@ -12,19 +12,28 @@ public:
     Controller(const ControllerOptions& options, std::shared_ptr<NodeDirectory> directory)
         : directory_(std::move(directory)),
           bucket_access_(bucket_guard_.protect_runtime(options.control), options.index, AccessMonitor::kProbeInterval),
+          keys_(options.control, options.config, options.read_key_file),
           control_tasks_(options.control.executor),
           context_{options.config,
                    {options.index, static_cast<uint32_t>(options.control.random.generate_uint64())},
-                   control_tasks_} {
+                   control_tasks_,
+                   keys_.get_key_ring()} {
         for (const Runtime& runtime : options.background_threads) {
-            Background& thread = background_threads_.emplace_back(wrap_runtime(runtime), options.config);
-            context_.background_threads.push_back({&thread.tasks, thread.storage.get(), &thread.log_reader});
+            Background& thread =
+                background_threads_.emplace_back(wrap_runtime(runtime), options.config, keys_.get_key_ring());
+            context_.background_threads.push_back(
+                {&thread.tasks, thread.storage.get(), &thread.cipher, &thread.log_reader});
+        }
+        for (const Runtime& runtime : options.bulk_read_threads) {
+            BulkReader& thread =
+                bulk_readers_.emplace_back(wrap_runtime(runtime), options.config, keys_.get_key_ring());
+            context_.bulk_read_threads.push_back({&thread.tasks, thread.storage.get(), &thread.cipher});
         }
         FrontendOptions frontend_options{options.config, options.index};
         for (const Runtime& runtime : options.workers) {
             Worker& worker = workers_.emplace_back(wrap_runtime(runtime), context_, workers_.size());
             context_.workers.push_back(&worker);
-            frontend_options.workers.push_back({runtime, worker});
+            frontend_options.workers.push_back({runtime, worker, worker.get_traffic_meter()});
         }
         frontend_options_.emplace(std::move(frontend_options));
         for (const FrontendFactory& make_frontend : options.frontends) {
@@ -32,7 +41,7 @@ public:
         }
         context_.control_plane =
             &coordinator_.emplace(wrap_runtime(options.control), context_, bucket_access_, bucket_guard_,
-                                  make_token_store(options.control), options.on_fatal_error);
+                                  make_token_store(options.control), keys_, options.on_fatal_error);
     }
 
     // These tasks refer to the members that are destroyed before their scopes.
@@ -41,6 +50,9 @@ public:
         for (Worker& worker : workers_) worker.get_tasks().cancel_all();
     }
 
+    const Runtime& get_runtime() const override { return coordinator_->get_runtime(); }
+    EventExchange& get_event_exchange() override { return coordinator_->get_event_exchange(); }
+    TrafficCollector& get_traffic() override { return coordinator_->get_traffic(); }
     Task<ArrayStatus> get_status() override { return coordinator_->get_status(); }
     const CatalogSnapshot& get_cached_catalog() const override { return coordinator_->get_cached_catalog(); }
     Task<Result<CatalogSnapshot>> read_catalog() override { return coordinator_->read_catalog(); }
@@ -50,22 +62,44 @@ public:
     Task<Status> enforce_catalog(std::set<ShardId> shards) override {
         return wait_for_catalog_enforcement(context_, std::move(shards), get_cached_catalog()->version);
     }
+    Task<CatalogSnapshot> wait_for_newer_catalog(uint64_t version) override {
+        return coordinator_->wait_for_newer_catalog(version);
+    }
+    Task<Result<std::vector<SnapshotUsage>>> get_snapshot_usage(ShardId shard) override {
+        return coordinator_->get_snapshot_usage(shard);
+    }
     Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives) override {
         return coordinator_->expand_array(std::move(drives));
     }
     Status set_draining(bool is_draining) override { return coordinator_->set_draining(is_draining); }
     Task<uint64_t> start_verification(bool is_quick) override { return coordinator_->start_verification(is_quick); }
     void force_takeover(ForceMode mode) override { coordinator_->force_takeover(mode); }
+    Task<Status> rotate_key(bool is_forced) override { return coordinator_->rotate_key(is_forced); }
+    NodeDirectory& get_directory() override { return *directory_; }
 
 private:
     struct Background {
-        Background(const Runtime& runtime, const Config& config)
+        Background(const Runtime& runtime, const Config& config, const KeyRing& data_keys)
             : storage(make_segment_storage(runtime, config, TrafficClass::kBulk)),
+              cipher(data_keys, runtime.random),
               log_reader(runtime, config),
               tasks(runtime.executor) {}
 
         std::unique_ptr<SegmentStorage> storage;
+        BlockCipher cipher;
         BulkLogReader log_reader;
+        TaskScope tasks;
+    };
+
+    // Uses the drives' log ports, because their bulk ports answer between uploads.
+    struct BulkReader {
+        BulkReader(const Runtime& runtime, const Config& config, const KeyRing& data_keys)
+            : storage(make_segment_storage(runtime, config, TrafficClass::kLowLatency)),
+              cipher(data_keys, runtime.random),
+              tasks(runtime.executor) {}
+
+        std::unique_ptr<SegmentStorage> storage;
+        BlockCipher cipher;
         TaskScope tasks;
     };
 
@@ -83,9 +117,11 @@ private:
     BucketGuard bucket_guard_;
     AccessMonitor bucket_access_;
     std::deque<RepeatingObjectStore> repeating_stores_;
+    KeyManager keys_;
     TaskScope control_tasks_;
     WorkerContext context_;
     std::deque<Background> background_threads_;
+    std::deque<BulkReader> bulk_readers_;
     std::deque<Worker> workers_;
     std::optional<FrontendOptions> frontend_options_;
     std::vector<std::unique_ptr<Frontend>> frontends_;
@@ -100,6 +136,7 @@ std::unique_ptr<ControllerNode> make_controller_node(ControllerOptions options) 
     options.control.directory = directory.get();
     for (Runtime& runtime : options.workers) runtime.directory = directory.get();
     for (Runtime& runtime : options.background_threads) runtime.directory = directory.get();
+    for (Runtime& runtime : options.bulk_read_threads) runtime.directory = directory.get();
     return std::make_unique<Controller>(options, std::move(directory));
 }
 

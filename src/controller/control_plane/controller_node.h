@@ -9,6 +9,8 @@
 
 namespace vdarray {
 
+using KeyFileReader = std::function<Task<Result<KeyList>>()>;
+
 // `config` and the runtimes outlive the node.
 struct ControllerOptions {
     const Config& config;
@@ -16,16 +18,25 @@ struct ControllerOptions {
     Runtime control;
     std::vector<Runtime> workers;
     std::vector<Runtime> background_threads;
+    std::vector<Runtime> bulk_read_threads;
     std::vector<FrontendFactory> frontends;
     // Called on any of the node's threads if it cannot continue, for example because a client port is in use.
     std::function<void(Status)> on_fatal_error;
+    KeyFileReader read_key_file;  // Called on the control thread, unless config.encryption.keys is empty.
 };
+
+class EventExchange;
+class TrafficCollector;
 
 // The methods run on the control thread. Each task ends within a bounded time.
 class ControllerNode {
 public:
     virtual ~ControllerNode() = default;
 
+    // That of the control thread. Its object store changes only the array's own bucket.
+    virtual const Runtime& get_runtime() const = 0;
+    virtual EventExchange& get_event_exchange() = 0;
+    virtual TrafficCollector& get_traffic() = 0;
     virtual Task<ArrayStatus> get_status() = 0;
     // The last one received, or null.
     virtual const CatalogSnapshot& get_cached_catalog() const = 0;
@@ -34,6 +45,10 @@ public:
     virtual Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) = 0;
     // Succeeds once no request that the cached catalog forbids can read or change a volume of `shards`.
     virtual Task<Status> enforce_catalog(std::set<ShardId> shards) = 0;
+    // Returns the cached catalog once its version exceeds `version`, or after array.heartbeat_interval.
+    virtual Task<CatalogSnapshot> wait_for_newer_catalog(uint64_t version) = 0;
+    // Asks the owner of `shard`. Omits the snapshots without exclusive bytes.
+    virtual Task<Result<std::vector<SnapshotUsage>>> get_snapshot_usage(ShardId shard) = 0;
     // `drives` lists the array's drives and then new ones, which must be running. Returns the number added.
     virtual Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives) = 0;
     // Starts moving this controller's shards to its peer, or cancels that. Its state becomes kDrained when it owns
@@ -45,6 +60,9 @@ public:
     // log device, acknowledged writes can be lost.
     virtual void force_takeover(ForceMode mode) = 0;
     void force_takeover() { force_takeover(ForceMode::kAcceptDataLoss); }
+    // See KeyManager::adopt_newest_key.
+    virtual Task<Status> rotate_key(bool is_forced) = 0;
+    virtual NodeDirectory& get_directory() = 0;
 };
 
 std::unique_ptr<ControllerNode> make_controller_node(ControllerOptions options);

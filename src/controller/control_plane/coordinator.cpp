@@ -4,15 +4,18 @@
 
 #include "common/failure_timer.h"
 #include "common/mutation.h"
+#include "controller/control_plane/deletion_service.h"
 #include "controller/control_plane/election.h"
+#include "controller/control_plane/encryption_service.h"
 #include "controller/control_plane/hold_service.h"
+#include "controller/control_plane/snapshot_service.h"
 #include "controller/control_plane/source_monitor.h"
 #include "controller/control_plane/topology_discovery.h"
 
 namespace vdarray {
 
 Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, AccessMonitor& bucket_access,
-                         BucketGuard& bucket_guard, ObjectStore& unprotected_store,
+                         BucketGuard& bucket_guard, ObjectStore& unprotected_store, KeyManager& keys,
                          std::function<void(Status)> on_fatal_error)
     : bucket_guard_(bucket_guard),
       runtime_(runtime),
@@ -20,6 +23,7 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
       index_(context.controller.index),
       on_fatal_error_(std::move(on_fatal_error)),
       bucket_access_(bucket_access),
+      keys_(keys),
       fitness_(config_.array),
       workers_(context),
       placement_(runtime.executor, context, workers_),
@@ -38,6 +42,7 @@ Coordinator::Coordinator(const Runtime& runtime, const WorkerContext& context, A
                        catalog_, clone_detector_),
       restarts_({runtime.replace_object_store(unprotected_store), config_, bucket_guard, drives_, peer_, workers_,
                  catalog_, clone_detector_}),
+      traffic_({runtime, context, peer_, collector_, catalog_.get_snapshot(), view_}),
       role_tasks_(runtime.executor),
       peer_requests_(runtime.executor),
       tasks_(runtime.executor) {
@@ -149,6 +154,10 @@ Status Coordinator::check_array_id() const {
 }
 
 Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
+    if (!catalog_.get_snapshot()) {
+        const Status status = co_await keys_.check_stored_catalog(drives_.get_catalog_drive_group(), survey.array_id);
+        if (!status.ok()) co_return on_fatal_error_(status);
+    }
     change_state([](PeerState& state) { state.role = ControllerRole::kCandidate; });
     catalog_takeover_.record_promise({.epoch = survey.catalog_epoch});
     Result<RecoveredShard> shard =
@@ -172,8 +181,8 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     spdlog::info("leading view {}", view_.get_counter());
     catalog_problem_.clear();
     pending_change_ = RoleChange::kNone;
-    leadership_.emplace(Leadership::Options{runtime_.executor, config_, index_, view_, catalog_, peer_, workers_,
-                                            placement_, log_mover_, [this] { return get_status(); }});
+    leadership_.emplace(Leadership::Options{runtime_.executor, config_, index_, view_, catalog_, peer_, placement_,
+                                            log_mover_, [this] { return get_status(); }});
     change_state([this](PeerState& state) {
         state.role = ControllerRole::kLeader;
         state.view = view_;
@@ -183,6 +192,10 @@ Task<> Coordinator::try_to_lead(const DriveSurvey& survey) {
     role_tasks_.spawn(admit_follower());
     role_tasks_.spawn(
         run_hold_service(runtime_.replace_object_store(catalog_store_), catalog_, [this] { return get_status(); }));
+    role_tasks_.spawn(run_snapshot_barriers(catalog_, workers_, collector_));
+    role_tasks_.spawn(run_snapshot_schedules(catalog_, collector_));
+    role_tasks_.spawn(run_deletion_service(catalog_, workers_, collector_, drives_));
+    role_tasks_.spawn(run_encryption_service(keys_, catalog_, [this] { return get_status(); }));
     role_tasks_.spawn(release_source_when_copied(catalog_, [this] { return get_status(); }));
 }
 
@@ -202,6 +215,8 @@ Task<Result<Catalog>> Coordinator::load_catalog(const Root& root) {
 }
 
 void Coordinator::apply_catalog(const Catalog& catalog) {
+    if (const Status status = keys_.load_data_keys(catalog); !status.ok()) on_fatal_error_(status);
+    drives_.set_erasure_required(catalog.encryption.plaintext_stage == PlaintextStage::kInFreeSpace);
     registry_.apply_catalog(catalog);
     change_state([&](PeerState& state) {
         state.array_id = catalog.array_id;

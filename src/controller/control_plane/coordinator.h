@@ -9,42 +9,52 @@
 #include "controller/control_plane/bucket_verifier.h"
 #include "controller/control_plane/controller_node.h"
 #include "controller/control_plane/drive_registry.h"
+#include "controller/control_plane/event_exchange.h"
 #include "controller/control_plane/fill_rate_meter.h"
 #include "controller/control_plane/fitness_assessor.h"
+#include "controller/control_plane/key_manager.h"
 #include "controller/control_plane/leadership.h"
 #include "controller/control_plane/object_store_relay.h"
 #include "controller/control_plane/rejoin_backoff.h"
 #include "controller/control_plane/restart_verifier.h"
 #include "controller/control_plane/speed_monitor.h"
 #include "controller/control_plane/status_collector.h"
+#include "controller/control_plane/traffic_collector.h"
 
 namespace vdarray {
 
 class Coordinator final : public ControlPlane, PeerLink::Listener {
 public:
     Coordinator(const Runtime& runtime, const WorkerContext& context, AccessMonitor& bucket_access,
-                BucketGuard& bucket_guard, ObjectStore& unprotected_store, std::function<void(Status)> on_fatal_error);
+                BucketGuard& bucket_guard, ObjectStore& unprotected_store, KeyManager& keys,
+                std::function<void(Status)> on_fatal_error);
 
     Task<Result<CatalogSnapshot>> read_catalog() override { return catalog_.read(); }
     Task<Result<CatalogSnapshot>> update_catalog(CatalogUpdate update) override {
         return catalog_.update(std::move(update));
     }
     uint64_t get_allocated_size(ShardId shard, VolumeId volume) const override {
-        return collector_.get_allocated_size(shard, volume);
+        return collector_.get_volume_usage(shard, volume).block_count * kBlockSize;
     }
     Task<RestartVerdict> check_restart(RestartQuery query) override { return restarts_.check_restart(query); }
     void on_session_failure(Epoch view) override;
     void on_view_superseded(Epoch view) override;
 
     // See ControllerNode.
+    const Runtime& get_runtime() const { return runtime_; }
+    EventExchange& get_event_exchange() { return event_exchange_; }
+    TrafficCollector& get_traffic() { return traffic_; }
     Task<ArrayStatus> get_status();
     const CatalogSnapshot& get_cached_catalog() const { return catalog_.get_snapshot(); }
+    Task<CatalogSnapshot> wait_for_newer_catalog(uint64_t version);
+    auto get_snapshot_usage(ShardId shard) const { return workers_.get_snapshot_usage(shard); }
     Task<Result<size_t>> expand_array(std::vector<DriveNodeConfig> drives) {
         return registry_.expand_array(std::move(drives));
     }
     Status set_draining(bool is_draining);
     void force_takeover(ForceMode mode);
     Task<uint64_t> start_verification(bool is_quick);
+    Task<Status> rotate_key(bool is_forced);
 
 private:
     enum class RoleChange { kNone, kEndRole, kStandBy };  // Each implies the previous one.
@@ -63,6 +73,9 @@ private:
     Task<Result<EmptyReply>> serve(ReleaseShard request);
     auto serve(RelayObjectRequest request) { return catalog_store_.serve(std::move(request)); }
     auto serve(GetLogProgress request) { return restarts_.serve(request); }
+    auto serve(GetPendingEvents request) { return event_exchange_.serve(request); }
+    auto serve(GetVolumeReport request) { return traffic_.serve(request); }
+    auto serve(GetTrafficHistory request) { return traffic_.serve(request); }
     auto serve(auto catalog_request) { return catalog_.serve(std::move(catalog_request)); }
     Status check_shard_command(Epoch view, ShardId shard) const;
 
@@ -107,6 +120,7 @@ private:
     ControllerIndex index_;
     std::function<void(Status)> on_fatal_error_;
     AccessMonitor& bucket_access_;
+    KeyManager& keys_;
     FitnessAssessor fitness_;
     WorkerPool workers_;
     ShardPlacement placement_;
@@ -141,6 +155,8 @@ private:
     std::string stale_log_problem_;  // Once it is set, this process stays in standby.
     Condition changed_;
 
+    TrafficCollector traffic_;
+    EventExchange event_exchange_{peer_};
     std::optional<Leadership> leadership_;
     TaskScope role_tasks_;  // Cancelled when the role ends.
     TaskScope peer_requests_;

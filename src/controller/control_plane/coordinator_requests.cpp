@@ -38,6 +38,12 @@ void Coordinator::on_peer_message(Channel& channel, const Message& message) {
             return serve_request<RelayObjectRequest>(channel, message);
         case MessageType::kGetLogProgress:
             return serve_request<GetLogProgress>(channel, message);
+        case MessageType::kGetPendingEvents:
+            return serve_request<GetPendingEvents>(channel, message);
+        case MessageType::kGetVolumeReport:
+            return serve_request<GetVolumeReport>(channel, message);
+        case MessageType::kGetTrafficHistory:
+            return serve_request<GetTrafficHistory>(channel, message);
         case MessageType::kForceTakeover:
             return receive_force_takeover(channel, message);
         default:
@@ -123,7 +129,9 @@ Task<Result<ControllerReport>> Coordinator::serve(GetReport /*request*/) {
                        : report.shards.empty() ? ControllerState::kDrained
                                                : ControllerState::kDraining;
     controller.bucket_identity = bucket_guard_.get_identity();
+    controller.key_file = keys_.get_file_status();
     controller.is_leader = state_.is_leader();
+    controller.traffic = traffic_.get_status();
     controller.fitness = state_.fitness;
     controller.reachable_slots = collector_.get_reachable_slots();
     controller.late_percentage = speed_.get_lateness().late_percentage;
@@ -158,6 +166,13 @@ Task<> Coordinator::run_fill_measurement() {
     }
 }
 
+Task<CatalogSnapshot> Coordinator::wait_for_newer_catalog(uint64_t version) {
+    if (catalog_.get_snapshot()->version <= version) {
+        co_await catalog_.get_changed().wait_for(config_.array.heartbeat_interval);
+    }
+    co_return catalog_.get_snapshot();
+}
+
 Task<uint64_t> Coordinator::start_verification(bool is_quick) {
     const VerifyStrips request{runtime_.random.generate_id(), is_quick};
     for (size_t drive = 0; drive < drives_.get_drive_group_count() * kDriveGroupSize; ++drive) {
@@ -172,6 +187,10 @@ Task<uint64_t> Coordinator::start_verification(bool is_quick) {
         co_await sleep_for(config_.array.heartbeat_interval);
     }
     co_return request.id;
+}
+
+Task<Status> Coordinator::rotate_key(bool is_forced) {
+    co_return co_await keys_.adopt_newest_key(catalog_, co_await get_status(), is_forced);
 }
 
 Task<ArrayStatus> Coordinator::get_status() {

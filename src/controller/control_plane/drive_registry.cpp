@@ -250,6 +250,7 @@ Task<Status> DriveRegistry::probe_new_drives(Config config, size_t first_drive_g
     const auto directory = std::make_shared<NodeDirectory>(config, identity.role, identity.index, identity.process_id);
     directory->set_array_id(identity.array_id);
     directory->set_last_view(identity.last_view);
+    directory->set_secrets(directory_.get_secrets());
     Runtime runtime = runtime_;
     runtime.directory = directory.get();
     const Instant deadline = runtime.executor.get_time() + 3 * config.array.failure_timeout;

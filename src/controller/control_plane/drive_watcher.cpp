@@ -1,5 +1,7 @@
 #include "controller/control_plane/drive_watcher.h"
 
+#include <numeric>
+
 #include "rpc/handshake.h"
 
 namespace vdarray {
@@ -56,6 +58,7 @@ DriveHeartbeat DriveWatcher::make_heartbeat() const {
     heartbeat.presence->has_recent_fault = has_recent_fault();
     heartbeat.presence->may_write_tokens = may_write_tokens_;
     heartbeat.presence->has_detected_clone = has_detected_clone_;
+    heartbeat.must_erase_free_space = is_erasure_required_;
     heartbeat.presence->last_view = runtime_.directory->get_identity().last_view;
     heartbeat.presence->node = config_.controllers[controller_];
     return heartbeat;

@@ -10,7 +10,7 @@ namespace vdarray {
 // What the drives know at one moment.
 struct DriveSurvey {
     bool is_complete = false;                // Every drive of the catalog's drive group answered.
-    bool has_catalog_quorum = false;         // A fence quorum of the catalog's group answered.
+    bool has_catalog_quorum = false;         // A fence quorum of the catalog's drive group answered.
     ArrayId array_id = 0;                    // The one that most drives report.
     bool has_array_quorum = false;           // A write quorum reports it.
     Epoch catalog_epoch;                     // The highest promised.
@@ -31,6 +31,7 @@ public:
     // `cause` is the drive's problem until it responds.
     void record_refusal_to_start(size_t drive, std::string cause);
     void set_presence(ControllerPresence presence);
+    void set_erasure_required(bool is_required) { is_erasure_required_ = is_required; }
     // These two replace that member of the presence, from the next heartbeat on.
     void set_partial_fitness(Fitness fitness) { presence_.partial_fitness = fitness; }
     void set_lateness(Lateness lateness) { presence_.lateness = lateness; }
@@ -68,6 +69,7 @@ private:
     ControllerPresence presence_;
     bool may_write_tokens_ = false;
     bool has_detected_clone_ = false;
+    bool is_erasure_required_ = false;  // See DriveHeartbeat::must_erase_free_space.
     std::vector<std::unique_ptr<DriveGroup>> drive_groups_;
     Instant contact_time_ = runtime_.executor.get_time();  // With any drive of the catalog's drive group.
     Instant fault_expiry_time_ = Instant::min();

@@ -16,9 +16,11 @@ Status renumber_pending_holds(Catalog& catalog, HoldId id) {
     const HoldId offset = catalog.next_hold_id - id;
     for (auto& [old_id, hold] : std::exchange(catalog.holds, {}))
         catalog.holds[old_id >= id && hold.state == HoldState::kPending ? old_id + offset : old_id] = hold;
-    for (auto& [volume_id, volume] : catalog.volumes) {
+    const auto renumber_limit = [&](Volume& volume) {
         if (const HoldId limit = volume.get_hold_id_limit(); limit > id) volume.set_hold_id_limit(limit + offset);
-    }
+    };
+    for (auto& [volume_id, volume] : catalog.volumes) renumber_limit(volume);
+    for (RecoverableVolume& deleted : catalog.recoverable_volumes) renumber_limit(deleted.volume);
     catalog.next_hold_id += offset;
     return {};
 }

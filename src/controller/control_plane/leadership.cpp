@@ -10,21 +10,12 @@ namespace {
 
 // A shard moves to the other controller only if this much of its load follows. The rest would be forwarded.
 constexpr double kMinMultipathShare = 0.9;
-constexpr size_t kMaxRecentDeletionCount = 1024;
 // Each attempt stalls the shard.
 constexpr Duration kLogMoveRetryDelay = 5s;
 
 // Reserved workers serve a fixed half of the shards, so a move would wake them. 0 disables balancing.
 uint64_t get_min_controller_load(const Config::Controller& settings) {
     return settings.reserve_failover_workers ? 0 : uint64_t{settings.balance_threshold} * settings.worker_count;
-}
-
-std::vector<DeletedVolume> list_droppable_volumes(const Catalog& catalog) {
-    std::vector<DeletedVolume> volumes;
-    for (const auto& [id, volume] : catalog.volumes) {
-        if (volume.is_deleting && !catalog.is_kept_for_hold(volume)) volumes.push_back({id, volume.shard});
-    }
-    return volumes;
 }
 
 }  // namespace
@@ -34,7 +25,6 @@ Leadership::Leadership(const Options& options)
       view_(options.view),
       catalog_(options.catalog),
       peer_(options.peer),
-      workers_(options.workers),
       local_shards_(options.local_shards),
       log_mover_(options.log_mover),
       get_status_(options.get_status),
@@ -47,7 +37,6 @@ Leadership::Leadership(const Options& options)
         placements_[shard] = {controller_, static_cast<ControllerIndex>(shard % kControllerCount)};
         tasks_.spawn(run_placement(shard));
     }
-    tasks_.spawn(run_deletions());
     tasks_.spawn(run_log_moves(options.config.array.heartbeat_interval));
     tasks_.spawn(log_mover_.run_retirements());
 }
@@ -235,43 +224,6 @@ Task<> Leadership::move_log(ShardId shard) {
         placements_[shard].next_log_move_time = tasks_.get_executor().get_time() + kLogMoveRetryDelay;
     }
     moving_log_.reset();
-}
-
-Task<> Leadership::run_deletions() {
-    while (true) {
-        const CatalogSnapshot catalog = catalog_.get_snapshot();
-        if (catalog->must_repeat_deletions || !list_droppable_volumes(*catalog).empty()) {
-            co_await delete_volumes(catalog);
-        } else {
-            co_await catalog_.get_changed().wait();
-        }
-    }
-}
-
-Task<> Leadership::delete_volumes(CatalogSnapshot catalog) {
-    // Every owner must refuse writes to a volume before it is dropped, or they would occupy space for ever.
-    while (follower_ && follower_->catalog_version < catalog->version) co_await states_changed_.wait();
-    const std::vector<DeletedVolume> deletions = list_droppable_volumes(*catalog);
-    std::vector<Task<IoResult>> drops;
-    const auto drop_volumes = [&](const std::vector<DeletedVolume>& volumes) {
-        for (const auto& [id, shard] : volumes) {
-            drops.push_back(workers_.submit({.operation = IoOperation::kDropVolume, .shard = shard, .volume = id}));
-        }
-    };
-    drop_volumes(deletions);
-    if (catalog->must_repeat_deletions) drop_volumes(catalog->recent_deletions);
-    co_await await_all(std::move(drops));
-    const CatalogUpdate remove_entries = [deletions](Catalog& updated) {
-        std::vector<DeletedVolume>& recent = updated.recent_deletions;
-        for (const DeletedVolume& volume : deletions) {
-            if (updated.volumes.erase(volume.id) > 0) recent.push_back(volume);
-            for (auto& [name, host] : updated.hosts) std::erase(host.granted_volumes, volume.id);
-        }
-        recent.erase(recent.begin(), recent.end() - std::min(recent.size(), kMaxRecentDeletionCount));
-        updated.must_repeat_deletions = false;
-        return Status();
-    };
-    while (!(co_await catalog_.update(remove_entries)).ok()) co_await sleep_for(100ms);
 }
 
 }  // namespace vdarray

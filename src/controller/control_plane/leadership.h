@@ -1,5 +1,5 @@
-// What the leader does during one view: it decides which controller owns each shard, moves logs after an
-// expansion, and completes volume deletions.
+// What the leader does during one view: it decides which controller owns each shard, and moves logs after an
+// expansion.
 #pragma once
 
 #include "controller/control_plane/log_mover.h"
@@ -18,7 +18,6 @@ public:
         Epoch view;
         CatalogService& catalog;
         PeerLink& peer;
-        const WorkerPool& workers;
         ShardPlacement& local_shards;
         LogMover& log_mover;
         std::function<Task<ArrayStatus>()> get_status;
@@ -56,14 +55,11 @@ private:
     bool can_move_log(ShardId shard) const;
     Task<> run_log_moves(Duration interval);
     Task<> move_log(ShardId shard);
-    Task<> run_deletions();
-    Task<> delete_volumes(CatalogSnapshot catalog);
 
     ControllerIndex controller_;
     Epoch view_;
     CatalogService& catalog_;
     PeerLink& peer_;
-    const WorkerPool& workers_;
     ShardPlacement& local_shards_;
     LogMover& log_mover_;
     std::function<Task<ArrayStatus>()> get_status_;

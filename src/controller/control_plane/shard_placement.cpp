@@ -83,7 +83,8 @@ bool ShardPlacement::follow_moved_log(ShardId shard, const Topology& topology) {
     return true;
 }
 
-// A worker sends a batch to each group in which it has a shard, so a second group would double its messages.
+// A worker sends a batch to each drive group in which it has a shard, so a second drive group would double its
+// messages.
 bool ShardPlacement::can_move(ShardId shard, size_t target, std::span<const LoadBalancer::Shard> placement) const {
     if (context_.get_worker_set(target) != context_.get_worker_set(shards_[shard].home)) return false;
     bool is_target_empty = true;

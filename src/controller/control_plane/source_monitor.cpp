@@ -52,6 +52,7 @@ Task<> release_source_when_copied(CatalogService& catalog, std::function<Task<Ar
     };
     while (!catalog.get_snapshot()->restore.needed_source_ids.empty()) {
         co_await sleep_for(kPollInterval);
+        if (catalog.get_snapshot()->event_log.source_id != 0) continue;
         const ArrayStatus status = co_await get_status();
         if (!std::ranges::all_of(status.drives, has_uploaded_every_strip) &&
             is_rule_enabled(Rule::kSourceNeededUntilCopied))

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "controller/pool_status.h"
+#include "controller/space_limits.h"
 
 namespace vdarray {
 
@@ -15,7 +16,6 @@ StatusCollector::StatusCollector(const Runtime& runtime, const Config& config, P
       drives_(drives),
       catalog_(catalog),
       missed_background_report_counts_(workers.get_background_threads().size()),
-      traffic_start_time_(runtime.executor.get_time()),
       refreshes_(runtime.executor),
       tasks_(runtime.executor) {
     tasks_.spawn(run_local_collection());
@@ -61,12 +61,6 @@ Task<> StatusCollector::run_local_collection() {
         } else {
             distribute_pool_space();
         }
-
-        const Instant now = runtime_.executor.get_time();
-        if (now - traffic_start_time_ < 1s) continue;
-        traffic_.publish_metrics(runtime_.metrics);
-        local_report_.controller.traffic =
-            std::exchange(traffic_, {}).make_status(now - std::exchange(traffic_start_time_, now));
     }
 }
 
@@ -106,11 +100,12 @@ Task<> StatusCollector::refresh_local_report() {
     std::set<VolumeId> attached_volumes;
     for (const WorkerReport& report : reports) {
         local_report_.shards.insert(local_report_.shards.end(), report.shards.begin(), report.shards.end());
-        attached_volumes.insert(report.attached_volumes.begin(), report.attached_volumes.end());
+        for (const auto& [volume, attachment] : *report.attachments) {
+            if (!attachment.expired()) attached_volumes.insert(volume);
+        }
         for (const HostPathList& paths : report.host_path_lists) {
             std::ranges::copy(*paths, std::back_inserter(local_report_.controller.host_paths));
         }
-        traffic_.merge(report.traffic);
         unreachable_slots_.push_back(report.unreachable_slots);
     }
     local_report_.controller.attached_volumes.assign(attached_volumes.begin(), attached_volumes.end());
@@ -174,29 +169,54 @@ Duration StatusCollector::estimate_restore_point_age(ShardId shard) const {
     return entry == oldest_uncopied_change_times_.end() ? 0s : runtime_.executor.get_time() - entry->second;
 }
 
-uint64_t StatusCollector::get_allocated_size(ShardId shard, VolumeId volume) const {
-    const auto count_blocks = [&](const ControllerReport& report) -> uint64_t {
-        const auto status = std::ranges::find(report.shards, shard, &ShardStatus::shard);
-        return status == report.shards.end() ? 0 : find_volume_usage(status->volumes, volume).block_count;
-    };
-    return std::max(count_blocks(local_report_), peer_report_ ? count_blocks(*peer_report_) : 0) * kBlockSize;
+VolumeUsage StatusCollector::get_volume_usage(ShardId shard, VolumeId volume) const {
+    const auto usages = volume_usages_.find(shard);
+    return usages != volume_usages_.end() ? find_volume_usage(usages->second, volume) : VolumeUsage{volume};
 }
 
 void StatusCollector::record_usage(const std::vector<ShardStatus>& shards) {
     for (const ShardStatus& shard : shards) {
-        if (shard.owner) shard_usages_[shard.shard] = shard.usage;
+        if (!shard.owner) continue;
+        shard_usages_[shard.shard] = shard.usage;
+        volume_usages_[shard.shard] = shard.volumes;
     }
+}
+
+std::vector<const ControllerReport*> StatusCollector::list_reports() const {
+    if (peer_report_) return {&local_report_, &*peer_report_};
+    return {&local_report_};
+}
+
+PoolSpace StatusCollector::get_pool_space() const {
+    SpaceUsage total;
+    for (const auto& [shard, usage] : shard_usages_) total.add_usage(usage);
+    return make_pool_space(config_, drives_.get_statuses(), std::move(total));
+}
+
+std::vector<VolumeId> StatusCollector::list_full_volumes(uint64_t capacity_bytes) const {
+    if (!catalog_) return {};
+    const FullVolumes full_volumes = find_full_volumes(*catalog_, capacity_bytes, [this](const Volume& volume) {
+        return get_volume_usage(volume.shard, volume.id).used_bytes;
+    });
+    std::vector<VolumeId> ids;
+    std::ranges::merge(full_volumes.at_quota, full_volumes.without_reservation, std::back_inserter(ids));
+    return ids;
 }
 
 void StatusCollector::distribute_pool_space() const {
     if (!have_workers_reported()) return;
-    SpaceUsage total;
-    for (const auto& [shard, usage] : shard_usages_) total.add_usage(usage);
-    PoolSpace pool = make_pool_space(config_, drives_.get_statuses(), std::move(total));
+    PoolSpace pool = get_pool_space();
+    pool.full_volumes = list_full_volumes(pool.capacity_bytes);
     std::vector<double> write_buffer_fills;
     for (const ShardStatus& shard : local_report_.shards) {
         write_buffer_fills.push_back(shard.write_buffer_fill);
         pool.controller_stored_bytes += shard.usage.stored_bytes;
+        ControllerBacklog& backlog = pool.controller_backlog;
+        ++backlog.shard_count;
+        backlog.flushable_bytes += shard.usage.unflushed_bytes - shard.usage.deferred_bytes;
+        backlog.replay_remaining_bytes += shard.replay_remaining_bytes;
+        if (shard.replay_remaining_bytes > 0)
+            backlog.replay_age = std::max(backlog.replay_age, shard.oldest_unflushed_age);
     }
     pool.write_buffer_scale = compute_write_buffer_scale(write_buffer_fills);
     workers_.post_to_all([pool](Worker& worker) { worker.set_pool_space(pool); });

@@ -29,7 +29,10 @@ public:
     const std::optional<ControllerReport>& get_peer_report() const { return peer_report_; }
     // For a shard that is between owners, from the report of the last one.
     Duration estimate_restore_point_age(ShardId shard) const;
-    uint64_t get_allocated_size(ShardId shard, VolumeId volume) const;
+    VolumeUsage get_volume_usage(ShardId shard, VolumeId volume) const;
+    PoolSpace get_pool_space() const;
+    // From the last reports of both controllers. Valid until the caller suspends.
+    std::vector<const ControllerReport*> list_reports() const;
     bool are_workers_linked_to_peer() const { return are_workers_linked_to_peer_; }
 
 private:
@@ -43,6 +46,7 @@ private:
     void record_restore_points(const std::vector<ShardStatus>& shards);
     bool have_workers_reported() const;
     void record_members(const std::vector<ShardStatus>& shards);
+    std::vector<VolumeId> list_full_volumes(uint64_t capacity_bytes) const;
     void distribute_pool_space() const;
 
     Runtime runtime_;
@@ -57,13 +61,12 @@ private:
     std::map<size_t, std::vector<SlotMask>> log_reader_unreachable_slots_;  // By background thread and drive group.
     std::optional<ControllerReport> peer_report_;
     std::map<ShardId, SpaceUsage> shard_usages_;  // The last known, also of shards that are between owners.
+    std::map<ShardId, std::vector<VolumeUsage>> volume_usages_;  // Likewise.
     std::map<ShardId, Instant> oldest_uncopied_change_times_;
     bool is_peer_silent_ = false;
     int missed_report_count_ = 0;
     std::vector<int> missed_background_report_counts_;  // By thread.
     bool are_workers_linked_to_peer_ = false;
-    TrafficMeter traffic_;
-    Instant traffic_start_time_;
     TaskScope refreshes_;
     TaskScope tasks_;
 };

@@ -1,6 +1,9 @@
 // The control thread's access to the workers. Each worker runs the calls in the order in which they were made.
 #pragma once
 
+#include <set>
+
+#include "controller/data_path/snapshot_requests.h"
 #include "controller/data_path/worker.h"
 
 namespace vdarray {
@@ -41,6 +44,29 @@ public:
             worker.submit(request, [promise](IoResult result) { promise.set_value(std::move(result)); });
             return promise.get_future();
         });
+    }
+
+    // See IoOperation::kEnforceCatalog.
+    Task<> enforce_catalog(std::set<ShardId> shards, uint64_t catalog_version) const {
+        std::vector<Task<IoResult>> requests;
+        requests.reserve(shards.size());
+        for (const ShardId shard : shards) {
+            requests.push_back(submit(
+                {.operation = IoOperation::kEnforceCatalog, .shard = shard, .catalog_version = catalog_version}));
+        }
+        co_await await_all(std::move(requests));
+    }
+
+    Task<Status> run_snapshot_barrier(SnapshotBarrier barrier) const {
+        Worker& worker = *context_.workers.front();
+        return run_task_on(worker.get_tasks(), [&worker, barrier = std::move(barrier)] {
+            return vdarray::run_snapshot_barrier(worker, barrier);
+        });
+    }
+
+    Task<Result<std::vector<SnapshotUsage>>> get_snapshot_usage(ShardId shard) const {
+        Worker& worker = *context_.workers.front();
+        return run_task_on(worker.get_tasks(), [&worker, shard] { return fetch_snapshot_usage(worker, shard); });
     }
 
 private:

@@ -4,31 +4,38 @@
 
 #include "io/async.h"
 #include "store/store.h"
+#include "store/version_tree.h"
 
 namespace vdarray {
 
 // The client reads of one shard that failed with kDataLoss. Each is repeated until it succeeds, which follows a repair,
-// an overwrite or the deletion of the volume.
+// an overwrite or the removal of the view.
 class FailedReads {
 public:
     explicit FailedReads(Executor& executor) : retries_(executor) {}
 
     // `store` must outlive this object.
-    void add_read(Store& store, VolumeId volume, uint64_t offset, uint32_t length) {
-        std::map<uint64_t, uint32_t>& ranges = volumes_[volume].ranges;
+    void add_read(Store& store, VolumeView view, uint64_t offset, uint32_t length) {
+        std::map<uint64_t, uint32_t>& ranges = entries_[view].ranges;
         const bool is_first = ranges.empty();
-        if (ranges.size() < kMaxRangesPerVolume) ranges.emplace(offset, length);
-        if (is_first) retries_.spawn(retry_reads(store, volume));
+        if (ranges.size() < kMaxRangesPerView) ranges.emplace(offset, length);
+        if (is_first) retries_.spawn(retry_reads(store, view));
     }
 
-    ShardRedundancy add_volumes(ShardRedundancy redundancy) const {
-        for (const auto& [volume, entry] : volumes_) redundancy.unreadable_volumes.push_back(volume);
+    ShardRedundancy add_views(ShardRedundancy redundancy, const VersionTree& tree) const {
+        for (const auto& [view, entry] : entries_) {
+            if (const OwnedView* owned = tree.find_view(view); view.is_head()) {
+                redundancy.unreadable_volumes.push_back(owned != nullptr ? owned->volume : view.branch);
+            } else if (redundancy.unreadable_snapshots.size() < ShardRedundancy::kMaxReportedSnapshotCount) {
+                redundancy.unreadable_snapshots.push_back(view);
+            }
+        }
         return redundancy;
     }
 
-    // True if no read of some listed volume has started at or after `time` and failed.
+    // True if no read of some listed dataset has started at or after `time` and failed.
     bool has_failure_before(Instant time) const {
-        return std::ranges::any_of(volumes_, [time](const auto& item) { return item.second.attempt_time < time; });
+        return std::ranges::any_of(entries_, [time](const auto& item) { return item.second.attempt_time < time; });
     }
 
 private:
@@ -37,24 +44,24 @@ private:
         Instant attempt_time = Instant::min();  // The start of the last retry that failed.
     };
 
-    static constexpr size_t kMaxRangesPerVolume = 64;
+    static constexpr size_t kMaxRangesPerView = 64;
     static constexpr Duration kRetryInterval = 2s;
 
-    Task<> retry_reads(Store& store, VolumeId volume) {
-        for (Entry& entry = volumes_[volume]; !entry.ranges.empty();) {
+    Task<> retry_reads(Store& store, VolumeView view) {
+        for (Entry& entry = entries_[view]; !entry.ranges.empty();) {
             const auto [offset, length] = *entry.ranges.begin();
             const Instant start_time = retries_.get_executor().get_time();
-            if ((co_await store.read(volume, offset, length)).ok()) {
-                entry.ranges.erase(offset);
-            } else {
+            if (absl::IsDataLoss((co_await store.read(view, offset, length)).status())) {
                 entry.attempt_time = start_time;
                 co_await sleep_for(kRetryInterval);
+            } else {
+                entry.ranges.erase(offset);
             }
         }
-        volumes_.erase(volume);
+        entries_.erase(view);
     }
 
-    std::map<VolumeId, Entry> volumes_;
+    std::map<VolumeView, Entry> entries_;
     TaskScope retries_;
 };
 

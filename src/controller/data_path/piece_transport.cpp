@@ -11,7 +11,7 @@ bool is_valid_request(const IoRequest& request) {
     const uint64_t max_length = request.operation == IoOperation::kWrite  ? kMaxRecordPayload
                                 : request.operation == IoOperation::kRead ? kMaxTransferSize
                                                                           : UINT64_MAX - request.offset;
-    return request.operation <= IoOperation::kDropVolume && request.length <= max_length &&
+    return request.operation <= IoOperation::kReleaseMarker && request.length <= max_length &&
            request.offset % kSectorSize == 0 && request.length % kSectorSize == 0 &&
            request.data.size() == (request.operation == IoOperation::kWrite ? request.length : 0);
 }
@@ -27,7 +27,8 @@ void PieceTransport::send_piece(Piece piece) {
     if (piece.id.epoch.get_controller() == context_.controller.index) return deliver_to_owner(std::move(piece));
     if (session_view_ == Epoch{}) return;
     Buffer data = std::move(piece.request.data);
-    peer_.send(ForwardedPiece{session_view_, std::move(piece)}, std::move(data));
+    const uint32_t checksum = compute_crc32c(data);
+    peer_.send(ForwardedPiece{session_view_, checksum, std::move(piece)}, std::move(data));
 }
 
 void PieceTransport::deliver_to_owner(Piece piece) {
@@ -73,7 +74,7 @@ void PieceTransport::receive_piece(Channel& channel, const Message& message) {
     Piece& piece = forwarded->piece;
     const ShardId shard = piece.id.shard;
     piece.request.data = Buffer::copy_from(message.attachment);
-    if (compute_crc32c(piece.request.data) != piece.data_checksum || !is_valid_request(piece.request) ||
+    if (compute_crc32c(piece.request.data) != forwarded->data_checksum || !is_valid_request(piece.request) ||
         shard >= kMaxShardCount || piece.id.controller != 1 - context_.controller.index ||
         piece.id.is_mutation != is_mutation(piece.request.operation)) {
         return channel.close(make_error(StatusCode::kDataLoss, "a forwarded request is corrupt"));

@@ -18,6 +18,7 @@ public:
     void reset();
     // Also removes revoked requests from behind the limits.
     void set_volume_limits(const Catalog& catalog);
+    auto count_throttled_requests() const { return scheduler_.count_throttled_requests(); }
 
     // Only on the shard's home.
     ShardRouter& get_router(ShardId shard);

@@ -33,13 +33,14 @@ Task<Result<std::vector<ListedSegment>>> list_manifest_segments(ChunkReader read
 }
 
 // Gives true if a forced takeover or an earlier format version has left unreadable sectors in the block map.
-Task<Result<bool>> scan_for_lost_sectors(ChunkReader reader, Bytes encoded_state) {
+Task<Result<bool>> scan_for_lost_sectors(ChunkReader reader, Bytes encoded_state,
+                                         std::shared_ptr<const VersionTree> tree) {
     const Result<RunList> runs = co_await load_runs(reader, decode_manifest_state(encoded_state));
     CO_RETURN_IF_ERROR(runs.status());
     if (!may_have_lost_sectors(*runs)) co_return false;
-    const Result<std::set<VolumeId>> volumes = co_await find_volumes_in_segments(reader, *runs, {});
-    CO_RETURN_IF_ERROR(volumes.status());
-    co_return !volumes->empty();
+    const Result<AffectedViews> datasets = co_await find_views_in_segments(reader, *runs, *tree, {});
+    CO_RETURN_IF_ERROR(datasets.status());
+    co_return !datasets->is_empty();
 }
 
 // A run's footer is written after all of its segments.
@@ -78,6 +79,7 @@ ShardHolds::ShardHolds(const Options& options)
 }
 
 void ShardHolds::apply_catalog(const Catalog& catalog) {
+    version_tree_ = catalog.version_tree;
     has_volume_with_lost_map_ = std::any_of(
         catalog.volumes.begin(), catalog.volumes.lower_bound(options_.address.lineage.lost_map_volume_limit),
         [&](const auto& entry) {
@@ -375,8 +377,9 @@ Task<Result<std::vector<ListedSegment>>> ShardHolds::read_segments(Bytes manifes
 
 Task<Result<bool>> ShardHolds::has_lost_sectors(Bytes manifest_state) const {
     const ChunkReader reader{*options_.background_thread.storage, options_.address};
-    co_return co_await run_task_on(*options_.background_thread.tasks,
-                                   [=] { return scan_for_lost_sectors(reader, manifest_state); });
+    co_return co_await run_task_on(*options_.background_thread.tasks, [=, tree = version_tree_] {
+        return scan_for_lost_sectors(reader, manifest_state, tree);
+    });
 }
 
 Task<Result<std::vector<ListedSegment>>> ShardHolds::list_whole_segments() const {

@@ -84,6 +84,7 @@ private:
 
     Options options_;
     std::map<HoldId, Entry> entries_;
+    std::shared_ptr<const VersionTree> version_tree_;
     bool has_volume_with_lost_map_ = false;  // See Lineage::lost_map_volume_limit.
     bool is_audit_requested_ = false;
     UnlistedHolds unlisted_holds_;

@@ -16,7 +16,7 @@ DriveLinks make_shared_links(Executor& executor, size_t drive_count) {
 
 }  // namespace
 
-ShardHost::Group::Group(const Options& options, size_t index, const DriveLinks& shared_links)
+ShardHost::DriveGroupLinks::DriveGroupLinks(const Options& options, size_t index, const DriveLinks& shared_links)
     : drives(
           options.runtime, options.config, index,
           [controller = options.controller.index] { return DriveHeartbeat{controller}; }, &shared_links),
@@ -32,11 +32,12 @@ ShardHost::ShardHost(const Options& options)
     : options_(options),
       shared_links_(make_shared_links(options.runtime.executor, kMaxDriveCount)),
       storage_(make_segment_storage(options.runtime, options.config, TrafficClass::kLowLatency, &shared_links_)),
+      cipher_(options.data_keys, options.runtime.random),
       write_cache_(options.runtime.executor),
       drive_groups_(kMaxDriveCount / kDriveGroupSize) {}
 
-ShardHost::Group& ShardHost::get_drive_group(size_t index) {
-    if (!drive_groups_[index]) drive_groups_[index] = std::make_unique<Group>(options_, index, shared_links_);
+ShardHost::DriveGroupLinks& ShardHost::get_drive_group(size_t index) {
+    if (!drive_groups_[index]) drive_groups_[index] = std::make_unique<DriveGroupLinks>(options_, index, shared_links_);
     return *drive_groups_[index];
 }
 
@@ -48,7 +49,7 @@ ShardHost::Shard& ShardHost::get_shard(ShardId id) {
 
 void ShardHost::acquire(ShardId id, Epoch view, size_t log_drive_group) {
     Shard& shard = get_shard(id);
-    if (Group& drive_group = get_drive_group(log_drive_group); shard.drive_group != &drive_group) {
+    if (DriveGroupLinks& drive_group = get_drive_group(log_drive_group); shard.drive_group != &drive_group) {
         release_without_flush(id);
         shard.drive_group = &drive_group;
     }
@@ -86,7 +87,8 @@ Task<> ShardHost::run_ownership(Shard& shard) {
 Task<> ShardHost::serve_until_lost(Shard& shard, RecoveredShard recovered) {
     shard.owner = std::make_unique<ShardOwner>(
         ShardOwner::Options{options_.runtime, options_.config, shard.drive_group->batcher, shard.takeover, *storage_,
-                            write_cache_, options_.background_threads, options_.catalog, options_.listener},
+                            cipher_, write_cache_, options_.background_threads, options_.bulk_read_threads,
+                            options_.catalog, options_.listener},
         std::move(recovered));
     options_.listener.on_shard_open({shard.id, shard.owner->get_epoch()});
     co_await shard.owner->wait_until_lost();

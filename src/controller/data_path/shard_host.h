@@ -3,6 +3,7 @@
 
 #include "controller/data_path/shard_owner.h"
 #include "controller/peer_messages.h"
+#include "encryption/block_cipher.h"
 
 namespace vdarray {
 
@@ -25,6 +26,8 @@ public:
         const Config& config;
         ControllerIdentity controller;
         std::span<const BackgroundThread> background_threads;
+        std::span<const BackgroundThread> bulk_read_threads;
+        const KeyRing& data_keys;
         const CatalogSnapshot& catalog;
         Listener& listener;
     };
@@ -62,8 +65,8 @@ public:
     std::vector<SlotMask> get_unreachable_slots() const;
 
 private:
-    struct Group {
-        Group(const Options& options, size_t index, const DriveLinks& shared_links);
+    struct DriveGroupLinks {
+        DriveGroupLinks(const Options& options, size_t index, const DriveLinks& shared_links);
 
         DriveGroup drives;
         AppendBatcher batcher;
@@ -72,7 +75,7 @@ private:
         Shard(const Options& options, ShardId id);
 
         ShardId id;
-        Group* drive_group = nullptr;  // That of the last assignment.
+        DriveGroupLinks* drive_group = nullptr;  // That of the last assignment.
         Takeover takeover;
         Epoch view;
         std::string problem;
@@ -83,7 +86,7 @@ private:
         TaskScope ownership;  // Has a task while the shard is assigned here.
     };
 
-    Group& get_drive_group(size_t index);
+    DriveGroupLinks& get_drive_group(size_t index);
     Shard& get_shard(ShardId id);
     Task<> run_ownership(Shard& shard);
     Task<> serve_until_lost(Shard& shard, RecoveredShard recovered);
@@ -93,8 +96,9 @@ private:
     Instant force_deadline_;
     DriveLinks shared_links_;  // For strip reads on the connections of `drive_groups_`.
     std::unique_ptr<SegmentStorage> storage_;
+    BlockCipher cipher_;
     WriteCache write_cache_;
-    std::vector<std::unique_ptr<Group>> drive_groups_;
+    std::vector<std::unique_ptr<DriveGroupLinks>> drive_groups_;
     std::vector<std::unique_ptr<Shard>> shards_;  // By shard id. Null if never assigned here.
 };
 

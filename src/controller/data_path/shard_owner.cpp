@@ -3,7 +3,8 @@
 #include <numeric>
 
 #include "common/mutation.h"
-#include "format/compression.h"
+#include "store/manifest.h"
+#include "store/record_encoder.h"
 
 namespace vdarray {
 namespace {
@@ -11,7 +12,7 @@ namespace {
 constexpr Duration kRootBackupDelay = 2s;
 constexpr Duration kAdmissionRetryInterval = 5ms;
 
-// The tails of all of a group's shards must fit in the part of a log device that is reserved for repair.
+// The tails of all of a drive group's shards must fit in the part of a log device that is reserved for repair.
 // Logs move one at a time, so the limit stays that of the original drive groups. A device can be smaller than this
 // controller's log.device_size.
 size_t compute_window_size(const Config& config, const Catalog& catalog, const DriveGroup& drives) {
@@ -25,19 +26,34 @@ size_t compute_window_size(const Config& config, const Catalog& catalog, const D
     return std::min<size_t>(kMaxUncommittedFragmentBytes, reserve / shards_per_drive_group);
 }
 
-RecordHeader make_header(const Piece& piece) {
+// Its payload size is an upper bound until encode_payload has run.
+RecordHeader make_header(const Piece& piece, bool is_encrypted) {
     const IoRequest& request = piece.request;
     return {.offset = request.offset,
             .length = request.length,
+            .is_encrypted = is_encrypted,
             .origin_session = piece.id.session,
             .origin_piece = piece.id.number,
-            .volume = request.volume,
-            .payload_checksum = piece.data_checksum,
+            .volume = request.get_view().branch,
             .origin_open_piece_span = piece.open_piece_span,
             .origin_controller = piece.id.controller,
             .operation = request.operation == IoOperation::kWrite       ? Operation::kWrite
                          : request.operation == IoOperation::kZeroRange ? Operation::kZeroRange
                                                                         : Operation::kDropVolume};
+}
+
+// Returns the highest generation whose marker a snapshot or a branch relies on.
+Generation find_last_marked_generation(const Catalog& catalog) {
+    Generation generation = 0;
+    for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
+        if (!snapshot.is_pending()) generation = std::max(generation, snapshot.generation);
+    }
+    for (const auto& [branch, origin] : catalog.branches.origins) generation = std::max(generation, origin.generation);
+    return generation;
+}
+
+IoResult make_read_failure(const Status& error) {
+    return {absl::IsNotFound(error) ? IoStatus::kNoVolume : IoStatus::kDataLoss};
 }
 
 std::vector<VolumeId> list_last_deletions(const Catalog& catalog, ShardId shard) {
@@ -58,6 +74,7 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
     : executor_(options.runtime.executor),
       catalog_(options.catalog),
       listener_(options.listener),
+      cipher_(options.cipher),
       background_threads_(options.background_threads),
       background_thread_number_(shard.root.shard / kControllerCount),
       applied_pieces_(shard.root.applied_pieces),
@@ -71,9 +88,9 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
       log_({options.runtime, options.batcher, options.takeover,
             compute_window_size(options.config, *catalog_, options.batcher.get_drives()), kRootBackupDelay},
            std::move(shard), *this),
+      barrier_(executor_, log_.get_queue(), [this] { admit_waiting_pieces(); }),
       failed_reads_(executor_),
       tasks_(executor_) {
-    last_appended_sequence_ = log_.get_queue().get_commit_sequence();
     const Root& root = log_.get_root();
     const Config::Controller& limits = options.config.controller;
     ShardAddress address{root.array_id, root.shard, catalog_->topology.original_drive_group_count, root.lineage};
@@ -83,9 +100,12 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
          .config = options.config,
          .log = *this,
          .storage = options.storage,
+         .cipher = options.cipher,
          .write_cache = options.write_cache,
          .background_threads = options.background_threads,
+         .bulk_read_threads = options.bulk_read_threads,
          .address = address,
+         .log_drive_group = options.batcher.get_drives().get_index(),
          .shard_count = catalog_->shard_count,
          .epoch = root.epoch,
          .checkpoint = root.checkpoint,
@@ -95,6 +115,12 @@ ShardOwner::ShardOwner(const Options& options, RecoveredShard shard)
     holds_.emplace(ShardHolds::Options{options.runtime, log_, *store_, address,
                                        options.background_threads[root.shard % options.background_threads.size()],
                                        catalog_->shard_count});
+    // A takeover from old log devices can have lost markers. New writes would then belong to existing snapshots.
+    if (const Generation flushed = get_checkpoint_generation(root.checkpoint);
+        flushed + 1 < catalog_->branches.next_generation) {
+        if (const Generation last = find_last_marked_generation(*catalog_); last > flushed)
+            barrier_.repeat_marker(last);
+    }
     apply_catalog();
     tasks_.spawn(deliver_early_results());
 }
@@ -111,9 +137,26 @@ Task<> ShardOwner::find_holds() {
 }
 
 void ShardOwner::apply_catalog() {
-    catalog_changed_.notify_all();
     holds_->apply_catalog(*catalog_);
     if (catalog_->restore.needed_source_ids.empty()) store_->forget_restore_sources();
+    store_->set_version_tree(catalog_->version_tree);
+    if (catalog_->encryption.plaintext_stage == PlaintextStage::kInSegments && cipher_.is_active() &&
+        plaintext_removal_ == PlaintextRemoval::kNotStarted) {
+        plaintext_removal_ = PlaintextRemoval::kFlushing;
+        tasks_.spawn(remove_plaintext());
+    }
+    catalog_changed_.notify_all();
+    start_pieces(std::exchange(deferred_mutations_, {}));
+}
+
+bool ShardOwner::needs_later_catalog(const IoRequest& request) const {
+    const VersionTree& tree = get_version_tree();
+    return !tree.can_resolve_view(request.view) || !tree.can_resolve_view(request.base_view);
+}
+
+bool ShardOwner::must_defer_mutation(const Piece& piece) const {
+    return (piece.is_retry && is_replaying_headers_) || needs_later_catalog(piece.request) ||
+           overlaps_earlier_piece(piece, deferred_mutations_);
 }
 
 void ShardOwner::submit(Piece piece) {
@@ -134,14 +177,15 @@ void ShardOwner::start_pieces(std::vector<Piece> pieces) {
 }
 
 void ShardOwner::start_piece(Piece piece) {
+    if (is_control_operation(piece.request.operation)) return tasks_.spawn(serve_control_request(std::move(piece)));
     load_.record_piece(piece);
     if (!are_mutations_waiting()) record_mutation_progress();
     if (piece.request.operation == IoOperation::kEnforceCatalog) {
         tasks_.spawn(enforce_catalog(std::move(piece)));
     } else if (!piece.id.is_mutation) {
         tasks_.spawn(serve_read(std::move(piece)));
-    } else if (is_replaying_headers_ && (piece.is_retry || overlaps_earlier_piece(piece, deferred_retries_))) {
-        deferred_retries_.push_back(std::move(piece));
+    } else if (must_defer_mutation(piece)) {
+        deferred_mutations_.push_back(std::move(piece));
     } else if (!waiting_pieces_.empty() || !try_to_admit(piece)) {
         waiting_pieces_.push_back(std::move(piece));
         admit_waiting_pieces();
@@ -149,8 +193,8 @@ void ShardOwner::start_piece(Piece piece) {
 }
 
 void ShardOwner::cancel_waiting_piece(const PieceId& id) {
-    if (const auto retry = std::ranges::find(deferred_retries_, id, &Piece::id); retry != deferred_retries_.end())
-        retry->is_cancelled = true;
+    const auto deferred = std::ranges::find(deferred_mutations_, id, &Piece::id);
+    if (deferred != deferred_mutations_.end()) deferred->is_cancelled = true;
     const auto piece = std::ranges::find(waiting_pieces_, id, &Piece::id);
     if (piece == waiting_pieces_.end()) return;
     waiting_pieces_.erase(piece);
@@ -175,19 +219,25 @@ void ShardOwner::record_mutation_progress() {
 
 void ShardOwner::discard_waiting_pieces(ControllerIndex controller) {
     const auto is_discarded = [controller](const Piece& piece) { return piece.id.controller == controller; };
-    std::erase_if(deferred_retries_, is_discarded);
+    std::erase_if(deferred_mutations_, is_discarded);
     std::erase_if(waiting_pieces_, is_discarded);
     start_pieces(confirmations_.discard_pieces(controller));
 }
 
 void ShardOwner::admit_waiting_pieces() {
+    // Writes that wait for space must not block the records that free it.
+    if (!waiting_pieces_.empty() && is_waiting_for_space()) {
+        std::erase_if(waiting_pieces_, [this](Piece& piece) {
+            return piece.request.operation == IoOperation::kDropVolume && try_to_admit(piece);
+        });
+    }
     while (!waiting_pieces_.empty() && try_to_admit(waiting_pieces_.front())) waiting_pieces_.pop_front();
     if (waiting_pieces_.empty() || admission_timer_.is_pending()) return;
     admission_timer_.start(kAdmissionRetryInterval, [this] { admit_waiting_pieces(); });
 }
 
 void ShardOwner::report_mutation_result(const PieceId& id, IoResult result) {
-    if (result.status != IoStatus::kCancelled && result.status != IoStatus::kNeedsConfirmation)
+    if (id.is_mutation && result.status != IoStatus::kCancelled && result.status != IoStatus::kNeedsConfirmation)
         record_mutation_progress();
     result.local_mutation_count = confirmations_.get_local_mutation_count();
     result.refusal_version = writers_.get_refusal_version();
@@ -209,10 +259,11 @@ double ShardOwner::get_backpressure() const {
 }
 
 bool ShardOwner::try_to_admit(Piece& piece) {
-    if (get_backpressure() >= 1) return false;
+    if (get_backpressure() >= 1 || !barrier_.try_prepare_append()) return false;
     std::optional<IoResult> result = find_early_result(piece);
+    if (result && result->status == IoStatus::kNoSpace && is_waiting_for_space()) return false;
     if (!result) {
-        const RecordHeader header = make_header(piece);
+        const RecordHeader header = make_header(piece, cipher_.is_active() && !piece.request.data.empty());
         if (!log_.get_queue().has_room_for(header)) return false;
         // This check must be where the order of writes is decided.
         const uint64_t token = writers_.admit_write(piece.request.volume, piece.request.writer, executor_.get_time());
@@ -220,10 +271,9 @@ bool ShardOwner::try_to_admit(Piece& piece) {
             highest_request_catalog_version_ =
                 std::max(highest_request_catalog_version_, piece.request.catalog_version);
             Record record{header, std::move(piece.request.data)};
-            // A busy worker leaves compression to flush.
-            if (!log_.get_queue().is_behind_schedule()) compress_record(record);
+            encode_payload(record, cipher_, encrypted_payloads_,
+                           /*defers_compression=*/log_.get_queue().is_behind_schedule());
             log_.get_queue().append(std::move(record));
-            ++last_appended_sequence_;
             return true;
         }
         result = {.status = IoStatus::kNeedsProof, .proof_token = token};
@@ -240,13 +290,17 @@ std::optional<IoResult> ShardOwner::find_early_result(const Piece& piece) {
     if (piece.is_cancelled) return IoResult{.status = IoStatus::kCancelled};
     if (request.operation == IoOperation::kDropVolume) return std::nullopt;
     if (!access_.is_request_allowed(*catalog_, request)) return IoResult{.status = IoStatus::kNoVolume};
-    if (request.operation == IoOperation::kWrite && store_->is_full()) return IoResult{.status = IoStatus::kNoSpace};
+    if (!request.view.is_head() || get_version_tree().is_view_removed(request.get_view()))
+        return IoResult{.status = IoStatus::kNoVolume};
+    if (request.operation == IoOperation::kWrite &&
+        (store_->is_full() || std::ranges::binary_search(full_volumes_, request.volume)))
+        return IoResult{.status = IoStatus::kNoSpace};
     return std::nullopt;
 }
 
 Task<> ShardOwner::enforce_catalog(Piece piece) {
     while (catalog_->version < piece.request.catalog_version) co_await catalog_changed_.wait();
-    const Sequence last_sequence = last_appended_sequence_;
+    const Sequence last_sequence = log_.get_queue().get_last_sequence();
     while (log_.get_queue().get_commit_sequence() < last_sequence) co_await sleep_for(1ms);
     co_await confirm_epoch();
     listener_.on_piece_result(piece.id, {});
@@ -261,14 +315,17 @@ void ShardOwner::on_commit(Record record) {
     }
     crossing_writes_.add_record(header);
     store_->apply(std::move(record));
+    barrier_.record_commit(header);
     admit_waiting_pieces();
+    if (header.operation == Operation::kMarker) return;
     report_mutation_result(
         {header.origin_controller, header.origin_session, header.shard, header.epoch, true, header.origin_piece}, {});
 }
 
+// The records that a branch inherits precede a committed marker, so every later takeover recovers them.
 bool ShardOwner::depends_on_unrepaired_record(const IoRequest& request) const {
     return std::ranges::any_of(unrepaired_headers_, [&](const RecordHeader& header) {
-        return header.volume == request.volume &&
+        return header.operation != Operation::kMarker && header.volume == request.get_view().branch &&
                (header.operation == Operation::kDropVolume || request.operation != IoOperation::kRead ||
                 (header.offset < request.offset + request.length && request.offset < header.offset + header.length));
     });
@@ -276,6 +333,8 @@ bool ShardOwner::depends_on_unrepaired_record(const IoRequest& request) const {
 
 Task<> ShardOwner::serve_read(Piece piece) {
     const IoRequest& request = piece.request;
+    const VolumeView view = request.get_view();
+    while (needs_later_catalog(request)) co_await catalog_changed_.wait();
     while (log_.has_unrepaired_tail() && is_replaying_headers_) co_await sleep_for(kAdmissionRetryInterval);
     if (depends_on_unrepaired_record(request)) {
         co_await sleep_for(0ns);  // The listener must not be called from inside submit().
@@ -286,13 +345,16 @@ Task<> ShardOwner::serve_read(Piece piece) {
     IoResult result;
     if (request.operation == IoOperation::kRead) {
         const Sequence start_sequence = crossing_writes_.get_last_sequence();
-        Result<Buffer> data = co_await store_->read(request.volume, request.offset, request.length);
-        if (!data.ok()) failed_reads_.add_read(*store_, request.volume, request.offset, request.length);
-        result = data.ok() ? IoResult{.data = *std::move(data)} : IoResult{IoStatus::kDataLoss};
+        const TrafficClass traffic_class = piece.is_backlogged ? TrafficClass::kBulk : TrafficClass::kLowLatency;
+        Result<Buffer> data = co_await store_->read(view, request.offset, request.length, traffic_class);
+        if (absl::IsDataLoss(data.status())) failed_reads_.add_read(*store_, view, request.offset, request.length);
+        result = data.ok() ? IoResult{.data = *std::move(data)} : make_read_failure(data.status());
         result.version = crossing_writes_.get_read_version(request, start_sequence);
     } else {
-        auto extents = co_await store_->get_allocation(request.volume, request.offset, request.length);
-        result = extents.ok() ? IoResult{.extents = *std::move(extents)} : IoResult{IoStatus::kDataLoss};
+        auto extents = co_await (request.operation == IoOperation::kGetChanges
+                                     ? store_->get_changes(view, request.base_view, request.offset, request.length)
+                                     : store_->get_allocation(view, request.offset, request.length));
+        result = extents.ok() ? IoResult{.extents = *std::move(extents)} : make_read_failure(extents.status());
     }
     if (is_rule_enabled(Rule::kConfirmEpochBeforeRead)) {
         co_await confirmation;
@@ -304,6 +366,28 @@ Task<> ShardOwner::serve_read(Piece piece) {
     listener_.on_piece_result(piece.id, std::move(result));
 }
 
+// A request that was repeated for a new owner can find its marker in the recovered log.
+bool ShardOwner::can_order_marker(Generation generation) const {
+    return !is_replaying_headers_ && generation > store_->get_generation() && barrier_.can_order_marker(generation) &&
+           get_backpressure() < 1;
+}
+
+Task<> ShardOwner::serve_control_request(Piece piece) {
+    const IoRequest& request = piece.request;
+    const Generation generation = request.view.generation;
+    IoResult result;
+    if (request.operation == IoOperation::kGetSnapshotUsage) {
+        result.data = Buffer::copy_from(encode(store_->get_snapshot_usages()));
+    } else if (request.operation == IoOperation::kReleaseMarker) {
+        if (!co_await barrier_.release_writes(generation)) result.status = IoStatus::kCancelled;
+    } else if (!can_order_marker(generation) || !log_.describe_stall().empty()) {
+        result.status = IoStatus::kCancelled;
+    } else if (request.operation == IoOperation::kOrderMarker) {
+        barrier_.order_marker(generation, request.hold_timeout_ms * 1ms);
+    }
+    add_early_result(piece.id, std::move(result));
+}
+
 // Runs within the executor's iteration. After a failover a host's whole backlog needs a proof, and one window of
 // refusals per iteration would hold up its first admitted write for over a second.
 Task<> ShardOwner::deliver_early_results() {
@@ -311,6 +395,17 @@ Task<> ShardOwner::deliver_early_results() {
         while (early_results_.empty()) co_await early_result_added_.wait();
         for (auto& [id, result] : std::exchange(early_results_, {})) report_mutation_result(id, std::move(result));
     }
+}
+
+Task<> ShardOwner::remove_plaintext() {
+    const Sequence last_plaintext_sequence = log_.get_queue().get_last_sequence();
+    do {
+        co_await sleep_for(kAdmissionRetryInterval);
+    } while (log_.get_queue().get_commit_sequence() < last_plaintext_sequence);
+    co_await log_.flush();
+    plaintext_removal_ = PlaintextRemoval::kRewritingSegments;
+    co_await store_->wait_until_plaintext_is_deleted();
+    plaintext_removal_ = PlaintextRemoval::kComplete;
 }
 
 const BackgroundThread& ShardOwner::select_background_thread() {
@@ -336,7 +431,7 @@ Task<> ShardOwner::scan_recovered_headers(HeaderConsumer consumer) {
     unrepaired_headers_ = std::move(*unrepaired_headers);
     is_replaying_headers_ = false;
     for (const RecordHeader& header : std::exchange(deferred_headers_, {})) applied_pieces_.add_record(header);
-    start_pieces(std::exchange(deferred_retries_, {}));
+    start_pieces(std::exchange(deferred_mutations_, {}));
 }
 
 Task<std::vector<Record>> ShardOwner::read_records(std::vector<Sequence> sequences) {
@@ -365,7 +460,7 @@ Task<> ShardOwner::commit_checkpoint(Checkpoint checkpoint) {
 Task<> ShardOwner::confirm_epoch() { co_await log_.get_queue().confirm_epoch(); }
 
 bool ShardOwner::has_open_mutations() const {
-    return log_.get_queue().has_uncommitted_records() || !waiting_pieces_.empty() || !deferred_retries_.empty();
+    return log_.get_queue().has_uncommitted_records() || !waiting_pieces_.empty() || !deferred_mutations_.empty();
 }
 
 ShardWait ShardOwner::get_wait() const {
@@ -406,14 +501,18 @@ ShardStatus ShardOwner::get_status() const {
             .write_buffer_fill = store.write_buffer_fill,
             .backpressure = std::max(log_.get_backpressure(), store_->get_backpressure()),
             .is_full = store.is_full,
-            .redundancy = failed_reads_.add_volumes(store.redundancy),
+            .redundancy = failed_reads_.add_views(store.redundancy, get_version_tree()),
             .has_inherited_records = log_.has_inherited_records(),
             .lagging_member_mask = log_.get_root().get_lagging_slots(),
             .load = load_.get_load(),
             .outage = log_.get_outage(),
             .holds = holds_->get_status(),
             .lost_map_volume_limit = log_.get_root().lineage.lost_map_volume_limit,
-            .wait = get_wait()};
+            .wait = get_wait(),
+            .snapshot_bytes = store.snapshot_bytes,
+            .plaintext_bytes = store.plaintext_bytes +
+                               (plaintext_removal_ <= PlaintextRemoval::kFlushing ? store.usage.unflushed_bytes : 0),
+            .is_plaintext_removed = plaintext_removal_ == PlaintextRemoval::kComplete};
 }
 
 }  // namespace vdarray

@@ -8,10 +8,12 @@
 #include "controller/data_path/confirmation_queue.h"
 #include "controller/data_path/failed_reads.h"
 #include "controller/data_path/load_meter.h"
+#include "controller/data_path/shard_barrier.h"
 #include "controller/data_path/shard_holds.h"
 #include "controller/data_path/split_read.h"
 #include "controller/data_path/writer_table.h"
 #include "log/shard_log.h"
+#include "store/payload_arena.h"
 
 namespace vdarray {
 
@@ -31,8 +33,10 @@ public:
         AppendBatcher& batcher;
         Takeover& takeover;
         SegmentStorage& storage;
+        BlockCipher& cipher;
         WriteCache& write_cache;
         std::span<const BackgroundThread> background_threads;
+        std::span<const BackgroundThread> bulk_read_threads;
         const CatalogSnapshot& catalog;  // Not null. Changes as the worker receives newer ones.
         Listener& listener;
     };
@@ -50,7 +54,10 @@ public:
     // Holds new writes and flushes every record. After half of array.failure_timeout, it gives up and writes resume.
     Task<> empty_log();
     Future<> wait_until_lost() const { return log_.wait_until_lost(); }
-    void set_pool_space(const PoolSpace& space) { store_->set_pool_space(space); }
+    void set_pool_space(const PoolSpace& space) {
+        full_volumes_ = space.full_volumes;
+        store_->set_pool_space(space);
+    }
     // Called when Options::catalog has changed.
     void apply_catalog();
     ShardStatus get_status() const;
@@ -88,12 +95,21 @@ private:
     Task<> enforce_catalog(Piece piece);
     bool has_open_mutations() const;
     ShardWait get_wait() const;
+    const VersionTree& get_version_tree() const { return *catalog_->version_tree; }
+    bool needs_later_catalog(const IoRequest& request) const;
+    bool must_defer_mutation(const Piece& piece) const;
+    bool is_waiting_for_space() const { return store_->is_full() && catalog_->can_reclaim_space(); }
     Task<> serve_read(Piece piece);
+    bool can_order_marker(Generation generation) const;
+    Task<> serve_control_request(Piece piece);
     Task<> deliver_early_results();
+    Task<> remove_plaintext();
 
     Executor& executor_;
     const CatalogSnapshot& catalog_;
     Listener& listener_;
+    BlockCipher& cipher_;
+    PayloadArena encrypted_payloads_;
     const std::span<const BackgroundThread> background_threads_;
     size_t background_thread_number_;
     AppliedPieceTable applied_pieces_;
@@ -101,15 +117,16 @@ private:
     ConfirmationQueue confirmations_;
     CrossingWriteTable crossing_writes_;
     LoadMeter load_;
+    std::vector<VolumeId> full_volumes_;  // See PoolSpace.
     AccessCache access_;
     Condition catalog_changed_;
     uint64_t highest_request_catalog_version_ = 0;  // The other controller can know a new size before this worker does.
-    Sequence last_appended_sequence_ = 0;
 
     // Until the recovered headers are in applied_pieces_, newer records and retried pieces wait.
     bool is_replaying_headers_;
     std::vector<RecordHeader> deferred_headers_;
-    std::vector<Piece> deferred_retries_;  // And the later mutations that overlap one of these, in arrival order.
+    // Those retries, the mutations that need a later catalog, and the later ones that overlap either, in arrival order.
+    std::vector<Piece> deferred_mutations_;
     std::vector<RecordHeader> unrepaired_headers_;  // See RecoveredShard.
 
     Duration max_write_hold_;
@@ -122,7 +139,11 @@ private:
     Instant mutation_progress_time_;         // Of the last result, or of the arrival that ended an idle period.
     std::list<Instant> read_arrival_times_;  // Of the open reads, ascending.
 
+    enum class PlaintextRemoval { kNotStarted, kFlushing, kRewritingSegments, kComplete };
+    PlaintextRemoval plaintext_removal_ = PlaintextRemoval::kNotStarted;
+
     ShardLog log_;
+    ShardBarrier barrier_;
     std::unique_ptr<Store> store_;
     FailedReads failed_reads_;
     std::optional<ShardHolds> holds_;

@@ -1,7 +1,5 @@
 #include "controller/data_path/shard_router.h"
 
-#include "common/checksum.h"
-
 namespace vdarray {
 namespace {
 
@@ -11,6 +9,8 @@ constexpr uint64_t kMaxLaneCost = 1 * kMiB;
 constexpr Duration kMaxMutationAge = 50ms;
 // A sparse flow with less than this open ignores those bounds, so that it never waits behind a bulk transfer.
 constexpr uint64_t kGuaranteedFlowCost = 16 * kKiB;
+// Sparse flows alone can keep a slow shard above kMaxMutationAge, and must not starve the backlogged ones.
+constexpr uint64_t kGuaranteedBacklogCost = 128 * kKiB;
 // Bounds the bitmap that a root keeps for retries.
 constexpr size_t kMaxMutationSpan = 4096;
 constexpr size_t kMaxReadSpan = 256 * 1024;  // Bounds the entries of answered reads behind one that waits.
@@ -18,10 +18,6 @@ constexpr size_t kMaxPartialWriteCount = 4096;
 // Removing cancelled requests scans all flows, so with many flows several closed connections share one scan.
 constexpr size_t kMaxScannedFlowsPerConnection = 4;
 constexpr Duration kMaxRemovalDelay = 50ms;
-
-Instant get_client_arrival_time(const RoutedRequest& request) {
-    return request.io.arrival_time.value_or(request.arrival_time);
-}
 
 bool is_connection_open(const RoutedRequest& request, Instant now) {
     return !request.io.close_monitor || request.io.close_monitor->query_state(now) == CloseMonitor::State::kOpen;
@@ -41,6 +37,8 @@ ShardRouter::ShardRouter(const Runtime& runtime, ControllerIndex controller, Req
 
 void ShardRouter::submit(IoRequest request, Callback<IoResult> on_complete) {
     auto routed = std::make_shared<RoutedRequest>(std::move(request), std::move(on_complete), executor_->get_time());
+    // The writes that a barrier holds must not delay its release.
+    if (is_control_operation(routed->io.operation)) return start_piece(routed, {});
     if (!routed->applied_pieces.empty()) resume_partial_write(*routed);
     scheduler_->add_request(*this, std::move(routed));
 }
@@ -160,8 +158,10 @@ bool ShardRouter::can_start_piece(const Flow& flow) const {
     if (lane.pieces.size() >= (is_mutation ? kMaxMutationSpan : kMaxReadSpan)) return false;
     if (lane.pieces.empty() || (flow.flow_class == FlowClass::kSparse && flow.open_cost < kGuaranteedFlowCost))
         return true;
+    const uint64_t class_cost = lane.charged_costs[static_cast<size_t>(flow.flow_class)];
+    if (flow.flow_class == FlowClass::kBacklogged && class_cost < kGuaranteedBacklogCost) return true;
     const PieceCharge& oldest = lane.pieces.front().charge;
-    return lane.charged_costs[static_cast<size_t>(flow.flow_class)] < kMaxLaneCost &&
+    return class_cost < kMaxLaneCost &&
            !(is_mutation && oldest.flow != nullptr &&
              executor_->get_time() - std::max(oldest.start_time, lane.last_result_time) > kMaxMutationAge);
 }
@@ -189,6 +189,7 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
                 .open_piece_span = static_cast<uint16_t>(lane.is_mutation ? position : 0),
                 .is_retry = std::exchange(open_piece.was_sent, true),
                 .is_cancelled = parent.is_cancelled,
+                .is_backlogged = open_piece.charge.flow_class == FlowClass::kBacklogged,
                 .request = parent.io};
     // A write with a WriterIdentity needs a proof instead. A new owner knows nothing of the writes that earlier owners
     // received after a close.
@@ -207,7 +208,6 @@ void ShardRouter::send_piece(Lane& lane, size_t position) {
         request.offset = offset;
         request.length = length;
     }
-    piece.data_checksum = compute_crc32c(request.data);
     listener_->send_piece(std::move(piece));
 }
 
@@ -241,6 +241,7 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     lane.last_result_time = executor_->get_time();
     if (id.is_mutation) backpressure_ = result.backpressure;
     const bool has_backlog = piece.charge.flow != nullptr && !piece.charge.flow->entries.empty();
+    const bool is_backlogged = piece.charge.flow_class == FlowClass::kBacklogged;
     release_charge(lane, piece, result.status == IoStatus::kOk);
     for (; !lane.pieces.empty() && !lane.pieces.front().parent; ++lane.first_number) lane.pieces.pop_front();
 
@@ -260,6 +261,7 @@ void ShardRouter::complete_piece(const PieceId& id, IoResult result) {
     // Otherwise each waiting flow would use a turn of the volume's limit for its refusal, before any proven write.
     if (result.status == IoStatus::kNeedsProof) scheduler_->refund_piece(*piece.parent, piece.index);
     merge_result(*piece.parent, piece.index, std::move(result));
+    piece.parent->result.is_backlogged = is_backlogged;
     const bool is_complete =
         ++piece.parent->completed_count == piece.parent->piece_count && !try_queue_next_read_round(piece.parent);
     if (is_complete) complete_request(*piece.parent);
@@ -278,7 +280,7 @@ void ShardRouter::merge_result(RoutedRequest& parent, uint32_t index, IoResult r
 bool ShardRouter::try_queue_next_read_round(const std::shared_ptr<RoutedRequest>& parent) {
     if (!parent->split_read || parent->result.status != IoStatus::kOk) return false;
     if (!parent->split_read->plan_next_round()) {
-        parent->result.data = parent->split_read->take_data();
+        parent->result.data_pieces = parent->split_read->take_pieces();
         return false;
     }
     parent->piece_count = parent->split_read->get_round_ranges().size();
@@ -291,8 +293,6 @@ void ShardRouter::complete_request(RoutedRequest& request) {
     if (request.result.status == IoStatus::kNeedsProof) {
         request.result.stream = request.stream;
         suspend_partial_write(request);
-    } else if (request.result.status != IoStatus::kCancelled) {
-        listener_->on_request_complete(request.io, executor_->get_time() - get_client_arrival_time(request));
     }
     request.on_complete(std::move(request.result));
 }

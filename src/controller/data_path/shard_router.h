@@ -22,7 +22,6 @@ public:
         // Delivers `piece` to the owner with epoch `piece.id.epoch`, or drops it if that owner is gone.
         // Must not call the router.
         virtual void send_piece(Piece piece) = 0;
-        virtual void on_request_complete(const IoRequest& request, Duration latency) = 0;
     };
 
     ShardRouter(const Runtime& runtime, ControllerIndex controller, RequestScheduler& scheduler, Listener& listener);

@@ -35,13 +35,17 @@ Sequence CrossingWriteTable::get_crossing_sequence(VolumeId volume, uint64_t off
 }
 
 ReadVersion CrossingWriteTable::get_read_version(const IoRequest& read, Sequence start_sequence) const {
+    const BranchId branch = read.get_view().branch;
     return {.included_sequence = start_sequence,
-            .start_crossing_sequence = get_crossing_sequence(read.volume, read.offset),
-            .end_crossing_sequence = get_crossing_sequence(read.volume, read.offset + read.length)};
+            .start_crossing_sequence = get_crossing_sequence(branch, read.offset),
+            .end_crossing_sequence = get_crossing_sequence(branch, read.offset + read.length)};
 }
 
 SplitRead::SplitRead(uint64_t offset, uint64_t length)
-    : offset_(offset), length_(length), piece_versions_(get_piece_index(offset + length - 1) + 1) {
+    : offset_(offset),
+      length_(length),
+      piece_versions_(get_piece_index(offset + length - 1) + 1),
+      pieces_(piece_versions_.size()) {
     for (size_t index = 0; index < piece_versions_.size(); ++index) {
         round_ranges_.push_back({get_piece_offset(index), get_piece_offset(index + 1) - get_piece_offset(index)});
     }
@@ -53,12 +57,16 @@ uint64_t SplitRead::get_piece_offset(size_t piece_index) const {
 
 void SplitRead::add_result(size_t range_index, const IoResult& result) {
     const Range& range = round_ranges_[range_index];
-    if (data_.empty()) data_ = Buffer::allocate(length_);
-    std::copy_n(result.data.data(), std::min(result.data.size(), range.length),
-                data_.data() + (range.offset - offset_));
+    const size_t first_index = get_piece_index(range.offset);
+    const size_t last_index = get_piece_index(range.offset + range.length - 1);
+    for (size_t index = first_index; index <= last_index; ++index) {
+        const size_t begin = std::min(get_piece_offset(index) - range.offset, result.data.size());
+        const size_t end = std::min(get_piece_offset(index + 1) - range.offset, result.data.size());
+        pieces_[index] = result.data.get_slice(begin, end - begin);
+    }
 
-    const auto first = piece_versions_.begin() + get_piece_index(range.offset);
-    const auto last = piece_versions_.begin() + get_piece_index(range.offset + range.length - 1);
+    const auto first = piece_versions_.begin() + first_index;
+    const auto last = piece_versions_.begin() + last_index;
     // If a later round ends a range at one of the inner boundaries, its newer result reports the writes across it.
     std::fill(first, last + 1, ReadVersion{.included_sequence = result.version.included_sequence});
     first->start_crossing_sequence = result.version.start_crossing_sequence;
@@ -79,10 +87,10 @@ bool SplitRead::plan_next_round() {
     return !round_ranges_.empty();
 }
 
-Buffer SplitRead::take_data() {
+std::vector<Buffer> SplitRead::take_pieces() {
     ASSERT_INVARIANT(round_ranges_.empty(), "the read at offset={} has {} unchecked ranges", offset_,
                      round_ranges_.size());
-    return std::move(data_);
+    return std::move(pieces_);
 }
 
 }  // namespace vdarray

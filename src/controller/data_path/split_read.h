@@ -61,7 +61,7 @@ public:
     // Returns false if the data is consistent, so that no further round is needed.
     bool plan_next_round();
     // Only after plan_next_round has returned false.
-    Buffer take_data();
+    std::vector<Buffer> take_pieces();
 
 private:
     size_t get_piece_index(uint64_t offset) const { return offset / kReadPieceSize - offset_ / kReadPieceSize; }
@@ -70,9 +70,9 @@ private:
     uint64_t offset_;
     uint64_t length_;
     std::vector<ReadVersion> piece_versions_;
+    std::vector<Buffer> pieces_;  // Parallel to `piece_versions_`.
     std::vector<Range> round_ranges_;
     size_t retry_radius_ = 1;  // Pieces to read again on each side of an inconsistent boundary.
-    Buffer data_;
 };
 
 }  // namespace vdarray

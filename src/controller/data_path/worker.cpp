@@ -16,6 +16,8 @@ Worker::Worker(const Runtime& runtime, const WorkerContext& context, size_t inde
                context.config,
                {context.controller.index, context.controller.boot_id + static_cast<uint32_t>(index)},
                context.background_threads,
+               context.bulk_read_threads,
+               context.data_keys,
                catalog_,
                *this}),
       transport_(runtime, context, routers_, shards_),
@@ -24,8 +26,9 @@ Worker::Worker(const Runtime& runtime, const WorkerContext& context, size_t inde
       tasks_(runtime.executor) {}
 
 void Worker::submit(IoRequest request, Callback<IoResult> on_complete) {
-    // This request has no client, and can arrive before the first view. Its owner confirms the epoch.
-    if (request.operation == IoOperation::kEnforceCatalog)
+    // These requests have no client, and can arrive before the first view. Their owner confirms the epoch. A wait for
+    // the view would also lengthen the pause of admission at a barrier.
+    if (request.operation == IoOperation::kEnforceCatalog || is_control_operation(request.operation))
         return routers_.submit(std::move(request), std::move(on_complete));
     routers_.submit(std::move(request), view_gate_->guard_reply(std::move(on_complete)));
 }
@@ -123,7 +126,9 @@ Task<uint64_t> Worker::get_allocated_size(ShardId shard, VolumeId volume) {
 
 Attachment Worker::attach_volume(VolumeId volume) {
     Attachment attachment = attachments_[volume].lock();
-    if (!attachment) attachments_[volume] = attachment = std::make_shared<Unit>();
+    if (attachment) return attachment;
+    attachments_[volume] = attachment = std::make_shared<Unit>();
+    reported_attachments_.reset();
     return attachment;
 }
 
@@ -132,14 +137,17 @@ void Worker::set_pool_space(const PoolSpace& pool) {
 }
 
 WorkerReport Worker::take_report() {
-    WorkerReport report{shards_.get_statuses(), {}, std::exchange(traffic_, {}), transport_.is_linked_to_peer()};
+    WorkerReport report{shards_.get_statuses(), {}, transport_.is_linked_to_peer()};
     report.unreachable_slots = shards_.get_unreachable_slots();
     for (ShardStatus& shard : report.shards) shard.worker = index_;
     for (Frontend* frontend : context_.frontends) {
         if (HostPathList paths = frontend->get_host_paths(index_)) report.host_path_lists.push_back(std::move(paths));
     }
-    std::erase_if(attachments_, [](const auto& entry) { return entry.second.expired(); });
-    for (const auto& [volume, attachment] : attachments_) report.attached_volumes.push_back(volume);
+    if (!reported_attachments_) {
+        std::erase_if(attachments_, [](const auto& entry) { return entry.second.expired(); });
+        reported_attachments_ = std::make_shared<AttachmentMap>(attachments_);
+    }
+    report.attachments = reported_attachments_;
     return report;
 }
 

@@ -11,10 +11,11 @@
 
 namespace vdarray {
 
+using AttachmentMap = std::map<VolumeId, Attachment::weak_type>;
+
 struct WorkerReport {
     std::vector<ShardStatus> shards;
-    std::vector<VolumeId> attached_volumes;
-    TrafficMeter traffic;  // Since the previous report.
+    std::shared_ptr<const AttachmentMap> attachments;  // Includes expired ones.
     bool is_linked_to_peer = false;
     std::vector<HostPathList> host_path_lists;
     std::vector<SlotMask> unreachable_slots;  // By drive group.
@@ -39,6 +40,7 @@ public:
     ShardHost& get_shards() { return shards_; }
     RouterHost& get_routers() { return routers_; }
     PieceTransport& get_transport() { return transport_; }
+    TrafficMeter& get_traffic_meter() { return traffic_meter_; }
     Status start() { return transport_.start(index_); }
     Status open_ports();
     // Closes all client connections and all shards, and discards every request.
@@ -59,9 +61,6 @@ private:
     void on_view_superseded(Epoch view) override;
     void on_piece_result(const PieceId& id, IoResult result) override { transport_.send_result(id, std::move(result)); }
     void send_piece(Piece piece) override { transport_.send_piece(std::move(piece)); }
-    void on_request_complete(const IoRequest& request, Duration latency) override {
-        traffic_.record_request(request, latency);
-    }
 
     void broadcast_locality(ShardId shard, bool is_local);
     void notify_frontends();
@@ -73,8 +72,9 @@ private:
     size_t index_;
     CatalogSnapshot catalog_;
     std::bitset<kMaxShardCount> local_shards_;
-    std::map<VolumeId, Attachment::weak_type> attachments_;
-    TrafficMeter traffic_;
+    AttachmentMap attachments_;
+    std::shared_ptr<const AttachmentMap> reported_attachments_;  // Cached, so that a report does not visit each volume.
+    TrafficMeter traffic_meter_;
 
     RouterHost routers_;
     ShardHost shards_;

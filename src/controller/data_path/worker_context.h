@@ -18,6 +18,7 @@ public:
     virtual void on_view_superseded(Epoch view) = 0;
 };
 
+class KeyRing;
 class Worker;
 
 // Shared by the threads of a controller, and constant once they run.
@@ -25,9 +26,11 @@ struct WorkerContext {
     const Config& config;
     ControllerIdentity controller;
     TaskScope& control_tasks;
+    const KeyRing& data_keys;
     ControlPlane* control_plane = nullptr;
     std::vector<Worker*> workers;
     std::vector<BackgroundThread> background_threads;
+    std::vector<BackgroundThread> bulk_read_threads;
     std::vector<Frontend*> frontends;
 
     // With reserved workers, each controller's preferred shards have their own set of workers.

@@ -5,12 +5,12 @@
 namespace vdarray {
 namespace {
 
-constexpr uint64_t kMaxDirectGapSize = 16 * kKiB;  // A disk reads this much faster than it serves another request.
+constexpr uint64_t kMaxGapSize = 16 * kKiB;  // Reading this much costs less than another request, even on tmpfs.
 
 // The reads fill one buffer, back to back. The pieces are the requested parts of that buffer, in ascending order.
 struct ReadPlan {
     void add_extent(Extent extent) {
-        if (reads.empty() || extent.offset < previous_end || extent.offset - previous_end > max_gap_size) {
+        if (reads.empty() || extent.offset < previous_end || extent.offset - previous_end > kMaxGapSize) {
             reads.push_back({extent.offset - extent.offset % alignment, 0});
         }
         Extent& read = reads.back();
@@ -22,7 +22,6 @@ struct ReadPlan {
     }
 
     uint64_t alignment = 1;
-    uint64_t max_gap_size = 0;
     absl::InlinedVector<Extent, 2> reads;
     absl::InlinedVector<Extent, 2> pieces;
     uint64_t buffer_size = 0;
@@ -30,7 +29,7 @@ struct ReadPlan {
 };
 
 Result<ReadPlan> plan_reads(bool is_direct, std::span<const SlotEntry> slots, std::span<const ByteRange> ranges) {
-    ReadPlan plan = is_direct ? ReadPlan{kBlockSize, kMaxDirectGapSize} : ReadPlan{};
+    ReadPlan plan{.alignment = is_direct ? kBlockSize : 1};
     for (const ByteRange& range : ranges) {
         if (!range.is_within(slots.front().strip_size)) {
             return make_error(StatusCode::kOutOfRange, "offset={} length={} exceed the strip size {}", range.offset,

@@ -74,11 +74,24 @@ Task<> SlotAllocator::release_idle_space() {
     while (!is_in_demand_) {
         const Semaphore::Permit permit = co_await growth_.acquire_permit();
         const std::optional<Extent> extent = free_space_.take_first(retained_size_, kMaxStepSize);
-        if (!extent) co_return;
-        const Status status = co_await file_.punch_hole(extent->offset, extent->size);
-        (status.ok() ? holes_ : free_space_).add_extent(*extent);
-        if (!status.ok()) co_return;
+        if (!extent || !(co_await punch_extent(*extent)).ok()) co_return;
     }
+}
+
+Task<Status> SlotAllocator::release_all_space() {
+    for (uint64_t offset = 0;;) {
+        const Semaphore::Permit permit = co_await growth_.acquire_permit();
+        const std::optional<Extent> extent = free_space_.take_first(offset, kMaxStepSize);
+        if (!extent) co_return Status();
+        CO_RETURN_IF_ERROR(co_await punch_extent(*extent));
+        offset = extent->get_end();
+    }
+}
+
+Task<Status> SlotAllocator::punch_extent(Extent extent) {
+    const Status status = co_await file_.punch_hole(extent.offset, extent.size);
+    (status.ok() ? holes_ : free_space_).add_extent(extent);
+    co_return status;
 }
 
 }  // namespace vdarray

@@ -21,9 +21,12 @@ public:
     void record_write() { is_in_demand_ = true; }
     // Punches holes in the free space if no write was recorded since the previous call, until one is.
     Task<> release_idle_space();
+    // Punches holes in all the space that is free now and stays so, the retained part included.
+    Task<Status> release_all_space();
 
 private:
     Task<Status> fill_holes(uint64_t size);
+    Task<Status> punch_extent(Extent extent);
 
     const AsyncFile file_;
     const uint64_t retained_size_;

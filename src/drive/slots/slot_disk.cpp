@@ -61,6 +61,7 @@ public:
         return start_task(tasks_, change_strip(key, std::move(strip)));
     }
     Future<Status> remove_strip(StripKey key) override { return start_task(tasks_, change_strip(key, std::nullopt)); }
+    Future<Status> erase_free_space() override { return start_task(tasks_, erase_free_slots()); }
     Future<Result<std::vector<StripEntry>>> list_strips() override { return start_task(tasks_, collect_strips()); }
     std::vector<StripKey> list_recent_strips() const override {
         return file_.ok() ? (*file_)->get_recent_strips() : std::vector<StripKey>();
@@ -158,6 +159,12 @@ private:
         CO_RETURN_IF_ERROR(file.status());
         Task<Status> change = strip ? (*file)->write_strip(key, *std::move(strip)) : (*file)->remove_strip(key);
         co_return co_await import_.supersede_file(key, **file, std::move(change));
+    }
+
+    Task<Status> erase_free_slots() {
+        const Result<std::shared_ptr<SlotFile>> file = co_await wait_for_file();
+        CO_RETURN_IF_ERROR(file.status());
+        co_return co_await (*file)->erase_free_space();
     }
 
     // A strip that is being imported can be listed twice.

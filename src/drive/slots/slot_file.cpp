@@ -132,6 +132,11 @@ Task<Status> SlotFile::remove_strip(StripKey key) {
     co_return co_await free_slots(change_table([&] { return table_.unpublish_strip(key); }));
 }
 
+Task<Status> SlotFile::erase_free_space() {
+    CO_RETURN_IF_ERROR(co_await allocator_->release_all_space());
+    co_return co_await sync_writes();
+}
+
 // If the entries cannot be cleared, repair_table does that later, and recovery prefers a newer strip in the same slot.
 Task<Status> SlotFile::free_slots(SlotTable::Indexes indexes) {
     const std::vector<Extent> extents = change_table([&] { return table_.free_entries(indexes); });

@@ -31,6 +31,8 @@ public:
     // Rewrites the table blocks that differ from the table in memory.
     Task<> repair_table();
     Task<> release_idle_space() { return allocator_->release_idle_space(); }
+    // See LocalDisk.
+    Task<Status> erase_free_space();
     // True if the file was removed, replaced or truncated by another process.
     Task<bool> is_stale();
 

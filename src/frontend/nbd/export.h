@@ -16,31 +16,40 @@ struct ClientGeneration {
     uint64_t generation = 0;
 };
 
-// `VOLUME` or `VOLUME?client=ID&generation=N`.
+// `VOLUME` or `VOLUME@SNAPSHOT`, optionally followed by `?id=N`, `?client=ID&generation=N` or both, joined by `&`.
 struct ExportName {
     std::string volume_name;
     std::optional<ClientGeneration> client;
+    std::optional<uint64_t> expected_id;  // The id of the volume, or the generation of the snapshot.
 };
 
 Result<ExportName> parse_export_name(std::string_view text);
 
+// Fails if the volume or snapshot is hidden from `host`, or if it may not be the one that the client expects.
+Result<Volume> find_exported_volume(const Catalog& catalog, const ExportName& name, const HostIdentity& host);
+
+// Absent for base:allocation. Otherwise the snapshot whose differences from the export it reports.
+using MetaContext = std::optional<VolumeView>;
+
 // The outcome of a negotiation.
 struct Export {
     VolumeId volume = 0;
+    VolumeView view;
+    VolumeId attachment_id = 0;
     ShardId shard = 0;
     uint64_t size_bytes = 0;
     uint64_t catalog_version = 0;  // Older catalogs say nothing about this export.
     HostIdentity host;
     std::optional<ClientGeneration> client;
     bool has_structured_replies = false;
-    bool has_allocation_context = false;
+    std::vector<MetaContext> contexts;  // Their ids are consecutive from kFirstContextId.
 };
 
-// Fails if the volume is gone or hidden from the host, or if the client has opened a higher generation.
+// Fails if the view is gone or hidden from the host, or if the client has opened a higher generation.
 Status check_export(const Catalog& catalog, const Export& target);
-// For an export with a client. Leaves `catalog` unchanged if it fails.
-Status record_generation(Catalog& catalog, const Export& target);
-bool is_generation_recorded(const Catalog& catalog, const Export& target);
+// For an export with a client, which has opened it under `volume_name`. Leaves `catalog` unchanged if it fails.
+Status record_client(Catalog& catalog, const Export& target, const std::string& volume_name);
+bool is_client_recorded(const Catalog& catalog, const Export& target);
 WriterIdentity make_writer_identity(const Export& target);
 
 }  // namespace vdarray::nbd

@@ -1,7 +1,9 @@
 #include "frontend/nbd/negotiation.h"
 
+#include "frontend/nbd/meta_contexts.h"
 #include "frontend/nbd/protocol.h"
 #include "frontend/nbd/transmission.h"
+#include "frontend/visible_volumes.h"
 #include "io/async.h"
 
 namespace vdarray::nbd {
@@ -34,9 +36,10 @@ private:
 };
 
 ExportDescription describe_export(const Export& target) {
-    constexpr uint16_t kFlags = kExportHasFlags | kExportSendFlush | kExportSendFua | kExportSendTrim |
-                                kExportSendWriteZeroes | kExportMultiConnection | kExportSendFastZero;
-    return {target.size_bytes, target.has_structured_replies ? kFlags | kExportSendDontFragment : kFlags};
+    constexpr uint16_t kFlags = kExportHasFlags | kExportSendFlush | kExportMultiConnection;
+    constexpr uint16_t kWritableFlags = kExportSendFua | kExportSendTrim | kExportSendWriteZeroes | kExportSendFastZero;
+    return {target.size_bytes, kFlags | (target.view.is_head() ? kWritableFlags : kExportReadOnly) |
+                                   (target.has_structured_replies ? kExportSendDontFragment : 0)};
 }
 
 class Negotiation final : public ClientConnection {
@@ -114,7 +117,7 @@ private:
                 co_return send_reply(OptionReply::kAck);
             case Option::kListMetaContext:
             case Option::kSetMetaContext:
-                co_return handle_meta_context();
+                co_return co_await handle_meta_context();
         }
         send_error(OptionReply::kErrorUnsupported, "unsupported option");
     }
@@ -131,10 +134,8 @@ private:
     Task<> handle_list() {
         if (!data_.empty()) co_return send_malformed_error();
         const CatalogSnapshot catalog = co_await wait_for_catalog();
-        const HostAccess access = catalog->resolve_host_access(host_);
-        for (const auto& [id, volume] : catalog->volumes) {
-            if (volume.is_deleting || !access.is_volume_visible(id)) continue;
-            send_numbered_name(OptionReply::kServer, volume.name.size(), volume.name);
+        for (const Volume* volume : list_visible_volumes(*catalog, host_)) {
+            send_numbered_name(OptionReply::kServer, volume->name.size(), volume->name);
         }
         send_reply(OptionReply::kAck);
     }
@@ -158,30 +159,37 @@ private:
         send_reply(OptionReply::kAck);
         if (is_opening) co_return start_transmission(*target);
         // A client that describes each listed export in turn gets the whole timeout for each.
-        if (target->volume <= last_described_volume_) co_return;
-        last_described_volume_ = target->volume;
+        const std::pair list_key(!target->view.is_head(), target->volume);
+        if (list_key <= last_described_key_) co_return;
+        last_described_key_ = list_key;
         restart_timeout();
     }
 
-    // Every export has the same contexts, so the name is not looked up.
-    void handle_meta_context() {
+    Task<> handle_meta_context() {
         const bool is_selecting = header_.option == Option::kSetMetaContext;
-        if (is_selecting) allocation_export_name_.reset();
+        if (is_selecting) selected_contexts_.clear();
         OptionReader reader(data_);
-        const std::string_view name = reader.read_string();
-        const auto query_count = reader.read_integer<uint32_t>();
-        bool is_match = query_count == 0 && !is_selecting;
-        for (uint32_t index = 0; index < query_count && !reader.has_failed(); ++index) {
-            const std::string_view query = reader.read_string();
-            is_match |= query == kAllocationContext || (query == "base:" && !is_selecting);
+        const std::string_view text = reader.read_string();
+        std::vector<std::string_view> queries;
+        for (auto count = reader.read_integer<uint32_t>(); count > 0 && !reader.has_failed(); --count) {
+            queries.push_back(reader.read_string());
         }
-        if (!reader.is_complete()) return send_malformed_error();
+        if (!reader.is_complete()) co_return send_malformed_error();
         if (is_selecting && !has_structured_replies_) {
-            return send_error(OptionReply::kErrorInvalid, "meta contexts require structured replies");
+            co_return send_error(OptionReply::kErrorInvalid, "meta contexts require structured replies");
         }
-        if (is_match) {
-            send_numbered_name(OptionReply::kMetaContext, is_selecting ? kAllocationContextId : 0, kAllocationContext);
-            if (is_selecting) allocation_export_name_ = name;
+        // Every export has the allocation context, so the usual request need not wait for a confirmed catalog.
+        CatalogSnapshot catalog = get_service().get_cached_catalog();
+        if (queries != std::vector{kAllocationContext}) catalog = co_await wait_for_catalog();
+        // The option that opens the export reports any error.
+        const Result<ExportName> name = parse_export_name(text);
+        const Result<Volume> volume = name.ok() ? find_exported_volume(*catalog, *name, host_) : name.status();
+        if (is_selecting) context_export_name_ = text;
+        for (const NamedContext& match :
+             match_contexts(*catalog, volume.ok() ? &*volume : nullptr, queries, !is_selecting)) {
+            const uint32_t id = is_selecting ? kFirstContextId + selected_contexts_.size() : 0;
+            send_numbered_name(OptionReply::kMetaContext, id, match.name);
+            if (is_selecting) selected_contexts_.push_back(match.context);
         }
         send_reply(OptionReply::kAck);
     }
@@ -190,33 +198,32 @@ private:
         const Result<ExportName> name = parse_export_name(text);
         CO_RETURN_IF_ERROR(name.status());
         const CatalogSnapshot catalog = co_await wait_for_catalog();
-        const Volume* volume = catalog->find_volume(name->volume_name);
-        const HostAccess access = catalog->resolve_host_access(host_);
-        if (volume == nullptr || !access.is_volume_visible(volume->id)) {
-            co_return make_error(StatusCode::kNotFound,
-                                 "no such volume is granted to {}: see `vdarray volume list` and `vdarray host grant`",
-                                 host_.address);
-        }
+        const HostIdentity host{.address = host_.address,
+                                .name_hint = std::string(catalog->resolve_host_access(host_).host_name)};
+        const Result<Volume> volume = find_exported_volume(*catalog, *name, host);
+        CO_RETURN_IF_ERROR(volume.status());
         Export target{.volume = volume->id,
+                      .view = volume->get_view(),
+                      .attachment_id = volume->get_attachment_id(),
                       .shard = volume->shard,
                       .size_bytes = volume->size_bytes,
                       .catalog_version = catalog->version,
-                      .host = {.address = host_.address, .name_hint = std::string(access.host_name)},
-                      .client = name->client,
-                      .has_structured_replies = has_structured_replies_,
-                      .has_allocation_context = allocation_export_name_ == text};
+                      .host = host,
+                      .client = volume->is_snapshot() ? std::nullopt : name->client,
+                      .has_structured_replies = has_structured_replies_};
+        if (context_export_name_ == text) target.contexts = selected_contexts_;
         CO_RETURN_IF_ERROR(check_export(*catalog, target));
-        if (is_opening && target.client && !is_generation_recorded(*catalog, target)) {
-            CO_RETURN_IF_ERROR(co_await store_generation(target));
+        if (is_opening && target.client && !is_client_recorded(*catalog, target)) {
+            CO_RETURN_IF_ERROR(co_await store_client(target, volume->name));
         }
         co_return target;
     }
 
-    Task<Status> store_generation(const Export& target) {
+    Task<Status> store_client(const Export& target, const std::string& name) {
         // Each failed update restarts its batch with a copy of the catalog, and thousands outlast the catalog's lock.
         const auto edit_status = std::make_shared<Status>();
-        const CatalogUpdate update = [target, edit_status](Catalog& catalog) {
-            *edit_status = record_generation(catalog, target);
+        const CatalogUpdate update = [target, name, edit_status](Catalog& catalog) {
+            *edit_status = record_client(catalog, target, name);
             return Status();
         };
         while (true) {
@@ -249,12 +256,13 @@ private:
     PooledFrontend& frontend_;
     const HostIdentity host_;
     Input input_ = Input::kClientFlags;
-    VolumeId last_described_volume_ = 0;
+    std::pair<bool, VolumeId> last_described_key_;  // Snapshots are listed after volumes.
     ClientFlags client_flags_;
     OptionHeader header_;
     std::vector<uint8_t> data_;
     bool has_structured_replies_ = false;
-    std::optional<std::string> allocation_export_name_;  // The export for which kAllocationContext is selected.
+    std::vector<MetaContext> selected_contexts_;
+    std::string context_export_name_;  // The export for which they were selected.
 };
 
 }  // namespace

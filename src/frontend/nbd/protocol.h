@@ -61,6 +61,7 @@ struct OptionReplyHeader {
 };
 
 constexpr uint16_t kExportHasFlags = 1 << 0;
+constexpr uint16_t kExportReadOnly = 1 << 1;
 constexpr uint16_t kExportSendFlush = 1 << 2;
 constexpr uint16_t kExportSendFua = 1 << 3;
 constexpr uint16_t kExportSendTrim = 1 << 5;
@@ -91,7 +92,9 @@ struct BlockSizeInfo {
 };
 
 constexpr std::string_view kAllocationContext = "base:allocation";
-constexpr uint32_t kAllocationContextId = 1;
+// Followed by the name of a snapshot. Backup tools and nbdinfo know this namespace of QEMU.
+constexpr std::string_view kChangesContextPrefix = "qemu:dirty-bitmap:";
+constexpr uint32_t kFirstContextId = 1;
 
 // Transmission.
 
@@ -126,7 +129,7 @@ struct Request {
 } __attribute__((packed));
 static_assert(sizeof(Request) == 28);
 
-enum class Error : uint32_t { kNone = 0, kIo = 5, kInvalid = 22, kNoSpace = 28, kShutdown = 108 };
+enum class Error : uint32_t { kNone = 0, kNotPermitted = 1, kIo = 5, kInvalid = 22, kNoSpace = 28, kShutdown = 108 };
 
 // For a successful kRead, the data follows.
 struct SimpleReply {
@@ -160,6 +163,7 @@ struct ErrorChunk {
 
 constexpr uint32_t kStateHole = 1 << 0;
 constexpr uint32_t kStateZero = 1 << 1;
+constexpr uint32_t kStateDirty = 1 << 0;  // In a context with kChangesContextPrefix.
 
 struct BlockDescriptor {
     BigEndian<uint32_t> length;

@@ -1,13 +1,18 @@
 #include "frontend/nbd/transmission.h"
 
+#include <list>
+
 #include "controller/piece.h"
 #include "frontend/nbd/protocol.h"
 
 namespace vdarray::nbd {
 namespace {
 
+// ClientRequest::detail has the flags of the command, and above them the index of a metadata context.
+constexpr unsigned kContextIndexShift = 8;
 // This many reads can wait for memory without holding the later requests of their connection.
 constexpr size_t kMaxWaitingReadCount = 256;
+constexpr size_t kMaxOvertakingReadCount = 64;  // That pass the oldest waiting read.
 // All simple replies begin with the same magic and three zero bytes of the error.
 constexpr size_t kMaxProbeCount = 7;
 constexpr Duration kFirstProbeDelay = 1s;  // Doubles with each probe.
@@ -42,10 +47,10 @@ std::optional<CommandRules> find_command_rules(Command command) {
     }
 }
 
-// Ends the connection of a deleted or revoked volume without making its client reconnect, which would repeat its writes
-// on the next volume of that name or after the next grant. QEMU reconnects after the end of the stream or a failed
-// send, and never after a reply that matches no request. It reads only after it has sent a request, so input is
-// discarded until it closes.
+// Ends the connection of a deleted, revoked or rolled-back volume without making its client reconnect, which would
+// repeat its writes on the next contents of that name or after the next grant. QEMU reconnects after the end of the
+// stream or a failed send, and never after a reply that matches no request. It reads only after it has sent a request,
+// so input is discarded until it closes.
 class DeletedExport final : public ClientConnection {
 public:
     using ClientConnection::ClientConnection;
@@ -73,6 +78,7 @@ public:
           export_(std::move(target)),
           writer_(make_writer_identity(export_)),
           attachment_(std::move(attachment)),
+          path_(get_pool().get_traffic_meter().open_path({export_.volume, export_.host.address})),
           input_(header ? Input::kInheritedHeader : Input::kHeader),
           header_(header.value_or(Request{})) {}
 
@@ -97,11 +103,16 @@ private:
     void close_if_invalid(const Catalog& catalog) {
         const Status status = check_export(catalog, export_);
         if (status.ok()) return;
-        if (!absl::IsNotFound(status) || (!try_discard_backlog() && catalog.find_volume(export_.volume) != nullptr))
+        if (!absl::IsNotFound(status) || (!try_discard_backlog() && !is_export_deleted(catalog)))
             return close_with_reason(get_message(status));
         send_simple_reply({.error = Error::kShutdown, .cookie = UINT64_MAX});
         move_to(get_pool(),
                 [](ConnectionContext context) { return std::make_unique<DeletedExport>(std::move(context)); });
+    }
+
+    bool is_export_deleted(const Catalog& catalog) const {
+        return export_.view.is_head() ? catalog.find_volume(export_.volume) == nullptr
+                                      : !catalog.find_snapshot(export_.view);
     }
 
     // A revoked host must not receive a backlog of read data, which precedes any further reply. The backlog of a
@@ -159,9 +170,12 @@ private:
             if (header_.command != Command::kDisconnect) move_timer_.start(kMoveTimeout, [this] { postpone_move(); });
             return leave_if_finished();
         }
-        header_time_ = get_input_time();
         rules_ = find_command_rules(header_.command);
         error_ = validate_request();
+        const bool has_payload = error_ == Error::kNone && rules_ && rules_->has_payload;
+        reservation_ = {{export_.volume, rules_ && is_mutation(rules_->operation)},
+                        has_payload ? uint32_t{header_.length} : 0};
+        if (error_ == Error::kNone && rules_) measurement_ = start_measurement(reservation_);
         is_header_waiting_ = !try_start_request();
         if (!is_header_waiting_) return;
         pause_input();
@@ -195,6 +209,7 @@ private:
         while (!waiting_reads_.empty() && try_reserve(make_reservation(waiting_reads_.front().io))) {
             submit(std::move(waiting_reads_.front()));
             waiting_reads_.pop_front();
+            overtaking_read_count_ = 0;
         }
         if (!is_header_waiting_ || !try_start_request()) return;
         is_header_waiting_ = false;
@@ -208,7 +223,8 @@ private:
         if ((header_.flags & ~(rules_->allowed_flags | kCommandFua)) != 0) return Error::kInvalid;
         if (length == 0 || (offset | length) % kSectorSize != 0) return Error::kInvalid;
         if (rules_->has_payload && length > kMaxTransferSize) return Error::kInvalid;
-        if (header_.command == Command::kBlockStatus && !export_.has_allocation_context) return Error::kInvalid;
+        if (header_.command == Command::kBlockStatus && export_.contexts.empty()) return Error::kInvalid;
+        if (is_mutation(rules_->operation) && !export_.view.is_head()) return Error::kNotPermitted;
         const bool is_in_range = offset <= export_.size_bytes && length <= export_.size_bytes - offset;
         return is_in_range ? Error::kNone : rules_->out_of_range_error;
     }
@@ -217,31 +233,35 @@ private:
         return header_.command == Command::kRead || header_.command == Command::kBlockStatus;
     }
 
+    bool try_start_read() {
+        const bool can_overtake = reservation_.is_small_transfer() && overtaking_read_count_ < kMaxOvertakingReadCount;
+        if ((waiting_reads_.empty() || can_overtake) && try_reserve(reservation_)) {
+            overtaking_read_count_ += !waiting_reads_.empty();
+            submit(take_request());
+        } else if (waiting_reads_.size() < kMaxWaitingReadCount) {
+            waiting_reads_.push_back(take_request());
+        } else {
+            return false;
+        }
+        ++request_count_;
+        expect_header();
+        return true;
+    }
+
     bool try_start_request() {
         if (probe_count_ > 0 && export_.has_structured_replies && is_data_requested()) return false;
-        const bool has_payload = error_ == Error::kNone && rules_ && rules_->has_payload;
-        reservation_ = {{export_.volume, rules_ && is_mutation(rules_->operation)},
-                        has_payload ? uint32_t{header_.length} : 0};
-        const bool is_read = has_payload && header_.command == Command::kRead;
-        if ((is_read && !waiting_reads_.empty()) || !try_reserve(reservation_)) return is_read && try_queue_read();
+        if (header_.command == Command::kRead && error_ == Error::kNone) return try_start_read();
+        if (!try_reserve(reservation_)) return false;
         ++request_count_;
         input_ = Input::kPayload;
         if (header_.command != Command::kWrite) {
             expect_input({});
-        } else if (has_payload) {
+        } else if (reservation_.data_size > 0) {
             payload_ = Buffer::allocate(header_.length);
             expect_input(payload_.get_span());
         } else {
             skip_input(header_.length);
         }
-        return true;
-    }
-
-    bool try_queue_read() {
-        if (waiting_reads_.size() == kMaxWaitingReadCount) return false;
-        ++request_count_;
-        waiting_reads_.push_back(take_request());
-        expect_header();
         return true;
     }
 
@@ -252,7 +272,15 @@ private:
             send_status(header_.cookie, error_, is_data_requested());
             return finish_request(reservation_);
         }
-        submit(take_request());
+        header_.command == Command::kBlockStatus ? submit_block_status(take_request()) : submit(take_request());
+    }
+
+    // The contexts are queried one at a time, so that the command is charged as one request.
+    void submit_block_status(ClientRequest request) {
+        const MetaContext& base = export_.contexts[request.detail >> kContextIndexShift];
+        request.io.operation = base ? IoOperation::kGetChanges : IoOperation::kGetAllocation;
+        request.io.base_view = base.value_or(VolumeView{});
+        submit(std::move(request));
     }
 
     bool has_structured_reply(IoOperation operation) const {
@@ -268,26 +296,33 @@ private:
                        .length = header_.length,
                        .writer = writer_,
                        .data = std::move(payload_),
+                       .view = export_.view,
                        .host = host_key_,
                        .catalog_version = export_.catalog_version,
-                       .arrival_time = header_time_,
                        .close_monitor = is_mutation(rules_->operation) ? get_close_monitor() : nullptr},
                 .tag = header_.cookie,
                 .detail = header_.flags,
-                .must_await_overlaps = has_postponed_move_};
+                .must_await_overlaps = has_postponed_move_,
+                .measurement = std::move(measurement_)};
     }
 
     void on_result(const ClientRequest& request, IoResult result) override {
         const bool is_read = request.io.operation == IoOperation::kRead;
-        const bool is_block_status = request.io.operation == IoOperation::kGetAllocation;
+        const bool is_block_status = !is_read && !is_mutation(request.io.operation);
         if (has_structured_reply(request.io.operation)) --structured_request_count_;
         if (result.status != IoStatus::kOk) {
             send_status(request.tag, result.status == IoStatus::kNoSpace ? Error::kNoSpace : Error::kIo,
                         is_read || is_block_status);
         } else if (is_read) {
-            send_read_data(request, std::move(result.data));
+            send_read_data(request, result.get_read_data());
         } else if (is_block_status) {
-            send_block_status(request, result.extents);
+            const auto next_detail = static_cast<uint16_t>(request.detail + (1U << kContextIndexShift));
+            const bool is_last = next_detail >> kContextIndexShift == std::ssize(export_.contexts);
+            send_block_status(request, result.extents, is_last);
+            if (!is_last) {
+                ++structured_request_count_;
+                return submit_block_status({request.io, request.tag, next_detail});
+            }
         } else {
             send_simple_reply({.cookie = request.tag});
         }
@@ -342,28 +377,41 @@ private:
         send_chunk_start(cookie, ChunkType::kError, ErrorChunk{.error = error}, 0);
     }
 
-    void send_read_data(const ClientRequest& request, Buffer data) {
+    void send_read_data(const ClientRequest& request, std::span<Buffer> parts) {
         if (!export_.has_structured_replies) {
             send_simple_reply({.cookie = request.tag});
-            send_buffer(std::move(data));
+            for (Buffer& part : parts) send_buffer(std::move(part));
             return mark_output_boundary();
         }
-        const size_t max_size = (request.detail & kCommandDontFragment) != 0 ? data.size() : kMaxChunkDataSize;
-        for (size_t offset = 0; offset < data.size(); offset += max_size) {
-            const size_t size = std::min(max_size, data.size() - offset);
+        const size_t length = request.io.length;
+        const size_t max_size = (request.detail & kCommandDontFragment) != 0 ? length : kMaxChunkDataSize;
+        for (size_t offset = 0; offset < length; offset += max_size) {
+            size_t size = std::min(max_size, length - offset);
             send_chunk_start(request.tag, ChunkType::kOffsetData, BigEndian(request.io.offset + offset), size,
-                             offset + size == data.size() ? kChunkDone : 0);
-            send_buffer(data.get_slice(offset, size));
+                             offset + size == length ? kChunkDone : 0);
+            for (; size > 0 && parts.front().size() <= size; parts = parts.subspan(1)) {
+                size -= parts.front().size();
+                send_buffer(std::move(parts.front()));
+            }
+            if (size > 0) {
+                send_buffer(parts.front().get_slice(0, size));
+                parts.front() = parts.front().get_slice(size, parts.front().size() - size);
+            }
             mark_output_boundary();
         }
     }
 
-    void send_block_status(const ClientRequest& request, std::span<const AllocationExtent> extents) {
+    void send_block_status(const ClientRequest& request, std::span<const AllocationExtent> extents, bool is_last) {
         if ((request.detail & kCommandRequestOne) != 0) extents = extents.first(1);
-        send_chunk_start(request.tag, ChunkType::kBlockStatus, BigEndian(kAllocationContextId),
-                         extents.size() * sizeof(BlockDescriptor));
+        const BigEndian<uint32_t> context_id = kFirstContextId + (request.detail >> kContextIndexShift);
+        send_chunk_start(request.tag, ChunkType::kBlockStatus, context_id, extents.size() * sizeof(BlockDescriptor),
+                         is_last ? kChunkDone : 0);
         for (const AllocationExtent& extent : extents) {
-            send_object(BlockDescriptor{extent.length, extent.is_allocated ? 0 : kStateHole | kStateZero});
+            if (request.io.operation == IoOperation::kGetChanges) {
+                send_object(BlockDescriptor{extent.length, extent.is_allocated ? kStateDirty : 0});
+            } else {
+                send_object(BlockDescriptor{extent.length, extent.is_allocated ? 0 : kStateHole | kStateZero});
+            }
         }
         mark_output_boundary();
     }
@@ -380,11 +428,13 @@ private:
     const HostKey host_key_ = make_host_key(export_.host);
     const WriterIdentity writer_;
     Attachment attachment_;
+    const std::shared_ptr<const NbdPath> path_;
     size_t request_count_ = 0;                // Started and not yet answered.
     bool is_leaving_ = false;                 // The connection closes or moves once the started requests are answered.
     std::list<ClientRequest> waiting_reads_;  // For memory. They count as started.
-    size_t structured_request_count_ = 0;     // The started requests whose reply is structured.
-    size_t probe_count_ = 0;                  // The bytes of the next reply that are already sent.
+    size_t overtaking_read_count_ = 0;
+    size_t structured_request_count_ = 0;  // The started requests whose reply is structured.
+    size_t probe_count_ = 0;               // The bytes of the next reply that are already sent.
     Timer probe_timer_{get_pool().get_executor()};
     bool has_postponed_move_ = false;  // Requests that cross between threads can be reordered if the shard moves again.
     Timer move_timer_{get_pool().get_executor()};
@@ -393,10 +443,10 @@ private:
     bool is_header_waiting_ = false;  // For memory, with the input paused.
     Input input_;
     Request header_;
-    Instant header_time_;
     std::optional<CommandRules> rules_;
     Error error_ = Error::kNone;
     Reservation reservation_;
+    RequestMeasurement measurement_;
     Buffer payload_;
 };
 
@@ -404,7 +454,7 @@ private:
 
 std::unique_ptr<ClientConnection> make_transmission(ConnectionContext context, PooledFrontend& frontend,
                                                     Export target) {
-    Attachment attachment = context.pool.get_service().attach_volume(target.volume);
+    Attachment attachment = context.pool.get_service().attach_volume(target.attachment_id);
     return std::make_unique<Transmission>(std::move(context), frontend, std::move(target), std::move(attachment),
                                           std::nullopt);
 }

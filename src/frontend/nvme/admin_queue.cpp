@@ -98,7 +98,7 @@ void AdminQueue::handle_lost_io_queue() {
 
 std::optional<HostPath> AdminQueue::get_host_path() const {
     if (io_queues_.empty()) return std::nullopt;
-    return HostPath{host_.nqn, keep_alive_timeout_};
+    return HostPath{host_.nqn, keep_alive_timeout_, host_.address};
 }
 
 void AdminQueue::restart_keep_alive_timer() {
@@ -232,7 +232,7 @@ void AdminQueue::execute_identify(CommandIndex index) {
             return send_page(make_active_namespace_page(namespaces_, id));
         case IdentifyPage::kNamespace:
             if (id == 0 || id > kMaxNamespaceId) return complete_command(index, CommandStatus::kInvalidNamespace);
-            return is_active ? spawn(send_namespace_page(index, *catalog_->find_volume(id)))
+            return is_active ? spawn(send_namespace_page(index, *catalog_->find_namespace(id)))
                              : send_page(Bytes(kIdentifySize));
         case IdentifyPage::kNamespaceDescriptors:
             if (!is_active) return complete_command(index, CommandStatus::kInvalidNamespace);
@@ -256,7 +256,7 @@ void AdminQueue::execute_get_log_page(CommandIndex index) {
     if (!page) return complete_command(index, CommandStatus::kInvalidLogPage);
     // Hosts read the ANA log in portions, up to the maximum size that Identify implies.
     const size_t max_ana_log_size =
-        sizeof(AnaLogHeader) + ana_states_.size() * sizeof(AnaGroup) + kMaxVolumeCount * sizeof(VolumeId);
+        sizeof(AnaLogHeader) + ana_states_.size() * sizeof(AnaGroup) + kMaxNamespaceCount * sizeof(VolumeId);
     const auto page_type = static_cast<LogPage>(command.dword10);
     if (offset % 4 != 0 || offset > (page_type == LogPage::kAna ? max_ana_log_size : page->size())) {
         return complete_command(index, CommandStatus::kInvalidField);
@@ -266,7 +266,7 @@ void AdminQueue::execute_get_log_page(CommandIndex index) {
     const ByteSpan remainder = ByteSpan(*page).subspan(std::min<uint64_t>(offset, page->size()));
     Buffer data = Buffer::allocate_zeroed(size);
     std::copy_n(remainder.begin(), std::min<uint64_t>(size, remainder.size()), data.begin());
-    complete_with_data(index, std::move(data));
+    complete_with_data(index, data);
 }
 
 std::optional<Bytes> AdminQueue::read_log_page(const Command& command) {
@@ -312,6 +312,11 @@ void AdminQueue::execute_feature_command(CommandIndex index, bool is_setting) {
                 restart_keep_alive_timer();
             }
             return complete_command(index, CommandStatus::kSuccess, keep_alive_timeout_ / 1ms);
+        case Feature::kHostBehavior: {
+            constexpr size_t kDataSize = 512;  // The controller uses none of the behaviors that it can enable.
+            if (is_setting) return complete_command(index, CommandStatus::kFeatureNotChangeable);
+            return complete_with_data(index, Buffer::allocate_zeroed(kDataSize));
+        }
         default:
             if (is_discovery_) return complete_command(index, CommandStatus::kInvalidField);
             const FeatureResult result = device_features_.execute_command(feature, value, is_setting);
@@ -381,6 +386,7 @@ void AdminQueue::update_namespaces(CatalogSnapshot catalog) {
     const HostAccess access = resolve_access();
     if (access.is_unrestricted != previous_access.is_unrestricted) {
         for (const auto& [id, volume] : previous_catalog->volumes) update_namespace(id, access);
+        for (const auto& [id, snapshot] : previous_catalog->granted_snapshots) update_namespace(id, access);
     }
     std::vector<VolumeId> ids = subsystem_.list_changed_volumes(*previous_catalog, *catalog_);
     std::ranges::set_symmetric_difference(previous_access.granted_volumes, access.granted_volumes,
@@ -392,21 +398,22 @@ void AdminQueue::add_initial_namespaces() {
     const HostAccess access = resolve_access();
     if (access.is_unrestricted) {
         for (const auto& [id, volume] : catalog_->volumes) update_namespace(id, access);
+        for (const auto& [id, snapshot] : catalog_->granted_snapshots) update_namespace(id, access);
     }
     for (const VolumeId id : access.granted_volumes) update_namespace(id, access);
 }
 
 void AdminQueue::update_namespace(VolumeId id, const HostAccess& access) {
-    if (const Volume* volume = access.is_volume_visible(id) ? catalog_->find_volume(id) : nullptr) {
+    if (const Volume* volume = access.is_volume_visible(id) ? catalog_->find_namespace(id) : nullptr) {
         const auto [entry, is_new] = namespaces_.try_emplace(id);
         if (!is_new && entry->second.size_bytes == volume->size_bytes) return;
         entry->second = {volume->shard, volume->size_bytes};
-        if (is_new) attachments_[id] = get_service().attach_volume(id);
+        if (is_new) attachments_[id] = get_service().attach_volume(volume->get_attachment_id());
     } else {
         if (namespaces_.erase(id) == 0) return;
         attachments_.erase(id);
     }
-    if (changed_namespaces_.size() < kMaxVolumeCount) changed_namespaces_.insert(id);
+    if (changed_namespaces_.size() < kMaxNamespaceCount) changed_namespaces_.insert(id);
     pending_notices_ |= kEnableNamespaceNotice;
     ++ana_change_count_;
 }

@@ -62,6 +62,10 @@ MutableByteSpan CommandQueue::on_command_header(const Command& command, uint32_t
     if (active.transfer_status == CommandStatus::kSuccess && get_direction(command) != Direction::kNone) {
         active.transfer_size = command.data.length;
     }
+    if (settings_.queue_id != 0 && static_cast<IoOpcode>(command.opcode) != IoOpcode::kFlush) {
+        const bool has_volume_data = static_cast<IoOpcode>(command.opcode) != IoOpcode::kDatasetManagement;
+        active.measurement = start_measurement({get_account(command), has_volume_data ? active.transfer_size : 0});
+    }
     if (data_size > 0) active.data = Buffer::allocate(data_size);
     return active.data.get_span();
 }
@@ -90,15 +94,16 @@ void CommandQueue::on_pdu_end(bool is_data_intact) {
         if (active.missing_size == 0) finish_transfer(receiving_index_);
         return;
     }
-    const BudgetAccount account = get_account(active.command);
-    if (commands_awaiting_budget_.contains(account) || !try_start_command(receiving_index_)) {
-        commands_awaiting_budget_[account].push_back(receiving_index_);
+    const Reservation reservation{get_account(active.command), active.transfer_size};
+    const std::pair key(reservation.account, reservation.is_small_transfer());
+    if (commands_awaiting_budget_.contains(key) || !try_start_command(receiving_index_)) {
+        commands_awaiting_budget_[key].push_back(receiving_index_);
         add_unreserved_input(active.data.size());
     }
 }
 
 void CommandQueue::on_budget_available() {
-    for (auto& [account, indexes] : commands_awaiting_budget_) {
+    for (auto& [key, indexes] : commands_awaiting_budget_) {
         for (; !indexes.empty(); indexes.pop_front()) {
             const size_t in_capsule_size = commands_[indexes.front()].data.size();
             if (!try_start_command(indexes.front())) break;
@@ -137,18 +142,22 @@ void CommandQueue::finish_transfer(CommandIndex index) {
 
 void CommandQueue::complete_command(CommandIndex index, CommandStatus status, uint64_t result) {
     send_completion(get_command(index).command_id, status, result);
+    if (status == CommandStatus::kSuccess) finish_measurement(commands_[index].measurement);
     discard_command(index);
 }
 
 void CommandQueue::discard_command(CommandIndex index) {
-    commands_[index].data = {};
+    ActiveCommand& active = commands_[index];
+    active.data = {};
+    active.measurement = {};
     free_indexes_.push_back(index);
     release_reservation(make_command_reservation(index));
 }
 
-void CommandQueue::complete_with_data(CommandIndex index, Buffer data) {
-    if (data.size() != commands_[index].transfer_size) return complete_command(index, CommandStatus::kInvalidSglLength);
-    send_data(get_command(index).command_id, std::move(data));
+void CommandQueue::complete_with_data(CommandIndex index, std::span<const Buffer> data) {
+    if (get_total_size(data) != commands_[index].transfer_size)
+        return complete_command(index, CommandStatus::kInvalidSglLength);
+    send_data(get_command(index).command_id, data);
     complete_command(index, CommandStatus::kSuccess);
 }
 

@@ -43,8 +43,9 @@ protected:
     // Its size is the length in the command's SGL, and it is a whole allocation.
     const Buffer& get_command_data(CommandIndex index) const { return commands_[index].data; }
     void complete_command(CommandIndex index, CommandStatus status, uint64_t result = 0);
-    // Fails the command unless its SGL has the length of `data`.
-    void complete_with_data(CommandIndex index, Buffer data);
+    // Fails the command unless its SGL has the total length of `data`.
+    void complete_with_data(CommandIndex index, std::span<const Buffer> data);
+    void complete_with_data(CommandIndex index, const Buffer& data) { complete_with_data(index, std::span(&data, 1)); }
     // Ends the command without a completion.
     void discard_command(CommandIndex index);
     // Answers the Connect command that the connection received before it moved here.
@@ -58,6 +59,7 @@ private:
         uint32_t transfer_size = 0;  // In either direction.
         uint32_t missing_size = 0;   // Requested from the host and not yet received.
         CommandStatus transfer_status = CommandStatus::kSuccess;
+        RequestMeasurement measurement;
     };
 
     MutableByteSpan on_command_header(const Command& command, uint32_t data_size) final;
@@ -74,7 +76,8 @@ private:
     uint16_t queue_head_ = 0;
     std::deque<ActiveCommand> commands_;
     std::vector<CommandIndex> free_indexes_;
-    std::map<BudgetAccount, std::deque<CommandIndex>> commands_awaiting_budget_;
+    // By account and Reservation::is_small_transfer.
+    std::map<std::pair<BudgetAccount, bool>, std::deque<CommandIndex>> commands_awaiting_budget_;
 
     // The PDU being received.
     CommandIndex receiving_index_ = 0;

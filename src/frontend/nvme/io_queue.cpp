@@ -72,6 +72,7 @@ private:
     struct Arrival {
         bool was_visible = false;  // The command's volume.
         bool is_revoked = false;
+        VolumeView view;  // Of its requests.
         size_t open_request_count = 0;
         CommandStatus status = CommandStatus::kSuccess;  // The first error of its requests.
     };
@@ -109,7 +110,7 @@ private:
 
     const Volume* find_visible_volume(VolumeId id) {
         if (const auto entry = visible_volumes_.find(id); entry != visible_volumes_.end()) return entry->second;
-        const Volume* volume = catalog_->find_volume(id);
+        const Volume* volume = catalog_->find_namespace(id);
         if (volume == nullptr || !catalog_->is_volume_visible(*volume, host_)) return nullptr;
         return visible_volumes_[id] = volume;
     }
@@ -127,8 +128,19 @@ private:
     // The host can learn of a new or larger volume on another path before this worker does.
     Task<> execute_with_confirmed_catalog(CommandIndex index) {
         update_catalog(co_await wait_for_catalog());
-        const CommandStatus status = check_ranges(index);
-        if (status != CommandStatus::kSuccess) co_return complete_command(index, status);
+        submit_if_valid(index, check_ranges(index));
+    }
+
+    // The owner can learn of a rollback before this worker does.
+    Task<> retry_if_rolled_back(CommandIndex index) {
+        update_catalog(co_await wait_for_catalog());
+        const Volume* volume = find_visible_volume(get_command(index).namespace_id);
+        const bool is_rolled_back = volume != nullptr && volume->get_view() != arrivals_[index].view;
+        submit_if_valid(index, is_rolled_back ? check_ranges(index) : CommandStatus::kInvalidNamespace);
+    }
+
+    void submit_if_valid(CommandIndex index, CommandStatus status) {
+        if (status != CommandStatus::kSuccess) return complete_command(index, status);
         submit_ranges(index);
     }
 
@@ -137,6 +149,9 @@ private:
         const Volume* volume = find_visible_volume(command.namespace_id);
         if (volume == nullptr) return CommandStatus::kInvalidNamespace;
         if (!has_effect(command)) return CommandStatus::kSuccess;
+        if (volume->is_snapshot() && get_operation(command) != IoOperation::kRead) {
+            return CommandStatus::kNamespaceWriteProtected;
+        }
         const uint64_t lba_count = volume->size_bytes / kLbaSize;
         for (size_t range_index = 0; range_index < get_range_count(command); ++range_index) {
             const DatasetRange range = get_range(command, get_command_data(index), range_index);
@@ -154,6 +169,8 @@ private:
         if (volume == nullptr) return complete_command(index, CommandStatus::kInvalidNamespace);
         const Buffer& data = get_command_data(index);
         const IoOperation operation = get_operation(command);
+        arrivals_[index].view = volume->get_view();
+        arrivals_[index].status = CommandStatus::kSuccess;
         arrivals_[index].open_request_count = 1;  // Until the loop ends, because `submit` can call on_result.
         for (size_t range_index = 0; has_effect(command) && range_index < get_range_count(command); ++range_index) {
             const DatasetRange range = get_range(command, data, range_index);
@@ -166,9 +183,9 @@ private:
                            .length = uint64_t{range.lba_count} * kLbaSize,
                            .writer = writer_,
                            .data = operation == IoOperation::kWrite ? data : Buffer(),
+                           .view = volume->get_view(),
                            .host = host_key_,
                            .catalog_version = catalog_->version,
-                           .arrival_time = get_arrival_time(index),
                            .limit_deadline = get_limit_deadline(index)},
                     .tag = index});
         }
@@ -178,14 +195,17 @@ private:
     void on_result(const ClientRequest& request, IoResult result) override {
         const auto index = static_cast<CommandIndex>(request.tag);
         if (result.status != IoStatus::kOk) return finish_request(index, get_error_status(result.status));
-        if (request.io.operation == IoOperation::kRead) return complete_with_data(index, std::move(result.data));
+        if (request.io.operation == IoOperation::kRead) return complete_with_data(index, result.get_read_data());
         finish_request(index, CommandStatus::kSuccess);
     }
 
     void finish_request(CommandIndex index, CommandStatus status) {
         Arrival& arrival = arrivals_[index];
         if (arrival.status == CommandStatus::kSuccess) arrival.status = status;
-        if (--arrival.open_request_count == 0) complete_command(index, arrival.status);
+        if (--arrival.open_request_count > 0) return;
+        if (arrival.status == CommandStatus::kInvalidNamespace && !arrival.is_revoked)
+            return spawn(retry_if_rolled_back(index));
+        complete_command(index, arrival.status);
     }
 
     // If the association has ended, there is no answer, and the message that closes this queue is on its way.

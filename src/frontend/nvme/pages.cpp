@@ -44,10 +44,10 @@ void store_io_controller_fields(Bytes& page, uint32_t shard_count) {
     store_field<uint32_t>(page, 344, shard_count);                               // ANAGRPMAX
     store_field<uint32_t>(page, 348, shard_count);                               // NANAGRPID
     store_field<uint32_t>(page, 516, kMaxNamespaceId);                           // NN
-    store_field<uint16_t>(page, 520, 0x0c);              // ONCS: dataset management, write zeroes.
-    store_field<uint16_t>(page, 526, kAtomicWriteUnit);  // AWUN
-    store_field<uint16_t>(page, 528, kAtomicWriteUnit);  // AWUPF
-    store_field<uint32_t>(page, 540, kMaxVolumeCount);   // MNAN
+    store_field<uint16_t>(page, 520, 0x0c);                // ONCS: dataset management, write zeroes.
+    store_field<uint16_t>(page, 526, kAtomicWriteUnit);    // AWUN
+    store_field<uint16_t>(page, 528, kAtomicWriteUnit);    // AWUPF
+    store_field<uint32_t>(page, 540, kMaxNamespaceCount);  // MNAN
     store_field<uint32_t>(page, 1792, (sizeof(Command) + kMaxInCapsuleSize) / 16);  // IOCCSZ
     store_field<uint32_t>(page, 1796, sizeof(Completion) / 16);                     // IORCSZ
 }
@@ -98,6 +98,7 @@ Bytes make_namespace_page(ArrayId array_id, const Volume& volume, uint64_t alloc
     // NPWG, NPWA, NPDG, NPDA and NOWS.
     for (size_t offset = 64; offset <= 72; offset += 2) store_field<uint16_t>(page, offset, kPreferredUnit);
     store_field<uint32_t>(page, 92, volume.shard + 1);            // ANAGRPID
+    store_field<uint8_t>(page, 99, volume.is_snapshot());         // NSATTR: write protected.
     store_namespace_guid(page, 104, array_id, volume.id);         // NGUID
     store_field<uint8_t>(page, 130, std::countr_zero(kLbaSize));  // LBADS of format 0.
     store_text(page, 384, 256, volume.name, '\0');                // Vendor specific.

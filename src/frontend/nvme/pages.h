@@ -5,19 +5,20 @@
 
 #include "common/codec.h"
 #include "common/config.h"
-#include "controller/catalog.h"
+#include "controller/snapshot_edits.h"
 #include "frontend/nvme/protocol.h"
 
 namespace vdarray::nvme {
 
 constexpr uint32_t kVersion = 0x010400;
 constexpr uint32_t kMaxNamespaceId = 0x7fffffff;  // Namespace ids are volume ids, which are never reused.
+constexpr size_t kMaxNamespaceCount = kMaxVolumeCount + kMaxGrantedSnapshotCount;
 
-// The volumes that one host sees. The pointers refer to a catalog snapshot.
 struct ActiveNamespace {
     ShardId shard = 0;
     uint64_t size_bytes = 0;
 };
+// The volumes and snapshots that one host sees.
 using NamespaceMap = std::map<VolumeId, ActiveNamespace>;
 
 // `subsystem_nqn` may be kDiscoveryNqn.

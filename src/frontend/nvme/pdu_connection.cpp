@@ -25,6 +25,12 @@ size_t get_header_length(PduType type) {
 
 }  // namespace
 
+size_t get_total_size(std::span<const Buffer> buffers) {
+    size_t size = 0;
+    for (const Buffer& buffer : buffers) size += buffer.size();
+    return size;
+}
+
 PduConnection::PduConnection(ConnectionContext context, TransportSettings settings)
     : ClientConnection(std::move(context)), settings_(settings) {
     expect_pdu();
@@ -103,20 +109,24 @@ void PduConnection::end_pdu(bool is_data_intact) {
 }
 
 template <typename Pdu>
-void PduConnection::send_pdu(PduType type, Pdu pdu, Buffer data) {
+void PduConnection::send_pdu(PduType type, Pdu pdu, std::span<const Buffer> data) {
     const size_t header_end = sizeof(Pdu) + get_digest_size(kPduHeaderDigest);
     PduHeader& header = pdu.header;
     header.type = type;
     header.flags |= settings_.digests & (data.empty() ? kPduHeaderDigest : kAllDigests);
     header.header_length = sizeof(Pdu);
     header.data_offset = data.empty() ? 0 : round_up(header_end, settings_.data_alignment);
-    header.pdu_length = data.empty() ? header_end : header.data_offset + data.size() + get_digest_size(kPduDataDigest);
+    header.pdu_length =
+        data.empty() ? header_end : header.data_offset + get_total_size(data) + get_digest_size(kPduDataDigest);
     send_object(pdu);
     if ((header.flags & kPduHeaderDigest) != 0) send_object(compute_crc32c(get_object_bytes(pdu)));
     if (data.empty()) return;
     send_bytes(std::span(kPadding).first(header.data_offset - header_end));
-    send_buffer(data);
-    if ((header.flags & kPduDataDigest) != 0) send_object(compute_crc32c(data.get_span()));
+    for (const Buffer& part : data) send_buffer(part);
+    if ((header.flags & kPduDataDigest) == 0) return;
+    uint32_t digest = 0;
+    for (const Buffer& part : data) digest = compute_crc32c(part, digest);
+    send_object(digest);
 }
 
 void PduConnection::send_response(const Completion& completion) {
@@ -128,11 +138,10 @@ void PduConnection::send_ready_to_transfer(uint16_t command_id, uint16_t transfe
              TransferPdu{.command_id = command_id, .transfer_tag = transfer_tag, .length = length});
 }
 
-void PduConnection::send_data(uint16_t command_id, Buffer data) {
-    const auto length = static_cast<uint32_t>(data.size());
+void PduConnection::send_data(uint16_t command_id, std::span<const Buffer> data) {
+    const auto length = static_cast<uint32_t>(get_total_size(data));
     send_pdu(PduType::kControllerData,
-             TransferPdu{.header = {.flags = kPduLastData}, .command_id = command_id, .length = length},
-             std::move(data));
+             TransferPdu{.header = {.flags = kPduLastData}, .command_id = command_id, .length = length}, data);
 }
 
 void PduConnection::terminate(FatalError error) {

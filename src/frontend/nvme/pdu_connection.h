@@ -13,6 +13,8 @@ struct TransportSettings {
     uint32_t data_alignment = 4;  // Of PDUs sent to the host, in bytes.
 };
 
+size_t get_total_size(std::span<const Buffer> buffers);
+
 class PduConnection : public ClientConnection {
 public:
     PduConnection(ConnectionContext context, TransportSettings settings);
@@ -26,7 +28,7 @@ protected:
 
     void send_response(const Completion& completion);
     void send_ready_to_transfer(uint16_t command_id, uint16_t transfer_tag, uint32_t length);
-    void send_data(uint16_t command_id, Buffer data);
+    void send_data(uint16_t command_id, std::span<const Buffer> data);
     // Reports `error` to the host and closes the connection.
     void terminate(FatalError error);
 
@@ -42,7 +44,7 @@ private:
     void handle_initialize_request();
     void end_pdu(bool is_data_intact);
     template <typename Pdu>
-    void send_pdu(PduType type, Pdu pdu, Buffer data = {});
+    void send_pdu(PduType type, Pdu pdu, std::span<const Buffer> data = {});
 
     size_t get_digest_size(uint8_t digest) const { return (settings_.digests & digest) != 0 ? kDigestSize : 0; }
 

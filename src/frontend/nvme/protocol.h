@@ -141,6 +141,7 @@ enum class CommandStatus : uint16_t {
     kSequenceError = 0x00c,
     kInvalidSglLength = 0x00f,
     kInvalidSglType = 0x011,
+    kNamespaceWriteProtected = 0x020,
     kTransientTransportError = 0x022,
     kLbaOutOfRange = 0x080,
     kCapacityExceeded = 0x081,
@@ -231,6 +232,7 @@ enum class Feature : uint8_t {
     kWriteAtomicity = 0x0a,
     kAsyncEventConfiguration = 0x0b,
     kKeepAliveTimer = 0x0f,
+    kHostBehavior = 0x16,
 };
 constexpr uint32_t kFeatureSave = 1U << 31;  // In dword10 of Set Features.
 

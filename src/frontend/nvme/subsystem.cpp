@@ -54,12 +54,14 @@ const std::vector<VolumeId>& Subsystem::list_changed_volumes(const Catalog& prev
     const std::pair versions(previous.version, current.version);
     if (std::exchange(compared_versions_, versions) == versions) return changed_volumes_;
     changed_volumes_.clear();
-    for (const auto& [id, volume] : previous.volumes) {
-        const Volume* next = current.find_volume(id);
-        if (next == nullptr || next->size_bytes != volume.size_bytes) changed_volumes_.push_back(id);
-    }
-    for (const auto& [id, volume] : current.volumes) {
-        if (previous.find_volume(id) == nullptr) changed_volumes_.push_back(id);
+    for (const auto namespaces : {&Catalog::volumes, &Catalog::granted_snapshots}) {
+        for (const auto& [id, volume] : previous.*namespaces) {
+            const Volume* next = current.find_namespace(id);
+            if (next == nullptr || next->size_bytes != volume.size_bytes) changed_volumes_.push_back(id);
+        }
+        for (const auto& [id, volume] : current.*namespaces) {
+            if (previous.find_namespace(id) == nullptr) changed_volumes_.push_back(id);
+        }
     }
     return changed_volumes_;
 }

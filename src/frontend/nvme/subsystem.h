@@ -28,7 +28,7 @@ public:
     void unregister_admin_queue(uint16_t controller_id) { admin_queues_.erase(controller_id); }
     AdminQueue* find_admin_queue(uint16_t controller_id) const;
     ConnectionPool& choose_io_pool();
-    // Those that were created, resized or deleted. The result for the last pair of versions is cached.
+    // The namespaces that were created, resized or deleted. The result for the last pair of versions is cached.
     const std::vector<VolumeId>& list_changed_volumes(const Catalog& previous, const Catalog& current);
 
     HostPathList get_host_paths(size_t worker_index) override;

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/catalog_size.h"
+#include "controller/volume_deletion.h"
+
 namespace vdarray {
 namespace {
 
@@ -11,8 +14,9 @@ constexpr const char* kNqn = "nqn.2014-08.org.nvmexpress:uuid:1b4e28ba-2fa1-11d2
 
 class CatalogEditsTest : public testing::Test {
 protected:
-    StatusCode create(const std::vector<std::string>& names, uint64_t size = kGiB, const std::string& group = "") {
-        return create_volumes(catalog, names, size, group).code();
+    StatusCode create(const std::vector<std::string>& names, uint64_t size = kGiB,
+                      const std::string& volume_group = "") {
+        return create_volumes(catalog, names, size, volume_group).code();
     }
     const Volume& get(const std::string& name) const { return **get_volume(catalog, name); }
     std::vector<ShardId> list_shards() const {
@@ -25,7 +29,7 @@ protected:
     Catalog catalog{.shard_count = 4};
 };
 
-TEST_F(CatalogEditsTest, AlternatesControllersAndDriveGroupsAndKeepsGroupsTogether) {
+TEST_F(CatalogEditsTest, AlternatesControllersAndDriveGroupsAndKeepsVolumeGroupsTogether) {
     create({"a"});
     create({"data", "wal"}, kGiB, "db");
     create({"b", "c", "d", "e"});
@@ -68,7 +72,7 @@ TEST_F(CatalogEditsTest, ARecreatedVolumeHasANewIdAndNoGrants) {
     ASSERT_TRUE(set_grants(catalog, "db", {"a", "a"}, true).ok());
     EXPECT_THAT(catalog.hosts["db"].granted_volumes, ElementsAre(old_id));
     ++catalog.version;
-    ASSERT_TRUE(delete_volume(catalog, old_id).ok());
+    purge_volume(catalog, old_id);
     EXPECT_EQ(create({"a"}), StatusCode::kOk);
     EXPECT_GT(get("a").id, old_id);
     for (const VolumeId id : {old_id, get("a").id})

@@ -34,6 +34,10 @@ protected:
                 shard.live_member_mask &= ~(1 << index % kDriveGroupSize);
         }
     }
+    void set_catalog(Catalog catalog) {
+        catalog.version_tree = make_version_tree(catalog);
+        status.catalog = std::make_shared<Catalog>(std::move(catalog));
+    }
     HealthReport get_report() const { return assess_health(config, status); }
     Json get_seconds_until_stall() const {
         return describe_status(config, 0, status, {})["object_store"]["seconds_until_stall"];
@@ -78,7 +82,7 @@ TEST_F(HealthTest, DamagedLogsGetTheAdviceToForceATakeoverOnlyIfItIsAccepted) {
     }
 }
 
-TEST_F(HealthTest, TheWeakestGroupDecidesTheBudget) {
+TEST_F(HealthTest, TheWeakestDriveGroupDecidesTheBudget) {
     fail_drive(0);
     fail_drive(7);
     EXPECT_EQ(get_report().tolerable_drive_failures, 1);
@@ -168,11 +172,26 @@ TEST_F(HealthTest, ARefillThatCannotFinishNamesItsCause) {
 }
 
 TEST_F(HealthTest, UnreadableDataDegradesTheArrayAndNamesItsVolume) {
-    status.catalog = std::make_shared<Catalog>(Catalog{
-        .volumes = {{1, {.id = 1, .name = "ledger", .shard = 3}}, {2, {.id = 2, .name = "other", .shard = 3}}}});
+    set_catalog(
+        {.volumes = {{1, {.id = 1, .name = "ledger", .shard = 3}}, {2, {.id = 2, .name = "other", .shard = 3}}}});
     status.shards[3].redundancy.unreadable_volumes = {1};
     EXPECT_EQ(get_report().health, Health::kDegraded);
     EXPECT_EQ(get_report().problems.at(0).description, "data is unreadable; volumes affected: ledger");
+}
+
+TEST_F(HealthTest, IsDegradedWhileAnOwnerReportsAMissingCopy) {
+    set_catalog({.volumes = {{1, {.id = 1, .name = "ledger", .shard = 3}}}});
+    status.shards[3].redundancy.has_missing_copies = true;
+    EXPECT_EQ(get_report().health, Health::kDegraded);
+}
+
+TEST_F(HealthTest, IsDegradedWhileADeletedVolumeIsUnreadable) {
+    Catalog catalog;
+    catalog.recoverable_volumes.push_back({{.id = 1, .name = "ledger", .shard = 3}});
+    set_catalog(catalog);
+    status.shards[3].redundancy.unreadable_volumes = {1};
+    EXPECT_EQ(get_report().health, Health::kDegraded);
+    EXPECT_EQ(get_report().problems.at(0).description, "data is unreadable; volumes affected: ledger (deleted)");
 }
 
 TEST_F(HealthTest, SecondsUntilStallAreThoseOfTheFirstLogsToFill) {
@@ -181,7 +200,7 @@ TEST_F(HealthTest, SecondsUntilStallAreThoseOfTheFirstLogsToFill) {
     status.shards[3].load = {.write_bytes = kMiB};
     for (size_t index = kDriveGroupSize; index < 2 * kDriveGroupSize; ++index)
         status.drives[index].report.log_used_bytes = 946 * kMiB;  // This rate is throttled from 952 MiB.
-    EXPECT_EQ(get_seconds_until_stall(), 16);  // Its group has 40 MiB of log left, and a byte takes 2.5 of them.
+    EXPECT_EQ(get_seconds_until_stall(), 16);  // Its drive group has 40 MiB of log left, and a byte takes 2.5 of them.
     for (DriveStatus& drive : status.drives) drive.log_fill_rate = kMiB;
     EXPECT_EQ(get_seconds_until_stall(), 5);
     status.shards[3].write_buffer_fill = 16;

@@ -1,6 +1,6 @@
 #include "controller/data_path/access_cache.h"
 
-#include <gtest/gtest.h>
+#include "unit/controller/snapshot_fixture.h"
 
 namespace vdarray {
 namespace {
@@ -23,6 +23,34 @@ TEST(AccessCacheTest, ChecksARequestAgainOnlyUnderALaterCatalog) {
         catalog.volumes[1].is_deleting = true;
         EXPECT_FALSE(cache.is_request_allowed(catalog, request));
     }
+}
+
+using SnapshotAccessTest = SnapshotFixture;
+
+TEST_F(SnapshotAccessTest, GrantedSnapshotIsReadableUntilItsRevocation) {
+    take_snapshot("first");
+    ASSERT_EQ(set_grants(catalog, "db", {"data@first"}, /*is_granted=*/true), Status());
+    const Volume snapshot = catalog.find_snapshot("data@first").value();
+    const IoRequest request{.volume = snapshot.id,
+                            .view = snapshot.get_view(),
+                            .host = make_host_key({"192.0.2.1"}),
+                            .catalog_version = ++catalog.version};
+    AccessCache cache;
+    EXPECT_TRUE(cache.is_request_allowed(catalog, request));
+    ++catalog.version;
+    EXPECT_TRUE(cache.is_request_allowed(catalog, request));
+
+    catalog.hosts["db"].granted_volumes.clear();
+    catalog.granted_snapshots.clear();
+    ++catalog.version;
+    EXPECT_FALSE(cache.is_request_allowed(catalog, request));
+    IoRequest loopback_request = request;
+    loopback_request.host = make_host_key({"127.0.0.1"});
+    EXPECT_TRUE(cache.is_request_allowed(catalog, loopback_request));
+
+    ASSERT_EQ(delete_snapshot(catalog, "data@first"), Status());
+    ++catalog.version;
+    EXPECT_FALSE(cache.is_request_allowed(catalog, loopback_request));
 }
 
 }  // namespace

@@ -48,7 +48,6 @@ protected:
             routers.at(id.shard).complete_piece(id, {.backpressure = backpressure});
         });
     }
-    void on_request_complete(const IoRequest& /*request*/, Duration /*latency*/) override {}
 
     void submit_request(IoRequest request, Callback<IoResult> on_complete) {
         request.shard = request.volume % routers.size();
@@ -126,6 +125,28 @@ TEST_F(RequestSchedulerTest, BurstOfASparseFlowPassesTheBacklogs) {
     EXPECT_EQ(statuses.size(), 64);
 }
 
+TEST_F(RequestSchedulerTest, BackupPausesDuringASurgeOfCommitsAndThenResumes) {
+    const Client& backup = add_client({.operation = IoOperation::kRead, .length = kMiB, .queue_depth = 8});
+    add_client({.volume = 1});
+    measure_one_second();
+    for (VolumeId volume = 2; volume < 100; ++volume) {
+        submit_request({.operation = IoOperation::kWrite, .volume = volume, .length = kBlockSize, .connection = 1});
+    }
+    started_connections.clear();
+    simulation.run_for(1ms);
+    EXPECT_LE(started_connections.size(), 2);
+    measure_one_second();
+    EXPECT_GT(backup.count_bytes(), kBytesPerSecond * 0.9);
+}
+
+TEST_F(RequestSchedulerTest, LogThatIsBehindOutrunsManyCheckpoints) {
+    for (VolumeId volume = 2; volume < 40; ++volume)
+        add_client({.volume = volume, .length = 16 * kKiB, .queue_depth = 8});
+    const Client& log = add_client({.length = 16 * kKiB, .queue_depth = 256, .is_log = true});
+    measure_one_second();
+    EXPECT_GT(log.count_bytes(), kBytesPerSecond / 5);
+}
+
 TEST_F(RequestSchedulerTest, BackloggedFlowsShareByBytes) {
     const Client& small = add_client({.volume = 0, .queue_depth = 1024});
     const Client& large = add_client({.volume = 2, .length = kMiB, .queue_depth = 16});
@@ -156,6 +177,14 @@ TEST_F(RequestSchedulerTest, StalledWritesDelayNeitherReadsNorAnotherShard) {
     Client& writer = add_client({.volume = 1, .length = 256 * kKiB});
     measure_one_second();
     for (Client* client : {&reader, &writer}) EXPECT_LT(client->compute_p99(), kBaseLatency + 300us);
+}
+
+TEST_F(RequestSchedulerTest, StalledCommitsDoNotPauseABackup) {
+    stalled_shard = 0;
+    for (VolumeId volume = 0; volume < 100; volume += 2) add_client({.volume = volume});
+    const Client& backup = add_client({.operation = IoOperation::kRead, .length = kMiB, .queue_depth = 4});
+    measure_one_second();
+    EXPECT_GT(backup.count_bytes(), kBytesPerSecond * 0.98);
 }
 
 TEST_F(RequestSchedulerTest, BackpressureSlowsTheBacklogAndNotTheLogOfItsVolume) {

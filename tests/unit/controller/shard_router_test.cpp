@@ -33,7 +33,6 @@ protected:
         confirmation_count += piece.is_confirmation;
         if (!piece.is_cancellation && !piece.is_confirmation) pieces.push_back(std::move(piece));
     }
-    void on_request_complete(const IoRequest& /*request*/, Duration /*latency*/) override {}
 
     void submit(IoRequest request) {
         router.submit(std::move(request), [this](IoResult result) { results.push_back(std::move(result)); });
@@ -91,13 +90,14 @@ TEST_F(ShardRouterTest, ReadsAgainAsOnePieceWhenAWriteCrossedTheBoundaryBetweenT
     router.complete_piece(PieceId(pieces.at(0).id), {.data = stale_data, .version = {.included_sequence = 6}});
     router.complete_piece(PieceId(pieces.at(1).id),
                           {.data = stale_data, .version = {.included_sequence = 7, .start_crossing_sequence = 7}});
+    simulation.run_for(1us);
     ASSERT_TRUE(results.empty());
     router.set_owner(Epoch{2});
     ASSERT_EQ(pieces.size(), 4);
     EXPECT_EQ(pieces[3].request.length, 2 * kReadPieceSize);
     const Buffer expected_data = make_random_buffer(2 * kReadPieceSize, 2);
     router.complete_piece(PieceId(pieces[3].id), {.data = expected_data, .version = {.included_sequence = 9}});
-    EXPECT_TRUE(std::ranges::equal(results.at(0).data, expected_data));
+    EXPECT_TRUE(std::ranges::equal(join_buffers(results.at(0).get_read_data()), expected_data));
 }
 
 TEST_F(ShardRouterTest, AFailedPieceFailsTheWholeRead) {

@@ -6,6 +6,8 @@
 #include <random>
 #include <set>
 
+#include "support/test_data.h"
+
 namespace vdarray {
 namespace {
 
@@ -79,7 +81,7 @@ TEST_F(SplitReadTest, RereadsOnlyThePiecesAroundACrossingWrite) {
     EXPECT_EQ(read.get_round_ranges()[0].length, 2 * kReadPieceSize);
     serve_range(read, 0);
     ASSERT_FALSE(read.plan_next_round());
-    EXPECT_EQ(count_torn_writes(0, read.take_data()), 0);
+    EXPECT_EQ(count_torn_writes(0, join_buffers(read.take_pieces())), 0);
 }
 
 TEST_F(SplitReadTest, DetectsACrossingWriteThatTheTableHasEvicted) {
@@ -117,7 +119,7 @@ TEST_F(SplitReadTest, RandomWritesAndTakeoversTearNothingAndTheRoundsAreBounded)
             }
         }
         max_round_count = std::max(max_round_count, round_count);
-        ASSERT_EQ(count_torn_writes(offset, read.take_data()), 0) << "iteration " << iteration;
+        ASSERT_EQ(count_torn_writes(offset, join_buffers(read.take_pieces())), 0) << "iteration " << iteration;
     }
     EXPECT_GE(max_round_count, 4);
 }

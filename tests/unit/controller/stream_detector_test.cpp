@@ -67,6 +67,33 @@ TEST_F(StreamDetectorTest, FollowsALogThatRewritesWholePages) {
     }
 }
 
+TEST_F(StreamDetectorTest, FollowsACircularLogWhoseCommitsArriveOutOfOrderBesideACheckpoint) {
+    constexpr uint64_t kLogSize = 4 * kMiB;
+    constexpr size_t kOrderedCount = 20;
+    std::vector<std::pair<uint64_t, uint64_t>> commits(5000);
+    uint64_t next_offset = 0;
+    for (auto& [offset, length] : commits) {
+        length = (1 + random.generate_below(64)) * kSectorSize;
+        offset = next_offset + length > kLogSize ? 0 : next_offset;
+        next_offset = offset + length - kSectorSize;
+    }
+    for (size_t index = kOrderedCount; index + 2 < commits.size(); index += 3 + random.generate_below(3)) {
+        const size_t other_index = index + 1 + random.generate_below(2);
+        const bool spans_wrap = commits[index].first == 0 || commits[other_index].first < commits[index].first;
+        if (!spans_wrap) std::swap(commits[index], commits[other_index]);
+    }
+    size_t log_count = 0;
+    size_t misclassified_page_count = 0;
+    uint64_t page = 0;
+    for (const auto& [offset, length] : commits) {
+        log_count += classify_write(offset, length).is_log;
+        page = (page + 1 + random.generate_below(7)) % 1000;
+        misclassified_page_count += classify_write(kLogSize + page * 16 * kKiB, 16 * kKiB).is_log;
+    }
+    EXPECT_EQ(log_count, commits.size() - 1);
+    EXPECT_LT(misclassified_page_count, commits.size() / 50);
+}
+
 TEST_F(StreamDetectorTest, SeparatesInterleavedSequentialStreams) {
     std::array<StreamDetector::Stream, 2> streams;
     for (uint64_t index = 0; index < 10; ++index) {

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "common/checksum.h"
 #include "io/random.h"
 #include "support/test_data.h"
 
@@ -10,8 +9,7 @@ namespace vdarray {
 namespace {
 
 Record make_compressed_record(uint64_t offset, const Buffer& data) {
-    Record record{{.sequence = 1, .offset = offset, .length = data.size(), .payload_checksum = compute_crc32c(data)},
-                  data};
+    Record record{{.sequence = 1, .offset = offset, .length = data.size()}, data};
     compress_record(record);
     return record;
 }
@@ -52,7 +50,6 @@ TEST(CompressionTest, RestoresEveryMixOfPartsAtEveryAlignment) {
             const Record record = make_compressed_record(offset, data);
             ASSERT_EQ(record.payload.size(), record.header.get_payload_size());
             ASSERT_EQ(record.payload.size() < size, record.header.is_compressed());
-            ASSERT_EQ(compute_crc32c(record.payload), record.header.payload_checksum);
             ASSERT_TRUE(std::ranges::equal(decompress_payload(record), data)) << offset << "+" << size;
             compressed_count += record.header.is_compressed() ? 1 : 0;
         }

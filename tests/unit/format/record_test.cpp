@@ -47,6 +47,7 @@ TEST(RecordTest, ParityFragmentsRestoreACompressedPayload) {
         Record record = make_record(kBlockSize);
         std::fill(record.payload.begin() + random_size, record.payload.end(), 0);
         compress_record(record);
+        record.header.payload_checksum = compute_crc32c(record.payload);
         ASSERT_TRUE(record.header.is_compressed());
         const auto fragments = make_fragments(record);
         const auto decoded = decode_record(*parse_buffer(fragments[6]), *parse_buffer(fragments[2]),

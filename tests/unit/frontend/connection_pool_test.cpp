@@ -35,6 +35,23 @@ TEST_F(ConnectionPoolTest, UnreadRepliesStopNewRequests) {
     }
 }
 
+TEST_F(ConnectionPoolTest, SmallRequestsPassTheLargeReadsThatWaitForMemory) {
+    constexpr size_t kLargeReadCount = 2 * kMaxConnectionCharge / kMiB;
+    TestClient& client = open_client();
+    array.is_pausing_requests = true;
+    for (size_t index = 0; index < kLargeReadCount; ++index) client.send_request(Command::kRead, 0, kMiB);
+    client.send_request(Command::kWrite, 0, kBlockSize, block);
+    client.send_request(Command::kRead, 0, kBlockSize);
+    client.send_request(Command::kDisconnect, 0, 0);
+    simulation.run_for(10ms);
+    ASSERT_EQ(array.paused_submissions.size(), kLargeReadCount / 2 + 2);
+    EXPECT_EQ(array.paused_submissions.back().request.length, kBlockSize);
+    array.injected_status = IoStatus::kDataLoss;
+    array.resume_requests();
+    for (size_t index = 0; index < kLargeReadCount + 2; ++index) ASSERT_EQ(client.receive_error(), Error::kIo);
+    EXPECT_TRUE(client.stream.wait_for_close());
+}
+
 TEST_F(ConnectionPoolTest, RequestsOfClosedConnectionsCountUntilTheyComplete) {
     array.is_pausing_requests = true;
     for (size_t index = 0; index < kLargeRequestsPerVolume; ++index) {

@@ -1,3 +1,6 @@
+#include "admin/catalog_edits.h"
+#include "controller/snapshot_edits.h"
+#include "controller/volume_deletion.h"
 #include "frontend/client_connection.h"
 #include "frontend/nbd/export.h"
 #include "unit/frontend/nbd_fixture.h"
@@ -77,7 +80,8 @@ TEST_F(NbdNegotiationTest, OpeningWaitsForTheCatalogUntilTheHandshakeTimeout) {
 TEST_F(NbdNegotiationTest, MalformedExportNamesAreRejected) {
     for (const char* name : {"v?", "v?client=a", "v?client=&generation=1", "v?client=a&generation=", "v?generation=1",
                              "v?client=a b&generation=1", "v?client=a&generation=-1", "v?client=a&generation=1x",
-                             "v?client=a&generation=18446744073709551616"}) {
+                             "v?client=a&generation=18446744073709551616", "v?id=", "v?id=x", "v?id=1&id=1", "v?id=1&",
+                             "v?id=1&client=a", "v?client=a&generation=1&other=1"}) {
         EXPECT_FALSE(parse_export_name(name).ok()) << name;
     }
 }
@@ -99,6 +103,45 @@ TEST_F(NbdNegotiationTest, WriteOfAFencedGenerationIsDroppedDespiteAStaleCachedC
     old_client.send_request(Command::kWrite, 0, kBlockSize, make_random_bytes(kBlockSize, 3));
     EXPECT_TRUE(old_client.stream.wait_for_close());
     EXPECT_EQ(read_volume(0, kBlockSize), block);
+}
+
+TEST_F(NbdNegotiationTest, ClientOpensAnotherVolumeOfTheSameNameOnlyByItsId) {
+    open_client("data?client=db&generation=1");
+    publish_catalog_edit([&](Catalog& catalog) { delete_volume(catalog, volume, 0); });
+    const VolumeId successor = add_granted_volume("data", 0);
+    EXPECT_EQ(connect_client().open_export("data?client=db&generation=2"), OptionReply::kErrorPolicy);
+    EXPECT_EQ(connect_client().open_export(fmt::format("data?id={}", volume)), OptionReply::kErrorPolicy);
+    open_client("data?client=other&generation=1");
+    open_client(fmt::format("data?client=db&generation=2&id={}", successor));
+    open_client("data?client=db&generation=3");
+}
+
+TEST_F(NbdNegotiationTest, ClientOfTwoVolumesIsRefusedWhileTheirNamesAreSwapped) {
+    add_granted_volume("wal", 0);
+    open_client("data?client=db&generation=1");
+    open_client("wal?client=db&generation=1");
+    const auto swap_names = [](Catalog& catalog) {
+        for (const auto& [name, new_name] : {std::pair("data", "other"), {"wal", "data"}, {"other", "wal"}}) {
+            EXPECT_EQ(change_volume(catalog, name, {.name = new_name}), Status());
+        }
+    };
+    publish_catalog_edit(swap_names);
+    EXPECT_EQ(connect_client().open_export("data?client=db&generation=1"), OptionReply::kErrorPolicy);
+    publish_catalog_edit(swap_names);
+    open_client("data?client=db&generation=2");
+}
+
+TEST_F(NbdNegotiationTest, SnapshotNeedsAGrantOfItsOwn) {
+    publish_catalog_edit([&](Catalog& catalog) {
+        EXPECT_EQ(request_snapshot(catalog, "s", {volume}, 0), Status());
+        edit_snapshots(catalog, [](Snapshot& snapshot) { snapshot.state = SnapshotState::kActive; });
+    });
+    EXPECT_EQ(connect_client().open_export("data@s"), OptionReply::kErrorUnknownExport);
+    publish_catalog_edit([](Catalog& catalog) { EXPECT_EQ(set_grants(catalog, "host", {"data@s"}, true), Status()); });
+    TestClient& client = open_client("data@s");
+    EXPECT_EQ(client.write_data(0, block), Error::kNotPermitted);
+    publish_catalog_edit([](Catalog& catalog) { EXPECT_EQ(set_grants(catalog, "host", {"data@s"}, false), Status()); });
+    EXPECT_TRUE(client.stream.wait_for_close());
 }
 
 TEST_F(NbdNegotiationTest, ClientIdsPerVolumeAreBounded) {

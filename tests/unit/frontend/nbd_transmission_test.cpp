@@ -63,7 +63,7 @@ TEST_F(NbdTransmissionTest, StructuredRepliesCarryDataExtentsAndErrors) {
     append_bytes(expected, block);
     EXPECT_EQ(receive_chunk(ChunkType::kOffsetData), expected);
 
-    const std::array<BigEndian<uint32_t>, 5> status{kAllocationContextId, 4096, kStateHole | kStateZero, 4096, 0};
+    const std::array<BigEndian<uint32_t>, 5> status{kFirstContextId, 4096, kStateHole | kStateZero, 4096, 0};
     client.send_request(Command::kBlockStatus, 0, 2 * kBlockSize);
     EXPECT_EQ(receive_chunk(ChunkType::kBlockStatus), copy_bytes(get_object_bytes(status)));
     client.send_request(Command::kBlockStatus, 0, 2 * kBlockSize, {}, kCommandRequestOne);
@@ -123,6 +123,13 @@ TEST_F(NbdTransmissionTest, DeletionSendsAFinalReplyAndDiscardsLaterRequests) {
     EXPECT_EQ(array.attachment_counts[volume], 0);
 }
 
+TEST_F(NbdTransmissionTest, RollbackSendsAFinalReplySoThatTheClientDoesNotReconnect) {
+    TestClient& client = open_client();
+    publish_catalog_edit(
+        [&](Catalog& catalog) { catalog.volumes[volume].branch = catalog.branches.add_branch({volume, 1}).value(); });
+    EXPECT_EQ(client.receive_error(), Error::kShutdown);
+}
+
 TEST_F(NbdTransmissionTest, ArrivalTimePrecedesTheWaitForMemory) {
     TestClient& client = open_client();
     array.is_pausing_requests = true;
@@ -135,7 +142,9 @@ TEST_F(NbdTransmissionTest, ArrivalTimePrecedesTheWaitForMemory) {
         first.on_complete({.status = IoStatus::kDataLoss});
     });
     ASSERT_TRUE(simulation.run_until([&] { return array.paused_submissions.size() == 2; }));
-    EXPECT_LT(array.paused_submissions.back().request.arrival_time, first.request.arrival_time.value() + 100ms);
+    const TrafficBatch batch = array.traffic_meters[first.worker_index].exchange_batch({});
+    ASSERT_EQ(batch.starts.size(), 2);
+    EXPECT_LT(batch.starts[1].arrival_time, batch.starts[0].arrival_time + 100ms);
 }
 
 TEST_F(NbdTransmissionTest, ProbesOfAPausedConnectionAreTheStartOfItsNextReply) {

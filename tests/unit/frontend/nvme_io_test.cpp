@@ -158,6 +158,15 @@ TEST_F(NvmeIoTest, ExceedingTheQueueSizeIsFatal) {
     EXPECT_EQ(array.paused_submissions.size(), kMaxQueueSize);
 }
 
+TEST_F(NvmeIoTest, ACommitPassesTheLargeWritesThatWaitForMemory) {
+    TestQueue& queue = add_io_queue(association);
+    for (size_t index = 0; index < 40; ++index) queue.send_command(make_write_command(0, kMaxDataSize));
+    array.is_pausing_requests = true;
+    queue.send_command(make_write_command(), block);
+    simulation.run_for(10ms);
+    EXPECT_EQ(array.paused_submissions.size(), 1);
+}
+
 TEST_F(NvmeIoTest, WritesBeyondTheBudgetWaitWithoutBlockingRequestedData) {
     constexpr size_t kCommandCount = 40;
     TestQueue& queue = add_io_queue(association);

@@ -22,34 +22,35 @@ protected:
     void send_write(uint64_t first_block, uint64_t block_count) {
         ClientRequest write{{IoOperation::kWrite, 0, 1, first_block * kBlockSize, block_count * kBlockSize, {1, 1}},
                             ++sent_count};
-        if (sequencer.try_start_request(write)) submitted_writes.push_back(write);
+        if (sequencer.try_start_request(write)) submitted_writes.push_back(std::move(write));
     }
     void admit_next_write() {
         if (submitted_writes.empty()) return;
-        const ClientRequest& write = submitted_writes.front();
+        ClientRequest& write = submitted_writes.front();
         const uint64_t token = owner->admit_write(1, write.io.writer, now += 1s);
         for (uint64_t offset = 0; token == 0 && offset < write.io.length; offset += kBlockSize) {
             ASSERT_LT(std::exchange(block_tags[(write.io.offset + offset) / kBlockSize], write.tag), write.tag);
         }
-        results.emplace_back(write, IoResult{.proof_token = token, .refusal_version = owner->get_refusal_version()});
+        results.emplace_back(std::move(write),
+                             IoResult{.proof_token = token, .refusal_version = owner->get_refusal_version()});
         submitted_writes.pop_front();
     }
     void deliver_random_result() {
         if (results.empty()) return;
         std::swap(results[random.generate_below(results.size())], results.back());
-        auto [write, result] = results.back();
+        auto [write, result] = std::move(results.back());
         results.pop_back();
         if (result.proof_token == 0) {
             ++finished_count;
-            std::ranges::copy(sequencer.finish_request(write, result.refusal_version),
+            std::ranges::move(sequencer.finish_request(write, result.refusal_version),
                               std::back_inserter(submitted_writes));
         } else if (sequencer.handle_refusal(write)) {
             write.io.writer.proof_token = result.proof_token;
-            writes_in_proof.push_back(write);
+            writes_in_proof.push_back(std::move(write));
         }
     }
     void complete_proof() {
-        std::ranges::copy(std::exchange(writes_in_proof, {}), std::back_inserter(submitted_writes));
+        std::ranges::move(std::exchange(writes_in_proof, {}), std::back_inserter(submitted_writes));
     }
     void finish_writes() {
         while (!submitted_writes.empty() || !results.empty() || !writes_in_proof.empty()) {
@@ -120,9 +121,9 @@ double measure_cpu_time(size_t queue_depth, bool has_large_writes) {
         const uint32_t length = has_large_writes && index % 20000 == 19999 ? 2 * kMaxRecordPayload : kBlockSize;
         const uint64_t offset = random.generate_below(10 * queue_depth) * kBlockSize;
         ClientRequest write{{IoOperation::kWrite, 0, 1, offset, length, {1, 1}}};
-        if (sequencer.try_start_request(write)) submitted_writes.push_back(write);
+        if (sequencer.try_start_request(write)) submitted_writes.push_back(std::move(write));
         if (index < queue_depth) continue;
-        std::ranges::copy(sequencer.finish_request(submitted_writes.at(0), /*refusal_version=*/1),
+        std::ranges::move(sequencer.finish_request(submitted_writes.at(0), /*refusal_version=*/1),
                           std::back_inserter(submitted_writes));
         submitted_writes.pop_front();
     }

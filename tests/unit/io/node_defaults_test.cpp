@@ -53,7 +53,7 @@ TEST_F(NodeDefaultsTest, ControllerThreadsFollowTheCpuCount) {
 }
 
 TEST_F(NodeDefaultsTest, HeapCoversAFailoverWithinAQuarterOfTheMemory) {
-    EXPECT_EQ(resolve_controller(16).preallocation.controller_memory, 5 * kGiB);
+    EXPECT_EQ(resolve_controller(16).preallocation.controller_memory, 7 * kGiB);
     resources.memory_bytes = 4 * kGiB;
     EXPECT_EQ(resolve_controller(16).preallocation.controller_memory, kGiB);
 }

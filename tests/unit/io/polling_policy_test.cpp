@@ -40,6 +40,15 @@ TEST_F(PollingPolicyTest, StaggeredHeartbeatsDoNotProlongASustainedLoad) {
     EXPECT_FALSE(policy.is_polling());
 }
 
+TEST_F(PollingPolicyTest, BusyTimeCountsOnlyIterationsWithEvents) {
+    run_iterations(100, 10us, true);
+    run_iterations(1, 10us, false);
+    const Duration initial_busy_time = policy.get_busy_time();
+    run_iterations(3, 10us, true);
+    run_iterations(20, 10us, false);
+    EXPECT_EQ(policy.get_busy_time() - initial_busy_time, 30us);
+}
+
 TEST_F(PollingPolicyTest, LongIterationsDoNotEndASustainedLoad) {
     run_iterations(100'000, 10us, true);
     run_iterations(30, 2ms, true);

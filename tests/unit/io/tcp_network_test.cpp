@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
@@ -45,6 +47,7 @@ struct NetworkVariant {
     TrafficClass traffic_class = TrafficClass::kLowLatency;
     size_t network_thread_count = 0;
     Duration poll_duration{};
+    bool has_arrival_times = false;
 };
 
 class TcpNetworkTest : public ReactorFixture, public testing::WithParamInterface<NetworkVariant> {
@@ -55,12 +58,24 @@ protected:
     void SetUp() override {
         client = wait_for_result(network.connect(address, GetParam().traffic_class)).value();
         reactor->run_until([&] { return server != nullptr; });
+        if (GetParam().has_arrival_times) server->enable_arrival_times();
         client->start(client_handler);
         server->start(server_handler);
     }
     Result<std::unique_ptr<Listener>> start_listener() {
         return network.listen(address, GetParam().traffic_class,
                               [&](auto connection) { server = std::move(connection); });
+    }
+    FileDescriptor connect_to_gated_server() {
+        server.reset();
+        FileDescriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
+        const sockaddr_in target{AF_INET, htons(address.port), {htonl(INADDR_LOOPBACK)}, {}};
+        EXPECT_EQ(::connect(socket.get(), reinterpret_cast<const sockaddr*>(&target), sizeof(target)), 0);
+        reactor->run_until([&] { return server != nullptr; });
+        server->enable_output_gate();
+        if (GetParam().has_arrival_times) server->enable_arrival_times();
+        server->start(server_handler);
+        return socket;
     }
     void expect_server_input(ByteSpan expected) {
         reactor->run_until([&] { return server_handler.received.size() >= expected.size(); });
@@ -113,10 +128,32 @@ TEST_P(TcpNetworkTest, DeliversCopiesBuffersAndPagesInOrder) {
         if (method == 1) client->send_buffer(slice);
         if (method == 2)
             client->send_pages(std::array{slice.get_slice(0, size / 3), slice.get_slice(size / 3, size - size / 3)});
+        if (random.generate_below(50) == 0) client->mark_output_as_bulk();
         if (random.generate_below(50) == 0) run_iterations(1);
         offset += size;
     }
     expect_server_input(large_data);
+}
+
+// Small exchanges leave few receive buffers in circulation. With polling threads, the reactor's changing load also
+// moves the connections between threads.
+TEST_P(TcpNetworkTest, DeliversALongExchangeAndThenABurstInOrder) {
+    constexpr size_t kMessageSize = 1000;
+    size_t offset = 0;
+    for (const Duration handler_time : {0us, 50us}) {
+        server_handler.after_receive = [&] { reactor->consume_cpu_time(handler_time); };
+        const Instant end_time = reactor->get_time() + 100ms;
+        for (; reactor->get_time() < end_time && offset < large_data.size() / 2; offset += kMessageSize) {
+            client->send_buffer(large_data.get_slice(offset, kMessageSize));
+            server->send_copy(large_data.get_slice(offset, kMessageSize));
+            reactor->run_until([&] { return server_handler.received.size() >= offset; });
+        }
+    }
+    server_handler.after_receive = [] {};
+    client->send_buffer(large_data.get_slice(offset, large_data.size() - offset));
+    expect_server_input(large_data);
+    reactor->run_until([&] { return client_handler.received.size() >= offset; });
+    EXPECT_TRUE(client_handler.received == get_text(large_data.get_slice(0, offset)));
 }
 
 // One iteration then exceeds the submission queue, the completion queue and the pool of receive buffers.
@@ -259,13 +296,7 @@ TEST_P(TcpNetworkTest, DestroyingAGatedConnectionDiscardsWhatTheKernelHasNotDeli
 }
 
 TEST_P(TcpNetworkTest, AGatedConnectionReportsAResetThatArrivesWithInput) {
-    server.reset();
-    FileDescriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
-    const sockaddr_in target{AF_INET, htons(address.port), {htonl(INADDR_LOOPBACK)}, {}};
-    ASSERT_EQ(::connect(socket.get(), reinterpret_cast<const sockaddr*>(&target), sizeof(target)), 0);
-    reactor->run_until([&] { return server != nullptr; });
-    server->enable_output_gate();
-    server->start(server_handler);
+    FileDescriptor socket = connect_to_gated_server();
     size_t sent_size = 0;
     const auto fill_socket = [&] {
         for (ssize_t size = 0; size >= 0; size = ::send(socket.get(), large_data.data(), kMiB, MSG_DONTWAIT))
@@ -283,6 +314,52 @@ TEST_P(TcpNetworkTest, AGatedConnectionReportsAResetThatArrivesWithInput) {
     socket = {};
     reactor->run_until([&] { return server_handler.is_closed; });
     EXPECT_THAT(server_handler.close_message, testing::HasSubstr("the connection failed"));
+}
+
+TEST_P(TcpNetworkTest, InputOfAGatedConnectionPrecedesTheFailureOfAReply) {
+    if (GetParam().traffic_class == TrafficClass::kBulk) GTEST_SKIP() << "client connections are kLowLatency";
+    FileDescriptor socket = connect_to_gated_server();
+    // Grows the receive window, so that one wake-up receives several buffers.
+    size_t sent_size = 0;
+    while (sent_size < large_data.size()) {
+        sent_size += std::max<ssize_t>(::send(socket.get(), large_data.data(), kMiB, MSG_DONTWAIT), 0);
+        reactor->run_until([&] { return server_handler.received.size() == sent_size; });
+    }
+    constexpr size_t kFinalSize = 400 * kKiB;
+    ASSERT_EQ(::send(socket.get(), large_data.data(), kFinalSize, MSG_DONTWAIT), kFinalSize);
+    int unsent_size = 0;  // A reset discards it.
+    ASSERT_EQ(::ioctl(socket.get(), SIOCOUTQNSD, &unsent_size), 0);
+    socket = {};
+    server_handler.after_receive = [&] { server->send_copy(small_data); };
+    reactor->run_until([&] { return server_handler.is_closed; });
+    EXPECT_GE(server_handler.received.size(), sent_size + kFinalSize - unsent_size);
+}
+
+TEST_P(TcpNetworkTest, HalfClosedConnectionStillSends) {
+    server->set_half_close_allowed(true);
+    client->shut_down_output();
+    reactor->run_until([&] { return server->is_closed_by_peer(); });
+    server->send_buffer(large_data);
+    reactor->run_until([&] { return server_handler.is_closed || client_handler.received.size() == large_data.size(); });
+    EXPECT_FALSE(server_handler.is_closed);
+    server->set_half_close_allowed(false);
+    reactor->run_until([&] { return server_handler.is_closed; });
+}
+
+TEST_P(TcpNetworkTest, TruncationKeepsTheBytesOfABulkSend) {
+    server->set_receive_paused(true);
+    client->send_buffer(large_data);
+    client->mark_output_as_bulk();
+    // Until the socket is full, and a send stays in flight.
+    for (size_t size = 0; std::exchange(size, client->get_queued_bytes()) != client->get_queued_bytes();)
+        reactor->run_until_complete(sleep_for(20ms));
+    const size_t sent_size = large_data.size() - client->get_queued_bytes();
+    size_t kept_size = ConnectionHandler::kDrainThreshold;
+    while (!client->try_truncate_output(kept_size)) kept_size += kBlockSize;
+    server->set_receive_paused(false);
+    client->close_after_send();
+    reactor->run_until([&] { return server_handler.is_closed; });
+    EXPECT_TRUE(server_handler.received == get_text(large_data.get_slice(0, sent_size + kept_size)));
 }
 
 TEST_P(TcpNetworkTest, DetachmentKeepsInputAndOutput) {
@@ -343,7 +420,39 @@ TEST_P(TcpNetworkTest, ConnectResolvesHostNames) {
 INSTANTIATE_TEST_SUITE_P(Variants, TcpNetworkTest,
                          testing::Values(NetworkVariant{}, NetworkVariant{TrafficClass::kBulk},
                                          NetworkVariant{.network_thread_count = 1},
-                                         NetworkVariant{.network_thread_count = 2, .poll_duration = 1ms}));
+                                         NetworkVariant{.network_thread_count = 2, .poll_duration = 1ms},
+                                         NetworkVariant{.has_arrival_times = true}));
+
+class ArrivalTimeTest : public TcpNetworkTest {
+protected:
+    static constexpr Duration kDelay = 50ms;
+
+    // Returns a time after the bytes have reached the server's socket.
+    Instant send_small_data() {
+        client->send_copy(small_data);
+        reactor->run_until([&] { return client->get_queued_bytes() == 0; });
+        reactor->run_until_complete(sleep_for(kDelay));
+        return reactor->get_time();
+    }
+};
+
+TEST_P(ArrivalTimeTest, InputThatArrivesDuringAPauseKeepsItsOwnArrivalTime) {
+    std::vector<Instant> arrival_times;
+    server_handler.after_receive = [&] { arrival_times.push_back(server->get_arrival_time().value()); };
+    run_iterations(1);
+    server->set_receive_paused(true);
+    const std::array send_times = {reactor->get_time(), send_small_data(), send_small_data(), send_small_data()};
+    reactor->run_until_complete(sleep_for(kDelay));
+    server->set_receive_paused(false);
+    reactor->run_until([&] { return server_handler.received.size() == 3 * small_data.size(); });
+    ASSERT_EQ(arrival_times.size(), 3);
+    for (size_t index = 0; index < arrival_times.size(); ++index) {
+        EXPECT_GE(arrival_times[index], send_times[index] - 1ms);
+        EXPECT_LE(arrival_times[index], send_times[index + 1] + 1ms);
+    }
+}
+
+INSTANTIATE_TEST_SUITE_P(Variants, ArrivalTimeTest, testing::Values(NetworkVariant{.has_arrival_times = true}));
 
 class TcpListenerTest : public ReactorFixture {
 protected:

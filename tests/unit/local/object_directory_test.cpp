@@ -12,57 +12,87 @@
 namespace vdarray {
 namespace {
 
-// The parameter is the parent directory, whose file system decides how uploads are stored.
-class ObjectDirectoryTest : public testing::TestWithParam<const char*> {
+constexpr uint64_t kArenaSize = 32 * kMiB;
+
+// The parameter is the preallocated size, which decides how uploads are stored.
+class ObjectDirectoryTest : public testing::TestWithParam<uint64_t> {
 protected:
     void put_object(const std::string& key, const Buffer& body) {
-        const Buffer upload = objects->start_upload(body.size()).value();
-        std::ranges::copy(body, upload.begin());
+        const ObjectDirectory::Upload upload = objects->start_upload(body.size()).value();
+        std::ranges::copy(body, upload.body.begin());
         ASSERT_EQ(objects->commit_upload(key, upload), Status());
     }
-    void reopen_directory() {
+    void reopen_directory(uint64_t preallocated_size = GetParam()) {
         objects.reset();
-        objects = ObjectDirectory::open(path).value();
+        objects = ObjectDirectory::open(path, preallocated_size).value();
     }
     bool has_object(const std::string& key, const Buffer& expected) {
-        return get_text(objects->get_object(key).value()) == get_text(expected);
+        return get_text(objects->read_object(key).value().bytes) == get_text(expected);
     }
-    size_t count_files() const { return std::distance(std::filesystem::directory_iterator(path), {}); }
+    uint64_t measure_directory() const {
+        uint64_t size = 0;
+        for (const auto& entry : std::filesystem::directory_iterator(path)) size += entry.file_size();
+        return size;
+    }
 
-    const TemporaryDirectory directory{GetParam()};
+    const TemporaryDirectory directory{"/dev/shm"};
     const std::string path = directory.get_path("objects");
     const Buffer data = make_random_buffer(kMiB, 1);
-    std::unique_ptr<ObjectDirectory> objects = ObjectDirectory::open(path).value();
+    std::unique_ptr<ObjectDirectory> objects = ObjectDirectory::open(path, GetParam()).value();
 };
 
-TEST_P(ObjectDirectoryTest, ReusedFileGrowsAndShrinks) {
-    for (const size_t size : {kMiB, kMiB, kMiB + 1, 300 * kKiB, 5 * kMiB, 2 * kMiB - 1}) {
-        ASSERT_EQ(objects->delete_object("a/b"), Status());
+TEST_P(ObjectDirectoryTest, ReplacementSurvivesARestart) {
+    for (const size_t size : {kMiB, kMiB + 1, uint64_t{0}, 300 * kKiB, 5 * kMiB, 2 * kMiB - 1}) {
         put_object("a/b", make_random_buffer(size, size));
-        EXPECT_EQ(count_files(), 1);
+        EXPECT_TRUE(has_object("a/b", make_random_buffer(size, size)));
+        reopen_directory();
         EXPECT_TRUE(has_object("a/b", make_random_buffer(size, size)));
     }
+    ASSERT_EQ(objects->delete_object("a/b"), Status());
     reopen_directory();
-    EXPECT_TRUE(has_object("a/b", make_random_buffer(2 * kMiB - 1, 2 * kMiB - 1)));
+    EXPECT_TRUE(absl::IsNotFound(objects->read_object("a/b").status()));
 }
 
-TEST_P(ObjectDirectoryTest, ObjectThatIsBeingReadIsNotOverwritten) {
-    for (const bool is_reopened : {false, true}) {
-        put_object("a", data);
-        if (is_reopened) reopen_directory();
-        const Buffer body = objects->get_object("a").value();
-        ASSERT_EQ(objects->delete_object("a"), Status());
-        put_object("b", make_random_buffer(kMiB, 2));
-        EXPECT_TRUE(get_text(body) == get_text(data));
-    }
+TEST_P(ObjectDirectoryTest, RangeIsClippedToTheObject) {
+    put_object("a", data);
+    const ObjectDirectory::Part part = objects->read_object("a", kMiB - 10, 2 * kMiB).value();
+    EXPECT_EQ(get_text(part.bytes), get_text(data.get_slice(kMiB - 10, 10)));
+    EXPECT_EQ(part.object_size, kMiB);
+    EXPECT_TRUE(objects->read_object("a", kMiB, kMiB).value().bytes.empty());
+    EXPECT_TRUE(objects->read_object("a", 5, 4).value().bytes.empty());
 }
 
 TEST_P(ObjectDirectoryTest, DeletionAndAbandonedUploadsFreeSpace) {
-    EXPECT_TRUE(objects->start_upload(kMiB).ok());
-    put_object("a", data);
-    ASSERT_EQ(objects->delete_object("a"), Status());
-    for (int interval = 0; interval < 2; ++interval) objects->release_idle_space();
-    EXPECT_EQ(count_files(), 0);
+    for (size_t count = 0; count < 2 * kArenaSize / kMiB; ++count) {
+        EXPECT_TRUE(objects->start_upload(kMiB).ok());
+        put_object("a", data);
+        put_object("a", data);
+        ASSERT_EQ(objects->delete_object("a"), Status());
+    }
+    EXPECT_EQ(measure_directory(), GetParam());
+}
+
+TEST_P(ObjectDirectoryTest, GrowsBeyondThePreallocatedSize) {
+    constexpr size_t kObjectCount = kArenaSize / kMiB + 4;
+    for (size_t index = 0; index < kObjectCount; ++index) {
+        put_object(std::to_string(index), data.get_slice(index, kMiB - index));
+    }
+    reopen_directory();
+    for (size_t index = 0; index < kObjectCount; ++index) {
+        EXPECT_TRUE(has_object(std::to_string(index), data.get_slice(index, kMiB - index))) << index;
+    }
+}
+
+TEST_P(ObjectDirectoryTest, KeepsObjectsWhenThePreallocationChanges) {
+    for (const char* key : {"kept", "replaced", "deleted"}) put_object(key, data);
+    reopen_directory(kArenaSize - GetParam());
+    put_object("replaced", data.get_slice(1, 100));
+    put_object("deleted", data);
+    ASSERT_EQ(objects->delete_object("deleted"), Status());
+    reopen_directory();
+    EXPECT_EQ(objects->list_objects("", "", 10).objects.size(), 2);
+    EXPECT_TRUE(has_object("kept", data));
+    EXPECT_TRUE(has_object("replaced", data.get_slice(1, 100)));
 }
 
 TEST_P(ObjectDirectoryTest, KilledProcessLeavesNoPartialObject) {
@@ -71,52 +101,53 @@ TEST_P(ObjectDirectoryTest, KilledProcessLeavesNoPartialObject) {
         put_object("kept", data);
         put_object("deleted", data);
         std::ignore = objects->delete_object("deleted");
-        const Buffer upload = objects->start_upload(kMiB).value();
-        std::fill_n(upload.begin(), kBlockSize, 0);
+        const ObjectDirectory::Upload upload = objects->start_upload(kMiB).value();
+        std::fill_n(upload.body.begin(), kBlockSize, 0);
+        std::ofstream(path + "/.temporary-9") << "partial";
         ::raise(SIGKILL);
     }
     ::waitpid(child, nullptr, 0);
     reopen_directory();
     EXPECT_THAT(objects->list_objects("", "", 10).objects, testing::ElementsAre(testing::FieldsAre("kept", kMiB)));
     EXPECT_TRUE(has_object("kept", data));
-    EXPECT_EQ(count_files(), 1);
+    EXPECT_EQ(measure_directory(), std::max(GetParam(), kMiB));
 }
 
 TEST_P(ObjectDirectoryTest, DirectoryIsExclusive) { EXPECT_FALSE(ObjectDirectory::open(path).ok()); }
 
 TEST_P(ObjectDirectoryTest, KeysCannotNameOtherFiles) {
-    const std::vector<std::string> keys = {"..", "../a", ".temporary-0", "a+b", "a/b", "a%2Fb", "a<b"};
+    const std::vector<std::string> keys = {"..",    "../a", ".temporary-0",       ".arena", "a+b", "a/b",
+                                           "a%2Fb", "a<b",  std::string(255, 'k')};
     for (size_t index = 0; index < keys.size(); ++index) put_object(keys[index], data.get_slice(index, 100));
     reopen_directory();
     for (size_t index = 0; index < keys.size(); ++index)
         EXPECT_TRUE(has_object(keys[index], data.get_slice(index, 100))) << keys[index];
-    EXPECT_EQ(count_files(), keys.size());
+    EXPECT_EQ(objects->list_objects("", "", 100).objects.size(), keys.size());
     EXPECT_FALSE(ObjectDirectory::is_valid_key(""));
+    EXPECT_FALSE(ObjectDirectory::is_valid_key(std::string(256, 'k')));
 }
 
-TEST_P(ObjectDirectoryTest, SpareFilesAreBoundedAndReleasedWhenIdleOrAfterRestart) {
-    objects.reset();
-    const auto count_files = [&] { return std::distance(std::filesystem::directory_iterator(path), {}); };
-    SpareFiles spares(path, 2 * kMiB);
-    const auto retire_three_files = [&] {
-        for (int index = 0; index < 3; ++index) {
-            std::ofstream(path + "/a") << std::string(kMiB, 'x');
-            EXPECT_EQ(spares.retire_file(path + "/a"), 0);
-        }
-    };
-    retire_three_files();
-    EXPECT_EQ(count_files(), 2);
-    std::filesystem::remove(spares.take_file(kMiB).path);
-    EXPECT_TRUE(spares.release_if_idle());
-    EXPECT_FALSE(spares.release_if_idle());
-    EXPECT_EQ(count_files(), 0);
+INSTANTIATE_TEST_SUITE_P(PreallocatedSizes, ObjectDirectoryTest, testing::Values(0, kArenaSize));
 
-    retire_three_files();
-    ASSERT_TRUE(ObjectDirectory::open(path).ok());
-    EXPECT_EQ(count_files(), 0);
+TEST(ObjectArena, RecoversTheNewerVersionAfterAnInterruptedReplacement) {
+    const TemporaryDirectory directory("/dev/shm");
+    const std::string path = directory.get_path("arena");
+    {
+        const std::unique_ptr<ObjectArena> arena = ObjectArena::open(path, kArenaSize).value();
+        const auto newer = arena->allocate_object(1).value();
+        const auto older = arena->allocate_object(2).value();
+        older->write_header("a");
+        newer->write_header("a");
+    }
+    {
+        const std::unique_ptr<ObjectArena> arena = ObjectArena::open(path, kArenaSize).value();
+        const ObjectArena::ObjectMap objects = arena->recover_objects();
+        EXPECT_EQ(objects.at("a")->get_body().size(), 1);
+        objects.at("a")->clear_header();
+    }
+    const std::unique_ptr<ObjectArena> arena = ObjectArena::open(path, kArenaSize).value();
+    EXPECT_TRUE(arena->recover_objects().empty());
 }
-
-INSTANTIATE_TEST_SUITE_P(FileSystems, ObjectDirectoryTest, testing::Values("/dev/shm", "/var/tmp"));
 
 }  // namespace
 }  // namespace vdarray

@@ -2,6 +2,7 @@
 
 #include "common/bytes.h"
 #include "common/checksum.h"
+#include "rpc/node_channels.h"
 #include "rpc/stream_channel.h"
 #include "support/simulation.h"
 #include "support/test_data.h"
@@ -162,6 +163,31 @@ TEST_F(ChannelTest, RefusesAWrongSecret) {
     EXPECT_FALSE(wait_until_open());
     EXPECT_THAT(std::string(client->get_last_error().message()), HasSubstr("array.secret_file"));
     EXPECT_EQ(server_handler.open_count + server_handler.close_count, 0);
+}
+
+TEST_F(ChannelTest, RotationOfTheSecretClosesOnlyTheChannelsOfPeersWithoutTheNewOne) {
+    const Config config{.array = {.secret = "old"}, .drives = {{{.name = "drive-00", .host = "server"}}}};
+    const auto make_options = [&] {
+        return make_drive_channel_options(simulation.get_runtime(), config, 0, TrafficClass::kLowLatency);
+    };
+    const ChannelOptions server_options = make_options();
+    const ChannelOptions client_options = make_options();
+    server = *make_channel_server(server_process->get_runtime(), server_options, server_handler);
+    start_client(client_options);
+    EchoHandler stale_handler;
+    const auto stale_client = make_channel_client(simulation.get_runtime(), make_options(), stale_handler);
+    ASSERT_TRUE(simulation.run_until([&] { return client->get_channel() && stale_client->get_channel(); }));
+
+    client_options.directory->add_secret("new");
+    server_options.directory->add_secret("new");
+    server_options.directory->set_secrets({"new"});
+    simulation.run_for(5s);
+    client_options.directory->set_secrets({"new"});
+    simulation.run_for(5s);
+    EXPECT_EQ(client_handler.close_count, 0);
+    EXPECT_EQ(simulation.run_task(client->get_channel()->call(Echo{"text"}))->body, "text");
+    EXPECT_EQ(stale_client->get_channel(), nullptr);
+    EXPECT_TRUE(absl::IsUnauthenticated(stale_client->get_last_error()));
 }
 
 TEST_F(ChannelTest, RefusesAnotherNode) {

@@ -78,6 +78,20 @@ TEST_F(Collection, CountsTheSegmentsWhoseDeletionHasNotFinished) {
     EXPECT_TRUE(wait_until_stored_at_most(0));
 }
 
+TEST_F(Collection, FreesTheLocalDisksBeforeTheCheckpointIsCopied) {
+    const uint64_t stored_bytes = get_usage().stored_bytes;
+    harness->pool_space = PoolSpace::make({{1000 * kDataSize}}, {.stored_bytes = 200 * kDataSize});
+    harness->get_durable_state().is_copy_paused = true;
+    discard_blocks(0, kBlockCount);
+    simulation.run_for(10s);
+    EXPECT_EQ(get_usage().stored_bytes, 0);
+    EXPECT_GE(get_usage().dropped_bytes, stored_bytes);
+    EXPECT_EQ(get_usage().dropped_bytes, storage.get_stored_bytes());
+    harness->get_durable_state().is_copy_paused = false;
+    EXPECT_TRUE(simulation.run_until([this] { return get_usage().dropped_bytes == 0; }, 10s));
+    EXPECT_EQ(storage.get_stored_bytes(), 0);
+}
+
 TEST_F(Collection, BoundsGarbageWhenCapacityIsHuge) {
     overwrite_blocks(kBlockCount, 10 * kBlockCount);
     EXPECT_LT(storage.get_stored_bytes(), 3.5 * kDataSize);
@@ -103,7 +117,7 @@ TEST_F(Collection, FreesADroppedVolumeWhileAnotherIsBusy) {
     EXPECT_LT(storage.get_stored_bytes(), kDataSize / 100);
 }
 
-TEST_F(Collection, IsFullOnlyWhileLiveDataFillsTheGroup) {
+TEST_F(Collection, IsFullOnlyWhileLiveDataFillsThePool) {
     harness->pool_capacity = kDataSize;
     simulation.run_for(5s);
     EXPECT_TRUE(get_store().is_full());
@@ -192,7 +206,7 @@ TEST_F(Collection, DeletesNothingUntilTheCheckpointIsCopied) {
 }
 
 TEST_F(Collection, RelocatesAroundAnUnreadableBlock) {
-    ASSERT_EQ(storage.corrupt_bytes(get_expected_block(1)), 1U);
+    ASSERT_EQ(storage.corrupt_bytes(logged_payloads.at(1)), 1U);
     discard_even_blocks();
     EXPECT_TRUE(wait_until_stored_at_most(0.56 * kDataSize));
     EXPECT_EQ(read_block(1).status().code(), StatusCode::kDataLoss);
@@ -215,7 +229,7 @@ TEST_F(Collection, FlushesAboveAnUnreadableRun) {
 TEST_F(Collection, RetriesAReadWhoseSegmentWasDeleted) {
     storage.read_latency = {20s, 20s};
     TaskScope scope(harness->get_executor());
-    auto read = start_task(scope, get_store().read(kVolume, kBlockSize, kBlockSize));
+    auto read = start_task(scope, get_store().read({kVolume}, kBlockSize, kBlockSize));
     storage.read_latency = {50us, 500us};
     discard_even_blocks();
     ASSERT_TRUE(wait_until_stored_at_most(0.55 * kDataSize));
@@ -228,7 +242,7 @@ TEST_F(Collection, NeverAnswersADeposedReadWhoseSegmentWasDeleted) {
     harness->depose_owner();
     discard_even_blocks();
     ASSERT_TRUE(wait_until_stored_at_most(0.52 * kDataSize, 1min));
-    EXPECT_FALSE(simulation.try_run_task(harness->get_executor(), deposed_store.read(kVolume, 0, kBlockSize), 1min));
+    EXPECT_FALSE(simulation.try_run_task(harness->get_executor(), deposed_store.read({kVolume}, 0, kBlockSize), 1min));
 }
 
 TEST_F(Collection, SweepsTheOrphansOfADeposedOwnerAfterACompleteListing) {
@@ -364,7 +378,7 @@ TEST_F(SteppedCollection, KeepsTheBlocksAfterAStepOfOnlyTombstones) {
 }
 
 TEST_F(SteppedCollection, RelocatesAroundAnUnreadableBlock) {
-    ASSERT_EQ(storage.corrupt_bytes(get_expected_block(1)), 1U);
+    ASSERT_EQ(storage.corrupt_bytes(logged_payloads.at(1)), 1U);
     discard_even_blocks();
     EXPECT_TRUE(wait_until_stored_at_most(0.6 * kDataSize, 1min));
     expect_blocks(2, kBlockCount);

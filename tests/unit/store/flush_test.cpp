@@ -1,6 +1,7 @@
 // The write buffer, flush, replay and reads.
 #include <numeric>
 
+#include "store/write_throttle.h"
 #include "store_fixture.h"
 
 namespace vdarray {
@@ -75,7 +76,7 @@ TEST_F(Flush, StallsWritesThatOutrunIt) {
     EXPECT_GT(get_store().get_backpressure(), 0);
     EXPECT_LT(get_store().get_backpressure(), 1);
     write_blocks(224, 256);
-    simulation.run_for(WriteCache::kFlushStallTimeout - 1ms);
+    simulation.run_for(WriteThrottle::kMinStallTimeout - 1ms);
     EXPECT_EQ(get_store().get_backpressure(), 1);
     storage.is_object_store_paused = false;
     EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 0; }, 5s));
@@ -163,7 +164,7 @@ TEST_F(Flush, BackloggedShardReturnsBorrowedMemory) {
     EXPECT_LE(write_at_scale(1, 8192), 1);
 }
 
-TEST_F(Flush, SlowsDownButContinuesWhileTheGroupHasNoFreeSpace) {
+TEST_F(Flush, SlowsDownButContinuesWhileThePoolHasNoFreeSpace) {
     start_store({.write_buffer_size = 16 * kMiB});
     harness->pool_space = {.capacity_bytes = kGiB, .usage = {.stored_bytes = kGiB, .live_bytes = kGiB / 2}};
     simulation.run_for(1s);
@@ -174,11 +175,34 @@ TEST_F(Flush, SlowsDownButContinuesWhileTheGroupHasNoFreeSpace) {
     harness->flush_records();
 }
 
+TEST_F(Flush, MergesPartialBlocksWithFewReadsAndLosesOnlyAnUnreadableOne) {
+    constexpr uint64_t kBlockCount = 200;
+    start_store({.strip_size = kMiB});
+    write_blocks(0, kBlockCount);
+    harness->flush_records();
+    const auto rewrite_first_sectors = [&] {
+        for (uint64_t index = 0; index < kBlockCount; ++index) {
+            harness->write(kVolume, index * kBlockSize, get_expected_block(index).get_slice(0, kSectorSize));
+        }
+        harness->flush_records();
+    };
+    storage.read_count = 0;
+    rewrite_first_sectors();
+    EXPECT_LE(storage.read_count, kDataStripCount);
+
+    write_block(0);
+    harness->flush_records();
+    ASSERT_EQ(storage.corrupt_bytes(logged_payloads.at(0)), 1U);
+    rewrite_first_sectors();
+    EXPECT_EQ(read_block(0).status().code(), StatusCode::kDataLoss);
+    expect_blocks(1, kBlockCount);
+}
+
 TEST_F(Flush, KeepsTheNewSectorsOfAnUnreadableBlock) {
     start_store();
     write_blocks(0, 2);
     harness->flush_records();
-    ASSERT_EQ(storage.corrupt_bytes(get_expected_block(0)), 1U);
+    ASSERT_EQ(storage.corrupt_bytes(logged_payloads.at(0)), 1U);
     const Buffer sector = make_random_buffer(kSectorSize, 1);
     for (const uint64_t offset : {0U, kSectorSize}) {
         harness->write(kVolume, offset, sector);
@@ -229,6 +253,20 @@ TEST_F(Reads, FindFreshRunsWithoutReadingThemBack) {
     EXPECT_EQ(harness->get_counter("store_map_reads_total"), 0);
 }
 
+TEST_F(Reads, FindMostDatabasePagesInOneStripThatIsHardlyPadded) {
+    constexpr size_t kBlocksPerPage = 4;
+    constexpr size_t kPageCount = 250;
+    start_store({.strip_size = kMiB, .write_buffer_size = 64 * kMiB});
+    write_blocks(0, kPageCount * kBlocksPerPage);
+    harness->flush_records();
+    EXPECT_LT(storage.get_stored_bytes(), 1.03 * kPageCount * kBlocksPerPage * kBlockSize);
+    storage.read_count = 0;
+    for (size_t page = 0; page < kPageCount; ++page) {
+        ASSERT_TRUE(harness->read(kVolume, page * kBlocksPerPage * kBlockSize, kBlocksPerPage * kBlockSize).ok());
+    }
+    EXPECT_LT(storage.read_count, 1.05 * kPageCount);
+}
+
 TEST_F(Reads, PageThroughASmallCacheAndASplitFooter) {
     constexpr uint64_t kBlockCount = 20000;  // Over 1,000 segments, whose table exceeds a strip.
     start_store({.strip_size = 16 * kKiB, .map_cache_size = 16 * kKiB});
@@ -257,7 +295,7 @@ TEST_F(Reads, ReportExactAllocationAcrossTenTerabytes) {
                                                  {kBlockSize, true},
                                                  {(kBlockCount - 1001) * kBlockSize, false}};
     for (int round = 0; round < 2; ++round) {
-        auto query = get_store().get_allocation(kVolume, 0, kBlockCount * kBlockSize);
+        auto query = get_store().get_allocation({kVolume}, 0, kBlockCount * kBlockSize);
         EXPECT_EQ(simulation.run_task(harness->get_executor(), std::move(query)).value(), expected);
         expect_blocks(kBlockCount - 1, kBlockCount);
         harness->flush_records();

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "encryption/block_cipher.h"
 #include "store/block_codec.h"
 #include "store/bloom_filter.h"
 #include "store/chunk.h"
@@ -18,14 +19,17 @@ RC_GTEST_PROP(MapPage, FindsExactlyItsEntries, (uint64_t seed)) {
     const auto generate_value = [&](unsigned bit_width) { return random.generate_uint64() >> (64 - bit_width); };
     const unsigned key_width = 1 + random.generate_below(64);
     const unsigned value_width = 1 + random.generate_below(31);
-    std::map<BlockKey, ChunkLocation> expected;
+    const bool has_versions = random.generate_below(2) == 0;
+    std::map<BlockKey, std::map<BlockVersion, ChunkLocation, std::greater<>>> expected;
     for (size_t count = 1 + random.generate_below(kMaxPageEntryCount); count > 0; --count) {
-        expected[generate_value(key_width)] = {
+        expected[generate_value(key_width)][has_versions ? generate_value(2 * value_width) : 0] = {
             static_cast<uint32_t>(generate_value(value_width)), static_cast<uint32_t>(generate_value(value_width)),
-            static_cast<uint32_t>(1 + generate_value(12)), static_cast<uint8_t>(generate_value(3))};
+            static_cast<uint32_t>(generate_value(12)), static_cast<uint8_t>(generate_value(3))};
     }
     EntryList entries;
-    for (const auto& [key, location] : expected) entries.push_back({{key, key + 1}, location});
+    for (const auto& [key, stack] : expected) {
+        for (const auto& [version, location] : stack) entries.push_back({{key, key + 1}, location, version});
+    }
 
     const Buffer bytes = encode_map_page(entries);
     RC_ASSERT(MapPage::is_well_formed(bytes, size_t{1} << value_width));
@@ -33,10 +37,12 @@ RC_GTEST_PROP(MapPage, FindsExactlyItsEntries, (uint64_t seed)) {
     EntryList decoded;
     page.append_entries(decoded);
     RC_ASSERT(decoded.size() == entries.size());
-    for (const MapEntry& entry : decoded) {
-        RC_ASSERT(entry.location == expected.at(entry.keys.begin));
-        RC_ASSERT(page.find_block(entry.keys.begin) == entry.location);
-        RC_ASSERT(page.find_block(entry.keys.begin - 1).has_value() == expected.contains(entry.keys.begin - 1));
+    for (size_t row = 0; row < entries.size(); ++row) {
+        const auto& [keys, location, version] = entries[row];
+        RC_ASSERT(decoded[row].keys.begin == keys.begin && decoded[row].version == version);
+        RC_ASSERT(decoded[row].location == location && page.get_location(row) == location);
+        const size_t end_row = page.find_first_row(keys.begin + 1);
+        RC_ASSERT(row < end_row && end_row - page.find_first_row(keys.begin) == expected[keys.begin].size());
     }
 }
 
@@ -49,25 +55,35 @@ TEST(MapPage, RejectsMalformedInput) {
     EXPECT_FALSE(MapPage::is_well_formed(encode_map_page(EntryList{entries[1], entries[0]}), 4));
 }
 
-RC_GTEST_PROP(MapEntries, NewestListWinsForEachKey, (uint64_t seed)) {
+RC_GTEST_PROP(MapEntries, NewestListWinsForEachKeyAndVersion, (uint64_t seed)) {
     constexpr BlockKey kKeyCount = 64;
     SeededRandom random(seed);
     std::vector<EntryList> lists(1 + random.generate_below(6));
-    std::map<BlockKey, uint32_t> expected_lengths;
+    const uint64_t version_count = 1 + random.generate_below(4);
+    std::map<std::pair<BlockKey, BlockVersion>, uint32_t> expected_lengths;
     for (EntryList& list : lists) {
-        for (BlockKey key = random.generate_below(8); key < kKeyCount; key += random.generate_below(8)) {
-            const uint32_t length = random.generate_below(2) * (1 + random.generate_below(kBlockSize));
-            const BlockKey end = key + 1 + (length == 0 ? random.generate_below(12) : 0);
-            list.push_back({{key, end}, {.length = length}});
-            for (; key < end; ++key) expected_lengths.emplace(key, length);
+        for (KeyRange keys; keys.end < kKeyCount;) {
+            const bool is_range = random.generate_below(2) == 0;
+            keys.begin = keys.end + random.generate_below(8);
+            keys.end = keys.begin + 1 + (is_range ? random.generate_below(12) : 0);
+            for (BlockVersion version = version_count; version-- > 0;) {
+                if (random.generate_below(3) == 0) continue;
+                const uint32_t length = is_range ? 0 : random.generate_below(2) * random.generate_below(kBlockSize);
+                list.push_back({keys, {.length = length}, version});
+                for (BlockKey key = keys.begin; key < keys.end; ++key)
+                    expected_lengths.insert({{key, version}, length});
+            }
         }
     }
-    std::map<BlockKey, uint32_t> lengths;
-    BlockKey previous_end = 0;
+    std::map<std::pair<BlockKey, BlockVersion>, uint32_t> lengths;
+    MapEntry previous;
     for (const MapEntry& entry : overlay_entries(lists)) {
-        RC_ASSERT(previous_end <= entry.keys.begin && entry.keys.begin < entry.keys.end);
-        for (BlockKey key = entry.keys.begin; key < entry.keys.end; ++key) lengths[key] = entry.location.length;
-        previous_end = entry.keys.end;
+        const KeyRange keys = entry.keys;
+        const bool continues_stack =
+            keys.begin == previous.keys.begin && keys.end == previous.keys.end && entry.version < previous.version;
+        RC_ASSERT(keys.begin < keys.end && (continues_stack || previous.keys.end <= keys.begin));
+        for (BlockKey key = keys.begin; key < keys.end; ++key) lengths[{key, entry.version}] = entry.location.length;
+        previous = entry;
     }
     RC_ASSERT(lengths == expected_lengths);
 }
@@ -85,23 +101,30 @@ TEST(BloomFilter, PassesEveryKeyAndFewOthers) {
     EXPECT_LT(false_positive_count, kKeyCount / 50);
 }
 
-TEST(BlockCodec, CompressesOnlyWhatShrinks) {
+class BlockCodec : public testing::Test {
+protected:
+    KeyRing keys;
+    SeededRandom random{1};
+    BlockCipher cipher{keys, random};
+};
+
+TEST_F(BlockCodec, CompressesOnlyWhatShrinks) {
     for (const size_t random_length : {0U, 1024U, 2048U, kBlockSize}) {
         const Buffer block = make_random_buffer(kBlockSize, 1);
         std::fill(block.begin() + random_length, block.end(), 0);
-        BlockEncoder encoder;
+        BlockEncoder encoder(cipher);
         const BlockImage original{.data = block, .missing_sectors = 0};
         const Buffer encoded = Buffer::copy_from(encoder.encode_block(original).bytes);
         EXPECT_LE(encoded.size(), std::min<size_t>(random_length + 64, kBlockSize));
         BlockImage decoded;
-        ASSERT_TRUE(decode_block(encoded, decoded).ok());
+        ASSERT_TRUE(decode_block(1, encoded, cipher, decoded).ok());
         EXPECT_TRUE(std::ranges::equal(decoded.data, block));
     }
 }
 
-TEST(BlockCodec, RejectsMalformedInput) {
+TEST_F(BlockCodec, RejectsMalformedInput) {
     BlockImage image;
-    EXPECT_EQ(decode_block(make_random_buffer(100, 1), image).code(), StatusCode::kDataLoss);
+    EXPECT_EQ(decode_block(1, make_random_buffer(100, 1), cipher, image).code(), StatusCode::kDataLoss);
 }
 
 TEST(Chunk, ChecksumCoversKeyAndLocation) {

@@ -69,6 +69,37 @@ TEST_F(Pool, DoesNotOvercorrectWhileTheReportedFillsAreStale) {
     EXPECT_LT(get_fill_spread(measure_pool()), 0.01);
 }
 
+TEST(SegmentAllocatorTest, UnequalShardsMostlyUseTheDriveGroupsOfTheirLogsAndFillThemEvenly) {
+    constexpr size_t kSegmentCount = 10000;
+    const std::vector<DriveGroupCapacity> drive_groups{{kSegmentCount * kMiB}, {kSegmentCount * kMiB}};
+    std::array<SegmentAllocator, 2> allocators{SegmentAllocator(Epoch{1}, 0, kMiB),
+                                               SegmentAllocator(Epoch{1}, 1, kMiB)};
+    SpaceUsage usage;
+    size_t local_count = 0;
+    for (size_t index = 0; index < kSegmentCount; ++index) {
+        const size_t log_drive_group = index % 5 < 3 ? 0 : 1;
+        allocators[log_drive_group].set_pool_space(PoolSpace::make(drive_groups, usage));
+        const size_t drive_group =
+            get_segment_drive_group(0, allocators[log_drive_group].allocate_id(Placement::kProportional), 1);
+        usage.drive_group_bytes.add_bytes(drive_group, kMiB);
+        local_count += drive_group == log_drive_group;
+    }
+    EXPECT_GT(local_count, 0.8 * kSegmentCount);
+    EXPECT_LT(get_fill_spread(PoolSpace::make(drive_groups, usage)), 0.01);
+}
+
+TEST(SegmentAllocatorTest, BurstBetweenTwoReportsFillsTheDriveGroupsEvenly) {
+    const std::vector<DriveGroupCapacity> drive_groups{{kGiB}, {kGiB}};
+    SegmentAllocator allocator(Epoch{1}, 0, kMiB);
+    SpaceUsage usage;
+    allocator.set_pool_space(PoolSpace::make(drive_groups, usage));
+    for (size_t index = 0; index < 500; ++index) {
+        usage.drive_group_bytes.add_bytes(
+            get_segment_drive_group(0, allocator.allocate_id(Placement::kProportional), 1), kMiB);
+    }
+    EXPECT_LT(get_fill_spread(PoolSpace::make(drive_groups, usage)), 0.015);
+}
+
 TEST_F(Pool, SpreadsDataToANewDriveGroupAndThenStops) {
     start_pool({{kDataSize}, {kDataSize}});
     fill_blocks(0, kBlockCount);
@@ -191,7 +222,7 @@ TEST_F(Pool, CountsTheBlocksOfEachVolumeBetweenPasses) {
         simulation.run_for(3s);
         EXPECT_EQ(get_volume_usage(kSmallVolume).block_count, block_count);
         EXPECT_LE(get_volume_usage(kSmallVolume).stored_bytes, block_count * kBlockSize / 10);
-        EXPECT_EQ(get_volume_usage(kVolume).stored_bytes, kDataSize);
+        EXPECT_EQ(get_volume_usage(kVolume).stored_bytes, kBlockCount * kStoredBlockSize);
     };
     const Buffer compressible = Buffer::copy_from(Bytes(10 * kBlockSize, 1));
     harness->write(kSmallVolume, 0, compressible);

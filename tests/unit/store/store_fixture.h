@@ -12,6 +12,7 @@ namespace vdarray {
 class StoreFixture : public testing::Test {
 protected:
     static constexpr VolumeId kVolume = 1;
+    static constexpr uint64_t kStoredBlockSize = kBlockSize + kEncryptionOverhead;
 
     void start_store(StoreSettings settings = {}) {
         harness.emplace(simulation, storage, settings);
@@ -28,6 +29,7 @@ protected:
     void write_block(uint64_t index) {
         block_seeds[index] = simulation.get_random().generate_uint64();
         harness->write(kVolume, index * kBlockSize, get_expected_block(index));
+        logged_payloads[index] = harness->get_durable_state().unflushed_records.back().payload;
     }
     void write_blocks(uint64_t begin, uint64_t end) {
         for (uint64_t index = begin; index < end; ++index) write_block(index);
@@ -58,6 +60,7 @@ protected:
     std::optional<StoreHarness> harness;
     size_t segment_block_count = 0;
     std::map<uint64_t, uint64_t> block_seeds;
+    std::map<uint64_t, Buffer> logged_payloads;  // Segments store them unchanged.
 };
 
 }  // namespace vdarray

@@ -1,9 +1,11 @@
-// Compares the store with a byte array per volume, under random records, faults and changes of owner.
+// Compares the store with a byte array per view, under random records, snapshots, clones, faults and changes of owner.
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "support/store_harness.h"
+#include "store/manifest.h"
+#include "store/write_throttle.h"
 #include "support/test_data.h"
+#include "support/view_catalog.h"
 
 namespace vdarray {
 namespace {
@@ -26,8 +28,23 @@ enum class Action {
     kDeposeOwner,
     kCrashOwners,
     kRestoreFromBucket,
+<<<<<<< HEAD
     kHideSegments,
+||||||| parent of 25f5349 (port source)
+=======
+    kTakeSnapshot,
+    kClone,
+    kRollBack,
+    kRemoveView,
+    kCheckChanges,
+    kTakeOverWithOldCatalog,
+>>>>>>> 25f5349 (port source)
 };
+
+// For RapidCheck, which prints the steps of a counterexample.
+[[maybe_unused]] std::ostream& operator<<(std::ostream& stream, Action action) {
+    return stream << static_cast<int>(action);
+}
 
 // An action, and the seed of its parameters.
 using Step = std::pair<Action, uint32_t>;
@@ -37,6 +54,7 @@ public:
     StoreChecker(uint64_t seed, const std::optional<StoreSettings>& settings)
         : simulation_(seed), harness_(simulation_, storage_, settings ? *settings : generate_settings()) {
         harness_.pool_capacity = simulation_.get_random().choose_from({2 * kMiB, 4 * kMiB, kGiB});
+        for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) views_[{volume}].family = volume;
     }
 
     void run_step(Action action, uint32_t seed) {
@@ -48,13 +66,13 @@ public:
                 for (size_t count = random.generate_between(10, 150); count > 0; --count) write_randomly(random);
                 return;
             case Action::kZeroRange:
-                return apply_change({Operation::kZeroRange, generate_range(random, kVolumeSize)});
+                return apply_change({Operation::kZeroRange, generate_range(random, select_head(random), kVolumeSize)});
             case Action::kDropVolume:
-                return apply_change({Operation::kDropVolume, {generate_range(random, kBlockSize).volume, 0, 0}});
+                return apply_change({Operation::kDropVolume, {select_head(random)}});
             case Action::kStartRead:
-                return start_read(generate_range(random, kVolumeSize));
+                return start_read(generate_range(random, select_view(random), kVolumeSize));
             case Action::kCheckAllocation:
-                return check_allocation(generate_range(random, kVolumeSize));
+                return check_changes(generate_range(random, select_view(random), kVolumeSize), std::nullopt);
             case Action::kRequestFlush:
                 return harness_.get_store().request_flush();
             case Action::kAdvanceTime:
@@ -66,7 +84,7 @@ public:
             case Action::kOverflowWriteBuffer:
                 storage_.is_object_store_paused = true;
                 run_step(Action::kWriteBurst, seed);
-                return simulation_.run_for(2 * WriteCache::kFlushStallTimeout);
+                return simulation_.run_for(2 * WriteThrottle::kMinStallTimeout);
             case Action::kToggleFetches:
                 harness_.get_durable_state().are_fetches_paused = random.generate_bool(.5);
                 return;
@@ -77,8 +95,28 @@ public:
                 return harness_.crash_owners();
             case Action::kRestoreFromBucket:
                 return restore_from_bucket();
+<<<<<<< HEAD
             case Action::kHideSegments:
                 return write_with_hidden_segments(random);
+||||||| parent of 25f5349 (port source)
+=======
+            case Action::kTakeSnapshot:
+                return take_snapshot(random);
+            case Action::kClone:
+            case Action::kRollBack:
+                return add_branch(select_view(random), action == Action::kRollBack);
+            case Action::kRemoveView:
+                if (const VolumeView view = select_view(random); !view.is_head() || list_heads().size() > 1) {
+                    remove_view(view);
+                }
+                return;
+            case Action::kCheckChanges: {
+                const Range range = generate_range(random, select_view(random), kVolumeSize);
+                return check_changes(range, select_view(random, views_.at(range.view).family));
+            }
+            case Action::kTakeOverWithOldCatalog:
+                return take_over_with_old_catalog(random);
+>>>>>>> 25f5349 (port source)
         }
     }
 
@@ -93,7 +131,11 @@ public:
         RC_ASSERT(simulation_.run_until([this] { return open_read_counts_[harness_.get_durable_state().epoch] == 0; }));
         run_step(Action::kCrashOwners, 0);
         check_contents();
-        for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) apply_change({Operation::kDropVolume, {volume}});
+        if (catalog_.get_last_generation() == 0) {
+            for (const BranchId branch : list_heads()) apply_change({Operation::kDropVolume, {{branch}}});
+        } else {
+            while (!views_.empty()) remove_view(views_.begin()->first);
+        }
         harness_.flush_records();
         RC_ASSERT(simulation_.run_until([this] { return storage_.segments.empty(); }));
         RC_ASSERT(wrong_read_count_ == 0U);
@@ -101,7 +143,7 @@ public:
 
 private:
     struct Range {
-        VolumeId volume = 0;
+        VolumeView view;
         uint64_t offset = 0;
         uint64_t length = 0;
     };
@@ -109,6 +151,13 @@ private:
         Operation operation;
         Range range;
         Buffer payload;
+        Generation generation = 0;
+    };
+    struct ViewModel {
+        Bytes bytes = Bytes(kVolumeSize);
+        // Of the last change of each block. 0: none, or one that discarded all of it.
+        std::vector<Sequence> block_sequences = std::vector<Sequence>(kVolumeSize / kBlockSize);
+        VolumeId family = 0;
     };
 
     StoreSettings generate_settings() {
@@ -120,44 +169,121 @@ private:
                 .collection_step_size = random.choose_from({4 * kKiB, 64 * kKiB, kGiB})};
     }
 
-    static Range generate_range(SimulationRandom& random, uint64_t max_length) {
+    std::vector<BranchId> list_heads() const {
+        std::vector<BranchId> branches;
+        for (const auto& [view, model] : views_) {
+            if (view.is_head()) branches.push_back(view.branch);
+        }
+        return branches;
+    }
+
+    VolumeView select_head(SimulationRandom& random) const {
+        const std::vector<BranchId> branches = list_heads();
+        return {branches[random.generate_below(branches.size())]};
+    }
+
+    VolumeView select_view(SimulationRandom& random, std::optional<VolumeId> family = std::nullopt) const {
+        for (;;) {
+            const auto& [view, model] = *std::next(views_.begin(), random.generate_below(views_.size()));
+            if (!family || model.family == family) return view;
+        }
+    }
+
+    static Range generate_range(SimulationRandom& random, VolumeView view, uint64_t max_length) {
         const uint64_t unit = random.choose_from({kSectorSize, kBlockSize});
         const uint64_t limit = random.choose_from<uint64_t>({kBlockSize, std::min(16 * kKiB, max_length), max_length});
         const uint64_t length = unit * random.generate_between(1, limit / unit);
-        return {static_cast<VolumeId>(random.generate_between(1, kVolumeCount)),
-                unit * random.generate_between(0, (kVolumeSize - length) / unit), length};
+        return {view, unit * random.generate_between(0, (kVolumeSize - length) / unit), length};
     }
 
     std::span<uint8_t> get_expected_bytes(const Range& range) {
-        return std::span(volumes_[range.volume - 1]).subspan(range.offset, range.length);
+        return std::span(views_.at(range.view).bytes).subspan(range.offset, range.length);
     }
 
     void write_randomly(SimulationRandom& random) {
-        const Range range = generate_range(random, kMaxRecordPayload);
+        const Range range = generate_range(random, select_head(random), kMaxRecordPayload);
         const Buffer payload = make_random_buffer(range.length, random.generate_uint64());
         if (random.generate_bool(0.3)) std::fill(payload.begin() + 16, payload.end(), payload.data()[0]);
         apply_change({Operation::kWrite, range, payload});
     }
 
-    void apply_change(const Change& change) {
-        const Range& range = change.range;
-        harness_.apply_record(change.operation, range.volume, range.offset, range.length, change.payload);
-        update_model(changes_.emplace_back(change));
+    void apply_change(Change change) {
+        const Range range = change.range;
+        harness_.apply_record(change.operation, range.view.branch, range.offset, range.length, change.payload);
+        change.generation = catalog_.get_last_generation();
+        changes_.push_back(std::move(change));
+        update_model(views_.at(range.view), changes_.size());
     }
 
-    void update_model(const Change& change) {
-        const bool is_drop = change.operation == Operation::kDropVolume;
-        const auto bytes = get_expected_bytes(is_drop ? Range{change.range.volume, 0, kVolumeSize} : change.range);
-        std::ranges::fill(bytes, 0);
-        std::ranges::copy(change.payload, bytes.begin());
+    void update_model(ViewModel& model, Sequence sequence) const {
+        const Change& change = changes_[sequence - 1];
+        const uint64_t begin = change.range.offset;
+        const uint64_t end = change.operation == Operation::kDropVolume ? kVolumeSize : begin + change.range.length;
+        std::fill(model.bytes.begin() + begin, model.bytes.begin() + end, 0);
+        std::ranges::copy(change.payload, model.bytes.begin() + begin);
+        for (uint64_t offset = begin - begin % kBlockSize; offset < end; offset += kBlockSize) {
+            const bool is_discarded = change.payload.empty() && begin <= offset && offset + kBlockSize <= end;
+            model.block_sequences[offset / kBlockSize] = is_discarded ? 0 : sequence;
+        }
+    }
+
+    // A snapshot of no branch is like one of other volumes, or an abandoned one.
+    void take_snapshot(SimulationRandom& random) {
+        old_trees_.push_back(harness_.get_version_tree());
+        std::vector<BranchId> branches = list_heads();
+        std::erase_if(branches, [&](BranchId) { return random.generate_bool(0.4); });
+        const Generation generation = catalog_.take_snapshot(branches);
+        changes_.push_back({Operation::kMarker});
+        for (const BranchId branch : branches) views_[{branch, generation}] = views_.at({branch});
+    }
+
+    void add_branch(VolumeView origin, bool replaces_head) {
+        if (origin.is_head()) return;
+        const BranchId branch = catalog_.clone_snapshot(origin);
+        origins_[branch] = origin;
+        views_[{branch}] = views_.at(origin);
+        if (replaces_head) remove_view({origin.branch});
+    }
+
+    void remove_view(VolumeView view) {
+        views_.erase(view);
+        catalog_.remove_view(view);
+    }
+
+    void take_over_with_old_catalog(SimulationRandom& random) {
+        const std::shared_ptr<const VersionTree> tree = harness_.get_version_tree();
+        run_step(Action::kCrashOwners, 0);
+        harness_.set_version_tree(old_trees_[random.generate_below(old_trees_.size())]);
+        simulation_.run_for(random.generate_log_duration(100ms, 10s));
+        harness_.set_version_tree(tree);
+    }
+
+    ViewModel replay_changes(VolumeView view) const {
+        const auto origin = origins_.find(view.branch);
+        ViewModel model = origin == origins_.end() ? ViewModel{.family = view.branch} : replay_changes(origin->second);
+        for (Sequence sequence = 1; sequence <= changes_.size(); ++sequence) {
+            const Change& change = changes_[sequence - 1];
+            if (change.range.view.branch == view.branch && (view.is_head() || change.generation < view.generation)) {
+                update_model(model, sequence);
+            }
+        }
+        return model;
     }
 
     void restore_from_bucket() {
         reads_.cancel_all();
+        Checkpoint& checkpoint = harness_.get_durable_state().copied_checkpoint;
+        const Generation last_complete_generation = get_checkpoint_generation(checkpoint);
+        set_checkpoint_generation(checkpoint, catalog_.get_last_generation());
         harness_.restore_from_bucket();
         changes_.resize(harness_.get_durable_state().get_last_sequence());
-        for (Bytes& volume : volumes_) std::ranges::fill(volume, 0);
-        for (const Change& change : changes_) update_model(change);
+        for (auto entry = views_.begin(); entry != views_.end();) {
+            if (const VolumeView view = (entry++)->first; view.generation > last_complete_generation) {
+                remove_view(view);
+            } else {
+                views_[view] = replay_changes(view);
+            }
+        }
     }
 
     // Blocks, map pages and footers are unreadable for a while, which must cause no lasting loss.
@@ -181,19 +307,21 @@ private:
     void start_read(const Range& range) {
         const auto initial = get_expected_bytes(range);
         size_t& open_count = ++open_read_counts_[harness_.get_durable_state().epoch];
-        reads_.spawn(forward_result(harness_.get_store().read(range.volume, range.offset, range.length),
+        const TrafficClass traffic_class = changes_.size() % 2 == 0 ? TrafficClass::kLowLatency : TrafficClass::kBulk;
+        reads_.spawn(forward_result(harness_.get_store().read(range.view, range.offset, range.length, traffic_class),
                                     [this, &open_count, range, first = changes_.size(),
                                      initial = Bytes(initial.begin(), initial.end())](auto result) {
                                         --open_count;
+                                        if (absl::IsNotFound(result.status()) && !views_.contains(range.view)) return;
                                         if (!result.ok() || !is_snapshot(range, initial, first, *result))
                                             ++wrong_read_count_;
                                     }));
     }
 
     bool is_snapshot(const Range& range, Bytes expected, size_t first_change_index, ByteSpan actual) const {
-        for (const auto& [operation, changed, payload] : std::span(changes_).subspan(first_change_index)) {
+        for (const auto& [operation, changed, payload, generation] : std::span(changes_).subspan(first_change_index)) {
             if (std::ranges::equal(expected, actual)) return true;
-            if (changed.volume != range.volume) continue;
+            if (changed.view != range.view) continue;
             const uint64_t length = operation == Operation::kDropVolume ? kVolumeSize : changed.length;
             const uint64_t end = std::min(range.offset + range.length, changed.offset + length);
             for (uint64_t offset = std::max(range.offset, changed.offset); offset < end; ++offset) {
@@ -203,15 +331,24 @@ private:
         return std::ranges::equal(expected, actual);
     }
 
-    void check_allocation(Range range) {
+    // Without `base_view`, checks the allocation.
+    void check_changes(Range range, std::optional<VolumeView> base_view) {
+        Store& store = harness_.get_store();
+        const std::vector<Sequence>& sequences = views_.at(range.view).block_sequences;
+        const std::vector<Sequence> base_sequences =
+            base_view ? views_.at(*base_view).block_sequences : std::vector<Sequence>(sequences.size());
         while (range.length > 0) {
-            const auto extents = simulation_.run_task(
-                harness_.get_executor(), harness_.get_store().get_allocation(range.volume, range.offset, range.length));
+            const auto extents =
+                simulation_.run_task(harness_.get_executor(),
+                                     base_view ? store.get_changes(range.view, *base_view, range.offset, range.length)
+                                               : store.get_allocation(range.view, range.offset, range.length));
             RC_ASSERT(extents.ok() && !extents->empty());
             for (const AllocationExtent& extent : *extents) {
                 RC_ASSERT(extent.length > 0U && extent.length <= range.length);
-                const auto bytes = get_expected_bytes({range.volume, range.offset, extent.length});
-                RC_ASSERT(extent.is_allocated || std::ranges::count(bytes, 0) == std::ssize(bytes));
+                for (size_t index = range.offset / kBlockSize; index * kBlockSize < range.offset + extent.length;
+                     ++index) {
+                    RC_ASSERT(extent.is_allocated == (sequences[index] != base_sequences[index]));
+                }
                 range.offset += extent.length;
                 range.length -= extent.length;
             }
@@ -219,23 +356,27 @@ private:
     }
 
     void check_contents() {
-        for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) {
-            const Result<Buffer> bytes = harness_.read(volume, 0, kVolumeSize);
+        for (const auto& [view, model] : views_) {
+            const Result<Buffer> bytes = harness_.read_view(view, 0, kVolumeSize);
             RC_ASSERT(bytes.ok());
-            RC_ASSERT(std::ranges::equal(*bytes, volumes_[volume - 1]));
+            RC_ASSERT(std::ranges::equal(*bytes, model.bytes));
         }
     }
 
     Simulation simulation_;
     FakeSegmentStorage storage_{simulation_.get_random()};
     StoreHarness harness_;
-    std::vector<Bytes> volumes_{kVolumeCount, Bytes(kVolumeSize)};
+    ViewCatalog catalog_{harness_, kVolumeCount};
+    std::vector<std::shared_ptr<const VersionTree>> old_trees_{harness_.get_version_tree()};
+    std::map<VolumeView, ViewModel> views_;
+    std::map<BranchId, VolumeView> origins_;
     std::vector<Change> changes_;  // Element `index` has sequence `index + 1`.
     size_t wrong_read_count_ = 0;
     std::map<Epoch, size_t> open_read_counts_;
     TaskScope reads_{harness_.get_executor()};
 };
 
+<<<<<<< HEAD
 void check_random_steps(uint64_t seed, const std::optional<StoreSettings>& settings) {
     const auto action = rc::gen::weightedElement<Action>({{20, Action::kWrite},
                                                           {10, Action::kWriteBurst},
@@ -252,6 +393,42 @@ void check_random_steps(uint64_t seed, const std::optional<StoreSettings>& setti
                                                           {2, Action::kCrashOwners},
                                                           {1, Action::kRestoreFromBucket},
                                                           {2, Action::kHideSegments}});
+||||||| parent of 25f5349 (port source)
+RC_GTEST_PROP(StoreProperty, MatchesModel, (uint64_t seed)) {
+    const auto action = rc::gen::weightedElement<Action>({{20, Action::kWrite},
+                                                          {10, Action::kWriteBurst},
+                                                          {8, Action::kZeroRange},
+                                                          {1, Action::kDropVolume},
+                                                          {20, Action::kStartRead},
+                                                          {3, Action::kCheckAllocation},
+                                                          {8, Action::kRequestFlush},
+                                                          {25, Action::kAdvanceTime},
+                                                          {5, Action::kToggleObjectStore},
+                                                          {2, Action::kOverflowWriteBuffer},
+                                                          {3, Action::kToggleFetches},
+                                                          {2, Action::kDeposeOwner},
+                                                          {2, Action::kCrashOwners},
+                                                          {1, Action::kRestoreFromBucket}});
+=======
+rc::Gen<Action> generate_basic_action() {
+    return rc::gen::weightedElement<Action>({{20, Action::kWrite},
+                                             {10, Action::kWriteBurst},
+                                             {8, Action::kZeroRange},
+                                             {1, Action::kDropVolume},
+                                             {20, Action::kStartRead},
+                                             {3, Action::kCheckAllocation},
+                                             {8, Action::kRequestFlush},
+                                             {25, Action::kAdvanceTime},
+                                             {5, Action::kToggleObjectStore},
+                                             {2, Action::kOverflowWriteBuffer},
+                                             {3, Action::kToggleFetches},
+                                             {2, Action::kDeposeOwner},
+                                             {2, Action::kCrashOwners},
+                                             {1, Action::kRestoreFromBucket}});
+}
+
+void check_random_steps(uint64_t seed, const rc::Gen<Action>& action) {
+>>>>>>> 25f5349 (port source)
     const auto step = rc::gen::pair(action, rc::gen::noShrink(rc::gen::resize(100, rc::gen::arbitrary<uint32_t>())));
     const auto steps = *rc::gen::scale(3, rc::gen::container<std::vector<Step>>(step));
     StoreChecker checker(seed, settings);
@@ -259,12 +436,26 @@ void check_random_steps(uint64_t seed, const std::optional<StoreSettings>& setti
     checker.check_final_state();
 }
 
+<<<<<<< HEAD
 RC_GTEST_PROP(StoreProperty, MatchesModel, (uint64_t seed)) { check_random_steps(seed, std::nullopt); }
 
 RC_GTEST_PROP(StoreProperty, MatchesModelAtTheLimitsOfEachSetting, (uint64_t seed)) {
     check_random_steps(seed, StoreSettings{.strip_size = *rc::gen::element(64 * kKiB, 64 * kMiB),
                                            .flush_age = *rc::gen::element<Duration>(10ms, 24h),
                                            .collection_step_size = *rc::gen::element(4 * kKiB, 1024 * kGiB)});
+||||||| parent of 25f5349 (port source)
+=======
+RC_GTEST_PROP(StoreProperty, MatchesModel, (uint64_t seed)) { check_random_steps(seed, generate_basic_action()); }
+
+RC_GTEST_PROP(StoreProperty, MatchesModelWithSnapshots, (uint64_t seed)) {
+    const auto snapshot_action = rc::gen::weightedElement<Action>({{6, Action::kTakeSnapshot},
+                                                                   {3, Action::kClone},
+                                                                   {3, Action::kRollBack},
+                                                                   {12, Action::kRemoveView},
+                                                                   {6, Action::kCheckChanges},
+                                                                   {1, Action::kTakeOverWithOldCatalog}});
+    check_random_steps(seed, rc::gen::weightedOneOf<Action>({{2, generate_basic_action()}, {1, snapshot_action}}));
+>>>>>>> 25f5349 (port source)
 }
 
 }  // namespace

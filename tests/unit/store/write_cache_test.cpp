@@ -44,6 +44,21 @@ TEST_F(Eviction, HidesAnOutageAndTheCatchUpWithinTheMemoryLimit) {
     expect_blocks(0, 15 * kBufferBlockCount);
 }
 
+TEST_F(Eviction, DefersFlushOnlyWhileAReplayProgresses) {
+    harness->pool_space = {.capacity_bytes = kGiB,
+                           .usage = {.unflushed_bytes = kGiB, .outage_bytes = kGiB},
+                           .controller_backlog = {.replay_remaining_bytes = kGiB, .replay_age = 1min}};
+    simulation.run_for(200ms);
+    for (uint64_t index = 0; index < 2 * kBufferBlockCount; ++index) {
+        --harness->pool_space->controller_backlog.replay_remaining_bytes;
+        ASSERT_NO_FATAL_FAILURE(write_without_backpressure(index, index + 1));
+    }
+    EXPECT_TRUE(storage.segments.empty());
+    simulation.run_for(3s);
+    EXPECT_LT(get_usage().unflushed_bytes, kBufferBlockCount * kBlockSize / 4);
+    expect_blocks(0, 2 * kBufferBlockCount);
+}
+
 TEST_F(Eviction, DoesNotHappenWhenClientsOutrunFlush) {
     write_at_flush_rate(0, 20 * kBufferBlockCount);
     EXPECT_EQ(get_evicted_block_count(), 0);
@@ -121,7 +136,7 @@ TEST_F(Eviction, AnswersAReadWhoseRecordIsTrimmedDuringTheFetch) {
     write_without_backpressure(0, 3 * kBufferBlockCount);
     harness->get_durable_state().are_fetches_paused = true;
     TaskScope scope(harness->get_executor());
-    auto read = start_task(scope, get_store().read(kVolume, 2 * kBufferBlockCount * kBlockSize, kBlockSize));
+    auto read = start_task(scope, get_store().read({kVolume}, 2 * kBufferBlockCount * kBlockSize, kBlockSize));
     simulation.run_for(1s);
     ASSERT_FALSE(read.is_ready());
     storage.is_object_store_paused = false;

@@ -62,6 +62,17 @@ TEST_F(RetryTest, OutageRetriesFourteenUploadsAndAllFinishAfterIt) {
     expect_readable(0, 10);
 }
 
+TEST_F(RetryTest, FirstSuccessAfterAnOutageEndsEveryBackoff) {
+    bucket.latency = {.minimum = 1ms, .maximum = 1ms};
+    bucket.faults.error = absl::UnavailableError("503");
+    TaskScope scope(get_executor());
+    for (uint64_t number = 0; number < 10; ++number) scope.spawn(start_write(number));
+    simulation.run_for(20s);
+    bucket.faults.error = {};
+    ASSERT_TRUE(simulation.run_until([&] { return count_strip_objects() > 0; }, 2s));
+    EXPECT_TRUE(simulation.run_until([&] { return scope.get_task_count() == 0; }, 50ms));
+}
+
 TEST_F(RetryTest, DeletionsBackOffWithJitter) {
     write_segments(0, 1);
     TaskScope scope(get_executor());

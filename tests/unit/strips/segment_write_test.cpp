@@ -205,6 +205,27 @@ TEST_F(SegmentWrite, HungDisksOfMostDrivesCountAsBroken) {
     EXPECT_EQ(drives[0]->get_service().get_status().write_error, "");
 }
 
+TEST_F(SegmentWrite, DriveAtItsCapacityStoresAStripWhenSpaceIsFreed) {
+    config.drive.data_capacity = 2 * kStripSize;
+    crash_drive(0);
+    start_drive(0);
+    ASSERT_TRUE(wait_until_in_sync());
+    write_segments(0, 2);
+    TaskScope scope(get_executor());
+    const Future<> write = start_task(scope, start_write(2));
+    simulation.run_for(50ms);
+    ASSERT_EQ(directories[0]->files.size(), 2);
+    commit_changes({{get_segment_id(0), 0}});
+    ASSERT_TRUE(simulation.run_until([&] { return write.is_ready(); }));
+    EXPECT_TRUE(
+        directories[0]->files.contains(format_file_name({kShard.array_id, 0, kShard.shard, get_segment_id(2)})));
+    EXPECT_EQ(drives[0]->get_counter("strip_local_write_errors_total"), 0);
+
+    write_segments(3, 1);
+    EXPECT_EQ(drives[0]->get_counter("strip_local_write_errors_total"), 1);
+    EXPECT_EQ(get_controller_counter("segment_direct_uploads_total"), 0);
+}
+
 TEST_F(SegmentWrite, RemovalThatFailedOnABrokenDiskIsRepeated) {
     write_segments(0, 3);
     directories[1]->error = absl::InternalError("I/O error");

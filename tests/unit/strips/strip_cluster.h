@@ -1,4 +1,4 @@
-// One group of simulated drives without logs, and a controller that writes and reads segments, and sends
+// One drive group of simulated drives without logs, and a controller that writes and reads segments, and sends
 // their live set.
 #pragma once
 

@@ -56,7 +56,7 @@ TEST(StripFormat, RejectsTheStripOfAnotherKey) {
     for (const StripKey& key : keys) EXPECT_FALSE(is_valid_strip(make_strip(100), key));
 }
 
-TEST(StripFormat, PlacementRotatesOverTheGroup) {
+TEST(StripFormat, PlacementRotatesOverTheDriveGroup) {
     std::set<std::pair<size_t, size_t>> placements;
     for (uint64_t number = 0; number < kDriveGroupSize; ++number) {
         const SegmentKeys keys = get_segment_keys(1, 1, 5, {Epoch{1}, number});

@@ -286,6 +286,20 @@ TEST_F(StripReadTest, DeletedSegmentIsNotFoundAndIsNotRecreated) {
     EXPECT_TRUE(wait_until_in_sync());
 }
 
+TEST_F(StripReadTest, BriefFailureOfLocalDisksWithAnEmptyBucketIsNoDeletion) {
+    bucket.objects.clear();
+    for (const size_t failed_count : {size_t{3}, kDriveGroupSize}) {
+        for (size_t index = 0; index < failed_count; ++index) {
+            directories[keys[index].drive]->error = absl::InternalError("injected read error");
+        }
+        Timer repair(get_executor());
+        repair.start(bucket.latency.maximum * 2 + 10ms, [this] {
+            for (SimulatedDirectory* directory : directories) directory->error = {};
+        });
+        EXPECT_EQ(read_block(0, 0), Status()) << "failed_count=" << failed_count;
+    }
+}
+
 TEST_F(StripReadTest, CancelledReadsAndWritesLeaveTheStorageUsable) {
     drives[keys[0].drive]->get_process().pause();
     for (Duration timeout = 10us; timeout < 2ms; timeout += 50us) {

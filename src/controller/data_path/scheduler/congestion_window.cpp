@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "controller/data_path/split_read.h"
+
 namespace vdarray {
 namespace {
 
@@ -30,7 +32,8 @@ void CongestionWindow::set_time(Instant now) {
     const int64_t elapsed_count = get_period_number(now) - period_number_;
     if (elapsed_count == 0) return;
     period_number_ += elapsed_count;
-    for (OpenCost* cost : {&sparse_, &backlogged_}) cost->by_age = {0, elapsed_count == 1 ? cost->by_age[0] : 0};
+    for (OpenCost* cost : {&sparse_, &backlogged_, &sparse_counts_})
+        cost->by_age = {0, elapsed_count == 1 ? cost->by_age[0] : 0};
 }
 
 bool CongestionWindow::has_room_for_sparse_flows() const { return sparse_.get_total() < kMaxSparseCost; }
@@ -39,9 +42,11 @@ void CongestionWindow::record_waiting_time(Duration duration) {
     if (duration > kOverloadWaitingTime) overload_end_time_ = now_ + kOverloadDuration;
 }
 
-// The lower bounds let busy volumes of small requests catch up, even if the latency stays above its target.
+// The lower bounds let busy volumes of small requests catch up, even if the latency stays above its target. The second
+// falls with the size of the pieces, so that bulk transfers yield in an overload.
 uint64_t CongestionWindow::get_backlog_limit() const {
-    return std::max({size_, proportional_size_, now_ < overload_end_time_ ? kOverloadSize : 0});
+    return std::max({size_, min_piece_count_ * mean_backlog_cost_, proportional_size_ * kBlockSize / mean_backlog_cost_,
+                     is_overloaded() ? kOverloadSize : 0});
 }
 
 Instant CongestionWindow::get_backlog_start_time() const {
@@ -50,12 +55,13 @@ Instant CongestionWindow::get_backlog_start_time() const {
 
 PieceCharge CongestionWindow::add_piece(FlowClass flow_class, uint32_t cost) {
     const PieceCharge charge{nullptr, now_, cost, flow_class};
-    open_sparse_count_ += flow_class == FlowClass::kSparse;
-    // The second bound excludes the pieces of stalled shards.
-    const uint64_t size = std::min(open_sparse_count_ * kSizePerSparsePiece, 2 * sparse_.get_total());
+    sparse_counts_.by_age[0] += flow_class == FlowClass::kSparse;
+    const uint64_t size = sparse_counts_.get_total() * kSizePerSparsePiece;
     proportional_size_ = (63 * proportional_size_ + size) / 64;
     get_open_cost(flow_class).by_age[0] += cost;
     if (flow_class == FlowClass::kBacklogged) {
+        mean_backlog_cost_ =
+            ((kGainDivisor - 1) * mean_backlog_cost_ + std::min<uint64_t>(cost, kReadPieceSize)) / kGainDivisor;
         // A window is spread over most of a round trip, so that no batch carries all of it.
         const Duration duration = mean_backlog_latency_ * 3 / 4;
         paced_start_time_ = std::max(paced_start_time_, now_ - duration / 8) +
@@ -65,10 +71,11 @@ PieceCharge CongestionWindow::add_piece(FlowClass flow_class, uint32_t cost) {
 }
 
 void CongestionWindow::remove_piece(const PieceCharge& charge) {
-    open_sparse_count_ -= charge.flow_class == FlowClass::kSparse;
     auto& costs = get_open_cost(charge.flow_class).by_age;
     const size_t age = period_number_ - get_period_number(charge.start_time);
-    if (age < costs.size()) costs[age] -= charge.cost;
+    if (age >= costs.size()) return;
+    costs[age] -= charge.cost;
+    sparse_counts_.by_age[age] -= charge.flow_class == FlowClass::kSparse;
 }
 
 void CongestionWindow::record_latency(const PieceCharge& charge) {

@@ -16,12 +16,17 @@ public:
     // or for the bucket, and must not delay other shards.
     static constexpr Duration kPeriod = 4ms;
 
-    explicit CongestionWindow(uint64_t min_size) : min_size_(min_size), size_(min_size) {}
+    // The window holds at least `min_size` bytes, and `min_piece_count` backlogged pieces of the mean size.
+    CongestionWindow(uint64_t min_size, uint64_t min_piece_count)
+        : min_size_(min_size), min_piece_count_(min_piece_count), size_(min_size) {}
 
     // The other methods use this time.
     void set_time(Instant now);
     bool has_recent_backlog() const { return now_ < paced_start_time_ + 2 * kPeriod; }
+    bool is_overloaded() const { return now_ < overload_end_time_; }
     bool has_room_for_sparse_flows() const;
+    // Is 0 if only the pieces of stalled shards are open.
+    uint64_t count_recent_sparse_pieces() const { return sparse_counts_.get_total(); }
     // Returns when a backlogged flow may start a piece, unless a completion makes room earlier.
     Instant get_backlog_start_time() const;
     // Call with the age of each small request that has waited for this window.
@@ -45,13 +50,15 @@ private:
     void grow_if_used(uint64_t increment);
 
     const uint64_t min_size_;
+    const uint64_t min_piece_count_;
     uint64_t size_;
     Instant now_;
     int64_t period_number_ = 0;
     OpenCost sparse_;
     OpenCost backlogged_;
-    uint64_t open_sparse_count_ = 0;
-    uint64_t proportional_size_ = 0;  // Follows the mean of open_sparse_count_.
+    OpenCost sparse_counts_;                   // With a cost of 1 per piece.
+    uint64_t proportional_size_ = 0;           // Follows the mean of `sparse_counts_`.
+    uint64_t mean_backlog_cost_ = kBlockSize;  // Of a piece.
     Instant overload_end_time_;
     Instant paced_start_time_;
     Instant sparse_completion_time_;

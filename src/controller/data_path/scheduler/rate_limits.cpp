@@ -85,6 +85,14 @@ void RateLimits::exempt_requests(VolumeId volume, uint64_t last_arrival_number, 
     for (Flow* flow : exempt_flows) on_release_(*flow);
 }
 
+std::vector<std::pair<VolumeId, uint64_t>> RateLimits::count_throttled_requests() const {
+    std::vector<std::pair<VolumeId, uint64_t>> counts;
+    for (const auto& [key, bucket] : buckets_) {
+        for (const Flow* flow : bucket.flows) counts.emplace_back(key.first, flow->entries.size());
+    }
+    return counts;
+}
+
 bool RateLimits::try_to_pass(Kind kind, Flow& flow) {
     TokenBucket& bucket = buckets_.try_emplace({flow.key.volume, kind}, executor_).first->second;
     if (bucket.flows.empty() && bucket.next_admission_time <= executor_.get_time()) {

@@ -27,6 +27,8 @@ public:
     // `last_arrival_number`. The volume repays their cost afterwards, with half of its rate and all of its idle time.
     // With `includes_all_mutations`, those without a deadline pass too.
     void exempt_requests(VolumeId volume, uint64_t last_arrival_number, bool includes_all_mutations = false);
+    // Returns the number of requests that wait for a limit. A volume can have several entries.
+    std::vector<std::pair<VolumeId, uint64_t>> count_throttled_requests() const;
     void remove_flows(absl::FunctionRef<bool(const Flow*)> should_remove);
 
 private:

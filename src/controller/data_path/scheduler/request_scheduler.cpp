@@ -20,6 +20,7 @@ constexpr uint16_t kZeroRangeStream = 4;     // So that writes do not wait behin
 // A written byte is sent 2.5 times, and is flushed later.
 constexpr uint64_t kMinMutationWindowSize = 64 * kKiB;
 constexpr uint64_t kMinReadWindowSize = 256 * kKiB;
+constexpr uint64_t kMinReadWindowPieceCount = 10;  // Large pieces spend most of their time outside the worker.
 // If a whole backlog of reads were started, their state would leave the CPU's cache, and the worker would be slowest
 // when it is behind. See journal/read-path.md.
 constexpr size_t kMaxReadsPerStep = 16;
@@ -28,6 +29,10 @@ constexpr size_t kMaxReadsPerStep = 16;
 constexpr size_t kMaxBackloggedMutationsPerStep = 16;
 constexpr Duration kDeadlineCheckInterval = 250ms;
 constexpr Duration kCloseCheckInterval = 5ms;
+// Commits wait for the end of each step, so a step starts two reads, and one more for each such time that they have
+// waited.
+constexpr Duration kWaitingTimePerRead = 100us;
+constexpr Duration kMaxSurgePause = 2ms;  // Between two pieces of bulk transfers.
 
 size_t get_burst_credit_index(const FlowKey& key, bool is_log) {
     constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
@@ -36,13 +41,27 @@ size_t get_burst_credit_index(const FlowKey& key, bool is_log) {
     return value * kMultiplier >> (64 - kBurstCreditIndexBitCount);
 }
 
+// Other backlogged flows are usually busy volumes that have fallen behind.
+bool is_bulk_transfer(const Flow* flow) {
+    return flow->key.is_mutation ? flow->get_next_cost() > kBlockSize : flow->key.stream != 0;
+}
+
+bool is_step_full(const Flow& next_flow, size_t step_piece_count, size_t max_step_piece_count, Instant now) {
+    if (next_flow.key.is_mutation) return step_piece_count >= max_step_piece_count;
+    const size_t limit = 2 + (now - next_flow.get_next_request().arrival_time) / kWaitingTimePerRead;
+    return step_piece_count >= std::min(limit, max_step_piece_count);
+}
+
 }  // namespace
 
 RequestScheduler::RequestScheduler(Executor& executor)
     : executor_(executor),
       burst_credits_(1U << kBurstCreditIndexBitCount),
-      mutations_{CongestionWindow(kMinMutationWindowSize), kMaxRecordPayload, {}, {kMaxBackloggedMutationsPerStep}},
-      reads_{CongestionWindow(kMinReadWindowSize), kReadPieceSize, {kMaxReadsPerStep}, {kMaxReadsPerStep}},
+      mutations_{CongestionWindow(kMinMutationWindowSize, 1), kMaxRecordPayload, {}, {kMaxBackloggedMutationsPerStep}},
+      reads_{CongestionWindow(kMinReadWindowSize, kMinReadWindowPieceCount),
+             kReadPieceSize,
+             {kMaxReadsPerStep},
+             {kMaxReadsPerStep}},
       limits_(executor,
               [this](Flow& flow) {
                   activate_flow(flow);
@@ -162,11 +181,29 @@ void RequestScheduler::resume_flows(const ShardRouter& router, bool is_mutation)
     if (!direction.sparse.flows.empty() || !direction.backlogged.flows.empty()) defer_dispatch();
 }
 
-// Many flows that each have little outstanding are a backlog together.
+// Many flows that each have little outstanding are a backlog together. A log that has fallen behind stays sparse,
+// because it would never catch up with the share of a checkpoint.
 bool RequestScheduler::is_sparse_without_credit(const Flow& flow) {
     const uint64_t cost = flow.waiting_cost + flow.open_cost;
-    if (cost <= (cost == flow.last_request_cost ? kMaxSparseRequestCost : kMaxAlwaysSparseCost)) return true;
-    return (flow.is_log || cost <= kMaxSparseFlowCost) && get_direction(flow).window.has_room_for_sparse_flows();
+    if (flow.is_log || cost <= (cost == flow.last_request_cost ? kMaxSparseRequestCost : kMaxAlwaysSparseCost))
+        return true;
+    return cost <= kMaxSparseFlowCost && get_direction(flow).window.has_room_for_sparse_flows();
+}
+
+uint64_t RequestScheduler::count_open_sparse_pieces() const {
+    return mutations_.window.count_recent_sparse_pieces() + reads_.window.count_recent_sparse_pieces();
+}
+
+bool RequestScheduler::select_backlogged_flow(Direction& direction, Instant now) const {
+    if (now >= direction.bulk_start_time + kMaxSurgePause || direction.window.is_overloaded() ||
+        !surges_.has_surge(count_open_sparse_pieces(), now)) {
+        return true;
+    }
+    std::deque<Flow*>& flows = direction.backlogged.flows;
+    const auto flow = std::ranges::find_if_not(flows, is_bulk_transfer);
+    if (flow == flows.end()) return false;
+    std::rotate(flows.begin(), flow, flow + 1);
+    return true;
 }
 
 // dispatch_sparse_flows passes it on if it is backlogged.
@@ -192,7 +229,7 @@ void RequestScheduler::dispatch_all_flows() {
 
 void RequestScheduler::dispatch_flows(Direction& direction) {
     const Instant now = executor_.get_time();
-    direction.window.set_time(now);
+    for (CongestionWindow* window : {&mutations_.window, &reads_.window}) window->set_time(now);
     dispatch_sparse_flows(direction, now);
     dispatch_backlogged_flows(direction, now);
 }
@@ -200,10 +237,11 @@ void RequestScheduler::dispatch_flows(Direction& direction) {
 void RequestScheduler::dispatch_sparse_flows(Direction& direction, Instant now) {
     auto& [max_step_piece_count, flows, step_piece_count] = direction.sparse;
     while (!flows.empty()) {
-        if (step_piece_count >= max_step_piece_count) return set_wake_time(now);
+        if (is_step_full(*flows.front(), step_piece_count, max_step_piece_count, now)) return set_wake_time(now);
         Flow& flow = *flows.front();
         flows.pop_front();
         const uint32_t cost = flow.get_next_cost();
+        const Duration delay = now - flow.get_next_request().arrival_time;
         const bool is_burst = !is_sparse_without_credit(flow);
         uint32_t& credit = *flow.burst_credit;
         flow.flow_class = is_burst && credit < cost ? FlowClass::kBacklogged : FlowClass::kSparse;
@@ -212,6 +250,8 @@ void RequestScheduler::dispatch_sparse_flows(Direction& direction, Instant now) 
         } else if (flow.open_cost >= kMaxBurstOpenCost) {
             block_flow(flow);
         } else if (try_to_start_piece(flow)) {
+            surges_.record_sparse_piece(count_open_sparse_pieces());
+            if (!flow.key.is_mutation && !limits_.is_limited(flow)) surges_.record_read_delay(delay, now);
             credit = is_burst ? credit - cost : std::min(credit + cost / kCostPerBurstCredit, kMaxBurstCredit);
             ++step_piece_count;
             if (!flow.entries.empty()) flows.push_back(&flow);
@@ -222,8 +262,9 @@ void RequestScheduler::dispatch_sparse_flows(Direction& direction, Instant now) 
 void RequestScheduler::dispatch_backlogged_flows(Direction& direction, Instant now) {
     auto& [max_step_piece_count, flows, step_piece_count] = direction.backlogged;
     while (!flows.empty()) {
-        if (step_piece_count >= max_step_piece_count) return set_wake_time(now);
+        if (is_step_full(*flows.front(), step_piece_count, max_step_piece_count, now)) return set_wake_time(now);
         if (const Instant time = direction.window.get_backlog_start_time(); time > now) return set_wake_time(time);
+        if (!select_backlogged_flow(direction, now)) return set_wake_time(direction.bulk_start_time + kMaxSurgePause);
         Flow& flow = *flows.front();
         flows.pop_front();
         if (const RoutedRequest& request = flow.get_next_request();
@@ -233,11 +274,16 @@ void RequestScheduler::dispatch_backlogged_flows(Direction& direction, Instant n
         if (flow.deficit <= 0) {
             flow.deficit += direction.quantum;
             flows.push_back(&flow);
-        } else if (const uint32_t cost = flow.get_next_cost(); try_to_start_piece(flow)) {
+            continue;
+        }
+        const uint32_t cost = flow.get_next_cost();
+        const bool is_bulk = is_bulk_transfer(&flow);
+        if (try_to_start_piece(flow)) {
             ++step_piece_count;
+            if (is_bulk) direction.bulk_start_time = now;
             flow.deficit -= cost;
             if (flow.entries.empty()) continue;
-            if (flow.is_log && is_sparse_without_credit(flow)) {
+            if (flow.is_log) {
                 activate_flow(flow);
                 defer_dispatch();
             } else {

@@ -15,6 +15,7 @@
 #include "controller/data_path/scheduler/congestion_window.h"
 #include "controller/data_path/scheduler/rate_limits.h"
 #include "controller/data_path/scheduler/stream_detector.h"
+#include "controller/data_path/scheduler/surge_detector.h"
 #include "controller/data_path/scheduler/waiting_mutations.h"
 
 namespace vdarray {
@@ -28,6 +29,7 @@ public:
     void set_volume_limits(const Catalog& catalog);
     bool has_volume_limit(VolumeId volume) const { return limits_.has_volume_limit(volume); }
     size_t get_flow_count() const { return flows_.size(); }
+    auto count_throttled_requests() const { return limits_.count_throttled_requests(); }
     // Calls ShardRouter::start_piece for each waiting piece of `request`, now or later.
     void add_request(ShardRouter& router, std::shared_ptr<RoutedRequest> request);
     // Removes the matching requests that have waiting pieces, and returns them in arrival order.
@@ -49,10 +51,15 @@ private:
         int64_t quantum = 0;
         RunQueue sparse;
         RunQueue backlogged;
+        Instant bulk_start_time;  // Of the last piece of a bulk transfer.
     };
 
     Direction& get_direction(const Flow& flow) { return flow.key.is_mutation ? mutations_ : reads_; }
     bool is_sparse_without_credit(const Flow& flow);
+    uint64_t count_open_sparse_pieces() const;
+    // Returns false if only bulk transfers wait, and a surge pauses them. Otherwise the first backlogged flow may
+    // start.
+    bool select_backlogged_flow(Direction& direction, Instant now) const;
     void block_flow(Flow& flow);
     void activate_flow(Flow& flow);
     void erase_if_idle(const Flow& flow);
@@ -84,6 +91,7 @@ private:
     absl::btree_multimap<uint64_t, Flow*> overlapping_flows_;
     RateLimits limits_;
     WaitingMutations waiting_mutations_;
+    SurgeDetector surges_;
     uint64_t next_arrival_number_ = 0;
     bool is_dispatch_deferred_ = false;
     Instant wake_time_;  // Of `timer_`.

@@ -2,6 +2,10 @@
 // are separate flows on one connection. A wrong result affects only the order in which concurrent requests start.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+
 #include "controller/volume_service.h"
 
 namespace vdarray {
@@ -14,19 +18,39 @@ public:
     Stream classify_request(const IoRequest& request);
 
 private:
-    static constexpr unsigned kIndexBitCount = 12;
+    static constexpr size_t kCandidateCount = 8192;
 
-    // The end of a recent request.
-    struct Entry {
-        uint64_t end_position = 0;
-        uint16_t rewritable_size = 0;
-        Stream stream;
-        uint8_t score = 0;  // Rises with each continuation, and falls with each collision.
+    // The range of a request. Each volume and direction has its own positions.
+    struct Extent {
+        uint64_t get_start() const { return end - length; }
+        bool is_rewritten_by(const Extent& next) const;
+
+        uint64_t end = 0;
+        uint32_t length = 0;
+        bool is_write = false;
+        uint8_t score = 0;  // Rises with each continuation, and falls with each collision or request out of order.
+        bool has_page_rewrite = false;  // Of a candidate: it or a predecessor ended where the write before it did.
     };
+    struct TrackedStream {
+        bool is_near_head(const Extent& extent) const;
+        // These return false, and change nothing, if `extent` is not of this stream.
+        bool try_to_continue(Extent extent);
+        bool try_to_add_out_of_order(Extent extent);
 
-    Entry& get_entry(uint64_t position);
+        Extent head;
+        uint64_t start_position = 0;  // A circular log returns here.
+        Stream stream;
+        std::array<Extent, 4> out_of_order_extents;  // The newest first.
+    };
+    using TrackedStreams = std::array<TrackedStream, 4>;
 
-    std::vector<Entry> entries_ = std::vector<Entry>(1U << kIndexBitCount);  // Direct-mapped.
+    Extent& get_candidate(uint64_t position);
+    Stream add_candidate(uint64_t key, Extent extent);
+    void track_stream(uint64_t key, const TrackedStream& stream);
+
+    // The recent requests that continued no stream, direct-mapped by their end.
+    std::vector<Extent> candidates_ = std::vector<Extent>(kCandidateCount);
+    absl::flat_hash_map<uint64_t, TrackedStreams> streams_;  // By volume and direction.
 };
 
 }  // namespace vdarray

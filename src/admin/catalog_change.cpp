@@ -1,0 +1,32 @@
+#include "admin/catalog_change.h"
+
+namespace vdarray {
+
+Result<CatalogSnapshot> change_catalog(BlockingController& controller, const ApiRequest& request, CatalogUpdate update,
+                                       std::optional<ChangeScope> scope) {
+    if (!scope) scope = make_resource_scope({request.name});
+    return controller.update_catalog(
+        [update = std::move(update), scope = *std::move(scope), base_version = request.base_version](Catalog& edited) {
+            RETURN_IF_ERROR(record_name_changes(edited, scope, base_version));
+            return update(edited);
+        });
+}
+
+Status check_base_version(BlockingController& controller, const ApiRequest& request) {
+    Catalog catalog = *controller.get_recent_catalog();
+    return record_name_changes(catalog, {}, request.base_version);
+}
+
+// If the confirmation cannot be stored, a later `host remove` only waits for these shards again.
+Status confirm_revocations(BlockingController& controller, const CatalogSnapshot& catalog,
+                           const std::set<ShardId>& shards) {
+    RETURN_IF_ERROR(controller.enforce_catalog(shards));
+    const auto update = [catalog, shards](Catalog& edited) {
+        erase_confirmed_revocations(edited, *catalog, shards);
+        return Status();
+    };
+    controller.update_catalog(update).IgnoreError();
+    return {};
+}
+
+}  // namespace vdarray

@@ -1,0 +1,27 @@
+// The texts of events.
+#pragma once
+
+#include <array>
+
+#include "admin/audit_log.h"
+#include "controller/event_log.h"
+
+namespace vdarray {
+
+// By EventKind.
+constexpr std::array<std::string_view, 7> kEventKindNames = {"change",   "refusal", "failure", "recovery",
+                                                             "takeover", "stall",   "refill"};
+
+std::string_view get_name(EventKind kind);
+// Escapes every byte that is not printable ASCII, so that a request cannot forge a line. A result that would exceed
+// `max_size` is truncated, and then ends with the number of omitted bytes.
+std::string sanitize_event_text(std::string_view text, size_t max_size);
+
+ArrayEvent make_change_event(const AuditedRequest& request);
+// `status` is not a refusal.
+std::string format_change_result(const Status& status);
+ArrayEvent make_refusal_event(const AuditedRequest& request, const Status& reason);
+// Writes a line to the node's log.
+void log_event(const ArrayEvent& event);
+
+}  // namespace vdarray

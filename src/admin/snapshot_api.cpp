@@ -1,0 +1,256 @@
+#include "admin/snapshot_api.h"
+
+#include "admin/attachments.h"
+#include "admin/catalog_change.h"
+#include "common/unix_time.h"
+#include "controller/snapshot_edits.h"
+#include "controller/snapshot_schedules.h"
+#include "controller/volume_edits.h"
+
+namespace vdarray {
+namespace {
+
+// Allows for one change of the leader.
+constexpr Duration kWaitTimeout = 2 * kSnapshotTimeout + 4s;
+
+std::vector<MemberReference> select_members(const Catalog& catalog,
+                                            absl::FunctionRef<bool(const Snapshot&, VolumeId)> is_selected) {
+    std::vector<MemberReference> selected;
+    for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
+        for (const SnapshotMember& member : snapshot.members) {
+            if (!snapshot.is_active() || !is_selected(snapshot, member.volume)) continue;
+            if (const Volume* source = catalog.find_volume(member.volume)) selected.push_back({&snapshot, source});
+        }
+    }
+    return selected;
+}
+
+struct ExclusiveSizes {
+    std::map<VolumeView, uint64_t> sizes;
+    std::set<ShardId> silent_shards;
+};
+
+ExclusiveSizes fetch_exclusive_sizes(BlockingController& controller, const std::vector<MemberReference>& members) {
+    std::set<ShardId> shards;
+    for (const MemberReference& member : members) shards.insert(member.source->shard);
+    const auto replies = controller.call([&](ControllerNode& node) {
+        std::vector<Task<Result<std::vector<SnapshotUsage>>>> calls;
+        calls.reserve(shards.size());
+        for (const ShardId shard : shards) calls.push_back(node.get_snapshot_usage(shard));
+        return await_all(std::move(calls));
+    });
+    ExclusiveSizes result;
+    for (auto reply = replies.begin(); const ShardId shard : shards) {
+        if (reply->ok()) {
+            for (const SnapshotUsage& usage : **reply) result.sizes[usage.view] = usage.exclusive_bytes;
+        } else {
+            result.silent_shards.insert(shard);
+        }
+        ++reply;
+    }
+    return result;
+}
+
+Json describe_members(BlockingController& controller, const Catalog& catalog,
+                      const std::vector<MemberReference>& members) {
+    ExclusiveSizes exclusive = fetch_exclusive_sizes(controller, members);
+    const std::set<VolumeId> attachment_ids = list_attachment_ids(controller.get_view().status);
+    Json descriptions = Json::array();
+    for (const auto& [snapshot, source] : members) {
+        const Volume member = catalog.describe_member(*snapshot, *source);
+        const bool is_size_known = !exclusive.silent_shards.contains(member.shard);
+        descriptions.push_back({{"name", member.name},
+                                {"volume", source->name},
+                                {"snapshot", snapshot->name},
+                                {"id", snapshot->generation},
+                                {"creation_time", format_unix_time(snapshot->creation_time_ms)},
+                                {"size_bytes", member.size_bytes},
+                                {"exclusive_bytes", is_size_known ? Json(exclusive.sizes[member.get_view()]) : Json()},
+                                {"is_scheduled", snapshot->is_scheduled},
+                                {"namespace_id", member.id != source->id ? Json(member.id) : Json()},
+                                {"is_attached", attachment_ids.contains(member.get_attachment_id())}});
+    }
+    return descriptions;
+}
+
+Json describe_schedule(const Catalog& catalog, const std::string& name, uint64_t time_ms) {
+    const SnapshotSchedule& schedule = catalog.schedules.at(name);
+    Json volume_names = Json::array();
+    for (const VolumeId id : list_scheduled_volumes(catalog, schedule))
+        volume_names.push_back(catalog.volumes.at(id).name);
+    return {{"name", name},
+            {"volumes", volume_names},
+            {"group", schedule.volume_group},
+            {"has_all_volumes", !schedule.volumes && schedule.volume_group.empty()},
+            {"interval_seconds", schedule.interval_seconds},
+            {"keep_count", schedule.keep_count},
+            {"next_time", format_unix_time(get_next_request_time_ms(schedule, time_ms))},
+            {"is_at_limit", schedule.is_at_limit}};
+}
+
+// Without names and a volume group, it stands for all volumes.
+struct VolumeSelection {
+    std::vector<std::string> names;
+    std::string volume_group;
+};
+
+Result<VolumeSelection> read_volume_selection(const Json& body) {
+    VolumeSelection selection{body.value("volumes", std::vector<std::string>()), body.value("group", "")};
+    if (!selection.names.empty() + !selection.volume_group.empty() + body.value("has_all_volumes", false) == 1)
+        return selection;
+    return make_error(StatusCode::kInvalidArgument,
+                      "after the name {:?}, give either one or more volumes, or --all (has_all_volumes), or --group",
+                      body.value("name", ""));
+}
+
+Result<std::vector<VolumeId>> resolve_selection(const Catalog& catalog, const VolumeSelection& selection) {
+    if (!selection.volume_group.empty()) return get_volume_group_ids(catalog, selection.volume_group);
+    return selection.names.empty() ? list_volume_ids(catalog) : get_volume_ids(catalog, selection.names);
+}
+
+Result<Json> list_snapshots(BlockingController& controller, const ApiRequest& request) {
+    const Result<CatalogSnapshot> catalog = controller.read_catalog();
+    RETURN_IF_ERROR(catalog.status());
+    RETURN_IF_ERROR(request.check_parameter_names({"volume", "group"}));
+    if (request.parameters.size() > 1) return make_error(StatusCode::kInvalidArgument, "give either volume or group");
+    VolumeSelection selection{.volume_group = request.get_parameter("group")};
+    if (request.parameters.contains("volume")) selection.names = {request.get_parameter("volume")};
+    const Result<std::vector<VolumeId>> ids = resolve_selection(**catalog, selection);
+    RETURN_IF_ERROR(ids.status());
+    const auto is_selected = [&](const Snapshot&, VolumeId id) { return std::ranges::binary_search(*ids, id); };
+    return describe_members(controller, **catalog, select_members(**catalog, is_selected));
+}
+
+Result<Json> create_snapshot(BlockingController& controller, const ApiRequest& request) {
+    RETURN_IF_ERROR(check_field_names(request.body, {"name", "volumes", "group", "has_all_volumes"}));
+    const std::string name = request.body.at("name");
+    const Result<VolumeSelection> selection = read_volume_selection(request.body);
+    RETURN_IF_ERROR(selection.status());
+    const auto first_volume = std::make_shared<VolumeId>();
+    const auto update = [=, time_ms = controller.get_unix_time_ms()](Catalog& updated) {
+        const Result<std::vector<VolumeId>> ids = resolve_selection(updated, *selection);
+        RETURN_IF_ERROR(ids.status());
+        RETURN_IF_ERROR(request_snapshot(updated, name, *ids, time_ms));
+        *first_volume = ids->front();
+        return Status();
+    };
+    Result<CatalogSnapshot> catalog =
+        change_catalog(controller, request, update, make_snapshot_scope(name, selection->names));
+    if (catalog.ok()) catalog = wait_for_snapshot(controller, *catalog, *first_volume, name);
+    RETURN_IF_ERROR(catalog.status());
+    const Snapshot* created = (*catalog)->find_snapshot(*first_volume, name);
+    const auto is_created = [created](const Snapshot& snapshot, VolumeId) { return &snapshot == created; };
+    return describe_members(controller, **catalog, select_members(**catalog, is_created));
+}
+
+// `name` is SNAPSHOT or VOLUME@SNAPSHOT.
+std::set<ShardId> list_deleted_member_shards(const Catalog& catalog, const std::string& name) {
+    if (const std::optional<SnapshotName> parts = SnapshotName::parse(name))
+        return list_volume_shards(catalog, {parts->volume});
+    std::set<ShardId> shards;
+    for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
+        if (snapshot.state != SnapshotState::kDeleting || snapshot.name != name) continue;
+        for (const SnapshotMember& member : snapshot.members)
+            shards.insert(find_volume_entry(catalog, member.volume)->shard);
+    }
+    for (const auto& [id, member] : catalog.granted_snapshots) {
+        if (member.is_deleting && member.name.ends_with('@' + name)) shards.insert(member.shard);
+    }
+    return shards;
+}
+
+Result<Json> delete_named_snapshot(BlockingController& controller, const ApiRequest& request) {
+    Result<CatalogSnapshot> catalog = controller.read_catalog();
+    RETURN_IF_ERROR(catalog.status());
+    const Result<std::vector<Volume>> members = get_snapshot_members(**catalog, request.name);
+    // An earlier deletion can be stored and not in force.
+    if (!members.ok()) RETURN_IF_ERROR(controller.enforce_catalog(list_deleted_member_shards(**catalog, request.name)));
+    RETURN_IF_ERROR(members.status());
+    if (!request.is_forced) RETURN_IF_ERROR(check_are_detached(controller, *members));
+    const auto update = [name = request.name](Catalog& updated) { return delete_snapshot(updated, name); };
+    catalog = change_catalog(controller, request, update, make_snapshot_scope(request.name));
+    RETURN_IF_ERROR(catalog.status());
+    return make_empty_reply(
+        confirm_revocations(controller, *catalog, list_deleted_member_shards(**catalog, request.name)));
+}
+
+Result<Json> list_schedules(BlockingController& controller, const ApiRequest& /*request*/) {
+    const Result<CatalogSnapshot> catalog = controller.read_catalog();
+    RETURN_IF_ERROR(catalog.status());
+    Json schedules = Json::array();
+    for (const auto& [name, schedule] : (*catalog)->schedules)
+        schedules.push_back(describe_schedule(**catalog, name, controller.get_unix_time_ms()));
+    return schedules;
+}
+
+Result<Json> add_schedule(BlockingController& controller, const ApiRequest& request) {
+    RETURN_IF_ERROR(check_field_names(request.body, {"name", "volumes", "group", "has_all_volumes", "interval_seconds",
+                                                     "keep_count", "may_replace"}));
+    const std::string name = request.body.at("name");
+    const Result<VolumeSelection> selection = read_volume_selection(request.body);
+    RETURN_IF_ERROR(selection.status());
+    std::optional<uint64_t> interval_seconds;
+    std::optional<uint64_t> keep_count;
+    RETURN_IF_ERROR(read_unsigned_field(request.body, "interval_seconds", interval_seconds));
+    RETURN_IF_ERROR(read_unsigned_field(request.body, "keep_count", keep_count));
+    if (!interval_seconds || !keep_count)
+        return make_error(StatusCode::kInvalidArgument, "give interval_seconds and keep_count");
+    const bool may_replace = request.body.value("may_replace", false);
+    const auto description = std::make_shared<Json>();
+    const auto update = [=, time_ms = controller.get_unix_time_ms()](Catalog& catalog) {
+        const Result<std::vector<VolumeId>> ids = resolve_selection(catalog, *selection);
+        RETURN_IF_ERROR(ids.status());
+        const SnapshotSchedule schedule{.volumes = selection->names.empty() ? std::nullopt : std::optional(*ids),
+                                        .interval_seconds = *interval_seconds,
+                                        .keep_count = *keep_count,
+                                        .volume_group = selection->volume_group};
+        RETURN_IF_ERROR(set_schedule(catalog, name, schedule, may_replace));
+        *description = describe_schedule(catalog, name, time_ms);
+        return Status();
+    };
+    RETURN_IF_ERROR(change_catalog(controller, request, update, make_resource_scope({name})).status());
+    return *description;
+}
+
+Result<Json> delete_schedule(BlockingController& controller, const ApiRequest& request) {
+    const auto update = [name = request.name](Catalog& catalog) { return remove_schedule(catalog, name); };
+    return make_empty_reply(change_catalog(controller, request, update).status());
+}
+
+}  // namespace
+
+void add_snapshot_routes(HttpServer& server, BlockingController& controller) {
+    const auto add_route = [&](HttpMethod method, const char* path, auto handler) {
+        server.add_api_route(method, path, std::bind_front(handler, std::ref(controller)));
+    };
+    add_route(HttpMethod::kGet, "/v1/snapshots", list_snapshots);
+    add_route(HttpMethod::kPost, "/v1/snapshots", create_snapshot);
+    add_route(HttpMethod::kDelete, "/v1/snapshots/{name}", delete_named_snapshot);
+    add_route(HttpMethod::kGet, "/v1/schedules", list_schedules);
+    add_route(HttpMethod::kPost, "/v1/schedules", add_schedule);
+    add_route(HttpMethod::kDelete, "/v1/schedules/{name}", delete_schedule);
+}
+
+Json describe_snapshots(BlockingController& controller, const Catalog& catalog, VolumeId volume) {
+    const auto is_selected = [volume](const Snapshot&, VolumeId member) { return member == volume; };
+    return describe_members(controller, catalog, select_members(catalog, is_selected));
+}
+
+Result<CatalogSnapshot> wait_for_snapshot(BlockingController& controller, CatalogSnapshot catalog, VolumeId volume,
+                                          const std::string& name) {
+    const auto deadline = std::chrono::steady_clock::now() + kWaitTimeout;
+    while (const Snapshot* snapshot = find_requested_snapshot(*catalog, volume, name)) {
+        if (snapshot->is_active()) return catalog;
+        if (std::chrono::steady_clock::now() > deadline) {
+            return make_error(StatusCode::kUnavailable,
+                              "snapshot {} is still pending; check `vdarray status` and `vdarray snapshot list`", name);
+        }
+        catalog = controller.call([&](ControllerNode& node) { return node.wait_for_newer_catalog(catalog->version); });
+    }
+    return make_error(StatusCode::kUnavailable,
+                      "snapshot {} was not taken, because one of its volumes accepted no writes for {} s; see "
+                      "`vdarray status`",
+                      name, kSnapshotTimeout / 1s);
+}
+
+}  // namespace vdarray

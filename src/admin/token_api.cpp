@@ -1,0 +1,120 @@
+#include "admin/token_api.h"
+
+#include <fmt/format.h>
+#include <openssl/sha.h>
+
+#include "admin/catalog_change.h"
+#include "common/bytes.h"
+#include "common/names.h"
+#include "common/unix_time.h"
+#include "controller/catalog_size.h"
+#include "io/system_random.h"
+
+namespace vdarray {
+namespace {
+
+constexpr size_t kMaxTokenCount = 256;
+constexpr std::string_view kTokenPrefix = "vdarray_";
+constexpr std::array<std::string_view, 2> kRoleNames = {"read-only", "administrator"};  // By AdminRole.
+
+TokenDigest compute_digest(const std::string& token) {
+    TokenDigest digest{};
+    SHA256(get_text_bytes(token).data(), token.size(), digest.data());
+    return digest;
+}
+
+// It has 256 random bits, so its digest needs no salt. The prefix lets a secret scanner recognize it.
+std::string generate_token() {
+    SystemRandom random;
+    std::array<uint64_t, 4> words{};
+    std::ranges::generate(words, [&] { return random.generate_uint64(); });
+    return fmt::format("{}{:016x}", kTokenPrefix, fmt::join(words, ""));
+}
+
+Json describe_token(const std::string& name, const AdminToken& token) {
+    return {{"name", name},
+            {"role", kRoleNames.at(static_cast<size_t>(token.role))},
+            {"creation_time", token.creator.empty() ? Json() : Json(format_unix_time(token.creation_time_ms))},
+            {"creator", token.creator.empty() ? Json() : Json(token.creator)}};
+}
+
+Status add_token(Catalog& catalog, const std::string& name, const AdminToken& token) {
+    if (name == kBuiltInTokenName || catalog.tokens.contains(name)) {
+        return make_error(StatusCode::kAlreadyExists, "token {} exists; use another name", name);
+    }
+    if (catalog.tokens.size() >= kMaxTokenCount) {
+        return make_error(StatusCode::kResourceExhausted,
+                          "the array has {} named tokens, which is the limit; revoke one", kMaxTokenCount);
+    }
+    catalog.tokens[name] = token;
+    return check_provisioned_size(catalog);
+}
+
+Result<Json> create_token(BlockingController& controller, const ApiRequest& request) {
+    RETURN_IF_ERROR(check_field_names(request.body, {"name", "role"}));
+    const std::string name = request.body.at("name");
+    RETURN_IF_ERROR(validate_name(name, "token name"));
+    const std::string role_name = request.body.value("role", std::string(kRoleNames.front()));
+    const auto* role = std::ranges::find(kRoleNames, role_name);
+    if (role == kRoleNames.end()) {
+        return make_error(StatusCode::kInvalidArgument, "unknown role {:?}; use {}", role_name,
+                          fmt::join(kRoleNames, " or "));
+    }
+    const std::string secret = generate_token();
+    const uint64_t time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+    const AdminToken token{static_cast<AdminRole>(role - kRoleNames.begin()), compute_digest(secret), time_ms,
+                           request.user};
+    const auto update = [=](Catalog& catalog) { return add_token(catalog, name, token); };
+    RETURN_IF_ERROR(change_catalog(controller, request, update, make_resource_scope({name})).status());
+    Json result = describe_token(name, token);
+    result["token"] = secret;
+    return result;
+}
+
+Result<Json> list_tokens(BlockingController& controller, const ApiRequest& /*request*/) {
+    const Result<CatalogSnapshot> catalog = controller.read_catalog();
+    RETURN_IF_ERROR(catalog.status());
+    Json tokens = Json::array({describe_token(kBuiltInTokenName, {AdminRole::kAdministrator})});
+    for (const auto& [name, token] : (*catalog)->tokens) tokens.push_back(describe_token(name, token));
+    return tokens;
+}
+
+Result<Json> revoke_token(BlockingController& controller, const ApiRequest& request) {
+    if (request.name == kBuiltInTokenName) {
+        return make_error(
+            StatusCode::kFailedPrecondition,
+            "token {} cannot be revoked; replace admin.token_file on every node, and do a rolling restart",
+            kBuiltInTokenName);
+    }
+    const CatalogUpdate update = [name = request.name](Catalog& catalog) {
+        if (catalog.tokens.erase(name) > 0) return Status();
+        return make_error(StatusCode::kNotFound, "token {:?} does not exist; see `vdarray token list`", name);
+    };
+    return make_empty_reply(change_catalog(controller, request, update).status());
+}
+
+}  // namespace
+
+Result<std::optional<AdminUser>> find_token_user(BlockingController& controller, const std::string& token) {
+    if (!token.starts_with(kTokenPrefix)) return std::nullopt;
+    const CatalogSnapshot catalog = controller.get_recent_catalog();
+    if (catalog->array_id == 0) {
+        return make_error(StatusCode::kUnavailable,
+                          "this controller cannot check a named token until it has read the catalog; use the token in "
+                          "admin.token_file");
+    }
+    const TokenDigest digest = compute_digest(token);
+    for (const auto& [name, stored] : catalog->tokens) {
+        if (stored.digest == digest) return AdminUser{name, stored.role};
+    }
+    return std::nullopt;
+}
+
+void add_token_routes(HttpServer& server, BlockingController& controller) {
+    server.add_api_route(HttpMethod::kGet, "/v1/tokens", std::bind_front(list_tokens, std::ref(controller)));
+    server.add_api_route(HttpMethod::kPost, "/v1/tokens", std::bind_front(create_token, std::ref(controller)));
+    server.add_recovery_route("/v1/tokens/{name}", std::bind_front(revoke_token, std::ref(controller)),
+                              HttpMethod::kDelete);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,305 @@
+#include "admin/volume_api.h"
+
+#include "admin/attachments.h"
+#include "admin/catalog_change.h"
+#include "admin/snapshot_api.h"
+#include "admin/space_limit_api.h"
+#include "admin/status_report.h"
+#include "common/unix_time.h"
+#include "controller/snapshot_edits.h"
+#include "controller/volume_deletion.h"
+#include "controller/volume_edits.h"
+
+namespace vdarray {
+namespace {
+
+std::vector<Volume> list_volume_and_snapshots(const Catalog& catalog, const Volume& volume) {
+    std::vector<Volume> volumes{volume};
+    for (const Snapshot& snapshot : catalog.snapshots.get_entries()) {
+        if (snapshot.is_active() && snapshot.find_member(volume.id)) {
+            volumes.push_back(catalog.describe_member(snapshot, volume));
+        }
+    }
+    return volumes;
+}
+
+struct CloneRequest {
+    std::string snapshot;
+    std::string name;  // Of the new volume or volume group.
+    SpaceLimitChanges space_limits;
+};
+
+Result<CloneRequest> read_clone_request(const Json& body) {
+    RETURN_IF_ERROR(check_field_names(body, {"snapshot", "name", "quota_bytes"}));
+    const Result<SpaceLimitChanges> space_limits = read_space_limits(body);
+    RETURN_IF_ERROR(space_limits.status());
+    return CloneRequest{body.at("snapshot"), body.at("name"), *space_limits};
+}
+
+// What a request for a rollback affects.
+struct RollbackScope {
+    std::vector<Volume> volumes;
+    std::set<std::string> omitted_volume_names;  // The other members of its snapshots.
+};
+
+Result<RollbackScope> get_rollback_scope(const Catalog& catalog, const std::vector<std::string>& names) {
+    const Result<std::vector<MemberReference>> references = resolve_snapshot_names(catalog, names);
+    RETURN_IF_ERROR(references.status());
+    RollbackScope scope;
+    std::set<const Snapshot*> snapshots;
+    for (const auto& [snapshot, source] : *references) {
+        scope.volumes.push_back(*source);
+        snapshots.insert(snapshot);
+    }
+    for (const Snapshot* snapshot : snapshots) {
+        for (const SnapshotMember& member : snapshot->members) {
+            if (const Volume* volume = catalog.find_volume(member.volume))
+                scope.omitted_volume_names.insert(volume->name);
+        }
+    }
+    for (const Volume& volume : scope.volumes) scope.omitted_volume_names.erase(volume.name);
+    return scope;
+}
+
+class VolumeApi {
+public:
+    VolumeApi(const Config& config, BlockingController& controller) : config_(config), controller_(controller) {}
+
+    Result<Json> list_volumes(const ApiRequest& /*request*/) {
+        return describe_volumes(controller_.read_catalog(), [](const Volume&) { return true; });
+    }
+
+    Result<Json> create_volumes(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"names", "size_bytes", "group"}));
+        const std::vector<std::string> names = request.body.at("names");
+        const std::string volume_group = request.body.value("group", "");
+        std::optional<uint64_t> size_bytes;
+        RETURN_IF_ERROR(read_unsigned_field(request.body, "size_bytes", size_bytes));
+        if (names.empty() || !size_bytes) {
+            return make_error(StatusCode::kInvalidArgument, "give at least one name in names, and size_bytes");
+        }
+        const Result<CatalogSnapshot> catalog = change_catalog(
+            controller_, request,
+            [=](Catalog& catalog) { return vdarray::create_volumes(catalog, names, *size_bytes, volume_group); },
+            make_resource_scope(names));
+        const std::set<std::string> created_names(names.begin(), names.end());
+        return describe_volumes(catalog, [&](const Volume& volume) { return created_names.contains(volume.name); });
+    }
+
+    Result<Json> change_volume(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(
+            request.body, {"name", "size_bytes", "iops_limit", "bandwidth_limit", "quota_bytes", "reserved_bytes"}));
+        if (request.body.empty()) {
+            return make_error(StatusCode::kInvalidArgument,
+                              "give a new name, size, quota, reservation, IOPS limit or bandwidth limit");
+        }
+        VolumeChanges changes;
+        RETURN_IF_ERROR(read_unsigned_field(request.body, "size_bytes", changes.size_bytes));
+        RETURN_IF_ERROR(read_unsigned_field(request.body, "iops_limit", changes.iops_limit));
+        RETURN_IF_ERROR(read_unsigned_field(request.body, "bandwidth_limit", changes.bandwidth_limit));
+        changes.name = request.body.value("name", request.name);
+        const Result<SpaceLimitChanges> space_limits = read_space_limits(request.body);
+        RETURN_IF_ERROR(space_limits.status());
+        changes.space_limits = *space_limits;
+        const auto update = [name = request.name, changes](Catalog& catalog) {
+            return vdarray::change_volume(catalog, name, changes);
+        };
+        return update_and_describe_volume(request, *changes.name, make_resource_scope({request.name, *changes.name}),
+                                          add_reservation_check(controller_, *space_limits, update));
+    }
+
+    Result<Json> clone_snapshot(const ApiRequest& request) {
+        const Result<CloneRequest> clone = read_clone_request(request.body);
+        RETURN_IF_ERROR(clone.status());
+        const auto update = [clone](Catalog& catalog) {
+            RETURN_IF_ERROR(vdarray::clone_snapshot(catalog, clone->snapshot, clone->name));
+            return vdarray::change_volume(catalog, clone->name, {.space_limits = clone->space_limits});
+        };
+        return update_and_describe_volume(request, clone->name,
+                                          make_snapshot_use_scope({clone->name}, {clone->snapshot}), update);
+    }
+
+    Result<Json> roll_back_volumes(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"snapshots"}));
+        return apply_rollback(request, request.body.at("snapshots"));
+    }
+
+    // Fails if a member is not in the snapshot, as the volume group would then mix two points in time.
+    Result<Json> roll_back_volume_group(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"snapshot"}));
+        const std::string snapshot = request.body.at("snapshot");
+        const Result<CatalogSnapshot> catalog = controller_.read_catalog();
+        RETURN_IF_ERROR(catalog.status());
+        const Result<std::vector<std::string>> names = list_volume_group_snapshots(**catalog, request.name, snapshot);
+        RETURN_IF_ERROR(names.status());
+        if (names->size() == get_volume_group_ids(**catalog, request.name)->size())
+            return apply_rollback(request, *names);
+        return make_error(StatusCode::kFailedPrecondition,
+                          "snapshot {} lacks some volumes of volume group {}; to roll back only the others, run "
+                          "`vdarray volume rollback {}`",
+                          snapshot, request.name, fmt::join(*names, " "));
+    }
+
+    Result<Json> clone_volume_group(const ApiRequest& request) {
+        const Result<CloneRequest> clone = read_clone_request(request.body);
+        RETURN_IF_ERROR(clone.status());
+        const auto update = [volume_group = request.name, clone](Catalog& catalog) {
+            RETURN_IF_ERROR(vdarray::clone_volume_group(catalog, volume_group, clone->snapshot, clone->name));
+            return change_volume_group(catalog, clone->name, clone->space_limits);
+        };
+        return describe_volumes(
+            change_catalog(controller_, request, update, make_snapshot_use_scope({clone->name}, {clone->snapshot})),
+            [&](const Volume& volume) { return volume.volume_group == clone->name; });
+    }
+
+    Result<Json> delete_volume(const ApiRequest& request) {
+        RETURN_IF_ERROR(request.check_parameter_names({"force", "purge"}));
+        const bool should_purge = request.get_parameter("purge") == "true";
+        const Result<CatalogSnapshot> catalog = controller_.read_catalog();
+        RETURN_IF_ERROR(catalog.status());
+        const Result<const Volume*> volume = get_volume(**catalog, request.name);
+        // An earlier deletion can be stored and not in force.
+        if (!volume.ok()) RETURN_IF_ERROR(controller_.enforce_catalog(list_volume_shards(**catalog, {request.name})));
+        // A repeated command must not purge an older volume of that name.
+        if (!volume.ok() && should_purge && get_recoverable_volume(**catalog, request.name, std::nullopt).ok()) {
+            return make_error(StatusCode::kNotFound, "{}; `vdarray volume purge` frees a deleted one",
+                              get_message(volume.status()));
+        }
+        RETURN_IF_ERROR(volume.status());
+        if (!request.is_forced)
+            RETURN_IF_ERROR(check_are_detached(controller_, list_volume_and_snapshots(**catalog, **volume)));
+        const auto update = [id = (*volume)->id, should_purge,
+                             time_ms = controller_.get_unix_time_ms()](Catalog& updated) {
+            should_purge ? purge_volume(updated, id) : vdarray::delete_volume(updated, id, time_ms);
+            return Status();
+        };
+        return apply_deletion(request, update);
+    }
+
+    Result<Json> list_deleted_volumes(const ApiRequest& /*request*/) {
+        const Result<CatalogSnapshot> catalog = controller_.read_catalog();
+        RETURN_IF_ERROR(catalog.status());
+        std::map<VolumeId, size_t> snapshot_counts;
+        for (const Snapshot& snapshot : (*catalog)->snapshots.get_entries()) {
+            for (const SnapshotMember& member : snapshot.members)
+                snapshot_counts[member.volume] += snapshot.is_active();
+        }
+        const ArrayStatus status = controller_.get_view().status;
+        Json volumes = Json::array();
+        for (const RecoverableVolume& deleted : (*catalog)->recoverable_volumes) {
+            const Volume& volume = deleted.volume;
+            volumes.push_back({{"name", volume.name},
+                               {"id", volume.id},
+                               {"size_bytes", volume.size_bytes},
+                               {"stored_bytes", describe_volume(config_, status, volume).at("stored_bytes")},
+                               {"snapshot_count", snapshot_counts[volume.id]},
+                               {"deletion_time", format_unix_time(deleted.deletion_time_ms)},
+                               {"remaining_seconds", (kRecoveryPeriod - deleted.age_minutes * 1min) / 1s}});
+        }
+        return volumes;
+    }
+
+    Result<Json> undelete_volume(const ApiRequest& request) {
+        RETURN_IF_ERROR(check_field_names(request.body, {"name", "id"}));
+        const std::string new_name = request.body.value("name", request.name);
+        std::optional<uint64_t> id;
+        RETURN_IF_ERROR(read_unsigned_field(request.body, "id", id));
+        return update_and_describe_volume(request, new_name, make_resource_scope({request.name, new_name}),
+                                          [name = request.name, id, new_name](Catalog& catalog) {
+                                              return vdarray::undelete_volume(catalog, name, id, new_name);
+                                          });
+    }
+
+    Result<Json> purge_deleted_volume(const ApiRequest& request) {
+        std::optional<uint64_t> id;
+        RETURN_IF_ERROR(request.check_parameter_names({"id"}));
+        RETURN_IF_ERROR(request.read_positive_parameter("id", kMaxAddressableVolumeId, id));
+        const auto update = [name = request.name, id](Catalog& catalog) {
+            const Result<const RecoverableVolume*> deleted = get_recoverable_volume(catalog, name, id);
+            if (deleted.ok()) purge_volume(catalog, (*deleted)->volume.id);
+            return deleted.status();
+        };
+        return apply_deletion(request, update);
+    }
+
+private:
+    Result<Json> apply_rollback(const ApiRequest& request, const std::vector<std::string>& names) {
+        Result<CatalogSnapshot> catalog = controller_.read_catalog();
+        RETURN_IF_ERROR(catalog.status());
+        const Result<RollbackScope> scope = get_rollback_scope(**catalog, names);
+        RETURN_IF_ERROR(scope.status());
+        if (!request.is_forced) RETURN_IF_ERROR(check_are_detached(controller_, scope->volumes));
+
+        const auto undo_name = std::make_shared<std::string>();
+        std::vector<std::string> volume_names;
+        std::ranges::transform(scope->volumes, std::back_inserter(volume_names), &Volume::name);
+        const auto update = [names, undo_name, time_ms = controller_.get_unix_time_ms()](Catalog& updated) {
+            *undo_name = make_undo_name(updated, time_ms);
+            return vdarray::roll_back_volumes(updated, names, *undo_name, time_ms);
+        };
+        catalog = change_catalog(controller_, request, update, make_snapshot_use_scope(volume_names, names));
+        RETURN_IF_ERROR(catalog.status());
+        if (!wait_for_snapshot(controller_, *catalog, scope->volumes.front().id, *undo_name).ok()) {
+            return make_error(StatusCode::kUnavailable,
+                              "the rollback is committed, so do not repeat it; it completes, and snapshot {} appears, "
+                              "once its shards accept writes; see `vdarray status`",
+                              *undo_name);
+        }
+        Json undo_snapshots = Json::array();
+        for (const Volume& volume : scope->volumes) undo_snapshots.push_back(volume.name + '@' + *undo_name);
+        return Json{{"undo_snapshots", undo_snapshots}, {"omitted_volumes", scope->omitted_volume_names}};
+    }
+
+    Result<Json> apply_deletion(const ApiRequest& request, CatalogUpdate update) {
+        const Result<CatalogSnapshot> catalog = change_catalog(controller_, request, std::move(update));
+        RETURN_IF_ERROR(catalog.status());
+        return make_empty_reply(
+            confirm_revocations(controller_, *catalog, list_volume_shards(**catalog, {request.name})));
+    }
+
+    Result<Json> describe_volumes(const Result<CatalogSnapshot>& catalog,
+                                  const std::function<bool(const Volume&)>& is_selected) {
+        RETURN_IF_ERROR(catalog.status());
+        const ArrayStatus status = controller_.get_view().status;
+        Json volumes = Json::array();
+        for (const auto& [id, volume] : (*catalog)->volumes) {
+            if (is_selected(volume) && !volume.is_deleting) volumes.push_back(describe_volume(config_, status, volume));
+        }
+        return volumes;
+    }
+
+    Result<Json> update_and_describe_volume(const ApiRequest& request, const std::string& name, ChangeScope scope,
+                                            CatalogUpdate update) {
+        const Result<CatalogSnapshot> catalog =
+            change_catalog(controller_, request, std::move(update), std::move(scope));
+        RETURN_IF_ERROR(catalog.status());
+        const Result<const Volume*> volume = get_volume(**catalog, name);
+        RETURN_IF_ERROR(volume.status());
+        return describe_volume(config_, controller_.get_view().status, **volume);
+    }
+
+    const Config& config_;
+    BlockingController& controller_;
+};
+
+}  // namespace
+
+void add_volume_routes(HttpServer& server, const Config& config, BlockingController& controller) {
+    const auto api = std::make_shared<VolumeApi>(config, controller);
+    const auto add_route = [&](HttpMethod method, const char* path, auto handler) {
+        server.add_api_route(method, path, std::bind_front(handler, api));
+    };
+    add_route(HttpMethod::kGet, "/v1/volumes", &VolumeApi::list_volumes);
+    add_route(HttpMethod::kPost, "/v1/volumes", &VolumeApi::create_volumes);
+    add_route(HttpMethod::kPatch, "/v1/volumes/{name}", &VolumeApi::change_volume);
+    add_route(HttpMethod::kDelete, "/v1/volumes/{name}", &VolumeApi::delete_volume);
+    add_route(HttpMethod::kPost, "/v1/clones", &VolumeApi::clone_snapshot);
+    add_route(HttpMethod::kPost, "/v1/rollbacks", &VolumeApi::roll_back_volumes);
+    add_route(HttpMethod::kPost, "/v1/volume-groups/{name}/clone", &VolumeApi::clone_volume_group);
+    add_route(HttpMethod::kPost, "/v1/volume-groups/{name}/rollback", &VolumeApi::roll_back_volume_group);
+    add_route(HttpMethod::kGet, "/v1/deleted-volumes", &VolumeApi::list_deleted_volumes);
+    server.add_recovery_route("/v1/deleted-volumes/{name}/undelete", std::bind_front(&VolumeApi::undelete_volume, api));
+    add_route(HttpMethod::kDelete, "/v1/deleted-volumes/{name}", &VolumeApi::purge_deleted_volume);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,68 @@
+#include "controller/data_path/snapshot_requests.h"
+
+#include <algorithm>
+
+#include "io/async.h"
+
+namespace vdarray {
+namespace {
+
+constexpr Duration kReplyTimeout = 2s;
+constexpr Duration kPreparationRetryDelay = 5ms;
+
+Future<IoResult> submit_request(VolumeService& service, IoRequest request) {
+    const Promise<IoResult> promise;
+    service.submit(std::move(request), [promise](IoResult result) { promise.set_value(std::move(result)); });
+    return promise.get_future();
+}
+
+// Returns the first shard that refuses `operation` or does not answer by `deadline`.
+Task<std::optional<ShardId>> run_barrier_step(VolumeService& service, const SnapshotBarrier& barrier,
+                                              IoOperation operation, Instant deadline) {
+    const Executor& executor = co_await GetExecutor{};
+    const auto hold_timeout_ms = static_cast<uint8_t>(std::clamp<int64_t>(barrier.hold_timeout / 1ms, 1, UINT8_MAX));
+    std::vector<Future<IoResult>> results;
+    results.reserve(barrier.shards.size());
+    for (const ShardId shard : barrier.shards) {
+        results.push_back(submit_request(service, {.operation = operation,
+                                                   .shard = shard,
+                                                   .view = {.generation = barrier.generation},
+                                                   .hold_timeout_ms = hold_timeout_ms}));
+    }
+    for (size_t index = 0; index < results.size(); ++index) {
+        const auto result = co_await await_with_timeout(std::move(results[index]), deadline - executor.get_time());
+        if (!result || result->status != IoStatus::kOk) co_return barrier.shards[index];
+    }
+    co_return std::nullopt;
+}
+
+}  // namespace
+
+Task<Status> run_snapshot_barrier(VolumeService& service, SnapshotBarrier barrier) {
+    const Executor& executor = co_await GetExecutor{};
+    Instant deadline = executor.get_time() + kReplyTimeout;
+    while (const auto shard = co_await run_barrier_step(service, barrier, IoOperation::kPrepareMarker, deadline)) {
+        if (executor.get_time() + kPreparationRetryDelay >= deadline) {
+            co_return make_error(StatusCode::kUnavailable, "shard {} does not accept writes", *shard);
+        }
+        co_await sleep_for(kPreparationRetryDelay);
+    }
+    deadline = executor.get_time() + kReplyTimeout;
+    const auto unordered_shard = co_await run_barrier_step(service, barrier, IoOperation::kOrderMarker, deadline);
+    const auto failed_shard = co_await run_barrier_step(service, barrier, IoOperation::kReleaseMarker, deadline);
+    if (unordered_shard) {
+        co_return make_error(StatusCode::kUnavailable, "shard {} did not order its marker", *unordered_shard);
+    }
+    if (!failed_shard) co_return Status();
+    co_return make_error(StatusCode::kUnavailable, "shard {} changed owner, or held its writes for the limit of {} ms",
+                         *failed_shard, barrier.hold_timeout / 1ms);
+}
+
+Task<Result<std::vector<SnapshotUsage>>> fetch_snapshot_usage(VolumeService& service, ShardId shard) {
+    const std::optional<IoResult> result = co_await await_with_timeout(
+        submit_request(service, {.operation = IoOperation::kGetSnapshotUsage, .shard = shard}), kReplyTimeout);
+    if (!result) co_return make_error(StatusCode::kUnavailable, "shard {} does not answer", shard);
+    co_return decode<std::vector<SnapshotUsage>>(result->data);
+}
+
+}  // namespace vdarray

@@ -1,0 +1,22 @@
+// What the control plane asks the owners of shards about snapshots. The requests pass through the routers, so they
+// reach an owner on either controller without a control thread, whose delays would lengthen the barrier.
+#pragma once
+
+#include "controller/volume_service.h"
+
+namespace vdarray {
+
+struct SnapshotBarrier {
+    std::vector<ShardId> shards;  // Distinct.
+    Generation generation = 0;    // Of a pending snapshot in the committed catalog. Never used for a second barrier.
+    Duration hold_timeout{};      // An owner then admits writes again, and the barrier fails. Limited to 255 ms.
+};
+
+// Success means that each shard has committed the marker, and that none admitted a write after its marker before all
+// had ordered theirs.
+Task<Status> run_snapshot_barrier(VolumeService& service, SnapshotBarrier barrier);
+
+// Omits the snapshots without exclusive blocks.
+Task<Result<std::vector<SnapshotUsage>>> fetch_snapshot_usage(VolumeService& service, ShardId shard);
+
+}  // namespace vdarray

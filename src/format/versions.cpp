@@ -1,0 +1,35 @@
+#include "format/versions.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+namespace vdarray {
+
+Result<BranchId> BranchTable::add_branch(VolumeView origin) {
+    if (next_branch_id > kMaxBranchId) {
+        return make_error(StatusCode::kResourceExhausted, "the array has reached its limit of {} clones and rollbacks",
+                          kMaxBranchId + 1 - kFirstDerivedBranchId);
+    }
+    origins.emplace(next_branch_id, origin);
+    return next_branch_id++;
+}
+
+void BranchTable::skip_ids(uint32_t count) {
+    const BranchId end = std::min<uint64_t>(uint64_t{next_branch_id} + count, kMaxBranchId + 1);
+    skipped_branches.emplace(next_branch_id, end);
+    next_branch_id = end;
+    next_generation += count;
+}
+
+void BranchTable::remove_unused_branches(std::span<const OwnedView> views) {
+    absl::flat_hash_set<BranchId> used_branches;
+    for (const OwnedView& owned : views) used_branches.insert(owned.view.branch);
+    // A branch has a higher id than its origin.
+    for (auto entry = origins.rbegin(); entry != origins.rend(); ++entry) {
+        if (used_branches.contains(entry->first)) used_branches.insert(entry->second.branch);
+    }
+    std::erase_if(origins, [&](const auto& entry) { return !used_branches.contains(entry.first); });
+}
+
+}  // namespace vdarray

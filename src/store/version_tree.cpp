@@ -1,0 +1,185 @@
+#include "store/version_tree.h"
+
+#include <algorithm>
+
+#include "common/assert.h"
+#include "io/random.h"
+
+namespace vdarray {
+namespace {
+
+Generation get_generation_limit(VolumeView view) { return view.is_head() ? VersionTree::kNoLimit : view.generation; }
+
+// A view of a branch, or a branch that derives from it.
+struct CutSource {
+    std::pair<Generation, BranchId> get_order() const { return {limit, child == nullptr ? 0 : child->id}; }
+
+    Generation limit = 0;
+    const OwnedView* view = nullptr;
+    VersionTree::Branch* child = nullptr;
+};
+
+}  // namespace
+
+VersionTree::VersionTree(const BranchTable& table, VolumeId next_volume_id, std::span<const OwnedView> views)
+    : next_volume_id_(next_volume_id),
+      next_branch_id_(table.next_branch_id),
+      next_generation_(table.next_generation),
+      skipped_branches_(table.skipped_branches) {
+    add_branches(table, views);
+    number_views(views);
+    for (Branch& branch : branches_) {
+        if (branch.parent == nullptr) branch.fingerprint = compute_fingerprint(branch);
+    }
+}
+
+void VersionTree::add_branches(const BranchTable& table, std::span<const OwnedView> views) {
+    std::vector<VolumeId> families;
+    const auto add_family = [&](BranchId id) {
+        if (id < kFirstDerivedBranchId && branches_by_id_.try_emplace(id).second) families.push_back(id);
+    };
+    for (const OwnedView& owned : views) add_family(owned.view.branch);
+    for (const auto& [id, origin] : table.origins) add_family(origin.branch);
+    std::ranges::sort(families);
+
+    branches_.reserve(families.size() + table.origins.size());
+    for (const VolumeId family : families) {
+        Branch& branch = branches_.emplace_back(Branch{.id = family, .family = family});
+        branch.jump_target = branches_by_id_[family] = &branch;
+    }
+    for (const auto& [id, origin] : table.origins) {
+        const Branch& parent = get_branch(origin.branch);
+        const Branch& ancestor = *parent.jump_target;
+        // Two jumps of equal length are combined, as in a skew-binary random-access list.
+        const bool are_jumps_equal = parent.depth - ancestor.depth == ancestor.depth - ancestor.jump_target->depth;
+        branches_.push_back({.id = id,
+                             .family = parent.family,
+                             .origin_generation = origin.generation,
+                             .depth = parent.depth + 1,
+                             .parent = &parent,
+                             .jump_target = are_jumps_equal ? ancestor.jump_target : &parent});
+        branches_by_id_[id] = &branches_.back();
+    }
+}
+
+void VersionTree::number_views(std::span<const OwnedView> views) {
+    std::vector<std::vector<CutSource>> sources(branches_.size());
+    std::vector<uint32_t> view_counts(branches_.size());
+    for (const OwnedView& owned : views) {
+        const size_t index = &get_branch(owned.view.branch) - branches_.data();
+        sources[index].push_back({.limit = get_generation_limit(owned.view), .view = &owned});
+        ++view_counts[index];
+        if (owned.view.is_head()) heads_.insert(owned.view.branch);
+    }
+    for (size_t index = branches_.size(); index-- > 0;) {
+        Branch& branch = branches_[index];
+        if (branch.parent == nullptr) break;
+        const size_t parent_index = branch.parent - branches_.data();
+        sources[parent_index].push_back({.limit = branch.origin_generation, .child = &branch});
+        view_counts[parent_index] += view_counts[index];
+    }
+
+    views_.resize(views.size());
+    uint32_t next_family_view = 0;
+    for (size_t index = 0; index < branches_.size(); ++index) {
+        Branch& branch = branches_[index];
+        if (branch.parent == nullptr) {
+            branch.views.begin = next_family_view;
+            next_family_view += view_counts[index];
+        }
+        std::ranges::sort(sources[index], {}, &CutSource::get_order);
+        branch.views.end = branch.views.begin;
+        branch.cuts.reserve(sources[index].size());
+        for (const CutSource& source : sources[index]) {
+            branch.cuts.push_back({source.limit, branch.views.end});
+            if (source.view != nullptr) {
+                views_[branch.views.end++] = *source.view;
+            } else {
+                source.child->views.begin = branch.views.end;
+                branch.views.end += view_counts[source.child - branches_.data()];
+            }
+        }
+    }
+}
+
+uint64_t VersionTree::compute_fingerprint(const Branch& first_branch) const {
+    const std::span views = get_views().subspan(first_branch.views.begin, first_branch.views.get_count());
+    if (views.empty() || (views.size() == 1 && views.front().view == VolumeView{first_branch.id}))
+        return kPlainFingerprint;
+    uint64_t fingerprint = kPlainFingerprint + 1;
+    for (const auto& [view, volume] : views) {
+        fingerprint += SeededRandom(make_block_version(view.branch, view.generation)).generate_uint64();
+    }
+    return fingerprint;
+}
+
+const VersionTree::Branch* VersionTree::find_branch(BranchId id) const {
+    const auto entry = branches_by_id_.find(id);
+    return entry == branches_by_id_.end() ? nullptr : entry->second;
+}
+
+VersionTree::Branch& VersionTree::get_branch(BranchId id) {
+    const auto entry = branches_by_id_.find(id);
+    ASSERT_INVARIANT(entry != branches_by_id_.end(), "the catalog refers to branch={}, which has no origin", id);
+    return *entry->second;
+}
+
+bool VersionTree::is_branch_skipped(BranchId id) const {
+    const auto next_range = skipped_branches_.upper_bound(id);
+    return next_range != skipped_branches_.begin() && id < std::prev(next_range)->second;
+}
+
+VolumeId VersionTree::get_family(BranchId branch) const {
+    const Branch* derived_branch = branch < kFirstDerivedBranchId ? nullptr : find_branch(branch);
+    return derived_branch == nullptr ? branch : derived_branch->family;
+}
+
+const OwnedView* VersionTree::find_view(VolumeView view) const {
+    const Branch* branch = find_branch(view.branch);
+    if (branch == nullptr || branch->cuts.empty()) return nullptr;
+    // A view precedes the branches that derive from it.
+    const auto cut = view.is_head() ? branch->cuts.end() - 1
+                                    : std::ranges::lower_bound(branch->cuts, view.generation, {}, &Cut::limit);
+    if (cut == branch->cuts.end() || cut->first_view == branch->views.end) return nullptr;
+    return views_[cut->first_view].view == view ? &views_[cut->first_view] : nullptr;
+}
+
+bool VersionTree::is_view_removed(VolumeView view) const {
+    if (view.is_head() && heads_.contains(view.branch)) return false;
+    const bool is_branch_known = view.branch < next_volume_id_ || view.branch >= kFirstDerivedBranchId;
+    return is_branch_known && can_resolve_view(view) && find_view(view) == nullptr;
+}
+
+std::optional<VersionFilter> VersionTree::make_filter(VolumeView view) const {
+    if (view.branch < kFirstDerivedBranchId) return VersionFilter(view.branch, get_generation_limit(view));
+    const Branch* branch = find_branch(view.branch);
+    if (branch == nullptr) return std::nullopt;
+    return VersionFilter(branch->family, get_generation_limit(view), {shared_from_this(), branch});
+}
+
+std::optional<VersionTree::VersionScope> VersionTree::find_scope(VolumeId family, BlockVersion version) const {
+    const BranchId id = get_version_branch(version, family);
+    const Generation generation = get_version_generation(version);
+    if (id >= next_branch_id_ || generation >= next_generation_) return std::nullopt;
+    const Branch* branch = find_branch(id);
+    if (branch == nullptr || branch->family != family || branch->views.get_count() == 0) {
+        if (get_family_views(family).get_count() == 0 || is_branch_skipped(id)) return std::nullopt;
+        return VersionScope();
+    }
+    const auto cut = std::ranges::upper_bound(branch->cuts, generation, {}, &Cut::limit);
+    if (cut == branch->cuts.end()) return VersionScope();
+    const Generation lowest_generation = cut == branch->cuts.begin() ? branch->origin_generation : (cut - 1)->limit;
+    return VersionScope{{cut->first_view, branch->views.end}, make_block_version(id, lowest_generation)};
+}
+
+ViewRange VersionTree::get_family_views(VolumeId family) const {
+    const Branch* branch = find_branch(family);
+    return branch == nullptr ? ViewRange() : branch->views;
+}
+
+uint64_t VersionTree::get_fingerprint(VolumeId family) const {
+    const Branch* branch = find_branch(family);
+    return branch == nullptr ? kPlainFingerprint : branch->fingerprint;
+}
+
+}  // namespace vdarray

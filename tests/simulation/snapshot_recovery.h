@@ -1,0 +1,11 @@
+// Random snapshot operations, a key rotation and random faults, and then a recovery from a loss beyond the budget.
+#pragma once
+
+#include "simulation/runner.h"
+
+namespace vdarray {
+
+// By name: "hold-restore", "forced-takeover" and "unreadable-segment".
+std::map<std::string, RunOptions> list_snapshot_recovery_options();
+
+}  // namespace vdarray

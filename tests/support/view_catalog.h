@@ -1,0 +1,49 @@
+// Makes the catalog edits and markers of snapshots, clones and deletions for one StoreHarness.
+#pragma once
+
+#include "store/version_tree.h"
+#include "support/store_harness.h"
+
+namespace vdarray {
+
+// A head reports its usage under its branch id.
+class ViewCatalog {
+public:
+    // Has the volumes 1 to `volume_count`, of which the store learns with the first edit.
+    ViewCatalog(StoreHarness& harness, VolumeId volume_count) : harness_(harness), next_volume_id_(volume_count + 1) {
+        for (VolumeId volume = 1; volume <= volume_count; ++volume) views_.push_back({{volume}, volume});
+    }
+
+    Generation take_snapshot(std::span<const BranchId> branches) {
+        const Generation generation = table_.next_generation++;
+        for (const BranchId branch : branches) views_.push_back({{branch, generation}, branch});
+        publish_tree();
+        harness_.apply_record(Operation::kMarker, generation, 0, 0);
+        return generation;
+    }
+    VolumeView take_snapshot(BranchId branch) { return {branch, take_snapshot(std::span(&branch, 1))}; }
+    BranchId clone_snapshot(VolumeView snapshot) {
+        const BranchId branch = *table_.add_branch(snapshot);
+        views_.push_back({{branch}, branch});
+        publish_tree();
+        return branch;
+    }
+    void remove_view(VolumeView view) {
+        std::erase_if(views_, [view](const OwnedView& owned) { return owned.view == view; });
+        table_.remove_unused_branches(views_);
+        publish_tree();
+    }
+    Generation get_last_generation() const { return table_.next_generation - 1; }
+
+private:
+    void publish_tree() {
+        harness_.set_version_tree(std::make_shared<const VersionTree>(table_, next_volume_id_, views_));
+    }
+
+    StoreHarness& harness_;
+    const VolumeId next_volume_id_;
+    BranchTable table_;
+    std::vector<OwnedView> views_;
+};
+
+}  // namespace vdarray

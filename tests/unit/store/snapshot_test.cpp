@@ -1,0 +1,208 @@
+#include "store/manifest.h"
+#include "store/map_page.h"
+#include "store/volume_damage.h"
+#include "store_fixture.h"
+#include "support/view_catalog.h"
+
+namespace vdarray {
+namespace {
+
+class StoreSnapshotTest : public StoreFixture {
+protected:
+    static constexpr uint64_t kBlockCount = 400;
+
+    void SetUp() override {
+        start_store();
+        catalog.emplace(*harness, kVolume);
+    }
+
+    void write_range(BranchId branch, uint64_t begin, uint64_t end, uint64_t seed) {
+        for (uint64_t index = begin; index < end; ++index) {
+            harness->write(branch, index * kBlockSize, make_block(index, seed));
+        }
+    }
+    // Seed 0 stands for zeros.
+    void expect_range(VolumeView view, uint64_t begin, uint64_t end, uint64_t seed) {
+        for (uint64_t index = begin; index < end; ++index) {
+            const Result<Buffer> block = harness->read_view(view, index * kBlockSize, kBlockSize);
+            ASSERT_TRUE(block.ok()) << block.status();
+            ASSERT_TRUE(std::ranges::equal(*block, make_block(index, seed)))
+                << "block " << index << " at generation " << view.generation;
+        }
+    }
+    void finish_background_work() {
+        harness->flush_records();
+        simulation.run_for(1min);
+    }
+    uint64_t count_exclusive_blocks(VolumeView view) {
+        const std::vector<SnapshotUsage> usages = get_store().get_snapshot_usages();
+        const auto usage = std::ranges::find(usages, view, &SnapshotUsage::view);
+        return usage == usages.end() ? 0 : usage->exclusive_bytes / kStoredBlockSize;
+    }
+    uint64_t count_volume_blocks(VolumeId volume) {
+        return find_volume_usage(get_store().get_status().volumes, volume).block_count;
+    }
+    // With an empty cache.
+    double count_map_reads(VolumeView view, uint64_t index, uint64_t seed) {
+        harness->crash_owners();
+        const double initial_count = harness->get_counter("store_map_reads_total");
+        expect_range(view, index, index + 1, seed);
+        return harness->get_counter("store_map_reads_total") - initial_count;
+    }
+    // Removing a view that has blocks of its own starts a pass.
+    void merge_all_runs(BranchId branch) {
+        const VolumeView snapshot = catalog->take_snapshot(branch);
+        const BranchId clone = catalog->clone_snapshot(snapshot);
+        write_range(clone, 0, 100, 1);
+        finish_background_work();
+        catalog->remove_view({clone});
+        catalog->remove_view(snapshot);
+        finish_background_work();
+    }
+
+    std::optional<ViewCatalog> catalog;
+
+private:
+    static Buffer make_block(uint64_t index, uint64_t seed) {
+        return seed == 0 ? Buffer::allocate_zeroed(kBlockSize) : make_random_buffer(kBlockSize, seed << 32 | index);
+    }
+};
+
+TEST_F(StoreSnapshotTest, ReportsSpaceOfEachViewAlsoAfterTakeover) {
+    write_range(kVolume, 0, kBlockCount, 1);
+    const VolumeView first = catalog->take_snapshot(kVolume);
+    write_range(kVolume, 0, 100, 2);
+    const VolumeView second = catalog->take_snapshot(kVolume);
+    write_range(kVolume, 70, 200, 3);
+    harness->apply_record(Operation::kZeroRange, kVolume, 350 * kBlockSize, 50 * kBlockSize);
+    for (int round = 0; round < 2; ++round, harness->crash_owners()) {
+        finish_background_work();
+        EXPECT_EQ(count_exclusive_blocks(first), 100U);
+        EXPECT_EQ(count_exclusive_blocks(second), 30U);
+        EXPECT_EQ(get_store().get_status().snapshot_bytes, (100 + 130 + 50) * kStoredBlockSize);
+        EXPECT_EQ(count_volume_blocks(kVolume), 350U);
+    }
+
+    catalog->remove_view(first);
+    finish_background_work();
+    EXPECT_EQ(count_exclusive_blocks(second), 180U);
+    const BranchId clone = catalog->clone_snapshot(second);
+    finish_background_work();
+    EXPECT_EQ(count_exclusive_blocks(second), 0U);
+    EXPECT_EQ(count_volume_blocks(clone), kBlockCount);
+}
+
+TEST_F(StoreSnapshotTest, RemovalFreesSpaceInFullPool) {
+    harness->pool_capacity = 3.4 * kBlockCount * kBlockSize;
+    std::vector<VolumeView> snapshots;
+    for (uint64_t seed = 1; seed <= 3; ++seed) {
+        write_range(kVolume, 0, kBlockCount, seed);
+        // Neither of the two has an exclusive block.
+        snapshots.insert(snapshots.end(), {catalog->take_snapshot(kVolume), catalog->take_snapshot(kVolume)});
+        finish_background_work();
+    }
+    ASSERT_TRUE(get_store().is_full());
+
+    for (const VolumeView snapshot : std::span(snapshots).first(2)) catalog->remove_view(snapshot);
+    harness->crash_owners();
+    simulation.run_for(1min);
+    EXPECT_FALSE(get_store().is_full());
+    EXPECT_EQ(get_usage().released_bytes, 0U);
+    EXPECT_LT(storage.get_stored_bytes(), 2.4 * kBlockCount * kBlockSize);
+    EXPECT_EQ(harness->read_view(snapshots[0], 0, kBlockSize).status().code(), StatusCode::kNotFound);
+    expect_range(snapshots[2], 0, kBlockCount, 2);
+    expect_range({kVolume}, 0, kBlockCount, 3);
+}
+
+TEST_F(StoreSnapshotTest, CloneOutlivesItsSourceAndKeepsOnlyWhatItSees) {
+    write_range(kVolume, 0, kBlockCount, 1);
+    const VolumeView snapshot = catalog->take_snapshot(kVolume);
+    const BranchId clone = catalog->clone_snapshot(snapshot);
+    write_range(kVolume, 0, kBlockCount, 2);
+    write_range(clone, 0, 100, 3);
+    finish_background_work();
+    catalog->remove_view(snapshot);
+    catalog->remove_view({kVolume});
+    finish_background_work();
+    expect_range({clone}, 0, 100, 3);
+    expect_range({clone}, 100, kBlockCount, 1);
+    EXPECT_LT(get_usage().live_bytes, 1.02 * kBlockCount * kBlockSize);
+
+    catalog->remove_view({clone});
+    EXPECT_TRUE(simulation.run_until([this] { return storage.segments.empty(); }, 20s));
+}
+
+TEST_F(StoreSnapshotTest, KeepsMoreVersionsOfOneBlockThanFitInPage) {
+    constexpr uint64_t kVersionCount = 2 * kMaxPageEntryCount + 1;
+    std::vector<VolumeView> snapshots;
+    for (uint64_t seed = 1; seed <= kVersionCount; ++seed) {
+        harness->apply_record(Operation::kZeroRange, kVolume, 0, kBlockCount * kBlockSize);
+        write_range(kVolume, 1, 2 + seed % 2, seed);
+        snapshots.push_back(catalog->take_snapshot(kVolume));
+    }
+    merge_all_runs(kVolume);
+    harness->crash_owners();
+    for (uint64_t seed = 1; seed <= kVersionCount; ++seed) {
+        expect_range(snapshots[seed - 1], 1, 2 + seed % 2, seed);
+        expect_range(snapshots[seed - 1], 2 + seed % 2, 4, 0);
+    }
+    const auto changes = simulation.run_task(
+        harness->get_executor(), get_store().get_changes(snapshots[1], snapshots[3], 0, kBlockCount * kBlockSize));
+    const std::vector<AllocationExtent> expected{
+        {kBlockSize, false}, {kBlockSize, true}, {(kBlockCount - 2) * kBlockSize, false}};
+    EXPECT_EQ(changes.value(), expected);
+    EXPECT_LT(harness->get_durable_state().checkpoint.state.size(), 200U);
+}
+
+TEST_F(StoreSnapshotTest, LookUpCostDoesNotGrowWithChainOfRollbacks) {
+    write_range(kVolume, 0, kBlockCount, 1);
+    BranchId branch = kVolume;
+    for (uint64_t index = 1; index < kBlockCount; ++index) {
+        const VolumeView snapshot = catalog->take_snapshot(branch);
+        branch = catalog->clone_snapshot(snapshot);
+        catalog->remove_view({snapshot.branch});
+        catalog->remove_view(snapshot);
+        write_range(branch, index, index + 1, 2);
+    }
+    merge_all_runs(branch);
+    // A partition and a page, of the base run and of the run of relocated blocks.
+    EXPECT_LE(count_map_reads({branch}, 0, 1), 4);
+    expect_range({branch}, 1, kBlockCount, 2);
+}
+
+TEST_F(StoreSnapshotTest, RelocatedOldVersionDoesNotHideNewerOne) {
+    write_range(kVolume, 0, kBlockCount, 1);
+    harness->flush_records();
+    for (uint64_t index = 1; index < kBlockCount; index += 2) {
+        harness->apply_record(Operation::kZeroRange, kVolume, index * kBlockSize, kBlockSize);
+    }
+    const VolumeView snapshot = catalog->take_snapshot(kVolume);
+    write_range(kVolume, 0, kBlockCount, 2);
+    finish_background_work();
+    ASSERT_GT(harness->get_counter("store_segment_bytes_total", {{"cause", "collection"}}), 0);
+    expect_range({kVolume}, 0, kBlockCount, 2);
+    for (uint64_t index = 0; index < kBlockCount; ++index) expect_range(snapshot, index, index + 1, 1 - index % 2);
+}
+
+TEST_F(StoreSnapshotTest, DamageIsAttributedToViewsThatSeeIt) {
+    write_range(kVolume, 0, 30, 1);
+    const VolumeView damaged_snapshot = catalog->take_snapshot(kVolume);
+    harness->flush_records();
+    const std::set<SegmentId> damaged_segments{storage.segments.begin()->first};
+    const BranchId clone = catalog->clone_snapshot(damaged_snapshot);
+    write_range(kVolume, 0, 30, 2);
+    catalog->take_snapshot(kVolume);
+    harness->flush_records();
+
+    const ChunkReader reader{storage, {.array_id = 1}};
+    const Result<ManifestState> state = decode_manifest_state(harness->get_durable_state().checkpoint.state);
+    const RunList runs = simulation.run_task(load_runs(reader, state)).value();
+    const AffectedViews views =
+        simulation.run_task(find_views_in_segments(reader, runs, *harness->get_version_tree(), damaged_segments))
+            .value();
+    EXPECT_EQ(views.volumes, std::set{clone});
+    EXPECT_EQ(views.snapshots, std::set{damaged_snapshot});
+}
+
+}  // namespace
+}  // namespace vdarray

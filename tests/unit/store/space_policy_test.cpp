@@ -1,0 +1,50 @@
+// How the shards of a pool share its free space.
+#include <gtest/gtest.h>
+
+#include "store/collection_policy.h"
+#include "store/space_forecast.h"
+
+namespace vdarray {
+namespace {
+
+constexpr uint64_t kPercent = 160 * kMiB;  // Of the pool's capacity.
+
+PoolSpace make_pool(uint64_t stored_bytes, uint64_t dropped_bytes) {
+    return PoolSpace::make({{100 * kPercent}},
+                           {.stored_bytes = stored_bytes, .dropped_bytes = dropped_bytes, .live_bytes = 75 * kPercent});
+}
+
+uint64_t predict_stored_bytes(SpaceForecast& forecast, const PoolSpace& pool, const SpaceUsage& shard = {}) {
+    for (int count = 0; count < 200; ++count) forecast.predict_space(pool, shard);
+    return forecast.predict_space(pool, shard).usage.stored_bytes;
+}
+
+TEST(SpacePolicy, StuckDeletionsStopFlushAndThenWrites) {
+    EXPECT_GT(get_flush_credit(make_pool(96 * kPercent, 3 * kPercent), kMiB, kMiB, false), 0);
+    EXPECT_EQ(get_flush_credit(make_pool(96 * kPercent, 6 * kPercent), kMiB, kMiB, false), 0);
+    EXPECT_EQ(get_space_backpressure(make_pool(96 * kPercent, 6 * kPercent)), 0);
+    EXPECT_EQ(get_space_backpressure(make_pool(96 * kPercent, 11 * kPercent)), 1);
+}
+
+TEST(SpacePolicy, ForecastFollowsWhatOtherShardsFreeUpToALimit) {
+    SpaceForecast forecast;
+    EXPECT_NEAR(predict_stored_bytes(forecast, make_pool(98 * kPercent, kPercent)), 97 * kPercent, kKiB);
+    EXPECT_NEAR(predict_stored_bytes(forecast, make_pool(98 * kPercent, 3 * kPercent)), 96.5 * kPercent, kKiB);
+    EXPECT_EQ(predict_stored_bytes(forecast, make_pool(98 * kPercent, kPercent), {.dropped_bytes = kPercent}),
+              98 * kPercent);
+}
+
+TEST(SpacePolicy, ScarceSpaceDelaysPassesInsteadOfShrinkingThem) {
+    CollectionInput input{
+        .shard = {.stored_bytes = 2 * kPercent, .live_bytes = 3 * kPercent / 2, .upper_stored_bytes = kPercent / 10},
+        .pool = make_pool(98 * kPercent, 0),
+        .segment_block_capacity = 1270};
+    const uint64_t budget = plan_collection(input).value().max_relocated_bytes;
+    input.pool = make_pool(99 * kPercent, 0);
+    EXPECT_NEAR(plan_collection(input).value().max_relocated_bytes, budget, 0.01 * budget);
+    input.start_draw = 0.9;
+    EXPECT_FALSE(plan_collection(input).has_value());
+}
+
+}  // namespace
+}  // namespace vdarray
