@@ -58,13 +58,13 @@ void measure_encryption(const Buffer& block) {
     const auto measure_encoding = [&](bool is_encrypted) {
         return measure_microseconds_per_block([&](size_t) {
             record = {{.length = kBlockSize, .is_encrypted = is_encrypted}, block};
-            encode_payload(record, cipher, arena, /*defers_compression=*/false);
+            encode_payload(record, /*family=*/0, cipher, arena, /*defers_compression=*/false);
         });
     };
     const double plaintext = measure_encoding(false);
     const double encrypted = measure_encoding(true);
     const double decryption =
-        measure_microseconds_per_block([&](size_t) { cipher.decrypt_block(record.payload, 0).IgnoreError(); });
+        measure_microseconds_per_block([&](size_t) { cipher.decrypt_block(record.payload, {}).IgnoreError(); });
     fmt::print("encode_plaintext_us={:.2f} encode_encrypted_us={:.2f} decrypt_us={:.2f}\n", plaintext, encrypted,
                decryption);
 }

@@ -38,14 +38,13 @@ std::array<OSSL_PARAM, 2> make_tag_parameters(const uint8_t* tag) {
 }
 
 // Decrypts if `expected_tag` is not null.
-bool run_gcm(EVP_CIPHER_CTX* context, ByteSpan header, uint64_t block_offset, ByteSpan input, uint8_t* output,
+bool run_gcm(EVP_CIPHER_CTX* context, ByteSpan header, BlockPosition position, ByteSpan input, uint8_t* output,
              const uint8_t* expected_tag) {
     const bool is_encrypting = expected_tag == nullptr;
     int size = 0;
     return EVP_CipherInit_ex2(context, nullptr, nullptr, header.last(kNonceSize).data(), is_encrypting,
                               is_encrypting ? nullptr : make_tag_parameters(expected_tag).data()) == 1 &&
-           EVP_CipherUpdate(context, nullptr, &size, get_object_bytes(block_offset).data(), sizeof(block_offset)) ==
-               1 &&
+           EVP_CipherUpdate(context, nullptr, &size, get_object_bytes(position).data(), sizeof(position)) == 1 &&
            EVP_CipherUpdate(context, output, &size, input.data(), static_cast<int>(input.size())) == 1 &&
            EVP_CipherFinal_ex(context, output + input.size(), &size) == 1;
 }
@@ -65,21 +64,21 @@ bool is_compression_deferred(ByteSpan block) {
 
 void BlockCipher::ContextDeleter::operator()(EVP_CIPHER_CTX* context) const { EVP_CIPHER_CTX_free(context); }
 
-void BlockCipher::encrypt_block(ByteSpan plaintext, uint64_t block_offset, uint8_t* destination) {
+void BlockCipher::encrypt_block(ByteSpan plaintext, BlockPosition position, uint8_t* destination) {
     static_assert(sizeof(BlockHeader) == kHeaderSize);
-    const DataKeyNumber number = keys_.get_active_number();
-    if (next_header_.counter == 0 || number != get_data_key_number(next_header_.session)) start_session(number);
+    static_assert(std::has_unique_object_representations_v<BlockPosition>);
+    if (next_header_.counter == 0 || key_change_count_ != keys_.get_change_count()) start_session();
     std::memcpy(destination, &next_header_, kHeaderSize);
     ++next_header_.counter;
     uint8_t* const ciphertext = destination + kHeaderSize;
     EVP_CIPHER_CTX* const context = encryption_context_.get();
     const bool is_encrypted =
-        run_gcm(context, {destination, kHeaderSize}, block_offset, plaintext, ciphertext, nullptr) &&
+        run_gcm(context, {destination, kHeaderSize}, position, plaintext, ciphertext, nullptr) &&
         EVP_CIPHER_CTX_get_params(context, make_tag_parameters(ciphertext + plaintext.size()).data()) == 1;
     ASSERT_INVARIANT(is_encrypted, "OpenSSL cannot encrypt {} bytes", plaintext.size());
 }
 
-Status BlockCipher::decrypt_block(ByteSpan encrypted, uint64_t block_offset, uint8_t* destination) {
+Status BlockCipher::decrypt_block(ByteSpan encrypted, BlockPosition position, uint8_t* destination) {
     if (encrypted.size() <= kEncryptionOverhead) {
         return make_error(StatusCode::kDataLoss, "an encrypted block has only {} bytes", encrypted.size());
     }
@@ -88,23 +87,25 @@ Status BlockCipher::decrypt_block(ByteSpan encrypted, uint64_t block_offset, uin
     EVP_CIPHER_CTX* const context = find_decryption_context(session);
     if (context == nullptr) {
         return make_error(StatusCode::kDataLoss, "the block at offset={} needs data key {}, which the catalog lacks",
-                          block_offset, get_data_key_number(session));
+                          position.block_offset, get_data_key_number(session));
     }
     const ByteSpan ciphertext = encrypted.subspan(kHeaderSize, encrypted.size() - kEncryptionOverhead);
-    if (run_gcm(context, encrypted.first(kHeaderSize), block_offset, ciphertext, destination,
+    if (run_gcm(context, encrypted.first(kHeaderSize), position, ciphertext, destination,
                 encrypted.last(kTagSize).data())) {
         return {};
     }
-    return make_error(StatusCode::kDataLoss, "the block at offset={} fails authentication", block_offset);
+    return make_error(StatusCode::kDataLoss, "the block at offset={} fails authentication", position.block_offset);
 }
 
-Result<Buffer> BlockCipher::decrypt_block(ByteSpan encrypted, uint64_t block_offset) {
+Result<Buffer> BlockCipher::decrypt_block(ByteSpan encrypted, BlockPosition position) {
     Buffer plaintext = Buffer::allocate(encrypted.size() - std::min(encrypted.size(), kEncryptionOverhead));
-    RETURN_IF_ERROR(decrypt_block(encrypted, block_offset, plaintext.data()));
+    RETURN_IF_ERROR(decrypt_block(encrypted, position, plaintext.data()));
     return plaintext;
 }
 
-void BlockCipher::start_session(DataKeyNumber number) {
+void BlockCipher::start_session() {
+    key_change_count_ = keys_.get_change_count();
+    const DataKeyNumber number = keys_.get_active_number();
     const std::array salt{random_.generate_uint64(), random_.generate_uint64()};
     next_header_ = {load_object<SessionId>(get_object_bytes(salt)), 0};
     next_header_.session[0] = number >> 8;

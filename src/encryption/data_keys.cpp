@@ -68,9 +68,12 @@ Status add_data_key(EncryptionState& state, const KeyList& file_keys, const Encr
     }
     Result<KeyList> data_keys = unwrap_data_keys(state, file_keys);
     RETURN_IF_ERROR(data_keys.status());
-    std::array<uint64_t, sizeof(EncryptionKey) / sizeof(uint64_t)> words{};
-    for (uint64_t& word : words) word = random.generate_uint64();
-    data_keys->push_back(std::bit_cast<EncryptionKey>(words));
+    // The keys with skipped numbers never become active.
+    do {
+        std::array<uint64_t, sizeof(EncryptionKey) / sizeof(uint64_t)> words{};
+        for (uint64_t& word : words) word = random.generate_uint64();
+        data_keys->push_back(std::bit_cast<EncryptionKey>(words));
+    } while (data_keys->size() <= state.last_skipped_data_key);
 
     state.key_id = compute_key_id(new_key);
     state.data_key_count = data_keys->size();
@@ -82,10 +85,18 @@ Status add_data_key(EncryptionState& state, const KeyList& file_keys, const Encr
     return {};
 }
 
-void KeyRing::set_keys(KeyList keys, DataKeyNumber active_number) {
+void skip_data_key_numbers(EncryptionState& state) {
+    constexpr int kSkippedCount = 32;
+    state.last_skipped_data_key =
+        std::min(std::max(state.data_key_count, state.last_skipped_data_key) + kSkippedCount, kMaxDataKeyCount - 1);
+}
+
+void KeyRing::set_keys(KeyList keys, DataKeyNumber active_number, bool accepts_plaintext) {
     const std::scoped_lock lock(mutex_);
     keys_ = std::move(keys);
     active_number_ = active_number;
+    accepts_plaintext_ = accepts_plaintext;
+    ++change_count_;
 }
 
 std::optional<EncryptionKey> KeyRing::find_key(DataKeyNumber number) const {

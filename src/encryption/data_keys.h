@@ -19,19 +19,24 @@ Result<KeyList> unwrap_data_keys(const EncryptionState& state, const KeyList& fi
 // Adds a data key, without activating it, and wraps all of them with `new_key`. `file_keys` unwrap the existing ones.
 Status add_data_key(EncryptionState& state, const KeyList& file_keys, const EncryptionKey& new_key, Random& random,
                     uint64_t unix_time_ms);
+// For a catalog that replaces a lost, later one, whose data keys can have encrypted blocks.
+void skip_data_key_numbers(EncryptionState& state);
 
 // The unwrapped data keys of one controller. Every method is thread-safe.
 class KeyRing {
 public:
-    // `keys` start with those of the previous call.
-    void set_keys(KeyList keys, DataKeyNumber active_number);
+    void set_keys(KeyList keys, DataKeyNumber active_number, bool accepts_plaintext = true);
     std::optional<EncryptionKey> find_key(DataKeyNumber number) const;
     DataKeyNumber get_active_number() const { return active_number_; }
+    bool accepts_plaintext() const { return accepts_plaintext_; }
+    uint64_t get_change_count() const { return change_count_; }
 
 private:
     mutable std::mutex mutex_;
     KeyList keys_;
     std::atomic<DataKeyNumber> active_number_ = 0;
+    std::atomic<bool> accepts_plaintext_ = true;
+    std::atomic<uint64_t> change_count_ = 0;
 };
 
 }  // namespace vdarray

@@ -23,7 +23,8 @@ struct EncryptionState {
     DataKeyNumber active_data_key = 0;
     uint64_t key_change_time_ms = 0;  // Unix time.
     PlaintextStage plaintext_stage = PlaintextStage::kInSegments;
-    HoldId first_encrypted_hold_id = 0;  // Set when PlaintextStage::kInSegments ends.
+    HoldId first_encrypted_hold_id = 0;       // Set when PlaintextStage::kInSegments ends.
+    DataKeyNumber last_skipped_data_key = 0;  // The next data key has a higher number.
 
     bool is_enabled() const { return data_key_count > 0; }
     bool is_key_pending() const { return active_data_key < data_key_count; }
@@ -31,8 +32,8 @@ struct EncryptionState {
         return plaintext_stage == PlaintextStage::kInSegments || id < first_encrypted_hold_id;
     }
 
-    VDARRAY_FIELDS(key_id, wrapped_data_keys, data_key_count, active_data_key, key_change_time_ms, plaintext_stage,
-                   first_encrypted_hold_id)
+    VDARRAY_TAGGED_FIELDS(key_id, wrapped_data_keys, data_key_count, active_data_key, key_change_time_ms,
+                          plaintext_stage, first_encrypted_hold_id, last_skipped_data_key)
 };
 
 // What a controller last read in encryption.key_file.

@@ -284,12 +284,12 @@ private:
     Task<Status> find_extended_sizes() {
         const uint64_t catalog_version = result_.root.checkpoint.catalog_version;
         if (catalog_version != 0 && catalog_version <= catalog_.version) co_return Status();
-        RunMerger merger(reader_, runs_);
         BlockCipher cipher(context_.keys, context_.runtime.random);
         for (const auto& [id, volume] : catalog_.volumes) {
             if (volume.shard != address_.shard || volume.is_deleting) continue;
             const VersionFilter filter = *catalog_.version_tree->make_filter(volume.get_view());
             const VolumeId family = filter.get_family();
+            RunMerger merger(reader_, runs_);  // The families of clones are not in ascending order.
             merger.set_key_range({make_block_key(family, volume.size_bytes), make_block_key(family + 1, 0)});
             while (!merger.is_finished()) {
                 const Result<EntryList> entries = co_await merger.read_next_entries();

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/checksum.h"
-#include "encryption/block_cipher.h"
 #include "format/compression.h"
 
 namespace vdarray {
@@ -37,7 +36,7 @@ EncodedBlock BlockEncoder::encode_block(BlockKey key, const BlockView& block) {
         compressed = try_compress_block(block.data);
     } else if (is_compression_deferred(block.data)) {
         std::array<uint8_t, kBlockSize> plaintext;
-        if (cipher_.decrypt_block(block.data, get_block_offset(key), plaintext.data()).ok()) {
+        if (cipher_.decrypt_block(block.data, get_block_position(key), plaintext.data()).ok()) {
             compressed = try_compress_block(plaintext);
         }
     }
@@ -57,8 +56,11 @@ EncodedBlock BlockEncoder::encode_block(const BlockImage& image) {
 }
 
 Status decode_block(BlockKey key, const Buffer& encoded, BlockCipher& cipher, BlockImage& image) {
-    if (!is_encrypted_block(encoded)) return decode_plaintext_block(encoded, image);
-    const Result<Buffer> plaintext = cipher.decrypt_block(encoded, get_block_offset(key));
+    if (!is_encrypted_block(encoded)) {
+        if (cipher.accepts_plaintext()) return decode_plaintext_block(encoded, image);
+        return make_error(StatusCode::kDataLoss, "block key={} is in plaintext, and the array is encrypted", key);
+    }
+    const Result<Buffer> plaintext = cipher.decrypt_block(encoded, get_block_position(key));
     RETURN_IF_ERROR(plaintext.status());
     return decode_plaintext_block(*plaintext, image);
 }

@@ -8,12 +8,13 @@
 #include <array>
 
 #include "common/status.h"
-#include "format/record.h"
+#include "encryption/block_cipher.h"
 #include "store/chunk.h"
 
 namespace vdarray {
 
-class BlockCipher;
+// `key` is that of the block map.
+inline BlockPosition get_block_position(BlockKey key) { return {get_block_offset(key), get_block_volume(key)}; }
 
 constexpr size_t kMaxPlaintextBlockSize = kBlockSize + 1;
 constexpr size_t kMaxEncodedBlockSize = kMaxPlaintextBlockSize + kEncryptionOverhead;

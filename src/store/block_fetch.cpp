@@ -31,6 +31,8 @@ Task<Result<BlockFetch::Images>> fetch_images(const ChunkReader& reader, BlockCi
 
 Task<Result<Buffer>> fetch_range(const ChunkReader& reader, BlockCipher& cipher, BlockFetch fetch, VolumeRange range) {
     Result<std::vector<Chunk>> chunks = std::vector<Chunk>();
+    const BlockKey first_key =
+        fetch.identities.empty() ? 0 : fetch.identities.front().key - fetch.image_indexes.front();
     if (!fetch.identities.empty()) chunks = co_await reader.read_chunks(std::move(fetch.identities));
     CO_RETURN_IF_ERROR(chunks.status());
     const Buffer blocks = Buffer::allocate(fetch.images.size() * kBlockSize);
@@ -40,9 +42,9 @@ Task<Result<Buffer>> fetch_range(const ChunkReader& reader, BlockCipher& cipher,
         uint8_t* destination = blocks.data() + index * kBlockSize;
         if (chunk_index < chunks->size() && fetch.image_indexes[chunk_index] == index) {
             const Buffer& encoded = (*chunks)[chunk_index++].bytes;
-            const BlockKey key = make_block_key(range.volume, range.offset) + index;
+            const BlockKey key = first_key + index;
             if (image.missing_sectors == kAllSectors && is_encrypted_uncompressed_block(encoded)) {
-                CO_RETURN_IF_ERROR(cipher.decrypt_block(encoded, get_block_offset(key), destination));
+                CO_RETURN_IF_ERROR(cipher.decrypt_block(encoded, get_block_position(key), destination));
                 continue;
             }
             CO_RETURN_IF_ERROR(decode_block(key, encoded, cipher, image));

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "common/bytes.h"
+#include "encryption/block_cipher.h"
 #include "store/block_completion.h"
 #include "store/family_usage_counter.h"
 #include "store/version_pruner.h"
@@ -262,7 +263,9 @@ private:
     // Leaves the blocks where they are if any of them is unreadable.
     Task<> copy_blocks(PendingRead& read) {
         const Result<std::vector<Chunk>> chunks = co_await read.chunks;
-        if (!chunks.ok()) {
+        // The writer would encrypt refused plaintext, and so make it readable.
+        if (!chunks.ok() || (!context_.cipher.accepts_plaintext() &&
+                             !std::ranges::all_of(*chunks, is_encrypted_block, &Chunk::bytes))) {
             const ChunkLocation& location = blocks_[read.block_indexes.front()].location;
             output_.unreadable_segments.insert(base_.get_footer().get_address(location).segment);
             context_.metrics.read_errors.Increment();

@@ -46,11 +46,12 @@ EarlierBlockIndex index_earlier_blocks(const EarlierBlocks& blocks) {
     return images;
 }
 
-BlockImage assemble_block(const FlushInput& input, const EarlierBlockIndex& earlier_blocks, BlockKey key,
+BlockImage assemble_block(const FlushInput& input, const EarlierBlockIndex& earlier_blocks, const MapEntry& map_entry,
                           BlockCipher& cipher) {
+    const BlockKey key = get_memtable_key(map_entry);
     BlockImage image;
     FetchedRecords fetched;
-    input.memtable->fill_block(key, image, fetched, cipher);
+    input.memtable->fill_block(key, get_block_volume(map_entry.keys.begin), image, fetched, cipher);
     ASSERT_INVARIANT(fetched.missing_sequences.empty(), "a record of block key={} is not in memory", key);
     if (const auto entry = earlier_blocks.find(key); entry != earlier_blocks.end()) {
         const auto& [data, missing_sectors, lost_sectors] = *entry->second;
@@ -88,10 +89,10 @@ void write_entries(const FlushInput& input, const EarlierBlockIndex& earlier_blo
     for (size_t index = 0; index < entries.size(); ++index) {
         MapEntry& entry = entries[index];
         if (const OptionalView& next = views[index + 1]) prefetch_bytes(next->data);
-        const OptionalView& view = views[index];
-        BlockImage image = view || entry.is_tombstone()
-                               ? BlockImage()
-                               : assemble_block(input, earlier_blocks, get_memtable_key(entry), cipher);
+        OptionalView view = views[index];
+        if (view && !is_encrypted_block(view->data) && !cipher.accepts_plaintext()) view.reset();
+        BlockImage image =
+            view || entry.is_tombstone() ? BlockImage() : assemble_block(input, earlier_blocks, entry, cipher);
         image.missing_sectors |= image.lost_sectors;
         if (is_all_zeros(image)) entry.location = {};  // As at the ends of an unaligned discard.
         if (!entry.is_tombstone()) {

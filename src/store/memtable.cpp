@@ -16,18 +16,21 @@ size_t get_block_index(const RecordHeader& header, BlockKey key) {
     return key - make_block_key(header.volume, header.offset);
 }
 
-void fill_from_record(BlockKey key, const Record& record, SectorMask sectors, BlockCipher& cipher, BlockImage& image) {
+void fill_from_record(BlockKey key, VolumeId family, const Record& record, SectorMask sectors, BlockCipher& cipher,
+                      BlockImage& image) {
     if (record.header.operation == Operation::kLostWrite) return image.mark_sectors_lost(sectors);
     if (record.payload.empty()) return image.fill_zeros(sectors);
     const RecordHeader& header = record.header;
+    if (!header.is_encrypted && !cipher.accepts_plaintext()) return image.mark_sectors_lost(sectors);
+    const BlockPosition position{get_block_offset(key), family, get_record_range(header).get_sectors(key)};
     const size_t block_index = get_block_index(header, key);
     const PayloadPart part = get_payload_part(record, block_index);
-    Result<Buffer> data =
-        header.is_encrypted
-            ? cipher.decrypt_block(ByteSpan(record.payload).subspan(part.offset, part.size), get_block_offset(key))
-            : record.payload.get_slice(part.offset, part.size);
+    Result<Buffer> data = header.is_encrypted
+                              ? cipher.decrypt_block(ByteSpan(record.payload).subspan(part.offset, part.size), position)
+                              : record.payload.get_slice(part.offset, part.size);
     if (data.ok() && part.is_compressed) data = decompress_block(*data);
-    ASSERT_INVARIANT(data.ok(), "record sequence={}: {}", header.sequence, get_message(data.status()));
+    // The catalog of a forced takeover can lack the data key.
+    if (!data.ok()) return image.mark_sectors_lost(sectors);
     image.fill_sectors(sectors, *data, block_index == 0 ? header.offset % kBlockSize / kSectorSize : 0);
 }
 
@@ -175,7 +178,8 @@ const Record* Memtable::find_record(RecordNumber number, FetchedRecords& fetched
     return nullptr;
 }
 
-void Memtable::fill_block(BlockKey key, BlockImage& image, FetchedRecords& fetched, BlockCipher& cipher) const {
+void Memtable::fill_block(BlockKey key, VolumeId family, BlockImage& image, FetchedRecords& fetched,
+                          BlockCipher& cipher) const {
     const RecordNumber discard = find_discard(key);
     if (const auto block = blocks_.find(key); block != blocks_.end()) {
         const SectorRecords numbers = get_sector_records(block->second);
@@ -186,7 +190,8 @@ void Memtable::fill_block(BlockKey key, BlockImage& image, FetchedRecords& fetch
                 if (numbers[sector] == numbers[first]) sectors |= 1U << sector;
             }
             const Record* record = find_record(numbers[first], fetched);
-            record == nullptr ? image.fill_zeros(sectors) : fill_from_record(key, *record, sectors, cipher, image);
+            record == nullptr ? image.fill_zeros(sectors)
+                              : fill_from_record(key, family, *record, sectors, cipher, image);
         }
     }
     if (discard != 0) image.fill_zeros();

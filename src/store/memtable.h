@@ -64,7 +64,8 @@ public:
 
     // Fills the missing sectors of `image` that these records wrote or zeroed. If that needs an evicted record that
     // `fetched` lacks, adds it to fetched.missing_sequences, and `image` must be discarded.
-    void fill_block(BlockKey key, BlockImage& image, FetchedRecords& fetched, BlockCipher& cipher) const;
+    void fill_block(BlockKey key, VolumeId family, BlockImage& image, FetchedRecords& fetched,
+                    BlockCipher& cipher) const;
     // Returns the block if a single write record supplies all of it. Unlike fill_block, changes no reference count.
     std::optional<BlockView> find_whole_block(BlockKey key) const;
     // Spares find_whole_block a cache miss per block, on a thread other than the one that added the records.

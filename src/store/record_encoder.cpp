@@ -3,13 +3,16 @@
 #include "common/bytes.h"
 #include "common/checksum.h"
 #include "format/compression.h"
+#include "store/block.h"
 
 namespace vdarray {
 namespace {
 
 // The plaintext stays unchanged, because its router may send it again.
-void encrypt_payload(Record& record, BlockCipher& cipher, PayloadArena& arena, bool defers_compression) {
+void encrypt_payload(Record& record, VolumeId family, BlockCipher& cipher, PayloadArena& arena,
+                     bool defers_compression) {
     RecordHeader& header = record.header;
+    const VolumeRange range{header.volume, header.offset, header.length};
     const size_t part_count = header.get_part_count();
     // A write that has waited has left the cache, and the cipher overlaps few misses.
     prefetch_bytes(ByteSpan(record.payload).first(std::min<size_t>(record.payload.size(), kBlockSize)));
@@ -18,7 +21,8 @@ void encrypt_payload(Record& record, BlockCipher& cipher, PayloadArena& arena, b
     for (size_t index = 0; index < part_count; ++index) {
         const PayloadPart part = get_payload_part(record, index);
         const ByteSpan plaintext = ByteSpan(record.payload).subspan(part.offset, part.size);
-        cipher.encrypt_block(plaintext, (header.offset / kBlockSize + index) * kBlockSize, destination);
+        const BlockKey key = make_block_key(range.volume, range.offset) + index;
+        cipher.encrypt_block(plaintext, {get_block_offset(key), family, range.get_sectors(key)}, destination);
         if (defers_compression && part.size == kBlockSize && is_likely_compressible(plaintext)) {
             mark_compression_deferred(destination);
         }
@@ -31,12 +35,13 @@ void encrypt_payload(Record& record, BlockCipher& cipher, PayloadArena& arena, b
 
 }  // namespace
 
-void encode_payload(Record& record, BlockCipher& cipher, PayloadArena& arena, bool defers_compression) {
+void encode_payload(Record& record, VolumeId family, BlockCipher& cipher, PayloadArena& arena,
+                    bool defers_compression) {
     if (record.payload.empty()) return;
     const bool must_encrypt = record.header.is_encrypted;
     record.header.is_encrypted = false;
     if (!defers_compression) compress_record(record);
-    if (must_encrypt) encrypt_payload(record, cipher, arena, defers_compression);
+    if (must_encrypt) encrypt_payload(record, family, cipher, arena, defers_compression);
     record.header.payload_checksum = compute_crc32c(record.payload);
 }
 

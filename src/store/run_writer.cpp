@@ -38,7 +38,7 @@ ChunkLocation RunWriter::write_block(BlockKey key, ByteSpan bytes, uint32_t chec
     bool is_plaintext = !is_encrypted_block(bytes);
     std::array<uint8_t, kMaxEncodedBlockSize> encrypted;
     if (is_plaintext && cipher_.is_active()) {
-        cipher_.encrypt_block(bytes, get_block_offset(key), encrypted.data());
+        cipher_.encrypt_block(bytes, get_block_position(key), encrypted.data());
         bytes = ByteSpan(encrypted).first(bytes.size() + kEncryptionOverhead);
         checksum = compute_crc32c(bytes);
         is_plaintext = false;

@@ -115,7 +115,7 @@ void WriteBuffer::fill_blocks(const VersionFilter& filter, uint64_t offset, std:
         const BlockKey first_key = make_block_key(branch, offset);
         for (size_t index = 0; index < images.size(); ++index) {
             if (images[index].missing_sectors == 0) continue;
-            (*memtable)->fill_block(first_key + index, images[index], fetched, cipher_);
+            (*memtable)->fill_block(first_key + index, filter.get_family(), images[index], fetched, cipher_);
         }
     }
 }

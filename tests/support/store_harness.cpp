@@ -235,7 +235,8 @@ void StoreHarness::apply_record(Operation operation, VolumeId volume, uint64_t o
                               .volume = volume,
                               .operation = operation};
     Record& record = state_.unflushed_records.emplace_back(Record{header, std::move(payload)});
-    encode_payload(record, ciphers_.front(), encrypted_payloads_, /*defers_compression=*/header.sequence % 3 == 0);
+    encode_payload(record, version_tree_->get_family(volume), ciphers_.front(), encrypted_payloads_,
+                   /*defers_compression=*/header.sequence % 3 == 0);
     get_store().apply(record);
 }
 

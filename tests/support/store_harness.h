@@ -128,6 +128,10 @@ public:
 
     // Turns encryption on, or rotates the data key.
     void add_data_key();
+    // Leaves the owners only the first `count` data keys.
+    void limit_data_keys(size_t count, bool accepts_plaintext) {
+        key_ring_.set_keys({data_keys_.begin(), data_keys_.begin() + count}, count, accepts_plaintext);
+    }
 
     Store& get_store() { return *owners_.back().store; }
     Executor& get_executor() { return process_.get_runtime().executor; }

@@ -29,8 +29,18 @@ public:
         return branch;
     }
     void remove_view(VolumeView view) {
+        const VolumeId family = harness_.get_version_tree()->get_family(view.branch);
         std::erase_if(views_, [view](const OwnedView& owned) { return owned.view == view; });
         table_.remove_unused_branches(views_);
+        publish_tree();
+        if (harness_.get_version_tree()->get_family_views(family).get_count() == 0)
+            harness_.apply_record(Operation::kDropVolume, family, 0, 0);
+    }
+    // Makes this catalog replace a later one, as a forced takeover does.
+    void force_takeover() {
+        constexpr uint32_t kIdGap = 100;
+        next_volume_id_ += kIdGap;
+        table_.skip_ids(kIdGap);
         publish_tree();
     }
     Generation get_last_generation() const { return table_.next_generation - 1; }
@@ -41,7 +51,7 @@ private:
     }
 
     StoreHarness& harness_;
-    const VolumeId next_volume_id_;
+    VolumeId next_volume_id_;
     BranchTable table_;
     std::vector<OwnedView> views_;
 };

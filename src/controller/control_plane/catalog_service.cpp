@@ -4,6 +4,7 @@
 
 #include "common/mutation.h"
 #include "controller/catalog_size.h"
+#include "encryption/data_keys.h"
 
 namespace vdarray {
 namespace {
@@ -18,6 +19,7 @@ void skip_lost_ids(Catalog& catalog, Random& random) {
     const uint32_t id_gap = kMinIdGap + random.generate_below(kMinIdGap);
     catalog.next_volume_id += id_gap;
     catalog.branches.skip_ids(id_gap);
+    skip_data_key_numbers(catalog.encryption);
     catalog.next_hold_id += id_gap;
 }
 

@@ -56,12 +56,14 @@ Task<Status> KeyManager::check_stored_catalog(DriveGroup& drives, ArrayId array_
 Status KeyManager::load_data_keys(const Catalog& catalog) {
     const EncryptionState& state = catalog.encryption;
     if (state.wrapped_data_keys == loaded_state_.wrapped_data_keys &&
-        state.active_data_key == loaded_state_.active_data_key) {
+        state.active_data_key == loaded_state_.active_data_key &&
+        state.plaintext_stage == loaded_state_.plaintext_stage) {
         return {};
     }
     Result<KeyList> data_keys = unwrap_data_keys(state, known_keys_);
     RETURN_IF_ERROR(data_keys.status());
-    key_ring_.set_keys(*std::move(data_keys), state.active_data_key);
+    key_ring_.set_keys(*std::move(data_keys), state.active_data_key,
+                       state.plaintext_stage == PlaintextStage::kInSegments);
     loaded_state_ = state;
     return {};
 }

@@ -271,7 +271,7 @@ bool ShardOwner::try_to_admit(Piece& piece) {
             highest_request_catalog_version_ =
                 std::max(highest_request_catalog_version_, piece.request.catalog_version);
             Record record{header, std::move(piece.request.data)};
-            encode_payload(record, cipher_, encrypted_payloads_,
+            encode_payload(record, get_version_tree().get_family(header.volume), cipher_, encrypted_payloads_,
                            /*defers_compression=*/log_.get_queue().is_behind_schedule());
             log_.get_queue().append(std::move(record));
             return true;

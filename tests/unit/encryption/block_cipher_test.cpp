@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <set>
 
-#include "common/bytes.h"
 #include "format/compression.h"
 #include "io/system_random.h"
 #include "support/test_data.h"
@@ -14,13 +13,13 @@
 namespace vdarray {
 namespace {
 
-constexpr uint64_t kOffset = 5 * kBlockSize;
+constexpr BlockPosition kPosition{.block_offset = 5 * kBlockSize, .family = 7};
 constexpr EncryptionKey kFirstKey{1, 2, 3};
 constexpr EncryptionKey kSecondKey{4, 5, 6};
 
 Bytes encrypt_bytes(BlockCipher& cipher, ByteSpan plaintext) {
     Bytes encrypted(plaintext.size() + kEncryptionOverhead);
-    cipher.encrypt_block(plaintext, kOffset, encrypted.data());
+    cipher.encrypt_block(plaintext, kPosition, encrypted.data());
     return encrypted;
 }
 
@@ -38,7 +37,8 @@ std::optional<Bytes> decrypt_as_documented(const EncryptionKey& data_key, Bytes 
 
     Bytes plaintext(block.size() - 32);
     EVP_DecryptInit(context, EVP_aes_256_gcm(), session_key.data(), &block[4]);
-    EVP_DecryptUpdate(context, nullptr, &size, get_object_bytes(kOffset).data(), 8);
+    const Bytes additional_data{0, 0x50, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0, 0xff, 0, 0, 0};
+    EVP_DecryptUpdate(context, nullptr, &size, additional_data.data(), 16);
     EVP_DecryptUpdate(context, plaintext.data(), &size, &block[16], static_cast<int>(plaintext.size()));
     EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_SET_TAG, 16, &block[block.size() - 16]);
     return EVP_DecryptFinal(context, counter.data(), &size) == 1 ? std::optional(plaintext) : std::nullopt;
@@ -61,7 +61,7 @@ TEST_F(BlockCipherTest, WritesTheDocumentedFormatForEveryLength) {
         const Bytes plaintext(data.begin(), data.begin() + size);
         const Bytes encrypted = encrypt_bytes(cipher, plaintext);
         ASSERT_EQ(decrypt_as_documented(kFirstKey, encrypted), plaintext);
-        ASSERT_TRUE(std::ranges::equal(other_cipher.decrypt_block(encrypted, kOffset).value(), plaintext));
+        ASSERT_TRUE(std::ranges::equal(other_cipher.decrypt_block(encrypted, kPosition).value(), plaintext));
     }
 }
 
@@ -75,7 +75,7 @@ TEST_F(BlockCipherTest, NeverRepeatsAKeyStreamUnderOneDataKey) {
         for (int count = 0; count < 3; ++count) {
             const Bytes encrypted = encrypt_bytes(other_cipher, zeros);
             ASSERT_TRUE(key_streams.emplace(&encrypted[16], &encrypted[32]).second);
-            ASSERT_TRUE(std::ranges::equal(cipher.decrypt_block(encrypted, kOffset).value(), zeros));
+            ASSERT_TRUE(std::ranges::equal(cipher.decrypt_block(encrypted, kPosition).value(), zeros));
         }
     }
 }
@@ -84,12 +84,17 @@ TEST_F(BlockCipherTest, RejectsAChangedTruncatedOrMovedBlock) {
     Bytes encrypted = encrypt_bytes(cipher, block);
     for (size_t index = 0; index < encrypted.size(); ++index) {
         encrypted[index] ^= 1;
-        ASSERT_TRUE(absl::IsDataLoss(cipher.decrypt_block(encrypted, kOffset).status())) << index;
+        ASSERT_TRUE(absl::IsDataLoss(cipher.decrypt_block(encrypted, kPosition).status())) << index;
         encrypted[index] ^= 1;
-        ASSERT_TRUE(absl::IsDataLoss(cipher.decrypt_block(ByteSpan(encrypted).first(index), kOffset).status()));
+        ASSERT_TRUE(absl::IsDataLoss(cipher.decrypt_block(ByteSpan(encrypted).first(index), kPosition).status()));
     }
-    EXPECT_TRUE(absl::IsDataLoss(cipher.decrypt_block(encrypted, kOffset + kBlockSize).status()));
-    EXPECT_TRUE(cipher.decrypt_block(encrypted, kOffset).ok());
+    std::array positions{kPosition, kPosition, kPosition};
+    positions[0].block_offset += kBlockSize;
+    positions[1].family = {};
+    positions[2].sector_mask = 0x0f;
+    for (const BlockPosition& position : positions)
+        EXPECT_TRUE(absl::IsDataLoss(cipher.decrypt_block(encrypted, position).status()));
+    EXPECT_TRUE(cipher.decrypt_block(encrypted, kPosition).ok());
 }
 
 TEST_F(BlockCipherTest, UsesANewDataKeyOnlyOnceItIsActive) {
@@ -100,7 +105,13 @@ TEST_F(BlockCipherTest, UsesANewDataKeyOnlyOnceItIsActive) {
     EXPECT_TRUE(decrypt_as_documented(kFirstKey, old_block));
     EXPECT_FALSE(decrypt_as_documented(kFirstKey, new_block));
     EXPECT_TRUE(decrypt_as_documented(kSecondKey, new_block));
-    EXPECT_TRUE(cipher.decrypt_block(old_block, kOffset).ok());
+    EXPECT_TRUE(cipher.decrypt_block(old_block, kPosition).ok());
+}
+
+TEST_F(BlockCipherTest, StopsUsingADataKeyThatWasReplacedUnderItsNumber) {
+    encrypt_bytes(cipher, block);
+    keys.set_keys({kSecondKey}, 1);
+    EXPECT_TRUE(decrypt_as_documented(kSecondKey, encrypt_bytes(cipher, block)));
 }
 
 TEST_F(BlockCipherTest, EveryStoredFormIsRecognized) {

@@ -74,5 +74,18 @@ TEST(DataKeysTest, ARotationKeepsTheOldDataKeysAndNeedsOnlyTheNewKey) {
     EXPECT_THAT(get_error(unwrap_data_keys(state, {})), AllOf(HasSubstr("is not set"), names_new_key));
 }
 
+TEST(DataKeyNumbers, AreNotReusedAfterAForcedTakeover) {
+    const EncryptionKey key{1};
+    SeededRandom random(1);
+    EncryptionState older_state;
+    ASSERT_TRUE(add_data_key(older_state, {}, key, random, 1).ok());
+    EncryptionState lost_state = older_state;
+    ASSERT_TRUE(add_data_key(lost_state, {key}, key, random, 2).ok());
+    skip_data_key_numbers(older_state);
+    ASSERT_TRUE(add_data_key(older_state, {key}, key, random, 3).ok());
+    EXPECT_GT(older_state.data_key_count, lost_state.data_key_count);
+    EXPECT_EQ(unwrap_data_keys(older_state, {key})->front(), unwrap_data_keys(lost_state, {key})->front());
+}
+
 }  // namespace
 }  // namespace vdarray

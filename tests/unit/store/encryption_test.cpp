@@ -108,5 +108,36 @@ TEST_F(StoreEncryptionTest, EarlierDataIsEncryptedAcrossChangesOfOwner) {
     expect_contents();
 }
 
+TEST_F(StoreEncryptionTest, PlaintextIsRefusedOnceTheConversionHasEnded) {
+    start_store({.is_encrypted = false});
+    write_blocks(0, 10);
+    harness->flush_records();
+    write_block(10);
+    harness->add_data_key();
+    harness->limit_data_keys(1, /*accepts_plaintext=*/false);
+    // Neither flush nor collection may turn it into valid ciphertext.
+    for (int round = 0; round < 2; ++round, simulation.run_for(1min)) {
+        EXPECT_EQ(read_block(0).status().code(), StatusCode::kDataLoss);
+        EXPECT_EQ(read_block(10).status().code(), StatusCode::kDataLoss);
+    }
+}
+
+TEST_F(StoreEncryptionTest, RecordWithAMissingDataKeyFailsOnlyItsOwnSectors) {
+    start_store();
+    write_blocks(0, 3);
+    harness->add_data_key();
+    write_block(1);
+    write_card_data(2 * kBlockSize, kSectorSize, false);
+    harness->limit_data_keys(1, /*accepts_plaintext=*/false);
+    for (int round = 0; round < 2; ++round, harness->flush_records()) {
+        expect_blocks(0, 1);
+        EXPECT_EQ(read_block(1).status().code(), StatusCode::kDataLoss);
+        EXPECT_EQ(read_block(2).status().code(), StatusCode::kDataLoss);
+        EXPECT_TRUE(harness->read(kVolume, 2 * kBlockSize + kSectorSize, kSectorSize).ok());
+    }
+    harness->limit_data_keys(2, /*accepts_plaintext=*/false);
+    expect_blocks(0, 2);
+}
+
 }  // namespace
 }  // namespace vdarray

@@ -76,7 +76,7 @@ TEST_F(Flush, StallsWritesThatOutrunIt) {
     EXPECT_GT(get_store().get_backpressure(), 0);
     EXPECT_LT(get_store().get_backpressure(), 1);
     write_blocks(224, 256);
-    simulation.run_for(WriteThrottle::kMinStallTimeout - 1ms);
+    simulation.run_for(WriteCache::kFlushStallTimeout - 1ms);
     EXPECT_EQ(get_store().get_backpressure(), 1);
     storage.is_object_store_paused = false;
     EXPECT_TRUE(simulation.run_until([this] { return get_store().get_backpressure() == 0; }, 5s));

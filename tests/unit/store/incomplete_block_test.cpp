@@ -2,6 +2,7 @@
 #include "store/manifest.h"
 #include "store/volume_damage.h"
 #include "store_fixture.h"
+#include "support/view_catalog.h"
 
 namespace vdarray {
 namespace {
@@ -137,21 +138,51 @@ TEST_F(IncompleteBlocks, KeepTheirVolumeNamedAsAUserOfTheLostSegments) {
     harness->flush_records();
     simulation.run_for(1min);
     const RunList runs = load_committed_runs();
-    EXPECT_EQ(
-        simulation.run_task(harness->get_executor(), find_volumes_in_segments(reader, runs, data_segments)).value(),
-        std::set{kVolume});
+    EXPECT_EQ(simulation
+                  .run_task(harness->get_executor(),
+                            find_views_in_segments(reader, runs, *harness->get_version_tree(), data_segments))
+                  ->volumes,
+              std::set{kVolume});
 }
 
 TEST_F(IncompleteBlocks, ReadOfAnUnreachableSegmentEndsOnceTheMapOmitsIt) {
     fill_volume();
     storage.unreachable_segments = data_segments;
     TaskScope scope(harness->get_executor());
-    auto read = start_task(scope, get_store().read(kVolume, 0, kBlockSize));
+    auto read = start_task(scope, get_store().read({kVolume}, 0, kBlockSize));
     simulation.run_for(1min);
     ASSERT_FALSE(read.is_ready());
     write_block(0);
     harness->flush_records();
     EXPECT_TRUE(simulation.run_until([&] { return read.is_ready(); }, 10s));
+}
+
+TEST_F(IncompleteBlocks, TakeTheirSectorsOnlyFromTheirOwnAncestors) {
+    fill_volume();
+    ViewCatalog catalog(*harness, kVolume);
+    storage.hidden_segments = data_segments;
+    std::map<VolumeView, Bytes> contents;
+    write_bytes(0, kSectorSize);
+    const VolumeView removed_snapshot = catalog.take_snapshot(kVolume);
+    write_bytes(kSectorSize, kSectorSize);
+    const VolumeView snapshot = catalog.take_snapshot(kVolume);
+    const BranchId clone = catalog.clone_snapshot(snapshot);
+    contents[snapshot] = contents[{clone}] = expected;
+    const Buffer sector = make_random_buffer(kSectorSize, 1);
+    harness->write(clone, 2 * kSectorSize, sector);
+    std::ranges::copy(sector, contents[{clone}].begin() + 2 * kSectorSize);
+    write_bytes(3 * kSectorSize, kSectorSize);
+    catalog.remove_view(removed_snapshot);
+    // The first pass cannot read the oldest chunk, and the second completes the blocks.
+    for (const bool is_completed : {false, true}) {
+        for (uint64_t index = 1; index < kBlockCount / 2; ++index) write_bytes(index * kBlockSize, kBlockSize);
+        contents[{kVolume}] = expected;
+        simulation.run_for(5min);
+        storage.hidden_segments.clear();
+        EXPECT_EQ(load_committed_runs().back()->footer.incomplete_blocks.empty(), is_completed);
+        for (const auto& [view, bytes] : contents)
+            EXPECT_TRUE(std::ranges::equal(harness->read_view(view, 0, bytes.size()).value(), bytes));
+    }
 }
 
 }  // namespace

@@ -204,5 +204,36 @@ TEST_F(StoreSnapshotTest, DamageIsAttributedToViewsThatSeeIt) {
     EXPECT_EQ(views.snapshots, std::set{damaged_snapshot});
 }
 
+TEST_F(StoreSnapshotTest, ForcedTakeoverPrunesNoVolumeOrCloneOfTheLostCatalog) {
+    const VolumeView snapshot = catalog->take_snapshot(kVolume);
+    ViewCatalog older_catalog = *catalog;
+    const BranchId clone = catalog->clone_snapshot(snapshot);
+    write_range(clone, 0, kBlockCount, 1);
+    write_range(kVolume + 1, 0, kBlockCount, 2);
+    harness->flush_records();
+    const std::shared_ptr<const VersionTree> lost_tree = harness->get_version_tree();
+    older_catalog.force_takeover();
+    write_range(kVolume, 0, kBlockCount, 3);
+    finish_background_work();
+    harness->set_version_tree(lost_tree);
+    expect_range({clone}, 0, kBlockCount, 1);
+    expect_range({kVolume + 1}, 0, kBlockCount, 2);
+}
+
+TEST_F(StoreSnapshotTest, DiscardsThatAddUpToTheAddressRangeDropNothing) {
+    constexpr uint64_t kDiscardCount = 4;
+    write_range(kVolume, 0, kBlockCount, 1);
+    finish_background_work();
+    // A merge of a tier puts them into one run.
+    for (uint64_t index = 0; index < 12; ++index) {
+        if (index < kDiscardCount)
+            harness->apply_record(Operation::kZeroRange, kVolume, kGiB, kMaxAddressableVolumeSize / kDiscardCount);
+        write_range(kVolume, 0, 1, 1);
+        catalog->take_snapshot(kVolume);
+    }
+    finish_background_work();
+    expect_range({kVolume}, 0, kBlockCount, 1);
+}
+
 }  // namespace
 }  // namespace vdarray

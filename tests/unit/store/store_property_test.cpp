@@ -2,8 +2,9 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <ranges>
+
 #include "store/manifest.h"
-#include "store/write_throttle.h"
 #include "support/test_data.h"
 #include "support/view_catalog.h"
 
@@ -28,17 +29,13 @@ enum class Action {
     kDeposeOwner,
     kCrashOwners,
     kRestoreFromBucket,
-<<<<<<< HEAD
     kHideSegments,
-||||||| parent of 25f5349 (port source)
-=======
     kTakeSnapshot,
     kClone,
     kRollBack,
     kRemoveView,
     kCheckChanges,
     kTakeOverWithOldCatalog,
->>>>>>> 25f5349 (port source)
 };
 
 // For RapidCheck, which prints the steps of a counterexample.
@@ -68,7 +65,7 @@ public:
             case Action::kZeroRange:
                 return apply_change({Operation::kZeroRange, generate_range(random, select_head(random), kVolumeSize)});
             case Action::kDropVolume:
-                return apply_change({Operation::kDropVolume, {select_head(random)}});
+                return discard_volume(select_head(random));
             case Action::kStartRead:
                 return start_read(generate_range(random, select_view(random), kVolumeSize));
             case Action::kCheckAllocation:
@@ -84,7 +81,7 @@ public:
             case Action::kOverflowWriteBuffer:
                 storage_.is_object_store_paused = true;
                 run_step(Action::kWriteBurst, seed);
-                return simulation_.run_for(2 * WriteThrottle::kMinStallTimeout);
+                return simulation_.run_for(2 * WriteCache::kFlushStallTimeout);
             case Action::kToggleFetches:
                 harness_.get_durable_state().are_fetches_paused = random.generate_bool(.5);
                 return;
@@ -95,11 +92,8 @@ public:
                 return harness_.crash_owners();
             case Action::kRestoreFromBucket:
                 return restore_from_bucket();
-<<<<<<< HEAD
             case Action::kHideSegments:
                 return write_with_hidden_segments(random);
-||||||| parent of 25f5349 (port source)
-=======
             case Action::kTakeSnapshot:
                 return take_snapshot(random);
             case Action::kClone:
@@ -116,7 +110,6 @@ public:
             }
             case Action::kTakeOverWithOldCatalog:
                 return take_over_with_old_catalog(random);
->>>>>>> 25f5349 (port source)
         }
     }
 
@@ -205,6 +198,14 @@ private:
         const Buffer payload = make_random_buffer(range.length, random.generate_uint64());
         if (random.generate_bool(0.3)) std::fill(payload.begin() + 16, payload.end(), payload.data()[0]);
         apply_change({Operation::kWrite, range, payload});
+    }
+
+    // A drop would also delete the other views of the family.
+    void discard_volume(VolumeView head) {
+        const VolumeId family = views_.at(head).family;
+        const auto view_count = std::ranges::count(views_ | std::views::values, family, &ViewModel::family);
+        const bool can_drop = view_count == 1 && head.branch < kFirstDerivedBranchId;
+        apply_change({can_drop ? Operation::kDropVolume : Operation::kZeroRange, {head, 0, kVolumeSize}});
     }
 
     void apply_change(Change change) {
@@ -298,6 +299,8 @@ private:
             const Action action = random.choose_from(
                 {kWrite, kWriteBurst, kZeroRange, kRequestFlush, kAdvanceTime, kAdvanceTime, kCrashOwners});
             run_step(action, random.generate_uint64());
+            if (catalog_.get_last_generation() > 0 && random.generate_bool(0.4))
+                run_step(random.choose_from({kTakeSnapshot, kClone, kRollBack, kRemoveView}), count);
         }
         storage_.hidden_segments.clear();
         simulation_.run_for(10s);
@@ -376,40 +379,6 @@ private:
     TaskScope reads_{harness_.get_executor()};
 };
 
-<<<<<<< HEAD
-void check_random_steps(uint64_t seed, const std::optional<StoreSettings>& settings) {
-    const auto action = rc::gen::weightedElement<Action>({{20, Action::kWrite},
-                                                          {10, Action::kWriteBurst},
-                                                          {8, Action::kZeroRange},
-                                                          {1, Action::kDropVolume},
-                                                          {20, Action::kStartRead},
-                                                          {3, Action::kCheckAllocation},
-                                                          {8, Action::kRequestFlush},
-                                                          {25, Action::kAdvanceTime},
-                                                          {5, Action::kToggleObjectStore},
-                                                          {2, Action::kOverflowWriteBuffer},
-                                                          {3, Action::kToggleFetches},
-                                                          {2, Action::kDeposeOwner},
-                                                          {2, Action::kCrashOwners},
-                                                          {1, Action::kRestoreFromBucket},
-                                                          {2, Action::kHideSegments}});
-||||||| parent of 25f5349 (port source)
-RC_GTEST_PROP(StoreProperty, MatchesModel, (uint64_t seed)) {
-    const auto action = rc::gen::weightedElement<Action>({{20, Action::kWrite},
-                                                          {10, Action::kWriteBurst},
-                                                          {8, Action::kZeroRange},
-                                                          {1, Action::kDropVolume},
-                                                          {20, Action::kStartRead},
-                                                          {3, Action::kCheckAllocation},
-                                                          {8, Action::kRequestFlush},
-                                                          {25, Action::kAdvanceTime},
-                                                          {5, Action::kToggleObjectStore},
-                                                          {2, Action::kOverflowWriteBuffer},
-                                                          {3, Action::kToggleFetches},
-                                                          {2, Action::kDeposeOwner},
-                                                          {2, Action::kCrashOwners},
-                                                          {1, Action::kRestoreFromBucket}});
-=======
 rc::Gen<Action> generate_basic_action() {
     return rc::gen::weightedElement<Action>({{20, Action::kWrite},
                                              {10, Action::kWriteBurst},
@@ -424,11 +393,12 @@ rc::Gen<Action> generate_basic_action() {
                                              {3, Action::kToggleFetches},
                                              {2, Action::kDeposeOwner},
                                              {2, Action::kCrashOwners},
-                                             {1, Action::kRestoreFromBucket}});
+                                             {1, Action::kRestoreFromBucket},
+                                             {2, Action::kHideSegments}});
 }
 
-void check_random_steps(uint64_t seed, const rc::Gen<Action>& action) {
->>>>>>> 25f5349 (port source)
+void check_random_steps(uint64_t seed, const rc::Gen<Action>& action,
+                        const std::optional<StoreSettings>& settings = std::nullopt) {
     const auto step = rc::gen::pair(action, rc::gen::noShrink(rc::gen::resize(100, rc::gen::arbitrary<uint32_t>())));
     const auto steps = *rc::gen::scale(3, rc::gen::container<std::vector<Step>>(step));
     StoreChecker checker(seed, settings);
@@ -436,15 +406,6 @@ void check_random_steps(uint64_t seed, const rc::Gen<Action>& action) {
     checker.check_final_state();
 }
 
-<<<<<<< HEAD
-RC_GTEST_PROP(StoreProperty, MatchesModel, (uint64_t seed)) { check_random_steps(seed, std::nullopt); }
-
-RC_GTEST_PROP(StoreProperty, MatchesModelAtTheLimitsOfEachSetting, (uint64_t seed)) {
-    check_random_steps(seed, StoreSettings{.strip_size = *rc::gen::element(64 * kKiB, 64 * kMiB),
-                                           .flush_age = *rc::gen::element<Duration>(10ms, 24h),
-                                           .collection_step_size = *rc::gen::element(4 * kKiB, 1024 * kGiB)});
-||||||| parent of 25f5349 (port source)
-=======
 RC_GTEST_PROP(StoreProperty, MatchesModel, (uint64_t seed)) { check_random_steps(seed, generate_basic_action()); }
 
 RC_GTEST_PROP(StoreProperty, MatchesModelWithSnapshots, (uint64_t seed)) {
@@ -455,7 +416,13 @@ RC_GTEST_PROP(StoreProperty, MatchesModelWithSnapshots, (uint64_t seed)) {
                                                                    {6, Action::kCheckChanges},
                                                                    {1, Action::kTakeOverWithOldCatalog}});
     check_random_steps(seed, rc::gen::weightedOneOf<Action>({{2, generate_basic_action()}, {1, snapshot_action}}));
->>>>>>> 25f5349 (port source)
+}
+
+RC_GTEST_PROP(StoreProperty, MatchesModelAtTheLimitsOfEachSetting, (uint64_t seed)) {
+    check_random_steps(seed, generate_basic_action(),
+                       StoreSettings{.strip_size = *rc::gen::element(64 * kKiB, 64 * kMiB),
+                                     .flush_age = *rc::gen::element<Duration>(10ms, 24h),
+                                     .collection_step_size = *rc::gen::element(4 * kKiB, 1024 * kGiB)});
 }
 
 }  // namespace

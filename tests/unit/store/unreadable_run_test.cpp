@@ -103,6 +103,12 @@ TEST_P(UnreadableRun, ExpectedFailureRunsBelowAFooterLostBeforeTheUpgradeAreRele
     EXPECT_FALSE(simulation.run_until([this] { return storage.segments.empty(); }, 5min));
 }
 
+TEST_P(UnreadableRun, PassAboveItKeepsTombstones) {
+    discard_blocks(kBlockCount / 2, kBlockCount - 1);
+    expect_overwrites_within_capacity();
+    expect_recovery();
+}
+
 INSTANTIATE_TEST_SUITE_P(StepSizes, UnreadableRun, testing::Values(50 * kBlockSize, kGiB));
 
 }  // namespace
