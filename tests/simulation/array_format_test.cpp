@@ -1,6 +1,8 @@
 // `array create` and `array restore` with interruptions and a faulty bucket.
 #include "controller/control_plane/array_format.h"
 
+#include "controller/volume_deletion.h"
+
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
@@ -529,7 +531,8 @@ TEST_F(ArrayFormatTest, ExpectedFailureVolumeIsDeletedFromAFullCatalogDuringAPen
         return Status();
     });
     const auto delete_last_volume = [&](Catalog& catalog) {
-        return delete_volume(catalog, get_volume(catalog, names.back()).value()->id);
+        purge_volume(catalog, get_volume(catalog, names.back()).value()->id);
+        return Status();
     };
     ASSERT_EQ(try_update(delete_last_volume), StatusCode::kResourceExhausted)
         << "the bug is fixed: expect kOk, and remove the known issue";

@@ -15,6 +15,10 @@ void expect_seeds_pass(const RunOptions& options, uint64_t seed_count) {
     }
 }
 
+Task<BlockResult> execute_request(BlockClient& client, BlockRequest request) {
+    co_return co_await client.execute(std::move(request));
+}
+
 // Replay: vdarray_simulator --schedule FindNewerVersionInBase --log info --seed N
 TEST(SnapshotFaultTest, SnapshotsStayConsistentAndUnchangedUnderRandomFaults) {
     expect_seeds_pass(make_random_snapshot_options(), 30);
@@ -62,13 +66,14 @@ TEST(SnapshotFaultTest, CloseCancelsAWriteThatWaitsForTheCatalogOfItsClone) {
         };
         std::unique_ptr<BlockClient> client = connect_to_clone();
         const Buffer data = Buffer::copy_from(Bytes(kBlockSize, 1));
-        ASSERT_FALSE(context.try_run_task(client->execute({BlockOperation::kWrite, 0, kBlockSize, data}), 20ms));
+        ASSERT_FALSE(
+            context.try_run_task(execute_request(*client, {BlockOperation::kWrite, 0, kBlockSize, data}), 20ms));
         client = connect_to_clone();
         script.wait_for(100ms);
         script.injector.heal(pause);
         script.wait_for(100ms);
         const Buffer contents =
-            context.try_run_task(client->execute({.length = WriteChain::kVolumeSize}), 1s).value().value();
+            context.try_run_task(execute_request(*client, {.length = WriteChain::kVolumeSize}), 1s).value().value();
         EXPECT_TRUE(std::ranges::equal(contents, image));
     };
     expect_seeds_pass(make_run_options({.steps = steps, .shard_count = 2}), 2);

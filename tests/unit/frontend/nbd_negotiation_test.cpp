@@ -141,7 +141,7 @@ TEST_F(NbdNegotiationTest, SnapshotNeedsAGrantOfItsOwn) {
     TestClient& client = open_client("data@s");
     EXPECT_EQ(client.write_data(0, block), Error::kNotPermitted);
     publish_catalog_edit([](Catalog& catalog) { EXPECT_EQ(set_grants(catalog, "host", {"data@s"}, false), Status()); });
-    EXPECT_TRUE(client.stream.wait_for_close());
+    EXPECT_EQ(client.receive_error(), Error::kShutdown);
 }
 
 TEST_F(NbdNegotiationTest, ClientIdsPerVolumeAreBounded) {

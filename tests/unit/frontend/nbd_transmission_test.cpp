@@ -154,7 +154,7 @@ TEST_F(NbdTransmissionTest, ProbesOfAPausedConnectionAreTheStartOfItsNextReply) 
         ASSERT_EQ(client.open_export("data"), OptionReply::kAck);
         array.is_pausing_requests = true;
         client.send_request(Command::kWrite, 0, kMaxTransferSize, Bytes(kMaxTransferSize));
-        client.send_request(Command::kWrite, kGiB, kBlockSize, block);
+        client.send_request(Command::kWrite, kGiB, kMiB, Bytes(kMiB));
         EXPECT_TRUE(client.stream.wait_for_input(2s));
         simulation.run_for(10min);
         array.injected_status = IoStatus::kNoSpace;
@@ -173,7 +173,7 @@ TEST_F(NbdTransmissionTest, NoProbePrecedesAReplyThatCanBeStructured) {
     array.is_pausing_requests = true;
     client.send_request(Command::kRead, 0, kBlockSize);
     client.send_request(Command::kWrite, 0, kMaxTransferSize, Bytes(kMaxTransferSize));
-    client.send_request(Command::kWrite, kGiB, kBlockSize, block);
+    client.send_request(Command::kWrite, kGiB, kMiB, Bytes(kMiB));
     EXPECT_FALSE(client.stream.wait_for_input(10s));
 }
 
