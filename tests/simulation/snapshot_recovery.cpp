@@ -109,11 +109,12 @@ private:
         const std::optional<ArrayStatus> status = scenario_.get_status(0);
         if (!status) return "no status";
         const HealthReport report = assess_health(*status->config, *status);
-        if (report.health != Health::kStalled) return "";
+        const auto is_served = [](const ShardStatus& shard) { return shard.owner && shard.problem.empty(); };
+        if (!status->shards.empty() && std::ranges::all_of(status->shards, is_served)) return "";
         for (SimulatedController& controller : scenario_.array.controllers) {
             if (report.can_force_takeover) controller.post([](ControllerNode& node) { node.force_takeover(); });
         }
-        return report.problems.front().description;
+        return "a shard is offline " + scenario_.describe_health_problem();
     }
 
     Task<> rotate_key_after(Duration delay) {
